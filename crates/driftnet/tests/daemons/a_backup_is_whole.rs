@@ -212,14 +212,7 @@ fn and_a_second_place_that_outlived_the_station_adds_to_it() {
         harbour.at_shore("status --audit").contains("rolled back by the operator (tester)")
     };
     // Only the entry of the rollback comes after that of the release.
-    let entries = |harbour: &Harbour| {
-        fs::read(harbour.path("shore/second/records"))
-            .unwrap()
-            .windows(6)
-            .filter(|it| it == b"tester")
-            .count()
-    };
-    harbour.wait_until("the second place has its entry", || entries(&harbour) >= 2);
+    harbour.wait_until("the second place has its entry", || harbour.orders_in("shore/second/records") >= 2);
     harbour.stop("shore", Signal::KILL);
     fs::rename(harbour.path("shore"), harbour.path("lost")).unwrap();
     fs::create_dir(harbour.path("shore")).unwrap();
@@ -279,10 +272,8 @@ fn and_a_second_place_that_is_linked_in_afterwards_resumes_no_rollout() {
     ["pause", "resume", "pause", "resume"]
         .iter()
         .for_each(|it| _ = harbour.at_shore(&format!("rollout 2 {it}")));
-    harbour.wait_until("the second place has those orders", || {
-        let log = fs::read(harbour.path("shore/second/records")).unwrap();
-        log.windows(6).filter(|it| it == b"tester").count() >= 6
-    });
+    harbour
+        .wait_until("the second place has those orders", || harbour.orders_in("shore/second/records") >= 6);
     harbour.stop("shore", Signal::KILL);
     fs::rename(harbour.path("shore"), harbour.path("lost")).unwrap();
     assert!(harbour.ok("restore copy --out shore").contains("is paused"));
@@ -400,10 +391,7 @@ fn and_a_new_shore_waits_though_its_second_place_tells_of_an_earlier_restore() {
     let has_caught_up = |harbour: &Harbour| harbour.at_shore("status --audit").contains("since the restore");
     harbour.wait_until("shore has caught up", || has_caught_up(&harbour));
     harbour.release(3);
-    harbour.wait_until("the second place has all that", || {
-        let log = fs::read(harbour.path("shore/second/records")).unwrap_or_default();
-        log.windows(6).filter(|it| it == b"tester").count() >= 3
-    });
+    harbour.wait_until("the second place has all that", || harbour.orders_in("shore/second/records") >= 3);
     ["auk", "shore"].iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
 
     fs::rename(harbour.path("shore"), harbour.path("lost")).unwrap();

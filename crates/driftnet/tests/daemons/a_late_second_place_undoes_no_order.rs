@@ -2,7 +2,6 @@
 
 use std::fs;
 
-use driftnet_store::RECORDS;
 use rustix::process::Signal;
 use serde_json::Value;
 
@@ -126,10 +125,7 @@ fn a_new_order_outranks_the_older_ones_that_come_late() {
     for order in ["pause", "resume"].repeat(3) {
         harbour.at_shore(&format!("rollout 2 {order}"));
     }
-    harbour.wait_until("the second place has every order", || {
-        let held = fs::read(harbour.path(SECOND).join("records")).unwrap();
-        held.windows(6).filter(|bytes| bytes == b"tester").count() == 8
-    });
+    harbour.wait_until("the second place has every order", || harbour.orders_in("shore/second/records") == 8);
     harbour.stop("shore", Signal::KILL);
     fs::remove_dir_all(harbour.path("shore/data")).unwrap();
     harbour.copy("old", "shore/data");
@@ -184,23 +180,26 @@ fn a_rollback_that_comes_late_is_audited_once_and_in_its_own_name() {
 /// An order is answered as soon as either place has it.
 fn kill_once_its_log_has(harbour: &mut Harbour, orders: usize) {
     harbour.wait_until("the data folder has every order", || {
-        let held = fs::read(harbour.path("shore/data").join(RECORDS[0])).unwrap();
-        held.windows(6).filter(|bytes| bytes == b"tester").count() >= orders
+        harbour.orders_in("shore/data/records.a") >= orders
     });
     harbour.stop("shore", Signal::KILL);
+}
+
+/// One is full at 500 entries. `orders` have been given so far.
+fn nearly_fill_a_volume(harbour: &mut Harbour, disk: &FaultyDisk, orders: usize) {
+    let pairs = (498 - fleet(harbour)["audit"].as_array().unwrap().len()) / 2;
+    for order in ["pause", "resume"].repeat(pairs) {
+        harbour.at_shore(&format!("rollout 2 {order}"));
+    }
+    kill_once_its_log_has(harbour, orders + 2 * pairs);
+    harbour.start_with("shore", disk.driftnet());
 }
 
 #[test]
 fn nor_does_a_new_volume_undo_a_pause_that_comes_late() {
     let disk = FaultyDisk::new();
     let mut harbour = about_to_roll_out(&disk);
-    // A volume is full at 500 entries.
-    let pairs = (498 - fleet(&harbour)["audit"].as_array().unwrap().len()) / 2;
-    for order in ["pause", "resume"].repeat(pairs) {
-        harbour.at_shore(&format!("rollout 2 {order}"));
-    }
-    kill_once_its_log_has(&mut harbour, 2 + 2 * pairs);
-    harbour.start_with("shore", disk.driftnet());
+    nearly_fill_a_volume(&mut harbour, &disk, 2);
     let failing = disk.fault(Calls::CHANGE, LOG, EIO);
     harbour.at_shore("rollout 2 pause");
     harbour.stop("shore", Signal::KILL);
@@ -234,12 +233,7 @@ fn nor_does_a_new_volume_undo_a_rollout_that_comes_late() {
     let disk = FaultyDisk::new();
     let mut harbour = about_to_roll_out(&disk);
     harbour.publish(3);
-    let pairs = (498 - fleet(&harbour)["audit"].as_array().unwrap().len()) / 2;
-    for order in ["pause", "resume"].repeat(pairs) {
-        harbour.at_shore(&format!("rollout 2 {order}"));
-    }
-    kill_once_its_log_has(&mut harbour, 3 + 2 * pairs);
-    harbour.start_with("shore", disk.driftnet());
+    nearly_fill_a_volume(&mut harbour, &disk, 3);
     // A disk that fails would have the order refused.
     let failing = disk.fault(Calls::CHANGE, LOG, Effect::Hang);
     harbour.at_shore("rollout 3 --stages 100");

@@ -223,8 +223,7 @@ fn an_old_data_folder_loses_no_order_that_the_second_place_has() {
     prepare(&harbour, &ORDERS[8], 3);
     let before = effects(&harbour);
     harbour.wait_until("the second place has every order", || {
-        let held = fs::read(harbour.path(SECOND).join("records")).unwrap();
-        held.windows(6).filter(|bytes| bytes == b"tester").count() == before[2].as_array().unwrap().len()
+        harbour.orders_in("shore/second/records") == before[2].as_array().unwrap().len()
     });
     harbour.stop("shore", Signal::KILL);
     fs::remove_dir_all(harbour.path("shore/data")).unwrap();

@@ -17,6 +17,7 @@ use serde_json::Value;
 use tempfile::TempDir;
 
 pub const DRIFTNET: &str = env!("CARGO_BIN_EXE_driftnet");
+const OPERATOR: &str = "tester";
 /// Ends a test that hangs. It is no measure of speed.
 const GIVE_UP: Duration = Duration::from_secs(120);
 
@@ -177,7 +178,7 @@ impl Harbour {
 
     pub fn run_with(&self, mut driftnet: Command, line: &str) -> Output {
         driftnet
-            .env("DRIFTNET_OPERATOR", "tester")
+            .env("DRIFTNET_OPERATOR", OPERATOR)
             .args(line.split_whitespace())
             .current_dir(&self.root)
             .output()
@@ -217,6 +218,12 @@ impl Harbour {
     /// Empty if there is no such file.
     pub fn read(&self, relative: &str) -> String {
         fs::read_to_string(self.path(relative)).unwrap_or_default()
+    }
+
+    /// How many entries in this log's file tell of something that a command ordered.
+    pub fn orders_in(&self, log: &str) -> usize {
+        let held = fs::read(self.path(log)).unwrap_or_default();
+        held.windows(OPERATOR.len()).filter(|bytes| *bytes == OPERATOR.as_bytes()).count()
     }
 
     pub fn events(&self, station: &str, event: &str) -> Vec<Value> {
