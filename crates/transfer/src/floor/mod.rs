@@ -36,6 +36,15 @@ impl Protocol for Message {
     const ID: u8 = 4;
 }
 
+/// Whether this shows that the floor is at work nearby.
+pub(crate) fn is_shown_by(input: Input) -> bool {
+    match input {
+        Input::Message { payload, .. } => payload.decode::<Message>().is_some(),
+        Input::Symbol { symbol, .. } => symbol.is_floor,
+        Input::Frame { .. } | Input::Changed => false,
+    }
+}
+
 pub(crate) fn under(strategy: impl Strategy + 'static) -> Box<dyn Strategy> {
     Box::new(Floor {
         strategy,

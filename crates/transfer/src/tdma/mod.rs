@@ -93,6 +93,8 @@ const FAR_TOO_SLOW: f64 = 1.3;
 /// How often a delegate answers one teller of a schedule that it cannot join yet. All do, since only one may hear it. If
 /// they did so much more often, they would drown the relay that they are waiting for.
 const HAIL_EVERY: Duration = seconds(5);
+/// The floor may be sending nearby for this long after a plea, or one of its symbols.
+const FLOOR_LASTS: Duration = seconds(30);
 const TELLERS_KEPT: usize = 8;
 /// However many pulled symbols are heard, pulls wait no longer than this for them.
 const LONGEST_DEBT: Duration = seconds(60);
@@ -110,6 +112,7 @@ pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
         probe_at: Time::default(),
         last_pace: None,
         quiet_until: Time::default(),
+        floor_until: Time::default(),
         cached: CachedEstimate::default(),
         witnesses: Witnesses::new(&config.tdma),
         air_for_probes: TokenBucket::new(PROBES_SAVED),
@@ -136,6 +139,8 @@ struct Tdma {
     last_pace: Option<Duration>,
     /// Until when the air is left to a neighbour's probe.
     quiet_until: Time,
+    /// Until when the floor may be taking some of the air here.
+    floor_until: Time,
     cached: CachedEstimate,
     witnesses: Witnesses,
     air_for_probes: TokenBucket,
@@ -146,6 +151,9 @@ struct Tdma {
 
 impl Strategy for Tdma {
     fn handle(&mut self, cx: &mut Context, input: Input) {
+        if crate::floor::is_shown_by(input) {
+            self.floor_until = cx.now + FLOOR_LASTS;
+        }
         match input {
             Input::Frame { len, is_symbol, .. } => {
                 self.member.iter_mut().for_each(|it| it.overhear(cx, len, is_symbol))
@@ -288,6 +296,16 @@ impl Tdma {
                 {
                     self.topology.answers.hear_question(cx, timing, from, slot);
                 }
+            }
+            // The floor's symbols stretch a batch, and many come from senders that this boat cannot hear.
+            &Message::Timing { frame_time, .. }
+                if cx.now < self.floor_until
+                    && self
+                        .member
+                        .as_ref()
+                        .is_some_and(|it| frame_time > it.timing.round.params.frame_time) =>
+            {
+                return;
             }
             Message::Backlog { sender, .. }
                 if *sender == cx.id && !self.witnesses.heeds_complaint(from, cx.neighbours.count()) =>
