@@ -9,7 +9,7 @@ Tried as a new user would, shore was fit for a pilot in harbour and not for a ni
 |---|---|---|
 | Shore's state machine emits notifications | Nothing is missed | The protocol grows, and its loop would stand next to a dead link |
 | Prometheus alone | No code | A finished rollout is an event, and not every operator has Prometheus |
-| **A thread for each route reads the status every 2 s** | It cannot delay the protocol. The audit log is durable already, so a cursor into it loses nothing to a restart | A boat's trouble that comes and goes while a try hangs is missed |
+| **A thread for each route reads the status every 2 s** | It cannot delay the protocol. The audit log is durable already, so a cursor into it loses nothing to a restart | A boat's trouble that came and went while a try hung was missed, [until it was mended](bugs/F7-trouble-while-a-try-hangs.md) |
 
 The webhook runs `curl`. An HTTP library would have put a TLS stack in the process that holds the rollout key, and on every boat. In the test, a recall reaches its boat while the
 webhook hangs with a limit of an hour, and is told after shore is killed.

@@ -11,15 +11,17 @@ mod route;
 mod triggers;
 
 use std::{
-    io, thread,
+    io,
+    sync::mpsc::{self, RecvTimeoutError},
+    thread,
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
 use anyhow::{Result, anyhow, ensure};
 use serde::{Deserialize, Serialize};
 
-use self::memory::Keeper;
 pub use self::route::{Route, Settings};
+use self::{memory::Keeper, triggers::Triggers};
 use crate::{config::Config, control::Client, status::StationStatus};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
@@ -88,22 +90,45 @@ pub fn unix_s() -> u64 {
 }
 
 fn serve(route: &Route, shore: &Client, keeper: &Keeper, started_s: u64) {
+    let look = |triggers: &mut Triggers| match shore.status() {
+        Ok(StationStatus { status, fleet: Some(fleet), .. }) => {
+            triggers.look(&fleet, &status.releases, Instant::now(), unix_s())
+        }
+        _ => Vec::new(),
+    };
     let mut memory = keeper.read(started_s);
     loop {
-        if let Ok(StationStatus { status, fleet: Some(fleet), .. }) = shore.status() {
-            memory.queue.extend(memory.triggers.look(&fleet, &status.releases, Instant::now(), unix_s()));
-        }
+        memory.queue.extend(look(&mut memory.triggers));
         keeper.save(&memory);
+        let mut found = Vec::new();
         let tried = memory.queue.try_next(Instant::now(), |notification| {
-            let (name, id, result) = (route.name, notification.id.as_str(), route.send(notification));
-            match &result {
-                Ok(()) => tracing::info!(event = "notified", route = name, id),
-                Err(reason) => tracing::warn!(event = "notify_failed", route = name, id, reason),
-            }
-            result.is_ok()
+            // A boat's trouble can come and go while a try hangs.
+            send(route, notification, || found.extend(look(&mut memory.triggers)))
         });
+        memory.queue.extend(found);
         if !tried {
             thread::sleep(LOOK_EVERY);
         }
     }
+}
+
+/// Returns whether it was delivered.
+fn send(route: &Route, notification: &Notification, mut meanwhile: impl FnMut() + Send) -> bool {
+    let (sending, ended) = mpsc::channel::<()>();
+    let result = thread::scope(|scope| {
+        // If no thread can be had, the notification must still go.
+        let _ = thread::Builder::new().spawn_scoped(scope, move || {
+            while ended.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Timeout) {
+                meanwhile();
+            }
+        });
+        let _sending = sending;
+        route.send(notification)
+    });
+    let (name, id) = (route.name, notification.id.as_str());
+    match &result {
+        Ok(()) => tracing::info!(event = "notified", route = name, id),
+        Err(reason) => tracing::warn!(event = "notify_failed", route = name, id, reason),
+    }
+    result.is_ok()
 }

@@ -4,6 +4,7 @@ use std::{
     net::TcpListener,
     process::Command,
     thread,
+    time::Duration,
 };
 
 use rustix::process::Signal;
@@ -289,4 +290,31 @@ fn publishing_does_not_end_the_count_of_boats_that_cannot_load() {
     harbour.wait_until("it is counted", || {
         http(&harbour, "shore", "GET /metrics", "", "").contains("\ndriftnet_fleet_refusing 1")
     });
+}
+
+#[test]
+fn trouble_that_comes_and_goes_while_a_try_hangs_is_told() {
+    let mut harbour = Harbour::new(&["auk"]);
+    let command =
+        "command = 'touch trying; while test -e hangs; do sleep 0.1; done; echo $DRIFTNET_KIND >> woken'";
+    harbour.configure("shore", &format!("[notify]\nlimit = '1h'\n{command}"));
+    harbour.configure("auk", "[detector]\nactivate = 'test ! -e broken'\nstop = 'true'");
+    fs::write(harbour.path("shore/hangs"), "").unwrap();
+    harbour.start_all();
+    harbour.release(2);
+    recall_at_sea(&harbour, 2);
+    harbour.wait_until("a try hangs", || harbour.path("shore/trying").exists());
+
+    harbour.release(3);
+    harbour.wait_running("auk", 3);
+    fs::write(harbour.path("auk/broken"), "").unwrap();
+    harbour.at_shore("rollback 3");
+    let has_no_model = || harbour.status("shore")["fleet"]["boats"][0]["no_model"] == true;
+    harbour.wait_until("shore knows that it is stopped", has_no_model);
+    // A route looks every two seconds.
+    thread::sleep(Duration::from_secs(6));
+    fs::remove_file(harbour.path("auk/broken")).unwrap();
+    harbour.wait_until("shore knows that it is well", || !has_no_model());
+    fs::remove_file(harbour.path("shore/hangs")).unwrap();
+    wait_woken(&harbour, "no_model");
 }
