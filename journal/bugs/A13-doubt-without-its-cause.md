@@ -13,12 +13,19 @@ neighbours or fewer. The boat asks again before the swap, and waits there for wh
 **Cost.** Once a fleet has had a rollback, those hellos are about 90 bytes longer, and 180 after a second: at most 360 bits a second for each station.
 No format changed.
 
-**What is left.** The wait must end, or a liar could hold a boat for ever. So a boat whose every such hello is lost still goes ahead, as does one that needs
-an older rollback than those four. It has then not seen the rollback, and reverts when it does.
+**Later.** That doubled what two boats that agree spend, so such a pair sent only the newest rollback, which was [W1](W1-a-pair-tells-of-no-older-rollback.md). And an independent check showed that
+with four newer rollbacks, the boat went ahead.
 
-**Later.** That doubled what two boats that agree spend, and `comparing_costs_what_is_lacking_of_the_window` failed: 75,709 bytes against 40,000. A station with one to four neighbours, all
-heard to agree, now sends only the newest rollback, in every third hello. A boat that it cannot hear then has one or two chances in its 20 s, and none at an older rollback.
+**Second fix.** `sync/unasked_rollbacks.rs` fills those hellos as far as the hellos' share of the air allows: the newest 14, and one of the next three in turn. `or_one_that_is_older_than_the_newest_four` now passes.
 
-**An independent check** confirmed what is left: with four newer rollbacks, the boat goes ahead. `or_one_that_is_older_than_the_newest_four` shows that, and is expected to fail.
+**Its cost.** With 15 rollbacks, a lone station's hellos take 0.13% of the air at 2 Mbps, where they took 0.03%. In a crowd or a schedule nothing changes. No format changed.
 
-A check of the later change found that the newest rollback still arrives in time if no hello is lost. That an older one does not is [W1](W1-a-pair-tells-of-no-older-rollback.md).
+**What is left.** A boat whose every such hello is lost still goes ahead, as does one that needs an older rollback than they carry. It has then not seen the rollback, and reverts when it does.
+`or_one_that_is_older_than_a_frame_holds` is expected to fail.
+
+**Why no fix is whole.** The wait must end after 20 s, or a liar could hold a boat back for longer than is promised. So the boat needs proof by then, from a station that cannot know what it lacks.
+
+- A list or bitmap of the rolled-back versions is short, but is only a claim. A liar could make it of any version.
+- Each rollback's signature takes 64 bytes. Thirty of them every 12 s are 190 kB for a pair in ten minutes, where 40 kB are allowed.
+- One summary signed by shore would lift the limit on their number. It would be a second kind of rollback for every station to keep and for a rotation to void, and was not built.
+  Nor would it help where the hellos are lost, or are 30 s apart, as in a large crowd.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bench::{Bench, FLEET, fleet::Published, publish};
 use driftnet_node::{Hook, wire::*};
-use driftnet_release::BoatId;
+use driftnet_release::{BoatId, Epoch, Record, Rollback, Verified, Version};
 use driftnet_store::{CURRENT, Lane};
 
 /// It has built version 2, which is staged, and waits for a hold to end.
@@ -82,20 +82,37 @@ fn a_rollback_that_comes_meanwhile_ends_the_move() {
     assert!(boat.runs(&FLEET.factory));
 }
 
-#[test]
-#[should_panic(expected = "it went ahead")]
-fn or_one_that_is_older_than_the_newest_four() {
+/// Whether the boat runs version 2, when it loses half the hellos of a station that hears nobody.
+fn goes_ahead_beside_a_lone_station(newer_rollbacks: u32) -> bool {
     let ((mut boat, second), mut station) = (ready(), Bench::new());
     station.hear(&FLEET.rollback(&second.release));
-    for version in 3..=6 {
-        station.hear(&FLEET.rollback(&publish(version, &second).release));
+    for version in 3..3 + newer_rollbacks {
+        station.hear(&rollback(version));
     }
     station.pass(600);
     station.take_said();
     boat.receive(BoatId(3), Body::Messages(vec![Message::Hello(station.node.ledger().digest())]));
     boat.node.hold(boat.now, Duration::ZERO).unwrap();
     listen(&mut boat, &mut station, 30);
-    assert!(!boat.runs(&second), "it went ahead");
+    boat.runs(&second)
+}
+
+fn rollback(version: u32) -> Verified<Record> {
+    Rollback { version: Version(version), epoch: Epoch::FIRST }
+        .sign(&FLEET.rollout_key, &FLEET.trust)
+        .unwrap()
+}
+
+#[test]
+fn or_one_that_is_older_than_the_newest_four() {
+    assert!(!goes_ahead_beside_a_lone_station(4) && !goes_ahead_beside_a_lone_station(13));
+}
+
+/// A known bug: each rollback has a signature of its own, and a station cannot send them all every few seconds.
+#[test]
+#[should_panic(expected = "it went ahead")]
+fn or_one_that_is_older_than_a_frame_holds() {
+    assert!(!goes_ahead_beside_a_lone_station(20), "it went ahead");
 }
 
 /// Whether the boat runs version 2, though it loses no hello, when the station has a neighbour that agrees.
@@ -103,7 +120,7 @@ fn goes_ahead_beside_a_pair(newer_rollbacks: u32) -> bool {
     let ((mut boat, second), mut station) = (ready(), Bench::new());
     station.hear(&FLEET.rollback(&second.release));
     for version in 3..3 + newer_rollbacks {
-        station.hear(&FLEET.rollback(&publish(version, &second).release));
+        station.hear(&rollback(version));
     }
     station.pass(600);
     let hello = Body::Messages(vec![Message::Hello(station.node.ledger().digest())]);
@@ -128,7 +145,11 @@ fn a_station_whose_neighbour_agrees_still_tells_of_the_newest_rollback() {
 }
 
 #[test]
-#[should_panic(expected = "W1")]
 fn and_of_the_one_before_it() {
     assert!(!goes_ahead_beside_a_pair(1), "W1");
+}
+
+#[test]
+fn and_of_all_since_the_last_rollout_that_a_frame_holds() {
+    assert!(!goes_ahead_beside_a_pair(13));
 }

@@ -15,6 +15,7 @@ mod partials;
 mod reminders;
 mod replies;
 mod short_reminders;
+mod unasked_rollbacks;
 mod waking;
 
 use std::{cmp::Reverse, time::Duration};
@@ -29,6 +30,7 @@ use self::{
     reminders::Reminders,
     replies::Replies,
     short_reminders::ShortReminders,
+    unasked_rollbacks::UnaskedRollbacks,
     waking::Waking,
 };
 use crate::{
@@ -40,13 +42,8 @@ use crate::{
 
 /// Short enough that a passing boat is noticed within seconds. In a crowd the egress allows fewer.
 const HELLO_PERIOD: Duration = seconds(4);
-/// So a boat in doubt hears one before its 20 s are up.
-const HELLOS_TO_A_ROLLBACK: u8 = 3;
-/// With no more than these, every hello does, until all are heard to agree: this station may be the only one that
-/// such a boat hears.
+/// With no more neighbours than these, no share of the air holds a station's talk back.
 const FEW_NEIGHBOURS: usize = 4;
-/// As many as there is time for in those 20 s.
-const OLDER_ROLLBACKS: usize = 3;
 
 /// Trickle's settings. The shortest interval is a few radio latencies; a guess.
 const SHORTEST: Duration = millis(200);
@@ -94,8 +91,7 @@ pub(crate) struct Gossip {
     next_listed: usize,
     hello_at: Time,
     hello: Turn,
-    hellos: u8,
-    next_older: usize,
+    unasked: UnaskedRollbacks,
     pub waking: Waking,
 }
 
@@ -122,8 +118,7 @@ impl Gossip {
             next_listed: 0,
             hello_at: link.between(Duration::ZERO, HELLO_PERIOD),
             hello: Turn::default(),
-            hellos: 0,
-            next_older: 0,
+            unasked: UnaskedRollbacks::default(),
             waking: Waking::new(link.now),
         }
     }
@@ -323,7 +318,7 @@ impl Gossip {
             // After a revocation a greeting hides its frame from boats that slept, so half the hellos go bare.
             let bare = link.egress.sealer.keyring.generation() > Generation::FOUNDING && link.rng.bool();
             let mut messages: Vec<_> = [hello].into_iter().chain(greetings.filter(|_| !bare)).collect();
-            self.add_rollbacks(link, ledger, &mut messages);
+            self.unasked.add_to_hello(link, ledger, &mut messages);
             link.send(Class::Hello, None, &messages);
             self.hello_at = link.between(HELLO_PERIOD * 3 / 4, HELLO_PERIOD * 5 / 4);
         }
@@ -331,30 +326,6 @@ impl Gossip {
         self.amendments.poll(link, Class::Want, &self.partials);
         self.fetches.poll(link, Class::Want, &self.partials);
         self.replies.poll(link, ledger, wait);
-    }
-
-    /// A boat may never hear that a neighbour's records differ: a link can work one way, and a thief with a signing key
-    /// can make two digests alike. So some hellos carry the newest rollback regardless, and an older one in turn.
-    fn add_rollbacks(&mut self, link: &Link, ledger: &Ledger, hello: &mut Vec<Message>) {
-        self.hellos = (self.hellos + 1) % HELLOS_TO_A_ROLLBACK;
-        let count = link.neighbours.count();
-        // A few boats that agree may sail together for weeks, and no share of the air holds their hellos back.
-        let is_level = (1..=FEW_NEIGHBOURS).contains(&count)
-            && link.neighbours.iter().all(|(_, it)| Digest(it.digest) == ledger.digest());
-        if self.hellos > 0 && (is_level || count > FEW_NEIGHBOURS) {
-            return;
-        }
-        let older = if is_level { 0 } else { OLDER_ROLLBACKS };
-        let versions: Vec<_> = ledger.rolled_back_versions().take(1 + older).collect();
-        self.next_older = if self.next_older + 1 < versions.len() { self.next_older + 1 } else { 1 };
-        let carried =
-            [0, self.next_older].into_iter().filter_map(|at| ledger.rollback_of(*versions.get(at)?));
-        for record in carried {
-            hello.push(replies::piece(ledger, record, 0));
-            if !wire::fits(hello) {
-                hello.pop();
-            }
-        }
     }
 
     /// In as few frames as it fits.
@@ -376,7 +347,7 @@ impl Gossip {
         let mut lists = vec![Message::Hello(ledger.digest())];
         lists.extend(chain::listing(link, ledger));
         lists.extend(missed_rollbacks::listing(ledger, installed));
-        lists.push(self.inventory(ledger));
+        lists.push(self.inventory(link, ledger));
         // A neighbour under a hidden sender's burst hears few frames, so one must be enough to stop that sender.
         lists.extend(ledger.newest_rollback().map(|record| replies::piece(ledger, record, 0)));
         if !wire::fits(&lists) {
@@ -392,13 +363,20 @@ impl Gossip {
         }
     }
 
-    fn inventory(&mut self, ledger: &Ledger) -> Message {
+    fn inventory(&mut self, link: &Link, ledger: &Ledger) -> Message {
+        let listed = if is_level(link, ledger) { OLDER_LISTED / 8 } else { OLDER_LISTED };
         let records = newest_first(ledger);
         let (newest, older) = records.split_at(records.len().min(NEWEST_LISTED));
-        let turn = older.iter().cycle().skip(self.next_listed).take(OLDER_LISTED.min(older.len()));
-        self.next_listed = (self.next_listed + OLDER_LISTED) % older.len().max(1);
+        let turn = older.iter().cycle().skip(self.next_listed).take(listed.min(older.len()));
+        self.next_listed = (self.next_listed + listed) % older.len().max(1);
         Message::Inventory(newest.iter().chain(turn).map(|record| record.id.into()).collect())
     }
+}
+
+/// Whether this is one of a few stations that all agree. They may sail together for weeks, and so say less.
+fn is_level(link: &Link, ledger: &Ledger) -> bool {
+    (1..=FEW_NEIGHBOURS).contains(&link.neighbours.count())
+        && link.neighbours.iter().all(|(_, it)| Digest(it.digest) == ledger.digest())
 }
 
 /// The records that are compared, but for the amendments.
