@@ -62,7 +62,6 @@ fn two_boots_that_are_first_heard_in_the_wrong_order_are_put_right_by_the_poll()
 }
 
 #[test]
-#[should_panic(expected = "X2")]
 fn a_late_report_does_not_replace_a_newer_one_even_until_the_poll() {
     let mut shore = ShoreAlone::new();
     shore.hear([], |_| {});
@@ -72,6 +71,61 @@ fn a_late_report_does_not_replace_a_newer_one_even_until_the_poll() {
     shore.deliver(newer);
     shore.deliver(late);
     assert_eq!(shown(&shore, 7), Some(Version::FACTORY), "X2");
+}
+
+/// A boat that has just started has heard no list, or an old one from a neighbour.
+#[test]
+fn nor_does_one_that_names_a_later_list_than_the_newer() {
+    for shore_restarts in [false, true] {
+        let mut shore = ShoreAlone::new();
+        shore.hear([], |_| {});
+        let newer = written(&mut shore, 2, Version::FACTORY);
+        shore.wait(120);
+        let late = written(&mut shore, 1, NEW);
+        shore_restarts.then(|| shore.restart());
+        shore.deliver(newer);
+        shore.deliver(late);
+        assert_eq!(shown(&shore, 7), Some(Version::FACTORY), "{shore_restarts}");
+    }
+}
+
+/// What a shore that lacks the rollout key shows of two starts, of which the newer runs the factory version.
+fn shown_with_no_lists(is_in_order: bool) -> Option<Version> {
+    let mut shore = ShoreAlone::new();
+    shore.restart_without_its_key();
+    let mut reports = [written(&mut shore, 1, NEW), written(&mut shore, 2, Version::FACTORY)];
+    (!is_in_order).then(|| reports.reverse());
+    reports.into_iter().for_each(|report| shore.deliver(report));
+    shown(&shore, 7)
+}
+
+#[test]
+fn a_shore_that_signs_no_lists_still_follows_a_restart() {
+    assert_eq!(shown_with_no_lists(true), Some(Version::FACTORY));
+}
+
+#[test]
+#[should_panic(expected = "X2")]
+fn and_is_not_misled_by_a_late_report() {
+    assert_eq!(shown_with_no_lists(false), Some(Version::FACTORY), "X2");
+}
+
+/// There are too many to poll.
+#[test]
+fn a_boat_whose_starts_cannot_be_put_in_order_is_awaited_until_it_reports_again() {
+    let mut shore = ShoreAlone::new();
+    shore.hear([], |_| {});
+    for boot in [1, 2] {
+        for boat in 1..=BOATS {
+            let report = Report { boot, ..shore.report(boat) };
+            shore.deliver(report.sign(&key(boat), &FLEET.trust));
+        }
+    }
+    shore.wait(120);
+    assert_eq!(shore.missing_list.awaited.len(), usize::from(BOATS));
+    shore.hear(1..=BOATS, |report| (report.boot, report.state.running) = (2, Some(NEW)));
+    shore.wait(11);
+    assert!(shore.missing_list.awaited.is_empty() && shown(&shore, BOATS) == Some(NEW));
 }
 
 /// The last boat takes the place on the tour that would be drawn, if the lots came from the manifest's name alone.

@@ -79,7 +79,9 @@ impl Shore {
             return false;
         }
         self.look_at = self.now + LOOK_EVERY;
-        if self.stands_by() {
+        let stands_by = self.stands_by();
+        self.reports.signs_lists = !stands_by && self.credentials.key(self.node.ledger()).is_ok();
+        if stands_by {
             (self.trial, self.other_trials) = (None, Vec::new());
             self.repeat_missing_list();
         } else {

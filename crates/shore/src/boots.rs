@@ -49,11 +49,11 @@ impl Boots {
         true
     }
 
-    /// Whether a report of boot `id`, which names that list, was written after all that was heard of the `other` boot.
-    /// Under one list, only a boot that is new to shore is taken for the later. Its poll corrects that if it is wrong.
-    pub fn is_later(&self, id: u16, named: u32, other: u16) -> bool {
-        let Some(other) = self.0.iter().find(|boot| boot.id == other && other != id) else { return true };
-        named > other.ran_until || named == other.ran_until && self.is_successor(id)
+    /// Whether a report of boot `id`, which names that list, was written once its rivals had begun: the boot that is
+    /// `shown`, and any other that has named as late a list. The order in which boots are heard says nothing.
+    pub fn is_latest(&self, id: u16, named: u32, shown: u16) -> bool {
+        let is_rival = |boot: &&Boot| boot.id != id && (boot.id == shown || boot.ran_until >= named);
+        self.0.iter().filter(is_rival).all(|rival| named > rival.began_by && named >= rival.ran_until)
     }
 
     /// Whether this boot has not been heard before, and some other has.

@@ -99,6 +99,7 @@ fn draw_up(roster: &Roster, stages: &[&Stage], reports: &ReportTable, now: Time)
     let is_awaited = |&boat: &BoatId| {
         let Some(report) = reports.current(boat) else { return true };
         reports.heard(boat, now) != Heard::Lately
+            || reports.is_contested(boat)
             || stage
                 .is_some_and(|stage| stage.includes(boat) && !stage.is_soaked(&report.state, &report.health))
     };

@@ -32,6 +32,8 @@ pub struct ReportTable {
     boot: u32,
     /// The number of the latest missing-report list that shore has signed.
     missing_list: u32,
+    /// It does not without the rollout key, or while it stands by.
+    pub(crate) signs_lists: bool,
     rows: BTreeMap<BoatId, Row>,
 }
 
@@ -39,6 +41,8 @@ struct Row {
     report: Verified<Report>,
     heard_at: Time,
     boots: Boots,
+    /// Another boot's report has come since, which may be the newer or the older.
+    is_contested: bool,
     unhealthy_already: bool,
     restarts: Restarts,
     /// When the first came of an unbroken run of reports that name no model.
@@ -53,7 +57,7 @@ impl Row {
 
 impl ReportTable {
     pub fn new(boot: u32) -> Self {
-        Self { boot, missing_list: 0, rows: BTreeMap::new() }
+        Self { boot, missing_list: 0, signs_lists: true, rows: BTreeMap::new() }
     }
 
     pub fn boot(&self) -> u32 {
@@ -76,6 +80,7 @@ impl ReportTable {
             report: report.clone(),
             heard_at: now,
             boots: Boots::default(),
+            is_contested: false,
             unhealthy_already: false,
             restarts: Restarts::default(),
             unconfirmed_since: None,
@@ -84,16 +89,25 @@ impl ReportTable {
         // Only this shore's own missing-report lists date a report. A higher number is from before a rotation.
         let is_dated = report.stamp.shore_boot == self.boot && report.stamp.number <= self.missing_list;
         let named = if is_dated { report.stamp.number } else { 0 };
-        // Reports from before shore's start are put in order by the lists of the shore that ran then.
-        let is_stale = report.stamp.shore_boot != self.boot && report.stamp < row.report.stamp;
-        let is_latest = row.boots.is_later(report.boot, named, row.report.boot)
-            && !(is_stale && report.boot != row.report.boot);
         let restarted = row.boots.is_successor(report.boot);
-        // An old boot's report that comes late, or is replayed, serves only the search for clones.
-        if !row.boots.enter(now, &report, named, self.missing_list) || !is_latest {
+        let is_latest = match self.signs_lists {
+            true => row.boots.is_latest(report.boot, named, row.report.boot),
+            // It would wait for proof in vain, and so must guess.
+            false if report.boot == row.report.boot => true,
+            false => report.stamp > row.report.stamp || restarted && report.stamp == row.report.stamp,
+        };
+        if !row.boots.enter(now, &report, named, self.missing_list) {
             return;
         }
-        row.restarts.note(now, &report.state, &report.health, restarted);
+        // Whichever of two boots came first, there was a restart between them.
+        if is_latest || restarted && report.state.running.is_none_or(|it| Some(it) == row.restarts.version())
+        {
+            row.restarts.note(now, &report.state, &report.health, restarted);
+        }
+        row.is_contested = !is_latest;
+        if row.is_contested {
+            return;
+        }
         row.unhealthy_already = report.is_unhealthy() && (row.unhealthy_already || !staged);
         row.unconfirmed_since =
             row.unconfirmed_since.or(Some(now)).filter(|_| report.state.running.is_none());
@@ -112,6 +126,11 @@ impl ReportTable {
     /// Whether it has been unhealthy since before any stage included it.
     pub fn was_unhealthy_already(&self, boat: BoatId) -> bool {
         self.rows.get(&boat).is_some_and(|row| row.unhealthy_already)
+    }
+
+    /// Whether only a new report from the boat can show that its row is the latest.
+    pub(crate) fn is_contested(&self, boat: BoatId) -> bool {
+        self.rows.get(&boat).is_some_and(|row| row.is_contested)
     }
 
     /// The boats of which two are running.

@@ -28,11 +28,13 @@ pub const NEW: Version = Version(2);
 pub static FLEET: LazyLock<Fleet> = LazyLock::new(|| Fleet::new(one_file(&noise(0, 2000))));
 pub static RELEASE: LazyLock<Published> =
     LazyLock::new(|| FLEET.publish(&FLEET.factory, one_file(&noise(1, 2000))));
-static SHORE: LazyLock<Credentials> = LazyLock::new(|| {
+static SHORE: LazyLock<Credentials> = LazyLock::new(|| credentials(vec![FLEET.rollout_key.clone()]));
+
+fn credentials(keys: Vec<Secret<role::Rollout>>) -> Credentials {
     let member = |boat| Member { id: BoatId(boat), name: format!("boat{boat}"), key: key(boat).public() };
     let roster = Roster { boats: (1..=BOATS).map(member).collect() }.sign(&FLEET.root, &FLEET.trust);
-    Credentials::new(vec![FLEET.rollout_key.clone()], Roster::verify(&roster, &FLEET.trust).unwrap())
-});
+    Credentials::new(keys, Roster::verify(&roster, &FLEET.trust).unwrap())
+}
 
 pub fn key(boat: u16) -> Secret<role::Boat> {
     Secret::from_seed(Hash::of(&boat.to_le_bytes()).0)
@@ -71,7 +73,7 @@ impl ShoreAlone {
     pub fn new() -> Self {
         let disk = Arc::new(MemoryDisk::new(Arc::default(), 100_000_000));
         Store::provision(&*disk, &FLEET.trust, &FLEET.factory.model).unwrap();
-        let (node, store) = start(&disk, Duration::ZERO);
+        let (node, store) = start(&disk, Duration::ZERO, SHORE.clone());
         let (cohorts, missing_list, reports, answers, now, serial) = Default::default();
         let mut station = Self {
             node,
@@ -96,7 +98,15 @@ impl ShoreAlone {
     }
 
     pub fn restart(&mut self) {
-        (self.node, self.store) = start(&self.disk, self.now);
+        self.restart_as(SHORE.clone());
+    }
+
+    pub fn restart_without_its_key(&mut self) {
+        self.restart_as(credentials(Vec::new()));
+    }
+
+    fn restart_as(&mut self, credentials: Credentials) {
+        (self.node, self.store) = start(&self.disk, self.now, credentials);
         self.answers.clear();
         self.jobs.clear();
         self.tick();
@@ -298,7 +308,7 @@ fn saves_a_stage(job: &Job) -> bool {
     entries.any(|entry| matches!(entry.action, AuditAction::Staged { .. }))
 }
 
-fn start(disk: &Arc<MemoryDisk>, now: Duration) -> (Station, Store) {
+fn start(disk: &Arc<MemoryDisk>, now: Duration, credentials: Credentials) -> (Station, Store) {
     let (store, contents) = Store::open(disk.clone(), Arc::new(Direct)).unwrap();
     let settings = Settings {
         strategy: driftnet_node::transfer::Config::default().build(driftnet_node::RadioKind::Links).unwrap(),
@@ -315,5 +325,5 @@ fn start(disk: &Arc<MemoryDisk>, now: Duration) -> (Station, Store) {
         },
         seed: now.as_secs() + 1000 * driftnet_lab::seed::shift(),
     };
-    (Station::new(settings, Some(SHORE.clone()), contents, Time(0) + now, 0), store)
+    (Station::new(settings, Some(credentials), contents, Time(0) + now, 0), store)
 }
