@@ -10,9 +10,12 @@
 
 **Cost.** A neighbourhood that spans three distances from shore has up to three times as many repeats, for six seconds.
 
-**What is left.** A liar that also claims its neighbour's distance, and repeats the rollback itself, is still believed. The [short reminders](D2-a-rollback-put-off.md) bound that.
-
 **Not chosen.** Speaking until others are heard: 900 boats would begin together, and hear nothing but collisions.
 
-**An independent check** played the liar's case at 30% loss on eight new seeds. It held, at 2.3 s or less. What is left takes a liar only ten repeats:
-`nor_a_made_up_crowd_at_the_same_distance_whose_liar_repeats_it` is expected to fail.
+**An independent check** played the liar's case at 30% loss on eight new seeds. It held, at 2.3 s or less. But a liar that also claimed its neighbour's distance needed only ten repeats to pass for a crowd.
+
+**Second fix.** A crowd must go on being heard: one repeat for each period, which is a fifth of what a true one makes. `nor_a_made_up_crowd_at_the_same_distance_whose_liar_repeats_it` now passes.
+The liar's first case takes 1.6 s at worst on twelve seeds. The first fix also caused [X1](X1-a-whole-crowd-repeats-a-rollback.md).
+
+**What is left.** A liar that repeats the rollback twenty times a second is still believed, and the [short reminders](D2-a-rollback-put-off.md) bound that at about 10 s. `nor_one_whose_liar_repeats_it_twenty_times_a_second` is expected to fail.
+No rule about unsigned frames can end it: a liar can send all that a true crowd would, and 900 boats that each repeated it eight times would fill the air.

@@ -1,13 +1,16 @@
-# X1: a whole crowd repeats a rollback, and breaks the cap
+# X1: a whole crowd repeated a rollback, and broke the cap
 
-**How it shows.** In the swarm's story 61000344, 296 boats lie behind one relay, on a channel with a cap of 0.5. A rollback fills the air with over 6,000 frames a second,
-and a radio is 63% busy. Every boat that is on hears the rollback in time. On 24 other seeds of that story the busiest radio was over 20% on six, and over the cap on one.
-Before the fixes it was never over 12%.
+**How it showed.** In the swarm's story 61000344, 296 boats lie behind one relay, on a channel with a cap of 0.5. A rollback filled the air with over 6,000 frames a second,
+and a radio was 63% busy. On 24 other seeds of that story the busiest radio was over 20% on six, and over the cap on one.
 
-**Cause.** The fix of [D13](D13-a-rollback-in-a-crowd.md) draws the lot among the neighbours that are as far from shore as the boat is. Here each of the 296 counts none, so each speaks
-every time, and at the shortest period, for six seconds. On a seed that keeps the cap, each counts about 290. A neighbour's distance is unknown until it has said it,
-which is the likely reason, but that was not traced.
+**Cause.** The fix of [D13](D13-a-rollback-in-a-crowd.md) drew the lot among the neighbours that are as far from shore as the boat is. Hellos are rare in a schedule, and each boat's table had no distance for 294 of its 295 neighbours.
+So each counted no rival, and spoke every time. The repeats also took no account of the radio's rate.
 
-**Still open.** No fix has been tried. One would be to count a neighbour whose distance is unknown as a rival too.
+**Fix.** Every neighbour is a rival unless it has said that it is nearer or further out. On a slow radio the period grows, so that repeats take half of the air at most, or of what a cap allows.
 
-**Test.** `verify/known-bugs/cases/swarm/X1-61000344.toml` is expected to fail.
+**Test.** `nor_does_one_of_a_crowd_that_has_yet_to_say_how_far_out_it_is`. On that story's seed and five others, the busiest radio is now 8 to 9% busy. With 903 boats under a cap of 0.2 it is 9%.
+
+**Cost.** Until a crowd has said how far out it is, its only relay cannot know that it is that, and draws lots with the rest, as it did before D13's fix. Both of D13's cases still hold.
+
+**What is left** belongs to [Y2](Y2-a-crowd-on-a-slow-channel-breaks-the-cap.md). Each boat also pushes a new rollback for 3 s whatever its crowd, since nothing that a neighbour says may put that off. With 123 boats at 100 kbps under 0.2, a radio
+is then 29% busy, where it was 70%.

@@ -86,6 +86,11 @@ impl Neighbours {
         self.iter().filter(|(_, neighbour)| neighbour.hops == self.hops).count()
     }
 
+    /// How many have said that they are nearer to shore or further out. Of the rest, any may be abreast.
+    pub fn known_not_abreast(&self) -> usize {
+        self.iter().filter(|(_, neighbour)| ![self.hops, UNREACHABLE].contains(&neighbour.hops)).count()
+    }
+
     pub fn is_nearer(&self, boat: BoatId) -> bool {
         self.get(boat).is_some_and(|neighbour| neighbour.hops < self.hops)
     }

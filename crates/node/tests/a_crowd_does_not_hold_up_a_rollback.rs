@@ -32,6 +32,12 @@ fn one_of_a_true_crowd_hardly_repeats_it() {
     assert!(repeats(2, 600) <= 5);
 }
 
+/// In a schedule a crowd's hellos are rare, so most may last have said that they knew no way to shore.
+#[test]
+fn nor_does_one_of_a_crowd_that_has_yet_to_say_how_far_out_it_is() {
+    assert!(repeats(64, 600) <= 5 && repeats(64, 0) >= 8);
+}
+
 #[test]
 fn a_crowd_that_is_never_heard_to_repeat_it_is_not_relied_on() {
     assert!(repeats(2, 0) >= 8);
@@ -42,9 +48,14 @@ fn nor_is_a_crowd_by_its_only_relay() {
     assert!(repeats(1, 600) >= 100 && repeats(3, 600) >= 100);
 }
 
-/// A known bug: names and distances are not signed, and ten repeats pass for a crowd's.
 #[test]
-#[should_panic(expected = "held up")]
 fn nor_a_made_up_crowd_at_the_same_distance_whose_liar_repeats_it() {
     assert!(repeats(2, 10) >= 8, "it was held up");
+}
+
+/// A known bug: names and distances are not signed, so this is all that a boat hears of a true crowd.
+#[test]
+#[should_panic(expected = "held up")]
+fn nor_one_whose_liar_repeats_it_twenty_times_a_second() {
+    assert!(repeats(2, 120) >= 8, "it was held up");
 }

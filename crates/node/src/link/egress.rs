@@ -132,7 +132,7 @@ impl Egress {
     pub fn clear_the_way_for(&mut self, now: Time, rollback: Message) {
         self.paced.allow_haste();
         if self.radio.kind == RadioKind::Channel {
-            self.rollback = Some(Rollback::new(now, &mut self.rng, rollback));
+            self.rollback = Some(Rollback::new(now, &mut self.rng, &self.radio, rollback));
         }
     }
 
@@ -163,8 +163,8 @@ impl Egress {
         if let Some(mut rollback) = self.rollback.take_if(|rollback| now >= rollback.deadline()) {
             let next_slot = self.next_slot(now, true);
             // A crowd cannot speak for its only relay, which is nearer to shore or further out.
-            let rivals = self.crowd.saturating_sub(neighbours.count()) + neighbours.abreast();
-            if rollback.poll(now, &mut self.rng, rivals, self.radio.slowdown(), next_slot) {
+            let rivals = self.crowd.saturating_sub(neighbours.known_not_abreast());
+            if rollback.poll(now, &mut self.rng, rivals, next_slot) {
                 self.send(now, Class::Rollback, None, std::slice::from_ref(&rollback.message));
             }
             self.rollback = Some(rollback).filter(|rollback| now < rollback.ends_at);

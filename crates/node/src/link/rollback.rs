@@ -6,9 +6,9 @@
 
 use std::time::Duration;
 
-use driftnet_base::{Rng, Time, crowd, millis, seconds};
+use driftnet_base::{Radio, Rng, Time, crowd, millis, seconds};
 
-use crate::wire::Message;
+use crate::wire::{self, Message};
 
 /// Long enough for two control slots.
 const QUIET_PERIOD: Duration = seconds(3);
@@ -16,9 +16,10 @@ const REPEATED_FOR: Duration = seconds(6);
 /// A neighbourhood repeats it about this many times in each control slot, and in each period.
 const SPEAKERS: f64 = 5.0;
 const PERIOD: Duration = millis(50);
-/// A true crowd repeats it five times as often as this in so many periods. Otherwise its names may be made up, so a boat
-/// then believes in only a few rivals, and speaks in every control slot.
-const PROOF_OF_A_CROWD: u32 = 10;
+/// On a slow radio the period is longer, so that its repeats take no more of the air than this.
+const MOST_AIR: f64 = 0.5;
+/// After so many periods, a crowd that has not been heard to repeat it once for each may be made up. A boat then believes
+/// in only a few rivals, and speaks in every control slot.
 const PERIODS_TO_PROVE: f64 = 10.0;
 const UNPROVEN_RIVALS: usize = 25;
 
@@ -26,6 +27,7 @@ pub(super) struct Rollback {
     pub message: Message,
     pub quiet_until: Time,
     pub ends_at: Time,
+    period: Duration,
     repeat_at: Time,
     slot_at: Time,
     began_at: Time,
@@ -33,12 +35,14 @@ pub(super) struct Rollback {
 }
 
 impl Rollback {
-    pub fn new(now: Time, rng: &mut Rng, message: Message) -> Self {
+    pub fn new(now: Time, rng: &mut Rng, radio: &Radio, message: Message) -> Self {
+        let airtime = radio.airtime(wire::size(std::slice::from_ref(&message)));
         let repeat_at = now.between(rng, Duration::ZERO, PERIOD / 2);
         Self {
             message,
             quiet_until: now + QUIET_PERIOD,
             ends_at: now + REPEATED_FOR,
+            period: PERIOD.mul_f64(radio.slowdown()).max(airtime.mul_f64(SPEAKERS / MOST_AIR)),
             repeat_at,
             slot_at: now,
             began_at: now,
@@ -54,16 +58,15 @@ impl Rollback {
         self.overheard = self.overheard.saturating_add((*message == self.message).into());
     }
 
-    /// Whether to send it now. `rivals` could do so in this boat's place. `next_slot` is `now` if none is known, and
-    /// `slowdown` is the cap's.
-    pub fn poll(&mut self, now: Time, rng: &mut Rng, rivals: usize, slowdown: f64, next_slot: Time) -> bool {
-        let is_disproven = self.overheard < PROOF_OF_A_CROWD
-            && now - self.began_at > PERIOD.mul_f64(PERIODS_TO_PROVE * slowdown);
+    /// Whether to send it now. `rivals` could do so in this boat's place. `next_slot` is `now` if none is known.
+    pub fn poll(&mut self, now: Time, rng: &mut Rng, rivals: usize, next_slot: Time) -> bool {
+        let periods = (now - self.began_at).div_duration_f64(self.period);
+        let is_disproven = periods > PERIODS_TO_PROVE && f64::from(self.overheard) < periods;
         let crowd = if is_disproven { rivals.min(UNPROVEN_RIVALS) } else { rivals };
         let is_in_a_slot = now >= self.slot_at && next_slot > now;
         let is_due = now >= self.repeat_at;
         if is_due {
-            let period = PERIOD.mul_f64(slowdown / crowd::share(SPEAKERS, crowd).max(1.0));
+            let period = self.period.div_f64(crowd::share(SPEAKERS, crowd).max(1.0));
             self.repeat_at = now.between(rng, period / 2, period * 3 / 2);
         }
         if now >= self.slot_at {
