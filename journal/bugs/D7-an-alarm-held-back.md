@@ -11,7 +11,13 @@ three minutes, so a true crowd's air stays bounded. A boat floods nothing withou
 
 **Cost.** In a true crowd of 900, a flooded alarm can take a quarter of the air until shore's next list ends it, and for about 50 s at most. In the long run it is under 2%. Lists that differ for long take up to 2.5% more.
 
-**What is left.** Flooded reports that are no alarm still wait for the stretched share, up to three minutes a hop. `nor_a_report_that_is_no_alarm` is expected to fail.
+**Second fix.** Flooded reports that were no alarm still waited for the stretched share, up to three minutes a hop. A boat's first in ten minutes is now hurried too, from savings of their own, so that they use up none of the alarms'.
+Such a frame has 400 bytes, and waits while the boat is downloading. The tests are `nor_a_report_that_is_no_alarm` and `routine_reports_use_up_no_frame_that_is_saved_for_alarms`.
+
+**Its cost.** By reckoning, flooded routine reports can take up to a quarter of the air of a true crowd of 900, for about 50 s, and under 1% more in the long run. A cap slows them in proportion.
+
+**What is left.** The savings carry about a dozen reports. If dozens must be flooded at once, the rest wait for the stretched share. `nor_are_dozens_of_reports_held_back` is expected to fail.
+A boat cannot tell made-up names from a true crowd, and 900 boats that each sent a full frame every 6 s would take 85% of the air.
 
 **Not chosen.** Charging the pool only for what verifies: a liar can replay a true list.
 

@@ -91,25 +91,34 @@ fn only_a_later_missing_list_from_shore_stops_a_flooded_report() {
     }
 }
 
-/// How often the report has been repeated after 10.5 s and after 40. The liar keeps the flood's pool empty with a true
-/// list, and its names stretch the boat's equal part to minutes.
-fn repeats_in_a_made_up_crowd(kind: RadioKind, report: &Message) -> [usize; 2] {
-    let list = missing_list(1, &[HONEST], &FLEET.rollout_key);
-    let (mut bench, mut sent) = (Bench::on(kind), [0; 2]);
-    for tenth in 0..1000 {
+/// The liar keeps the flood's pool empty with a true list, and its names stretch the boat's equal part to minutes. The
+/// boat hears each report at its tenth of a second. Returns what it says, and in which.
+fn said_in_a_made_up_crowd(kind: RadioKind, reports: &[(u16, Message)], tenths: u16) -> Vec<(u16, Message)> {
+    let list = missing_list(1, &Vec::from_iter(HONEST..100), &FLEET.rollout_key);
+    let (mut bench, mut said) = (Bench::on(kind), Vec::new());
+    for tenth in 0..tenths {
         for name in (tenth % 100..1000).step_by(100) {
             let hello = Message::Hello(bench.node.ledger().digest());
             let advert = Message::GradientAdvert(GradientAdvert { hops: 1, missing_list: 0 });
             bench.receive(BoatId(100 + name), Body::Messages(vec![hello, advert, list.clone()]));
         }
-        if tenth == 600 {
+        for (_, report) in reports.iter().filter(|(at, _)| *at == tenth) {
             bench.receive(BoatId(2), Body::Messages(vec![report.clone()]));
         }
         bench.wait(0.1);
-        let repeats = bench.take_said().iter().filter(|&said| said == report).count();
-        sent = [sent[0] + if tenth <= 705 { repeats } else { 0 }, sent[1] + repeats];
+        said.extend(bench.take_said().into_iter().map(|message| (tenth, message)));
     }
-    sent
+    said
+}
+
+/// How often the report has been repeated after 10.5 s and after 40.
+fn repeats_in_a_made_up_crowd(kind: RadioKind, report: &Message) -> [usize; 2] {
+    let said = said_in_a_made_up_crowd(kind, &[(600, report.clone())], 1000);
+    [705, 1000].map(|by| said.iter().filter(|(at, it)| *at <= by && it == report).count())
+}
+
+fn forty_routine_reports() -> Vec<(u16, Message)> {
+    (10..50).map(|boat| (600, flooded_report(boat, boat, 1, 1))).collect()
 }
 
 #[test]
@@ -120,12 +129,26 @@ fn a_made_up_crowd_holds_back_no_alarm() {
     }
 }
 
-/// A known bug. Hurrying these too would use up, in a true crowd, the frames that are saved for alarms.
 #[test]
-#[should_panic(expected = "held back")]
 fn nor_a_report_that_is_no_alarm() {
     let [soon, later] = repeats_in_a_made_up_crowd(RadioKind::Links, &flooded_report(HONEST, HONEST, 1, 1));
     assert!(soon > 0 && later >= 3, "it was held back");
+}
+
+#[test]
+fn routine_reports_use_up_no_frame_that_is_saved_for_alarms() {
+    let reports = [forty_routine_reports(), vec![(1500, alarm(HONEST))]].concat();
+    let said = said_in_a_made_up_crowd(RadioKind::Channel, &reports, 1605);
+    assert!(said.iter().any(|(_, it)| *it == alarm(HONEST)));
+}
+
+/// A known bug: a true crowd that hurried them all would fill the air.
+#[test]
+#[should_panic(expected = "held back")]
+fn nor_are_dozens_of_reports_held_back() {
+    let reports = forty_routine_reports();
+    let said = said_in_a_made_up_crowd(RadioKind::Channel, &reports, 1800);
+    assert!(reports.iter().all(|(_, report)| said.iter().any(|(_, it)| it == report)), "some were held back");
 }
 
 /// A boat floods nothing until it has a list.

@@ -4,8 +4,8 @@
 //! - Only what is signed is passed on, and nothing unsigned can stop it: there is no route to lie about, and no
 //!   ack to fake. So one honest path is enough.
 //! - A neighbourhood spends a fixed share of its air on it at most, and none on reports while shore hears all.
-//! - Made-up names can stretch a boat's part of that share to minutes. So it saves up a few frames for alarms, and
-//!   a neighbour that lacks the list is sent it about once a minute at the least.
+//! - Made-up names can stretch a boat's part of that share to minutes. So it saves up a few frames for alarms, and as
+//!   many for other reports, and a neighbour that lacks the list is sent it about once a minute at the least.
 
 use std::time::Duration;
 
@@ -13,7 +13,10 @@ use bytes::Bytes;
 use driftnet_base::{Time, TokenBucket, crowd, seconds};
 use driftnet_release::{BoatId, Epoch, MissingList, Stamp, Trust, Verified};
 
-use super::{flooded_reports::FloodedReports, is_downloading, room};
+use super::{
+    flooded_reports::{FloodedReports, Lane},
+    is_downloading, room,
+};
 use crate::{
     link::{Class, Link, Turn, Wait},
     wire::{self, FloodedReport, Message},
@@ -26,7 +29,9 @@ const PROMPT: f64 = 4.0;
 /// A hurried alarm waits no longer than this for the share. The largest crowd then takes a quarter of the air, until
 /// shore's next list shows that it has heard, or the savings are gone.
 const HURRIED_WITHIN: Duration = seconds(10);
-/// In the long run, hurried frames take under 2% of that crowd's air.
+/// Room for the longest flooded report, or two short ones.
+const ROUTINE_ROOM: usize = 400;
+/// In the long run, each lane's frames take under 2% of that crowd's air.
 const HURRIED_APART: Duration = seconds(180);
 const HURRIED_SAVED: Duration = seconds(7 * 180);
 /// A list that is needed goes within the first of these, once the second has passed since the last. That is half of the
@@ -43,9 +48,7 @@ pub(crate) struct Flood {
     list_went_last: bool,
     reports: FloodedReports,
     turn: Turn,
-    /// When to send the hurried alarms, if the turn has not come by then.
-    hurry_at: Option<Time>,
-    savings: TokenBucket,
+    hurries: [Hurry; 2],
     /// When to send the list, if the turn has not come by then, and when that may next be planned from.
     list_at: Option<Time>,
     list_rests_until: Time,
@@ -53,8 +56,8 @@ pub(crate) struct Flood {
 
 impl Default for Flood {
     fn default() -> Self {
-        let (held, prompts, owes_list, list_went_last, reports, turn, hurry_at) = Default::default();
-        let savings = TokenBucket::new(HURRIED_SAVED);
+        let (held, prompts, owes_list, list_went_last, reports, turn) = Default::default();
+        let hurries = [Lane::Alarm, Lane::Routine].map(Hurry::new);
         Self {
             held,
             prompts,
@@ -62,8 +65,7 @@ impl Default for Flood {
             list_went_last,
             reports,
             turn,
-            hurry_at,
-            savings,
+            hurries,
             list_at: None,
             list_rests_until: Time(0),
         }
@@ -130,19 +132,17 @@ impl Flood {
                 self.turn = Turn::after(link.egress.spread(link.now, Class::Flood));
             }
             self.reports.add(link, flooded, report);
-            self.plan_to_hurry(link);
+            self.hurries.iter_mut().for_each(|hurry| hurry.plan(link, &self.reports));
         }
     }
 
     pub fn deadline(&self) -> Time {
         let turn = if self.is_quiet() { Time::NEVER } else { self.turn.deadline() };
-        [self.hurry_at, self.list_at].into_iter().flatten().fold(turn, Time::min)
+        self.hurries.iter().map(|hurry| hurry.at).chain([self.list_at]).flatten().fold(turn, Time::min)
     }
 
     pub fn poll(&mut self, link: &mut Link) {
-        if self.hurry_at.take_if(|at| link.now >= *at).is_some() {
-            self.hurry(link);
-        }
+        self.hurries.iter_mut().for_each(|hurry| hurry.poll(link, &mut self.reports));
         // A download, which no liar can feign, needs the air more.
         if self.list_at.take_if(|at| link.now >= *at).is_some() && !is_downloading(link) {
             self.send_list(link);
@@ -154,7 +154,7 @@ impl Flood {
         if self.list_went_last {
             self.send_list(link);
         } else {
-            let reports = self.reports.next(room(link), false).into_iter().map(Message::FloodedReport);
+            let reports = self.reports.next(room(link), None).into_iter().map(Message::FloodedReport);
             link.send(Class::Flood, None, &Vec::from_iter(reports));
         }
         self.turn = next_turn(link, link.now);
@@ -174,25 +174,6 @@ impl Flood {
         self.list_rests_until = link.now + link.radio.patience(LISTS_APART);
     }
 
-    fn plan_to_hurry(&mut self, link: &mut Link) {
-        if self.hurry_at.is_none() && self.reports.has_hurried() {
-            let within = link.radio.patience(HURRIED_WITHIN).min(HURRIED_WITHIN * 2);
-            let from = self.savings.ready_at().max(link.now);
-            self.hurry_at = Some(from.between(&mut link.rng, within / 5, within));
-        }
-    }
-
-    /// It waits for no control slot, since a liar can say where those are.
-    fn hurry(&mut self, link: &mut Link) {
-        let alarms =
-            Vec::from_iter(self.reports.next(room(link), true).into_iter().map(Message::FloodedReport));
-        if !alarms.is_empty() {
-            self.savings.overdraw(link.now, HURRIED_APART);
-            link.send(Class::Alarm, None, &alarms);
-        }
-        self.plan_to_hurry(link);
-    }
-
     fn is_quiet(&self) -> bool {
         !self.owes_list && self.reports.is_empty()
     }
@@ -204,6 +185,47 @@ impl Flood {
             let soon = if is_first { link.now } else { link.egress.spread(link.now, Class::Flood) };
             self.turn = next_turn(link, soon);
         }
+    }
+}
+
+/// Sends one lane's hurried reports, if the share has not let them go in time.
+struct Hurry {
+    lane: Lane,
+    at: Option<Time>,
+    savings: TokenBucket,
+}
+
+impl Hurry {
+    fn new(lane: Lane) -> Self {
+        Self { lane, at: None, savings: TokenBucket::new(HURRIED_SAVED) }
+    }
+
+    fn plan(&mut self, link: &mut Link, reports: &FloodedReports) {
+        if self.at.is_none() && reports.has_hurried(self.lane) {
+            let within = link.radio.patience(HURRIED_WITHIN);
+            let within = if self.lane == Lane::Alarm { within.min(HURRIED_WITHIN * 2) } else { within };
+            let from = self.savings.ready_at().max(link.now);
+            self.at = Some(from.between(&mut link.rng, within / 5, within));
+        }
+    }
+
+    /// It waits for no control slot, since a liar can say where those are.
+    fn poll(&mut self, link: &mut Link, reports: &mut FloodedReports) {
+        if self.at.take_if(|at| link.now >= *at).is_none() {
+            return;
+        }
+        let (class, room) = match self.lane {
+            Lane::Alarm => (Class::Alarm, room(link)),
+            // A download, which no liar can feign, needs the air more.
+            Lane::Routine if is_downloading(link) => (Class::Flood, 0),
+            Lane::Routine => (Class::Flood, ROUTINE_ROOM),
+        };
+        let due = Vec::from_iter(reports.next(room, Some(self.lane)).into_iter().map(Message::FloodedReport));
+        if !due.is_empty() {
+            self.savings.overdraw(link.now, HURRIED_APART);
+            link.send(class, None, &due);
+        }
+        self.plan(link, reports);
     }
 }
 

@@ -16,7 +16,7 @@ const REPEATS: u8 = 4;
 /// A flooded report may be overtaken by this many missing-report lists on its way: some minutes of them, at their
 /// fastest.
 const OVERTAKEN: u32 = 32;
-/// A captured boat can raise an alarm under every list, and must not use up the haste that others' need.
+/// A captured boat can flood a report under every list, and must not use up the haste that others' need.
 const HURRIED_EVERY: Duration = seconds(600);
 
 #[derive(Default)]
@@ -24,8 +24,15 @@ pub(super) struct FloodedReports {
     /// For each boat, the number of the missing-report list under which it last flooded a report.
     heard: BTreeMap<BoatId, u32>,
     waiting: BTreeMap<BoatId, Waiting>,
-    /// For each boat, when an alarm of its own last began to be hurried.
-    hurried_at: BTreeMap<BoatId, Time>,
+    /// For each boat, when a report of its own last began to be hurried in each lane.
+    hurried_at: BTreeMap<(BoatId, Lane), Time>,
+}
+
+/// Each has frames of its own saved up, so that routine reports cannot use up those of alarms.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Lane {
+    Routine,
+    Alarm,
 }
 
 struct Waiting {
@@ -33,7 +40,7 @@ struct Waiting {
     report: Verified<Report>,
     /// Times sent, then a random number. Neighbours that each go in their own order cover all the reports sooner.
     turn: (u8, u32),
-    is_hurried: bool,
+    hurried: Option<Lane>,
 }
 
 impl FloodedReports {
@@ -57,10 +64,12 @@ impl FloodedReports {
         self.heard.insert(report.boat, report.stamp.number);
         let turn = (0, link.rng.u32(..));
         self.hurried_at.retain(|_, at| link.now - *at < HURRIED_EVERY);
-        let is_first = report.is_unhealthy() && !self.hurried_at.contains_key(&report.boat);
-        self.hurried_at.extend(is_first.then_some((report.boat, link.now)));
-        let is_hurried = is_first || self.waiting.get(&report.boat).is_some_and(|old| old.is_hurried);
-        self.waiting.insert(report.boat, Waiting { flooded: flooded.clone(), report, turn, is_hurried });
+        let lane = if report.is_unhealthy() { Lane::Alarm } else { Lane::Routine };
+        let is_first = !self.hurried_at.contains_key(&(report.boat, lane));
+        self.hurried_at.extend(is_first.then_some(((report.boat, lane), link.now)));
+        let hurried =
+            is_first.then_some(lane).max(self.waiting.get(&report.boat).and_then(|old| old.hurried));
+        self.waiting.insert(report.boat, Waiting { flooded: flooded.clone(), report, turn, hurried });
     }
 
     pub fn follow(&mut self, list: &MissingList) {
@@ -72,15 +81,15 @@ impl FloodedReports {
         self.waiting.is_empty()
     }
 
-    /// Whether a boat's first alarm for a while is among them.
-    pub fn has_hurried(&self) -> bool {
-        self.waiting.values().any(|waiting| waiting.is_hurried)
+    /// Whether a boat's first of that kind for a while is among them.
+    pub fn has_hurried(&self, lane: Lane) -> bool {
+        self.waiting.values().any(|waiting| waiting.hurried == Some(lane))
     }
 
-    /// Those whose turn it is, as many as fit in `room` bytes.
-    pub fn next(&mut self, mut room: usize, only_hurried: bool) -> Vec<FloodedReport> {
+    /// Those whose turn it is, as many as fit in `room` bytes: of all, or of those hurried in one lane.
+    pub fn next(&mut self, mut room: usize, only: Option<Lane>) -> Vec<FloodedReport> {
         let mut queue: Vec<_> =
-            self.waiting.values_mut().filter(|it| it.is_hurried || !only_hurried).collect();
+            self.waiting.values_mut().filter(|it| only.is_none() || it.hurried == only).collect();
         queue.sort_by_key(|waiting| waiting.turn);
         let take = |waiting: &mut Waiting| {
             room = room.checked_sub(waiting.flooded.size())?;
