@@ -19,3 +19,22 @@ The independent checks left suspicions that came from reading the code, and were
 |---|---|
 | A second rollback ends the repeats of the first. | It does, and it does no harm. The second's repeats silence the senders, and the first is pushed and fetched in that quiet. Over nine hops amid a release, on 16 seeds, the last boat heard the first within 3.0 s, for 2.8 s with no second. |
 | With signed talk, a recording of shore's beacons is believed. | **Real,** and open: [U1](U1-a-replayed-schedule.md). |
+
+## Security: a search walks the whole chain for every route
+
+Real, and fixed with [D4](D4-a-thiefs-records.md). A chain is walked only as far as its deltas are here. `a_chain_of_staged_manifests_costs_no_more_than_as_many_that_are_apart` sends a route advert for each of 1,000 chained manifests.
+
+## Security: a withdrawn release keeps its stream's number
+
+Real, and fixed with [D4](D4-a-thiefs-records.md). The number is given up after ten minutes of no use. The test is `a_withdrawn_release_gives_its_stream_number_up`.
+
+## Security: a new station lacks the amendments
+
+Real. After a revocation, a boat from `enrol` and a shore from `new-shore` both started with no amendment. Until they met the fleet they believed retired keys, and sent under the founding frame key.
+Both commands now save the fleet folder's amendments in the new station's log. The test is `a_new_station_knows_the_amendments_that_were_made_before_it`.
+
+The cost is that starting such a station in the fleet spreads an amendment that nobody has imported yet, without `import`'s warning of a withdrawal. A new boat still learns its own enrolment, and with it the newest frame key, over the air.
+
+## Security: signed talk keeps a revoked boat's key
+
+Real, and fixed with [D8](D8-a-retired-roots-licences.md). The keys are forgotten at each amendment. The test is `a_revoked_boats_talk_is_not_believed`.

@@ -246,12 +246,25 @@ impl Fleet {
             Store::provision(&disk, self.trust(), &self.factory.store.model(self.trust().factory())?)?;
         }
         Lock::provide(&station.path().join(config::DATA))?;
+        self.hand_on_amendments(&station.path().join(config::DATA))?;
         let identity = station.path().join(config::IDENTITY);
         fs::create_dir(&identity)?;
         identity::write_frame_key(&identity, &self.frame_key)?;
         own(&identity)?;
         files::create(&station.path().join(config::FILE_NAME), config::STARTER.as_bytes(), files::PUBLIC)?;
         Ok(station)
+    }
+
+    /// Without them a new station would believe retired keys, and send under a frame key that a revoked boat has.
+    fn hand_on_amendments(&self, data: &Path) -> Result<()> {
+        let amendments: Vec<_> = self.ledger.amendments().into_iter().cloned().collect();
+        if amendments.is_empty() {
+            return Ok(());
+        }
+        let Done::SaveRecords(_, saved) = Data::open(data)?.store.run(Job::SaveRecords(amendments)) else {
+            unreachable!("a job is answered in kind")
+        };
+        saved.context("cannot save the amendments")
     }
 }
 

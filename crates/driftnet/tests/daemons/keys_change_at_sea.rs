@@ -111,6 +111,22 @@ fn a_stolen_shore_is_replaced() {
     harbour.wait_running("auk", 3);
 }
 
+/// Or it would believe retired keys until it met the fleet, and shore would send models under a key that a thief has.
+#[test]
+fn a_new_station_knows_the_amendments_that_were_made_before_it() {
+    let mut harbour = Harbour::new(&["auk", "brant"]);
+    harbour.ok("revoke brant --fleet fleet");
+    harbour.ok("enrol --fleet fleet --out . coot");
+    harbour.copy("brant/driftnet.toml", "coot/driftnet.toml");
+    fs::remove_dir_all(harbour.path("shore")).unwrap();
+    harbour.ok("new-shore --fleet fleet --out shore");
+    harbour.configure("shore", "");
+    for (station, amendments) in [("coot", 1), ("shore", 2)] {
+        harbour.start(station);
+        assert_eq!(harbour.status(station)["amendments"], amendments, "{station}");
+    }
+}
+
 #[test]
 fn a_boat_that_missed_a_rotation_says_how_to_make_it_take_the_new_key() {
     let harbour = Harbour::running(&["auk"]);
