@@ -6,4 +6,19 @@ It is in proportion to the crowd, and ends soon after the liar stops.
 
 **Cause.** [Short reminders](D2-a-rollback-put-off.md) are paced by the frame, whatever their length.
 
-**Still open.** Pacing them by their bytes, or shortening them, would let the same liar put off the one rollback that a boat needs, which is worse. `naming_rolled_back_versions_draws_little_from_a_crowd_of_900` is expected to fail.
+**Still open.** `naming_rolled_back_versions_draws_little_from_a_crowd_of_900` is expected to fail.
+
+**Tried.** Short reminders of 460 bytes at most, among more than 100 neighbours. That passes the test, which 560 bytes do not. But it brings [D2](D2-a-rollback-put-off.md) back. Two boats shared 40 rollbacks, and one lacked an older one,
+of a version that it ran. A liar named all 41, made up names and records, and feigned agreement. These are the times until the boat had it, on twelve seeds:
+
+| | Median | Worst | Under a cap of 0.2: median | Worst |
+|---|---|---|---|---|
+| As it is | 20 s | 136 s | 117 s | 377 s |
+| Shortened | 118 s | 286 s | 960 s | over 1,620 s |
+
+The threat model gives about two minutes, or nine under that cap. A rolled-back model that runs on is worse than lost air, so the change was dropped.
+
+**Why no pacing can do both.** A liar can say exactly what 30 boats would, each away since another rollback, and make up the crowd, and replay that crowd's answers. So a boat that serves those 30 in time does as much for the liar,
+and so does each boat of a true crowd. Coding the rollbacks together does not help, since the boat that is furthest behind lacks them all.
+
+**Not tried.** Having `Installed` signed, with a place for each signer. Old ones could be replayed, so it needs a challenge first. That is a third frame, each up to 96 s after the last under a cap, for a boat that now needs two.
