@@ -8,9 +8,9 @@ So each counted no rival, and spoke every time. The repeats also took no account
 
 **Fix.** Every neighbour is a rival unless it has said that it is nearer or further out. On a slow radio the period grows, so that repeats take half of the air at most, or of what a cap allows.
 
-**Test.** `nor_does_one_of_a_crowd_that_has_yet_to_say_how_far_out_it_is`. On that story's seed and five others, the busiest radio is now 8 to 9% busy. With 903 boats under a cap of 0.2 it is 9%.
+**Test.** `nor_does_one_of_a_crowd_that_has_yet_to_say_how_far_out_it_is`. On that story's seed and five others, the busiest radio was then 8 to 9% busy, and with [Y2](Y2-a-crowd-on-a-slow-channel-breaks-the-cap.md)'s fixes it is 20% on the first. With 903 boats under a cap of 0.2 it is 9%.
 
 **Cost.** Until a crowd has said how far out it is, its only relay cannot know that it is that, and draws lots with the rest, as it did before D13's fix. Both of D13's cases still hold.
 
-**What is left** belongs to [Y2](Y2-a-crowd-on-a-slow-channel-breaks-the-cap.md). Each boat also pushes a new rollback for 3 s whatever its crowd, since nothing that a neighbour says may put that off. With 123 boats at 100 kbps under 0.2, a radio
-is then 29% busy, where it was 70%.
+**What is left.** With 123 boats at 100 kbps under 0.2, a radio is still about a third busy as a rollback passes, where it was 70%. By reckoning, that is each boat's own pushes of it in the first 3 s, which no crowd holds back.
+To ration them would let made-up names put a rollback off. `verify/known-bugs/cases/transfer/X1-a_rollback_on_a_slow_channel.toml` is expected to fail.
