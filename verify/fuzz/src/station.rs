@@ -63,6 +63,7 @@ impl Station {
             notes: Vec::new(),
             from_second: None,
             second_is_unread: false,
+            second_is_blank: false,
         };
         Self::start(id, kind, share, contents)
     }
