@@ -150,16 +150,14 @@ impl Shore {
     /// The place that shore used before may hold an order that the data folder never took. Nothing tells one that was
     /// emptied from one that is not mounted, and it will not be blank at the next start, so this cannot wait.
     pub(crate) fn handle_blank_second(&mut self) {
-        let audit = &self.writer.audit;
-        let is_old = audit.steered.switched <= self.writer.serial_at_start;
-        let Some((version, paused)) = audit.rollout.as_ref().map(|it| (it.version, it.paused)) else {
-            return;
-        };
-        if !self.is_behind() {
+        // A new or restored shore has used no other.
+        if self.writer.serial_at_start > 0 && !self.is_behind() {
             self.writer.leave_room();
         }
-        if is_old && !paused {
-            self.pause(version, &Refusal::SecondPlaceBlank);
+        let audit = &self.writer.audit;
+        let is_old = audit.steered.switched <= self.writer.serial_at_start;
+        if let Some(rollout) = audit.rollout.as_ref().filter(|it| is_old && !it.paused) {
+            self.pause(rollout.version, &Refusal::SecondPlaceBlank);
         }
     }
 

@@ -141,6 +141,31 @@ fn a_new_order_outranks_the_older_ones_that_come_late() {
 }
 
 #[test]
+fn and_those_of_a_medium_that_was_not_mounted() {
+    let mut harbour = Harbour::new(&["ada"]);
+    harbour.start("shore");
+    (2..=3).for_each(|version| harbour.publish(version));
+    kill_once_its_log_has(&mut harbour, 2);
+    harbour.copy("shore/data", "old");
+    harbour.start("shore");
+    (0..4).for_each(|_| _ = harbour.at_shore("rollout 2"));
+    harbour.wait_until("the second place has every order", || harbour.orders_in("shore/second/records") == 6);
+    harbour.stop("shore", Signal::KILL);
+    fs::remove_dir_all(harbour.path("shore/data")).unwrap();
+    harbour.copy("old", "shore/data");
+
+    fs::rename(harbour.path(SECOND), harbour.path("unmounted")).unwrap();
+    harbour.start("shore");
+    harbour.at_shore("rollout 3");
+    kill_once_its_log_has(&mut harbour, 3);
+    fs::remove_dir_all(harbour.path(SECOND)).unwrap();
+    fs::rename(harbour.path("unmounted"), harbour.path(SECOND)).unwrap();
+    harbour.start("shore");
+    harbour.wait_until("the older orders have come", || audited(&harbour, "began") == 5);
+    assert_eq!(fleet(&harbour)["rollout"]["version"], 3);
+}
+
+#[test]
 fn a_delta_is_not_cleared_away_while_its_manifest_may_still_come() {
     let (mut harbour, disk) = (Harbour::new(&["ada"]), FaultyDisk::new());
     harbour.start_with("shore", disk.driftnet());
