@@ -26,7 +26,4 @@ So a deep drop takes one more sample. A drop of 0.05 on three canaries takes fro
 
 Comparing scores raises false alerts at 100% where boats differ widely and are few: in 55 good rollouts of 1,000 among 12 boats that differ by up to 0.2. With no allowance for how far boats differ, it was 350.
 
-## What is left
-
-- A checkpoint does not say which version its baseline was measured on. So a boat that restarts may take up again one that it had dropped. If that is too low, the comparison of scores holds the stage.
-- A release that goes straight to 100% in a storm has no boats to be compared with.
+What was left, and what these fixes broke, is in [the next entry](B-passing-weather.md).

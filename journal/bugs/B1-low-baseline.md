@@ -16,14 +16,20 @@ to the canaries' baseline is only doubt. [The costs of the whole design](B-old-e
 **An independent check** added boats that differ, storms that return deeper or shallower, and spells of high scores to the table's stories. Sick releases after a rollback, or on boats just switched on, were still stopped. Three things broke.
 
 - The rising baseline recalled a good release 31 times in 1,000, when a storm returned over 12 boats that differ by up to 0.2: those that always score below the canaries passed for accusers. A boat's word is now only doubt if its score is no further below the canaries' baseline than its own baseline is above it. That makes it none in 1,000 (`a_storm_that_returns_over_boats_that_differ_recalls_nothing`). That mend has not been checked by anyone else.
-- **Open.** If a storm outlasts the switch of 30 boats that differ by up to 0.2, a drop of 0.05 is lost in their differences, and reaches every boat 192 times in 1,000, always with an alert afterwards (`a_storm_at_signing_lets_no_sick_release_reach_boats_that_differ`, expected to fail).
-- The fix caused [T1](T1-a-lucky-spell.md) and [T2](T2-canaries-that-score-higher.md), which are open.
+- If a storm outlasted the switch of 30 boats that differ by up to 0.2, a drop of 0.05 was lost in their differences, and reached every boat 192 times in 1,000. See below.
+- The fix caused [T1](T1-a-lucky-spell.md) and [T2](T2-canaries-that-score-higher.md).
+
+## Three narrower forms
+
+They were mended with T1, T2 and W2, as [one design](B-passing-weather.md), which has the costs.
+
+- **Boats that differ.** Shore now also compares what each boat has gained since before the first stage, in which their differences cancel: `a_storm_at_signing_lets_no_sick_release_reach_boats_that_differ`.
+- **Straight to 100% in a storm.** A boat remembers its usual score, and has not soaked until it is back there. Shore alerts: `a_sick_release_that_goes_straight_to_every_boat_is_noticed_in_a_storm`.
+  It cannot recall, since a good release in a storm that goes on gives the same reports.
+- **A restart took up a dropped baseline.** A checkpoint now names the version that it was measured on, and the latest wins: `a_baseline_that_was_measured_on_a_rolled_back_version_stays_dropped_after_a_restart`.
 
 ## Still open
 
-Each test is expected to fail.
-
-- **A release that goes straight to 100% during a storm can pass though it is sick,** with no alert, if it scores no less than the storm did. Every baseline is of the storm, and no boat is left on the old version
-  to show that it has cleared: `a_sick_release_that_goes_straight_to_every_boat_is_noticed_in_a_storm`.
-- **A boat that restarts takes up a baseline that it had dropped.** A checkpoint does not say which version it was measured on, and only a greater one replaces it:
-  `a_baseline_that_was_measured_on_a_rolled_back_version_stays_dropped_after_a_restart`.
+A release that goes straight to 100% passes with no alert if it scores no less than a storm that has filled most of the boats' memory: over an hour, or since they started. Take a fleet that has scored 0.70 for as long as it remembers, and goes on
+doing so on the new version. That may be a storm and then a sick version, or a detector that always scores 0.70, and no boat is left on the old version to tell. A longer memory only moves the limit, and holds every rollout for as long after a lasting fall,
+which is just when a new model is wanted. `it_is_noticed_in_a_storm_that_has_blown_for_hours` is expected to fail.

@@ -11,3 +11,5 @@
 **Cost.** None measured.
 
 **An independent check** let the island's staged boats be heard for up to ten minutes longer than its others, with and without a restart of shore. Nothing was recalled. With ten minutes, a false alert stood for six, when the others' reports had aged out first.
+
+**That is mended.** Every report was dropped after an hour, before the rule above was asked. The others' alarms now outlast that too (`a_storm_and_then_an_outage_raise_no_alert_though_the_staged_boats_were_heard_for_longer`).

@@ -11,3 +11,11 @@
 **Cost.** Such a model reaches up to 8 more boats at first, and is recalled two restarts later. A stage with no room to grow is still recalled for restarts from the start, whoever causes them.
 
 **An independent check** restarted the canaries five times in a storm, and every boat five times on a sick release, 100 times each. The first was never recalled, and the second always at the first stage. With a storm, and each of 30 boats losing power every ten minutes, 3 good releases in 100 were recalled at 100%.
+
+**That had two causes.**
+
+- A canary that restarted in the storm reported its fall as carried over, and so was no longer a proven boat that had fallen too. The last stage then seemed to fall alone. Such a fall still accuses nobody, but now tells of the weather.
+- Where every boat loses power, most canaries now and then restart in quick succession, and any two restarts of the later boats passed for the same sickness. Those now count only if the boat has never run steadily on the version, and restarts four times as often as before.
+
+Of 1,000 good releases, 25 were recalled among 12 boats, 6 among 30 and 3 among 100. [The table](../../docs/rollouts.md#error-rates) has the figures now. About one in 1,000 is left among 12, when over half of them restart four times in a row by chance, as a version that
+restarts its boats would have them do. So `a_storm_and_power_cuts_together_recall_at_most_three_releases_in_a_thousand` holds that row to the limit of every good kind. Its first draft asked for none in 200, and met one.

@@ -10,4 +10,8 @@
 
 **Cost.** Up to 96 more reports every 90 s while a version is staged short of 100%, or its rollout is under way. [The costs of the whole design](B-old-evidence.md).
 
-**An independent check** killed the canaries at other moments, and restarted shore. Before 100% the rollout was held, with an alert. After it, three things broke: there was no alert if the second stage died too, the alert ended when more boats died, and after a restart of shore the version was "healthy" for good. The canaries' silence is now counted up to the last word from any boat, and from shore's start for those that it has not heard; and it outranks an unfinished soak (`canaries_that_die_after_the_rollout_alert_however_many_die_with_them`, `dead_canaries_are_missed_after_a_restart_of_shore_too`). That mend has not been checked by anyone else. What is left: after a restart that alert can be off for 19 minutes, and a fleet that dies within 15 minutes of its canaries looks like a shore that is cut off, which only the Prometheus rules tell of.
+**An independent check** killed the canaries at other moments, and restarted shore. Before 100% the rollout was held, with an alert. After it, three things broke: there was no alert if the second stage died too, the alert ended when more boats died, and after a restart of shore the version was "healthy" for good. The canaries' silence is now counted up to the last word from any boat, and from shore's start for those that it has not heard; and it outranks an unfinished soak (`canaries_that_die_after_the_rollout_alert_however_many_die_with_them`, `dead_canaries_are_missed_after_a_restart_of_shore_too`). That mend has not been checked by anyone else.
+
+**Two rests.** After a restart that alert could be off for 19 minutes, since canaries that had not been heard yet counted as present. If the stage had alerted, they now count as gone (`the_alert_for_dead_canaries_has_no_gap_after_a_restart_of_shore`).
+And a fleet that died within 15 minutes of its canaries looked like a shore that is cut off. It still does, but shore now raises `hears_no_boat`, which is true of both
+(`a_fleet_that_dies_all_at_once_raises_an_alert_until_a_boat_is_heard`). A fleet that is switched off for the night raises it too.

@@ -13,4 +13,7 @@ has a line of its own. No promotion is offered until shore can sign one. That a 
 
 **Cost.** An operator whose verdict changes under them must press Promote again. One new kind of order on the control socket.
 
-**An independent check** restarted shore at three moments of a pending recall, with no promotion and after one to 25% or 100%, in 72 stories. Every recall came, but for one kind. **Open:** the narrower stage's trial is only in memory. So after a promotion to 100% and a restart in the same 20 s, four sick canaries of nine are judged among all the boats, and the version is "healthy" unless more fall (`a_pending_recall_outlasts_a_promotion_and_then_a_restart`, expected to fail). The page's three cases were run again, and held.
+**An independent check** restarted shore at three moments of a pending recall, with no promotion and after one to 25% or 100%, in 72 stories. Every recall came, but for one kind. The narrower stage's trial was only in memory. So after a promotion to 100% and a restart in the same 20 s, four sick canaries of nine were judged among all the boats, and the version was "healthy". The page's three cases were run again, and held.
+
+**That is mended.** The audit log already said that the stage looked sick. It now also says when that ends, and a shore that starts takes up every narrower stage of which that is the last word. It watches it for four minutes from the first report, and signs no stage meanwhile
+(`a_pending_recall_outlasts_a_promotion_and_then_a_restart`, `a_recall_that_was_pending_at_a_restart_ends_if_the_canaries_are_well`).

@@ -13,3 +13,6 @@ towards the quorums, so that a few stragglers cannot recall the fleet's fallback
 **Cost.** One more judgement a second for each such version, and a new alert, `older_in_doubt`. The report's format is the same.
 
 **An independent check** left 20 to 120 boats of 200 on an older version, staged to 25%, 97% or 100%, and put those alone in a storm: no recall, and `older_in_doubt` where none was left to compare with. On real daemons, two versions that sickened together were both recalled through a restart of shore, but only after 2 and 4 minutes: the older one's boats pass for a storm in the newer one's trial.
+
+**That is mended.** Boats that run a rolled-back version count on neither side, and an older version's recall ends the newer one's wait for the storm to clear. So the second recall follows the first by one confirmation
+(`two_versions_that_sicken_together_are_both_recalled_within_two_minutes`). The boats are not left out sooner, since until the older version is recalled it may be a storm.

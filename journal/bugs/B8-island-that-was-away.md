@@ -10,7 +10,9 @@
 
 **Cost.** A storm that begins over such an island in its late soak cannot be told from the version.
 
-**An independent check** tried small fleets. Eight sick boats of 100 that were away raised an alert. **Open:** four of 30 do not, since two are forgiven as liars and two are no quorum (`a_sick_island_of_four_among_thirty_is_recalled_for_or_alerts`, expected to fail).
+**An independent check** tried small fleets. Eight sick boats of 100 that were away raised an alert. Four of 30 did not: two were forgiven as liars, and the quorum of three was asked of the rest. It is now asked of all who fell, as everywhere else
+(`a_sick_island_of_four_among_thirty_is_recalled_for_or_alerts`). So three liars among 30 can now raise that alert.
 
-**Still open.** An island of under 5% of the fleet only alerts, and stays on the sick version. So many boats may be captured, and would say the same.
+**What cannot be fixed.** An island of under 5% of the fleet only alerts, and stays on the sick version. Let the same boats be captured, and the version good. They keep silent through the rollout, and then send the reports that the sick island would, under their own keys.
+Shore has the same bytes at the same times, and no honest boat is on the island to ask. A rule that recalled would let those boats recall any version, however long it had run, and that cannot be undone. The same holds for the alert, with two boats or one in 100.
 `a_small_island_that_falls_in_a_late_soak_is_recalled_for` is expected to fail.

@@ -30,7 +30,7 @@ groups:
         annotations:
           summary: "Shore cannot go on: `{{ $labels.reason }}`. `driftnet status` says what to do."
       - alert: DriftnetOtherAlert
-        expr: driftnet_alerts{reason!~"recalled|second_shore|no_rollout_key|cannot_save|stuck"} > 0
+        expr: driftnet_alerts{reason!~"recalled|second_shore|no_rollout_key|cannot_save|stuck|hears_no_boat"} > 0
         labels: { severity: ticket }
         annotations:
           summary: "Shore has raised the alert `{{ $labels.reason }}`. `driftnet status` says more."

@@ -306,6 +306,20 @@ fn only_a_boat_that_goes_on_saying_so_has_no_model() {
 }
 
 #[test]
+fn a_boat_that_was_away_between_two_loads_is_not_said_to_have_no_model() {
+    for away in [600, 3000] {
+        let mut shore = ShoreAlone::new();
+        shore.hear([1], with_no_model(Waiting::Installing));
+        shore.reports.clear();
+        shore.wait(away);
+        shore.hear([1], with_no_model(Waiting::Installing));
+        assert!(!shore.view().boats[0].no_model);
+        shore.wait(320);
+        assert!(shore.view().boats[0].no_model);
+    }
+}
+
+#[test]
 fn a_boat_that_is_never_heard_is_out_of_contact_in_time() {
     let mut shore = ShoreAlone::new();
     let is_silent = |shore: &ShoreAlone| shore.view().boats[0].is_silent(None);

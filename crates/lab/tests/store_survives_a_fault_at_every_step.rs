@@ -31,10 +31,7 @@ static LIFE: LazyLock<Vec<Job>> = LazyLock::new(|| {
     let forgotten = vec![THIRD.records[0].clone(), FLEET.stage(third, 100.0)];
     let baseline = driftnet_release::Score::new(0.9);
     let rest = vec![
-        Job::SaveCheckpoint(
-            second.clone(),
-            driftnet_store::Checkpoint { soaked_s: 300, baseline, samples: 30 },
-        ),
+        Job::SaveCheckpoint(second.clone(), driftnet_store::Checkpoint::new(300, baseline, 30)),
         Job::SaveRecords(forgotten.clone()),
         Job::SaveDelta(third.clone(), THIRD.chunks.clone()),
         build(&THIRD, Some(&SECOND)),

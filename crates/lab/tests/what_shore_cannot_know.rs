@@ -36,16 +36,16 @@ fn an_audit_entry_outlives_both_places() {
     assert!(has_pause(&shore), "the audit entry was lost");
 }
 
-/// Every boat scores 0.95 for an hour, and then `at_signing` for five minutes. On the new version it scores 0.70 in any
+/// Every boat scores 0.95 for an hour, and then `at_signing` for so many minutes. On the new version it scores 0.70 in any
 /// weather. Returns whether shore recalls that, or at least alerts.
-fn notices_a_sick_release(at_signing: f64) -> bool {
+fn notices_a_sick_release(at_signing: f64, minutes: usize) -> bool {
     let score = |boat: &mut Cusum, score, times| {
         (0..times).for_each(|_| boat.sample(Some(score), Duration::from_secs(10)));
     };
     let (mut shore, mut boat) = (rolling_out(&[100.0]), Cusum::default());
     boat.set_running(Version::FACTORY);
     score(&mut boat, 0.95, 360);
-    score(&mut boat, at_signing, 30);
+    score(&mut boat, at_signing, 6 * minutes);
     boat.set_trial(NEW, Watch::default(), None);
     boat.set_running(NEW);
     for _ in 0..20 {
@@ -59,14 +59,19 @@ fn notices_a_sick_release(at_signing: f64) -> bool {
 
 #[test]
 fn a_sick_release_that_goes_straight_to_every_boat_is_noticed_in_fair_weather() {
-    assert!(notices_a_sick_release(0.95));
+    assert!(notices_a_sick_release(0.95, 5));
 }
 
-/// What is left of B1.
+#[test]
+fn a_sick_release_that_goes_straight_to_every_boat_is_noticed_in_a_storm() {
+    assert!(notices_a_sick_release(0.70, 5), "the sick release passed");
+}
+
+/// What is left of B1. As far back as the boats remember, they have scored what they score now.
 #[test]
 #[should_panic(expected = "the sick release passed")]
-fn a_sick_release_that_goes_straight_to_every_boat_is_noticed_in_a_storm() {
-    assert!(notices_a_sick_release(0.70), "the sick release passed");
+fn it_is_noticed_in_a_storm_that_has_blown_for_hours() {
+    assert!(notices_a_sick_release(0.70, 180), "the sick release passed");
 }
 
 /// What is left of B8. The island is 4% of the fleet, and so many may be captured.

@@ -85,3 +85,27 @@ fn a_newer_stage_hides_no_fall_on_the_version_that_runs() {
     let health = score(&mut boat, 2, 0.50, 10);
     assert!(accuses(health) && health.trial == Some(Version(2)));
 }
+
+#[test]
+fn a_rise_that_does_not_last_is_given_up_on_any_version() {
+    for version in [1, 2] {
+        let mut boat = staged_after(0.85, 30);
+        score(&mut boat, 1, 0.95, 6);
+        assert!(accuses(score(&mut boat, version, 0.85, 55)));
+        let health = score(&mut boat, version, 0.85, 15);
+        assert_eq!((health.baseline, health.fell_at_s), (Some(Score::new(0.85)), None));
+    }
+}
+
+#[test]
+fn a_soak_that_begins_in_a_storm_does_not_end_in_it_though_the_boat_restarts() {
+    let mut before = Cusum::default();
+    score(&mut before, 1, 0.95, 360);
+    score(&mut before, 1, 0.70, 30);
+    stage(&mut before, 2);
+    let mut boat = Cusum::default();
+    boat.set_trial(Version(2), Watch::default(), before.checkpoint(Version(2)));
+    assert!(Watch::default().is_sagging(&score(&mut boat, 2, 0.70, 60)));
+    assert!(!Watch::default().is_sagging(&score(&mut boat, 2, 0.95, 6)));
+    assert!(accuses(score(&mut boat, 2, 0.85, 3)));
+}

@@ -98,9 +98,7 @@ fn report_while_scoring(bench: &mut Bench, score: f64) -> Option<Report> {
     last
 }
 
-/// What is left of B1.
 #[test]
-#[should_panic(expected = "the dropped baseline is back")]
 fn a_baseline_that_was_measured_on_a_rolled_back_version_stays_dropped_after_a_restart() {
     let (boat, every) = (Aboard::on(2), Duration::from_secs(10));
     let (second, third) = (boat.version(2), boat.version(3));

@@ -8,13 +8,17 @@ use std::time::Duration;
 use driftnet_base::{Time, seconds};
 use driftnet_release::{BoatId, Health, Score, State, Watch};
 
-use crate::{Evidence, Heard, Membership, Observation, Restarting, evidence::median};
+use crate::{
+    Evidence, Heard, Membership, Observation, Restarting, evidence::median, promotion::spread, verdict::Since,
+};
 
 /// The restarts that show a boat to have caught them from the version, once earlier boats keep restarting.
 const CAUGHT: usize = 2;
 
 /// The accusers that are asked to say so again.
 const ASKED: usize = 6;
+/// Time for every score that a boat's reported one is the mean of to be new, and for the report to arrive.
+const ALL_NEW: Duration = seconds(100);
 
 impl Observation {
     /// Of a boat that has been counted against the version. With no baseline, shore alone can tell that it is well again.
@@ -86,9 +90,10 @@ impl Restarters {
         for observation in observations.iter().filter(|it| it.is_staged()) {
             let is_new = observation.membership == Membership::Newcomer;
             let (restarting, boats) = if is_new { &mut count.newcomers } else { &mut count.earlier };
-            *restarting += usize::from(observation.restarting == Restarting::FromTheStart);
+            let keeps_on = observation.restarting == Restarting::FromTheStart;
+            *restarting += usize::from(keeps_on);
             *boats += 1;
-            count.caught += usize::from(is_new && observation.restarts >= CAUGHT);
+            count.caught += usize::from(is_new && (observation.restarts >= CAUGHT || keeps_on));
         }
         count
     }
@@ -107,14 +112,63 @@ impl Restarters {
     }
 }
 
+/// Whether the canaries can show, at 100%, that no storm has returned. A canary whose baseline is a storm's raises no
+/// alarm in the next one, so it takes their scores, and those must be newer than the accusation.
+#[derive(Default)]
+pub(crate) struct Lookout {
+    accused: Since,
+    /// The most that the canaries have scored.
+    best: Option<Score>,
+    /// Those whose scores are wanted.
+    pub asking: Vec<BoatId>,
+}
+
+impl Lookout {
+    /// They score as they did, no less than the accusers used to, and far more than those do now.
+    pub fn sees_fair_weather(
+        &mut self,
+        now: Time,
+        watch: Watch,
+        is_accused: bool,
+        observations: &[Observation],
+    ) -> bool {
+        let is_last = observations.iter().all(|it| it.membership != Membership::Outside);
+        let canaries = || observations.iter().filter(|it| is_last && it.membership == Membership::Canary);
+        let score = |it: &Observation| it.report?.1.score;
+        self.best = self.best.max(median(canaries().filter_map(score)));
+        let accused = self.accused.lasted(is_accused, now);
+        let is_fresh = |it: &&Observation| it.quiet.saturating_add(ALL_NEW) <= accused;
+        let unheard = canaries().filter(|it| accused >= ALL_NEW && !it.has_left && !is_fresh(it));
+        self.asking = unheard.map(|it| it.boat).take(2 * ASKED).collect();
+        let fresh: Vec<_> = canaries().filter(is_fresh).filter_map(score).collect();
+        if fresh.len() * 2 <= canaries().count().min(2 * ASKED) {
+            return false;
+        }
+        let accusers = || observations.iter().filter(|it| it.is_unhealthy());
+        let were: Vec<_> = accusers().filter_map(|it| it.report?.1.baseline).collect();
+        let spread = |scores: &[Score]| spread(&Vec::from_iter(scores.iter().map(|it| it.value())));
+        let scores = [
+            self.best,
+            median(were.iter().copied()),
+            median(fresh.iter().copied()),
+            median(accusers().filter_map(score)),
+        ];
+        let [Some(best), Some(usual), Some(level), Some(low)] = scores else { return false };
+        let far = watch.drop.value() + spread(&were).max(spread(&fresh));
+        !watch.is_drop(best.max(usual), level) && level.value() - low.value() > far
+    }
+}
+
 /// The same fleet without the word that is not enough for a recall. `None` if there is no such word.
 pub(crate) fn sift(
     watch: Watch,
     observations: &[Observation],
     restarts_count: bool,
+    is_fair: bool,
 ) -> Option<Vec<Observation>> {
     let is_accuser = |it: &Observation| it.is_staged() && it.is_unhealthy();
-    let canaries = observations.iter().any(is_accuser).then(|| canaries_baseline(observations))?;
+    let canaries =
+        observations.iter().any(is_accuser).then(|| canaries_baseline(observations))?.filter(|_| !is_fair);
     let falls_short = |it: &Observation| {
         let has_levelled = |health| canaries.is_some_and(|level| has_come_down_to(level, health, watch));
         let is_weak = |(_, health): (State, Health)| health.is_carried_over() || has_levelled(health);

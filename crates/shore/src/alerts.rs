@@ -3,7 +3,7 @@
 use driftnet_release::{BoatId, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{AuditAction, Shore, signing::has_twin};
+use crate::{AuditAction, LATELY, Shore, signing::has_twin};
 use driftnet_node::Time;
 
 /// New kinds go at the end.
@@ -32,6 +32,8 @@ pub enum Alert {
     CannotSave,
     /// Shore has paused this version's rollout, since it could not sign the stage that was due.
     Stuck(Version),
+    /// A version is staged or rolling out, and every boat has missed a heartbeat. Shore may be cut off, or they may be dead.
+    HearsNoBoat,
 }
 
 impl Shore {
@@ -51,6 +53,7 @@ impl Shore {
             has_twin(ledger, live).then_some(Alert::Twins(live.version)),
             self.voided_stage(),
             self.lost_bytes(),
+            self.hears_no_boat(now).then_some(Alert::HearsNoBoat),
             self.credentials.key(ledger).err().map(|_| Alert::NoRolloutKey),
             self.node.cannot_save().map(|_| Alert::CannotSave),
             self.writer.audit.stuck().map(Alert::Stuck),
@@ -65,6 +68,12 @@ impl Shore {
             .chain(self.older_in_doubt().map(Alert::OlderInDoubt))
             .chain(cloned)
             .collect()
+    }
+
+    fn hears_no_boat(&self, now: Time) -> bool {
+        let is_watching = self.node.ledger().on_trial().is_some() || self.writer.audit.rollout.is_some();
+        let last = self.reports.last_heard().max(self.second_shore.last_ran);
+        is_watching && now - last.unwrap_or(self.started) >= LATELY
     }
 
     /// Writes in the audit log which alerts have begun and ended. One that outlasts a restart is written again.

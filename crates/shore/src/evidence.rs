@@ -25,10 +25,12 @@ pub struct Observation {
     pub quiet: Duration,
     /// From its latest report.
     pub report: Option<(State, Health)>,
+    /// The last score that it reported before it knew of the version's first stage.
+    pub score_before: Option<Score>,
     /// It has said that it is unhealthy since before any stage included it.
     pub unhealthy_already: bool,
     pub restarting: Restarting,
-    /// How often it has restarted on the version, up to a few.
+    /// How often it has restarted on the version, up to a few, unless it did so as often before.
     pub restarts: usize,
     /// Shore has asked it for a report, and had none.
     pub silent: bool,
@@ -134,17 +136,19 @@ impl Evidence {
         let alarms_last = LATELY.saturating_add(age_of_accusations(observations));
         let (mut staged, mut others) = (Vec::new(), Vec::new());
         for observation in observations {
-            let report = observation.report.filter(|_| observation.heard != Heard::Never);
+            let is_outside = observation.membership == Membership::Outside;
+            let outlasts = is_outside && observation.quiet < alarms_last;
+            let report = observation.report.filter(|_| observation.heard != Heard::Never || outlasts);
             let low =
                 report.is_some_and(|(_, it)| it.baseline.is_none() && it.score.is_some() && it.score < floor);
             let fell = |health: Health| health.fell_at_s.is_some() || low;
             let unhealthy = report.is_some_and(|(_, health)| {
                 health.trial == Some(version) && fell(health) || observation.restarting != Restarting::No
             });
-            if observation.membership == Membership::Outside {
+            if is_outside {
                 // A boat that is unhealthy keeps saying so. Once it has stopped, it cannot make a storm of a sick
                 // version, unless the accusers stopped with it.
-                let report = report.filter(|_| !unhealthy || observation.quiet < alarms_last);
+                let report = report.filter(|_| !unhealthy || outlasts);
                 report.inspect(|_| evidence.others.count(unhealthy));
                 others.extend(report.map(|(_, health)| health));
                 continue;
@@ -180,7 +184,9 @@ impl Evidence {
         let fell_early =
             health.baseline.and(health.fell_at_s).is_some_and(|at| (1..=watch.soak_s).contains(&at));
         let in_soak = blamed && (refused || fell_early || observation.restarting == Restarting::FromTheStart);
-        let has_been_through = health.watched_s >= watch.soak_s || health.fell_at_s > Some(watch.soak_s);
+        // A fall that outlasts a restart may not accuse the version, but it still tells of the weather.
+        let fell_later = health.fell_at_s > Some(watch.soak_s) || health.is_carried_over();
+        let has_been_through = health.watched_s >= watch.soak_s || fell_later;
         let proven = observation.membership != Membership::Newcomer && runs && has_been_through;
 
         self.staged.count(blamed);
@@ -191,7 +197,7 @@ impl Evidence {
         self.proven_unhealthy += usize::from(proven && blamed);
         self.canaries_unhealthy +=
             usize::from(proven && blamed && observation.membership == Membership::Canary);
-        self.proven_fell_later += usize::from(proven && blamed && !in_soak);
+        self.proven_fell_later += usize::from(proven && blamed && (fell_later || !in_soak));
         self.unhealthy_before += usize::from(unhealthy && !blamed);
         self.unhealthy_already += usize::from(unhealthy && runs && observation.unhealthy_already);
         if blamed {

@@ -10,7 +10,6 @@ use driftnet_release::{BoatId, Score, Version, Watch};
 
 use crate::{
     Heard, LATELY, Membership, Observation,
-    evidence::median,
     rules::{DURING_SOAK, LIARS, excused},
     silence::ASK_AFTER,
     tally::Tally,
@@ -23,6 +22,9 @@ const CALLED: usize = 32;
 const OF_A_SAMPLE: usize = 3;
 /// Boats differ anyway by this many median deviations, which is two standard ones.
 const DEVIATIONS: f64 = 3.0;
+/// A storm that has cleared may have spared some boats, and those have gained nothing. That is allowed for, if they are one
+/// of the others in this many.
+const SHELTERED: usize = 4;
 
 /// Whether the boats of each stage are still there.
 #[derive(Default)]
@@ -90,9 +92,55 @@ pub(crate) fn reports_get_through(observations: &[Observation]) -> bool {
     observations.iter().any(|it| it.quiet < ASK_AFTER)
 }
 
-/// How the scores of the staged boats that have soaked, and say that they are well, stand to the other boats'. At 100% the
+/// Most boats have run the version for a soak, and score less than they usually did. They switched in a storm, which may
+/// be over.
+pub(crate) fn most_are_low(version: Version, watch: Watch, observations: &[Observation]) -> bool {
+    let is_low = |it: &&Observation| {
+        it.has_covered(version, watch) && it.report.is_some_and(|(_, health)| watch.is_sagging(&health))
+    };
+    observations.iter().filter(is_low).count() * 2 > observations.len()
+}
+
+/// How the staged boats stand to the others, by their scores and by what those have gained since the first stage. Boats
+/// that differ can hide a sickness in the first, and weather that differs in the second.
+pub(crate) struct Comparisons {
+    scores: Option<Comparison>,
+    gains: Option<Comparison>,
+    is_last: bool,
+}
+
+impl Comparisons {
+    pub fn of(version: Version, watch: Watch, observations: &[Observation]) -> Self {
+        let is_last = observations.iter().all(|it| it.membership != Membership::Outside);
+        let score =
+            |it: &Observation| Some(it.report.filter(|_| it.heard == Heard::Lately)?.1.score?.value());
+        let gain = |it: &Observation| Some(score(it)? - it.score_before.or(it.report?.1.baseline)?.value());
+        Self {
+            scores: Comparison::of(version, watch, observations, is_last, score, 2),
+            gains: Comparison::of(version, watch, observations, is_last, gain, SHELTERED),
+            is_last,
+        }
+    }
+
+    pub fn are_close(&self) -> bool {
+        self.show(Comparison::is_close)
+    }
+
+    pub fn are_lower(&self, were: bool, has_lasted: bool) -> bool {
+        self.show(|it| it.is_lower(were, has_lasted))
+    }
+
+    /// Either is enough to hold a stage. At 100% it takes both: the earlier stages may be few or pinned, and so always
+    /// have scored more.
+    fn show(&self, is_so: impl Fn(&Comparison) -> bool) -> bool {
+        let (scores, gains) = (self.scores.as_ref().is_some_and(&is_so), self.gains.as_ref().map(&is_so));
+        if self.is_last { scores && gains != Some(false) } else { scores || gains == Some(true) }
+    }
+}
+
+/// How the staged boats that have soaked, and say that they are well, stand to the other boats by one measure. At 100% the
 /// others are the earlier stages.
-pub(crate) struct Comparison {
+struct Comparison {
     /// Those that are a drop below the others' median.
     staged: Tally,
     others: Tally,
@@ -103,24 +151,32 @@ pub(crate) struct Comparison {
 }
 
 impl Comparison {
-    pub fn of(version: Version, watch: Watch, observations: &[Observation]) -> Option<Self> {
-        let is_last = observations.iter().all(|it| it.membership != Membership::Outside);
+    /// Boats are taken to differ by twice as much as one of the others in `parts` lies below their median.
+    fn of(
+        version: Version,
+        watch: Watch,
+        observations: &[Observation],
+        is_last: bool,
+        measure: impl Fn(&Observation) -> Option<f64>,
+        parts: usize,
+    ) -> Option<Self> {
         let is_judged =
             |it: &&Observation| if is_last { it.membership == Membership::Newcomer } else { it.is_staged() };
-        let score = |it: &Observation| it.report.filter(|_| it.heard == Heard::Lately)?.1.score;
         let present = || observations.iter().filter(|it| !it.has_left);
-        let others: Vec<_> = present().filter(|it| !is_judged(it)).filter_map(score).collect();
-        let usual = median(others.iter().copied())?;
+        let others: Vec<_> = present().filter(|it| !is_judged(it)).filter_map(&measure).collect();
+        let usual = lowest_of(2, others.clone())?;
+        let sheltered = usual - lowest_of(parts, others.clone())?;
         let judged = || present().filter(is_judged);
         let well = judged().filter(|it| it.has_covered(version, watch) && !it.is_unhealthy());
-        let staged: Vec<_> = well.filter_map(score).collect();
+        let staged: Vec<_> = well.filter_map(&measure).collect();
         let (boats, unhealthy) = (judged().count(), judged().filter(|it| it.is_unhealthy()).count());
-        let below = |scores: &[Score], gap: f64| {
-            let watch = Watch { drop: Score::new(gap), ..watch };
-            scores.iter().filter(|&&score| watch.is_drop(usual, score)).count()
+        let below = |values: &[f64], gap: f64| {
+            values.iter().filter(|&value| Score::new(usual - value) > Score::new(gap)).count()
         };
         let drop = watch.drop.value();
-        let far = drop.max(DEVIATIONS * deviation(&staged).max(deviation(&others)));
+        let far = drop
+            .max(spread(if staged.len() > others.len() { &staged } else { &others }))
+            .max(2.0 * sheltered);
         Some(Self {
             staged: Tally::new(below(&staged, drop), boats),
             others: Tally::new(below(&others, drop), others.len()),
@@ -130,21 +186,27 @@ impl Comparison {
     }
 
     /// Most of them are so nearly lower that it is worth a few more scores to be sure.
-    pub fn is_close(&self) -> bool {
+    fn is_close(&self) -> bool {
         self.half_as_far.exceeds_one_in(2)
     }
 
     /// Most of them are lower, or more than chance explains. If they `were`, noise alone must not clear them. One other
     /// boat may be lying, so it is believed only until the doubt `has_lasted`.
-    pub fn is_lower(&self, were: bool, has_lasted: bool) -> bool {
+    fn is_lower(&self, were: bool, has_lasted: bool) -> bool {
         let are_most = if were { self.half_as_far } else { self.far }.exceeds_one_in(2);
         are_most && (self.others.boats > 1 || !has_lasted)
             || self.staged.forgiving(LIARS).chance(self.others) <= DURING_SOAK
     }
 }
 
-/// How far the middle boat is from the median, which a few liars cannot stretch.
-fn deviation(scores: &[Score]) -> f64 {
-    let middle = median(scores.iter().copied()).map_or(0.0, Score::value);
-    median(scores.iter().map(|score| Score::new((score.value() - middle).abs()))).map_or(0.0, Score::value)
+/// How far boats differ anyway. It goes by how far the middle one is from the median, which a few liars cannot stretch.
+pub(crate) fn spread(values: &[f64]) -> f64 {
+    let middle = lowest_of(2, values.to_vec()).unwrap_or_default();
+    DEVIATIONS * lowest_of(2, values.iter().map(|value| (value - middle).abs()).collect()).unwrap_or_default()
+}
+
+/// The highest of the lowest one in `parts`.
+fn lowest_of(parts: usize, mut values: Vec<f64>) -> Option<f64> {
+    let rank = values.len().checked_sub(1)? / parts;
+    Some(*values.select_nth_unstable_by(rank, f64::total_cmp).1)
 }

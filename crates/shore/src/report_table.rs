@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_base::seconds;
-use driftnet_release::{BoatId, Report, Verified, Version};
+use driftnet_release::{BoatId, Report, Score, Verified, Version};
 
 use crate::{Restarting, Restarts, boots::Boots};
 use driftnet_node::{HEARTBEAT, Time};
@@ -17,6 +17,8 @@ pub const LATELY: Duration = seconds(HEARTBEAT.as_secs() * 3 / 2);
 const A_WHILE: Duration = seconds(3600);
 /// Every change of version leaves a boat's model unconfirmed for a moment. After this long, it has none.
 const UNCONFIRMED_FOR: Duration = seconds(300);
+/// A report that is this much later than that is no answer to a poll: the boat has been away.
+const AWAY: Duration = seconds(90);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Heard {
@@ -45,13 +47,37 @@ struct Row {
     is_contested: bool,
     unhealthy_already: bool,
     restarts: Restarts,
+    /// The newest trial that it has told of, and the last score before that, with the version that it was of.
+    before: Option<(Version, Score, Version)>,
     /// When the first came of an unbroken run of reports that name no model.
     unconfirmed_since: Option<Time>,
+    /// That time has been set back once in this run.
+    was_away: bool,
 }
 
 impl Row {
     fn is_unconfirmed_until(&self, time: Time) -> bool {
         self.unconfirmed_since.is_some_and(|since| time - since >= UNCONFIRMED_FOR)
+    }
+
+    /// A boat that was away may have run a model meanwhile, and be loading the next. So its time begins again, but
+    /// only once, since some boats are never in contact for long.
+    fn note_model(&mut self, now: Time, report: &Report) {
+        let is_back =
+            now - self.heard_at > UNCONFIRMED_FOR + AWAY && !self.is_unconfirmed_until(self.heard_at);
+        (self.unconfirmed_since, self.was_away) = match self.unconfirmed_since {
+            _ if report.state.running.is_some() => (None, false),
+            Some(_) if is_back && !self.was_away => (Some(now), true),
+            since => (since.or(Some(now)), self.was_away),
+        };
+    }
+
+    fn note_trial(&mut self, report: &Report) {
+        let Report { state, health, .. } = &*self.report;
+        let known = health.trial.max(self.before.map(|(trial, ..)| trial));
+        if let Some(trial) = report.health.trial.filter(|&trial| Some(trial) > known) {
+            self.before = health.score.zip(state.running).map(|(score, on)| (trial, score, on));
+        }
     }
 }
 
@@ -83,7 +109,9 @@ impl ReportTable {
             is_contested: false,
             unhealthy_already: false,
             restarts: Restarts::default(),
+            before: None,
             unconfirmed_since: None,
+            was_away: false,
         };
         let row = self.rows.entry(report.boat).or_insert_with(new);
         // Only this shore's own missing-report lists date a report. A higher number is from before a rotation.
@@ -109,8 +137,8 @@ impl ReportTable {
             return;
         }
         row.unhealthy_already = report.is_unhealthy() && (row.unhealthy_already || !staged);
-        row.unconfirmed_since =
-            row.unconfirmed_since.or(Some(now)).filter(|_| report.state.running.is_none());
+        row.note_model(now, &report);
+        row.note_trial(&report);
         (row.report, row.heard_at) = (report, now);
     }
 
@@ -131,6 +159,12 @@ impl ReportTable {
     /// Whether only a new report from the boat can show that its row is the latest.
     pub(crate) fn is_contested(&self, boat: BoatId) -> bool {
         self.rows.get(&boat).is_some_and(|row| row.is_contested)
+    }
+
+    /// Its last score before it told of this version's trial, and the version that it ran then.
+    pub fn score_before(&self, boat: BoatId, version: Version) -> Option<(Score, Version)> {
+        let (trial, score, on) = self.rows.get(&boat)?.before?;
+        (trial == version).then_some((score, on))
     }
 
     /// The boats of which two are running.
@@ -169,6 +203,11 @@ impl ReportTable {
 
     pub fn restarts_on(&self, boat: BoatId, version: Version) -> usize {
         self.rows.get(&boat).map_or(0, |row| row.restarts.on(version))
+    }
+
+    /// From any boat.
+    pub(crate) fn last_heard(&self) -> Option<Time> {
+        self.rows.values().map(|row| row.heard_at).max()
     }
 
     pub fn silence(&self, boat: BoatId, now: Time) -> Option<Duration> {

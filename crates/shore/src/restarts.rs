@@ -34,6 +34,8 @@ pub struct Restarts {
     seen: Recent<Time, IN_A_ROW>,
     /// The mean time between restarts on the version before, if there were several.
     usual: Option<Duration>,
+    /// When it was first heard to run that version, and the same mean if there was even one restart.
+    began: Option<(Time, Option<Duration>)>,
     /// The longest that it has run on that version at a stretch.
     longest: Duration,
 }
@@ -44,9 +46,10 @@ impl Restarts {
         let running = state.running;
         if running.is_some() && running != self.version {
             // What a rolled-back version did is no measure for any other.
-            let oldest = self.seen.back().filter(|_| self.seen.len() > 1 && self.version < running);
-            let usual = oldest.map(|&oldest| (now - oldest) / self.seen.len() as u32);
-            *self = Self { version: running, usual, ..Self::default() };
+            let oldest = self.seen.back().filter(|_| self.version < running);
+            let before = oldest.map(|&oldest| (now - oldest) / self.seen.len() as u32);
+            let usual = before.filter(|_| self.seen.len() > 1);
+            *self = Self { version: running, usual, began: Some((now, before)), ..Self::default() };
         } else if restarted {
             self.seen.push(now);
         }
@@ -58,9 +61,13 @@ impl Restarts {
         self.version
     }
 
-    /// How many restarts it has had on this version, up to the few that are remembered.
+    /// How many restarts it has had on this version, up to the few that are remembered. They count for nothing if it
+    /// has also run steadily, or restarted about as often before.
     pub fn on(&self, version: Version) -> usize {
-        if self.version == Some(version) { self.seen.len() } else { 0 }
+        let Some(((began, before), &latest)) = self.began.zip(self.seen.front()) else { return 0 };
+        let apart = (latest - began) / self.seen.len() as u32;
+        let is_new = self.longest < STEADY && before.is_none_or(|before| apart * FASTER < before);
+        if self.version == Some(version) && is_new { self.seen.len() } else { 0 }
     }
 
     /// It is over once the boat has kept running for as long as those restarts took.

@@ -145,9 +145,10 @@ impl Rules<'_> {
     /// The same, with too few boats to tell from liars or from chance.
     fn a_few_fell_in_soak(&self) -> bool {
         let Evidence { staged, unhealthy_in_soak, unhealthy_before, .. } = *self.evidence;
-        let in_soak = Tally::new(unhealthy_in_soak, staged.boats).forgiving(self.liars());
+        let in_soak = Tally::new(unhealthy_in_soak, staged.boats);
+        let believed = in_soak.forgiving(self.liars());
         let otherwise = Tally::new(staged.unhealthy + unhealthy_before - unhealthy_in_soak, staged.boats);
-        self.is_quorum(in_soak) && in_soak.exceeds_one_in(FEW) && in_soak.stands_out(otherwise)
+        self.is_quorum(in_soak) && believed.exceeds_one_in(FEW) && believed.stands_out(otherwise)
     }
 
     /// More are unhealthy than the others' rate explains. Only boats that have answered earn a margin for liars.

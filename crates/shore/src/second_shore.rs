@@ -23,11 +23,18 @@ pub(crate) struct SecondShore {
     seen: Stamp,
     /// The other shore, and when it last proved that it is running.
     running: Option<(Signer, Time)>,
+    /// The same time, which is never forgotten. The boats may have reported to the other until then.
+    pub last_ran: Option<Time>,
 }
 
 impl SecondShore {
     pub fn new(boot: u32) -> Self {
-        Self { own: Signer { boot, ..Signer::default() }, seen: Stamp::default(), running: None }
+        Self {
+            own: Signer { boot, ..Signer::default() },
+            seen: Stamp::default(),
+            running: None,
+            last_ran: None,
+        }
     }
 
     /// Takes the latest missing-report list at sea, and the newest version that this shore has been told to stage.
@@ -38,7 +45,7 @@ impl SecondShore {
         if let Some(&MissingList { stamp, signer, .. }) = latest.filter(is_new) {
             (self.seen, self.own.heard) = (stamp, signer.boot);
             if signer.heard == self.own.boot {
-                self.running = Some((signer, now));
+                (self.running, self.last_ran) = (Some((signer, now)), Some(now));
             }
         }
     }

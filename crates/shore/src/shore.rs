@@ -23,6 +23,8 @@ pub struct Shore {
     pub(crate) trial: Option<Trial>,
     /// Of older versions that boats still run, and of narrower stages whose recall is pending.
     pub(crate) other_trials: Vec<Trial>,
+    /// Nothing has been judged since the start.
+    pub(crate) is_first_look: bool,
     pub(crate) tracker: Option<Tracker>,
     pub(crate) scores: Scores,
     /// Who is waiting for the answer to each ticket.
@@ -71,6 +73,7 @@ impl Shore {
             writer,
             trial: None,
             other_trials: Vec::new(),
+            is_first_look: true,
             tracker: None,
             scores: Scores::default(),
             callers: BTreeMap::new(),

@@ -100,6 +100,19 @@ impl Audit {
         latest == Some(true)
     }
 
+    /// The stages, by version and percent, that looked sick when they were last judged.
+    pub fn pending_recalls(&self) -> Vec<(Version, f64)> {
+        let mut pending = Vec::new();
+        for entry in self.entries() {
+            if let AuditAction::Judged { percent, finding } = &entry.action {
+                let stage = (entry.version, *percent);
+                pending.retain(|&it| it != stage);
+                pending.extend(finding.verdict.looks_sick().then_some(stage));
+            }
+        }
+        pending
+    }
+
     /// The version of the rollout under way, if shore paused that by itself.
     pub fn stuck(&self) -> Option<Version> {
         let latest = self.entries().rev().find_map(|entry| match entry.action {

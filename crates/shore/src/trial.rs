@@ -4,13 +4,14 @@ use std::time::Duration;
 
 use driftnet_base::{Rng, Time, seconds};
 use driftnet_node::Ledger;
-use driftnet_release::{BoatId, Release, Roster, Stage, Stamp};
+use driftnet_release::{BoatId, Release, Roster, Stage, Stamp, State};
 
 use crate::{
-    AuditAction, Circumstances, Doubt, Finding, Judge, Membership, Observation, ReportTable, Restarting,
-    Verdict, Widening,
+    AuditAction, Circumstances, Doubt, Evidence, Finding, Judge, Membership, Observation, ReportTable,
+    Restarting, Verdict, Widening,
     poll::{ASKED, Poll},
     silence::Silence,
+    verdict::{FLOODED, Since},
 };
 
 /// The least time between two entries, so that a wavering verdict cannot fill the disk.
@@ -25,6 +26,9 @@ pub(crate) struct Trial {
     /// So long too: the last that was seen of the boats outside the stage, should a wider one bring them the version.
     outside: Vec<Observation>,
     silence: Silence,
+    /// Its recall was pending when shore stopped, and the boats have yet to be heard again: for how long some have been.
+    resumed: Option<Since>,
+    was_on_trial: bool,
     /// The verdict and the alert that were last written down.
     logged: Option<((Verdict, bool), Time)>,
 }
@@ -47,7 +51,17 @@ impl Trial {
         let before = before.filter(|it| it.verdict() == doubtful);
         let (judge, silence) = before.map(|it| (it.judge.widened(), it.silence.clone())).unwrap_or_default();
         let (stage, outside) = (stage.clone(), Vec::new());
-        Self { stage, finding: None, judge, poll: None, outside, silence, logged: None }
+        Self {
+            stage,
+            finding: None,
+            judge,
+            poll: None,
+            outside,
+            silence,
+            resumed: None,
+            was_on_trial: false,
+            logged: None,
+        }
     }
 
     /// For a stage that the audit log shows to have alerted when it was last judged.
@@ -55,13 +69,27 @@ impl Trial {
         Self { judge: Judge::alerting(), ..Self::new(stage, None) }
     }
 
+    /// For a narrower stage that the audit log shows to have looked sick when it was last judged.
+    pub fn resumed(stage: &Stage) -> Self {
+        Self { resumed: Some(Since::default()), ..Self::new(stage, None) }
+    }
+
+    /// An older version has been recalled, so it was no storm that ailed its boats.
+    pub fn forget_storm(&mut self) {
+        self.judge.forget_storm();
+    }
+
     pub fn is_of(&self, stage: &Stage) -> bool {
         self.stage == *stage
     }
 
     pub fn looks_sick(&self) -> bool {
-        let verdict = self.finding.as_ref().map(|finding| finding.verdict);
-        matches!(verdict, Some(Verdict::Sick | Verdict::NotEnoughEvidence(Doubt::Confirming)))
+        self.finding.as_ref().is_some_and(|finding| finding.verdict.looks_sick())
+    }
+
+    /// It looks sick, or the audit log still says so.
+    pub fn is_pending(&self) -> bool {
+        self.looks_sick() || self.resumed.is_some() || self.logged.is_some_and(|((it, _), _)| it.looks_sick())
     }
 
     /// The boats that a recall waits for.
@@ -103,14 +131,25 @@ impl Trial {
         } else {
             (self.poll, self.outside) = (None, Vec::new());
         }
-        let is_sick = finding.verdict == Verdict::Sick;
-        let is_news = self.logged.is_none_or(|(logged, at)| news != logged && (is_sick || now - at >= REST));
-        // Of any other stage, only trouble and its end are news.
-        let was_alert = self.logged.is_some_and(|((_, alert), _)| alert);
-        (is_news && (is_on_trial || is_sick || finding.alert || was_alert)).then(|| {
-            self.logged = Some((news, now));
+        self.is_news(now, &finding, is_on_trial).then(|| {
+            (self.logged, self.resumed) = (Some((news, now)), None);
             AuditAction::Judged { percent, finding: Box::new(finding) }
         })
+    }
+
+    fn is_news(&mut self, now: Time, finding: &Finding, is_on_trial: bool) -> bool {
+        let news = (finding.verdict, finding.alert);
+        if let Some(heard) = &mut self.resumed {
+            let Evidence { staged, others, .. } = finding.evidence;
+            return heard.lasted(staged.boats + others.boats > 0, now) >= FLOODED || news.0 == Verdict::Sick;
+        }
+        // Of any other stage, only trouble and its end are news.
+        let is_trouble = |(verdict, alert): (Verdict, bool)| verdict.looks_sick() || alert;
+        let matters = is_on_trial || is_trouble(news) || self.logged.is_some_and(|(it, _)| is_trouble(it));
+        // Only the log can tell a shore that restarts of a recall that is pending under a wider stage.
+        let is_urgent = news.0 == Verdict::Sick || !is_on_trial && news.0.looks_sick() && self.was_on_trial;
+        self.was_on_trial = is_on_trial;
+        matters && self.logged.is_none_or(|(logged, at)| news != logged && (is_urgent || now - at >= REST))
     }
 
     /// The verdict to act on: the present one, once it is in the log.
@@ -138,8 +177,12 @@ pub(crate) fn observations(
     let last = boats().filter_map(joined_at).max_by(f64::total_cmp);
     let newer: Vec<_> =
         ledger.staged().map(|(it, _)| it.version).filter(|&it| it > release.version).collect();
+    // What a rolled-back version scores tells nothing of the weather.
+    let is_rolled_back = |version| ledger.release(version).is_some_and(|it| ledger.is_rolled_back(it));
     let observation = |boat| {
         let report = reports.current(boat).map(|report| (report.state, report.health));
+        let is_mute = |state: &State| joined_at(boat).is_none() && state.running.is_some_and(is_rolled_back);
+        let before = reports.score_before(boat, release.version).filter(|&(_, on)| !is_rolled_back(on));
         let last_ran = reports.last_ran(boat);
         let has_left = last_ran.is_some_and(|it| newer.contains(&it));
         let is_on_newer = last_ran > Some(release.version);
@@ -154,8 +197,9 @@ pub(crate) fn observations(
             heard: reports.heard(boat, now),
             quiet: report.and(reports.silence(boat, now)).unwrap_or(Duration::MAX),
             report: report
-                .filter(|_| !has_left)
+                .filter(|(state, _)| !has_left && !is_mute(state))
                 .map(|(state, health)| (state, health.about(release.version))),
+            score_before: before.map(|(score, _)| score),
             unhealthy_already: newer.is_empty() && reports.was_unhealthy_already(boat),
             restarting: if is_on_newer { Restarting::No } else { reports.restarting(boat, now) },
             restarts: reports.restarts_on(boat, release.version),

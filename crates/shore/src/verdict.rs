@@ -12,9 +12,9 @@ use serde::{Deserialize, Serialize};
 use self::{Doubt::*, Verdict::NotEnoughEvidence as Unsure};
 use crate::{
     Evidence, Membership, Observation,
-    accusers::{Accusation, Restarters, sift},
+    accusers::{Accusation, Lookout, Restarters, sift},
     evidence::{NAMED, fell_in_a_late_soak},
-    promotion::{Comparison, RollCall, more_may_fall, reports_get_through},
+    promotion::{Comparisons, RollCall, more_may_fall, most_are_low, reports_get_through},
     rules::Rules,
 };
 
@@ -38,6 +38,12 @@ pub enum Verdict {
     Healthy,
     Sick,
     NotEnoughEvidence(Doubt),
+}
+
+impl Verdict {
+    pub(crate) fn looks_sick(self) -> bool {
+        matches!(self, Self::Sick | Unsure(Confirming))
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,6 +103,7 @@ pub struct Judge {
     began: Since,
     /// While the version looks sick.
     accusation: Option<Accusation>,
+    lookout: Lookout,
     /// The stage's own boats should have settled it by now, and have not.
     stalled: Spell,
     /// It has had no verdict though one was due, here or at the stage that this one widens.
@@ -109,6 +116,8 @@ pub struct Judge {
     were_lower: bool,
     /// They pass, but only just.
     close: Since,
+    /// No boat is left to compare with, and most score less than they used to, though they have not fallen.
+    all_low: Since,
     called: Vec<BoatId>,
     /// The doubt alerted before shore's start, and has not been settled since.
     alerted_before: bool,
@@ -124,6 +133,10 @@ impl Judge {
     /// The judge of a stage whose last verdict alerted. It goes on alerting until the version is healthy.
     pub(crate) fn alerting() -> Self {
         Self { alerted_before: true, ..Self::default() }
+    }
+
+    pub(crate) fn forget_storm(&mut self) {
+        self.clear_at = None;
     }
 
     /// Whether shore should find out which of the staged boats are silent.
@@ -159,25 +172,38 @@ impl Judge {
         let none_to_add = evidence.outside == 0
             || widening == Widening::NoRoom
             || widening == Widening::Manual && has_lasted;
-        let sifted = sift(watch, observations, restarters.blame_the_version(none_to_add));
-        let firm = sifted.as_ref().map(|sifted| Evidence::gather(version, watch, sifted));
-        let firm = firm.as_ref().unwrap_or(&evidence);
         let left =
             observations.iter().filter(|it| it.has_left && it.membership != Membership::Outside).count();
         let fell_late = fell_in_a_late_soak(version, watch, observations);
-        let strict =
-            Rules { evidence: &evidence, firm, left, fell_late, widening, overdue: false, has_lasted };
+        let unsifted = Rules {
+            evidence: &evidence,
+            firm: &evidence,
+            left,
+            fell_late,
+            widening,
+            overdue: false,
+            has_lasted,
+        };
+        let is_fair = self.lookout.sees_fair_weather(now, watch, unsifted.is_sick(), observations);
+        let sifted = sift(watch, observations, restarters.blame_the_version(none_to_add), is_fair);
+        let firm = sifted.as_ref().map(|sifted| Evidence::gather(version, watch, sifted));
+        let firm = firm.as_ref().unwrap_or(&evidence);
+        let strict = Rules { firm, ..unsifted };
 
         let roll = match may_promote {
             true => RollCall::before_promotion(version, watch, observations, looked),
-            false => RollCall::afterwards(observations, looked),
+            false => {
+                RollCall::afterwards(observations, if self.alerted_before { Duration::MAX } else { looked })
+            }
         };
-        let comparison = is_due.then(|| Comparison::of(version, watch, observations)).flatten();
-        let is_lower = comparison.as_ref().is_some_and(|it| it.is_lower(self.were_lower, has_lasted));
-        let is_close =
-            comparison.is_some_and(|it| it.is_close()) || more_may_fall(version, watch, observations);
+        let scores = is_due.then(|| Comparisons::of(version, watch, observations));
+        let is_lower = scores.as_ref().is_some_and(|it| it.are_lower(self.were_lower, has_lasted));
+        let is_close = scores.is_some_and(|it| it.are_close()) || more_may_fall(version, watch, observations);
+        let is_all_low = evidence.outside == 0 && most_are_low(version, watch, observations);
+        let is_all_low = self.all_low.lasted(is_all_low, now) >= FLOODED;
         let weigh = |rules: Rules| match rules.verdict() {
             Verdict::Healthy | Unsure(Soaking) if is_lower => Unsure(Lower),
+            Unsure(Soaking) if is_all_low => Unsure(FleetWideDrop),
             Verdict::Healthy | Unsure(Soaking) if !may_promote && !roll.absent.is_empty() => Unsure(Absent),
             Verdict::Healthy if !roll.absent.is_empty() => {
                 Unsure(if reports_get_through(observations) { Absent } else { Soaking })
@@ -209,7 +235,7 @@ impl Judge {
         if verdict == Unsure(Absent) {
             evidence.awaited = roll.absent.into_iter().take(NAMED).collect();
         }
-        self.called = roll.asking;
+        self.called = self.lookout.asking.iter().copied().chain(roll.asking).collect();
         Finding { verdict, alert, p_value, evidence }
     }
 

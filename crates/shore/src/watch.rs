@@ -17,6 +17,9 @@ impl Shore {
     pub(crate) fn judge(&mut self) {
         let mut before: Vec<_> = self.trial.take().into_iter().chain(self.other_trials.drain(..)).collect();
         let mut judged = Vec::new();
+        if std::mem::take(&mut self.is_first_look) {
+            before.extend(self.pending_recalls().map(Trial::resumed));
+        }
         for (place, stage) in self.watched_stages(&before).into_iter().enumerate() {
             let mut trial = match before.iter().position(|trial| trial.is_of(&stage)) {
                 Some(at) => before.remove(at),
@@ -28,6 +31,15 @@ impl Shore {
         }
         let mut judged = judged.into_iter();
         (self.trial, self.other_trials) = (judged.next(), judged.collect());
+    }
+
+    /// The stages that looked sick when shore stopped, and that a wider one has followed.
+    fn pending_recalls(&self) -> impl Iterator<Item = &Stage> {
+        let (ledger, pending) = (self.node.ledger(), self.writer.audit.pending_recalls());
+        let narrower = ledger.staged().flat_map(|(release, widest)| {
+            ledger.stages(release).iter().filter(|stage| stage.percent < widest.percent)
+        });
+        narrower.filter(move |stage| pending.contains(&(stage.version, stage.percent)))
     }
 
     /// The one on trial comes first.
@@ -43,7 +55,7 @@ impl Shore {
         let mut stages: Vec<_> = twins.flat_map(|it| it.iter().copied().take(MOST_TWINS)).cloned().collect();
         // A wider stage dilutes the evidence, and the last leaves no boat to compare with.
         for trial in
-            before.iter().filter(|trial| trial.looks_sick() && release_of(ledger, &trial.stage).is_some())
+            before.iter().filter(|trial| trial.is_pending() && release_of(ledger, &trial.stage).is_some())
         {
             if !stages.contains(&trial.stage) {
                 stages.push(trial.stage.clone());
@@ -90,6 +102,9 @@ impl Shore {
         let version = sick.stage.version;
         self.trial.take_if(|trial| trial.stage.version == version);
         self.other_trials.retain(|trial| trial.stage.version != version);
+        let newer =
+            self.trial.iter_mut().chain(&mut self.other_trials).filter(|it| it.stage.version > version);
+        newer.for_each(Trial::forget_storm);
         Some(version)
     }
 }

@@ -3,7 +3,9 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use driftnet_release::{BitSet, Content, Record, Release, ReleaseId, RetryOrder, Score, Trust, Verified};
+use driftnet_release::{
+    BitSet, Content, Record, Release, ReleaseId, RetryOrder, Score, Trust, Verified, Version,
+};
 use serde::{Deserialize, Serialize};
 
 /// Found from names and records alone, so opening is quick. Bytes are checked when they are read.
@@ -73,12 +75,22 @@ impl Mark {
 }
 
 /// What a boat has measured of a staged version, and could not measure again after a restart.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Checkpoint {
-    /// How long it had run the version when it first ended a soak in good health, or zero. It is the first field,
-    /// so that the later of two checkpoints is the greater.
+    /// How long it had run the version when it first ended a soak in good health, or zero.
     pub soaked_s: u32,
     /// Its mean score on an older version, and how many samples that was of.
     pub baseline: Score,
     pub samples: u8,
+    /// Which version that was, if it is known.
+    pub measured_on: Option<Version>,
+    /// What it had usually scored, if the baseline was taken in a storm.
+    pub usual: Option<Score>,
+}
+
+impl Checkpoint {
+    /// One that says no more than the first form of checkpoint did.
+    pub fn new(soaked_s: u32, baseline: Score, samples: u8) -> Self {
+        Self { soaked_s, baseline, samples, measured_on: None, usual: None }
+    }
 }

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_release::{Record, Release, ReleaseId, Trust, Verified};
+use driftnet_release::{Record, Release, ReleaseId, Score, Trust, Verified};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -29,10 +29,16 @@ enum Entry {
         mark: Option<Mark>,
     },
     Note(Bytes),
-    /// A release's greatest wins.
-    Checkpoint(ReleaseId, Checkpoint),
+    /// The first three fields of a checkpoint, as earlier programs wrote it. A release's greatest wins.
+    OldCheckpoint(ReleaseId, (u32, Score, u8)),
     /// The highest serial number wins.
     Offered(Offered),
+    /// So too here, and over any of the old form.
+    Checkpoint {
+        serial: u64,
+        release: ReleaseId,
+        checkpoint: Checkpoint,
+    },
 }
 
 /// The versions that the detector may have, besides those that are marked `Loaded`. A mark could not tell: it is the same
@@ -47,6 +53,8 @@ pub(crate) struct Records {
     log: Log,
     marks: BTreeMap<ReleaseId, (u64, Option<Mark>)>,
     offered: Offered,
+    /// The highest serial number of any checkpoint.
+    checkpoints: u64,
     pub fallbacks: Fallbacks,
 }
 
@@ -76,14 +84,16 @@ impl Records {
     pub fn open(disk: Arc<dyn Disk>, trust: &mut Trust, remembered: Vec<Kept>) -> io::Result<(Self, Found)> {
         let (log, entries) = Log::open(disk)?;
         let (mut signed, mut marks, mut notes) = (Vec::new(), BTreeMap::new(), Vec::new());
-        let (mut checkpoints, mut offered) = (BTreeMap::new(), Offered::default());
+        let (mut checkpoints, mut offered) = (Vec::new(), Offered::default());
         for entry in entries.iter().flat_map(parts).filter_map(|part| postcard::from_bytes(&part).ok()) {
             match entry {
                 Entry::Record(bytes) => signed.push(bytes),
                 Entry::Note(note) => notes.push(note),
-                Entry::Checkpoint(release, checkpoint) => {
-                    let kept = checkpoints.entry(release).or_insert(checkpoint);
-                    *kept = checkpoint.max(*kept);
+                Entry::OldCheckpoint(release, (soaked_s, baseline, samples)) => {
+                    checkpoints.push((0, release, Checkpoint::new(soaked_s, baseline, samples)));
+                }
+                Entry::Checkpoint { serial, release, checkpoint } => {
+                    checkpoints.push((serial, release, checkpoint))
                 }
                 Entry::Offered(newer) if newer.serial > offered.serial => offered = newer,
                 Entry::Offered(_) => {}
@@ -104,7 +114,10 @@ impl Records {
         let withdrawn = unlisted.iter().filter_map(|bytes| trust.withdrawn(bytes)).collect();
         let from_second =
             records.iter().filter(|record| only_there.contains(&record.bytes)).cloned().collect();
-        let mut log = Self { log, marks, offered, fallbacks: Fallbacks::default() };
+        checkpoints.sort_by_key(|&(serial, _, it)| (serial, it.soaked_s, it.baseline, it.samples));
+        let serial = checkpoints.last().map_or(0, |&(serial, ..)| serial);
+        let checkpoints = checkpoints.into_iter().map(|(_, release, it)| (release, it)).collect();
+        let mut log = Self { log, marks, offered, checkpoints: serial, fallbacks: Fallbacks::default() };
         log.list_fallbacks();
         if !lost_notes.is_empty() {
             or_later(log.append(lost_notes.iter().cloned().map(Entry::Note)));
@@ -123,7 +136,8 @@ impl Records {
     }
 
     pub fn save_checkpoint(&mut self, release: ReleaseId, checkpoint: Checkpoint) -> io::Result<()> {
-        self.append([Entry::Checkpoint(release, checkpoint)].into_iter())
+        self.checkpoints += 1;
+        self.append([Entry::Checkpoint { serial: self.checkpoints, release, checkpoint }].into_iter())
     }
 
     pub fn drop_notes(&mut self, notes: &[Bytes], drafts: &Drafts) -> io::Result<()> {
@@ -145,7 +159,9 @@ impl Records {
                 !gone.contains(&release)
                     && self.marks.get(&release).is_some_and(|(newest, _)| *newest == serial)
             }
-            Ok(Entry::Checkpoint(release, _)) => !gone.contains(&release),
+            Ok(Entry::OldCheckpoint(release, _) | Entry::Checkpoint { release, .. }) => {
+                !gone.contains(&release)
+            }
             Ok(Entry::Offered(offered)) => offered.serial == self.offered.serial,
             Ok(Entry::Note(_)) | Err(_) => true,
         })?;

@@ -114,7 +114,9 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
         AuditAction::Alerted(Alert::SecondShore { .. }) => Kind::SecondShore,
         AuditAction::Alerted(Alert::StageVoided(_)) => Kind::StageVoided,
         AuditAction::Alerted(Alert::BytesLost(_)) => Kind::BytesLost,
-        AuditAction::Alerted(Alert::NoRolloutKey | Alert::CannotSave | Alert::Stuck(_)) => Kind::CannotGoOn,
+        AuditAction::Alerted(
+            Alert::NoRolloutKey | Alert::CannotSave | Alert::Stuck(_) | Alert::HearsNoBoat,
+        ) => Kind::CannotGoOn,
         AuditAction::Alerted(Alert::Twins(_)) => Kind::Twins,
         AuditAction::Alerted(Alert::Cloned { .. }) => Kind::Cloned,
         _ => return None,

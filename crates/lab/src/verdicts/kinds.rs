@@ -24,8 +24,12 @@ pub struct Kind {
     pub noise: f64,
     /// Each boat's usual score lies up to this far below the best.
     pub spread: f64,
+    /// How much more than the rest the canaries always score.
+    pub lead: f64,
     /// How far the new version lowers a score, on how many boats.
     drop: (f64, usize),
+    /// It does not harm so many of the first boats to be staged.
+    spares: usize,
     /// The same for a storm, on any version.
     storm: (f64, usize),
     pub storm_begins: Range<u64>,
@@ -53,7 +57,9 @@ const GOOD: Kind = Kind {
     stages: &[3.0, 25.0, 100.0],
     noise: NOISE,
     spread: 0.0,
+    lead: 0.0,
     drop: (0.0, 0),
+    spares: 0,
     storm: (0.0, 0),
     storm_begins: 0..780,
     failures: [0.0; 2],
@@ -119,6 +125,25 @@ const GOOD_HURRIED: Kind = good("Good; it follows a rollback", Story::FollowsARo
 const KILLS: Kind = good("Kills its boat a minute after the soak", Story::Kills(360));
 const COLD: Kind = good("Good; its first score is low", Story::Cold(1));
 const COLDER: Kind = good("Good; its first three scores are low", Story::Cold(3));
+const EARLY_LUCK: Kind = good("Good; scores are higher as the canaries switch", Story::LuckySpell(20, 200));
+const LATE_LUCK: Kind =
+    good("Good; scores are higher as the last stage switches", Story::LuckySpell(420, 600));
+const LEADING: Kind = Kind { name: "Good; the canaries always score 0.07 more", lead: 0.07, ..GOOD };
+const LESSER_STORM: Kind = Kind {
+    name: "Good; a storm at signing returns at 0.08 over boats that differ",
+    storm: (0.08, ALL),
+    storm_begins: 500..900,
+    ..STORM_RETURNS_UNEVEN
+};
+const YOUNG_STORM: Kind = good("Good; a storm from just before signing", Story::BeginsInAYoungStorm(600));
+const BAD_IN_YOUNG_STORM: Kind =
+    Kind { name: "Drop of 0.05; a storm from just before signing", drop: (0.05, ALL), ..YOUNG_STORM };
+const DARK_STORM: Kind = Kind {
+    name: "Good; a storm, and each boat loses power every 10 minutes",
+    power_lasts: 600.0,
+    storm_begins: 0..1500,
+    ..STORMY
+};
 
 pub const KINDS: &[Kind] = &[
     GOOD,
@@ -222,7 +247,10 @@ pub const KINDS: &[Kind] = &[
             Story::BeginsInAStorm(220),
         ))
     },
-    Kind { boats: 100, ..good("Good; scores are higher for 40 s of the first soak", Story::LuckySpell) },
+    Kind {
+        boats: 100,
+        ..good("Good; scores are higher for 40 s of the first soak", Story::LuckySpell(300, 340))
+    },
     HURRIED,
     of_12(HURRIED),
     GOOD_HURRIED,
@@ -257,6 +285,52 @@ pub const KINDS: &[Kind] = &[
     },
     good("Good; the canaries' daemons are restarted five times", Story::Restarted(30)),
     of_12(good("Good; the canaries' daemons are restarted five times", Story::Restarted(3))),
+    Kind { boats: 100, ..EARLY_LUCK },
+    of_12(EARLY_LUCK),
+    of_30(Kind {
+        name: "Rise of 0.05; scores are higher as the canaries switch",
+        drop: (-0.05, ALL),
+        ..EARLY_LUCK
+    }),
+    of_30(Kind {
+        name: "Drop of 0.05; scores are higher as the canaries switch",
+        drop: (0.05, ALL),
+        ..EARLY_LUCK
+    }),
+    of_30(LATE_LUCK),
+    of_12(LATE_LUCK),
+    of_30(LEADING),
+    of_12(LEADING),
+    of_30(Kind {
+        name: "Good; the canaries score more, and a storm at signing returns at 0.05",
+        lead: 0.07,
+        spread: 0.0,
+        storm: (0.05, ALL),
+        ..LESSER_STORM
+    }),
+    of_30(LESSER_STORM),
+    of_12(LESSER_STORM),
+    of_30(Kind {
+        name: "Drop of 0.25 that spares the canaries, which switched in a storm",
+        drop: (0.25, ALL),
+        spares: 9,
+        ..GOOD_IN_STORM
+    }),
+    of_30(Kind { name: "Good; a storm outlasts the switch, and boats differ", spread: 0.2, ..GOOD_IN_STORM }),
+    of_30(YOUNG_STORM),
+    at_once(of_30(YOUNG_STORM)),
+    of_30(BAD_IN_YOUNG_STORM),
+    at_once(of_30(BAD_IN_YOUNG_STORM)),
+    at_once(of_30(Kind {
+        name: "Drop of 0.25; a storm from just before signing",
+        drop: (0.25, ALL),
+        ..YOUNG_STORM
+    })),
+    of_12(good("Good; scores are higher for about five minutes", Story::LuckySpell(20, 340))),
+    Kind { boats: 100, ..good("Good; scores are higher for ten minutes", Story::LuckySpell(20, 620)) },
+    of_12(DARK_STORM),
+    of_30(DARK_STORM),
+    Kind { boats: 100, ..DARK_STORM },
 ];
 
 impl Kind {
@@ -279,7 +353,7 @@ impl Kind {
         let felt = |(depth, boats), when| if when && boat.number < boats { depth } else { 0.0 };
         let storm = felt(self.storm, (storm_at..storm_at + STORM_LASTS).contains(&now));
         let lying = if self.lie_in_wait { runs } else { now >= storm_at };
-        let harms = runs && (self.story != Story::Overtaken || self.story.is_overtaken(now));
+        let harms = runs && boat.rank >= self.spares && self.story.harms(now);
         let lowered = self.story.lowers(boat, now);
         let mean = match lying && (self.liar)(boat.rank, boat.number) {
             true if self.drop.1 == 0 => 0.0,

@@ -8,7 +8,7 @@
 use std::{collections::VecDeque, fmt::Write, mem::take, ops::Range, time::Duration};
 
 use driftnet_node::{Cusum, Time};
-use driftnet_release::{BoatId, Health, State, Version, Watch};
+use driftnet_release::{BoatId, Health, Score, State, Version, Watch};
 use driftnet_shore::{
     Circumstances, Doubt, Heard, Judge, LATELY, Membership, Observation, Restarting, Restarts, Verdict,
     Widening, a_few_more, cohort_size,
@@ -18,7 +18,7 @@ use rayon::prelude::*;
 
 use self::{
     kinds::{KINDS, Kind},
-    stories::NEWER,
+    stories::{NEWER, Story},
 };
 use crate::{
     seed::{Dice, dice},
@@ -69,13 +69,13 @@ pub fn table(rollouts: u64, seed: u64) -> String {
     table_of("", rollouts, seed)
 }
 
-/// The same, of the kinds that have this text in their names.
+/// The same, of the kinds that have this text in the first two columns.
 pub fn table_of(named: &str, rollouts: u64, seed: u64) -> String {
     let mut table = "| Release | Boats | Stages | Rolled back at the first | at one between | at 100% \
         | Held, with an alert | Held, without | Reached all | of those, with an alert |\n\
         |---|--:|---|--:|--:|--:|--:|--:|--:|--:|"
         .to_owned();
-    for kind in KINDS.iter().filter(|kind| kind.name.contains(named)) {
+    for kind in KINDS.iter().filter(|kind| format!("{} | {} |", kind.name, kind.boats).contains(named)) {
         let play = |number| Rollout::new(kind, dice(seed, kind.name, number)).play();
         let outcomes: Vec<_> = (0..rollouts).into_par_iter().map(play).collect();
         let count = |wanted| outcomes.iter().filter(|&&outcome| outcome == wanted).count();
@@ -107,6 +107,7 @@ struct Boat {
     /// Its place in the order of inclusion.
     rank: usize,
     level: f64,
+    score_before: Option<Score>,
     switch_at: u64,
     /// Shore hears nothing that it sends from then on.
     cut_off_at: u64,
@@ -140,6 +141,7 @@ impl Rollout {
             heard: Heard::Lately,
             quiet: Duration::ZERO,
             report: Some((state(OLD, None), Health { trial: None, ..boat.cusum.health() })),
+            score_before: boat.score_before,
             unhealthy_already: false,
             restarting: Restarting::No,
             restarts: 0,
@@ -265,11 +267,13 @@ impl Rollout {
 
 impl Boat {
     fn new(kind: &Kind, number: usize, rank: usize, dice: &mut Dice) -> Self {
-        let level = WELL - kind.spread * dice.random::<f64>();
+        let is_canary = rank < cohort_size(kind.boats, kind.stages[0]);
+        let level = WELL - kind.spread * dice.random::<f64>() - if is_canary { 0.0 } else { kind.lead };
         let mut boat = Self {
             number,
             rank,
             level,
+            score_before: None,
             switch_at: u64::MAX,
             cut_off_at: if (kind.cut_off)(rank) { dice.random_range(CANARY_SWITCH) } else { u64::MAX },
             heard_at: 0,
@@ -280,6 +284,7 @@ impl Boat {
             restarts: Restarts::default(),
         };
         kind.story.warm_up(&mut boat, kind.noise, dice);
+        boat.score_before = boat.cusum.health().score.filter(|_| kind.story != Story::FollowsARollback);
         boat.cusum.set_trial(NEW, Watch::default(), None);
         boat
     }

@@ -28,8 +28,10 @@ pub(super) enum Story {
     Plain,
     /// A storm has been blowing since before the first stage, and clears at this time.
     BeginsInAStorm(u64),
-    /// Every boat's scores are higher for a while, once the canaries have switched.
-    LuckySpell,
+    /// The same, but it began five minutes before, after an hour of fair weather. It masks the drop while it lasts.
+    BeginsInAYoungStorm(u64),
+    /// Every boat's scores are higher from one time until another.
+    LuckySpell(u64, u64),
     /// Every boat still runs a sick version, which has just been rolled back.
     FollowsARollback,
     /// The boats have had time for one score.
@@ -70,6 +72,15 @@ impl Story {
         self == Self::Overtaken && now >= OVERTAKEN
     }
 
+    /// Whether the version's drop is felt yet.
+    pub fn harms(self, now: u64) -> bool {
+        match self {
+            Self::Overtaken => self.is_overtaken(now),
+            Self::BeginsInAYoungStorm(until) => now >= until,
+            _ => true,
+        }
+    }
+
     pub fn is_revoked(self, now: u64) -> bool {
         self == Self::Revoked && now >= OVERTAKEN
     }
@@ -84,10 +95,14 @@ impl Story {
         let samples = if self == Self::JustSwitchedOn { 1 } else { WARM_UP };
         let below = match self {
             Self::BeginsInAStorm(_) => STORM,
-            Self::LuckySpell => LUCK,
+            Self::LuckySpell(..) => LUCK,
             _ => 0.0,
         };
         sample(boat, OLD, samples, below);
+        if let Self::BeginsInAYoungStorm(_) = self {
+            sample(boat, OLD, (3600 / SAMPLE_EVERY) as usize, 0.0);
+            sample(boat, OLD, (300 / SAMPLE_EVERY) as usize, STORM);
+        }
         if self == Self::FollowsARollback {
             boat.cusum.set_trial(OLDER, Watch::default(), None);
             sample(boat, OLDER, 3 * WARM_UP, SICKNESS);
@@ -132,8 +147,8 @@ impl Story {
     /// How far the story lowers the boat's score, or `None` if `health` fails.
     pub fn lowers(self, boat: &Boat, now: u64) -> Option<f64> {
         Some(match self {
-            Self::BeginsInAStorm(until) if now < until => STORM,
-            Self::LuckySpell if !(300..340).contains(&now) => LUCK,
+            Self::BeginsInAStorm(until) | Self::BeginsInAYoungStorm(until) if now < until => STORM,
+            Self::LuckySpell(from, until) if !(from..until).contains(&now) => LUCK,
             Self::Cold(scores) if now >= boat.switch_at && now - boat.switch_at < scores * SAMPLE_EVERY => {
                 STORM
             }

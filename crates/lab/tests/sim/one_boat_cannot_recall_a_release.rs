@@ -47,6 +47,7 @@ fn observation(boat: usize, membership: Membership, report: Word) -> Observation
         heard: Heard::Lately,
         quiet: Duration::ZERO,
         report,
+        score_before: None,
         unhealthy_already: false,
         restarting: Restarting::No,
         restarts: 0,

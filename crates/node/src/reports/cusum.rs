@@ -17,6 +17,10 @@ use super::trial::{Baseline, RECENT, Source, Trial};
 
 /// Samples in a baseline, at most: five minutes of them.
 const KEPT: usize = 30;
+/// The usual score is the median of a mean taken this often: of so many at least, and of two hours' at most.
+const NOTE_EVERY: Duration = seconds(300);
+const FEWEST_NOTES: usize = 3;
+const NOTES: usize = 24;
 /// How long a detector may take to come up after a restart, or to forget a rolled-back version on a newer one. A guess.
 const GRACE: Duration = seconds(300);
 
@@ -29,12 +33,16 @@ pub struct Cusum {
     /// How many of the samples are of that version.
     of_running: usize,
     watched: Duration,
+    /// Its means on that version, and what `watched` was at the last.
+    notes: Recent<f64, NOTES>,
+    noted: Duration,
     trials: BTreeMap<Version, Trial>,
     /// The baseline of a rolled-back version, for a boat that goes on to the next before it has scored an older one.
     inherited: Option<Baseline>,
     upset: Option<Upset>,
-    /// How often a baseline has risen.
+    /// How often a baseline has risen, and how many more scores it takes for the reported one to show all of the latest rise.
     rises: u32,
+    rise_shows_in: usize,
 }
 
 /// A revert or a restart, since which the boat has not been well. A fall may be its doing, and not the version's.
@@ -69,6 +77,7 @@ impl Cusum {
         }
         (self.running, self.is_rolled_back) = (Some(version), false);
         (self.of_running, self.watched) = (0, Duration::ZERO);
+        (self.notes, self.noted) = Default::default();
         true
     }
 
@@ -91,8 +100,7 @@ impl Cusum {
             |baseline: &Baseline| !matches!(baseline.source, Source::Older(Some(on)) if !is_live(on));
         for (_, trial) in self.trials.iter().filter(|&(&version, _)| !is_live(version)) {
             let baseline = trial.baseline.filter(|it| it.is_of_older() && is_sound(it));
-            self.inherited =
-                baseline.map(|it| Baseline { source: Source::Inherited, ..it }).or(self.inherited);
+            self.inherited = baseline.map(Baseline::inherited).or(self.inherited);
         }
         self.trials.retain(|&version, _| is_staged(version));
         for (&version, trial) in &mut self.trials {
@@ -114,13 +122,25 @@ impl Cusum {
         if let Some(score) = score {
             self.samples.push(score);
             self.of_running += 1;
+            if self.watched >= self.noted + NOTE_EVERY {
+                self.noted = self.watched;
+                self.notes.push(self.mean(KEPT.min(self.of_running)).unwrap_or(score));
+            }
         }
+        let recent = score.and(self.mean(RECENT));
         let Some(running) = self.running.filter(|_| !self.is_rolled_back) else { return };
         let mut is_well = score.is_some();
+        if score.is_some() && self.rise_shows_in > 0 {
+            self.rise_shows_in -= 1;
+            self.rises += u32::from(self.rise_shows_in == 0);
+        }
         for (&version, trial) in self.trials.range_mut(running..) {
             trial.sample(score, self.watched, version == running);
-            if let Some(score) = score.filter(|_| running < version) {
-                self.rises += u32::from(trial.improve_baseline(score, running));
+            if score.is_some_and(|score| running < version && trial.improve_baseline(score, running)) {
+                self.rise_shows_in = RECENT / 2;
+            }
+            if let Some(recent) = recent {
+                trial.settle_baseline(recent, covers, version == running);
             }
             is_well &= trial.is_level();
         }
@@ -149,7 +169,7 @@ impl Cusum {
         let health = Health {
             score: self.mean(scores).map(Score::new),
             trial: version.copied(),
-            baseline: baseline.map(|baseline| Score::new(baseline.mean)),
+            baseline: baseline.map(|baseline| Score::new(baseline.to_report())),
             watched_s: self.watched.as_secs() as u32,
             fell_at_s: fallen.and_then(|(_, trial)| trial.fell_at()).map(|at| at.as_secs() as u32),
         };
@@ -166,11 +186,21 @@ impl Cusum {
 
     fn fix_baselines(&mut self) {
         let Some(mean) = self.mean(KEPT).filter(|_| !self.is_rolled_back) else { return };
+        if self.trials.values().all(|trial| trial.baseline.is_some()) {
+            return;
+        }
+        let usual = self.usual();
         for (&version, trial) in &mut self.trials {
             let source =
                 if self.running < Some(version) { Source::Older(self.running) } else { Source::Itself };
-            trial.baseline.get_or_insert(Baseline { mean, samples: self.samples.len(), source });
+            trial.take_baseline(mean, self.samples.len(), source, usual);
         }
+    }
+
+    fn usual(&self) -> Option<f64> {
+        let mut notes: Vec<_> = self.notes.iter().copied().collect();
+        notes.sort_by(f64::total_cmp);
+        (notes.len() >= FEWEST_NOTES).then(|| notes[notes.len() / 2])
     }
 
     fn mean(&self, most: usize) -> Option<f64> {

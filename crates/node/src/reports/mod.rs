@@ -173,17 +173,19 @@ impl Reporter {
         let running = activator.running().map(|release| release.version);
         let staged = followed(ledger, running);
         let live: Vec<_> = ledger.live().map(|release| Reverse(release.version)).collect();
-        self.cusum.keep_to(
-            |version| live.binary_search(&Reverse(version)).is_ok(),
-            |version| staged.iter().any(|(release, _)| release.version == version),
-        );
+        let is_live = |version| live.binary_search(&Reverse(version)).is_ok();
+        self.cusum.keep_to(is_live, |version| staged.iter().any(|(release, _)| release.version == version));
         for (place, &(release, stage)) in staged.iter().enumerate() {
             if place > 0 && running.is_none_or(|running| release.version < running) {
                 continue;
             }
             let saved = self.checkpoints.get(&release.id()).copied();
-            self.cusum.set_trial(release.version, stage.watch, saved);
-            if let Some(checkpoint) = self.cusum.checkpoint(release.version).filter(|&it| Some(it) > saved)
+            self.cusum.set_trial(
+                release.version,
+                stage.watch,
+                saved.filter(|it| it.measured_on.is_none_or(is_live)),
+            );
+            if let Some(checkpoint) = self.cusum.checkpoint(release.version).filter(|&it| Some(it) != saved)
                 && !activator.is_verifying()
                 && !self.is_saving_checkpoint
             {

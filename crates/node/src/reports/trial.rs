@@ -2,6 +2,9 @@
 //!
 //! This is Page's CUSUM test, which is made to be looked at after every sample. Until the boat switches, the same test
 //! is run upwards too, so that a baseline that was taken in bad weather does not outlast it.
+//!
+//! A baseline may be of a passing storm or lucky spell, so it keeps the boat's usual score beside it, and goes back to
+//! that when the scores do. It does so on any version alike, or the weather would set the versions apart.
 
 use std::time::Duration;
 
@@ -19,6 +22,13 @@ const STEP: f64 = 2.0;
 /// One score ends a fall if that was this many drops deep, and as many times as deep as the score. After a shallower
 /// fall it may be noise, and it takes two.
 const DEEP: f64 = 3.0;
+/// A baseline this many drops below the usual score was taken in a storm.
+const STORM: f64 = 2.0;
+/// One above the usual score stands once the scores have kept to it for as long as a baseline is measured.
+/// On the version on trial it takes a little longer, so that a spell which ends just then leaves only the others fallen.
+const STANDS_AFTER: [Duration; 2] = [seconds(300), seconds(360)];
+/// It is given up if they are below it for this long first: ample time to recall a sick version, and too little for an alert.
+const GIVEN_UP_AFTER: Duration = seconds(600);
 
 pub(super) struct Trial {
     pub watch: Watch,
@@ -27,6 +37,8 @@ pub(super) struct Trial {
     soaked: Duration,
     fall: Fall,
     rise: Rise,
+    /// For how long the scores have been at, and below, a baseline that is above the usual score.
+    spell: [Duration; 2],
 }
 
 #[derive(Clone, Copy)]
@@ -34,12 +46,14 @@ pub(super) struct Baseline {
     pub mean: f64,
     pub samples: usize,
     pub source: Source,
+    /// What the boat scored before, while that is too far from `mean` to tell which will last.
+    usual: Option<f64>,
 }
 
 /// What a baseline was measured on.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Source {
-    /// An older version than the one on trial. A checkpoint does not say which.
+    /// An older version than the one on trial. An old checkpoint does not say which.
     Older(Option<Version>),
     /// The same, but for the trial of a version that was then rolled back.
     Inherited,
@@ -74,6 +88,15 @@ struct Rise {
 }
 
 impl Baseline {
+    pub fn inherited(self) -> Self {
+        Self { source: Source::Inherited, ..self }
+    }
+
+    /// What the boat must score to have soaked. So a soak that begins in a storm does not end in it.
+    pub fn to_report(self) -> f64 {
+        self.usual.map_or(self.mean, |usual| usual.max(self.mean))
+    }
+
     pub fn is_of_older(&self) -> bool {
         self.source != Source::Itself
     }
@@ -86,17 +109,40 @@ impl Baseline {
 
 impl Trial {
     pub fn new(watch: Watch, saved: Option<Checkpoint>) -> Self {
-        let source = Source::Older(None);
-        let baseline =
-            saved.map(|it| Baseline { mean: it.baseline.value(), samples: it.samples.into(), source });
+        let baseline = saved.map(|it| Baseline {
+            mean: it.baseline.value(),
+            samples: it.samples.into(),
+            source: Source::Older(it.measured_on),
+            usual: it.usual.map(Score::value),
+        });
         let soaked = seconds(saved.map_or(0, |it| it.soaked_s.into()));
-        Self { watch, baseline, soaked, fall: Fall::default(), rise: Rise::default() }
+        Self {
+            watch,
+            baseline,
+            soaked,
+            fall: Fall::default(),
+            rise: Rise::default(),
+            spell: Default::default(),
+        }
     }
 
+    /// Unless it has one.
+    pub fn take_baseline(&mut self, mean: f64, samples: usize, source: Source, usual: Option<f64>) {
+        let is_far = |usual: &f64| !(-1.0..=STORM).contains(&((usual - mean) / self.drop()));
+        let usual = usual.filter(is_far).filter(|_| source != Source::Itself);
+        self.baseline.get_or_insert(Baseline { mean, samples, source, usual });
+    }
+
+    /// It leaves out a rise that may yet be given up. A boat that restarts would do that later than the others.
     pub fn checkpoint(&self) -> Option<Checkpoint> {
-        let Baseline { mean, samples, .. } = self.baseline.filter(Baseline::is_of_older)?;
-        let soaked_s = self.soaked.as_secs() as u32;
-        Some(Checkpoint { soaked_s, baseline: Score::new(mean), samples: samples as u8 })
+        let Baseline { mean, samples, source, usual } = self.baseline.filter(Baseline::is_of_older)?;
+        Some(Checkpoint {
+            soaked_s: self.soaked.as_secs() as u32,
+            baseline: Score::new(usual.map_or(mean, |usual| usual.min(mean))),
+            samples: samples as u8,
+            measured_on: if let Source::Older(on) = source { on } else { None },
+            usual: usual.filter(|&usual| usual > mean).map(Score::new),
+        })
     }
 
     /// When its score fell, if that is low still.
@@ -149,6 +195,9 @@ impl Trial {
         let (drop, is_level) = (self.drop(), self.is_level());
         let Some(baseline) = &mut self.baseline else { return false };
         let Rise { surplus, scores, sum } = self.rise;
+        // Scores from before a leap would pull the new baseline down.
+        let is_leap = (score - STORM * drop) * scores as f64 > sum;
+        let (scores, sum) = if is_leap { (0, 0.0) } else { (scores, sum) };
         let surplus = surplus + ((score - baseline.mean) / drop - baseline.slack()).min(STEP);
         self.rise = if surplus > 0.0 {
             Rise { surplus, scores: scores + 1, sum: sum + score }
@@ -158,8 +207,9 @@ impl Trial {
         // Twice the limit of a fall, since a baseline that rose by chance would stay too high.
         if surplus >= 2.0 * LIMIT {
             let Rise { scores, sum, .. } = std::mem::take(&mut self.rise);
-            let source = Source::Older(Some(running));
-            *baseline = Baseline { mean: sum / scores as f64, samples: scores.min(RECENT), source };
+            let (source, usual) = (Source::Older(Some(running)), baseline.usual.or(Some(baseline.mean)));
+            *baseline = Baseline { mean: sum / scores as f64, samples: scores.min(RECENT), source, usual };
+            self.spell = Default::default();
             return true;
         }
         if baseline.samples < RECENT && is_level {
@@ -167,6 +217,26 @@ impl Trial {
             baseline.mean += (score - baseline.mean) / baseline.samples as f64;
         }
         false
+    }
+
+    /// Settles between the baseline and the usual score, once the `recent` scores have shown which lasts.
+    pub fn settle_baseline(&mut self, recent: f64, covers: Duration, is_running: bool) {
+        let drop = self.drop();
+        let Some(baseline) = &mut self.baseline else { return };
+        let Some(usual) = baseline.usual else { return };
+        if usual >= baseline.mean {
+            if recent >= usual - drop / 2.0 {
+                (baseline.mean, baseline.usual) = (usual, None);
+            }
+            return;
+        }
+        // Not by the fall, which a better version would begin later than the others.
+        self.spell[usize::from(recent < baseline.mean - drop / 2.0)] += covers;
+        match self.spell {
+            [at, _] if at >= STANDS_AFTER[usize::from(is_running)] => baseline.usual = None,
+            [_, below] if below >= GIVEN_UP_AFTER => (baseline.mean, baseline.usual) = (usual, None),
+            _ => {}
+        }
     }
 
     fn drop(&self) -> f64 {
