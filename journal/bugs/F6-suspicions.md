@@ -38,3 +38,35 @@ The cost is that starting such a station in the fleet spreads an amendment that 
 ## Security: signed talk keeps a revoked boat's key
 
 Real, and fixed with [D8](D8-a-retired-roots-licences.md). The keys are forgotten at each amendment. The test is `a_revoked_boats_talk_is_not_believed`.
+
+## Shore: the dashboard hides an alert once a newer version is published
+
+True, and fixed with [B21](B21-dashboard-follows-the-wrong-version.md): `publishing_hides_no_alert`.
+
+## Shore: a boat draws the number of an earlier start
+
+Reproduced, and fixed as [J1](J1-a-start-draws-an-old-number.md).
+
+## Shore: publishing ends the alert for boats that cannot load
+
+True, and fixed with [B22](B22-alerts-end-while-their-trouble-lasts.md): `publishing_does_not_end_the_count_of_boats_that_cannot_load`.
+
+## Shore: a rollout that is begun with no boat in range never alerts
+
+Reproduced. Shore now raises `hears_no_boat` after 15 minutes, and notifies: `so_does_a_rollout_that_begins_with_no_boat_in_range`.
+
+## Shore: `wait` says "Shore goes on with it" of a dead shore or a paused rollout
+
+No longer so, by reading. On a timeout it repeats the last line of its progress, which is "Shore does not answer" if so.
+
+## Dashboard: the Promote question gives an older version's verdict
+
+No longer so, by reading. It gives the verdict only if the trial is of the rollout's version, and otherwise "none". Shore checks that when it signs ([B20](B20-promote-acts-on-what-is-no-longer-so.md)).
+
+## Dashboard: a question that is open sends a replaced rollout's picks
+
+No longer so, by reading. The page sends no picks, and shore takes them from the rollout at the moment of signing.
+
+## Dashboard: "Live" for five minutes while the control socket hangs
+
+No longer so, by reading. A snapshot is dropped once the station has not answered for 5 s, and the page then says so.

@@ -148,3 +148,19 @@ fn a_captured_boat_cannot_make_itself_the_canary() {
     };
     assert!((2..10).filter(was_the_canary).count() <= 1);
 }
+
+/// J1.
+#[test]
+fn a_boat_that_draws_the_number_of_an_earlier_start_is_still_heard() {
+    let mut shore = ShoreAlone::new();
+    for (boot, serial, running) in [(1, 5000, NEW), (2, 5000, NEW), (1, 1, Version::FACTORY)] {
+        shore.wait(700);
+        for serial in serial..serial + 2 {
+            let mut report = Report { boot, serial, ..shore.report(7) };
+            report.state.running = Some(running);
+            shore.deliver(report.sign(&key(7), &FLEET.trust));
+            shore.wait(20);
+        }
+        assert_eq!((shown(&shore, 7), shore.view().alerts), (Some(running), vec![]));
+    }
+}
