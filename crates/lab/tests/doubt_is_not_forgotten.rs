@@ -16,6 +16,11 @@ fn fell(report: &mut Report) {
     (report.health.fell_at_s, report.health.score) = (Some(60), Some(Score::new(0.5)));
 }
 
+/// These boats have fallen, and the rest are well.
+fn only(boats: &[u16]) -> impl Fn(&mut Report) + Copy {
+    move |report| if boats.contains(&report.boat.0) { fell(report) } else { well(report) }
+}
+
 fn rolling_out(stages: &[f64]) -> ShoreAlone {
     let mut shore = ShoreAlone::new();
     shore.hear(1..=BOATS, well);
@@ -248,7 +253,7 @@ fn a_storm_and_power_cuts_together_recall_at_most_three_releases_in_a_thousand()
 fn a_recall_that_was_pending_at_a_restart_ends_if_the_canaries_are_well() {
     let mut shore = rolling_out(&[4.5, 100.0]);
     let sick = cohort(&shore, 0)[..5].to_vec();
-    shore.hear(1..=BOATS, |report| sick.contains(&report.boat.0).then(|| fell(report)).unwrap_or_default());
+    shore.hear(1..=BOATS, only(&sick));
     assert_eq!(shore.order(Order::Promote(NEW)), Some(Ok(())));
     shore.restart();
     goes_on(&mut shore, 2, &[], well);
@@ -292,8 +297,7 @@ fn a_storm_and_then_an_outage_raise_no_alert_though_the_staged_boats_were_heard_
     shore.hear(1..=BOATS, well);
     let island = Vec::from_iter(1..=ISLAND / 2);
     let others: Vec<_> = island.iter().copied().filter(|boat| !cohort(&shore, 0).contains(boat)).collect();
-    let storm =
-        |report: &mut Report| island.contains(&report.boat.0).then(|| fell(report)).unwrap_or_default();
+    let storm = only(&island);
     goes_on(&mut shore, 1, &[], storm);
     goes_on(&mut shore, 2, &others, storm);
     goes_on(&mut shore, 13, &island, well);
