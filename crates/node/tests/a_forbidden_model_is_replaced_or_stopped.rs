@@ -2,6 +2,7 @@
 
 mod aboard;
 mod bench;
+mod office;
 
 use aboard::{Aboard, CORRUPT, obeys};
 use driftnet_node::{Answer, Event, Hook, Stop};
@@ -217,10 +218,47 @@ fn nor_by_a_revert_that_leaves_that_swap_behind() {
 }
 
 #[test]
-#[should_panic(expected = "it is left running")]
 fn even_one_that_an_old_data_folder_never_knew() {
     let mut boat = Aboard { has: Some(2), ..Aboard::on(1).restart() };
     boat.roll_back(2);
     boat.pass(60, |hook, _| Some(Answer::of(hook == Hook::Stop)));
     assert!(boat.has != Some(2), "it is left running");
+}
+
+#[test]
+fn or_that_a_rotation_may_have_withdrawn() {
+    let mut boat = Aboard { has: Some(2), ..Aboard::on(1).restart() };
+    boat.bench.hear(&office::Office::new().rotate());
+    boat.pass(30, |hook, _| Some(Answer::of(hook == Hook::Stop)));
+    assert_eq!(boat.has, None);
+}
+
+#[test]
+fn in_time_though_activate_hangs_or_the_daemon_restarts_first() {
+    for restarts in [false, true] {
+        let mut boat = Aboard { has: Some(2), ..Aboard::on(1).restart() };
+        boat.roll_back(2);
+        boat.bench.work(&[driftnet_store::Lane::Records]);
+        if restarts {
+            boat = boat.restart();
+        }
+        let only_stops = |hook, _| (hook == Hook::Stop).then_some(Answer::Passed);
+        assert!(boat.pass_until(only_stops, |boat| boat.has.is_none()) <= 30);
+        boat.pass(1, obeys);
+        assert_eq!(boat.says(), Some(1));
+    }
+}
+
+#[test]
+fn a_boat_that_was_only_away_is_neither_stopped_nor_stepped_back_for_that() {
+    let mut boat = Aboard::on(2).restart();
+    boat.roll_back(3);
+    boat.pass(60, obeys);
+    assert_eq!(boat.calls, [(Hook::Activate, 2)]);
+
+    // Its detector is late to come up.
+    boat = boat.restart();
+    boat.pass(60, |hook, _| Some(Answer::of(hook == Hook::Stop)));
+    boat.pass(120, obeys);
+    assert!(boat.says() == Some(2) && boat.loads().iter().all(|&version| version == 2));
 }

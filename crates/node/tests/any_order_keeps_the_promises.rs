@@ -47,6 +47,8 @@ struct Voyage {
     rolled_back_at: BTreeMap<Version, Time>,
     /// Whether the command that is running is the one that a restart began with.
     first_call: bool,
+    /// When the daemon started, until an `activate` or a `stop` has succeeded.
+    unsure_since: Option<Time>,
 }
 
 impl Voyage {
@@ -80,6 +82,7 @@ impl Voyage {
             due,
             rolled_back_at: BTreeMap::new(),
             first_call: false,
+            unsure_since: None,
         }
     }
 
@@ -89,7 +92,7 @@ impl Voyage {
             if step < stormy_steps && self.dice.u8(..150) == 0 {
                 self.corrupt(&bench);
                 bench = bench.restart();
-                self.first_call = bench.call.is_some();
+                (self.first_call, self.unsure_since) = (bench.call.is_some(), Some(bench.now));
             }
             self.step(&mut bench, step / STEPS_PER_RECORD + 1);
             self.check(&bench);
@@ -108,7 +111,9 @@ impl Voyage {
             20..25 => {
                 if let Some(call) = &bench.call {
                     self.first_call = false;
-                    bench.answer((call.version.0, call.hook) != self.refused);
+                    let passes = (call.version.0, call.hook) != self.refused;
+                    self.unsure_since.take_if(|_| passes && call.hook != Hook::Check);
+                    bench.answer(passes);
                 }
             }
             25..50 => bench.report_jobs(),
@@ -143,7 +148,10 @@ impl Voyage {
                 since.is_some_and(|&at| (bench.now - at).as_secs() >= 20)
                     && bench.path(version_folder(&version.release)).exists()
             };
-            let late = self.versions.iter().any(lingers);
+            // A data folder that was put back has no folder for the version that the detector runs.
+            let unsure = self.unsure_since.zip(self.rolled_back_at.get(&call.version));
+            let late = self.versions.iter().any(lingers)
+                || unsure.is_some_and(|(started, &heard)| (bench.now - started.max(heard)).as_secs() >= 20);
             // A restart cannot tell how much of a revert's time is left.
             let cut_short = self.first_call && bench.path(&call.folder).exists();
             let was_corrupt = bench.events.contains(&Event::Damaged { version: call.version });

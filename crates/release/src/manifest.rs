@@ -22,6 +22,8 @@ pub struct Version(pub u32);
 
 impl Version {
     pub const FACTORY: Self = Self(1);
+    /// What `stop` is told when the boat cannot know which version it stops.
+    pub const UNKNOWN: Self = Self(0);
 }
 
 impl fmt::Display for Version {

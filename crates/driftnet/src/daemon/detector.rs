@@ -119,7 +119,7 @@ impl Detector {
 /// Runs `stop` with no node, and so for no known version. Returns whether it succeeded.
 pub fn stop(config: &Config, boat: &str) -> bool {
     let (Some(line), Ok(sockets)) = (config.detector.stop.clone(), UnixStream::pair()) else { return false };
-    let call = DetectorCall { hook: Hook::Stop, version: Version(0), folder: CURRENT.into() };
+    let call = DetectorCall { hook: Hook::Stop, version: Version::UNKNOWN, folder: CURRENT.into() };
     let task = Task { call, serial: 1, line, limit: config.detector.activate_limit, sockets };
     Runner::new(config, boat).run(task).is_ok()
 }

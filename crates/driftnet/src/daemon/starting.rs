@@ -60,7 +60,9 @@ pub fn guard<T>(config: &Config, role: Role, start: impl FnOnce(Data) -> Result<
 fn needs_no_stop(config: &Config, data: &Result<Data>) -> bool {
     match data {
         Ok(Data { contents, .. }) => {
-            !contents.detector_may_have.iter().any(|release| contents.is_rolled_back(release))
+            // A data folder that lacks what the second place has may be older than the detector's model.
+            contents.from_second.as_ref().is_none_or(Vec::is_empty)
+                && !contents.detector_may_have.iter().any(|release| contents.is_rolled_back(release))
         }
         Err(error) => error.is::<Taken>() || is_denied(error) && is_a_stranger(config),
     }

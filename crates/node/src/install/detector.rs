@@ -3,6 +3,7 @@
 //! - It runs a version only once a command has confirmed that. A command that failed, hung or was aborted may have
 //!   loaded its version, or kept the one before.
 //! - It may restart at any moment, so it may always have whatever `current` leads to.
+//! - The data folder may have been put back under it. So until a command succeeds, it may have any newer version too.
 //! - If it may have a forbidden model, it confirms another in time or it is stopped. While `current` leads to one, that
 //!   is done over and over. Nothing here waits for the disk.
 
@@ -10,7 +11,7 @@ use std::time::Duration;
 
 use driftnet_base::Time;
 use driftnet_release::{Release, Version};
-use driftnet_store::version_folder;
+use driftnet_store::{CURRENT, version_folder};
 use serde::{Deserialize, Serialize};
 
 use super::{Installed, deadline::Deadline, holdings::Holdings};
@@ -40,10 +41,13 @@ pub(super) struct Detector {
     may_have: Holdings,
     /// What it may have even if the running command succeeds.
     despite_call: Holdings,
+    /// Until a command succeeds: the last-known-good at the start, and a newer version that is rolled back.
+    unknown_after: Option<Release>,
+    suspect: Option<Version>,
     /// The command that is running, and when it is given up if it is `stop`.
     call: Option<DetectorCall>,
     call_ends_at: Time,
-    /// Set while something in `may_have` is forbidden.
+    /// Set while something in `may_have` is forbidden, or there is a `suspect`.
     deadline: Option<Deadline>,
     /// How the last `stop` ended, until a version is confirmed.
     stop: Option<Stop>,
@@ -55,7 +59,9 @@ impl Detector {
     /// The detector outlives the daemon, so at a start it may have whatever an earlier run gave it.
     pub fn new(now: Time, ledger: &Ledger, installed: &Installed, may_have: Vec<Release>) -> Self {
         let may_have = Holdings::of(may_have);
-        let mut detector = Self { current: may_have.clone(), may_have, ..Self::default() };
+        let good = installed.last_known_good(ledger).unwrap_or(ledger.trust().factory()).clone();
+        let mut detector =
+            Self { current: may_have.clone(), may_have, unknown_after: Some(good), ..Self::default() };
         // A rolled-back version stays installed until the detector is rid of it. So if there is one, a revert was
         // cut short, and nobody knows how much of its time is left.
         detector.notice(now, ledger, installed);
@@ -141,6 +147,21 @@ impl Detector {
         true
     }
 
+    /// Looks for a rolled-back version that it may have, though this disk never gave it that. One begins no revert: most
+    /// likely the boat was only away, and must not step back. Returns whether the first has just been found.
+    pub fn suspect(&mut self, now: Time, ledger: &Ledger) -> bool {
+        let Some(known) = self.unknown_after.as_ref().filter(|_| self.suspect.is_none()) else {
+            return false;
+        };
+        let rolled_back = ledger.rolled_back_versions().next().filter(|&newest| newest > known.version);
+        // A rotation does not name what it withdraws.
+        self.suspect = rolled_back.or((ledger.trust().epoch() > known.epoch).then_some(Version::UNKNOWN));
+        if self.suspect.is_some() {
+            self.deadline.get_or_insert(Deadline::new(now, false));
+        }
+        self.suspect.is_some()
+    }
+
     /// There is no fallback left to wait for. A `stop` that is only being repeated keeps its pace.
     pub fn stop_now(&mut self, now: Time) {
         if let Some(deadline) = self.deadline.as_mut().filter(|it| !it.is_repeat || self.stop.is_none()) {
@@ -169,9 +190,11 @@ impl Detector {
             self.abort(out);
         }
         if self.call.is_none() {
-            let release = self.may_have.forbidden().last().expect("a deadline has a cause").clone();
+            let known = self.may_have.forbidden().last().map(|it| (it.version, version_folder(it)));
+            let cause = known.or(self.suspect.map(|version| (version, CURRENT.into())));
+            let (version, folder) = cause.expect("a deadline has a cause");
             self.call_ends_at = ends_at;
-            self.call_if_idle(out, Hook::Stop, &release);
+            self.call(out, DetectorCall { hook: Hook::Stop, version, folder });
         }
     }
 
@@ -194,14 +217,17 @@ impl Detector {
         if self.call.is_some() {
             return;
         }
-        if hook != Hook::Check {
-            (self.confirmed, self.despite_call) = (None, self.current.clone());
-        }
+        self.call(out, DetectorCall { hook, version: release.version, folder: version_folder(release) });
         if hook.loads() {
             self.may_have.add(release);
             self.despite_call.add(release);
         }
-        let call = DetectorCall { hook, version: release.version, folder: version_folder(release) };
+    }
+
+    fn call(&mut self, out: &mut Outputs, call: DetectorCall) {
+        if call.hook != Hook::Check {
+            (self.confirmed, self.despite_call) = (None, self.current.clone());
+        }
         out.push(Output::Detector(self.call.insert(call).clone()));
     }
 
@@ -249,6 +275,7 @@ impl Detector {
     /// A command has rid it of all that it had when that command began.
     fn start_afresh(&mut self, now: Time) {
         (self.call, self.may_have) = (None, self.despite_call.clone());
+        (self.unknown_after, self.suspect) = (None, None);
         self.deadline = self.may_have.forbidden().next().map(|_| Deadline::new(now, true));
     }
 }

@@ -151,6 +151,7 @@ impl Node {
         };
         contents.records.iter().for_each(|record| node.note_order(record));
         if let Some(records) = contents.from_second.filter(|records| !records.is_empty()) {
+            records.iter().for_each(|record| node.activator.note_record(now, &node.ledger, record));
             node.saves.push(Save::new(now, Urgency::Routine, records.into_iter().map(Into::into).collect()));
         }
         node.rekey();
@@ -467,7 +468,7 @@ impl Node {
             let next = goals.next.as_ref().filter(|_| gossip.waking.may_advance() && !unscored);
             let in_doubt = next.is_some() && gossip.in_doubt(link);
             if gossip.awake() {
-                activator.let_load(link.now);
+                activator.let_load(link.now, ledger);
             }
             activator.poll(link.now, out, ledger, installed, next, in_doubt);
             goals

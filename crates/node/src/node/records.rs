@@ -111,6 +111,7 @@ impl Node {
                 self.installed.forgive_tries(stage, self.link.id);
             }
             self.gossip.learnt(&mut self.link, &self.ledger, record);
+            self.activator.note_record(self.link.now, &self.ledger, record);
             self.activator.command(self.link.now, &mut self.out, &self.ledger, &mut self.installed);
             if record.content.release().is_some() {
                 self.link.gained_at = Some(self.link.now);

@@ -18,7 +18,7 @@ mod waits;
 use std::{collections::VecDeque, mem, time::Duration};
 
 use driftnet_base::{Time, seconds};
-use driftnet_release::{BoatId, Release, ReleaseId, Version};
+use driftnet_release::{BoatId, Content, Record, Release, ReleaseId, Version};
 use driftnet_store::{Job, JobError};
 
 pub(crate) use self::waits::SUSPICIOUS_TRIES;
@@ -111,8 +111,27 @@ impl Activator {
     }
 
     /// The disk may be old. So until this is called, the detector is left alone unless it may have a forbidden model.
-    pub fn let_load(&mut self, now: Time) {
-        self.waits.woke_at.get_or_insert(now);
+    ///
+    /// A rollback that the data folder already had is no such reason, since it is nearly always long past. But `recover`,
+    /// or a daemon that was killed, may have just saved it, so its time runs from now.
+    pub fn let_load(&mut self, now: Time, ledger: &Ledger) {
+        if self.waits.woke_at.is_none() {
+            self.waits.woke_at = Some(now);
+            self.suspect(now, ledger);
+        }
+    }
+
+    /// For each record that the data folder did not have at the start.
+    pub fn note_record(&mut self, now: Time, ledger: &Ledger, record: &Record) {
+        if matches!(record.content, Content::Rollback(_) | Content::Amendment(_)) {
+            self.suspect(now, ledger);
+        }
+    }
+
+    fn suspect(&mut self, now: Time, ledger: &Ledger) {
+        if self.boat != BoatId::SHORE && self.detector.suspect(now, ledger) {
+            self.waits.fall_back_at = now;
+        }
     }
 
     pub fn note_company(&mut self) {
