@@ -17,5 +17,6 @@ The swap to a fallback no longer takes the log's lock.
 20 s: a checkpoint waited for the log on the lane of swaps. Checkpoints now have the lane of records, one at a time, and it takes nine seconds
 (`a_revert_waits_behind_no_checkpoint`, `nor_do_checkpoints_pile_up_before_it`; nobody else has checked the mend).
 
-**Still open.** A mark waits for the log on that lane too. So a rollback that comes while a version is being marked waits for that save before `current` moves: 36 s in that story. The detector is
-stopped in time, or given the fallback by `activate_folder`. `nor_behind_the_mark_of_the_version_that_it_leaves` is expected to fail.
+**The rest.** A mark waited for the log on that lane too, as did a removal and the swap of a move forward. A rollback that came meanwhile waited for that save before `current` moved: 36 s in that story.
+All three now write the log on a lane of their own, and a move forward notes its offer there before it swaps. So nothing on the lane of swaps needs the log
+(`nor_behind_the_mark_of_the_version_that_it_leaves`, `nor_behind_a_move_forward_that_waits_for_the_log`). It costs a thread.

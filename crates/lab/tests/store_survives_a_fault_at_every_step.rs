@@ -162,7 +162,8 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
         Job::SaveSecond(_) | Job::SpareDelta(_) | Job::SpareAudit(_) => {
             unreachable!("it is not on this disk")
         }
-        Job::Swap(_)
+        Job::Offer(_)
+        | Job::Swap(_)
         | Job::Unlink(_)
         | Job::Encode(..)
         | Job::Verify(_)

@@ -44,8 +44,10 @@ fn a_hold_that_comes_after_the_swap_has_begun_is_refused() {
 fn even_while_the_version_is_verified_again_after_a_hung_swap() {
     let (mut bench, second) = (checking(), publish(2, &FLEET.factory));
     bench.answer(true);
-    bench.run_job(Lane::Swaps);
-    bench.report_jobs();
+    for _verify_then_offer in 0..2 {
+        bench.run_job(Lane::Swaps);
+        bench.report_jobs();
+    }
     bench.wait(40.0);
     bench.run_job(Lane::Swaps);
     bench.report_jobs();

@@ -147,7 +147,7 @@ fn a_checkpoint_does_not_come_between_a_verification_and_the_load() {
     bench.hear(&fourth.records[0]);
     bench.hear(&FLEET.stage(&fourth.release, 100.0));
     bench.work(&[Lane::Records]);
-    for _verify_then_swap in 0..2 {
+    for _verify_offer_and_swap in 0..3 {
         assert!(bench.run_job(Lane::Swaps));
         bench.report_jobs();
     }

@@ -59,7 +59,9 @@ pub enum Job {
     /// The same for the factory version, and repairs it on the spot if this disk has the means. It is a revert's
     /// last resort, and cannot wait for a build.
     VerifyFactory,
-    /// Points `current` at the version. Needs no new space.
+    /// Notes in the log that the detector may have this version. Needs no new space.
+    Offer(Release),
+    /// Points `current` at the version. Needs no new space. It waits for the log only if that has yet to note the offer.
     Swap(Release),
     /// Removes `current` if it leads to this version, which must not run.
     Unlink(Release),
@@ -99,7 +101,10 @@ pub enum Lane {
     Records,
     /// Apart from every write, since a disk whose writes hang can still be read.
     Verifies,
+    /// Apart from the log, so that `current` can move while that hangs.
     Swaps,
+    /// What the log says of each version.
+    Marks,
     Chunks,
     Builds,
     /// The only one that is not on the data folder's disk.
@@ -109,8 +114,16 @@ pub enum Lane {
 }
 
 impl Lane {
-    pub const ALL: [Self; 7] =
-        [Self::Records, Self::Verifies, Self::Swaps, Self::Chunks, Self::Builds, Self::Second, Self::Spares];
+    pub const ALL: [Self; 8] = [
+        Self::Records,
+        Self::Verifies,
+        Self::Swaps,
+        Self::Marks,
+        Self::Chunks,
+        Self::Builds,
+        Self::Second,
+        Self::Spares,
+    ];
 
     /// Whether its jobs wait, at their next read or write, while a revert has the disk.
     pub fn gives_way(self) -> bool {
@@ -128,7 +141,8 @@ impl Job {
             | Self::Forget(_)
             | Self::Scrub(Scrub::Records) => Lane::Records,
             Self::Verify(_) | Self::VerifyFactory => Lane::Verifies,
-            Self::Swap(_) | Self::Unlink(_) | Self::Mark(..) | Self::RemoveVersion(_) => Lane::Swaps,
+            Self::Swap(_) | Self::Unlink(_) => Lane::Swaps,
+            Self::Offer(_) | Self::Mark(..) | Self::RemoveVersion(_) => Lane::Marks,
             Self::SaveDelta(..) | Self::Assemble(..) | Self::Encode(..) | Self::RemoveDelta(_) => {
                 Lane::Chunks
             }
@@ -156,6 +170,7 @@ pub enum Done {
     Build(Release, Result<(), JobError>),
     Verify(Release, Result<Repairs, JobError>),
     VerifyFactory(Result<Repairs, JobError>),
+    Offer(Release, Result<(), JobError>),
     Swap(Release, Result<(), JobError>),
     Unlink(Release, Result<(), JobError>),
     Mark(Release, Mark, Result<(), JobError>),

@@ -3,7 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
-    sync::{Arc, Mutex},
+    sync::{Arc, Mutex, MutexGuard},
 };
 
 use bytes::Bytes;
@@ -55,16 +55,20 @@ pub(crate) struct Records {
     offered: Offered,
     /// The highest serial number of any checkpoint.
     checkpoints: u64,
-    pub fallbacks: Fallbacks,
+    pub offers: Offers,
 }
 
-/// The releases that are marked `Loaded`. A revert asks here, since the log is locked for as long as a save takes.
+/// The releases that have loaded, or whose offer is synced. A swap asks here, since the log is locked for as long as a save takes.
 #[derive(Clone, Default)]
-pub(crate) struct Fallbacks(Arc<Mutex<BTreeSet<ReleaseId>>>);
+pub(crate) struct Offers(Arc<Mutex<BTreeSet<ReleaseId>>>);
 
-impl Fallbacks {
+impl Offers {
     pub fn contains(&self, release: ReleaseId) -> bool {
-        self.0.lock().expect("no job panics").contains(&release)
+        self.lock().contains(&release)
+    }
+
+    fn lock(&self) -> MutexGuard<'_, BTreeSet<ReleaseId>> {
+        self.0.lock().expect("no job panics")
     }
 }
 
@@ -117,8 +121,8 @@ impl Records {
         checkpoints.sort_by_key(|&(serial, _, it)| (serial, it.soaked_s, it.baseline, it.samples));
         let serial = checkpoints.last().map_or(0, |&(serial, ..)| serial);
         let checkpoints = checkpoints.into_iter().map(|(_, release, it)| (release, it)).collect();
-        let mut log = Self { log, marks, offered, checkpoints: serial, fallbacks: Fallbacks::default() };
-        log.list_fallbacks();
+        let mut log = Self { log, marks, offered, checkpoints: serial, offers: Offers::default() };
+        log.list_offers();
         if !lost_notes.is_empty() {
             or_later(log.append(lost_notes.iter().cloned().map(Entry::Note)));
         }
@@ -167,7 +171,7 @@ impl Records {
         })?;
         // Not before, or a copy that still has the old marks could outrank a new one.
         self.marks.retain(|release, _| !gone.contains(release));
-        self.list_fallbacks();
+        self.list_offers();
         Ok(())
     }
 
@@ -210,7 +214,7 @@ impl Records {
         // It is written even if it is not new, since the last write may have failed.
         self.offered.serial += u64::from(self.offered.releases.insert(release));
         let [first, second] = self.log.append_to_each(&[encode(Entry::Offered(self.offered.clone()))]);
-        first.or(second)
+        first.or(second).inspect(|()| _ = self.offers.lock().insert(release))
     }
 
     fn keep_offered(&mut self, keep: impl Fn(&ReleaseId) -> bool) -> io::Result<()> {
@@ -219,6 +223,7 @@ impl Records {
         }
         self.offered.releases.retain(keep);
         self.offered.serial += 1;
+        self.list_offers();
         self.append([Entry::Offered(self.offered.clone())].into_iter())
     }
 
@@ -230,13 +235,15 @@ impl Records {
             None => 0,
         };
         self.marks.insert(release, (serial, mark));
-        self.list_fallbacks();
+        self.list_offers();
         self.append([Entry::Mark { serial, release, mark }].into_iter())
     }
 
-    fn list_fallbacks(&self) {
+    fn list_offers(&self) {
         let loaded = self.marks.iter().filter(|(_, (_, mark))| *mark == Some(Mark::Loaded));
-        *self.fallbacks.0.lock().expect("no job panics") = loaded.map(|(&release, _)| release).collect();
+        let mut offers = self.offers.lock();
+        offers.retain(|&release| self.is_offered(release));
+        offers.extend(loaded.map(|(&release, _)| release));
     }
 
     fn append(&mut self, entries: impl Iterator<Item = Entry>) -> io::Result<()> {

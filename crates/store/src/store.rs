@@ -15,7 +15,7 @@ use crate::{
     durable::{Drafts, file_len, or_later, tidy, tidy_leaving},
     forget::sweep_unclaimed,
     paths::{self, CHARTERS, CHUNKS, VERSIONS},
-    records::{Fallbacks, Found, Records},
+    records::{Found, Offers, Records},
     second::Second,
     watched::Watched,
 };
@@ -43,7 +43,7 @@ pub struct Store {
     pub(crate) drafts: Arc<Drafts>,
     pub(crate) served: Arc<Served>,
     records: Arc<Mutex<Records>>,
-    pub(crate) fallbacks: Fallbacks,
+    pub(crate) offers: Offers,
     /// Held while a version's folder gains or loses its name, and never while one is read or written.
     built: Arc<Mutex<Vec<Release>>>,
     pub(crate) second: Option<Arc<Second>>,
@@ -113,14 +113,11 @@ impl Store {
             contents.detector_may_have.extend(log.is_offered(release.id()).then(|| release.clone()));
             contents.marks.extend(log.mark(release.id()).map(|mark| (release, mark)));
         }
-        let fallbacks = log.fallbacks.clone();
+        let offers = log.offers.clone();
         let (records, built) = (Mutex::new(log).into(), Mutex::new(contents.built.clone()).into());
         let second = second.map(|disk| Arc::new(Second::new(disk)));
         let served = Arc::default();
-        Ok((
-            Self { disk, math, factory, charter, drafts, served, records, fallbacks, built, second },
-            contents,
-        ))
+        Ok((Self { disk, math, factory, charter, drafts, served, records, offers, built, second }, contents))
     }
 
     /// The charter in a data folder. It changes nothing there.
@@ -163,7 +160,7 @@ impl Store {
             drafts: self.drafts.clone(),
             served: self.served.clone(),
             records: self.records.clone(),
-            fallbacks: self.fallbacks.clone(),
+            offers: self.offers.clone(),
             built: self.built.clone(),
             second: self.second.clone(),
         }
@@ -185,6 +182,7 @@ impl Store {
             Job::Build { release, base } => Done::Build(release.clone(), self.build(&release, base.as_ref())),
             Job::Verify(release) => Done::Verify(release.clone(), self.verify(&release)),
             Job::VerifyFactory => Done::VerifyFactory(self.repair(&self.factory, None)),
+            Job::Offer(release) => Done::Offer(release.clone(), self.offer(&release).map_err(Into::into)),
             Job::Swap(release) => Done::Swap(release.clone(), self.swap(&release)),
             Job::Unlink(release) => Done::Unlink(release.clone(), self.unlink(&release)),
             Job::Mark(release, mark) => {

@@ -120,13 +120,18 @@ impl Store {
         twice(|| self.check(files.block(number), index.blocks()[usize::from(number)]))
     }
 
+    pub(crate) fn offer(&self, release: &Release) -> io::Result<()> {
+        if *release == self.factory || self.offers.contains(release.id()) {
+            return Ok(());
+        }
+        self.records().offer(release.id())
+    }
+
     /// A new symlink would need an inode, so `current` becomes a second name for the version's spare one.
     pub(crate) fn swap(&self, release: &Release) -> Result<(), JobError> {
         let (disk, current, folder) = (&*self.disk, Path::new(CURRENT), version_folder(release));
         disk.kind(&folder).map_err(damage_if_absent)?;
-        if *release != self.factory && !self.fallbacks.contains(release.id()) {
-            self.records().offer(release.id())?;
-        }
+        self.offer(release)?;
         // A boat that starts on a disk which cannot be written must still be able to load what `current` has.
         if self.is_current(release).unwrap_or(false) {
             return match disk.sync(parent(current)) {

@@ -290,7 +290,6 @@ fn a_revert_waits_behind_no_checkpoint() {
 }
 
 #[test]
-#[should_panic(expected = "A2: the swap waits for the log")]
 fn nor_behind_the_mark_of_the_version_that_it_leaves() {
     let (mut harbour, disk) = (Harbour::new(&["ada"]), FaultyDisk::new());
     let activate = "echo $DRIFTNET_VERSION > loading; while [ -e wait ]; do sleep 0.1; done";
@@ -307,4 +306,25 @@ fn nor_behind_the_mark_of_the_version_that_it_leaves() {
     harbour.at_shore("rollback 2");
     thread::sleep(Duration::from_secs(15));
     assert!(harbour.is_current("ada", 1), "A2: the swap waits for the log");
+}
+
+#[test]
+fn nor_behind_a_move_forward_that_waits_for_the_log() {
+    let (mut harbour, disk) = (Harbour::new(&["ada"]), FaultyDisk::new());
+    let check = "echo $DRIFTNET_VERSION > checking; while [ -e wait ]; do sleep 0.1; done";
+    let activate = "cat $DRIFTNET_CURRENT/name > loaded";
+    harbour
+        .configure("ada", &format!("[detector]\ncheck = '{check}'\nactivate = '{activate}'\nstop = 'true'"));
+    harbour.start("shore");
+    harbour.start_with("ada", disk.driftnet());
+    harbour.release(2);
+    harbour.wait_running("ada", 2);
+    fs::write(harbour.path("ada/wait"), "").unwrap();
+    harbour.release(3);
+    harbour.wait_until("it checks version 3", || harbour.read("ada/checking") == "3\n");
+    let fault = disk.fault(Calls::WRITE, "ada/data/records", Effect::Hang);
+    fs::remove_file(harbour.path("ada/wait")).unwrap();
+    harbour.wait_until("the log hangs", || fault.struck() > 0);
+    harbour.at_shore("rollback 2");
+    harbour.wait_until("it reverts", || harbour.read("ada/loaded") == "1");
 }

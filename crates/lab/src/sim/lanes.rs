@@ -133,7 +133,7 @@ impl Lanes {
 
     /// Besides its lane, a mark waits for the store's lock while the log is being replaced.
     fn must_wait(&self, job: &Job) -> bool {
-        let marks = matches!(job, Job::Mark(..) | Job::RemoveVersion(_));
+        let marks = job.lane() == Lane::Marks;
         let is_ahead =
             |other: &Running| other.lane == job.lane() || marks && matches!(other.done, Done::Forget(_));
         self.running.iter().any(is_ahead) || self.queued.iter().any(|other| other.lane() == job.lane())

@@ -286,6 +286,9 @@ impl Node {
             Done::VerifyFactory(result) => self.handle_factory_verified(result),
             Done::Swap(release, result) if activator.is_answered_late(out, Some(&release), &result) => {}
             Done::Mark(_, Mark::Loaded, result) if activator.is_answered_late(out, None, &result) => {}
+            Done::Offer(release, result) => {
+                activator.handle_offered(link.now, out, installed, &release, result)
+            }
             Done::Swap(_, result) => activator.handle_swapped(link.now, out, installed, result),
             Done::Unlink(release, result) => activator.handle_unlinked(link.now, out, &release, result),
             Done::Mark(_, Mark::Loaded, result) => {

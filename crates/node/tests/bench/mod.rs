@@ -223,11 +223,14 @@ impl Bench {
         self.work(&[Lane::Chunks]);
     }
 
-    /// Runs the lane's next job, and says whether there was one. `Swaps` takes in `Verifies`, and so stands for all
+    /// Runs the lane's next job, and says whether there was one. `Swaps` takes in `Verifies` and `Marks`, and so stands for all
     /// the jobs of a change of version, in the order that they were asked for.
     pub fn run_job(&mut self, lane: Lane) -> bool {
-        let next =
-            self.waiting.iter().position(|job| job.lane() == lane || lane == Lane::Swaps && job.verifies());
+        let is_of_a_change = |job: &Job| matches!(job.lane(), Lane::Verifies | Lane::Marks);
+        let next = self
+            .waiting
+            .iter()
+            .position(|job| job.lane() == lane || lane == Lane::Swaps && is_of_a_change(job));
         self.ended.extend(next.map(|at| self.store.run(self.waiting.remove(at))));
         next.is_some()
     }

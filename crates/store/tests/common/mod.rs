@@ -75,7 +75,8 @@ pub fn outcome(done: Done) -> Result<(), JobError> {
         Done::SaveDelta(_, result) | Done::Build(_, result) => result,
         Done::Archive(result) | Done::Forget(result) | Done::SaveSecond(_, result) => result,
         Done::Verify(_, result) | Done::VerifyFactory(result) | Done::Scrub(_, result) => result.map(drop),
-        Done::Swap(_, result)
+        Done::Offer(_, result)
+        | Done::Swap(_, result)
         | Done::Unlink(_, result)
         | Done::RemoveVersion(_, result)
         | Done::SpareDelta(.., result)

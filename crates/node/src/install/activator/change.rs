@@ -1,8 +1,8 @@
 //! Carries one change of version through its steps.
 //!
 //! ```text
-//! forward:   Verify → Check → VerifyAgain → Swap → Activate → Mark
-//! fallback:  Verify ──────────────────────→ Swap → Activate → Mark
+//! forward:   Verify → Check → VerifyAgain → Offer → Swap → Activate → Mark
+//! fallback:  Verify ──────────────────────────────→ Swap → Activate → Mark
 //! ```
 //!
 //! - The detector is only ever given a version that has just been verified and is not rolled back. `check` may take
@@ -52,6 +52,8 @@ pub(super) enum Step {
     VerifyAgain {
         passed: bool,
     },
+    /// The swap would do this too, but then a log that hangs would keep a revert's swap waiting behind it.
+    Offer,
     Swap,
     /// A fallback goes on even if the disk would not move `current`.
     Activate {
@@ -120,6 +122,7 @@ impl Activator {
                     Job::Verify(release)
                 });
             }
+            Step::Offer => out.job(Job::Offer(release)),
             Step::Swap if self.overdue > 0 && !change.is_patient => {
                 return self.go_on(now, out, change, Step::Activate { swapped: false });
             }
@@ -246,7 +249,8 @@ impl Activator {
             Step::VerifyAgain { .. } if !self.waits.may_swap(now) => self.change = Some(change),
             Step::Verify if change.forward => self.go_on(now, out, change, Step::Check),
             _ => {
-                let step = change.swapped.map_or(Step::Swap, |swapped| Step::Activate { swapped });
+                let first = if change.forward { Step::Offer } else { Step::Swap };
+                let step = change.swapped.map_or(first, |swapped| Step::Activate { swapped });
                 self.go_on(now, out, Change { verified_at: now, ..change }, step)
             }
         }
@@ -282,6 +286,27 @@ impl Activator {
         self.take_back_try(out, installed, &change);
     }
 
+    pub fn handle_offered(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        installed: &mut Installed,
+        release: &Release,
+        result: Result<(), JobError>,
+    ) {
+        let is_noted = result.inspect_err(|error| out.disk_error(error)).is_ok();
+        match self.change.take_if(|change| change.step == Step::Offer && change.release == *release) {
+            Some(change) if is_noted => self.go_on(now, out, change, Step::Swap),
+            Some(change) => self.fail_to_swap(now, out, installed, &change),
+            None => {}
+        }
+    }
+
+    fn fail_to_swap(&mut self, now: Time, out: &mut Outputs, installed: &mut Installed, change: &Change) {
+        self.waits.advance_at = self.waits.after_failure(now);
+        self.take_back_try(out, installed, change);
+    }
+
     pub fn handle_swapped(
         &mut self,
         now: Time,
@@ -297,10 +322,7 @@ impl Activator {
         }
         let is_loaded = self.standing != Standing::Unloaded && self.detector.surely_runs(&change.release);
         match (swapped, is_loaded) {
-            (false, _) if change.forward => {
-                self.waits.advance_at = self.waits.after_failure(now);
-                self.take_back_try(out, installed, &change);
-            }
+            (false, _) if change.forward => self.fail_to_swap(now, out, installed, &change),
             (false, true) => self.waits.fall_back_at = self.waits.after_failure(now),
             (true, true) => self.go_on(now, out, change, Step::Mark),
             (_, false) if self.may_be_rolled_back_too(now, &change) => self.await_records(now, change),

@@ -48,8 +48,9 @@ pub(crate) struct Activator {
     /// The releases whose verification is queued, oldest first.
     verifying: VecDeque<ReleaseId>,
     verify_again_at: Time,
-    /// Swaps and marks that are queued, and that no change waits for any more.
+    /// Swaps that are queued, and that no change waits for any more. And the same for marks.
     overdue: u32,
+    overdue_marks: u32,
     /// The last of those has just been answered, so a fallback need not wait to try its swap.
     has_caught_up: bool,
     /// A version that had loaded before, if the detector has refused it and loaded nothing since. Such a detector is
@@ -98,6 +99,7 @@ impl Activator {
             verifying: VecDeque::new(),
             verify_again_at: now,
             overdue: 0,
+            overdue_marks: 0,
             has_caught_up: false,
             refuses: None,
             owes_a_try: false,
@@ -189,7 +191,7 @@ impl Activator {
         self.change.is_some()
     }
 
-    /// While a version is being verified, no other job may join the lane of swaps. The job could run between the last read
+    /// While a version is being verified, no other job may be put before its offer. The job could run between the last read
     /// and the load, and so leave more time for corruption that nothing can see.
     pub fn is_verifying(&self) -> bool {
         self.change.as_ref().is_some_and(|change| change.step.verifies())
@@ -197,7 +199,7 @@ impl Activator {
 
     /// In mid-change, `current` may point at a version that is about to go. A check has not moved it yet.
     pub fn lets_versions_go(&self) -> bool {
-        self.overdue == 0 && (self.change.is_none() || self.checking().is_some())
+        !self.has_overdue_write() && (self.change.is_none() || self.checking().is_some())
     }
 
     /// The version whose `check` is running, which may take minutes.
@@ -312,7 +314,7 @@ impl Activator {
             && now >= self.waits.fall_back_at
             && installed.last_known_good(ledger).is_some();
         let is_urgent = self.detector.time_gone(now).is_some() || self.detector.is_stop_due(now);
-        self.ending.is_none() && self.overdue == 0 && !is_urgent && !is_fallback_due
+        self.ending.is_none() && !self.has_overdue_write() && !is_urgent && !is_fallback_due
     }
 
     /// A hold does not keep a boat from a version that it ran before, if that ends a revert or it has no model at all.

@@ -1,6 +1,6 @@
 //! A disk whose writes hang is treated as one that refuses them, while a forbidden model must be got off.
 //!
-//! The write is still queued, and is answered one day. Until then every later one would only wait behind it.
+//! The write is still queued, and is answered one day. Until then every later one of its kind would only wait behind it.
 
 use std::time::Duration;
 
@@ -24,25 +24,29 @@ impl Activator {
                 && now - change.step_began >= PATIENCE
         };
         let Some(change) = self.change.take_if(is_overdue) else { return };
-        self.overdue += 1;
         if change.step == Step::Mark {
+            self.overdue_marks += 1;
             installed.mark(&change.release, Mark::Loaded);
             self.finish(now, out, change.release, Standing::Unmarked);
             self.waits.fall_back_at = now;
-        } else if !change.forward {
+            return;
+        }
+        self.overdue += 1;
+        if !change.forward {
             self.go_on(now, out, change, Step::Activate { swapped: false });
         }
     }
 
-    /// For the answer to any swap or `Loaded` mark. Returns whether no change is waiting for it. They come in order.
+    /// For the answer to any swap or `Loaded` mark. Returns whether no change is waiting for it. Each kind comes in order.
     pub fn is_answered_late(
         &mut self,
         out: &mut Outputs,
         swapped: Option<&Release>,
         result: &Result<(), JobError>,
     ) -> bool {
-        let Some(left) = self.overdue.checked_sub(1) else { return false };
-        (self.overdue, self.has_caught_up) = (left, left == 0);
+        let overdue = if swapped.is_some() { &mut self.overdue } else { &mut self.overdue_marks };
+        let Some(left) = overdue.checked_sub(1) else { return false };
+        (*overdue, self.has_caught_up) = (left, left == 0);
         match (result, swapped) {
             (Err(error), _) => out.disk_error(error),
             (Ok(()), Some(release)) if !self.has_swap_queued() => self.detector.handle_swapped(release),
@@ -51,7 +55,10 @@ impl Activator {
         true
     }
 
-    /// Or may have.
+    pub(super) fn has_overdue_write(&self) -> bool {
+        self.overdue + self.overdue_marks > 0
+    }
+
     pub(super) fn has_swap_queued(&self) -> bool {
         self.overdue > 0 || self.change.as_ref().is_some_and(|change| change.step == Step::Swap)
     }
