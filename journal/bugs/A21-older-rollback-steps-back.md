@@ -12,5 +12,8 @@
 
 **An independent check** rolled 2 back while the detector took 13 s to confirm 3. The boat stayed on 3.
 
-**Still open.** Where a fallback takes 24 s, the load still gets only three. With a detector that is slower to confirm, the boat goes to the fallback and then forward again.
-`on_a_slow_disk_the_rollback_of_an_older_version_lets_a_newer_one_finish_loading` is expected to fail.
+**The rest.** Where a fallback took 24 s, the load still got only three. The fallback is now verified while the load goes on (`standby.rs`), and the boat breaks in only when that has ended and no time is left
+to spare, or at 20 s. So a load gets at least 15 s on any disk, less what the fallback takes to load beyond 12. The revert is no later than before, but shares the disk with that load.
+The tests are the last two of `a_boat_steps_only_where_it_may`.
+
+A load that is still unconfirmed by then cannot be told from one that hangs on the rolled-back model, so the boat must break in.

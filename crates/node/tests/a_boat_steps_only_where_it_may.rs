@@ -9,6 +9,7 @@ use std::time::Duration;
 use aboard::{Aboard, obeys};
 use driftnet_node::{Answer, Hook};
 use driftnet_release::{Part, Version};
+use driftnet_store::Lane;
 use office::Office;
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -115,4 +116,48 @@ fn but_not_for_so_long_that_the_revert_is_late() {
     boat.pass_until(hangs, |boat| boat.is_calling(Hook::Activate, 3));
     boat.roll_back(2);
     assert!(boat.pass_until(hangs, |boat| boat.has == Some(1)) <= 17);
+}
+
+#[test]
+fn on_a_slow_disk_the_rollback_of_an_older_version_lets_a_newer_one_finish_loading() {
+    let is_slow = |hook, version| ((hook, version) != (Hook::Activate, 4)).then_some(Answer::Passed);
+    let mut boat = Aboard::on(3);
+    // A revert that takes 24 s shows the boat how slow its disk is.
+    boat.roll_back(3);
+    (0..24).for_each(|_| boat.bench.wait(1.0));
+    boat.pass(30, obeys);
+    assert_eq!(boat.has, Some(2));
+    boat.calls.clear();
+
+    boat.versions[3] = bench::publish(4, &boat.version(2));
+    boat.deliver(4);
+    boat.pass_until(is_slow, |boat| boat.is_calling(Hook::Activate, 4));
+    boat.roll_back(2);
+    boat.pass(12, is_slow);
+    boat.pass(60, obeys);
+    assert_eq!(boat.has, Some(4));
+    assert_eq!(boat.loads(), [4], "it stepped back from a live version");
+}
+
+#[test]
+fn even_while_the_fallback_is_being_verified_which_is_not_begun_again() {
+    for confirms in [true, false] {
+        let (mut boat, is_slow) = (Aboard::on(2), hangs_on((Hook::Activate, 3)));
+        boat.deliver(3);
+        boat.pass_until(is_slow, |boat| boat.is_calling(Hook::Activate, 3));
+        boat.roll_back(2);
+        boat.bench.work(&[Lane::Records]);
+        (0..19).for_each(|_| boat.bench.wait(1.0));
+        assert!(boat.is_calling(Hook::Activate, 3) && boat.bench.node.is_reverting());
+        if confirms {
+            boat.bench.answer(true);
+            boat.pass(30, obeys);
+            assert!(boat.says() == Some(3) && boat.calls.ends_with(&[(Hook::Check, 3)]));
+        } else {
+            (0..3).for_each(|_| boat.bench.wait(1.0));
+            assert!(boat.bench.run_job(Lane::Verifies) && !boat.bench.run_job(Lane::Verifies));
+            boat.pass(1, is_slow);
+            assert_eq!(boat.has, Some(1));
+        }
+    }
 }

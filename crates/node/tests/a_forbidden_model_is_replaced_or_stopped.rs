@@ -262,3 +262,49 @@ fn a_boat_that_was_only_away_is_neither_stopped_nor_stepped_back_for_that() {
     boat.pass(120, obeys);
     assert!(boat.says() == Some(2) && boat.loads().iter().all(|&version| version == 2));
 }
+
+#[test]
+fn a_revert_goes_no_further_back_than_a_fallback_that_the_disk_can_repair() {
+    let mut boat = Aboard::on(3);
+    boat.corrupt(2);
+    boat.roll_back(3);
+    boat.pass(100, obeys);
+    assert_eq!(boat.has, Some(2));
+    assert_eq!(boat.loads(), [2], "it fell past a version that its disk could repair");
+}
+
+#[test]
+fn but_it_does_not_wait_for_one_that_needs_blocks_or_a_disk_that_hangs() {
+    for writes_hang in [false, true] {
+        let mut boat = Aboard { writes_hang, ..Aboard::on(3) };
+        if writes_hang {
+            boat.corrupt(2)
+        } else {
+            boat.ruin(2)
+        }
+        boat.roll_back(3);
+        assert!(boat.pass_until(obeys, |boat| boat.has == Some(1)) <= if writes_hang { 20 } else { 2 });
+        assert_eq!(boat.calls.len(), 1, "{:?}", boat.calls);
+    }
+}
+
+#[test]
+fn status_names_no_version_once_someone_else_has_stopped_the_detector() {
+    let mut boat = Aboard::on(2);
+    boat.has = None;
+    for _ in 0..12 {
+        boat.bench.node.handle_sample(boat.bench.now, None);
+        boat.pass(10, obeys);
+    }
+    assert_eq!(boat.says(), boat.has, "status names a version that is not running");
+}
+
+#[test]
+fn and_names_it_again_with_the_next_score() {
+    let mut boat = Aboard::on(2);
+    boat.bench.node.handle_sample(boat.bench.now, None);
+    boat.pass(20, obeys);
+    assert_eq!(boat.says(), None);
+    boat.bench.node.handle_sample(boat.bench.now, Some(0.9));
+    assert!(boat.says() == Some(2) && boat.calls.is_empty());
+}

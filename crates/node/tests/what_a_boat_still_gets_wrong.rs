@@ -6,8 +6,8 @@ mod bench;
 use std::time::Duration;
 
 use aboard::{Aboard, obeys};
-use bench::{Bench, FLEET, publish};
-use driftnet_node::{Answer, Hook, wire::*};
+use bench::{Bench, FLEET};
+use driftnet_node::wire::*;
 use driftnet_release::{BoatId, Report, Score, Version};
 
 /// What the detector has 30 s after a rollback, when nothing on the disk can make the only other version whole.
@@ -29,54 +29,6 @@ fn a_rolled_back_model_is_off_in_time_though_no_sound_one_is_left() {
 #[should_panic(expected = "no revert in 30 s")]
 fn it_reverts_in_time_with_no_sound_model_left() {
     assert!(with_no_sound_model() == Some(1), "no revert in 30 s");
-}
-
-/// What is left of A14.
-#[test]
-#[should_panic(expected = "it fell past a version that its disk could repair")]
-fn a_revert_goes_no_further_back_than_a_fallback_that_the_disk_can_repair() {
-    let mut boat = Aboard::on(3);
-    boat.corrupt(2);
-    boat.roll_back(3);
-    boat.pass(100, obeys);
-    assert_eq!(boat.has, Some(2));
-    assert_eq!(boat.loads(), [2], "it fell past a version that its disk could repair");
-}
-
-/// What is left of A17.
-#[test]
-#[should_panic(expected = "status names a version that is not running")]
-fn status_names_no_version_once_someone_else_has_stopped_the_detector() {
-    let mut boat = Aboard::on(2);
-    boat.has = None;
-    for _ in 0..12 {
-        boat.bench.node.handle_sample(boat.bench.now, None);
-        boat.pass(10, obeys);
-    }
-    assert_eq!(boat.says(), boat.has, "status names a version that is not running");
-}
-
-/// What is left of A21.
-#[test]
-#[should_panic(expected = "it stepped back from a live version")]
-fn on_a_slow_disk_the_rollback_of_an_older_version_lets_a_newer_one_finish_loading() {
-    let is_slow = |hook, version| ((hook, version) != (Hook::Activate, 4)).then_some(Answer::Passed);
-    let mut boat = Aboard::on(3);
-    // A revert that takes 24 s shows the boat how slow its disk is.
-    boat.roll_back(3);
-    (0..24).for_each(|_| boat.bench.wait(1.0));
-    boat.pass(30, obeys);
-    assert_eq!(boat.has, Some(2));
-    boat.calls.clear();
-
-    boat.versions[3] = publish(4, &boat.version(2));
-    boat.deliver(4);
-    boat.pass_until(is_slow, |boat| boat.is_calling(Hook::Activate, 4));
-    boat.roll_back(2);
-    boat.pass(12, is_slow);
-    boat.pass(60, obeys);
-    assert_eq!(boat.has, Some(4));
-    assert_eq!(boat.loads(), [4], "it stepped back from a live version");
 }
 
 /// The last report of the next 40 s, in which shore is in range and the detector gives this score.

@@ -105,11 +105,8 @@ def a_boat_never_goes_below_its_last_known_good(r):
             )
             if not (cleared or refused or previous <= load.version < best):  # A step back counts once.
                 times = [t for t, v in before if v == best]
-                # A revert does not wait for the repair of its fallback, but must end there within the 30 s.
-                in_a_revert = r.forbidden[previous] < load.t and r.may_be_corrupt(boat, best, load.t)
-                returned = any(load.t < x.t < load.t + 30 and x.version == best for x in r.all("load", boat))
                 yield (
-                    load.version >= best or in_a_revert and returned,
+                    load.version >= best,
                     f"{boat} had run {best}, which nobody rolled back, and `{load.hook}` loaded {load.tag} at {r.when(load.t)}",
                     load.version < best and excuses.by_air(r, boat, best, times, load),
                 )

@@ -6,7 +6,7 @@ use driftnet_base::{Time, backoff, seconds};
 
 /// The time from a rollback to `stop`. It leaves a third of the promised 30 seconds to load a fallback that is ready
 /// late.
-const STOP_AFTER: Duration = seconds(20);
+pub(super) const STOP_AFTER: Duration = seconds(20);
 /// A fallback that is loading by then has this much longer, which leaves `stop` its four seconds.
 const LAST_CHANCE: Duration = seconds(6);
 /// The time from a rollback that a revert has, to verify its fallback and load it.

@@ -294,10 +294,10 @@ impl Installed {
         self.targets(ledger, boat).find(|release| self.has_loaded(release) && self.has(release))
     }
 
-    /// Whether the version that would be the last-known-good is damaged, and this disk may yet repair it.
-    pub fn awaits_repair(&self, ledger: &Ledger) -> bool {
+    /// The version that would be the last-known-good, if it is damaged and this disk may yet repair it.
+    pub fn awaited_repair(&self, ledger: &Ledger) -> Option<&Release> {
         let mut hopeful = self.fallbacks(ledger).filter(|built| !built.passed_over && !built.needs_help);
-        hopeful.next().is_some_and(|built| built.damaged)
+        hopeful.next().filter(|built| built.damaged).map(|built| &built.release)
     }
 
     /// No build can be begun for it with what this disk has.

@@ -16,7 +16,7 @@ mod streak;
 mod upgrade;
 
 pub(crate) use self::{
-    activator::{Activator, SUSPICIOUS_TRIES},
+    activator::{Activator, Outlook, SUSPICIOUS_TRIES},
     builder::{Builder, Damage, Stock},
     goals::Goals,
     installed::Installed,

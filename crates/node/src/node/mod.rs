@@ -22,8 +22,8 @@ use self::{records::announce, second::Second, spares::Spares};
 use crate::{
     chunks::{ChunkTable, Transfer, Vouching},
     install::{
-        Activator, BUSY_FOR, Builder, Damage, Goals, Installed, ReadErrors, Retries, Scrubber, Search, Stock,
-        is_at_hand,
+        Activator, BUSY_FOR, Builder, Damage, Goals, Installed, Outlook, ReadErrors, Retries, Scrubber,
+        Search, Stock, is_at_hand,
     },
     ledger::Ledger,
     link::{Link, Signer},
@@ -473,7 +473,9 @@ impl Node {
             if gossip.awake() {
                 activator.let_load(link.now, ledger);
             }
-            activator.poll(link.now, out, ledger, installed, next, in_doubt);
+            let can_repair =
+                installed.awaited_repair(ledger).is_some_and(|it| is_at_hand(it, ledger, installed, table));
+            activator.poll(link.now, out, ledger, installed, Outlook { next, in_doubt, can_repair });
             goals
         };
         let mut plan = builder.plan(out, installed, &stock, goals);

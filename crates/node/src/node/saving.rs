@@ -8,6 +8,7 @@ use driftnet_store::{JobError, Kept};
 
 use super::{Node, records::announce};
 use crate::{
+    install::Outlook,
     output::{Notice, Output, Unconfirmed},
     saves::{Progress, SILENT, Save, Urgency},
 };
@@ -100,7 +101,13 @@ impl Node {
         if self.gossip.awake() {
             self.activator.let_load(self.link.now, &self.ledger);
         }
-        self.activator.poll(self.link.now, &mut self.out, &self.ledger, &mut self.installed, None, false);
+        self.activator.poll(
+            self.link.now,
+            &mut self.out,
+            &self.ledger,
+            &mut self.installed,
+            Outlook::default(),
+        );
     }
 
     /// When it ends, if the rollback of a version that the detector may have is synced in neither place.

@@ -12,7 +12,7 @@ use crate::install::Stop;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     pub id: BoatId,
-    /// What the detector has confirmed. `None` at shore, and on a boat whenever that is not known.
+    /// What the detector has confirmed, unless it has stopped giving scores. `None` at shore, and on a boat whenever that is not known.
     pub running: Option<Version>,
     /// What `current` leads to, once this run of the daemon has verified that, and while it is not forbidden.
     #[serde(default)]
@@ -97,9 +97,10 @@ impl Node {
             (if reason.is_empty() { event.to_owned() } else { format!("{event}.{reason}") }, count)
         };
         let digest = self.ledger.digest().0;
+        let running = self.activator.running().filter(|_| !self.activator.is_silent(self.link.now));
         Status {
             id: self.link.id,
-            running: self.activator.running().map(|release| release.version),
+            running: running.map(|release| release.version),
             current: self.activator.current().map(|release| release.version),
             stop: self.activator.stop(),
             awake: self.gossip.awake(),

@@ -64,11 +64,13 @@ impl Activator {
     ) {
         self.owes_a_try = self.detector.is_reverting() || self.owes_a_try && !change.forward;
         self.detector.handle_loaded(now, &change.release);
+        self.silence.note_loaded();
         (self.refuses, self.waits.failures) = (None, 0);
         if change.forward {
             self.waits.unanswered = 0;
         } else {
-            self.waits.fallback_takes = now - change.began;
+            self.waits.verifying_takes = change.verified_at - change.began;
+            self.waits.loading_takes = now - change.verified_at;
             installed.pass_over_newer(out, ledger, &change.release);
         }
         if change.step == (Step::Activate { swapped: true }) {

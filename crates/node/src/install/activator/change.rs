@@ -45,6 +45,25 @@ pub(super) struct Change {
     pub swapped: Option<bool>,
 }
 
+impl Change {
+    pub fn new(now: Time, release: &Release, forward: bool, step: Step) -> Self {
+        Self {
+            release: release.clone(),
+            forward,
+            step,
+            began: now,
+            step_began: now,
+            is_patient: false,
+            verified_at: now,
+            swapped: None,
+        }
+    }
+}
+
+pub(super) fn verification(release: &Release) -> Job {
+    if release.version == Version::FACTORY { Job::VerifyFactory } else { Job::Verify(release.clone()) }
+}
+
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Step {
     Verify,
@@ -93,21 +112,7 @@ impl Activator {
         forward: bool,
         step: Step,
     ) {
-        self.go_on(
-            now,
-            out,
-            Change {
-                release: release.clone(),
-                forward,
-                step,
-                began: now,
-                step_began: now,
-                is_patient: false,
-                verified_at: now,
-                swapped: None,
-            },
-            step,
-        );
+        self.go_on(now, out, Change::new(now, release, forward, step), step);
     }
 
     /// Queues the step's job. A step that is a command waits for [`command`](Self::command).
@@ -115,12 +120,14 @@ impl Activator {
         let release = change.release.clone();
         match step {
             Step::Verify | Step::VerifyAgain { .. } => {
+                if let Some(standby) =
+                    self.standby.take().filter(|it| it.release == release && !change.forward)
+                {
+                    return self.change =
+                        Some(Change { step, step_began: now, began: standby.began, ..change });
+                }
                 self.verifying.push_back(release.id());
-                out.job(if release.version == Version::FACTORY {
-                    Job::VerifyFactory
-                } else {
-                    Job::Verify(release)
-                });
+                out.job(verification(&release));
             }
             Step::Offer => out.job(Job::Offer(release)),
             Step::Swap if self.overdue > 0 && !change.is_patient => {
@@ -159,6 +166,7 @@ impl Activator {
         if self.change.as_ref().is_some_and(unwanted) {
             self.abandon(out, installed);
         }
+        self.stand_by(now, out, ledger, installed);
         self.detector.stop_if_due(now, out);
         // A command that `stop` broke into, or came before, has its turn afterwards.
         if let Some(change) = &self.change
@@ -175,8 +183,7 @@ impl Activator {
             return true;
         }
         let is_in_the_way = if is_loading {
-            self.ending.is_some()
-                || self.detector.time_gone(now).is_some_and(|gone| gone >= self.waits.grace())
+            self.ending.is_some() || self.is_out_of_time(now, ledger, installed)
         } else {
             !self.may_move_forward(now, ledger, installed)
         };
@@ -216,7 +223,7 @@ impl Activator {
         self.verifying.pop_front();
         if self.verifying.is_empty() {
             out.disk_error(error);
-            self.verify_again_at = now + VERIFY_AGAIN;
+            (self.verify_again_at, self.standby) = (now + VERIFY_AGAIN, None);
         }
     }
 
@@ -233,6 +240,7 @@ impl Activator {
         if self.verifying.contains(&release.id()) {
             return;
         }
+        self.handle_standby_verified(now, out, ledger, installed, release);
         let Some(change) = self.change.take_if(|change| change.step.verifies() && change.release == *release)
         else {
             return;

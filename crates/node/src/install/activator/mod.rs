@@ -13,6 +13,7 @@ mod ending;
 mod overdue;
 mod relapses;
 mod silence;
+mod standby;
 mod waits;
 
 use std::{collections::VecDeque, mem, time::Duration};
@@ -26,6 +27,7 @@ use self::{
     change::{Change, Step},
     relapses::Relapses,
     silence::Silence,
+    standby::Standby,
     waits::Waits,
 };
 use super::{Installed, Stop, detector::Detector};
@@ -48,6 +50,7 @@ pub(crate) struct Activator {
     /// The releases whose verification is queued, oldest first.
     verifying: VecDeque<ReleaseId>,
     verify_again_at: Time,
+    standby: Option<Standby>,
     /// Swaps that are queued, and that no change waits for any more. And the same for marks.
     overdue: u32,
     overdue_marks: u32,
@@ -67,6 +70,17 @@ pub(crate) struct Activator {
     relapses: Relapses,
     silence: Silence,
     waits: Waits,
+}
+
+/// What the rest of the node sees ahead.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Outlook<'a> {
+    /// It is built, and a stage allows it.
+    pub next: Option<&'a Release>,
+    /// A neighbour may hold a record that this boat lacks, such as the rollback of `next`.
+    pub in_doubt: bool,
+    /// The builder is at work, and has the deltas for the repair that is awaited.
+    pub can_repair: bool,
 }
 
 /// How far `chosen` has taken hold, from the least to the most.
@@ -98,6 +112,7 @@ impl Activator {
             swapped: None,
             verifying: VecDeque::new(),
             verify_again_at: now,
+            standby: None,
             overdue: 0,
             overdue_marks: 0,
             has_caught_up: false,
@@ -150,6 +165,11 @@ impl Activator {
         self.chosen.as_ref().filter(|&chosen| self.detector.confirmed() == Some(chosen))
     }
 
+    /// Whether `health` has given no score for a while, so that the detector may well be off.
+    pub fn is_silent(&self, now: Time) -> bool {
+        self.silence.casts_doubt(now)
+    }
+
     /// What `current` leads to, if this run of the daemon verified it and put it there, and it is not forbidden.
     pub fn current(&self) -> Option<&Release> {
         let current = self.detector.current();
@@ -184,7 +204,8 @@ impl Activator {
 
     /// Whether a fallback is on its way to replace a version that is rolled back.
     pub fn is_reverting(&self) -> bool {
-        self.detector.is_reverting() && self.change.as_ref().is_some_and(|change| !change.forward)
+        self.detector.is_reverting()
+            && (self.standby.is_some() || self.change.as_ref().is_some_and(|change| !change.forward))
     }
 
     pub fn is_changing(&self) -> bool {
@@ -250,16 +271,14 @@ impl Activator {
         self.waits.held_until = until;
     }
 
-    /// Begins the next change, if one is due. `next` is built, and a stage allows it. `in_doubt` says that a
-    /// neighbour may hold a record that this boat lacks, such as its rollback.
+    /// Begins the next change, if one is due.
     pub fn poll(
         &mut self,
         now: Time,
         out: &mut Outputs,
         ledger: &Ledger,
         installed: &mut Installed,
-        next: Option<&Release>,
-        in_doubt: bool,
+        Outlook { next, in_doubt, can_repair }: Outlook,
     ) {
         self.waits.in_doubt = in_doubt;
         self.verify_again_if_due(now, out);
@@ -277,8 +296,7 @@ impl Activator {
         if !self.chosen.as_ref().is_some_and(|chosen| self.detector.surely_runs(chosen)) {
             self.standing = Standing::Unloaded;
         }
-        // A revert has no time to wait for a build.
-        if self.detector.is_reverting() || !installed.awaits_repair(ledger) {
+        if !installed.awaited_repair(ledger).is_some_and(|it| self.may_await_repair(now, it, can_repair)) {
             self.fall_back(now, out, ledger, installed);
         }
         // While a fallback waits to be tried again, the detector may as well be offered the new version.
@@ -288,6 +306,14 @@ impl Activator {
         }
         self.unlink_if_due(now, out);
         self.command(now, out, ledger, installed);
+    }
+
+    /// A revert waits for a repair that should succeed, and for any other only as long as an older fallback can spare.
+    /// It does not once `stop` has failed, or for the factory version, which is repaired as it is verified.
+    fn may_await_repair(&self, now: Time, release: &Release, can_repair: bool) -> bool {
+        let has_time = self.detector.time_gone(now).is_some_and(|gone| gone < self.waits.grace());
+        let is_futile = self.stop() == Some(Stop::Failed) || release.version == Version::FACTORY;
+        !self.detector.is_reverting() || !is_futile && (can_repair || has_time)
     }
 
     fn fall_back(&mut self, now: Time, out: &mut Outputs, ledger: &Ledger, installed: &Installed) {

@@ -8,6 +8,8 @@ use driftnet_base::{Time, backoff, seconds};
 /// with each reload that brings no score.
 const PATIENCE: Duration = seconds(180);
 const LONGEST_PATIENCE: Duration = seconds(3600);
+/// One `health` that fails may be chance.
+const DOUBT_AFTER: Duration = seconds(15);
 
 #[derive(Default)]
 pub(super) struct Silence {
@@ -16,6 +18,14 @@ pub(super) struct Silence {
 }
 
 impl Silence {
+    pub fn casts_doubt(&self, now: Time) -> bool {
+        self.since.is_some_and(|since| now - since >= DOUBT_AFTER)
+    }
+
+    pub fn note_loaded(&mut self) {
+        self.since = None;
+    }
+
     /// Returns whether to load the model again.
     pub fn note_sample(&mut self, now: Time, is_scored: bool) -> bool {
         if is_scored {

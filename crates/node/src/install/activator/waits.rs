@@ -50,8 +50,9 @@ pub(super) struct Waits {
     pub failures: u32,
     /// Moves forward in a row whose command did not run.
     pub unanswered: u32,
-    /// How long the last fallback took, from its verification until it had loaded.
-    pub fallback_takes: Duration,
+    /// How long the last fallback took to verify, and from then until it had loaded.
+    pub verifying_takes: Duration,
+    pub loading_takes: Duration,
 }
 
 impl Waits {
@@ -80,10 +81,9 @@ impl Waits {
         self.unanswered += 1;
     }
 
-    /// Once the running version is forbidden, how long the loading of its successor may go on. It is the time that a
-    /// fallback can spare, since breaking in is a step back if the successor has loaded and is slow to say so.
+    /// Once the running version is forbidden, how long a fallback can spare before its verification must begin.
     pub fn grace(&self) -> Duration {
-        FALL_BACK_BY.saturating_sub(self.fallback_takes).clamp(LEAST_GRACE, MOST_GRACE)
+        FALL_BACK_BY.saturating_sub(self.verifying_takes + self.loading_takes).clamp(LEAST_GRACE, MOST_GRACE)
     }
 
     /// Call while a version is ready and no hold is on. `tries` runs of the daemon have ended as they loaded it.
