@@ -38,4 +38,6 @@ A second place that took 0.7 s to read did not: its answer was thrown away, and 
 The daemon now takes that answer when it comes (`even_if_it_can_never_be_written`). That mend has not been checked by anyone else.
 
 A place that does not answer must delay no start, so until it does it is as good as lost: `guard` and `recover` go on after two seconds, and the daemon once a neighbour agrees.
+No longer wait would mend that. Take two boats with the same data folder, both alone, whose second places both hang. One holds a rollback, and the other none. Until one answers, a program sees the same on both.
+The second boat must start its model, since a hung second place may keep no boat from that. So the first starts it too, and reverts when its place answers.
 `one_that_does_not_answer_is_as_good_as_lost` is expected to fail. See also [R1](R1-a-version-that-the-disk-never-knew.md).

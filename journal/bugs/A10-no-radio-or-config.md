@@ -16,4 +16,7 @@ within 5 s. A boat that has never started on a sound config has no copy.
 
 **An independent check** emptied the config, deleted it, and misspelt each path in it. Two of those left the boat with no daemon: a slip in `identity`, and a lost config that had named its own second place.
 The first now counts as a config that cannot be used, and for the second `second/` gets a copy too. The last two tests of `a_boat_needs_little_to_start` show them. Those mends have not been checked by anyone else.
-A slip in `data` still ends the start, and runs `stop`: it looks the same as a disk that is not yet mounted, and the old folder may be one that the detector no longer reads.
+
+**The rest.** A slip in `data` ended the start, and ran `stop`. Now a `data` with no charter spoils a config, if the last config's folder still has one. That looks the same as a new disk that is not yet mounted,
+and the detector may read that one. So the daemon looks every second, and ends once the folder is there, to be started on it. The second place carries the rollbacks across.
+The test is `so_does_one_in_the_name_of_its_data_folder_until_that_is_there`. To move a boat to an empty folder, the old one must now be taken away first.

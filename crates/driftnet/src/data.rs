@@ -13,9 +13,11 @@ use driftnet_store::{
     Contents, Disk, Done, Job, Kept, RECORDS, RealDisk, Remembered, SecondChange, Store, StoreError,
 };
 
-use crate::{config::Config, identity, lock::Lock, owner, timed};
+use crate::{config::Config, identity, impatient::Impatient, lock::Lock, owner, timed};
 
 const ADVICE: &str = "`data` must name a folder made by `driftnet enrol` or `driftnet new-shore`";
+/// For all the writes and syncs of opening a station's folder. It leaves a boat half of the time that it has to start.
+const WRITES: Duration = Duration::from_secs(10);
 
 pub struct Data {
     /// Keep it for as long as the store is in use.
@@ -28,7 +30,7 @@ pub struct Data {
 
 impl Data {
     pub fn open(folder: &Path) -> Result<Self> {
-        Self::open_with(folder, None, Remembered::default())
+        Self::open_copy(folder, Remembered::default())
     }
 
     /// A station's data folder, with what its second place can add within `patience`.
@@ -44,22 +46,29 @@ impl Data {
             Store::found_again(&RealDisk::new(&config.data), trust)
                 .context("cannot write in the data folder")?;
         }
-        let data = Self::open_with(&config.data, Some(Arc::new(RealDisk::new(&config.second))), remembered)?;
+        let disk = Arc::new(Impatient::new(RealDisk::new(&config.data), WRITES));
+        let second = RealDisk::new(&config.second);
+        let data = Self::open_with(&config.data, disk.clone(), Some(Arc::new(second)), remembered)?;
+        disk.relax();
         Ok(Self { late, ..data })
     }
 
     /// A copy of a data folder, with what a second place has `remembered`. That place is not touched.
     pub fn open_copy(folder: &Path, remembered: Remembered) -> Result<Self> {
-        Self::open_with(folder, None, remembered)
+        Self::open_with(folder, Arc::new(RealDisk::new(folder)), None, remembered)
     }
 
-    fn open_with(folder: &Path, second: Option<Arc<dyn Disk>>, remembered: Remembered) -> Result<Self> {
+    fn open_with(
+        folder: &Path,
+        disk: Arc<dyn Disk>,
+        second: Option<Arc<dyn Disk>>,
+        remembered: Remembered,
+    ) -> Result<Self> {
         File::open(folder).with_context(|| format!("cannot open {}; {ADVICE}", folder.display()))?;
         let lock = Lock::take(folder)?;
         owner::take_back(&RECORDS.map(|copy| folder.join(copy)));
-        let (store, contents) =
-            Store::open_with(Arc::new(RealDisk::new(folder)), Arc::new(Direct), second, remembered)
-                .with_context(|| format!("cannot use {}; {ADVICE}", folder.display()))?;
+        let (store, contents) = Store::open_with(disk, Arc::new(Direct), second, remembered)
+            .with_context(|| format!("cannot use {}; {ADVICE}", folder.display()))?;
         Ok(Self { lock, store, contents, late: None })
     }
 

@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Result, anyhow, ensure};
-use driftnet_store::{RealDisk, SECOND_CHARTER, Store};
+use driftnet_store::{RealDisk, SECOND_CHARTER, Store, StoreError};
 
 use crate::{
     config::{self, Config},
@@ -19,6 +19,8 @@ use crate::{
 /// How soon to try again if the second place is not there yet, and how often to look that it still has the copy.
 const TRY_AGAIN: Duration = Duration::from_secs(1);
 const LOOK_AGAIN: Duration = Duration::from_secs(60);
+/// Every command looks at `data` first, and a rollback must not wait for a disk that hangs.
+const GLANCE: Duration = Duration::from_millis(500);
 
 /// The config in `file`. If that cannot be used: the last that worked, and why.
 pub fn load(file: &Path) -> Result<(Config, Option<anyhow::Error>)> {
@@ -27,13 +29,47 @@ pub fn load(file: &Path) -> Result<(Config, Option<anyhow::Error>)> {
             let error = anyhow!("`identity` names {}, which does not exist", config.identity.display());
             (Some(config), error)
         }
-        Ok(config) => return Ok((config, None)),
+        Ok(config) => return Ok(check_data(config, file)),
         Err(error) => (None, error),
     };
     let file = file.to_owned();
     match timed::briefly(move || read_copy(&file)) {
         Ok(copy) if written.as_ref().is_none_or(|it| it.identity != copy.identity) => Ok((copy, Some(error))),
         _ => written.map(|config| (config, None)).ok_or(error),
+    }
+}
+
+/// A `data` with no charter is a slip, or a disk that is not yet mounted, if the last one is still there.
+fn check_data(written: Config, file: &Path) -> (Config, Option<anyhow::Error>) {
+    let (data, file) = (written.data.clone(), file.to_owned());
+    let look = move || {
+        ensure!(
+            matches!(Store::charter(&RealDisk::new(&data)), Err(StoreError::NotProvisioned)),
+            "it may do"
+        );
+        let copy = read_copy(&file)?;
+        Ok(is_data_folder(&copy.data).then_some(copy))
+    };
+    match timed::within(GLANCE, look) {
+        Ok(Some(copy)) => (copy, Some(NoData(written.data).into())),
+        _ => (written, None),
+    }
+}
+
+fn is_data_folder(folder: &Path) -> bool {
+    Store::charter(&RealDisk::new(folder)).is_ok()
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("`data` names {}, which is no data folder", .0.display())]
+pub struct NoData(PathBuf);
+
+impl NoData {
+    /// Returns once it is one.
+    pub fn wait_out(&self) {
+        while !is_data_folder(&self.0) {
+            thread::sleep(TRY_AGAIN);
+        }
     }
 }
 

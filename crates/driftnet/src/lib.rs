@@ -18,6 +18,7 @@ mod identity;
 mod process_group;
 
 mod bundle;
+mod impatient;
 mod last_config;
 mod lock;
 mod notify;

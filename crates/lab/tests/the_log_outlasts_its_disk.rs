@@ -87,6 +87,8 @@ enum Fault {
     PageAt(u64),
     Unreadable,
     Unmeasurable,
+    /// Its pages cannot be dropped, as when syncs hang.
+    Cached,
     /// No file grows beyond this.
     FullAt(u64),
 }
@@ -127,6 +129,10 @@ impl Disk for Worn {
         self.fail_if(file, |fault| fault == Fault::Unreadable)?;
         self.fail_if(file, |fault| matches!(fault, Fault::PageAt(at) if range.contains(&at)))?;
         self.real().read(file, range)
+    }
+
+    fn drop_cached(&self, _: &Path) -> io::Result<()> {
+        self.fail_if(Path::new(RECORDS[0]), |fault| fault == Fault::Cached)
     }
 
     fn write(&self, file: &Path, offset: u64, bytes: &Bytes) -> io::Result<()> {
@@ -226,4 +232,18 @@ fn an_order_that_a_full_disk_cuts_off_is_taken_back_only_if_no_start_can_find_it
         boat.restart();
         assert_eq!(boat.restart().notes.is_empty(), is_taken_back, "with room for {room} bytes");
     }
+}
+
+#[test]
+fn what_a_start_could_read_only_from_the_cache_is_confirmed_only_once_the_disk_has_it() {
+    let (mut boat, rollback) = (Boat::new(), FLEET.rollback(&SECOND.release));
+    let on_the_disk = fs::read(boat.path(RECORDS[0])).unwrap();
+    boat.run_all([save(&rollback)]);
+    let disk = Worn::new(&boat, Fault::Cached);
+    let (store, contents) = open(disk.clone());
+    assert!(contents.records.contains(&rollback) && outcome(store.run(Job::SaveRecords(vec![]))).is_err());
+    RECORDS.iter().for_each(|copy| fs::write(boat.path(copy), &on_the_disk).unwrap());
+    *disk.fault.lock().unwrap() = None;
+    run_all(&store, [Job::SaveRecords(vec![])]);
+    assert_eq!(boat.restart().records, [rollback]);
 }

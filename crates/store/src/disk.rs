@@ -51,7 +51,9 @@ pub trait Disk: Send + Sync {
     fn read(&self, file: &Path, range: Range<u64>) -> io::Result<Bytes>;
     /// Sees to it that the next read of this file is of what the disk holds. Linux keeps the bytes of a write that failed
     /// in its cache, and a later sync succeeds without writing them.
-    fn drop_cached(&self, _file: &Path) {}
+    fn drop_cached(&self, _file: &Path) -> io::Result<()> {
+        Ok(())
+    }
 
     /// A new, empty file. It is an error if the name is taken.
     fn create(&self, file: &Path) -> io::Result<()>;
@@ -185,12 +187,15 @@ impl Disk for RealDisk {
         Ok(bytes.into())
     }
 
-    fn drop_cached(&self, file: &Path) {
-        // A file that cannot be opened cannot be read either.
-        let Ok(file) = open_to_read(&self.root.join(file)) else { return };
-        // Only clean pages are dropped. A sync leaves them all clean, whether or not it could write them.
-        let _ = file.sync_data();
-        let _ = fadvise(&file, 0, None, Advice::DontNeed);
+    fn drop_cached(&self, file: &Path) -> io::Result<()> {
+        self.change(file, |file| {
+            // A file that cannot be opened cannot be read either.
+            let Ok(file) = open_to_read(file) else { return Ok(()) };
+            // Only clean pages are dropped. A sync leaves them all clean, whether or not it could write them.
+            let _ = file.sync_data();
+            let _ = fadvise(&file, 0, None, Advice::DontNeed);
+            Ok(())
+        })
     }
 
     fn create(&self, file: &Path) -> io::Result<()> {

@@ -6,6 +6,7 @@
 //! - Each entry has its own checksum and starts a sector, so corruption costs only the entries that it hits.
 //! - Each copy is sent whatever it lacks, whether from corruption or a failed write, and nothing twice.
 //! - A copy is read from the disk itself. After a failed write, the page cache holds bytes that the disk never will.
+//!   One that a start could only read from the cache is read again before anything is confirmed.
 //! - An entry is taken back only if no copy can hold it. Otherwise every later append writes it too.
 //! - Entries are dropped only by renaming a whole new copy into place, one copy after the other. If that is cut
 //!   short, the other copy brings them back.
@@ -56,6 +57,8 @@ struct LogFile {
     lacks: Vec<Bytes>,
     /// It could not be read at the start, so it may hold entries that nothing else does.
     unread: bool,
+    /// It was read from the page cache, so the disk may lack any of it.
+    cached: bool,
     /// How many scrubs in a row could not read all of it.
     bad_scrubs: u32,
     /// The last write succeeded, and its sync did not.
@@ -71,6 +74,7 @@ impl Log {
         let paths = RECORDS.map(Path::new);
         let measured = paths.map(|path| measure(&*disk, path).or_else(|_| measure(&*disk, path)));
         let lens = measured.each_ref().map(|len| *len.as_ref().unwrap_or(&None));
+        let cached = paths.map(|path| disk.drop_cached(path).is_err());
         let read = [0, 1].map(|at| lens[at].map(|len| read_copy(&*disk, paths[at], len)));
         // A copy that cannot be measured or read is left as it is. The other must then be whole, or at least readable.
         let readings = || read.iter().flatten().flatten();
@@ -87,6 +91,7 @@ impl Log {
         let [first, second] = read;
         let (mut first, in_first) = LogFile::open(paths[0], &measured[0], first);
         let (mut second, in_second) = LogFile::open(paths[1], &measured[1], second);
+        [first.cached, second.cached] = cached;
         first.lacks = missing(&in_second, &in_first);
         second.lacks = missing(&in_first, &in_second);
         let entries = [in_first, first.lacks.clone()].concat();
@@ -128,6 +133,10 @@ impl Log {
         let new: Vec<_> = entries.iter().filter(|&entry| self.entries.insert(entry.clone())).collect();
         self.copies.each_mut().map(|copy| {
             copy.lacks.extend(new.iter().copied().cloned());
+            if copy.cached {
+                copy.lacks = missing(&self.entries, &scan(&copy.read_back(&*self.disk)?.bytes).0);
+                copy.cached = false;
+            }
             copy.catch_up(&*self.disk)?;
             or_later(copy.reserve(&*self.disk));
             Ok(())
@@ -205,6 +214,7 @@ impl LogFile {
                 end,
                 lacks: Vec::new(),
                 unread,
+                cached: false,
                 bad_scrubs: 0,
                 unsynced: false,
                 renamed: false,
@@ -215,6 +225,7 @@ impl LogFile {
 
     /// The file may have been cut short or removed.
     fn read_back(&mut self, disk: &dyn Disk) -> io::Result<Reading> {
+        disk.drop_cached(self.path)?;
         let found = measure(disk, self.path)?;
         if self.is_unmeasured() {
             (self.len, self.end) = (found, u64::MAX);
@@ -321,7 +332,6 @@ fn measure(disk: &dyn Disk, path: &Path) -> io::Result<Option<u64>> {
 }
 
 fn read_copy(disk: &dyn Disk, path: &Path, len: u64) -> io::Result<Reading> {
-    disk.drop_cached(path);
     let error = match disk.read(path, 0..len) {
         Ok(bytes) => return Ok(Reading { bytes, ..Reading::default() }),
         Err(error) => error,

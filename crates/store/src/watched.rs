@@ -98,11 +98,8 @@ impl<P: Fn() -> io::Result<()> + Send + Sync> Disk for Watched<P> {
         (self.pace)().and_then(|()| self.disk.write(file, offset, bytes))
     }
 
-    fn drop_cached(&self, file: &Path) {
-        self.disk.drop_cached(file);
-    }
-
     pass_on! {
+        drop_cached(file: &Path);
         create(file: &Path);
         create_folder(folder: &Path);
         seal(file: &Path, executable: bool);

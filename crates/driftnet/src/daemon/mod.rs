@@ -41,6 +41,7 @@ use driftnet_store::Remembered;
 use signal_hook::{
     consts::{SIGINT, SIGTERM},
     iterator::Signals,
+    low_level::raise,
 };
 
 pub use self::udp::bind;
@@ -58,7 +59,8 @@ use crate::{
     config::{self, Config},
     data::Data,
     identity::{self, Nameplate},
-    last_config, notify,
+    last_config::{self, NoData},
+    notify,
     probe::{Listener, ProbeKey},
     sockets::Sockets,
     supervisor, timed, web,
@@ -88,6 +90,7 @@ pub fn run(config_file: &Path, role: Role) -> Result<()> {
     die_with_any_thread();
     supervisor::adopt_orphans();
     let (station, inbox) = starting::guard(config, role, |data| start(config, role, data))?;
+    spoilt.as_ref().and_then(|error| error.downcast_ref()).cloned().map(end_once_mounted).transpose()?;
     let result = station.run(&inbox);
     let sockets = Sockets::of(config);
     // One that is left does no harm.
@@ -193,6 +196,17 @@ fn pass_on(late: Mutex<Receiver<Remembered>>, post: Post) -> Result<()> {
     let late = late.into_inner().expect("nobody locks it");
     let wait = move || late.into_iter().for_each(|it| post.send(Input::Remembered(Box::new(it))));
     thread::Builder::new().name("second-place".into()).spawn(wait)?;
+    Ok(())
+}
+
+/// The detector may read the folder that the config names, so once that is there the daemon must be started again.
+fn end_once_mounted(no_data: NoData) -> Result<()> {
+    let watch = move || {
+        no_data.wait_out();
+        tracing::warn!("the data folder that the config names is there now; ending, to be started on it");
+        raise(SIGTERM).expect("it is a valid signal");
+    };
+    thread::Builder::new().name("data-folder".into()).spawn(watch)?;
     Ok(())
 }
 

@@ -131,3 +131,23 @@ fn the_last_config_is_found_though_only_the_lost_one_named_the_second_place() {
     harbour.ok(BY_HAND);
     wait_loaded(&harbour, "1");
 }
+
+#[test]
+fn so_does_one_in_the_name_of_its_data_folder_until_that_is_there() {
+    let mut harbour = after_a_power_cut();
+    let config = harbour.read("auk/driftnet.toml");
+    fs::write(harbour.path("auk/driftnet.toml"), format!("data = 'card'\n{config}")).unwrap();
+    harbour.copy("auk/data", "auk/unmounted");
+    harbour.start("auk");
+    assert!(harbour.events("auk", "config_unusable")[0]["error"].to_string().contains("card"));
+    wait_loaded(&harbour, "2");
+    harbour.ok(BY_HAND);
+    wait_loaded(&harbour, "1");
+
+    fs::rename(harbour.path("auk/unmounted"), harbour.path("auk/card")).unwrap();
+    harbour.wait_until("it ends", || !harbour.events("auk", "stopped").is_empty());
+    harbour.stop("auk", Signal::KILL);
+    harbour.start("auk");
+    assert!(harbour.events("auk", "config_unusable").is_empty());
+    assert_eq!(harbour.status("auk")["releases"][0]["rolled_back"], true);
+}

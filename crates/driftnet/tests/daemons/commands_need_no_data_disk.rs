@@ -136,7 +136,6 @@ fn however_many_holds_wait_for_a_boats() {
 }
 
 #[test]
-#[should_panic(expected = "P1: shore has not started")]
 #[expect(clippy::zombie_processes, reason = "it ends with the harbour")]
 fn when_shore_starts_on_a_disk_whose_syncs_hang() {
     let (harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
@@ -146,4 +145,19 @@ fn when_shore_starts_on_a_disk_whose_syncs_hang() {
     harbour.wait_until("a sync hangs", || hang.struck() > 0);
     thread::sleep(Duration::from_secs(20));
     assert!(harbour.run("status --config shore/driftnet.toml").status.success(), "P1: shore has not started");
+}
+
+#[test]
+fn or_a_boat_which_loads_its_model_and_saves_again_once_they_end() {
+    let (mut harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
+    harbour
+        .configure("auk", "[detector]\nactivate = 'cat $DRIFTNET_CURRENT/name > loaded'\nstop = 'touch off'");
+    let hang = disk.fault(Calls::SYNC, "auk/data", Effect::Hang);
+    harbour.start("shore");
+    harbour.start_with("auk", disk.driftnet());
+    harbour.wait_until("it loads its model", || harbour.read("auk/loaded") == "1");
+    assert!(hang.struck() > 0 && !harbour.path("auk/off").exists());
+    drop(hang);
+    harbour.release(2);
+    harbour.wait_for("auk", "activated", 2);
 }
