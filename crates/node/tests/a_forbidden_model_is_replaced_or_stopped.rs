@@ -308,3 +308,18 @@ fn and_names_it_again_with_the_next_score() {
     boat.bench.node.handle_sample(boat.bench.now, Some(0.9));
     assert!(boat.says() == Some(2) && boat.calls.is_empty());
 }
+
+#[test]
+fn a_current_that_is_lost_or_diverted_is_put_back_and_loaded() {
+    for leads_to in [None, Some(1)] {
+        let mut boat = Aboard::on(2);
+        std::fs::remove_file(boat.bench.path(CURRENT)).unwrap();
+        if let Some(version) = leads_to {
+            let folder = driftnet_store::version_folder(&boat.version(version).release);
+            std::os::unix::fs::symlink(folder, boat.bench.path(CURRENT)).unwrap();
+        }
+        boat.restart_detector();
+        boat.pass(200, obeys);
+        assert_eq!((boat.has, boat.loads()), (Some(2), vec![2]));
+    }
+}

@@ -224,3 +224,14 @@ fn a_newer_version_does_not_wait_for_one_that_keeps_being_altered() {
     assert_eq!(pass_altering(&mut bench, 30, &second), 0);
     assert!(bench.runs(&third));
 }
+
+#[test]
+fn a_failed_read_long_after_another_is_not_taken_for_a_bad_sector() {
+    let (bench, _) = running_second();
+    let mut bench = bench.restart().woken();
+    for pause in [1.0, 86_400.0] {
+        bench.wait(pause);
+        bench.fail_to_read();
+    }
+    assert!(!bench.events.contains(&Event::Damaged { version: Version(2) }));
+}

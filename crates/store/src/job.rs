@@ -91,6 +91,8 @@ pub enum Scrub {
     Chunks(Release, Part, BitSet),
     /// Both copies of the log and of the charter, which are repaired from memory.
     Records,
+    /// That `current` leads to this version.
+    Current(Release),
     /// The factory version's parity and both copies of its index, which are made again if need be.
     Parity,
 }

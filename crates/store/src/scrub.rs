@@ -25,6 +25,9 @@ impl Store {
                 records.and(repair_charter(&*self.disk, &self.drafts, &self.charter))?;
                 Ok(Repairs::default())
             }
+            Scrub::Current(release) => {
+                self.is_current(release)?.then(Repairs::default).ok_or(JobError::Damaged)
+            }
             Scrub::Parity => self.scrub_parity().map(|()| Repairs::default()),
         }
     }

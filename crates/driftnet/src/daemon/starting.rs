@@ -1,12 +1,13 @@
 //! Stops the detector if a boat's daemon cannot start, for whatever reason.
 //!
 //! An earlier run may have heard a rollback and been killed before it could revert. So the detector is left alone only
-//! if the data folder shows that it has nothing that is rolled back, or another daemon holds that folder.
+//! if the data folder shows that it has nothing that is rolled back, or another daemon holds that folder and answers.
 //! Nor does a user stop it who is not the station's.
 
 use std::{
     io,
     sync::{
+        Arc,
         atomic::{AtomicBool, Ordering},
         mpsc,
     },
@@ -15,11 +16,14 @@ use std::{
 };
 
 use anyhow::Result;
+use driftnet_release::Direct;
+use driftnet_store::{Contents, RealDisk, Store};
 
 use super::{Role, detector};
 use crate::{
     config::Config,
-    data::Data,
+    control::Client,
+    data::{Data, read_second},
     identity::{self, Nameplate},
     lock::Taken,
 };
@@ -28,6 +32,8 @@ use crate::{
 const LIMIT: Duration = Duration::from_secs(20);
 /// What a slower second place holds is taken in once the station runs.
 const SECOND_PLACE: Duration = Duration::from_millis(500);
+/// Half of what its watchdog allows.
+const OTHER_DAEMON: Duration = Duration::from_secs(5);
 
 /// Opens the data folder, and hands it to `start`, which must do all else that can fail or hang.
 pub fn guard<T>(config: &Config, role: Role, start: impl FnOnce(Data) -> Result<T>) -> Result<T> {
@@ -59,13 +65,27 @@ pub fn guard<T>(config: &Config, role: Role, start: impl FnOnce(Data) -> Result<
 
 fn needs_no_stop(config: &Config, data: &Result<Data>) -> bool {
     match data {
-        Ok(Data { contents, .. }) => {
-            // A data folder that lacks what the second place has may be older than the detector's model.
-            contents.from_second.as_ref().is_none_or(Vec::is_empty)
-                && !contents.detector_may_have.iter().any(|release| contents.is_rolled_back(release))
+        Ok(data) => is_clear(&data.contents),
+        // One that is killed keeps its lock for as long as a thread of its is stuck on the disk.
+        Err(error) if error.is::<Taken>() => {
+            Client::new(config).with_patience(OTHER_DAEMON).status().is_ok()
+                || glance(config).is_ok_and(|contents| is_clear(&contents))
         }
-        Err(error) => error.is::<Taken>() || is_denied(error) && is_a_stranger(config),
+        Err(error) => is_denied(error) && is_a_stranger(config),
     }
+}
+
+/// A data folder that lacks what the second place has may be older than the detector's model.
+fn is_clear(contents: &Contents) -> bool {
+    contents.from_second.as_ref().is_none_or(Vec::is_empty)
+        && !contents.detector_may_have.iter().any(|release| contents.is_rolled_back(release))
+}
+
+/// It changes nothing, and needs no lock.
+fn glance(config: &Config) -> Result<Contents> {
+    let remembered = read_second(&config.second, SECOND_PLACE).unwrap_or_default();
+    let disk = Arc::new(RealDisk::only_to_read(&config.data));
+    Ok(Store::open_with(disk, Arc::new(Direct), None, remembered)?.1)
 }
 
 /// The station's own user can read its key. Anyone else cannot even tell whether a daemon holds the folder.

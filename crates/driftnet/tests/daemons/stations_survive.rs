@@ -217,3 +217,28 @@ fn a_boat_with_no_model_left_fetches_its_blocks_from_a_neighbour() {
         harbour.wait_running("auk", 1);
     }
 }
+
+/// A daemon that is killed keeps its lock for as long as one of its threads is stuck on the disk.
+#[test]
+fn a_lock_whose_holder_does_not_answer_keeps_no_rolled_back_model_on() {
+    let mut harbour = Harbour::new(&["auk"]);
+    let activate = "echo $DRIFTNET_VERSION > loading; while [ -e wait ]; do sleep 0.1; done";
+    harbour.configure("auk", &format!("[detector]\nactivate = '{activate}'\nstop = 'touch off'"));
+    harbour.start_all();
+    harbour.release(2);
+    harbour.wait_for("auk", "activated", 2);
+    let stops_it = |harbour: &Harbour| {
+        harbour.refused("boat --config auk/driftnet.toml", &["already running"]);
+        harbour.path("auk/off").exists()
+    };
+    harbour.signal("auk", Signal::STOP);
+    assert!(!stops_it(&harbour));
+    harbour.signal("auk", Signal::CONT);
+
+    fs::write(harbour.path("auk/wait"), "").unwrap();
+    harbour.at_shore("rollback 2");
+    harbour.wait_for("auk", "heard_rollback", 2);
+    assert!(!stops_it(&harbour));
+    harbour.signal("auk", Signal::STOP);
+    assert!(stops_it(&harbour));
+}

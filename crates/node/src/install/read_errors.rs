@@ -9,10 +9,12 @@ use driftnet_store::JobError;
 /// How long something must stay unreadable to count as corrupt. A guess, well above the time that a disk's
 /// controller takes to reset.
 pub(crate) const LASTING: Duration = seconds(120);
+/// No job waits this long for its next try. An older error was that of a job which has been given up.
+const FORGOTTEN_AFTER: Duration = seconds(600);
 
-/// For one job that is tried again and again: the release that it cannot read, and since when.
+/// For one job that is tried again and again: the release that it cannot read, since when, and when it last tried.
 #[derive(Default)]
-pub(crate) struct ReadErrors(Option<(Release, Time)>);
+pub(crate) struct ReadErrors(Option<(Release, Time, Time)>);
 
 impl ReadErrors {
     /// Turns [`JobError::Unreadable`] into what it amounts to, once it has lasted for `patience`.
@@ -23,11 +25,12 @@ impl ReadErrors {
         release: &Release,
         result: Result<T, JobError>,
     ) -> Result<T, JobError> {
-        let since = self.0.take().filter(|(earlier, _)| earlier == release).map_or(now, |(_, since)| since);
+        let earlier = self.0.take().filter(|(it, _, last)| it == release && now - *last < FORGOTTEN_AFTER);
+        let since = earlier.map_or(now, |(_, since, _)| since);
         match result {
             Err(JobError::Unreadable { if_lasting, .. }) if now - since >= patience => Err(*if_lasting),
             Err(JobError::Unreadable { .. }) => {
-                self.0 = Some((release.clone(), since));
+                self.0 = Some((release.clone(), since, now));
                 result
             }
             _ => result,

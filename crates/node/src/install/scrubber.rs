@@ -1,6 +1,6 @@
 //! Reads the disk slowly and for ever, so that corruption is found while there is time to repair it.
 //!
-//! Each round covers what would hurt at once: the records, the running model and the newest delta. It also
+//! Each round covers what would hurt at once: the records, `current`, the running model and the newest delta. It also
 //! takes a stretch of everything else, which thus comes round more slowly.
 
 use std::{collections::VecDeque, num::NonZero, time::Duration};
@@ -120,6 +120,7 @@ impl Scrubber {
             self.rest.push_back(Scrub::Parity);
         }
         self.round.push_back(Scrub::Records);
+        self.round.extend(running.cloned().map(Scrub::Current));
         self.round.extend(running.into_iter().flat_map(|release| pieces(release, Part::Model)));
         self.round.extend(newest.into_iter().flat_map(|release| pieces(release, Part::Delta)));
         self.round.extend(self.rest.drain(..STRETCH.min(self.rest.len())));

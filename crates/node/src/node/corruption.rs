@@ -85,6 +85,7 @@ impl Node {
                 table.lose(out, release, Part::Delta, gaps.iter())
             }
             (Scrub::Chunks(release, ..), Err(JobError::Damaged)) => installed.found_damaged(out, release),
+            (Scrub::Current(release), Err(JobError::Damaged)) => self.activator.handle_stray_link(release),
             (_, Err(error)) => out.disk_error(&error),
             (_, Ok(_)) => {}
         }

@@ -247,6 +247,15 @@ impl Bench {
         }
     }
 
+    /// Answers the verification that is waiting as a read error would.
+    pub fn fail_to_read(&mut self) {
+        let at = self.waiting.iter().position(Job::verifies).expect("a verification is waiting");
+        let Job::Verify(release) = self.waiting.remove(at) else { panic!("it is the factory version's") };
+        let (error, if_lasting) = (std::io::Error::other("input/output error"), JobError::Damaged.into());
+        self.ended.push(Done::Verify(release, Err(JobError::Unreadable { error, if_lasting })));
+        self.report_jobs();
+    }
+
     /// What `driftnet recover` would choose.
     pub fn recover(&self) -> Result<Version, JobError> {
         let (store, contents) =

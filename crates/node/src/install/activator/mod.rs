@@ -244,6 +244,15 @@ impl Activator {
         }
     }
 
+    /// The scrub has found that `current` does not lead to this version. Unless this boat has moved it, or failed to,
+    /// someone else has, and a detector that restarted may have anything.
+    pub fn handle_stray_link(&mut self, release: &Release) {
+        if self.change.is_none() && self.current() == Some(release) {
+            self.swapped = None;
+            self.detector.doubt();
+        }
+    }
+
     /// Gives up a move forward that has not yet touched `current`. One that has must run its course, and if it has
     /// failed or was cut short, the detector must be back on the old version.
     pub fn hold(
