@@ -70,3 +70,19 @@ No longer so, by reading. The page sends no picks, and shore takes them from the
 ## Dashboard: "Live" for five minutes while the control socket hangs
 
 No longer so, by reading. A snapshot is dropped once the station has not answered for 5 s, and the page then says so.
+
+## What a boat runs, and odd inputs
+
+| Suspicion | Finding |
+|---|---|
+| A killed daemon keeps its lock while a thread is stuck on the disk, and its successor stops nothing. | **Real**, shown with a paused daemon. If the holder gives no answer in five seconds, the successor reads the records, and runs `stop` if a revert is unfinished: `a_lock_whose_holder_does_not_answer_keeps_no_rolled_back_model_on`. |
+| One failed read, days after another, counts as having lasted. | **Real.** An error is now forgotten after ten minutes with no try: `a_failed_read_long_after_another_is_not_taken_for_a_bad_sector`. |
+| A `current` that is lost stays lost until the next start. | **Real.** Each round of the scrub now looks at it, and the boat puts it back and loads the model again: `a_current_that_is_lost_or_diverted_is_put_back_and_loaded`. |
+| `driftnet-recover.service` has no time limit, and the daemon starts after it. | True of the unit. It now has five minutes. That was not tried under systemd. |
+| A long `check` delays the next try of a fallback while the boat has no model. | True, by reading, and left so. Commands take turns, so to break in every two minutes would keep such a boat from ever passing a longer `check`, which may be its only way to a model. |
+| The clock stands still while the computer is suspended, so a hold outlasts its 12 hours. | True, by reading, and not reproduced. The hold still lasts 12 hours of the time in which the boat could have moved forward. |
+| Before Linux 5.7, `radio.interface` needs a capability that the unit lacks. | Not reproduced, for want of such a kernel. [Installing](../../docs/installing.md) now names the least version. |
+| `new-shore` cannot write to a stick with FAT. | True, by reading: a data folder needs symlinks. The runbook now says so there. |
+| `rollout --wait` outlasts its timeout if shore is frozen. | Mended with [B17](B17-wait-outlasts-its-timeout.md). |
+| The Triton recipe loads `current` by itself. | Mended with [A3](A3-detector-reloads-current.md): it starts behind `driftnet guard`. |
+| On a read-only disk, `status` says that the station is not running. | Mended with [C3](C3-no-socket-on-a-read-only-disk.md): `when_nothing_can_be_made_in_the_data_folder`. |

@@ -83,6 +83,18 @@ fn a_hold_keeps_it_from_a_repaired_version_across_a_restart() {
 }
 
 #[test]
+fn with_no_hold_a_restart_begins_with_a_repaired_version() {
+    let mut boat = repaired_by_air(Duration::ZERO);
+    boat.pass_until(hangs_on((Hook::Check, 2)), |boat| boat.is_calling(Hook::Check, 2));
+    boat.calls.clear();
+    boat = boat.restart();
+    boat.pass_until(hangs_on((Hook::Activate, 2)), |boat| boat.is_calling(Hook::Activate, 2));
+    assert_eq!(boat.bench.node.hold(boat.bench.now, HOUR), Err(Version(2)));
+    boat.pass(1, obeys);
+    assert_eq!((boat.loads(), boat.says()), (vec![2], Some(2)));
+}
+
+#[test]
 fn it_returns_to_a_repaired_version_while_a_newer_one_is_on_its_way() {
     let mut boat = repaired_by_air(Duration::ZERO);
     let third = boat.version(3);

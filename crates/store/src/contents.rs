@@ -47,8 +47,11 @@ impl Contents {
     /// The built versions that have loaded on this boat and are not rolled back, newest first. One that was passed
     /// over counts only once a newer one has loaded.
     pub fn fallbacks(&self) -> impl Iterator<Item = &Release> {
-        let marks = self.marks.iter().rev().skip_while(|(_, mark)| *mark != Mark::Loaded);
-        let loaded = marks.filter(|(_, mark)| mark.has_loaded()).map(|(release, _)| release);
+        let newest = self.marks.iter().rfind(|(_, mark)| *mark == Mark::Loaded).map(|(it, _)| it.version);
+        let counts = move |(release, mark): &&(Release, Mark)| {
+            *mark == Mark::LeftDamaged || mark.has_loaded() && Some(release.version) <= newest
+        };
+        let loaded = self.marks.iter().rev().filter(counts).map(|(release, _)| release);
         loaded.filter(|release| self.built.contains(release) && !self.is_rolled_back(release))
     }
 }
@@ -66,11 +69,13 @@ pub enum Mark {
     /// It has loaded, but the boat has since fallen past it, so a restart does not begin with it. The number is as
     /// for `Tried`.
     PassedOver(u8),
+    /// It has loaded, and the boat fell past it only because it was damaged. A restart begins with it if it is sound.
+    LeftDamaged,
 }
 
 impl Mark {
     pub fn has_loaded(self) -> bool {
-        matches!(self, Self::Loaded | Self::PassedOver(_))
+        matches!(self, Self::Loaded | Self::PassedOver(_) | Self::LeftDamaged)
     }
 }
 

@@ -240,7 +240,7 @@ impl Records {
     }
 
     fn list_offers(&self) {
-        let loaded = self.marks.iter().filter(|(_, (_, mark))| *mark == Some(Mark::Loaded));
+        let loaded = self.marks.iter().filter(|(_, (_, mark))| mark.is_some_and(Mark::has_loaded));
         let mut offers = self.offers.lock();
         offers.retain(|&release| self.is_offered(release));
         offers.extend(loaded.map(|(&release, _)| release));

@@ -108,7 +108,6 @@ fn recover_builds_a_base_that_was_cleared_away() {
 }
 
 #[test]
-#[should_panic(expected = "Z14: it starts below its last-known-good")]
 fn a_boat_that_fell_from_a_corrupt_model_starts_on_it_once_it_is_repaired() {
     let mut harbour = Harbour::new(&["auk"]);
     harbour.configure("auk", "[detector]\ncheck = 'test ! -e slow || { touch checking; sleep 600; }'");

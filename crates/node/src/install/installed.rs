@@ -58,15 +58,22 @@ struct Built {
     /// It is damaged, and this disk has had its try at a repair.
     needs_help: bool,
     /// The boat has fallen past it. It stays a fallback, but going back to it is a move forward.
-    passed_over: bool,
+    passed_over: Option<Passed>,
     /// When a build last read or wrote all of it.
     made_at: Option<Time>,
+}
+
+/// Why a boat fell past a version.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Passed {
+    Refused,
+    Damaged,
 }
 
 impl Built {
     fn new(release: &Release, made_at: Option<Time>) -> Self {
         let release = release.clone();
-        Self { release, loaded: false, damaged: false, needs_help: false, passed_over: false, made_at }
+        Self { release, loaded: false, damaged: false, needs_help: false, passed_over: None, made_at }
     }
 }
 
@@ -106,6 +113,9 @@ impl Installed {
     pub fn give_up(&mut self, release: Release) {
         let (after, blamed) = (self.orders.get(&release.id()).copied(), self.has_failed(&release));
         self.failed.insert(release.id(), Failed { after, excused: false, blamed });
+        self.built
+            .entry(key(&release))
+            .and_modify(|built| built.passed_over = built.passed_over.and(Some(Passed::Refused)));
         self.latest_failure = Some(release);
     }
 
@@ -123,7 +133,10 @@ impl Installed {
     pub fn save_tries(&mut self, out: &mut Outputs, release: &Release, is_trying: bool) {
         let tries = self.times_tried(release).saturating_add(is_trying.into());
         match self.built.get(&key(release)) {
-            Some(built) if built.passed_over => self.save(out, release, Mark::PassedOver(tries)),
+            Some(built) if built.passed_over == Some(Passed::Damaged) => {
+                self.save(out, release, Mark::LeftDamaged)
+            }
+            Some(built) if built.passed_over.is_some() => self.save(out, release, Mark::PassedOver(tries)),
             Some(built) if built.loaded => {}
             _ => self.save(out, release, Mark::Tried(tries)),
         }
@@ -180,7 +193,9 @@ impl Installed {
 
     /// The newest version that loaded on this boat, is not rolled back, and is not known to be damaged.
     pub fn last_known_good(&self, ledger: &Ledger) -> Option<&Release> {
-        self.fallbacks(ledger).find(|built| !built.damaged && !built.passed_over).map(|built| &built.release)
+        self.fallbacks(ledger)
+            .find(|built| !built.damaged && built.passed_over.is_none())
+            .map(|built| &built.release)
     }
 
     /// The versions that the boat may move forward to, newest first.
@@ -265,28 +280,44 @@ impl Installed {
             Mark::Failed => _ = self.failed.insert(release.id(), failed(None)),
             Mark::FailedAfter(order) => _ = self.failed.insert(release.id(), failed(Some(order))),
             Mark::Tried(times) | Mark::PassedOver(times) => _ = self.tried.insert(release.id(), times),
+            Mark::LeftDamaged => {}
             // The detector works, so any version up to this one that it refused is worth falling back to again.
             Mark::Loaded => {
                 self.failed.remove(&release.id());
                 self.tried.remove(&release.id());
-                self.built.range_mut(..=key(release)).for_each(|(_, built)| built.passed_over = false)
+                self.built.range_mut(..=key(release)).for_each(|(_, built)| built.passed_over = None)
             }
         }
         if let Some(built) = self.built.get_mut(&key(release)) {
-            (built.loaded, built.passed_over) = (mark.has_loaded(), matches!(mark, Mark::PassedOver(_)));
+            built.loaded = mark.has_loaded();
+            built.passed_over = match mark {
+                Mark::PassedOver(_) => Some(Passed::Refused),
+                Mark::LeftDamaged => Some(Passed::Damaged),
+                _ => None,
+            };
         }
     }
 
-    pub fn pass_over(&mut self, out: &mut Outputs, release: &Release) {
-        self.built.entry(key(release)).and_modify(|built| built.passed_over = true);
+    pub fn pass_over(&mut self, out: &mut Outputs, release: &Release, why: Passed) {
+        self.built.entry(key(release)).and_modify(|built| built.passed_over = Some(why));
         self.save_tries(out, release, false);
     }
 
     /// The detector has loaded this version, so the boat has fallen past any newer one that is damaged.
     pub fn pass_over_newer(&mut self, out: &mut Outputs, ledger: &Ledger, loaded: &Release) {
         let newer = self.fallbacks(ledger).take_while(|built| built.release.version > loaded.version);
-        let newer: Vec<_> = newer.filter(|built| !built.passed_over).map(|it| it.release.clone()).collect();
-        newer.iter().for_each(|release| self.pass_over(out, release));
+        let newer: Vec<_> =
+            newer.filter(|built| built.passed_over.is_none()).map(|it| it.release.clone()).collect();
+        newer.iter().for_each(|release| self.pass_over(out, release, Passed::Damaged));
+    }
+
+    /// Makes the versions that were left only for damage plain fallbacks again. Returns the newest.
+    pub fn take_back_damaged(&mut self) -> Option<Version> {
+        let mut newest = None;
+        for built in self.built.values_mut().filter(|built| built.passed_over == Some(Passed::Damaged)) {
+            (built.passed_over, newest) = (None, Some(built.release.version));
+        }
+        newest
     }
 
     /// The newest version that the boat has fallen past, and may return to.
@@ -296,7 +327,8 @@ impl Installed {
 
     /// The version that would be the last-known-good, if it is damaged and this disk may yet repair it.
     pub fn awaited_repair(&self, ledger: &Ledger) -> Option<&Release> {
-        let mut hopeful = self.fallbacks(ledger).filter(|built| !built.passed_over && !built.needs_help);
+        let mut hopeful =
+            self.fallbacks(ledger).filter(|built| built.passed_over.is_none() && !built.needs_help);
         hopeful.next().filter(|built| built.damaged).map(|built| &built.release)
     }
 

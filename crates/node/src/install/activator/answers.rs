@@ -12,6 +12,7 @@ use driftnet_release::Version;
 
 use super::{Activator, Change, Installed, Standing, Step};
 use crate::{
+    install::installed::Passed,
     ledger::Ledger,
     output::{Answer, Event, Hook, Outputs},
 };
@@ -119,7 +120,7 @@ impl Activator {
             }
         } else if self.detector.has_fallen_back_to(&release) && release.version != Version::FACTORY {
             self.refuses = Some(release.version);
-            installed.pass_over(out, &release);
+            installed.pass_over(out, &release, Passed::Refused);
         } else {
             self.refuses = Some(release.version);
             self.detector.stop_now(now);

@@ -61,6 +61,8 @@ pub(crate) struct Activator {
     refuses: Option<Version>,
     /// A revert has fallen past some version. It is not over until that has had its one more try.
     owes_a_try: bool,
+    /// The first load may go back up to this version, which an earlier run left for damage.
+    returns_to: Option<Version>,
     /// When `current` may next be removed, if it is forbidden. Never, while that is under way.
     unlink_at: Time,
     /// Since when the daemon has been waiting to end.
@@ -118,6 +120,7 @@ impl Activator {
             has_caught_up: false,
             refuses: None,
             owes_a_try: false,
+            returns_to: None,
             unlink_at: now,
             ending: None,
             owed_at: now,
@@ -262,8 +265,10 @@ impl Activator {
         installed: &mut Installed,
         lease: Duration,
     ) -> Result<(), Version> {
-        if let Some(release) = self.unconfirmed(installed).next().filter(|_| !lease.is_zero()) {
-            return Err(release.version);
+        let unconfirmed = self.unconfirmed(installed).next().map(|release| release.version);
+        let returning = self.returns_to.filter(|_| self.chosen.is_none());
+        if let Some(version) = unconfirmed.or(returning).filter(|_| !lease.is_zero()) {
+            return Err(version);
         }
         let is_held = |change: &&Change| change.forward && !lease.is_zero();
         if let Some(change) = self.change.as_ref().filter(is_held) {
@@ -298,6 +303,10 @@ impl Activator {
             self.detector.is_reverting() || self.detector.is_owed_a_stop() || self.detector.may_relapse();
         if self.waits.woke_at.is_none() && !is_pressed {
             return;
+        }
+        // A start begins with the last-known-good, which may have been repaired.
+        if self.chosen.is_none() && now >= self.waits.held_until {
+            self.returns_to = self.returns_to.or(installed.take_back_damaged());
         }
         if let Some(chosen) = self.chosen.as_ref().filter(|chosen| installed.is_damaged(chosen)) {
             self.relapses.note_damaged_while_running(now, chosen);
