@@ -11,7 +11,7 @@ The marina takes about 1,120 s. That is within 1.2 yardsticks, and still over 15
 
 **Tests.** `found/a-crowds-rim-is-fed-from-within`, which is the first case unchanged, and `a_boat_names_a_sibling_until_two_are_delegates`.
 
-**Cost.** A few more delegates round a crowd. No format changed.
+**Cost.** A few more delegates round a crowd. No format changed, and `kestrel-channel` takes 831 s, for 828.
 
 **Not kept.** Weighing lag by half or twice as much took 1,645 and 1,546 s. With 80 delegates it took 1,112 s, which showed the cause, but then the talk grows with the crowd.
 

@@ -30,10 +30,10 @@ A slow start may pause one slot longer.
 
 ## Still open
 
-**Several whole models along a slow line** (27011191, 27020133, and `found/1003102`). These are 15 hops at 1 Mbps, with 30 or 40% loss, a sense of 2, and only one or two deltas kept. 27011191 takes about 3,800 s
+**Several whole models along a slow line** (27011191, 27020133, and `found/1003102`). These are 15 hops at 1 Mbps, with 30 or 40% loss, a sense of 2, and only one or two deltas kept. 27011191 takes 2,400 to 3,900 s
 of the 1,800 allowed, and 27020133 from 1,300 s to just over. A late recall sends its boats back to three different versions, so 20 to 25 MB must cross the line after the last fault.
 The yardstick takes 309 s for each 5 MB there, or 1,240 to 1,550 s in all. So the story is not impossible, and the swarm still draws its like. But the transfer takes 742 s for even one such delta, which is [E12](E12-the-15-minutes.md)'s gap.
-Blocks move throughout, but for pauses of up to 135 s in which a boat's next hop is not yet fetching the model that it lacks. Why was not found. Neither mend above changed the time.
+Blocks move throughout, but for pauses of up to 135 s in which a boat's next hop is not yet fetching the model that it lacks. A block takes 18 s a hop on clear air here, so an honest next hop often brings none in the 40 s that it is given. The route then turns to a boat that has to begin afresh. A longer patience was not tried, since liars gain by it. Neither mend above changed the time.
 Both stories are in `verify/known-bugs`.
 
 **An independent check** played the first two mended stories on five fresh seeds each. All settled: 27011235 in 624 to 1,039 s, and 27020034 in 334 to 673 s.

@@ -78,7 +78,11 @@ pub(super) struct CachedEstimate(Option<(Schedule, Time)>);
 
 impl CachedEstimate {
     /// For a schedule that is doing some good here.
-    pub fn note(&mut self, now: Time, schedule: Schedule) {
+    pub fn note(&mut self, now: Time, mut schedule: Schedule) {
+        // A schedule that has slowed down since may only have met noise, which the next need not.
+        if let Some(Schedule { params, .. }) = self.get(now).filter(|old| old.tag() == schedule.tag()) {
+            schedule.params.frame_time = schedule.params.frame_time.min(params.frame_time);
+        }
         let symbol_time = |it: &Schedule| f64::from(it.params.frame_time) / it.params.delivery.get();
         let is_quicker =
             |old: &Schedule| symbol_time(old) < symbol_time(&schedule) && old.tag() != schedule.tag();
