@@ -96,8 +96,8 @@ pub fn tell(fleet: &Fleet, dice: Dice, mut first_tactic: Option<Tactic>) -> Stri
     } else {
         (SETTLE_MINUTES, SETTLE_MINUTES)
     };
-    // Under a cap, the fleet gets as much time on the air as it would without one.
-    let [minutes, run_minutes] = [minutes, run_minutes].map(|it| (it as f64 / fleet.share).ceil() as u64);
+    // A capped fleet must settle as soon as any other. It plays for longer, to tell one that is late from one that is stuck.
+    let run_minutes = (run_minutes as f64 / fleet.share).ceil() as u64;
     story.heal(pirates_stay);
     // A detector that misbehaved may have condemned any release so far, and then only a new one shows that the boat is well.
     let has_last_word = story.dice.random() || story.events.contains("'detector'");

@@ -1,20 +1,25 @@
 //! A crowd has the same thing to say at the same moment. One test for each way in which that broke the least cap.
 
-use driftnet_lab::{scenario::Scenario, sim};
+use driftnet_lab::{report::Report, scenario::Scenario, sim};
 
 use crate::{
     common,
+    seeds::any_fails,
     simulated::{event, release},
 };
 
 /// So many boats lie beside shore, with three hops beyond them.
-fn assert_kept(boats: u16, kind: &str, rate: &str, limit: &str, events: &[String]) {
+fn play(seed: u64, boats: u16, kind: &str, rate: &str, limit: &str, events: &[String]) -> Report {
     let harbour = (0..boats).map(|n| [0.45 + 0.12 * f64::from(n) / f64::from(boats), 0.0]);
     let boats = Vec::from_iter(harbour.chain((1..=3).map(|hop| [0.9 * f64::from(hop), 0.0])));
     let head = format!("warm_up = '70s'\nlimit = '{limit}'\n[fleet]\npositions = ''\nmodel = '2MB'");
     let radio = format!("[radio]\nkind = '{kind}'\nrate = '{rate}'\npreamble = '386us'\nshare = 0.2");
     let scenario = Scenario::parse(&format!("{head}\n{radio}\n{}", events.concat()), common::chart(&boats));
-    let report = sim::run(&scenario.unwrap(), Default::default()).unwrap().report;
+    sim::run(&Scenario { seed, ..scenario.unwrap() }, Default::default()).unwrap().report
+}
+
+fn assert_kept(boats: u16, kind: &str, rate: &str, limit: &str, events: &[String]) {
+    let report = play(1, boats, kind, rate, limit, events);
     let share = report.air.busiest_share.unwrap();
     assert!(share <= 0.2, "a crowd was over the cap, at {share}");
     assert!(report.rollbacks.iter().all(|it| it.last_heard_s.is_some_and(|after| after < 10.0)), "{report}");
@@ -36,6 +41,15 @@ fn a_return_to_five_releases() -> [String; 3] {
 #[test]
 fn as_it_repeats_a_rollback_on_links() {
     assert_kept(120, "links", "250kbps", "40s", &a_rollback());
+}
+
+/// The relay hears shore, so it is as far from it as the crowd is. An open bug, on about one seed in six: see
+/// journal/bugs/U2-a-capped-crowd-keeps-a-rollback.md.
+#[test]
+#[should_panic(expected = "a rollback was held up")]
+fn and_a_rollback_soon_gets_past_its_only_relay_on_a_channel() {
+    let heard_s = |seed| play(seed, 120, "channel", "1Mbps", "50s", &a_rollback()).rollbacks[0].last_heard_s;
+    assert!(!any_fails(100, |seed| heard_s(seed).is_none_or(|after| after > 10.0)), "a rollback was held up");
 }
 
 #[test]
