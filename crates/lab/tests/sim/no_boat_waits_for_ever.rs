@@ -129,9 +129,7 @@ fn behind_a_bridge_whose_disk_is_full_too() {
     assert!(!is_kept_waiting_by("fill-disk", ""), "the sound relay was left out");
 }
 
-/// An open bug: see journal/bugs/E1-relay-left-out.md.
 #[test]
-#[should_panic(expected = "the sound relay was left out")]
 fn behind_a_liar_that_seems_to_be_a_bridge() {
     let lies = "tactic = { scheme = { lies = { list = 2 } } }";
     assert!(!is_kept_waiting_by("hostile", lies), "the sound relay was left out");

@@ -21,7 +21,7 @@ use self::{
     serving::Serving,
     wear::{Sparing, Wear},
 };
-use crate::{Context, Input, Payload, Protocol, Strategy};
+use crate::{Chunks, Context, Input, Payload, Protocol, Strategy};
 
 /// The most streams that one plea names.
 const MAX_STREAMS: usize = 4;
@@ -30,6 +30,13 @@ const MAX_STREAMS: usize = 4;
 pub enum Message {
     /// The streams that the sender is starved of, each with the chunks that it lacks.
     Plea(Vec<(StreamId, BitSet)>),
+}
+
+impl Message {
+    pub(crate) fn can_be_met(&self, chunks: &dyn Chunks) -> bool {
+        let Self::Plea(needs) = self;
+        needs.iter().any(|(id, lacks)| chunks.offered(*id).is_some_and(|have| have.count_common(lacks) > 0))
+    }
 }
 
 impl Protocol for Message {

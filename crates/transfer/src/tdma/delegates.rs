@@ -6,6 +6,8 @@
 //!   One that hears no other delegate as far out as itself also names a **sibling**.
 //! - And it is one while it is a **bridge**: the delegates around it fall into groups that do not hear each other. That keeps
 //!   a relay in where chunks do not flow away from shore, as on an island, or round a boat that can pass none on.
+//!   A delegate may seem to join the groups and pass nothing on. So a boat also steps in for neighbours that go on pleading for
+//!   chunks which it holds, and stays while it wins rounds.
 //! - Any other boat **volunteers** while its needs are not those of a boat that speaks, and are among the greatest.
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
@@ -22,6 +24,8 @@ const NAMED_FOR: Duration = seconds(90);
 /// The longer a gap lasts, the likelier it is that few boats can bridge it. So the chance that one does doubles this often,
 /// which gives the rest about a round to hear of it.
 const CHANCE_DOUBLES: Duration = seconds(4);
+/// A few pleas in a row.
+const PLEA_LASTS: Duration = seconds(8);
 
 #[derive(Default)]
 pub(super) struct Role {
@@ -30,6 +34,9 @@ pub(super) struct Role {
     bridges_until: Time,
     /// Since when there has been a gap that this boat could bridge.
     gap_since: Option<Time>,
+    pleaded_until: Time,
+    /// How many there were around it at the last review.
+    delegates: usize,
     /// The reach of each neighbour that is nearer to shore.
     reaches: BTreeMap<BoatId, u16>,
 }
@@ -38,6 +45,18 @@ impl Role {
     /// A delegate has named this boat as a parent.
     pub fn name(&mut self, now: Time) {
         (self.is_delegate, self.named_until) = (true, now + NAMED_FOR);
+    }
+
+    /// A neighbour is starved of a chunk that this boat holds.
+    pub fn hear_plea(&mut self, cx: &Context) {
+        self.pleaded_until = cx.now + cx.radio.patience(PLEA_LASTS);
+    }
+
+    /// This boat has won a round.
+    pub fn win(&mut self, cx: &Context) {
+        if cx.now < self.bridges_until {
+            self.bridges_until = cx.now + cx.radio.patience(NAMED_FOR);
+        }
     }
 
     pub fn hear_reach(&mut self, neighbours: &Neighbours, from: BoatId, reach: u16) {
@@ -82,14 +101,17 @@ impl Role {
 
     /// Call after each review. Returns whether this boat has just become a bridge.
     pub fn consider_bridging(&mut self, cx: &mut Context, delegates: &[&Peer]) -> bool {
+        // Pleas may be lies, and go on whoever steps in. So the lot begins anew with each boat that does.
+        let is_anyone_new = std::mem::replace(&mut self.delegates, delegates.len()) < delegates.len();
+        let is_pleaded_for = cx.now < self.pleaded_until && !is_anyone_new;
         if cx.now < self.bridges_until {
             // Of two that bridge the same gap, the one of lower rank stays.
             if has_a_gap(delegates, |boat| rank(boat) < rank(cx.id)) {
-                self.bridges_until = cx.now + NAMED_FOR;
+                self.bridges_until = self.bridges_until.max(cx.now + NAMED_FOR);
             }
             return false;
         }
-        let is_needed = !self.is_delegate && has_a_gap(delegates, |_| true);
+        let is_needed = !self.is_delegate && (is_pleaded_for || has_a_gap(delegates, |_| true));
         self.gap_since = is_needed.then(|| self.gap_since.unwrap_or(cx.now));
         let odds = |since: Time| (cx.now - since).div_duration_f64(CHANCE_DOUBLES).exp2();
         let chance = self.gap_since.map(|since| odds(since) / cx.neighbours.crowd() as f64);

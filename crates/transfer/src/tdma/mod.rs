@@ -73,7 +73,7 @@ pub use self::{
     round::Round,
 };
 use crate::{
-    Context, Input, Payload, Strategy, Stream, SymbolId,
+    Context, Input, Payload, Strategy, Stream, SymbolId, floor,
     pull::{self, Ask, Pull, Shared},
 };
 
@@ -100,7 +100,7 @@ const TELLERS_KEPT: usize = 8;
 const LONGEST_DEBT: Duration = seconds(60);
 
 pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
-    crate::floor::under(Tdma {
+    floor::under(Tdma {
         config: config.tdma,
         pull: Pull::new(config.pull),
         topology: Topology::default(),
@@ -160,6 +160,9 @@ impl Strategy for Tdma {
             }
             Input::Message { from, payload } => {
                 payload.decode().into_iter().for_each(|it| self.hear(cx, from, it));
+                if payload.decode().is_some_and(|plea: &floor::Message| plea.can_be_met(cx.chunks)) {
+                    self.topology.role.hear_plea(cx);
+                }
                 if let Some((member, pull::Message::Adverts(adverts))) =
                     self.member.as_mut().zip(payload.decode())
                     && self.config.signed_talk
@@ -423,6 +426,7 @@ impl Tdma {
         member.drowned.iter().for_each(|&boat| self.witnesses.extend_proof(cx.now, &cx.radio, boat));
         if member.turn.is_some() {
             self.pull.stop_answering(member.stream());
+            self.topology.role.win(cx);
         }
     }
 
