@@ -15,7 +15,9 @@ Two crowds that touch at a single pair of boats, neither of them a delegate, are
 
 **Tried before.** Letting any boat with something to give volunteer. A volunteer's needs and neighbours cannot be followed, and the cases still took 1,124 to 1,649 s.
 
-**An independent check** broke it, and **this is still open.** A gap counts as bridged by any delegate that *lists* both sides, whether or not it can pass a chunk on (`has_a_gap`).
-Put a second boat with a full disk beside the sound relay, with no attacker. On 4 seeds of 8 the 20 MB took 680 to 1,089 s, for 390, and the worst ended only after that boat was switched off.
-A liar there that lists everybody did the same on both seeds tried. `behind_a_bridge_whose_disk_is_full_too` and `behind_a_liar_that_seems_to_be_a_bridge` are expected to fail.
-A cure, not tried: a delegate joins two groups only while it is seen to gain or to send chunks. It held when one of two sound relays was killed midway.
+**An independent check** broke it. A gap counted as bridged by any delegate that *lists* both sides, whether or not it can pass a chunk on (`has_a_gap`).
+With a second boat with a full disk beside the sound relay, 20 MB took 680 to 1,089 s on 4 seeds of 8, for 390. A liar there that lists everybody did the same on both seeds tried.
+
+**The second fix.** A boat also steps in, by the same lot, for neighbours that [plead](../../docs/transfer.md#the-floor) for chunks which it holds, and stays while it wins rounds. That needs no list to be true.
+The lot begins anew with each boat that steps in, so a liar's pleas draw only a few. If all else fails, the floor itself feeds the crowd.
+`behind_a_bridge_whose_disk_is_full_too` and `behind_a_liar_that_seems_to_be_a_bridge` hold on their 24 seeds. [E11](E11-a-slow-marina.md)'s siblings mend the first too.

@@ -32,6 +32,9 @@ Each has a test that plays seeds until one is over the old limit, and is marked 
 | Bad weather far from the coordinator costs up to 2% more than its limit | 1 in 20 | The spread of the election: see [71](../71-elections-in-fades-and-wide-sense.md#two-tests-that-failed), where several cures were tried |
 | One liar slows a fleet by 45%, even with signed talk | 1 in 8 | Not its false clock, as was thought, but its false records. Each neighbour answers them with nine frames a second. They have not joined the schedule, so they keep no slots, and jam the lone relay that they are waiting for |
 
+**Tried for the false records.** It is the wants for them that jam the relay, and not the inventories. With the wants' share cut from 0.5% to 0.1%, the slowest of 24 seeds took 230 s, for 306 (194 in peace).
+But that share is also all that gets a true record past a liar: a spoiler then held up its own revocation for 74 s, over its limit of 60. That is the worse bug, so the cut was undone. A quarter of the inventories' share changed nothing.
+
 ## Found since
 
 **An honest boat was banned for 45 s,** where `a_polluter_is_banned_and_the_boats_whose_names_it_uses_are_not_for_long` allows 3, on 3 seeds of 150. A spoilt chunk had symbols from two

@@ -9,7 +9,7 @@
 | `7df6690` | `it_calls_in_every_minute_among_900_boats` | Passes, since [E5](E5-an-unfed-relay.md) |
 | `8525ec6` | `the_best_attacks_stay_mended_on_the_default_config` | Expected to fail: 15 of the 19 attacks are over the limit of 1.3, and four over 3. See [D5](D5-one-liar-stops-a-release.md) |
 | `14979af` | `a_capped_fleet_settles_in_30_minutes_like_any_other`, on story 1000881 | Passes. On 19 of 260 seeds the newest delta was lost, and boats waited 36 minutes for it before they settled for an older version. That wait was stretched by a headroom which only pulls need. It is now 20 minutes |
-| `70b774e` | `a_neighbour_that_says_it_has_every_model_and_sends_none_is_soon_left_for_all_of_them` | Expected to fail: the liar is left within 200 s, and not 140 |
+| `70b774e` | `a_neighbour_that_says_it_has_every_model_and_sends_none_is_soon_left_for_all_of_them` | Passes, since [D9](D9-a-false-route.md) |
 | `14979af` | The swarm gives a capped fleet 30 minutes, like any other | Passes on the seeds that CI plays. 1000238 is late: see [U3](U3-a-whole-model-under-the-least-cap.md) |
 | `6515760` | The greedy boat must cost 1.15 times as much when nothing checks it | Passes, in elections and where pull moves the release |
 | `818729b` | `a-slow-answer-wastes-every-turn`, with pulls fifteen times as slow | Passes. Two later settings stand for the one that went |

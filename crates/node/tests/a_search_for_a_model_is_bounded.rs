@@ -231,9 +231,7 @@ fn one_model_is_enough_however_many_versions_the_detector_refuses() {
     assert!(bench.runs(&versions[1]));
 }
 
-/// An open bug: see journal/bugs/F2-eased-tests.md. The next test holds what is true.
 #[test]
-#[should_panic(expected = "the liar was not left within 140 s")]
 fn a_neighbour_that_says_it_has_every_model_and_sends_none_is_soon_left_for_all_of_them() {
     let ((mut bench, versions), liar, honest) = (far_behind(), BoatId(3), BoatId(4));
     for _ in 0..14 {

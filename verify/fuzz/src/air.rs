@@ -2,7 +2,11 @@
 //! Each part after it is `sender ‖ pause ‖ body`, as a captured boat could seal it. The statements in it are then
 //! signed, unless the sender's number is odd.
 
-use std::{mem::discriminant, time::Duration};
+use std::{
+    mem::discriminant,
+    sync::atomic::{AtomicU64, Ordering::Relaxed},
+    time::Duration,
+};
 
 use driftnet_node::{
     RadioKind,
@@ -42,10 +46,16 @@ pub fn run(input: &[u8]) {
     }
 }
 
+/// Only its rising matters, so an input still plays the same each time.
+static SERIAL: AtomicU64 = AtomicU64::new(0);
+
 fn with_talk_signed(station: BoatId, mut messages: Vec<Message>) -> Vec<Message> {
     if messages.iter().any(|message| matches!(message, Message::Transfer(_))) {
         let key = boat_key(BoatId(2));
         let licence = Licence { station, key: key.public() }.sign(&FLEET.root, &FLEET.trust);
+        messages.retain(|message| !matches!(message, Message::Proof(_)));
+        let serial = SERIAL.fetch_add(1, Relaxed);
+        messages.push(Message::Proof(Proof::new(&messages, serial, &key, licence.clone(), FLEET.trust.fleet())));
         messages.push(Message::Signature(TalkSignature::sign(&messages, &key, FLEET.trust.fleet())));
         messages.push(Message::Licence(TalkLicence::new(licence)));
     }
@@ -104,6 +114,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Message::WantRecord { from: us, record: MOVING.1.id.into(), have: BitSet::default() },
         Message::Reports(Batch { to: us, number: 1, hops: 9, envelopes: vec![envelope] }),
         Message::Search(vec![route_advert]),
+        Message::Proof(Proof::new(&[], 1, &boat_key(us), LICENCE.clone(), FLEET.trust.fleet())),
         Message::Installed(vec![MOVING.0.version]),
         Message::Taken { from: us, number: 0, count: 1 },
         Message::MissingList(unsigned(&missing_list())),
@@ -128,7 +139,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
         tdma::Message::AmILate { slot: 4 }.into(),
         tdma::Message::OnTime { sender: us, slot: 4 }.into(),
         tdma::Message::Guests(vec![tdma::GuestNeeds { stream, can_wait: false, needs: Needs { chunks: all.clone(), partial: vec![(1, 9)] } }]).into(),
-        floor::Message::Plea(vec![(stream, all.clone())]).into(),
+        floor::Message::Plea(floor::Plea { needs: vec![(stream, all.clone())], provider: Some(us) }).into(),
+        floor::Message::Offer { to: us }.into(),
         unicast::Message::Needs { stream, chunks: all }.into(),
         unicast::Message::Answer { offer: 0, receipt: Some(receipt) }.into(),
         unicast::Message::Receipt(receipt).into(),

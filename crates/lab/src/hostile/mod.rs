@@ -21,7 +21,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftnet_node::{
     Frame, Keyring, Position, Radio, RadioKind, Settings, Time,
-    wire::{Body, ChunkId, Message, Sealer, TalkLicence, TalkSignature, fits},
+    wire::{Body, ChunkId, Message, Proof, Sealer, TalkLicence, TalkSignature, fits},
 };
 use driftnet_release::{BoatId, Secret, Symbol, role};
 use driftnet_store::Contents;
@@ -114,8 +114,9 @@ pub struct Attacker {
     tricks: Tricks,
     /// It takes the place of the tricks.
     schemer: Option<Schemer>,
-    /// Its key and licence, if talk is signed.
-    credentials: Option<(Secret<role::Boat>, Bytes)>,
+    /// Its key and licence.
+    credentials: (Secret<role::Boat>, Bytes),
+    signs_its_talk: bool,
     radio: Radio,
     tariff: Tariff,
     /// The moment up to which its share of the air is used.
@@ -132,10 +133,22 @@ impl Attacker {
             }
             _ => None,
         };
-        let credentials =
-            settings.strategy.signs_its_talk().then(|| (settings.key.clone(), settings.licence.clone()));
+        let credentials = (settings.key.clone(), settings.licence.clone());
+        let signs_its_talk = settings.strategy.signs_its_talk();
         let puppet = Puppet::new(settings, contents, tactic.claims_everything(), now);
-        Self { id, tactic, puppet, tricks, schemer, credentials, radio, tariff, spent_to: now, sequence: 0 }
+        Self {
+            id,
+            tactic,
+            puppet,
+            tricks,
+            schemer,
+            credentials,
+            signs_its_talk,
+            radio,
+            tariff,
+            spent_to: now,
+            sequence: 0,
+        }
     }
 
     pub fn keyring(&self) -> &Keyring {
@@ -210,9 +223,15 @@ impl Attacker {
     /// What it says under another name keeps any signature that it had, so that a replay passes.
     fn sign(&self, name: BoatId, messages: &mut Vec<Message>) {
         let has_talk = messages.iter().any(|message| matches!(message, Message::Transfer(_)));
-        if let Some((key, licence)) = self.credentials.as_ref().filter(|_| has_talk && name == self.id) {
+        let ((key, licence), fleet) = (&self.credentials, self.puppet.node.ledger().trust().fleet());
+        if name == self.id && messages.iter().any(Message::needs_a_proof) {
+            let proof = Proof::new(messages, self.sequence.into(), key, licence.clone(), fleet);
+            messages.retain(|message| !matches!(message, Message::Proof(_)));
+            messages.push(Message::Proof(proof));
+        }
+        if self.signs_its_talk && has_talk && name == self.id {
             messages.retain(|message| !matches!(message, Message::Signature(_) | Message::Licence(_)));
-            let signature = TalkSignature::sign(messages, key, self.puppet.node.ledger().trust().fleet());
+            let signature = TalkSignature::sign(messages, key, fleet);
             messages.push(Message::Signature(signature));
             messages.extend(
                 self.sequence.is_multiple_of(16).then(|| Message::Licence(TalkLicence::new(licence.clone()))),

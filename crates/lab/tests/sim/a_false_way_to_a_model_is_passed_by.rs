@@ -38,9 +38,12 @@ fn a_boat_that_only_claims_to_be_near_a_model_does_not_keep_it_from_others() {
     play("lies.route = 2");
 }
 
-/// A known bug: route adverts are not signed, and a new name has broken no promise.
 #[test]
-#[should_panic(expected = "settled_within")]
 fn nor_does_one_that_keeps_changing_its_name() {
     play("lies.route = 2, names = 'aliases'");
+}
+
+#[test]
+fn nor_one_that_speaks_in_its_neighbours_names() {
+    play("lies.route = 2, names = 'neighbours'");
 }

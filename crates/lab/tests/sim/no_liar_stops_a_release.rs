@@ -11,11 +11,15 @@ use driftnet_lab::{
     units::Size,
 };
 
-use crate::{common, simulated::event};
+use crate::{common, seeds::any_fails, simulated::event};
 
-fn assert_passes(story: &str) {
-    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/liars/{story}.toml"));
-    let report = sim::run(&Scenario::load(&file, &[]).unwrap(), Default::default()).unwrap().report;
+fn story(name: &str) -> Scenario {
+    Scenario::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/liars/{name}.toml")), &[])
+        .unwrap()
+}
+
+fn assert_passes(name: &str) {
+    let report = sim::run(&story(name), Default::default()).unwrap().report;
     assert!(report.passed(), "{report}");
 }
 
@@ -57,6 +61,13 @@ fn not_by_keeping_honest_boats_sending() {
     );
 }
 
+/// If every holder that heard it answered, they would leave shore no air.
+#[test]
+fn not_by_pleading_and_offering_too() {
+    let place = Place::draw(105_003, 60, Size(4_000_000), &[]).unwrap();
+    assert_finishes(place, "names = 'aliases', moment = 'slots', lies = { claim = 9, plea = 6, offer = 1 }");
+}
+
 /// A hundred boats in range of shore and of each other.
 fn crowd() -> Vec<Point> {
     (0..100).map(|n| [0.5 + f64::from(n % 10) / 100.0, f64::from(n / 10) / 100.0]).collect()
@@ -87,7 +98,7 @@ fn in_peace_the_floor_sends_nothing() {
 #[test]
 fn a_crowd_gives_one_that_pleads_for_ever_only_a_share_of_the_air() {
     let liar =
-        event("at = '0s'", "hostile", "boats = 'boat1'\ntactic = { scheme = { lies = { plea = 2 } } }");
+        event("at = '0s'", "hostile", "boats = 'boat1'\ntactic = { scheme = { lies = { plea = 8 } } }");
     // Five minutes hold 48,000 symbols.
     for (cap, share) in [("", 0.35), ("share = 0.2", 0.05)] {
         let (report, symbols) =
@@ -96,4 +107,20 @@ fn a_crowd_gives_one_that_pleads_for_ever_only_a_share_of_the_air() {
         assert!(report.passed(), "{cap}: {report}");
         assert!(symbols > 0 && (symbols as f64) < most, "{cap}: {symbols} symbols");
     }
+}
+
+/// An open bug: see journal/bugs/M1-false-clock-under-a-cap.md.
+#[test]
+#[should_panic(expected = "a liar broke the cap")]
+fn nor_does_a_false_clock_break_the_cap() {
+    let breaks = |seed| {
+        let scenario = Scenario { seed, ..story("a_false_clock_breaks_the_cap") };
+        sim::run(&scenario, Default::default())
+            .unwrap()
+            .report
+            .air
+            .busiest_share
+            .is_some_and(|share| share > 0.3)
+    };
+    assert!(!any_fails(24, breaks), "a liar broke the cap");
 }

@@ -13,6 +13,7 @@ use driftnet_release::{Symbol, Verified};
 use super::{
     budget::{Budget, Sent},
     paced::Paced,
+    prover::{self, Prover},
     rollback::Rollback,
     shares::{ANY, CLASSES, Class},
     signer::{self, Signer},
@@ -47,6 +48,7 @@ pub(crate) struct Egress {
     pub sealer: Sealer,
     /// If the strategy has its talk signed.
     pub signer: Option<Signer>,
+    pub prover: Option<Prover>,
     radio: Radio,
     rng: Rng,
     /// How many neighbours there are.
@@ -68,6 +70,7 @@ impl Egress {
         Self {
             sealer,
             signer: None,
+            prover: None,
             radio,
             rng,
             crowd: 0,
@@ -85,6 +88,7 @@ impl Egress {
     /// Sends messages in one frame, to one neighbour or to all. On a channel everyone hears it either way.
     pub fn send(&mut self, now: Time, class: Class, to: Option<BoatId>, messages: &[Message]) {
         let len = wire::size(messages) + self.signer.as_ref().map_or(0, |_| signer::added_to(messages));
+        let len = len + if messages.iter().any(Message::needs_a_proof) { prover::ADDS } else { 0 };
         let cost = self.cost(now, class, len) * self.copies(to);
         let budget = &mut self.budgets[class as usize];
         budget.charge(now, cost);
@@ -101,6 +105,9 @@ impl Egress {
             if !wire::fits(&messages) {
                 messages.to_mut().pop();
             }
+        }
+        if let Some(prover) = self.prover.as_mut().filter(|_| messages.iter().any(Message::needs_a_proof)) {
+            prover.prove(&mut self.rng, messages.to_mut());
         }
         if let Some(signer) = &mut self.signer {
             signer.sign(now, messages.to_mut(), self.slots.is_some());

@@ -3,12 +3,13 @@
 //! - `egress`: every frame leaves through it. `shares` is its table, and `budget` the rule that enforces a share.
 //! - `turn`: how a sender waits for its share, and for a moment without symbols.
 //! - `rollback`: the quiet period and the repeats that get a rollback past symbols.
-//! - `signer`: who is speaking, for a strategy that must know.
+//! - `signer`: who is speaking, for a strategy that must know. `prover`: the same, for the few messages that always need it.
 //! - `paced`: broadcasts that go to one neighbour at a time.
 
 mod budget;
 mod egress;
 mod paced;
+mod prover;
 mod rollback;
 mod shares;
 mod signer;
@@ -21,6 +22,7 @@ use driftnet_release::FrameKey;
 
 pub(crate) use self::{
     egress::Egress,
+    prover::Prover,
     shares::Class,
     signer::Signer,
     turn::{Turn, Wait},

@@ -26,7 +26,7 @@ use crate::{
         Search, Stock, is_at_hand,
     },
     ledger::Ledger,
-    link::{Link, Signer},
+    link::{Link, Prover, Signer},
     output::{Answer, Hook, Notice, Output, Outputs},
     reports::{self, Reporter},
     retention::Retention,
@@ -115,6 +115,8 @@ impl Node {
         let mut table = ChunkTable::new(settings.strategy.moves_one_stream_at_a_time());
         let signer = || Signer::new(settings.key.clone(), settings.licence.clone(), ledger.trust().fleet());
         link.egress.signer = settings.strategy.signs_its_talk().then(signer);
+        link.egress.prover =
+            Some(Prover::new(settings.key.clone(), settings.licence.clone(), ledger.trust().fleet()));
         let vouching =
             Vouching::new(settings.key.clone(), settings.licence, ledger.trust().fleet(), link.rng.fork());
         for (release, chunks) in &contents.deltas {
@@ -187,9 +189,11 @@ impl Node {
                 let signer = self.link.egress.signer.as_mut();
                 let is_believed =
                     signer.is_none_or(|it| it.check(self.ledger.trust(), self.link.id, from, messages));
+                let prover = self.link.egress.prover.as_mut();
+                let is_proven = prover.is_some_and(|it| it.check(self.ledger.trust(), from, messages));
                 self.keyring()
                     .heeded(frame, messages)
-                    .for_each(|message| self.handle_message(from, is_believed, message));
+                    .for_each(|message| self.handle_message(from, is_believed, is_proven, message));
             }
             _ => {}
         }
@@ -198,16 +202,16 @@ impl Node {
         }
     }
 
-    /// `is_believed` is false if the strategy's messages should have been signed, and are not.
-    fn handle_message(&mut self, from: BoatId, is_believed: bool, message: &Message) {
+    /// `is_believed` is false if the strategy's messages should have been signed, and are not. `is_proven` says whether the frame has a sound proof.
+    fn handle_message(&mut self, from: BoatId, is_believed: bool, is_proven: bool, message: &Message) {
         self.activator.note_company();
         let Self { link, out, ledger, .. } = self;
         match message {
-            Message::Transfer(_) if !is_believed => {}
+            Message::Transfer(_) if !is_believed || !is_proven && message.needs_a_proof() => {}
             Message::Transfer(payload) => self.tell_strategy(Input::Message { from, payload }),
             Message::WantVouchers => self.transfer.vouching.asked(link.now),
             Message::Voucher(voucher) => self.table.handle_voucher(link.now, out, ledger.trust(), voucher),
-            Message::Search(adverts) => self.search.handle(link, ledger, from, adverts),
+            Message::Search(adverts) => self.search.handle(link, ledger, from, adverts, is_proven),
             _ => {
                 self.router.handle(link, out, ledger.trust(), from, message);
                 if let Some(record) = self.gossip.handle(link, ledger, from, message) {

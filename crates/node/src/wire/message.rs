@@ -6,10 +6,10 @@ use std::mem::discriminant;
 
 use bytes::Bytes;
 use driftnet_release::{BitSet, BoatId, FleetId, Part, Record, RecordId, ReleaseId, Slice, Version};
-use driftnet_transfer::{Payload, Protocol};
+use driftnet_transfer::{Payload, Protocol, floor};
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, FloodedReport, GradientAdvert, StreamId, TalkLicence, TalkSignature};
+use super::{Batch, FloodedReport, GradientAdvert, Proof, StreamId, TalkLicence, TalkSignature};
 
 /// A record up to this size travels in one piece, which leaves room for a `Hello` in the same frame.
 pub const PIECE_SIZE: usize = 1400;
@@ -79,6 +79,8 @@ pub enum Message {
     Licence(TalkLicence),
     /// I could not check these boats' signatures.
     WantLicences(Vec<BoatId>),
+    /// For the messages in this frame that need one.
+    Proof(Proof),
 }
 
 impl<M: Protocol> From<M> for Message {
@@ -91,6 +93,11 @@ impl Message {
     /// The message inside, if this is one of that strategy's.
     pub fn decode<M: Protocol>(&self) -> Option<&M> {
         if let Self::Transfer(payload) = self { payload.decode() } else { None }
+    }
+
+    /// Whether it is rationed by its sender's name, whatever the config says.
+    pub fn needs_a_proof(&self) -> bool {
+        matches!(self, Self::Search(_)) || self.decode::<floor::Message>().is_some()
     }
 
     pub(crate) fn is_same_kind(&self, other: &Self) -> bool {

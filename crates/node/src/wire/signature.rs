@@ -4,7 +4,7 @@
 use std::sync::OnceLock;
 
 use bytes::Bytes;
-use driftnet_release::{FleetId, Hash, Licence, Public, Secret, Talk, Trust, role};
+use driftnet_release::{BoatId, FleetId, Hash, Licence, Public, Secret, Talk, Trust, role};
 use serde::{Deserialize, Serialize};
 
 use super::Message;
@@ -47,6 +47,44 @@ impl TalkLicence {
     pub(crate) fn verify(&self, trust: &Trust) -> Option<Licence> {
         self.check(trust.changes().count(), || Licence::verify(&self.bytes, trust).ok())
     }
+}
+
+/// Shows which station made those of a frame's messages that [need a proof](Message::needs_a_proof), and in what order.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Proof {
+    /// Drawn at each start, and one more in each frame.
+    pub serial: u64,
+    licence: TalkLicence,
+    signature: Checked<Public<role::Boat>, bool>,
+}
+
+impl Proof {
+    pub fn new(
+        messages: &[Message],
+        serial: u64,
+        key: &Secret<role::Boat>,
+        licence: Bytes,
+        fleet: FleetId,
+    ) -> Self {
+        let signature = Checked::new(proven(messages, serial).sign(key, fleet));
+        Self { serial, licence: TalkLicence::new(licence), signature }
+    }
+
+    /// `messages` are those of its own frame.
+    pub(crate) fn is_by(&self, boat: BoatId, messages: &[Message], trust: &Trust) -> bool {
+        let Self { serial, licence, signature } = self;
+        licence.verify(trust).is_some_and(|Licence { station, key }| {
+            station == boat
+                && signature
+                    .check(key, || proven(messages, *serial).is_signed(&signature.bytes, &key, trust.fleet()))
+        })
+    }
+}
+
+/// It begins as an empty list does, so it cannot pass for a frame's `talk`.
+fn proven(messages: &[Message], serial: u64) -> Talk {
+    let proven: Vec<_> = messages.iter().filter(|message| message.needs_a_proof()).collect();
+    Talk(Hash::of(&postcard::to_stdvec(&(0u8, serial, proven)).expect("a Vec always has room")))
 }
 
 fn talk(messages: &[Message]) -> Talk {

@@ -149,7 +149,21 @@ fn messages() -> Vec<(&'static str, Message)> {
             tdma::Message::Guests(vec![GuestNeeds { stream: STREAM, can_wait: true, needs: beacon().needs }])
                 .into(),
         ),
-        ("plea", floor::Message::Plea(vec![(STREAM, set())]).into()),
+        (
+            "proof",
+            Message::Proof(Proof::new(
+                &[Message::Search(vec![route_advert])],
+                300,
+                &Secret::from_seed([7; 32]),
+                "licence".into(),
+                FleetId(Hash([8; 32])),
+            )),
+        ),
+        (
+            "plea",
+            floor::Message::Plea(floor::Plea { needs: vec![(STREAM, set())], provider: Some(TO) }).into(),
+        ),
+        ("floor's offer", floor::Message::Offer { to: TO }.into()),
     ]
 }
 

@@ -1,24 +1,26 @@
 //! A floor under the strategies for a shared channel. Those steer by what neighbours say, so one liar can stall them.
-//! A boat that starves all the same is `pleading`, and a holder that goes on hearing pleas is `serving`: it sends
-//! whole chunks in a fixed share of the air, whatever the strategy thinks. `wear` keeps the strategy from drowning that.
+//! A boat that starves all the same is `pleading`. Holders make offers to the `pleaders`, and the one that a plea names sends
+//! whole chunks, in `turns` that keep to a share of the air. `wear` keeps the strategy from drowning those.
 //!
 //! Invariants:
-//! - Only a boat's own verified chunks decide whether it starves. In peace none does for long, and nothing is sent.
-//! - No message takes a chunk out of a queue, or puts off a turn. A liar can only add chunks, and one pass through them
-//!   all feeds every listener.
-//! - Holders leave the air only to the floor's own symbols, which are marked. A liar must pay for those with its own air,
-//!   and cannot get an honest strategy to send them.
+//! - Only a boat's own verified chunks decide whether it starves. In peace none does for long, and no symbol is sent.
+//! - The node passes on these messages only with their sender's signature. So a liar has one name, which can have one
+//!   provider and be one of the offers. Nothing that it says takes another boat's plea away.
+//! - Holders leave the air only to the floor's own symbols, which are marked, and only for a while. A liar must pay for those
+//!   with its own air, and cannot get an honest strategy to send them.
 
+mod pleaders;
 mod pleading;
-mod serving;
+mod turns;
 mod wear;
 
-use driftnet_base::{BitSet, Neighbours, StreamId, Time};
+use driftnet_base::{BitSet, BoatId, ChunkId, Neighbours, StreamId, Time};
 use serde::{Deserialize, Serialize};
 
 use self::{
+    pleaders::Pleaders,
     pleading::Pleading,
-    serving::Serving,
+    turns::Turns,
     wear::{Sparing, Wear},
 };
 use crate::{Chunks, Context, Input, Payload, Protocol, Strategy};
@@ -28,14 +30,30 @@ const MAX_STREAMS: usize = 4;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
-    /// The streams that the sender is starved of, each with the chunks that it lacks.
-    Plea(Vec<(StreamId, BitSet)>),
+    Plea(Plea),
+    /// I have some of what you plead for.
+    Offer {
+        to: BoatId,
+    },
 }
 
-impl Message {
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Plea {
+    /// The streams that the sender is starved of, most urgent first, each with the chunks that it lacks.
+    pub needs: Vec<(StreamId, BitSet)>,
+    /// The holder that should send them.
+    pub provider: Option<BoatId>,
+}
+
+impl Plea {
     pub(crate) fn can_be_met(&self, chunks: &dyn Chunks) -> bool {
-        let Self::Plea(needs) = self;
-        needs.iter().any(|(id, lacks)| chunks.offered(*id).is_some_and(|have| have.count_common(lacks) > 0))
+        self.held(chunks).next().is_some()
+    }
+
+    /// The chunks that it lacks and this boat can send, in order.
+    fn held<'a>(&'a self, chunks: &'a dyn Chunks) -> impl Iterator<Item = ChunkId> {
+        let needs = self.needs.iter().filter_map(|(id, lacks)| Some((id, lacks, chunks.offered(*id)?)));
+        needs.flat_map(|(id, lacks, have)| have.common(lacks).map(|number| id.chunk(number)))
     }
 }
 
@@ -53,48 +71,56 @@ pub(crate) fn is_shown_by(input: Input) -> bool {
 }
 
 pub(crate) fn under(strategy: impl Strategy + 'static) -> Box<dyn Strategy> {
-    Box::new(Floor {
-        strategy,
-        pleading: Pleading::default(),
-        serving: Serving::default(),
-        wear: Wear::default(),
-    })
+    let (pleading, pleaders, turns, wear) = Default::default();
+    Box::new(Floor { strategy, pleading, pleaders, turns, wear })
 }
 
 struct Floor<S> {
     strategy: S,
     pleading: Pleading,
-    serving: Serving,
+    pleaders: Pleaders,
+    turns: Turns,
     wear: Wear,
+}
+
+impl<S> Floor<S> {
+    fn hear(&mut self, cx: &mut Context, from: BoatId, message: &Message) {
+        match *message {
+            Message::Plea(ref plea) if plea.needs.len() <= MAX_STREAMS => {
+                self.pleading.overhear(cx, from, plea);
+                let may_serve = self.pleading.may_serve(cx.now);
+                self.pleaders.hear(cx, from, plea, &may_serve);
+                if self.turns.is_idle()
+                    && let Some((_, chunk)) = self.pleaders.owed(cx, may_serve)
+                {
+                    self.turns.wait(cx, chunk);
+                }
+            }
+            Message::Plea(_) => {}
+            Message::Offer { to } if to == cx.id => self.pleading.hear_offer(from),
+            Message::Offer { to } => self.pleaders.overhear_offer(from, to),
+        }
+    }
 }
 
 impl<S: Strategy> Strategy for Floor<S> {
     fn handle(&mut self, cx: &mut Context, input: Input) {
         match input {
             Input::Message { from, payload } => {
-                if let Some(Message::Plea(needs)) = payload.decode() {
-                    let needs = &needs[..needs.len().min(MAX_STREAMS)];
-                    self.pleading.overhear(cx, from, needs);
-                    // A boat that is being fed is sign enough that the strategy works. It serves once it is done, or starves.
-                    let now = cx.now;
-                    for (stream, lacks) in needs.iter().filter(|it| !self.pleading.is_fed(now, it.0)) {
-                        self.serving.hear_plea(cx, *stream, lacks);
-                    }
-                }
+                payload.decode().into_iter().for_each(|it| self.hear(cx, from, it))
             }
             Input::Symbol { from, symbol, .. } => {
                 self.pleading.hear_symbol(symbol);
                 if symbol.is_floor {
-                    self.serving.hear_symbol(cx, from);
+                    self.turns.hear_symbol(cx, from);
                 } else {
                     self.wear.count(cx.chunks, symbol.chunk);
                 }
             }
             Input::Changed => {
                 self.pleading.review(cx);
-                self.wear.watch(&Vec::from_iter(
-                    self.pleading.starved(cx.now).chain(self.serving.pleaded_for(cx)),
-                ));
+                self.wear
+                    .watch(&Vec::from_iter(self.pleading.starved(cx.now).chain(self.pleaders.streams(cx))));
             }
             Input::Frame { .. } => {}
         }
@@ -103,8 +129,13 @@ impl<S: Strategy> Strategy for Floor<S> {
 
     fn poll(&mut self, cx: &mut Context) {
         self.pleading.poll(cx);
-        self.serving.poll(cx);
-        if cx.now >= self.serving.holds_the_radio_until {
+        self.pleaders.poll(cx);
+        self.turns.poll(cx, |cx| {
+            let (boat, chunk) = self.pleaders.owed(cx, self.pleading.may_serve(cx.now))?;
+            self.pleaders.serve(cx.now, boat, chunk);
+            Some(chunk)
+        });
+        if cx.now >= self.turns.holds_the_radio_until {
             let Context { now, id, radio, position, neighbours, chunks, .. } = *cx;
             let (rng, counters) = (&mut *cx.rng, &mut *cx.counters);
             let air = &mut Sparing { air: cx.air, chunks, wear: &mut self.wear };
@@ -123,8 +154,8 @@ impl<S: Strategy> Strategy for Floor<S> {
     }
 
     fn deadline(&self) -> Time {
-        let strategy = self.strategy.deadline().max(self.serving.holds_the_radio_until);
-        strategy.min(self.pleading.deadline()).min(self.serving.deadline())
+        let strategy = self.strategy.deadline().max(self.turns.holds_the_radio_until);
+        strategy.min(self.pleading.deadline()).min(self.pleaders.deadline()).min(self.turns.deadline())
     }
 
     fn greeting(&self, neighbours: &Neighbours) -> Option<Payload> {

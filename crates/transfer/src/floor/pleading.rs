@@ -1,10 +1,10 @@
-//! When a boat is starved of a stream, and how often it says so.
+//! When a boat is starved of a stream, how often it says so, and which holder it names.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use driftnet_base::{BitSet, BoatId, MAX_DATAGRAM, StreamId, Time, seconds};
+use driftnet_base::{BitSet, BoatId, MAX_DATAGRAM, Recent, StreamId, Time, seconds};
 
-use super::{MAX_STREAMS, Message};
+use super::{MAX_STREAMS, Message, Plea, turns};
 use crate::{Context, SymbolId};
 
 /// A stream's first chunk may take this long.
@@ -15,12 +15,18 @@ const CHUNK_FEEDS: u32 = 8;
 const LEAST_FED: Duration = seconds(10);
 const MOST_FED: Duration = seconds(180);
 const PLEA_EVERY: Duration = seconds(2);
-/// Others' pleas stand in for a boat's own, but they may be lies. So it still pleads once in this long for each boat of
-/// the crowd, which made-up names can stretch only to the second figure.
+/// A boat leaves the pleading to this many others of lower number, if it has heard each within the second figure.
+const SPEAKERS: usize = 3;
+const SPEAKS_FOR: Duration = seconds(10);
+/// They may be out of every holder's range. So it still pleads once in this long for each boat of the crowd, which made-up
+/// names can stretch only to the second figure.
 const OWN_PLEA_A_BOAT: Duration = seconds(1);
-const LONGEST_SILENCE: Duration = seconds(240);
+const LONGEST_SILENCE: Duration = seconds(120);
+/// A provider is left for another once no chunk has come in this many of the floor's periods, after its first wait.
+const PERIODS_IN_VAIN: u32 = 4;
+const OFFERS_KEPT: usize = 16;
 /// The bytes of chunk sets in one frame.
-const ROOM: usize = 1200;
+const ROOM: usize = 1000;
 
 #[derive(Default)]
 pub(super) struct Pleading {
@@ -28,6 +34,12 @@ pub(super) struct Pleading {
     hungers: BTreeMap<StreamId, Hunger>,
     /// While this boat starves.
     next: Option<NextPlea>,
+    /// The neighbours that may speak for this boat, and when each last pleaded.
+    speakers: Recent<(BoatId, Time), SPEAKERS>,
+    /// The holder that it names, and when it was chosen or a chunk last came.
+    provider: Option<(BoatId, Time)>,
+    /// Those that have offered, and how often each has been named in vain.
+    offers: Recent<Offer, OFFERS_KEPT>,
 }
 
 struct Hunger {
@@ -40,15 +52,25 @@ struct Hunger {
 #[derive(Clone, Copy)]
 struct NextPlea {
     at: Time,
-    /// Others' pleas put it off no further than this.
-    latest: Time,
     /// Whether it has been moved to a control slot, where a holder can hear it and no symbol is spoilt.
     is_in_a_slot: bool,
 }
 
+struct Offer {
+    boat: BoatId,
+    failures: u32,
+    /// Whether it has offered since it was last left.
+    stands: bool,
+}
+
 impl Pleading {
-    /// Whether this boat is fetching the stream, and does not starve.
-    pub fn is_fed(&self, now: Time, stream: StreamId) -> bool {
+    /// Which streams it may send by the floor. One that it is being fed is sign enough that the strategy works, so that waits
+    /// until this boat is done, or starves.
+    pub fn may_serve(&self, now: Time) -> impl Fn(StreamId) -> bool {
+        move |stream| !self.is_fed(now, stream)
+    }
+
+    fn is_fed(&self, now: Time, stream: StreamId) -> bool {
         self.hungers.get(&stream).is_some_and(|hunger| now < hunger.starves_at)
     }
 
@@ -73,29 +95,38 @@ impl Pleading {
             let hunger =
                 self.hungers.entry(id).or_insert(Hunger { lacking, starves_at, from_the_strategy: 0 });
             let gained = std::mem::replace(&mut hunger.lacking, lacking).saturating_sub(lacking);
-            // A boat that only the floor feeds must go on pleading.
-            if gained > 0 && std::mem::take(&mut hunger.from_the_strategy) >= 0 {
-                let latest = now + radio.patience(MOST_FED).max(feeds);
-                hunger.starves_at = (hunger.starves_at.max(now) + feeds * gained as u32).min(latest);
+            if gained > 0 {
+                self.provider.iter_mut().for_each(|(_, since)| *since = now);
+                // A boat that only the floor feeds must go on pleading.
+                if std::mem::take(&mut hunger.from_the_strategy) >= 0 {
+                    let latest = now + radio.patience(MOST_FED).max(feeds);
+                    hunger.starves_at = (hunger.starves_at.max(now) + feeds * gained as u32).min(latest);
+                }
             }
         }
-        let starves = self.starved(now).next().is_some();
-        self.next = starves.then(|| self.next.unwrap_or_else(|| NextPlea::new(cx)));
+        if self.hungers.is_empty() {
+            *self = Self::default();
+        } else if self.starved(now).next().is_none() {
+            self.next = None;
+        } else if self.next.is_none() {
+            self.next = Some(NextPlea::new(cx));
+        }
     }
 
-    /// A crowd needs only a few pleas. But it cannot speak for a boat that is nearer to shore, and so to the chunks.
-    pub fn overhear(&mut self, cx: &mut Context, from: BoatId, theirs: &[(StreamId, BitSet)]) {
-        let Some(next) = self.next.filter(|it| it.at < it.latest && !cx.neighbours.is_further_out(from))
-        else {
-            return;
-        };
-        let is_covered = |(stream, lacks): &(StreamId, BitSet)| {
-            theirs.iter().any(|(other, more)| other == stream && lacks.without(more).next().is_none())
-        };
-        if self.needs(cx).iter().all(is_covered) {
-            self.next =
-                Some(NextPlea { at: NextPlea::moment(cx).min(next.latest), is_in_a_slot: false, ..next });
+    /// A crowd needs only a few pleas. But it cannot speak for a boat that is nearer to shore, or that alone has a provider.
+    pub fn overhear(&mut self, cx: &Context, from: BoatId, plea: &Plea) {
+        self.speakers.retain(|&(boat, _)| boat != from);
+        if from < cx.id
+            && !cx.neighbours.is_further_out(from)
+            && (plea.provider.is_some() || self.provider.is_none())
+        {
+            self.speakers.push((from, cx.now));
         }
+    }
+
+    pub fn hear_offer(&mut self, boat: BoatId) {
+        let failures = self.offers.take(|offer| offer.boat == boat).map_or(0, |offer| offer.failures);
+        self.offers.push(Offer { boat, failures, stands: true });
     }
 
     pub fn deadline(&self) -> Time {
@@ -104,16 +135,37 @@ impl Pleading {
 
     pub fn poll(&mut self, cx: &mut Context) {
         if let Some(next) = self.next.as_mut().filter(|next| cx.now >= next.at && !next.is_in_a_slot) {
-            (next.at, next.is_in_a_slot) = (cx.air.next_slot(), true);
+            *next = NextPlea { at: cx.air.next_slot(), is_in_a_slot: true };
         }
-        if cx.now >= self.deadline() {
-            self.next = Some(NextPlea::new(cx));
-            let needs = self.needs(cx);
-            if !needs.is_empty() {
-                note!(cx, "plea", "");
-                cx.broadcast(&Message::Plea(needs));
+        if cx.now < self.deadline() {
+            return;
+        }
+        self.next = Some(NextPlea::new(cx));
+        let needs = self.needs(cx);
+        self.choose_provider(cx, &needs);
+        if !needs.is_empty() && self.speaks(cx) {
+            note!(cx, "plea", "");
+            cx.broadcast(&Message::Plea(Plea { needs, provider: self.provider.map(|(boat, _)| boat) }));
+        }
+    }
+
+    fn speaks(&self, cx: &mut Context) -> bool {
+        let speakers = self.speakers.iter().filter(|&&(_, at)| cx.now - at < cx.radio.patience(SPEAKS_FOR));
+        let silence = (OWN_PLEA_A_BOAT * cx.neighbours.crowd() as u32).min(LONGEST_SILENCE);
+        speakers.count() < SPEAKERS || cx.rng.f64() < PLEA_EVERY.div_duration_f64(silence.max(SPEAKS_FOR))
+    }
+
+    /// An offer may be a lie. So the boat that has failed least is named, and for as long as chunks come.
+    fn choose_provider(&mut self, cx: &Context, needs: &[(StreamId, BitSet)]) {
+        let period = needs.iter().map(|(id, _)| turns::period(cx, id.chunk(0))).max().unwrap_or_default();
+        let patience = turns::first_wait(cx, period) + period * PERIODS_IN_VAIN;
+        if let Some((boat, _)) = self.provider.take_if(|(_, since)| cx.now - *since > patience) {
+            for offer in self.offers.iter_mut().filter(|offer| offer.boat == boat) {
+                (offer.failures, offer.stands) = (offer.failures + 1, false);
             }
         }
+        let best = self.offers.iter().filter(|offer| offer.stands).min_by_key(|offer| offer.failures);
+        self.provider = self.provider.or(best.map(|offer| (offer.boat, cx.now)));
     }
 
     fn needs(&self, cx: &Context) -> Vec<(StreamId, BitSet)> {
@@ -131,14 +183,7 @@ impl Pleading {
 
 impl NextPlea {
     fn new(cx: &mut Context) -> Self {
-        let silence =
-            cx.radio.patience((OWN_PLEA_A_BOAT * cx.neighbours.crowd() as u32).min(LONGEST_SILENCE));
-        let at = Self::moment(cx);
-        Self { at, latest: cx.between(silence / 2, silence * 3 / 2).max(at), is_in_a_slot: false }
-    }
-
-    fn moment(cx: &mut Context) -> Time {
         let every = cx.radio.patience(PLEA_EVERY);
-        cx.between(every / 2, every * 3 / 2)
+        Self { at: cx.between(every / 2, every * 3 / 2), is_in_a_slot: false }
     }
 }

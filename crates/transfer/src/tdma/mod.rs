@@ -160,7 +160,9 @@ impl Strategy for Tdma {
             }
             Input::Message { from, payload } => {
                 payload.decode().into_iter().for_each(|it| self.hear(cx, from, it));
-                if payload.decode().is_some_and(|plea: &floor::Message| plea.can_be_met(cx.chunks)) {
+                if let Some(floor::Message::Plea(plea)) = payload.decode()
+                    && plea.can_be_met(cx.chunks)
+                {
                     self.topology.role.hear_plea(cx);
                 }
                 if let Some((member, pull::Message::Adverts(adverts))) =

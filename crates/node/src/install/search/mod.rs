@@ -16,7 +16,7 @@ use std::{collections::BTreeMap, time::Duration};
 use driftnet_base::{Promises, Time, Trickle, seconds};
 use driftnet_release::{BoatId, Part, Release, Version};
 
-use self::route::{AtHand, Route};
+use self::route::{ADVERT_LASTS, AtHand, Route};
 use super::{Installed, builder::Plan};
 use crate::{
     ledger::Ledger,
@@ -44,6 +44,8 @@ pub(crate) struct Search {
     /// A neighbour that brought nothing of one model is avoided for all.
     promises: Promises,
     trickle: Trickle,
+    /// Adverts with no proof, as from an earlier program, count only while no neighbour's have one.
+    proven_until: Time,
 }
 
 impl Default for Search {
@@ -52,6 +54,7 @@ impl Default for Search {
             routes: BTreeMap::new(),
             promises: Promises::default(),
             trickle: Trickle::new(SHORTEST_GAP, LONGEST_GAP, u32::MAX),
+            proven_until: Time::default(),
         }
     }
 }
@@ -107,7 +110,20 @@ impl Search {
         self.routes.values_mut().for_each(Route::wait_afresh);
     }
 
-    pub fn handle(&mut self, link: &mut Link, ledger: &Ledger, sender: BoatId, adverts: &[RouteAdvert]) {
+    pub fn handle(
+        &mut self,
+        link: &mut Link,
+        ledger: &Ledger,
+        sender: BoatId,
+        adverts: &[RouteAdvert],
+        is_proven: bool,
+    ) {
+        // A next hop that brings nothing is given up by its name, so a liar must not have others.
+        if is_proven {
+            self.proven_until = link.now + ADVERT_LASTS;
+        } else if link.now < self.proven_until {
+            return;
+        }
         let named = adverts.iter().rev().filter_map(|it| Some((ledger.live_model(it.model)?, it)));
         // Each model counts once, the newest first.
         let named: BTreeMap<_, _> =

@@ -8,19 +8,22 @@ use std::time::Duration;
 use driftnet_base::{Promises, Recent, Time, UNREACHABLE, backoff, seconds};
 use driftnet_release::{BoatId, Part, Release};
 
+use super::LONGEST_GAP;
 use crate::{
     link::Link,
     wire::{RouteAdvert, stream_id},
 };
 
 /// A route advert is believed for this long, in which about nine should come.
-const ADVERT_LASTS: Duration = seconds(110);
+pub(super) const ADVERT_LASTS: Duration = seconds(110);
 /// A next hop breaks its promise if no chunk comes for this long. Blocks may only be slow here, so each time doubles it.
 const FIRST_PATIENCE: Duration = seconds(40);
 const LONGEST_PATIENCE: Duration = seconds(180);
 /// A model is in vain once a promise has been broken, and no chunk has come for this long. The boat then turns to another
 /// model, which is too costly to do for a fade.
 const IN_VAIN_AFTER: Duration = seconds(180);
+/// It is no fade if a next hop that says it has the model is heard saying so. Two broken promises, which take this long, are then enough.
+const REFUSED_AFTER: Duration = seconds(120);
 /// A next hop that has yet to build or fetch the model is excused while it says that it is being asked. A liar can say
 /// that for ever, so it has only this long in all. Each hop adds time for a block on a bad radio, and so the boat
 /// beside the liar is the first to look elsewhere.
@@ -187,7 +190,10 @@ impl Route {
             self.wait = Wait { length, at_break: length, at_excuse: length };
         }
         self.doubt(now, promises);
-        self.in_vain |= !at_break.is_zero() && length > link.radio.patience(IN_VAIN_AFTER);
+        let is_refused =
+            self.next_hop.is_some_and(|next| next.hops == 0 && now - next.heard_at < LONGEST_GAP);
+        let patience = link.radio.patience(if is_refused { REFUSED_AFTER } else { IN_VAIN_AFTER });
+        self.in_vain |= !at_break.is_zero() && length > patience;
         // The blocks themselves drown most frames, and a proxy fetch that lapsed would lose those that it has.
         self.news() != before || self.asking.is_some() || self.is_asked(now)
     }

@@ -1,0 +1,135 @@
+//! The neighbours that plead: when a holder makes them an offer, and which chunk it owes them next.
+//!
+//! A boat is served only by a holder that it has named, and no other, for a whole period. So however a liar pleads, it draws
+//! no more than one starved boat does.
+
+use std::time::Duration;
+
+use driftnet_base::{BoatId, ChunkId, Recent, StreamId, Time, crowd, millis, seconds};
+
+use super::{Message, Plea, turns};
+use crate::Context;
+
+const PLEADERS_KEPT: usize = 32;
+/// Few pleas get through to a holder that is among busy senders.
+const PLEA_LASTS: Duration = seconds(60);
+/// A pleader needs no more offers, for a while, once this many boats have made one.
+const ENOUGH_OFFERS: usize = 3;
+/// Or holders that are hidden from each other would always collide.
+const OFFER_SPREAD: Duration = millis(300);
+
+#[derive(Default)]
+pub(super) struct Pleaders(Recent<Pleader, PLEADERS_KEPT>);
+
+struct Pleader {
+    boat: BoatId,
+    plea: Plea,
+    heard_at: Time,
+    /// Since when it has named that provider.
+    named_at: Time,
+    /// The last chunk that this boat sent it, and when.
+    served: Option<(Time, ChunkId)>,
+    /// Its pleas since it last had enough offers, and who has made one since. The odds of an offer double with each.
+    unanswered: u32,
+    offers: Recent<BoatId, ENOUGH_OFFERS>,
+    offer_at: Time,
+}
+
+impl Pleaders {
+    /// `may_serve` says which streams this boat may send.
+    pub fn hear(
+        &mut self,
+        cx: &mut Context,
+        boat: BoatId,
+        plea: &Plea,
+        may_serve: impl Fn(StreamId) -> bool,
+    ) {
+        self.0.retain(|it| cx.now - it.heard_at < cx.radio.patience(PLEA_LASTS));
+        let known = self.0.take(|it| it.boat == boat);
+        if !plea.can_be_met(cx.chunks) && plea.provider != Some(cx.id) {
+            return;
+        }
+        let mut pleader = known.unwrap_or_else(|| Pleader::new(cx.now, boat));
+        if pleader.plea.provider != plea.provider {
+            pleader.named_at = cx.now;
+        }
+        (pleader.plea, pleader.heard_at) = (plea.clone(), cx.now);
+        if plea.provider != Some(cx.id) && plea.held(cx.chunks).any(|chunk| may_serve(chunk.stream)) {
+            if crowd::speaks(cx.rng, f64::from(pleader.unanswered).exp2(), cx.neighbours.crowd()) {
+                let at = cx.between(Duration::ZERO, OFFER_SPREAD).max(cx.air.next_slot());
+                pleader.offer_at = pleader.offer_at.min(at);
+            }
+            pleader.unanswered += 1;
+        }
+        self.0.push(pleader);
+    }
+
+    pub fn overhear_offer(&mut self, from: BoatId, to: BoatId) {
+        for pleader in self.0.iter_mut().filter(|it| it.boat == to) {
+            pleader.offers.retain(|&boat| boat != from);
+            pleader.offers.push(from);
+            if pleader.offers.iter().count() == ENOUGH_OFFERS {
+                pleader.has_offers();
+            }
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.0.iter().map(|it| it.offer_at).min().unwrap_or(Time::NEVER)
+    }
+
+    pub fn poll(&mut self, cx: &mut Context) {
+        for pleader in self.0.iter_mut() {
+            if cx.now >= pleader.offer_at {
+                pleader.has_offers();
+                cx.broadcast(&Message::Offer { to: pleader.boat });
+            }
+        }
+    }
+
+    pub fn streams(&self, cx: &Context) -> Vec<StreamId> {
+        let lately = self.0.iter().filter(|it| it.is_pleading(cx));
+        lately.flat_map(|it| it.plea.needs.iter().map(|(stream, _)| *stream)).collect()
+    }
+
+    /// The next chunk to send, and for whom: the boat that has waited longest.
+    pub fn owed(&self, cx: &Context, may_serve: impl Fn(StreamId) -> bool) -> Option<(BoatId, ChunkId)> {
+        let owed = self.0.iter().filter_map(|it| Some((it, it.owed(cx, &may_serve)?)));
+        owed.min_by_key(|(it, _)| it.served.map(|(at, _)| at)).map(|(it, chunk)| (it.boat, chunk))
+    }
+
+    pub fn serve(&mut self, now: Time, boat: BoatId, chunk: ChunkId) {
+        self.0.iter_mut().filter(|it| it.boat == boat).for_each(|it| it.served = Some((now, chunk)));
+    }
+}
+
+impl Pleader {
+    fn new(now: Time, boat: BoatId) -> Self {
+        let (plea, served, unanswered, offers) = Default::default();
+        Self { boat, plea, heard_at: now, named_at: now, served, unanswered, offers, offer_at: Time::NEVER }
+    }
+
+    fn is_pleading(&self, cx: &Context) -> bool {
+        cx.now - self.heard_at < cx.radio.patience(PLEA_LASTS)
+    }
+
+    fn has_offers(&mut self) {
+        (self.unanswered, self.offers, self.offer_at) = (0, Recent::default(), Time::NEVER);
+    }
+
+    fn owed(&self, cx: &Context, may_serve: impl Fn(StreamId) -> bool) -> Option<ChunkId> {
+        let is_ours = self.plea.provider == Some(cx.id) && self.is_pleading(cx);
+        let mut held =
+            self.plea.held(cx.chunks).filter(|chunk| is_ours && may_serve(chunk.stream)).peekable();
+        let first = *held.peek()?;
+        // Its plea may be older than the last chunk's end, and lost pleas need not hold up the next chunks.
+        let chunk = match self.served {
+            Some((at, last)) if self.heard_at < at + turns::period(cx, last) => {
+                held.find(|&chunk| chunk.stream != last.stream || chunk.number > last.number)
+            }
+            _ => Some(first),
+        };
+        let chunk = chunk.or(self.served.is_some_and(|(at, _)| self.heard_at > at).then_some(first))?;
+        (self.heard_at - self.named_at >= turns::first_wait(cx, turns::period(cx, chunk))).then_some(chunk)
+    }
+}

@@ -1,0 +1,195 @@
+//! When a holder sends. The holders of a neighbourhood take turns of one whole chunk each, and the floor's symbols that any of
+//! them sends or hears are charged to one share of the air.
+
+use std::time::Duration;
+
+use driftnet_base::{BoatId, ChunkId, MAX_DATAGRAM, Radio, Time, TokenBucket, millis, seconds};
+
+use crate::{Context, SymbolId};
+
+/// The strategy has at least this long to meet a plea, once it has found a holder.
+const STRATEGY_FIRST: Duration = seconds(15);
+/// Symbols sent for each one that is needed, and a few more, since chance counts for most in a small chunk.
+const MARGIN: f64 = 1.4;
+const SPARE: u32 = 8;
+/// The floor has one part in this many of a neighbourhood's air.
+const PARTS: u32 = 4;
+/// Under a cap it has one part in this many of what the cap's own margin leaves, which is room for seven neighbourhoods. A
+/// turn is then spread out to that, and makes up for a rest of up to the second figure.
+const PARTS_UNDER_A_CAP: u32 = 3;
+const LONGEST_REST: Duration = seconds(1);
+/// Timers fire late, so a frame is queued just before the one ahead of it ends.
+const LEAD: Duration = millis(2);
+/// Others' symbols may be a liar's. So they put a turn off by at most so many periods, or up to twice that by lot.
+const LONGEST_WAIT: u32 = 2;
+/// Nor is the cost of more than this many of them remembered.
+const LONGEST_DEBT: u32 = 2000;
+/// Another holder has a turn while its symbols come at this part of a turn's pace. That is plain after the second figure of
+/// them, and remembered for the third.
+const SLOWEST_TURN: u32 = 3;
+const PLAIN_AFTER: u32 = 2;
+const REMEMBERED: u32 = 8;
+/// Holders that wait for the same moment spread out over the time of this many symbols.
+const SPREAD: u32 = 48;
+/// Of two that began together all the same, one gives way within this many.
+const CLASH: u32 = 64;
+
+#[derive(Default)]
+pub(super) struct Turns {
+    state: State,
+    share: TokenBucket,
+    others_turn: TokenBucket,
+    overdue_at: Time,
+    /// The strategy must wait, or the radio's queue would grow.
+    pub holds_the_radio_until: Time,
+}
+
+#[derive(Default)]
+enum State {
+    #[default]
+    Idle,
+    Waiting {
+        until: Time,
+    },
+    Sending(Turn),
+}
+
+struct Turn {
+    chunk: ChunkId,
+    next: u16,
+    sent: u32,
+    may_give_way: bool,
+    pace: TokenBucket,
+    send_at: Time,
+}
+
+impl Turns {
+    pub fn is_idle(&self) -> bool {
+        matches!(self.state, State::Idle)
+    }
+
+    /// Waits for a turn to send this chunk, or another like it.
+    pub fn wait(&mut self, cx: &mut Context, chunk: ChunkId) {
+        let longest = period(cx, chunk) * LONGEST_WAIT;
+        self.overdue_at = cx.between(longest, longest * 2);
+        self.draw_lot(cx);
+    }
+
+    /// For one of the floor's symbols.
+    pub fn hear_symbol(&mut self, cx: &mut Context, from: BoatId) {
+        let (now, step) = (cx.now, gap(&cx.radio) * SLOWEST_TURN);
+        if self.share.ready_at() < now + cost(&cx.radio) * LONGEST_DEBT {
+            self.share.overdraw(now, cost(&cx.radio));
+        }
+        if self.others_turn.ready_at() < now + step * REMEMBERED {
+            self.others_turn.overdraw(now, step);
+        }
+        if let State::Sending(turn) = &self.state
+            && turn.may_give_way
+            && turn.sent < CLASH
+            && from < cx.id
+            && self.others_turn.ready_at() > now + step * PLAIN_AFTER
+        {
+            self.draw_lot(cx);
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        match &self.state {
+            State::Idle => Time::NEVER,
+            State::Waiting { until } => self.overdue_at.min(*until),
+            State::Sending(turn) => turn.send_at,
+        }
+    }
+
+    /// `next` is called when a turn has come, for the chunk to send in it.
+    pub fn poll(&mut self, cx: &mut Context, next: impl FnOnce(&Context) -> Option<ChunkId>) {
+        if matches!(self.state, State::Waiting { .. }) && cx.now >= self.deadline() {
+            let is_overdue = cx.now >= self.overdue_at;
+            if is_overdue || self.free_at() <= cx.now + gap(&cx.radio) * SLOWEST_TURN * PLAIN_AFTER {
+                let turn = next(cx).and_then(|chunk| Turn::new(cx, chunk, !is_overdue));
+                self.state = turn.map_or(State::Idle, State::Sending);
+            } else {
+                self.draw_lot(cx);
+            }
+        }
+        self.send(cx);
+    }
+
+    fn free_at(&self) -> Time {
+        self.share.ready_at().max(self.others_turn.ready_at())
+    }
+
+    fn draw_lot(&mut self, cx: &mut Context) {
+        let gap = gap(&cx.radio);
+        self.state = State::Waiting { until: self.free_at().max(cx.now).between(cx.rng, gap, gap * SPREAD) };
+    }
+
+    fn send(&mut self, cx: &mut Context) {
+        while let State::Sending(turn) = &mut self.state {
+            let (chunk, sent) = (turn.chunk, turn.sent);
+            let goes_on = sent < symbols(cx, chunk) && cx.chunks.offers(chunk);
+            let Some(code) = cx.chunks.code(chunk).filter(|_| goes_on) else {
+                return self.end_turn(cx, chunk, sent);
+            };
+            turn.send_at = turn.pace.ready_at().max(cx.air.clear_at());
+            if turn.send_at > cx.now {
+                return;
+            }
+            // If no symbol is ready, `poll` is called once it is.
+            turn.send_at = Time::NEVER;
+            let frames =
+                cx.air.send_symbol(None, SymbolId { is_floor: true, ..SymbolId::plain(chunk, turn.next) });
+            if frames == 0 {
+                return;
+            }
+            // Under a cap at random, or two hidden senders that collided would go on colliding.
+            let jitter = if cx.radio.is_capped() { 0.5 + cx.rng.f64() } else { 1.0 };
+            turn.pace.overdraw(cx.now, (gap(&cx.radio) * frames).mul_f64(jitter));
+            (turn.next, turn.sent) = ((turn.next + 1) % code.length, sent + 1);
+            let airtime = cx.radio.bare_airtime(MAX_DATAGRAM) * frames;
+            self.holds_the_radio_until = self.holds_the_radio_until.max(cx.now + LEAD) + airtime;
+        }
+    }
+
+    /// The rest is at random, for the sake of hidden senders, and long enough for other holders to draw first.
+    fn end_turn(&mut self, cx: &mut Context, chunk: ChunkId, sent: u32) {
+        let rest = ((cost(&cx.radio) - gap(&cx.radio)) * sent).mul_f64(0.5 + cx.rng.f64());
+        self.share.overdraw(cx.now, rest + gap(&cx.radio) * SLOWEST_TURN * REMEMBERED);
+        self.wait(cx, chunk);
+    }
+}
+
+impl Turn {
+    fn new(cx: &mut Context, chunk: ChunkId, may_give_way: bool) -> Option<Self> {
+        note!(cx, "floor", "", stream = chunk.stream.0, chunk = chunk.number);
+        let pace = TokenBucket::new(if cx.radio.is_capped() { LONGEST_REST } else { LEAD });
+        let next = cx.rng.u16(..cx.chunks.code(chunk)?.length);
+        Some(Self { chunk, next, sent: 0, may_give_way, pace, send_at: cx.now })
+    }
+}
+
+/// The time in which the floor earns one turn of the chunk.
+pub(super) fn period(cx: &Context, chunk: ChunkId) -> Duration {
+    cost(&cx.radio) * symbols(cx, chunk)
+}
+
+/// How long a boat must have named a holder, to be served by it.
+pub(super) fn first_wait(cx: &Context, period: Duration) -> Duration {
+    period.max(cx.radio.patience(STRATEGY_FIRST))
+}
+
+/// In one turn.
+fn symbols(cx: &Context, chunk: ChunkId) -> u32 {
+    cx.chunks.code(chunk).map_or(0, |code| (f64::from(code.needed) * MARGIN) as u32 + SPARE)
+}
+
+/// The time in which the floor earns one symbol.
+fn cost(radio: &Radio) -> Duration {
+    radio.airtime(MAX_DATAGRAM) * if radio.is_capped() { PARTS_UNDER_A_CAP } else { PARTS }
+}
+
+/// Between the symbols of a turn.
+fn gap(radio: &Radio) -> Duration {
+    if radio.is_capped() { cost(radio) } else { radio.airtime(MAX_DATAGRAM) }
+}
