@@ -14,6 +14,8 @@ const FIRST_CHUNK: Duration = seconds(40);
 const CHUNK_FEEDS: u32 = 8;
 const LEAST_FED: Duration = seconds(10);
 const MOST_FED: Duration = seconds(180);
+/// A model has only the rounds that other streams leave, and may come over many hops. So it waits this many times as long.
+const MODELS_WAIT: u32 = 8;
 const PLEA_EVERY: Duration = seconds(2);
 /// A boat leaves the pleading to this many others of lower number, if it has heard each within the second figure.
 const SPEAKERS: usize = 3;
@@ -43,6 +45,7 @@ pub(super) struct Pleading {
 }
 
 struct Hunger {
+    is_delta: bool,
     lacking: usize,
     starves_at: Time,
     /// Since the last chunk came: the symbols from the strategy, less those from the floor.
@@ -90,17 +93,23 @@ impl Pleading {
         for (id, stream) in cx.chunks.wanted().iter().filter_map(|&id| Some((id, cx.chunks.stream(id)?))) {
             let (lacking, airtime) =
                 (stream.want.len(), radio.airtime(MAX_DATAGRAM) * stream.layout.usual.needed.into());
-            let feeds = (airtime * CHUNK_FEEDS).max(radio.patience(LEAST_FED));
-            let starves_at = now + radio.patience(FIRST_CHUNK).max(feeds);
-            let hunger =
-                self.hungers.entry(id).or_insert(Hunger { lacking, starves_at, from_the_strategy: 0 });
+            let (is_delta, slower) = (stream.is_delta, if stream.is_delta { 1 } else { MODELS_WAIT });
+            let feeds = (airtime * CHUNK_FEEDS).max(radio.patience(LEAST_FED)) * slower;
+            let starves_at = now + (radio.patience(FIRST_CHUNK) * slower).max(feeds);
+            let hunger = self.hungers.entry(id).or_insert(Hunger {
+                is_delta,
+                lacking,
+                starves_at,
+                from_the_strategy: 0,
+            });
             let gained = std::mem::replace(&mut hunger.lacking, lacking).saturating_sub(lacking);
             if gained > 0 {
                 self.provider.iter_mut().for_each(|(_, since)| *since = now);
                 // A boat that only the floor feeds must go on pleading.
                 if std::mem::take(&mut hunger.from_the_strategy) >= 0 {
                     let latest = now + radio.patience(MOST_FED).max(feeds);
-                    hunger.starves_at = (hunger.starves_at.max(now) + feeds * gained as u32).min(latest);
+                    let until = (hunger.starves_at.max(now) + feeds * gained as u32).min(latest);
+                    self.feed(until, is_delta);
                 }
             }
         }
@@ -110,6 +119,13 @@ impl Pleading {
             self.next = None;
         } else if self.next.is_none() {
             self.next = Some(NextPlea::new(cx));
+        }
+    }
+
+    /// The other streams are only waiting their turn. But a liar can have a boat fetch models for ever, so those feed no delta.
+    fn feed(&mut self, until: Time, by_a_delta: bool) {
+        for hunger in self.hungers.values_mut().filter(|hunger| by_a_delta || !hunger.is_delta) {
+            hunger.starves_at = hunger.starves_at.max(until);
         }
     }
 

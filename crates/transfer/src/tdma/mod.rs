@@ -151,7 +151,7 @@ struct Tdma {
 
 impl Strategy for Tdma {
     fn handle(&mut self, cx: &mut Context, input: Input) {
-        if crate::floor::is_shown_by(input) {
+        if floor::is_shown_by(input) {
             self.floor_until = cx.now + FLOOR_LASTS;
         }
         match input {
