@@ -247,3 +247,76 @@ fn what_a_start_could_read_only_from_the_cache_is_confirmed_only_once_the_disk_h
     run_all(&store, [Job::SaveRecords(vec![])]);
     assert_eq!(boat.restart().records, [rollback]);
 }
+
+#[test]
+fn what_only_a_copy_that_cannot_be_read_has_taken_is_not_confirmed() {
+    let (boat, rollback) = (Boat::new(), FLEET.rollback(&SECOND.release));
+    boat.run_all([save(&SECOND.records[0])]);
+    let (store, _) = open(Worn::new(&boat, Fault::Unreadable));
+    fs::remove_file(boat.path(RECORDS[1])).unwrap();
+    let saved = outcome(store.run(save(&rollback)));
+    assert!(matches!(saved, Err(JobError::Unsaved(Fate::Unsure, _))), "O6: {saved:?}");
+}
+
+/// A real folder that holds 2 MB.
+struct Card(tempfile::TempDir);
+
+impl Card {
+    fn real(&self) -> RealDisk {
+        RealDisk::new(self.0.path())
+    }
+}
+
+fn bytes_in(path: &Path) -> u64 {
+    match fs::read_dir(path) {
+        Ok(entries) => entries.map(|entry| bytes_in(&entry.unwrap().path())).sum(),
+        Err(_) => path.metadata().unwrap().len(),
+    }
+}
+
+impl Disk for Card {
+    fn write(&self, file: &Path, offset: u64, bytes: &Bytes) -> io::Result<()> {
+        let growth = (offset + bytes.len() as u64).saturating_sub(bytes_in(&self.0.path().join(file)));
+        let fits = bytes_in(self.0.path()) + growth <= 2_000_000;
+        if fits { self.real().write(file, offset, bytes) } else { Err(io::ErrorKind::StorageFull.into()) }
+    }
+
+    forward! {
+        kind(path: &Path) -> Kind;
+        read(file: &Path, range: Range<u64>) -> Bytes;
+        list(folder: &Path) -> Vec<String>;
+        entries(folder: &Path) -> Vec<(OsString, Entry)>;
+        create(file: &Path) -> ();
+        create_folder(folder: &Path) -> ();
+        seal(file: &Path, executable: bool) -> ();
+        overwrite(file: &Path, offset: u64, bytes: &Bytes) -> ();
+        sync(path: &Path) -> ();
+        symlink(target: &Path, link: &Path) -> ();
+        hard_link(original: &Path, link: &Path) -> ();
+        rename(from: &Path, to: &Path) -> ();
+        remove(path: &Path) -> ();
+    }
+}
+
+#[test]
+fn the_audit_logs_files_leave_the_second_place_room_for_a_rollback() {
+    let (boat, second) = (Boat::new(), Arc::new(Card(tempfile::tempdir().unwrap())));
+    let start = || {
+        let data = Arc::new(RealDisk::new(boat.path("")));
+        Store::open_with(data, Arc::new(Direct), Some(second.clone()), Remembered::default()).unwrap().0
+    };
+    let keep = |store: &Store, record: &Record| {
+        let change = SecondChange { add: vec![Kept::Record(record.bytes.clone())], remove: Vec::new() };
+        matches!(store.run(Job::SaveSecond(change)), Done::SaveSecond(_, Ok(())))
+    };
+    let store = start();
+    assert!(keep(&store, &SECOND.records[0]));
+    for number in 1..=50 {
+        let text = vec![number as u8; 50_000].into();
+        let volume = driftnet_store::Volume { number, notes: Vec::new(), text, oldest_kept: 1 };
+        run_all(&store, [Job::Archive(volume)]);
+    }
+    store.run(Job::SpareAudit(200));
+    assert!(!second.list(Path::new(AUDIT)).unwrap().is_empty());
+    assert!(keep(&start(), &FLEET.rollback(&SECOND.release)), "O5: the place is full");
+}

@@ -113,7 +113,7 @@ impl Shore {
         let has_passed = free.is_some() && verdict == Some(Verdict::Healthy);
         let release = self.node.ledger().live().find(|release| release.version == version);
         let ending = match rollout.next(percent) {
-            _ if release.is_none() => Ending::RolledBack,
+            _ if release.is_none_or(|release| self.came_after_the_rollout(release)) => Ending::RolledBack,
             _ if release.is_some_and(|release| has_twin(self.node.ledger(), release)) => Ending::Twins,
             _ if on_trial.is_some_and(|(staged, _)| staged > version) => Ending::Superseded,
             _ if self.second_shore.is_in_charge_of(version) => Ending::SecondShore,

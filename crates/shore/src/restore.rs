@@ -33,13 +33,16 @@ impl Shore {
     /// and only then have learnt of the one that has the number now.
     fn owed_rollback(&self) -> Option<Version> {
         let audit = &self.writer.audit;
-        let behind = audit.entries().rev().take_while(|entry| entry.action != AuditAction::CaughtUp);
-        let first = behind.filter(|entry| entry.action == AuditAction::Restored).last()?.serial;
-        let since = || audit.entries().filter(|entry| entry.serial > first);
-        let of = |action| since().filter(move |it| it.action == action).map(|it| it.version);
-        let is_own = |version| of(AuditAction::Published { by: Author::Operator }).any(|it| it == version);
-        of(AuditAction::RolledBack { by: Author::Operator })
-            .find(|&version| self.node.ledger().live_release(version).is_ok() && !is_own(version))
+        let is_open = |restored: &&Entry| audit.after(restored, AuditAction::CaughtUp).next().is_none();
+        let is_owed = |order: &&Entry| {
+            let mut own = audit.after(order, AuditAction::Published { by: Author::Operator });
+            self.node.ledger().live_release(order.version).is_ok()
+                && !own.any(|it| it.version == order.version)
+        };
+        let open = audit.entries().filter(|entry| entry.action == AuditAction::Restored).filter(is_open);
+        let mut orders =
+            open.flat_map(|it| audit.after(it, AuditAction::RolledBack { by: Author::Operator }));
+        orders.find(is_owed).map(|order| order.version)
     }
 
     /// Call only while nothing is being saved. Returns whether it signed one. Without the key it cannot, and alerts.
@@ -70,6 +73,15 @@ impl Shore {
 }
 
 impl Audit {
+    /// The entries with this action that were truly written after `earlier`. A lost shore's may only have higher numbers.
+    fn after<'a>(&'a self, earlier: &'a Entry, action: AuditAction) -> impl Iterator<Item = &'a Entry> {
+        self.entries().filter(move |entry| {
+            entry.action == action
+                && entry.serial > earlier.serial
+                && entry.basis.restores.is_superset(&earlier.basis.restores)
+        })
+    }
+
     fn actions_of_restore(&self) -> Vec<(Version, AuditAction)> {
         let newest = self.last().map_or(Version::FACTORY, |last| last.version);
         let pause = self.rollout.as_ref().map(|rollout| (rollout.version, AuditAction::Paused));

@@ -12,7 +12,7 @@ use crate::{AuditAction, Entry, Rollout};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Steered {
     /// The last rollout was begun, though it may have ended since.
-    began: u64,
+    pub began: u64,
     /// It was last begun, paused or resumed.
     pub switched: u64,
 }

@@ -57,11 +57,13 @@ struct LogFile {
     lacks: Vec<Bytes>,
     /// It could not be read at the start, so it may hold entries that nothing else does.
     unread: bool,
+    /// None of it could, nor has been since.
+    is_opaque: bool,
     /// It was read from the page cache, so the disk may lack any of it.
     cached: bool,
     /// How many scrubs in a row could not read all of it.
     bad_scrubs: u32,
-    /// The last write succeeded, and its sync did not.
+    /// The last write succeeded, and does not count as synced.
     unsynced: bool,
     /// A new copy has taken the name, and the folder is not yet synced.
     renamed: bool,
@@ -87,7 +89,6 @@ impl Log {
         if let Some(error) = fatal {
             return Err(io::Error::new(error.kind(), error.to_string()));
         }
-        let is_opaque = read.each_ref().map(|read| matches!(read, Some(Err(_))));
         let [first, second] = read;
         let (mut first, in_first) = LogFile::open(paths[0], &measured[0], first);
         let (mut second, in_second) = LogFile::open(paths[1], &measured[1], second);
@@ -97,7 +98,7 @@ impl Log {
         let entries = [in_first, first.lacks.clone()].concat();
         let mut log = Self { disk, copies: [first, second], entries: entries.iter().cloned().collect() };
         // To send such a copy every entry at every start would fill the disk. The scrub finds what it lacks.
-        log.copies.iter_mut().zip(is_opaque).filter(|(_, is)| *is).for_each(|(copy, _)| copy.lacks.clear());
+        log.copies.iter_mut().filter(|copy| copy.is_opaque).for_each(|copy| copy.lacks.clear());
         or_later(log.append(&[]));
         Ok((log, entries))
     }
@@ -128,10 +129,10 @@ impl Log {
         Err((if is_unsure { Fate::Unsure } else { Fate::TakenBack }, error))
     }
 
-    /// Each copy is tried even if the other fails.
+    /// Each copy is tried even if the other fails. One that cannot be read does not count alone.
     pub fn append_to_each(&mut self, entries: &[Bytes]) -> [io::Result<()>; 2] {
         let new: Vec<_> = entries.iter().filter(|&entry| self.entries.insert(entry.clone())).collect();
-        self.copies.each_mut().map(|copy| {
+        let mut results = self.copies.each_mut().map(|copy| {
             copy.lacks.extend(new.iter().copied().cloned());
             if copy.cached {
                 copy.lacks = missing(&self.entries, &scan(&copy.read_back(&*self.disk)?.bytes).0);
@@ -140,7 +141,12 @@ impl Log {
             copy.catch_up(&*self.disk)?;
             or_later(copy.reserve(&*self.disk));
             Ok(())
-        })
+        });
+        if let Some(at) = (0..2).find(|&at| results[at].is_ok() && results[1 - at].is_err()) {
+            let copy = &mut self.copies[at];
+            (results[at], copy.unsynced) = (copy.refuse_if(copy.is_opaque), copy.is_opaque);
+        }
+        results
     }
 
     /// Keeps of each entry what `keep` returns. A copy that cannot be rewritten now sheds them the next time.
@@ -161,6 +167,7 @@ impl Log {
             let copy = &mut self.copies[at];
             if let Ok(reading) = &read {
                 let found = scan(&reading.bytes).0;
+                copy.is_opaque = false;
                 if copy.unread {
                     self.entries.extend(found.iter().cloned());
                 }
@@ -197,6 +204,7 @@ impl LogFile {
         read: Option<io::Result<Reading>>,
     ) -> (Self, Vec<Bytes>) {
         let len = *measured.as_ref().unwrap_or(&None);
+        let is_opaque = matches!(read, Some(Err(_)));
         // What cannot be read today may be readable tomorrow, so new entries go after it.
         let (entries, end, unread) = match read {
             None => (Vec::new(), 0, measured.is_err()),
@@ -215,6 +223,7 @@ impl LogFile {
                 lacks: Vec::new(),
                 unread,
                 cached: false,
+                is_opaque,
                 bad_scrubs: 0,
                 unsynced: false,
                 renamed: false,
@@ -297,6 +306,7 @@ impl LogFile {
         })?;
         let len = Some(end + 2 * RESERVE);
         *self = Self { len, end, lacks: Vec::new(), bad_scrubs: 0, unsynced: false, renamed: true, ..*self };
+        self.is_opaque = false;
         self.catch_up(disk)
     }
 

@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - Either place gives the other what it lacks, and only what matches its hash.
-//! - A delta stays only if it leaves room for the second place's records to be written anew.
+//! - A copy stays only if it leaves room for the second place's records to be written anew.
 
 use std::{
     io::{self, ErrorKind},
@@ -77,11 +77,13 @@ impl Store {
         let mut may_go = job.may_go.iter().filter(|other| folders.contains(&name(other)));
         loop {
             let Err(error) = self.copy_out(second, release, &unspared) else { return Ok(()) };
-            if spared.was_absent {
+            let is_full = matches!(&error, JobError::Disk(error) if error.kind() == ErrorKind::StorageFull);
+            let older = may_go.next().filter(|_| is_full);
+            // An older copy may be all but whole, or be what a crash left of one that never fitted.
+            if spared.was_absent || is_full && older.is_none() {
                 or_later(second.remove(&folder_of(release)));
             }
-            let is_full = matches!(&error, JobError::Disk(error) if error.kind() == ErrorKind::StorageFull);
-            let Some(older) = may_go.next().filter(|_| is_full) else { return Err(error) };
+            let Some(older) = older else { return Err(error) };
             spared.gone.push(older.clone());
             second.remove(&folder_of(older))?;
         }
@@ -101,13 +103,18 @@ impl Store {
             })?;
             self.drafts.place(second, &spare_file(release, number), &chunk.bytes)?;
         }
+        self.check_room(second, &folder, 0)?;
+        Ok([&folder, parent(&folder), Path::new("")].into_iter().try_for_each(|it| second.sync(it))?)
+    }
+
+    /// Whether the records would have room after `more` bytes.
+    fn check_room(&self, second: &dyn Disk, folder: &Path, more: usize) -> io::Result<()> {
         let room = HEADROOM + file_len(second, Path::new(SECOND_RECORDS))?.unwrap_or(0);
         self.drafts.with(second, &folder.join("room"), |draft| {
             second.create(draft)?;
-            second.write(draft, 0, &vec![0; room as usize].into())?;
+            second.write(draft, 0, &vec![0; room as usize + more].into())?;
             second.remove(draft)
-        })?;
-        Ok([&folder, parent(&folder), Path::new("")].into_iter().try_for_each(|it| second.sync(it))?)
+        })
     }
 
     /// `kept` is how many volumes the log keeps.
@@ -119,13 +126,13 @@ impl Store {
         for spent in theirs.iter().filter(|name| number(name).is_some_and(|number| number < oldest)) {
             second.remove(&Path::new(AUDIT).join(spent))?;
         }
-        or_later(copy_volumes(second, data, &self.drafts, oldest));
-        copy_volumes(data, second, &self.drafts, oldest)
+        or_later(copy_volumes(second, data, &self.drafts, oldest, |_| Ok(())));
+        copy_volumes(data, second, &self.drafts, oldest, |len| self.check_room(second, Path::new(AUDIT), len))
     }
 
     /// Takes the audit log's files from a second place that is not this store's, and changes nothing there.
     pub fn take_volumes(&self, second: &dyn Disk) -> io::Result<()> {
-        copy_volumes(second, &*self.disk, &self.drafts, 0)
+        copy_volumes(second, &*self.disk, &self.drafts, 0, |_| Ok(()))
     }
 
     fn own_second(&self) -> io::Result<&dyn Disk> {
@@ -149,7 +156,13 @@ fn volumes(disk: &dyn Disk) -> io::Result<Vec<String>> {
 }
 
 /// Those from `oldest` on that `to` lacks.
-fn copy_volumes(from: &dyn Disk, to: &dyn Disk, drafts: &Drafts, oldest: u32) -> io::Result<()> {
+fn copy_volumes(
+    from: &dyn Disk,
+    to: &dyn Disk,
+    drafts: &Drafts,
+    oldest: u32,
+    check_room: impl Fn(usize) -> io::Result<()>,
+) -> io::Result<()> {
     let (folder, held) = (Path::new(AUDIT), volumes(to)?);
     for name in volumes(from)?.iter().filter(|name| !held.contains(name)) {
         let Some(number) = number(name).filter(|&number| number >= oldest) else { continue };
@@ -158,6 +171,7 @@ fn copy_volumes(from: &dyn Disk, to: &dyn Disk, drafts: &Drafts, oldest: u32) ->
         if file_name(number, &text) == *name {
             to.create_folder(folder)?;
             to.sync(Path::new(""))?;
+            check_room(text.len())?;
             drafts.save(to, &file, &text)?;
         }
     }

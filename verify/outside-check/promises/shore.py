@@ -52,7 +52,8 @@ def would_narrow(stage, lines):
     earlier = (
         it for it in only(lines, "answer") if it["t"] < stage["t"] and it["command"] == "stage" and it["ok"]
     )
-    return stage["command"] == "stage" and any(
+    is_refused_for_that = stage["command"] == "stage" and "stages only widen" in stage["answer"]
+    return is_refused_for_that and any(
         it["version"] == stage["version"] and it["percent"] > stage["percent"] for it in earlier
     )
 

@@ -328,7 +328,7 @@ def waiting_ends_with_the_true_exit_code(r):
                 r.faults("shore", ["down"], c.t - 3, c.t)
                 or [e for e in r.all("exit", "shore") if abs(e.t - c.t) < 3]
             ),  # Once it is waiting, a restart must not end that.
-        }.get(c.rc)
+        }.get(1 if c.rc == UNANSWERED else c.rc)
         ordered = min([d.t for d in r.orders("begin", version=c.version)] + [c.t])
         yield (
             bool(true),

@@ -1,7 +1,10 @@
 //! A rotation can withdraw a release, which then counts as rolled back, and leaves its number free.
 
-use std::fs;
+use std::{fs, os::unix::fs::symlink, sync::Arc};
 
+use driftnet_release::Direct;
+use driftnet_shore::{AuditAction, Entry};
+use driftnet_store::{Contents, Job, RECORDS, RealDisk, Store, Volume};
 use rustix::process::Signal;
 
 use crate::harbour::Harbour;
@@ -20,17 +23,27 @@ fn with_version_2_rolled_out() -> Harbour {
 
 /// The rotation is imported on the boat.
 fn withdraw_version_2(harbour: &Harbour) {
-    harbour.at_shore("export records --records-only");
-    harbour.ok("rotate --fleet fleet --records records release --withdraw 2");
-    harbour.ok("import fleet/amendments --withdraw --config auk/driftnet.toml");
-    harbour.wait_until("shore has the rotation", || harbour.status("shore")["amendments"] == 1);
+    withdraw(harbour, 2, "auk");
+}
+
+fn withdraw(harbour: &Harbour, version: u32, station: &str) {
+    let amendments = || harbour.status("shore")["amendments"].as_u64().unwrap();
+    let before = amendments();
+    harbour.at_shore(&format!("export records{before} --records-only"));
+    harbour.ok(&format!("rotate --fleet fleet --records records{before} release --withdraw {version}"));
+    harbour.ok(&format!("import fleet/amendments --withdraw --config {station}/driftnet.toml"));
+    harbour.wait_until("shore has the rotation", || amendments() == before + 1);
 }
 
 fn publish_with_the_new_key(harbour: &Harbour, version: u32) {
+    publish_with(harbour, &format!("--version {version}"));
+}
+
+fn publish_with(harbour: &Harbour, options: &str) {
     let files = fs::read_dir(harbour.path("fleet")).unwrap().map(|file| file.unwrap().file_name());
     let key = files.flat_map(|name| name.into_string()).find(|name| name.starts_with("release-")).unwrap();
     harbour.write_model(9);
-    harbour.at_shore(&format!("publish model9 --version {version} --key fleet/{key}"));
+    harbour.at_shore(&format!("publish model9 {options} --key fleet/{key}"));
 }
 
 #[test]
@@ -57,7 +70,6 @@ fn and_someone_is_told_if_another_station_brought_it() {
 #[test]
 fn the_alert_lasts_until_the_number_is_used_again() {
     let mut harbour = with_version_2_rolled_out();
-    let alerts = |harbour: &Harbour| harbour.status("shore")["fleet"]["alerts"].to_string();
     withdraw_version_2(&harbour);
     harbour.wait_until("it alerts", || alerts(&harbour).contains("recalled"));
     harbour.stop("shore", Signal::TERM);
@@ -117,4 +129,139 @@ fn its_successor_is_not_recalled_by_the_end_of_its_rollout() {
     publish_with_the_new_key(&harbour, 2);
     let code = harbour.run(&format!("rollout 2 wait {SHORE}")).status.code();
     assert_ne!(code, Some(3), "Z15: a live version is called recalled");
+}
+
+fn alerts(harbour: &Harbour) -> String {
+    harbour.status("shore")["fleet"]["alerts"].to_string()
+}
+
+fn audited(harbour: &Harbour, words: &str) -> usize {
+    harbour.at_shore("status --audit").matches(words).count()
+}
+
+/// Returns once shore has caught up.
+fn start_with_the_old_second_place(harbour: &mut Harbour) {
+    let _ = fs::remove_dir_all(harbour.path("shore/second"));
+    symlink(harbour.path("lost/second"), harbour.path("shore/second")).unwrap();
+    harbour.start_all();
+    harbour.wait_until("shore has caught up", || audited(harbour, "since the restore") > 0);
+}
+
+fn lose_shore_and_restore_it(harbour: &mut Harbour) {
+    harbour
+        .wait_until("the second place has it", || harbour.status("shore")["releases"][0]["spared"] == true);
+    ["auk", "shore"].iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
+    fs::rename(harbour.path("shore"), harbour.path("lost")).unwrap();
+    harbour.ok("restore backup --out shore");
+}
+
+#[test]
+fn a_lost_shores_rollback_is_not_repeated_for_the_successor() {
+    let mut harbour = Harbour::running(&["auk"]);
+    harbour.publish(2);
+    harbour.at_shore("backup backup");
+    harbour.at_shore("stage 2 --percent 100");
+    harbour.at_shore("rollback 2");
+    withdraw_version_2(&harbour);
+    publish_with(&harbour, "--version 2 --out bundle");
+    harbour.ok("import bundle --config auk/driftnet.toml");
+    harbour.wait_until("shore has it", || harbour.status("shore")["releases"][0]["version"] == 2);
+    lose_shore_and_restore_it(&mut harbour);
+    start_with_the_old_second_place(&mut harbour);
+    assert_eq!(harbour.status("shore")["releases"][0]["rolled_back"], false, "O1: nobody ordered that");
+}
+
+#[test]
+fn nor_do_its_entries_cancel_the_restored_shores_own() {
+    let mut harbour = Harbour::running(&["auk"]);
+    harbour.publish(2);
+    harbour.at_shore("backup backup");
+    withdraw_version_2(&harbour);
+    publish_with_the_new_key(&harbour, 2);
+    lose_shore_and_restore_it(&mut harbour);
+    harbour.start("shore");
+    harbour.at_shore("rollback 2");
+    harbour.wait_until("the data folder has it", || {
+        let log = fs::read(harbour.path("shore/data").join(RECORDS[0])).unwrap();
+        log.windows(6).filter(|bytes| bytes == b"tester").count() == 2
+    });
+    harbour.stop("shore", Signal::TERM);
+    start_with_the_old_second_place(&mut harbour);
+    assert_eq!(harbour.status("shore")["releases"][0]["rolled_back"], true, "O1: it had no effect");
+}
+
+#[test]
+fn the_alert_for_a_number_far_ahead_ends_with_the_next_stage() {
+    let harbour = Harbour::running(&["auk"]);
+    harbour.write_model(66);
+    harbour.at_shore("publish model66 --version 66 --key fleet/release.key --yes");
+    harbour.at_shore("stage 66 --percent 100");
+    withdraw(&harbour, 66, "auk");
+    harbour.wait_until("it alerts", || alerts(&harbour).contains("recalled"));
+    publish_with_the_new_key(&harbour, 2);
+    harbour.at_shore("stage 2 --percent 100");
+    assert_eq!(alerts(&harbour), "[]", "O2: it stands until version 66");
+}
+
+#[test]
+fn its_rollout_does_not_pass_to_its_successor() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("shore");
+    harbour.publish(2);
+    harbour.at_shore("rollout 2 --stages 100");
+    withdraw(&harbour, 2, "shore");
+    publish_with_the_new_key(&harbour, 2);
+    harbour.start("auk");
+    harbour.wait_until("it acts", || audited(&harbour, "staged to") + audited(&harbour, "ended") > 0);
+    assert_eq!(audited(&harbour, "staged to"), 0, "O3: nobody ordered that");
+    harbour.at_shore("rollout 2 --stages 100");
+    harbour.wait_for("auk", "activated", 2);
+}
+
+#[test]
+fn a_rollback_of_the_first_with_that_number_hides_no_withdrawal_of_the_second() {
+    let harbour = Harbour::running(&["auk"]);
+    harbour.release(2);
+    harbour.at_shore("rollback 2");
+    withdraw_version_2(&harbour);
+    publish_with_the_new_key(&harbour, 2);
+    harbour.at_shore("stage 2 --percent 100");
+    withdraw_version_2(&harbour);
+    // Shore tells of withdrawals before it takes the next stage.
+    harbour.refused(&format!("stage 2 --percent 100 {SHORE}"), &[]);
+    assert!(alerts(&harbour).contains("recalled"), "O4: nobody was told");
+}
+
+#[test]
+fn nor_does_its_stage_make_a_recall_of_a_second_that_had_none() {
+    let harbour = Harbour::running(&["auk"]);
+    harbour.release(2);
+    harbour.at_shore("rollback 2");
+    withdraw_version_2(&harbour);
+    publish_with_the_new_key(&harbour, 2);
+    withdraw_version_2(&harbour);
+    harbour.refused(&format!("stage 2 --percent 100 {SHORE}"), &[]);
+    assert_eq!(audited(&harbour, "withdrawn"), 0);
+}
+
+/// An earlier program wrote no entry for a withdrawal.
+#[test]
+fn an_upgrade_does_not_call_a_staged_successor_withdrawn() {
+    let mut harbour = with_version_2_rolled_out();
+    withdraw_version_2(&harbour);
+    publish_with_the_new_key(&harbour, 2);
+    harbour.at_shore("rollout 2 --stages 100 --soak 2s --wait");
+    harbour.stop("shore", Signal::TERM);
+    let disk = Arc::new(RealDisk::new(harbour.path("shore/data")));
+    let (store, Contents { mut notes, .. }) = Store::open(disk, Arc::new(Direct)).unwrap();
+    notes.retain(|it| {
+        matches!(postcard::from_bytes::<Entry>(it).unwrap().action, AuditAction::Withdrawn { .. })
+    });
+    store.run(Job::Archive(Volume { number: 1, notes, text: Default::default(), oldest_kept: 1 }));
+    fs::remove_dir_all(harbour.path("shore/second")).unwrap();
+
+    harbour.start("shore");
+    harbour.refused(&format!("stage 3 --percent 100 {SHORE}"), &[]);
+    assert_eq!(audited(&harbour, "withdrawn"), 0, "O4: the live release seems to be withdrawn");
+    harbour.at_shore("rollout 2 wait");
 }

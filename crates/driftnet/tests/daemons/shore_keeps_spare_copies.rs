@@ -84,3 +84,19 @@ fn what_boats_no_longer_fetch_makes_room_and_what_is_rolled_back_goes() {
     harbour.at_shore("rollback 14");
     assert!(publish(&harbour, 15) && !spared(&harbour).contains(&14));
 }
+
+#[test]
+fn nor_does_one_that_was_cut_short_keep_the_place_full() {
+    let (mut harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
+    harbour.start_with("shore", disk.driftnet());
+    let hang = disk.fault(Calls::WRITE, DELTAS, Effect::Hang);
+    harbour.write_model(2);
+    harbour.at_shore("publish model2 --version 2 --key fleet/release.key");
+    assert!(hang.struck() > 0);
+    harbour.stop("shore", Signal::KILL);
+    drop(hang);
+    let _full = disk.fault(Calls::WRITE, "/room.", NO_ROOM);
+    harbour.start_with("shore", disk.driftnet());
+    harbour.wait_until("it gives up", || harbour.status("shore")["releases"][0]["spare_error"].is_string());
+    assert_eq!(spared(&harbour), [0; 0], "O5: it has taken the records' room");
+}

@@ -1,0 +1,12 @@
+# O4: two releases with one number confuse the `withdrawn` entry
+
+**Seen.** By an independent check of [Z3's fix](Z3-a-withdrawal-is-no-recall.md), on real daemons, in two ways.
+
+- Version 2 was rolled back and withdrawn. Its successor was staged, and then withdrawn at a boat. There was no entry, alert or notification.
+- An earlier program had seen a withdrawal, and had rolled the successor out. After the upgrade shore wrote that version 2 was withdrawn, though the fleet ran it.
+
+**Cause.** The entry was taken for the boundary between the two releases, and in both cases the first had none.
+
+**Fix.** A rollback counts only if no amendment lies between it and the last stage. No entry is written once shore has staged the successor.
+
+**Tests.** In `a_withdrawal_counts_as_a_recall`: `a_rollback_of_the_first_with_that_number_hides_no_withdrawal_of_the_second`, its sibling, and `an_upgrade_does_not_call_a_staged_successor_withdrawn`. **Cost.** None.
