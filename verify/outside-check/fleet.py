@@ -145,7 +145,8 @@ class Station:
         """Runs an operator's command. Returns whether it succeeded, and its answer."""
         command = [self.fleet.binary, *map(str, arguments), "--config", self.config]
         done = subprocess.run(command, cwd=self.fleet.folder, capture_output=True, text=True)
-        if done.returncode not in (0, 1):
+        # 7 is for a station that died on the order. From one that was running, it is judged as a refusal.
+        if done.returncode not in (0, 1, 7):
             self.note("unreadable", text=done.stderr)
         if done.returncode != 0:
             return False, done.stderr

@@ -152,6 +152,13 @@ class SoundCommands(unittest.TestCase):
         self.flags("1 start; 50 answer", {"asked": 5}, [50])
         self.flags("1 start; 49 kill; 50 answer", {"ok": False}, [])
 
+    def test_a_narrower_stage_may_be_refused_for_that_reason_only(self):
+        wide = {"command": "stage", "version": 2, "percent": 100, "asked": 39, "answer": "", "ok": True}
+        for why, times in [("stages only widen", []), ("the disk does not answer", [50])]:
+            narrow = {**wide, "percent": 40, "asked": 49, "answer": why, "ok": False}
+            story = told("1 start; 40 answer; 50 answer", at40=wide, at50=narrow)
+            self.assertEqual(flagged(shore.a_sound_command_is_carried_out_in_time, story), times)
+
 
 class TryingAgain(unittest.TestCase):
     REFUSED = "0 start; 1 activated 2; 5 called 3; 6 load_failed 3"

@@ -679,3 +679,21 @@ fn and_no_restart_sends_it_until_the_rollout_is_resumed() {
     shore.restart();
     assert_eq!((shore.percent(), stages_audited(&shore)), (25.0, 2));
 }
+
+#[test]
+fn nor_does_it_leave_after_an_abort_a_new_plan_or_a_restore() {
+    let plan = Plan { stages: vec![4.5, 50.0], gate: true, ..Plan::default() };
+    for order in [Some(Order::Abort(NEW)), Some(Order::Begin(NEW, plan)), None] {
+        let mut shore = rolling_out(Plan::default());
+        shore.disk_hangs_from_a_stage = true;
+        shore.hear(1..=BOATS, well);
+        (shore.disk_hangs, shore.disk_hangs_from_a_stage) = (false, false);
+        match order {
+            Some(order) => assert_eq!(shore.order(order), Some(Ok(()))),
+            None => shore.restart_with(notes_of_restore(&shore.notes(), 0, 7).0),
+        }
+        shore.restart();
+        shore.hear(1..=BOATS, well);
+        assert_eq!(stages_audited(&shore), 1);
+    }
+}

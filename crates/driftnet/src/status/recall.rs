@@ -41,7 +41,11 @@ impl<'a> Recall<'a> {
 
     pub fn of(fleet: &'a FleetView, version: Version) -> Option<Self> {
         let entries = || fleet.audit.iter().filter(move |entry| entry.version == version);
-        let rollback = entries().find(|entry| is_rollback(entry))?;
+        // The first of the last release with this number.
+        let rollbacks = || entries().rev().filter(|entry| is_rollback(entry));
+        let since_freed =
+            rollbacks().take_while(|entry| !matches!(entry.action, AuditAction::Withdrawn { .. }));
+        let rollback = since_freed.last().or_else(|| rollbacks().next())?;
         let is_later_stage = |entry: &&Entry| {
             entry.serial > rollback.serial && matches!(entry.action, AuditAction::Staged { .. })
         };

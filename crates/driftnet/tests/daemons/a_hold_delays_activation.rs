@@ -90,3 +90,16 @@ fn a_reboot_ends_a_hold() {
     harbour.start("auk");
     assert_eq!(harbour.status("auk")["held_for_s"], 0);
 }
+
+#[test]
+fn but_one_is_as_soon_as_the_detector_is_back_on_the_old_version() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.configure("auk", "[detector]\nactivate = 'test $DRIFTNET_VERSION = 1'\nstop = 'true'");
+    harbour.start_all();
+    harbour.release(2);
+    harbour.wait_for("auk", "load_failed", 2);
+    harbour.wait_until("it is granted", || harbour.run(&format!("hold 1h {AUK}")).status.success());
+    harbour.stop("auk", Signal::KILL);
+    harbour.start("auk");
+    harbour.wait_until("it is renewed", || harbour.run(&format!("hold 1h {AUK}")).status.success());
+}

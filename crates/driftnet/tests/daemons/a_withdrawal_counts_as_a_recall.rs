@@ -265,3 +265,14 @@ fn an_upgrade_does_not_call_a_staged_successor_withdrawn() {
     assert_eq!(audited(&harbour, "withdrawn"), 0, "O4: the live release seems to be withdrawn");
     harbour.at_shore("rollout 2 wait");
 }
+
+#[test]
+fn a_recall_of_its_successor_is_told_with_its_own_reason() {
+    let harbour = with_version_2_rolled_out();
+    withdraw_version_2(&harbour);
+    publish_with_the_new_key(&harbour, 2);
+    harbour.at_shore("stage 2 --percent 100");
+    harbour.at_shore("rollback 2");
+    let said = String::from_utf8(harbour.run(&format!("rollout 2 wait {SHORE}")).stdout).unwrap();
+    assert!(said.contains("operator") && !said.contains("rotation"), "O4: {said}");
+}
