@@ -4,7 +4,7 @@ use std::{fs, os::unix::fs::symlink, sync::Arc};
 
 use driftnet_release::Direct;
 use driftnet_shore::{AuditAction, Entry};
-use driftnet_store::{Contents, Job, RECORDS, RealDisk, Store, Volume};
+use driftnet_store::{Contents, Job, RealDisk, Store, Volume};
 use rustix::process::Signal;
 
 use crate::harbour::Harbour;
@@ -181,10 +181,7 @@ fn nor_do_its_entries_cancel_the_restored_shores_own() {
     lose_shore_and_restore_it(&mut harbour);
     harbour.start("shore");
     harbour.at_shore("rollback 2");
-    harbour.wait_until("the data folder has it", || {
-        let log = fs::read(harbour.path("shore/data").join(RECORDS[0])).unwrap();
-        log.windows(6).filter(|bytes| bytes == b"tester").count() == 2
-    });
+    harbour.wait_until("the data folder has it", || harbour.orders_in("shore/data/records.a") == 2);
     harbour.stop("shore", Signal::TERM);
     start_with_the_old_second_place(&mut harbour);
     assert_eq!(harbour.status("shore")["releases"][0]["rolled_back"], true, "O1: it had no effect");
