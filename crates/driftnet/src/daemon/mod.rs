@@ -120,10 +120,11 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
     }
     last_config::keep(config, contents.trust.bytes().to_vec())?;
 
+    let held_for = lease::remaining(&config.data);
     let clock = Clock::start();
     let unix_s = station::unix_s();
     let mut node = driftnet_shore::Station::new(settings, credentials, contents, clock.now(), unix_s);
-    node.resume_hold(clock.now() + lease::remaining(&config.data));
+    node.resume_hold(held_for);
     let station = Station {
         node,
         id,

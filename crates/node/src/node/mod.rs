@@ -369,8 +369,8 @@ impl Node {
     }
 
     /// For a hold that an earlier run granted. Call it at the start.
-    pub fn resume_hold(&mut self, until: Time) {
-        self.activator.resume_hold(until);
+    pub fn resume_hold(&mut self, left: Duration) {
+        self.activator.resume_hold(self.link.now + left);
     }
 
     /// The daemon has been told to end. Go on as before until [`may_end`](Self::may_end).
