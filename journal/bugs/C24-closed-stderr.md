@@ -8,4 +8,4 @@
 
 **Test.** `an_exit_code_is_true_though_nobody_reads_stderr`. **Cost.** None.
 
-**An independent check** ran nine commands with stderr closed and full, and with both streams closed. Every exit code was true. With stdout on a full disk, a command that has taken effect exits 1, since its result is lost.
+**An independent check** ran nine commands with stderr closed and full, and with both streams closed. Every exit code was true. With stdout on a full disk, a command that had taken effect exited 1. That is [O7](O7-exit-1-after-an-effect.md).

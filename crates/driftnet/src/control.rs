@@ -55,6 +55,11 @@ impl Request {
 #[error("the station did not confirm; see with `driftnet status` what took effect")]
 pub struct Unanswered;
 
+/// A command has had an effect, and then failed. This says how far it came.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Unfinished(pub String);
+
 #[derive(Serialize, Deserialize)]
 #[allow(clippy::large_enum_variant, reason = "a command gets one reply")]
 pub enum Reply {
@@ -79,6 +84,8 @@ pub enum Reply {
     Notified(Vec<String>),
     /// It is in force, and this is why it is synced nowhere.
     Unsynced(String),
+    /// The start of the bundle has taken effect, and the rest is refused.
+    Unfinished(String),
 }
 
 impl From<Unconfirmed> for Reply {
@@ -234,6 +241,7 @@ impl Client {
         match reply? {
             Reply::Refused(reason) => Err(anyhow!(reason)),
             Reply::Unsynced(reason) => Err(Unconfirmed::Unsynced(reason).into()),
+            Reply::Unfinished(reason) => Err(Unfinished(reason).into()),
             reply => Ok(reply),
         }
     }

@@ -13,7 +13,7 @@ use driftnet_store::{
     Contents, Disk, Done, Job, Kept, RECORDS, RealDisk, Remembered, SecondChange, Store, StoreError,
 };
 
-use crate::{config::Config, identity, impatient::Impatient, lock::Lock, owner, timed};
+use crate::{config::Config, identity, impatient::Impatient, last_second::Founded, lock::Lock, owner, timed};
 
 const ADVICE: &str = "`data` must name a folder made by `driftnet enrol` or `driftnet new-shore`";
 /// For all the writes and syncs of opening a station's folder. It leaves a boat half of the time that it has to start.
@@ -35,9 +35,13 @@ impl Data {
 
     /// A station's data folder, with what its second place can add within `patience`.
     pub fn open_both(config: &Config, patience: Duration) -> Result<Self> {
-        let second = RealDisk::new(&config.second);
-        let reading =
-            timed::begin(move || Remembered::read(&second).unwrap_or_else(|_| Remembered::unread())).ok();
+        let (second, last) = (config.second.clone(), Founded::noted_in(&config.data));
+        let read = move || {
+            let is_another = last.is_some_and(|last| Founded::of(&second).is_some_and(|it| it != last));
+            let read = Remembered::read(&RealDisk::new(&second)).unwrap_or_else(|_| Remembered::unread());
+            Remembered { is_another, ..read }
+        };
+        let reading = timed::begin(read).ok();
         let in_time = reading.as_ref().and_then(|reading| reading.recv_timeout(patience).ok());
         let late = reading.filter(|_| in_time.is_none()).map(Mutex::new);
         let remembered = in_time.unwrap_or_else(Remembered::unread);

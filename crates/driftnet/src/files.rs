@@ -9,8 +9,11 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use driftnet_node::Unconfirmed;
 use rustix::process::geteuid;
 use tempfile::{Builder, NamedTempFile, TempDir};
+
+use crate::Unfinished;
 
 pub const SECRET: u32 = 0o600;
 pub const SECRET_FOLDER: u32 = 0o700;
@@ -18,6 +21,15 @@ pub const PUBLIC: u32 = 0o644;
 pub const DRAFT: &str = "draft";
 /// Begins the name of a folder that is being made. It is not hidden, since it may hold keys.
 const UNFINISHED: &str = "driftnet-unfinished-";
+
+#[derive(Debug, thiserror::Error)]
+#[error("it is there, but its folder is not synced")]
+struct NameUnsynced;
+
+/// For an error in making what the command is for. If that has its name already, the command was not refused.
+pub fn in_last_step(error: anyhow::Error) -> anyhow::Error {
+    if error.is::<NameUnsynced>() { Unconfirmed::Unsynced(format!("{error:#}")).into() } else { error }
+}
 
 pub fn create(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
     create_with(path, mode, |mut file| Ok(file.write_all(bytes)?))
@@ -27,7 +39,7 @@ pub fn create_with(path: &Path, mode: u32, fill: impl FnOnce(&File) -> Result<()
     ensure_free(path)?;
     let create = || {
         draft(path, mode, fill)?.persist_noclobber(path)?;
-        anyhow::Ok(sync_parent(path)?)
+        sync_parent(path).context(NameUnsynced)
     };
     create().with_context(|| format!("cannot write {}", path.display()))
 }
@@ -44,7 +56,7 @@ pub fn replace_secret(path: &Path, bytes: &[u8]) -> Result<()> {
 fn replace_as(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
     let replace = || {
         draft(path, mode, |mut file| Ok(file.write_all(bytes)?))?.persist(path)?;
-        anyhow::Ok(sync_parent(path)?)
+        sync_parent(path).context(NameUnsynced)
     };
     replace().with_context(|| format!("cannot write {}", path.display()))
 }
@@ -134,15 +146,19 @@ impl DraftFolder {
     pub fn finish(self) -> Result<()> {
         let draft = self.draft.keep();
         if !self.joins {
-            return finish_draft(&draft, &self.target);
+            return finish_draft(&draft, &self.target).map_err(in_last_step);
         }
         let mut inside = fs::read_dir(&draft)?.collect::<io::Result<Vec<_>>>()?;
         // Files last, since it is its config that makes a folder a station.
         inside.sort_by_key(|entry| entry.path().is_file());
+        let advice = format!("it is not finished; move all that is left in {} by hand", draft.display());
         inside
             .iter()
-            .try_for_each(|entry| finish_draft(&entry.path(), &self.target.join(entry.file_name())))?;
-        Ok(fs::remove_dir(draft)?)
+            .try_for_each(|entry| finish_draft(&entry.path(), &self.target.join(entry.file_name())))
+            .context(Unfinished(advice))?;
+        // It is empty, and in nothing's way.
+        let _ = fs::remove_dir(draft);
+        Ok(())
     }
 }
 
@@ -162,8 +178,9 @@ fn remove_abandoned(folder: &Path) {
 }
 
 pub fn finish_draft(draft: &Path, target: &Path) -> Result<()> {
-    let finish = fs::rename(draft, target).and_then(|()| sync_parent(target));
-    finish.with_context(|| format!("cannot move {} to {}; do it by hand", draft.display(), target.display()))
+    fs::rename(draft, target)
+        .with_context(|| format!("cannot move {} to {}; do it by hand", draft.display(), target.display()))?;
+    sync_parent(target).context(NameUnsynced).with_context(|| format!("cannot make {}", target.display()))
 }
 
 pub fn sync_folder(folder: &Path) -> Result<()> {

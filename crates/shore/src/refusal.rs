@@ -64,8 +64,8 @@ pub enum Refusal {
     )]
     SecondPlaceUnread,
     #[error(
-        "the second place was empty at the start, and the one in use before may hold a pause; see that it is mounted, and \
-         resume the rollout"
+        "the second place was empty at the start, or another than before, and that one may hold a pause; see that it is \
+         mounted, and resume the rollout"
     )]
     SecondPlaceBlank,
     #[error("another shore leads, and this one stands by; give the order there, or stop that shore first")]

@@ -64,6 +64,8 @@ pub struct Remembered {
     pub charter: Option<Trust>,
     pub entries: Vec<Kept>,
     pub is_unread: bool,
+    /// It is not the place that the station last used. Only the driver can tell.
+    pub is_another: bool,
 }
 
 impl Remembered {
@@ -76,13 +78,13 @@ impl Remembered {
     pub fn read(disk: &dyn Disk) -> io::Result<Self> {
         let bytes = read_all(disk, SECOND_RECORDS).or_else(|_| salvage(disk))?;
         let entries = scan(&bytes).0.iter().filter_map(|entry| postcard::from_bytes(entry).ok()).collect();
-        let charter = read_all(disk, SECOND_CHARTER).ok().and_then(|bytes| Trust::from_bytes(bytes).ok());
-        Ok(Self { charter, entries, is_unread: false })
+        let charter = Trust::from_bytes(read_charter(disk)).ok();
+        Ok(Self { charter, entries, ..Self::default() })
     }
 
-    /// Whether no station has used it. So does a place look whose medium is not mounted.
+    /// Whether it has nothing of the station's last run. So does a place look whose medium is not mounted.
     pub fn is_blank(&self) -> bool {
-        !self.is_unread && self.charter.is_none() && self.entries.is_empty()
+        self.is_another || !self.is_unread && self.charter.is_none() && self.entries.is_empty()
     }
 
     pub fn is_foreign(&self, trust: &Trust) -> bool {
@@ -127,7 +129,7 @@ impl Second {
         let state = &mut *self.state.lock().expect("no job panics");
         state.wanted.extend(change.add.iter().map(encode));
         state.spent.extend(change.remove.iter().map(encode));
-        let theirs = read_all(&*self.disk, SECOND_CHARTER).unwrap_or_default();
+        let theirs = read_charter(&*self.disk);
         if theirs != charter && Trust::from_bytes(theirs.clone()).is_ok() {
             return Err(io::Error::other("it belongs to another fleet, and is ignored; empty it"));
         }
@@ -221,6 +223,11 @@ fn zeros(len: u64) -> Bytes {
 fn read_all(disk: &dyn Disk, name: &str) -> io::Result<Bytes> {
     let path = Path::new(name);
     file_len(disk, path)?.map_or(Ok(Bytes::new()), |len| disk.read(path, 0..len))
+}
+
+/// One that stays unreadable counts as missing, and is written anew. That must take more than one error.
+fn read_charter(disk: &dyn Disk) -> Bytes {
+    (0..MOST_FAILED_READS).find_map(|_| read_all(disk, SECOND_CHARTER).ok()).unwrap_or_default()
 }
 
 /// The records, with zeros for the pages that cannot be read. If none can, the disk is not answering.

@@ -22,7 +22,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 pub fn wait_for_build(shore: &Client, config: &Config, base: &Release) -> Result<ModelFiles> {
     let (folder, version, start) = (config.data.join(version_folder(base)), base.version, Instant::now());
     let (kept, mut fed) = (config.disk.retention(Retention::SHORE).versions, None);
-    while !folder.exists() {
+    while !folder.try_exists().with_context(|| format!("cannot look for {}", folder.display()))? {
         let releases = shore.status()?.status.releases;
         let live = || releases.iter().filter(|release| !release.rolled_back);
         let (place, base) =

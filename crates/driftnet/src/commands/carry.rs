@@ -55,7 +55,8 @@ impl Export {
         let (held, lacking): (Vec<_>, Vec<_>) = releases.partition(|release| holds(&config.data, release));
         files::create_with(&self.file, files::SECRET, |file| {
             busy("Exporting", || write_export(file, &ledger, &held, &config.data))
-        })?;
+        })
+        .map_err(files::in_last_step)?;
 
         if !lacking.is_empty() {
             warn(format_args!(
@@ -81,7 +82,9 @@ fn write_export(out: impl Write, ledger: &Ledger, releases: &[&Release], data: &
 }
 
 fn holds(data: &Path, release: &Release) -> bool {
-    (0..release.layout(Part::Delta).chunks()).all(|n| data.join(chunk_file(release, Part::Delta, n)).exists())
+    // If the disk does not say, the reading will.
+    let may_exist = |number| fs::exists(data.join(chunk_file(release, Part::Delta, number))).unwrap_or(true);
+    (0..release.layout(Part::Delta).chunks()).all(may_exist)
 }
 
 fn read_delta(data: &Path, release: &Release) -> impl Iterator<Item = Result<Verified<Chunk>>> {
@@ -258,7 +261,7 @@ impl Destination {
         let Some(path) = &self.out else {
             return station.submit(bar("Saving", bundle.len() as u64).wrap_read(bundle));
         };
-        files::create(path, bundle, files::SECRET)?;
+        files::create(path, bundle, files::SECRET).map_err(files::in_last_step)?;
         warn(format_args!("No station has this until `driftnet import {}`.", path.display()));
         Ok(())
     }

@@ -22,7 +22,7 @@ use super::{
     terminal::bar,
 };
 use crate::{
-    config,
+    Unfinished, config,
     files::{self, DraftFolder},
     identity::{self, Nameplate, random_seed},
     warn,
@@ -68,10 +68,12 @@ impl Enrol {
         let roster = fleet.roster()?;
         let so_far: Vec<_> = roster.ever_enrolled(fleet.trust()).cloned().collect();
         let mut enrolled = self.finish_earlier(&fleet, &so_far)?;
+        let mut boats = roster.amended(fleet.trust()).boats.len();
         let is_taken = |name: &String| so_far.iter().any(|boat| boat.name == *name);
         if enrolled.is_empty() || !self.names.iter().all(is_taken) {
             let recruits = self.recruits(&so_far)?;
             self.enrol(&mut fleet, &recruits)?;
+            boats += recruits.len();
             enrolled.extend(recruits.into_iter().map(|new| (new.plate.name, new.plate.number)));
         }
 
@@ -84,7 +86,6 @@ impl Enrol {
                 path.display()
             )
         };
-        let boats = fleet.roster()?.amended(fleet.trust()).boats.len();
         let text = format!(
             "Enrolled {} in {}; the fleet has {boats}. Give each boat its folder, and set its radio in {}.\n\
              {next_step}",
@@ -96,7 +97,7 @@ impl Enrol {
     }
 
     fn enrol(&self, fleet: &mut Fleet, recruits: &[Recruit]) -> Result<()> {
-        const AGAIN: &str = "the enrolment is not finished; run the same command again";
+        let again = || Unfinished("the enrolment is not finished; run the same command again".into());
         let (root, roster) = (fleet.root_key()?, fleet.roster()?);
         fleet.mend_factory()?;
         let mut folders = self.draft_folders(fleet, &root, recruits)?;
@@ -105,12 +106,12 @@ impl Enrol {
         folders.iter_mut().for_each(DraftFolder::keep);
         let boats = recruits.iter().map(Recruit::member).collect();
         if self.announce || fleet.trust().changes().next().is_some() {
-            announce(fleet, boats, &root).context(AGAIN)?;
+            announce(fleet, boats, &root).with_context(again)?;
         } else {
             let roster = Roster { boats: [roster.boats.clone(), boats].concat() }.sign(&root, fleet.trust());
-            files::replace(&identity::roster_path(&fleet.folder), &roster).context(AGAIN)?;
+            files::replace(&identity::roster_path(&fleet.folder), &roster).with_context(again)?;
         }
-        folders.into_iter().try_for_each(DraftFolder::finish).context(AGAIN)
+        folders.into_iter().try_for_each(DraftFolder::finish).with_context(again)
     }
 
     /// Names the folders of boats that an earlier enrolment put in the fleet, and returns those boats. It removes the

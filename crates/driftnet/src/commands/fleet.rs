@@ -195,10 +195,8 @@ impl Fleet {
     /// The file that it is synced to is also the one that leaves the folder, so no amendment gets out unremembered.
     pub fn amend(&mut self, change: Change, root: &Secret<role::Root>) -> Result<()> {
         self.ledger.insert(change.sign(root, self.trust()).context("boats would refuse this amendment")?);
-        files::replace(
-            &self.folder.join(AMENDMENTS),
-            &BundleWriter::new(Vec::new(), &self.ledger)?.finish()?,
-        )?;
+        let bundle = BundleWriter::new(Vec::new(), &self.ledger)?.finish()?;
+        files::replace(&self.folder.join(AMENDMENTS), &bundle).map_err(files::in_last_step)?;
         let count = format!("{}\n", self.ledger.amendments().len());
         // The amendment is made all the same.
         if let Err(error) = files::replace(&self.folder.join(AMENDED), count.as_bytes()) {

@@ -5,7 +5,7 @@ use std::{fmt, path::PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args};
-use driftnet_node::Ledger;
+use driftnet_node::{Ledger, Unconfirmed};
 use driftnet_release::{
     Chunk, Description, Direct, Index, Manifest, ModelSource, Part, Patch, Release, Verified, Version, pack,
 };
@@ -132,9 +132,12 @@ impl Publish {
 
         let mut bundle = BundleWriter::new(Vec::new(), &ledger)?;
         bundle.delta(&record, packed.chunks.into_iter().map(Ok))?;
-        self.destination.deliver(&bundle.finish()?, &station)?;
+        let delivered = self.destination.deliver(&bundle.finish()?, &station);
+        // One that is synced nowhere is at sea too, and is just what a restart makes shore forget.
+        let is_out = delivered.as_ref().err().is_none_or(|error| error.is::<Unconfirmed>());
+        last.iter().filter(|_| is_out && self.destination.is_station()).for_each(|last| last.note(version));
+        delivered?;
         if self.destination.is_station() {
-            last.iter().for_each(|last| last.note(version));
             carry::tell_of_copies(&station, release);
         }
         format.print(&Published(preview))

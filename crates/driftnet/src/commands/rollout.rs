@@ -2,7 +2,7 @@
 
 use std::{num::ParseFloatError, process::ExitCode, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use driftnet_release::{Score, Version, Watch};
 use driftnet_shore::{FEWEST_CANARIES, FleetView, Order, Picks, Plan, cohort_size};
@@ -10,7 +10,7 @@ use humantime::{format_duration, parse_duration};
 use serde_json::json;
 
 use super::{Format, StationArgs, stage::warn_unless_shared, wait::wait};
-use crate::{control::Client, warn};
+use crate::{Unfinished, control::Client, warn};
 
 /// However short the timeout, a shore that works is given time to confirm the order.
 const TIME_TO_CONFIRM: Duration = Duration::from_secs(10);
@@ -101,7 +101,8 @@ impl Rollout {
             warn_unless_shared(&shore);
         }
         if waits {
-            return wait(&shore, version, timeout, format);
+            return wait(&shore, version, timeout, format)
+                .context(Unfinished("shore has taken the order, but the waiting has failed".into()));
         }
         format.tell(json!({ "version": version, "rollout": fleet.rollout }), text)?;
         Ok(ExitCode::SUCCESS)

@@ -6,10 +6,12 @@ use std::{
     time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use clap::Args;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
+
+use crate::Unfinished;
 
 #[derive(Args, Clone, Copy)]
 pub struct Format {
@@ -40,7 +42,9 @@ impl Format {
 /// Unlike `println!`, this does not mind a reader that has left, as `head` does.
 pub fn say(text: impl Display) -> Result<()> {
     match writeln!(io::stdout(), "{text}") {
-        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => Err(error.into()),
+        Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {
+            Err(error).context(Unfinished("it is done, but the result cannot be printed".into()))
+        }
         _ => Ok(()),
     }
 }

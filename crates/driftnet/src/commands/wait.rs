@@ -85,7 +85,8 @@ fn ending(station: &StationStatus, fleet: &FleetView, version: Version) -> Resul
     let is_known = station.status.releases.iter().any(|release| release.version == version);
     // A live release with this number came after any that a rotation withdrew.
     let is_of_another = |it: &AuditAction| {
-        is_known && matches!(it, AuditAction::Withdrawn { .. } | AuditAction::Ended(Ending::RolledBack))
+        use AuditAction::*;
+        is_known && matches!(it, Published { .. } | Withdrawn { .. } | Ended(Ending::RolledBack))
     };
     let entries = fleet.audit.iter().rev().filter(|entry| entry.version == version);
     let last = entries

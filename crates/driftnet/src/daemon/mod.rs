@@ -60,7 +60,7 @@ use crate::{
     data::Data,
     identity::{self, Nameplate},
     last_config::{self, NoData},
-    notify,
+    last_second, notify,
     probe::{Listener, ProbeKey},
     sockets::Sockets,
     supervisor, timed, web,
@@ -117,6 +117,7 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
     config.position.map(|source| position::start(source, post.clone())).transpose()?;
     if role == Role::Shore {
         notify::start(config)?;
+        last_second::follow(config)?;
     }
     last_config::keep(config, contents.trust.bytes().to_vec())?;
 

@@ -44,7 +44,7 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(1);
 
 const PARTLY_DONE: &str =
-    "the records at the start of the file have taken effect, and the rest of it is refused";
+    "the records at the start of the file have taken effect, and the rest of it is refused; import it again";
 
 /// A request that the protocol loop can believe.
 pub enum VerifiedRequest {
@@ -145,24 +145,34 @@ impl Server {
         }
     }
 
-    /// Each part of the bundle has taken effect before the next is read.
     fn submit(&self, stream: &UnixStream, who: &Who) -> Result<Reply> {
-        let trust = control::ledger_from(self.ask(stream, VerifiedRequest::Amendments)?)?.trust().clone();
-        let mut bundle = BundleReader::new(stream, Some(trust))?;
-        let (mut reply, mut has_begun, mut releases) = (Reply::Done, false, BTreeSet::new());
+        let mut has_begun = false;
+        match self.submit_parts(stream, who, &mut has_begun) {
+            Err(error) if has_begun && !error.is::<Unanswered>() => {
+                Ok(Reply::Unfinished(format!("{PARTLY_DONE}: {error:#}")))
+            }
+            reply => reply,
+        }
+    }
+
+    /// Each part of the bundle has taken effect before the next is read.
+    fn submit_parts(&self, stream: &UnixStream, who: &Who, has_begun: &mut bool) -> Result<Reply> {
+        let known = control::ledger_from(self.ask(stream, VerifiedRequest::Amendments)?)?;
+        let mut bundle = BundleReader::new(stream, Some(known.trust().clone()))?;
+        let (mut reply, mut releases) = (Reply::Done, BTreeSet::new());
         while let Some(part) = bundle.next_part()? {
             let is_records = part.chunks.is_empty();
+            // Every bundle begins with the amendments, which are seldom news.
+            let is_news = is_records && part.records.iter().any(|it| known.record(it.id.into()).is_none());
             releases.extend(
                 part.records.first().filter(|_| !is_records).and_then(|it| Some(it.content.release()?.id())),
             );
-            match self.ask(stream, VerifiedRequest::Submit(part, who.clone())) {
-                Ok(unsynced @ Reply::Unsynced(_)) => reply = unsynced,
-                Ok(_) => {}
-                Err(error) if !has_begun => return Err(error),
-                Err(error) if matches!(reply, Reply::Done) => return Err(error.context(PARTLY_DONE)),
-                Err(error) => return Ok(Reply::Unsynced(format!("{PARTLY_DONE}: {error:#}"))),
+            if let unsynced @ Reply::Unsynced(_) =
+                self.ask(stream, VerifiedRequest::Submit(part, who.clone()))?
+            {
+                reply = unsynced;
             }
-            has_begun |= is_records;
+            *has_begun |= is_news;
         }
         if !bundle.is_export() && !releases.is_empty() {
             self.ensure_taken(stream, &releases)?;

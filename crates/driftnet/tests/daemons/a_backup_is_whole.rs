@@ -252,6 +252,24 @@ fn and_that_place_still_has_the_orders_of_a_volume_that_was_archived() {
 }
 
 #[test]
+fn with_a_release_and_a_stage_that_only_the_second_place_has() {
+    let mut harbour = Harbour::with_boats_away(&["auk"]);
+    harbour.wait_until("its log is written", || harbour.path("shore/data/records.b").exists());
+    harbour.copy("shore/data/records.a", "old");
+    harbour.release(2);
+    harbour.wait_until("the second place has both", || harbour.orders_in("shore/second/records") == 2);
+    harbour.stop("shore", Signal::TERM);
+    ["a", "b"].iter().for_each(|copy| harbour.copy("old", &format!("shore/data/records.{copy}")));
+    assert!(harbour.at_shore("backup copy").contains("at version 2"));
+    fs::remove_dir_all(harbour.path("shore")).unwrap();
+    harbour.ok("restore copy --out shore");
+    harbour.start("shore");
+    let release = &harbour.status("shore")["releases"][0];
+    assert!(release["version"] == 2 && release["staged_percent"] == 100.0, "O9: the backup lacks them");
+    assert_eq!(release["held_bytes"], release["delta_bytes"]);
+}
+
+#[test]
 fn and_none_is_made_of_logs_that_hold_only_zeros() {
     let mut harbour = with_a_release();
     harbour.stop("shore", Signal::TERM);
@@ -367,6 +385,22 @@ fn and_a_shore_that_is_made_without_one_uses_no_number_twice() {
 #[test]
 fn nor_does_one_whose_folders_were_both_put_back_by_hand() {
     publish_again_at_another_shore(|harbour| harbour.copy("old", "shore"));
+}
+
+#[test]
+fn nor_does_one_that_has_lost_a_release_which_it_could_not_sync() {
+    let (mut harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
+    harbour.start_with("shore", disk.driftnet());
+    harbour.start("auk");
+    (2..=3).for_each(|version| harbour.write_model(version));
+    let publish = |model| format!("publish {model} --version 2 --key fleet/release.key {SHORE}");
+    let hangs = ["shore/data/records", "shore/second"].map(|it| disk.fault(Calls::CHANGE, it, Effect::Hang));
+    assert_eq!(harbour.run(&publish("model2")).status.code(), Some(6));
+    harbour.wait_for("auk", "heard_release", 2);
+    ["auk", "shore"].iter().for_each(|station| _ = harbour.stop(station, Signal::KILL));
+    drop(hangs);
+    harbour.start("shore");
+    assert!(!harbour.run(&publish("model3")).status.success(), "O10: the number was used twice");
 }
 
 /// C9. Nothing on any disk tells this from a new fleet, whose shore must be able to publish alone.

@@ -89,6 +89,36 @@ fn nor_while_nothing_is_mounted_on_its_folder() {
     harbour.wait_running("ada", 2);
 }
 
+/// The first time, shore fills the folder underneath, which is then no longer blank.
+#[test]
+fn nor_when_that_happens_for_the_second_time() {
+    let (mut harbour, disk) = (Harbour::new(&["ada"]), FaultyDisk::new());
+    let exchange = |harbour: &Harbour, away, back| {
+        fs::rename(harbour.path(SECOND), harbour.path(away)).unwrap();
+        fs::rename(harbour.path(back), harbour.path(SECOND)).unwrap();
+    };
+    fs::create_dir(harbour.path("underneath")).unwrap();
+    for (version, away, back) in [(2, "card", "underneath"), (3, "underneath", "card")] {
+        harbour.start("shore");
+        harbour.publish(version);
+        kill_once_its_log_has(&mut harbour, version as usize - 1);
+        exchange(&harbour, away, back);
+    }
+    harbour.start_with("shore", disk.driftnet());
+    harbour.publish(4);
+    harbour.at_shore("rollout 4 --stages 100");
+    kill_once_its_log_has(&mut harbour, 4);
+    harbour.start_with("shore", disk.driftnet());
+    let _failing = disk.fault(Calls::CHANGE, LOG, EIO);
+    harbour.at_shore("rollout 4 pause");
+    harbour.stop("shore", Signal::KILL);
+
+    exchange(&harbour, "card", "underneath");
+    harbour.start_all();
+    harbour.wait_until("it acts", || audited(&harbour, "staged") + audited(&harbour, "paused") > 0);
+    assert_eq!(audited(&harbour, "staged"), 0, "O11: it staged in spite of the pause");
+}
+
 #[test]
 fn a_late_second_place_whose_writes_hang_has_still_answered() {
     let disk = FaultyDisk::new();

@@ -131,6 +131,17 @@ fn its_successor_is_not_recalled_by_the_end_of_its_rollout() {
     assert_ne!(code, Some(3), "Z15: a live version is called recalled");
 }
 
+/// Shore logs no withdrawal before it has met a boat.
+#[test]
+fn nor_is_it_complete_by_that_end() {
+    let mut harbour = with_version_2_rolled_out();
+    ["auk", "shore"].iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
+    harbour.start("shore");
+    withdraw(&harbour, 2, "shore");
+    publish_with_the_new_key(&harbour, 2);
+    harbour.refused(&format!("rollout 2 wait {SHORE}"), &["no rollout"]);
+}
+
 fn alerts(harbour: &Harbour) -> String {
     harbour.status("shore")["fleet"]["alerts"].to_string()
 }

@@ -162,6 +162,45 @@ fn a_release_whose_delta_is_not_saved_is_refused() {
     assert_eq!(fail_each_call(&ORDERS[..1], "shore/data/chunks", u32::MAX, true), [1].into());
 }
 
+/// Fails each call that the command and shore make, of any kind and to any file, alone and with all that follow it.
+/// Shore is killed after each, while its disk still fails.
+fn fail_any_call_and_restart(order: &Order) {
+    let disk = FaultyDisk::new();
+    let mut harbour = harbour_on(&disk);
+    fs::remove_file(harbour.path("model2/weights/backbone")).unwrap();
+    for (version, calls) in (2..).zip((1..).flat_map(|nth| [nth..=nth, nth..=u32::MAX])) {
+        prepare(&harbour, order, version);
+        harbour.wait_until("shore has no other use for its disks", || {
+            let status = harbour.status("shore");
+            let newest = release(&status, version);
+            newest.is_null() || newest["built"] == true && newest["spared"] == true
+        });
+        let before = harbour.status("shore");
+        let fault = disk.fault_at(calls.clone(), Calls::ALL, "/shore/", EIO);
+        let line = format!("{} --config shore/driftnet.toml", order.line.replace('V', &version.to_string()));
+        let output = harbour.run_with(disk.driftnet(), &line);
+        let (code, said) = (output.status.code().unwrap(), String::from_utf8_lossy(&output.stderr));
+        let case = format!("`{line}` exited {code} when calls {calls:?} failed: {said}");
+        assert!([0, 1, 6].contains(&code), "{case}");
+        assert_eq!(took_effect(&harbour, order, version, &before), code != 1, "{case}");
+        harbour.stop("shore", Signal::KILL);
+        let has_struck = fault.struck() > 0;
+        drop(fault);
+        harbour.start_with("shore", disk.driftnet());
+        assert!(code == 6 || took_effect(&harbour, order, version, &before) == (code == 0), "{case}");
+        if !has_struck {
+            return assert!(version > 2 * CALLS_IN_A_SAVE);
+        }
+    }
+}
+
+#[test]
+fn any_call_may_fail_and_a_restart_changes_nothing() {
+    thread::scope(|scope| {
+        ORDERS.iter().for_each(|order| _ = scope.spawn(|| fail_any_call_and_restart(order)))
+    });
+}
+
 #[test]
 fn a_kill_never_parts_a_record_from_its_entry() {
     let disk = FaultyDisk::new();

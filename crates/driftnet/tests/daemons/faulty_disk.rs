@@ -37,6 +37,7 @@ impl Calls {
     pub const NAME: Self = Self(16);
     /// All that a read-only disk refuses.
     pub const CHANGE: Self = Self(1 | 2 | 16);
+    pub const ALL: Self = Self(31);
 }
 
 impl BitOr for Calls {

@@ -16,6 +16,7 @@ mod a_replay_diverts_no_frames;
 mod a_stuck_boat_tries_again;
 mod a_thief_cannot_block_recovery;
 mod a_withdrawal_counts_as_a_recall;
+mod an_exit_code_is_true;
 mod an_order_ends_in_one_of_three_ways;
 mod bad_input_loses_nothing;
 mod commands_need_no_data_disk;

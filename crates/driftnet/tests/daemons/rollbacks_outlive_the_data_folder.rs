@@ -6,7 +6,7 @@ use driftnet_store::{Kept, RealDisk, Remembered};
 use rustix::process::Signal;
 
 use crate::{
-    faulty_disk::{Calls, Effect, FaultyDisk},
+    faulty_disk::{Calls, EIO, Effect, FaultyDisk},
     harbour::Harbour,
 };
 
@@ -129,4 +129,17 @@ fn another_fleets_second_place_is_left_alone_with_an_alert() {
     assert_eq!(harbour.events("a", "second_place_failed").len(), 1);
     assert!(harbour.ok("status --config a/driftnet.toml").contains("another fleet"));
     assert_eq!(remembered(&harbour, "a"), remembered(&other, "a"));
+}
+
+#[test]
+fn even_if_one_read_of_its_charter_fails() {
+    let (other, harbour, disk) = (after_a_rollback(), Harbour::new(&["a"]), FaultyDisk::new());
+    harbour.copy(other.path("a/second/.").to_str().unwrap(), "a/second");
+    for nth in 1..=2 {
+        let fault = disk.fault_at(nth..=nth, Calls::READ, "a/second/charter", EIO);
+        harbour.run_with(disk.driftnet(), "recover --config a/driftnet.toml");
+        assert_eq!(fault.struck(), 1);
+        let charter = |harbour: &Harbour| fs::read(harbour.path("a/second/charter")).unwrap();
+        assert!(charter(&harbour) == charter(&other), "O12: it was taken over");
+    }
 }

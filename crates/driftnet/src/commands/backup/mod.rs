@@ -21,7 +21,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use driftnet_node::Ledger;
 use driftnet_release::{BoatId, Part, role};
-use driftnet_store::{Done, Job, Kept, RECORDS, RealDisk, Remembered, Scrub};
+use driftnet_store::{Done, Job, RECORDS, RealDisk, Remembered, Scrub};
 use serde_json::json;
 
 use super::{
@@ -149,8 +149,7 @@ fn verify(copy: &Path, remembered: Remembered) -> Result<Data> {
     );
     identity::check(&copy.join(config::IDENTITY), BoatId::SHORE, &contents.trust)?;
     // Some may have been only in the second place.
-    let kept = contents.records.iter().filter(|record| Kept::of(record).is_some());
-    carry_out(&data, Job::SaveRecords(kept.cloned().collect()))?;
+    carry_out(&data, Job::SaveRecords(contents.records.clone()))?;
     for release in contents.built.iter().filter(|release| !contents.is_rolled_back(release)) {
         carry_out(&data, Job::Verify(release.clone()))
             .with_context(|| format!("the model of version {} is damaged", release.version))?;

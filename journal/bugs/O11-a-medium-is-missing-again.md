@@ -1,0 +1,15 @@
+# O11: a medium that is missing for the second time undoes a pause
+
+**Seen.** By an independent check of [Z1's fix](Z1-a-missing-medium-counts-as-empty.md), on real daemons. Shore had once started with nothing mounted on `second/`. Later, only the medium synced a pause, and shore again started without it. It staged the version to 100%.
+
+**Cause.** The first time, shore filled the folder underneath, which was then no longer blank.
+
+**Fix.** Shore notes in `data/last-second` when the place in use was given its charter, and looks again every second. A place with another time counts as blank.
+
+**Test.** `a_late_second_place_undoes_no_order::nor_when_that_happens_for_the_second_time`.
+
+**Cost.** A thread and a file at shore. A rollout needs `resume` after the place was exchanged while shore was down, or copied without its times.
+
+**What is left.** A data folder that has taken no write since the medium came back still names the folder underneath.
+
+**Not chosen.** To pause whenever the place lacks an entry of the data folder's: so does one that is read-only, or was a moment behind at a crash.
