@@ -83,6 +83,10 @@ impl Disk for Impatient {
         self.disk.read(file, range)
     }
 
+    fn evict(&self, file: &Path) {
+        self.disk.evict(file);
+    }
+
     fn write(&self, file: &Path, offset: u64, bytes: &Bytes) -> io::Result<()> {
         let (file, bytes) = (file.to_owned(), bytes.clone());
         self.change(move |disk| disk.write(&file, offset, &bytes))

@@ -54,6 +54,8 @@ pub trait Disk: Send + Sync {
     fn drop_cached(&self, _file: &Path) -> io::Result<()> {
         Ok(())
     }
+    /// The same for a file that was synced long ago, so it waits for no write. Pages that a process has mapped stay.
+    fn evict(&self, _file: &Path) {}
 
     /// A new, empty file. It is an error if the name is taken.
     fn create(&self, file: &Path) -> io::Result<()>;
@@ -196,6 +198,12 @@ impl Disk for RealDisk {
             let _ = fadvise(&file, 0, None, Advice::DontNeed);
             Ok(())
         })
+    }
+
+    fn evict(&self, file: &Path) {
+        if let Ok(file) = open_to_read(&self.root.join(file)) {
+            let _ = fadvise(&file, 0, None, Advice::DontNeed);
+        }
     }
 
     fn create(&self, file: &Path) -> io::Result<()> {

@@ -9,7 +9,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_release::{Chunk, Direct, Math, ModelFile, ModelSource, Verified, block_range};
+use driftnet_release::{BitSet, Chunk, Direct, Math, ModelFile, ModelSource, Verified, block_range};
 
 use crate::{Disk, Kind, RealDisk};
 
@@ -55,6 +55,13 @@ impl ModelFiles {
         files: Vec<ModelFile>,
     ) -> Self {
         Self { disk, math, folder, files }
+    }
+
+    /// Sees to it that these blocks are next read from the disk itself.
+    pub(crate) fn evict(&self, blocks: &BitSet) {
+        let spans = blocks.iter().flat_map(|number| spans(&self.files, block_range(number, self.size())));
+        let files: BTreeSet<_> = spans.map(|(file, _)| &file.path).collect();
+        files.into_iter().for_each(|file| self.disk.evict(&self.folder.join(file)));
     }
 
     /// Writes over one block, and syncs it.

@@ -1,4 +1,6 @@
 //! Reads what nothing else reads, so that corruption is found before the bytes are needed.
+//!
+//! It reads the disk itself. The page cache could go on giving sound bytes until the next boot.
 
 use driftnet_release::Part;
 
@@ -12,6 +14,7 @@ impl Store {
     pub(crate) fn scrub(&self, scrub: &Scrub) -> Result<Repairs, JobError> {
         match scrub {
             Scrub::Chunks(release, Part::Delta, chunks) => {
+                chunks.iter().for_each(|number| self.disk.evict(&chunk_file(release, Part::Delta, number)));
                 let gaps = self.drop_unusable_chunks(release, chunks);
                 if gaps.is_empty() {
                     Ok(Repairs::default())
@@ -19,7 +22,14 @@ impl Store {
                     Err(JobError::Lacks(Lacks::Delta(gaps)))
                 }
             }
-            Scrub::Chunks(release, _, blocks) => Ok(self.verify_blocks(release, blocks)?.1),
+            Scrub::Chunks(release, _, blocks) => {
+                self.disk.evict(&chunk_file(release, Part::Index, 0));
+                let (index, repairs) = self.open_version(release)?;
+                let files = self.files(release, &index);
+                files.evict(blocks);
+                blocks.iter().try_for_each(|number| self.block(&index, &files, number).map(drop))?;
+                Ok(repairs)
+            }
             Scrub::Records => {
                 let records = self.records().scrub(&self.drafts);
                 records.and(repair_charter(&*self.disk, &self.drafts, &self.charter))?;
@@ -33,6 +43,7 @@ impl Store {
     }
 
     fn scrub_parity(&self) -> Result<(), JobError> {
+        [FACTORY_INDEX, FACTORY_PARITY].iter().for_each(|file| self.disk.evict(file.as_ref()));
         let factory = self.model(&self.factory)?;
         // The parity is of no use without the index, which says what is corrupt.
         let index = self.index_or_rescan(&self.factory)?;

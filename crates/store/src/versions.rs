@@ -6,7 +6,7 @@
 use std::{io, path::Path};
 
 use bytes::Bytes;
-use driftnet_release::{BitSet, Chunk, Hash, Index, ModelSource, Part, Release, Verified};
+use driftnet_release::{Chunk, Hash, Index, ModelSource, Part, Release, Verified};
 
 use crate::{
     Contents, Done, Entry, Job, JobError, Lacks, ModelFiles, Repairs, Store,
@@ -83,7 +83,7 @@ impl Store {
     /// The shape is looked at last, so that nothing can be added to the folder during the long reading.
     pub(crate) fn verify(&self, release: &Release) -> Result<Repairs, JobError> {
         let (index, before) = match twice(|| self.index(release)) {
-            Ok(_) => self.verify_blocks(release, &release.layout(Part::Model).all())?,
+            Ok(_) => self.verify_blocks(release)?,
             // Making the index again reads the whole version, and a revert has no time to do that twice.
             Err(error) => (self.rescan(release).ok_or(error)?, Repairs::default()),
         };
@@ -91,14 +91,10 @@ impl Store {
         Ok(Repairs { unsigned, ..before })
     }
 
-    pub(crate) fn verify_blocks(
-        &self,
-        release: &Release,
-        blocks: &BitSet,
-    ) -> Result<(Index, Repairs), JobError> {
+    fn verify_blocks(&self, release: &Release) -> Result<(Index, Repairs), JobError> {
         let (index, repairs) = self.open_version(release)?;
         let files = self.files(release, &index);
-        blocks.iter().try_for_each(|number| self.block(&index, &files, number).map(drop))?;
+        index.numbered().try_for_each(|(number, _)| self.block(&index, &files, number).map(drop))?;
         Ok((index, repairs))
     }
 

@@ -94,6 +94,10 @@ impl<P: Fn() -> io::Result<()> + Send + Sync> Disk for Watched<P> {
         self.note((self.pace)().and_then(|()| self.disk.read(file, range)))
     }
 
+    fn evict(&self, file: &Path) {
+        self.disk.evict(file);
+    }
+
     fn write(&self, file: &Path, offset: u64, bytes: &Bytes) -> io::Result<()> {
         (self.pace)().and_then(|()| self.disk.write(file, offset, bytes))
     }
