@@ -5,6 +5,7 @@ mod shore_alone;
 use std::{collections::BTreeSet, path::Path};
 
 use bytes::Bytes;
+use driftnet_release::{Report, Waiting};
 use driftnet_shore::*;
 use driftnet_store::{AUDIT, Disk, Kind, RECORDS};
 use shore_alone::{
@@ -121,4 +122,30 @@ fn a_lost_shores_entries_undo_no_restore_however_far_ahead_they_are() {
     shore.restart_with(notes_of_restore(&shore.notes(), 0, 7).0);
     shore.restart_with(lost);
     assert!(shore.view().restored && shore.view().rollout.unwrap().paused);
+}
+
+/// How many entries an hour adds while the disk takes no write, if one boat says by turns that it is well, and this.
+fn entries_on_a_dead_disk(trouble: impl Fn(&mut Report)) -> usize {
+    let mut shore = ShoreAlone::new();
+    shore.hear(1..=BOATS, |_| {});
+    shore.order(Order::Begin(NEW, Plan { stages: vec![0.5, 100.0], gate: true, ..Plan::default() }));
+    shore.wait(2);
+    let canary = shore.cohorts[0].1.first().unwrap().0;
+    shore.disk.set_read_only(true);
+    let before = shore.view().audit.len();
+    for _ in 0..300 {
+        shore.hear([canary], &trouble);
+        shore.hear([canary], |_| {});
+    }
+    shore.view().audit.len() - before
+}
+
+/// None can be archived, so all stay in memory, and in the second place.
+#[test]
+fn a_wavering_boat_piles_up_few_entries_on_a_disk_that_takes_no_writes() {
+    let entries = [
+        entries_on_a_dead_disk(|report| report.state.waiting = Some(Waiting::Stopped)),
+        entries_on_a_dead_disk(|report| report.health.watched_s = 0),
+    ];
+    assert!(entries.iter().all(|&entries| entries < 100), "{entries:?}");
 }

@@ -12,6 +12,11 @@ use driftnet_node::{Node, Outputs, Ticket, Time, Urgency};
 
 /// How long to wait after the disk has refused a volume.
 const ARCHIVE_AGAIN: Duration = seconds(60);
+/// The least time between two entries about one thing, so that a wavering boat cannot fill the disk.
+pub(crate) const REST: Duration = seconds(5);
+/// The same once so many have piled up in memory, since the disk takes none.
+const LONG_REST: Duration = seconds(600);
+const PILE: u32 = 50;
 /// More entries than a second place can be ahead of the data folder.
 const ROOM_FOR_UNREAD: u64 = 1_000_000;
 
@@ -27,6 +32,8 @@ pub(crate) struct AuditWriter {
     /// The entries that are on their way to a file.
     archiving: Option<Vec<Bytes>>,
     archive_at: Time,
+    /// How many entries in a row were made while the log took no writes.
+    unsaved: u32,
     /// The second place may hold later entries than `audit`, and the next one must come after them.
     must_leave_room: bool,
     /// Since when the rollout may have been paused or replaced by one of those.
@@ -126,6 +133,11 @@ impl AuditWriter {
 }
 
 impl Shore {
+    /// How long an entry that can wait must, after the last of its kind.
+    pub(crate) fn audit_rest(&self) -> Duration {
+        if self.writer.unsaved >= PILE && self.node.cannot_save().is_some() { LONG_REST } else { REST }
+    }
+
     /// Adds an entry to the audit log. With a ticket it is an order, in the name of the caller, who is answered.
     pub(crate) fn audit(&mut self, version: Version, action: AuditAction, ticket: Option<Ticket>) {
         let urgency = match (ticket, &action) {
@@ -133,6 +145,7 @@ impl Shore {
             (Some(_), AuditAction::Paused) => Urgency::Urgent,
             (Some(_), _) => Urgency::Refusable,
         };
+        self.writer.unsaved = self.node.cannot_save().map_or(0, |_| self.writer.unsaved + 1);
         let who = ticket.and_then(|ticket| self.callers.get(&ticket).cloned());
         let entry = Entry { who, ..self.writer.next_entry(self.now, version, action) };
         self.node.save_order(Noted { record: None, note: Some(entry.to_note()) }, urgency, ticket);

@@ -43,8 +43,8 @@ pub struct Shore {
     pub(crate) signed: Option<(Stage, Time)>,
     pub(crate) look_at: Time,
     pub(crate) started: Time,
-    /// When a standing trouble may next be written down.
-    pub(crate) standing_at: Time,
+    /// When a standing trouble was last written down.
+    pub(crate) standing_at: Option<Time>,
     /// The version on trial while no station is known to have it, and since when.
     pub(crate) lacking: Option<(Version, Time)>,
     /// The audit log tells what the rotation that began this one withdrew.
@@ -85,7 +85,7 @@ impl Shore {
             signed: None,
             look_at: now,
             started: now,
-            standing_at: now,
+            standing_at: None,
             lacking: None,
             withdrawals_logged: Epoch::FIRST,
         };

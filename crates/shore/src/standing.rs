@@ -1,16 +1,10 @@
 //! Troubles that only the audit log remembers. They outlast a restart, and are written again in each new volume, since
 //! shore keeps only the newest two in mind.
 
-use std::time::Duration;
-
-use driftnet_base::seconds;
 use driftnet_release::{BoatId, Stage, Version, Waiting};
 use serde::{Deserialize, Serialize};
 
 use crate::{Alert, AuditAction, Author, Shore, audit::Audit};
-
-/// The least time between two lists of such boats, so that a wavering one cannot fill the disk.
-const REST: Duration = seconds(5);
 
 /// The boats that last said that they had found no fallback.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -50,8 +44,8 @@ impl Shore {
         let alerts = self.alerts(self.now).into_iter().filter(stands);
         let alerts = alerts.map(AuditAction::Alerted).filter(|it| !audit.is_in_newest_volume(it));
         let due: Vec<_> = alerts.chain(is_due.then_some(boats)).collect();
-        if !due.is_empty() && self.now >= self.standing_at {
-            self.standing_at = self.now + REST;
+        if !due.is_empty() && self.standing_at.is_none_or(|at| self.now - at >= self.audit_rest()) {
+            self.standing_at = Some(self.now);
             let version = ledger.releases()[0].version;
             due.into_iter().for_each(|action| self.audit(version, action, None));
         }

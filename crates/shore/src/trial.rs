@@ -2,20 +2,18 @@
 
 use std::time::Duration;
 
-use driftnet_base::{Rng, Time, seconds};
+use driftnet_base::{Rng, Time};
 use driftnet_node::Ledger;
 use driftnet_release::{BoatId, Release, Roster, Stage, Stamp, State};
 
 use crate::{
     AuditAction, Circumstances, Doubt, Evidence, Finding, Judge, Membership, Observation, ReportTable,
     Restarting, Verdict, Widening,
+    audit_writer::REST,
     poll::{ASKED, Poll},
     silence::Silence,
     verdict::{FLOODED, Since},
 };
-
-/// The least time between two entries, so that a wavering verdict cannot fill the disk.
-const REST: Duration = seconds(5);
 
 pub(crate) struct Trial {
     pub stage: Stage,
@@ -42,6 +40,8 @@ pub(crate) struct Sight<'a> {
     pub widening: Widening,
     /// It is the widest stage of the newest staged version.
     pub is_on_trial: bool,
+    /// The least time before an entry, unless that is the first of some trouble.
+    pub rest: Duration,
 }
 
 impl Trial {
@@ -111,7 +111,7 @@ impl Trial {
         mut observations: Vec<Observation>,
         sight: Sight,
     ) -> Option<AuditAction> {
-        let Sight { now, reports, stamp, widening, is_on_trial } = sight;
+        let Sight { now, reports, stamp, widening, is_on_trial, rest } = sight;
         let Stage { version, percent, watch, .. } = self.stage;
         for earlier in &self.outside {
             let has_switched = |it: &&mut Observation| it.boat == earlier.boat && it.runs(version);
@@ -131,13 +131,13 @@ impl Trial {
         } else {
             (self.poll, self.outside) = (None, Vec::new());
         }
-        self.is_news(now, &finding, is_on_trial).then(|| {
+        self.is_news(now, &finding, is_on_trial, rest).then(|| {
             (self.logged, self.resumed) = (Some((news, now)), None);
             AuditAction::Judged { percent, finding: Box::new(finding) }
         })
     }
 
-    fn is_news(&mut self, now: Time, finding: &Finding, is_on_trial: bool) -> bool {
+    fn is_news(&mut self, now: Time, finding: &Finding, is_on_trial: bool, rest: Duration) -> bool {
         let news = (finding.verdict, finding.alert);
         if let Some(heard) = &mut self.resumed {
             let Evidence { staged, others, .. } = finding.evidence;
@@ -149,7 +149,8 @@ impl Trial {
         // Only the log can tell a shore that restarts of a recall that is pending under a wider stage.
         let is_urgent = news.0 == Verdict::Sick || !is_on_trial && news.0.looks_sick() && self.was_on_trial;
         self.was_on_trial = is_on_trial;
-        matters && self.logged.is_none_or(|(logged, at)| news != logged && (is_urgent || now - at >= REST))
+        let rest = |logged| if is_trouble(news) && !is_trouble(logged) { REST } else { rest };
+        matters && self.logged.is_none_or(|(it, at)| news != it && (is_urgent || now - at >= rest(it)))
     }
 
     /// The verdict to act on: the present one, once it is in the log.

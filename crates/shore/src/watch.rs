@@ -72,7 +72,8 @@ impl Shore {
         let rollout = self.writer.audit.rollout.as_ref().filter(|_| is_on_trial);
         let widening = rollout.map_or(Widening::Manual, |it| it.widening(stage, roster.boats.len()));
         let (version, stamp) = (release.version, self.missing_lists.stamp());
-        let sight = Sight { now: self.now, reports: &self.reports, stamp, widening, is_on_trial };
+        let rest = self.audit_rest();
+        let sight = Sight { now: self.now, reports: &self.reports, stamp, widening, is_on_trial, rest };
         if let Some(action) = trial.look(self.node.rng(), observations, sight) {
             self.audit(version, action, None);
         }
