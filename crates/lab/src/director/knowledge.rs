@@ -8,6 +8,7 @@ use std::{
 use driftnet_release::Charter;
 use driftnet_shore::{AuditAction, Doubt, Verdict};
 
+use super::blame::Blame;
 use crate::{
     history::{Happening, Life, Memory},
     scenario::{Chart, FACTORY, Rot, SHORE, Station, Version},
@@ -41,10 +42,7 @@ pub(crate) struct State {
     pub snapshot: Option<BTreeSet<Version>>,
     /// The versions whose manifests it has lost to corruption. Such a model is only bytes.
     pub orphans: BTreeSet<Version>,
-    /// The versions that it may have given up because the lab made its detector fail them.
-    pub condemned: BTreeSet<Version>,
-    /// Whether the lab has ever made its detector fail sound versions.
-    is_unfair: bool,
+    pub blame: Blame,
     /// The newest version there was when the lab last corrupted its records.
     corrupted_up_to: Version,
     /// Whether it may have met no station since it last started. Until it has, it does not move forward.
@@ -95,6 +93,7 @@ impl Knowledge {
             self.forget(at, station);
         }
         let state = &mut self.stations[station];
+        state.blame.note(event, state.last_ran());
         match *event {
             Happening::Publish { version, base, .. } => {
                 state.holds.insert(version);
@@ -127,10 +126,6 @@ impl Knowledge {
                 state.corrupt.remove(&version);
             }
             Happening::Stopped => state.running = None,
-            Happening::Detector { misbehaviour } => state.is_unfair |= misbehaviour.fails_sound_versions(),
-            Happening::LoadFailed { version } if state.is_unfair && version > state.last_ran() => {
-                _ = state.condemned.insert(version)
-            }
             Happening::Refused { version } => _ = state.holds.remove(&version),
             Happening::Snapshot => state.snapshot = Some(state.corrupt.clone()),
             Happening::Restore { .. } => state.corrupt = state.snapshot.clone().unwrap_or_default(),
@@ -215,18 +210,8 @@ impl Knowledge {
     fn forget(&mut self, at: Micros, station: Station) {
         self.lose_rollbacks(station, |_| true);
         let state = &mut self.stations[station];
-        let State { life, corrupt, snapshot, corrupted_up_to, condemned, is_unfair, .. } =
-            std::mem::take(state);
-        *state = State {
-            life,
-            corrupt,
-            snapshot,
-            corrupted_up_to,
-            condemned,
-            is_unfair,
-            forgot_at: at,
-            ..State::default()
-        };
+        let State { life, corrupt, snapshot, corrupted_up_to, blame, .. } = std::mem::take(state);
+        *state = State { life, corrupt, snapshot, corrupted_up_to, blame, forgot_at: at, ..State::default() };
         if station == SHORE {
             (self.rollout, self.confirming) = (None, false);
         }

@@ -1,6 +1,7 @@
 //! Plays a scenario on a [`Fleet`], the same way for the simulator and the rig: fires its events, keeps the
 //! history, and decides when the run is over.
 
+mod blame;
 mod company;
 mod disks;
 mod events;

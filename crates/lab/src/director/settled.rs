@@ -113,7 +113,7 @@ fn is_settled(
     let live = knowledge.releases.keys().rev().copied().filter(is_live);
     let newest = live.clone().next().filter(|newest| island.holds.contains(newest));
     let mut newer =
-        live.take_while(|&version| version > running).filter(|version| !state.condemned.contains(version));
+        live.take_while(|&version| version > running).filter(|version| !state.blame.lies_on(*version));
 
     let mut stages =
         island.stages.iter().filter(|(version, _)| is_live(version) && knowledge.is_recent(**version));
