@@ -6,7 +6,9 @@
 
 - **No sound model is left.** Its bytes must come by air. There may be no station in range, and 30 s at 2 Mbps carry under 8 MB.
 - **The disk cannot read one in 30 s.** Corruption can come at any time, and nothing can be known of a byte that has not been read since. So to load sooner is to load what may be corrupt.
-- **The detector will load none.** Driftnet has only its commands.
+- **The detector will load none.** Driftnet has only its commands. So it is with one that loads only `current`, on a disk that will not move that.
 
-**Tests.** Expected to fail: `it_reverts_in_time_with_no_sound_model_left`, `a_boat_reverts_in_time_on_a_disk_that_cannot_read_a_model_in_that_time` and `a_boat_reverts_in_time_with_a_detector_that_loads_nothing`.
+If the last-known-good fails to load in a revert, the boat falls further, and tries it again afterwards. A second try first could use up the 30 s (`one_failed_activate_in_a_revert_costs_no_further_step_back`, expected to fail).
+
+**Tests.** Expected to fail: `it_reverts_in_time_with_no_sound_model_left`, `a_boat_reverts_in_time_on_a_disk_that_cannot_read_a_model_in_that_time`, `a_boat_reverts_in_time_on_a_read_only_disk_with_a_detector_that_loads_only_current` and `a_boat_reverts_in_time_with_a_detector_that_loads_nothing`.
 What holds: `a_rolled_back_model_is_off_in_time_though_no_sound_one_is_left` and `a_rolled_back_model_is_off_in_time_though_no_other_can_be_loaded`.

@@ -365,3 +365,20 @@ fn a_recall_alerts_below_the_version_on_trial() {
     assert_eq!(shore.order(stage(third.release.version, 3.0)), Some(Ok(())));
     assert_eq!(shore.view().alerts, []);
 }
+
+/// L4. The thief runs a shore of their own, which comes to lead.
+#[test]
+#[should_panic(expected = "the thief held up a recall")]
+fn a_thief_of_the_rollout_key_holds_up_no_recall() {
+    let [mut thief, mut shore] = two_with_one_rollout();
+    let canaries = shore.cohorts[0].1.clone();
+    for _ in 0..20 {
+        let mut shores = [thief, shore];
+        run_together(&mut shores, 30);
+        [thief, shore] = shores;
+        shore.hear(1..=BOATS, |report| {
+            report.health.fell_at_s = canaries.contains(&report.boat).then_some(60)
+        });
+    }
+    assert!(shore.is_rolled_back(), "the thief held up a recall");
+}

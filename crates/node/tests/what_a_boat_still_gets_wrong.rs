@@ -5,9 +5,9 @@ mod bench;
 
 use std::time::Duration;
 
-use aboard::{Aboard, obeys};
+use aboard::{Aboard, CORRUPT, obeys};
 use bench::{Bench, FLEET};
-use driftnet_node::wire::*;
+use driftnet_node::{Answer, Hook, wire::*};
 use driftnet_release::{BoatId, Report, Score, Version};
 
 /// What the detector has 30 s after a rollback, when nothing on the disk can make the only other version whole.
@@ -29,6 +29,54 @@ fn a_rolled_back_model_is_off_in_time_though_no_sound_one_is_left() {
 #[should_panic(expected = "no revert in 30 s")]
 fn it_reverts_in_time_with_no_sound_model_left() {
     assert!(with_no_sound_model() == Some(1), "no revert in 30 s");
+}
+
+/// K2. The 30 s leave no time for a second try, and nothing says that one would do better.
+#[test]
+#[should_panic(expected = "it fell past its last-known-good")]
+fn one_failed_activate_in_a_revert_costs_no_further_step_back() {
+    let (mut boat, mut has_failed) = (Aboard::on(3), false);
+    boat.roll_back(3);
+    boat.pass(120, |hook, _| Some(Answer::of(!hook.loads() || std::mem::replace(&mut has_failed, true))));
+    assert_eq!(boat.has, Some(2));
+    assert!(!boat.loads().contains(&1), "it fell past its last-known-good");
+}
+
+/// The boat, once its detector has opened a version 2 that was corrupted after its last verification.
+fn corrupted_as_it_is_opened() -> Aboard {
+    let mut boat = Aboard::on(1);
+    boat.deliver(2);
+    let slow_to_open = |hook, _| (hook != Hook::Activate).then_some(Answer::Passed);
+    boat.pass_until(slow_to_open, |boat| boat.is_calling(Hook::Activate, 2));
+    boat.corrupt(2);
+    boat.restart_detector();
+    boat.bench.answer(true);
+    boat
+}
+
+#[test]
+fn a_model_that_is_corrupted_as_it_is_opened_is_repaired_and_loaded_again_by_the_next_scrub() {
+    assert!(corrupted_as_it_is_opened().pass_until(obeys, |boat| boat.has == Some(2)) <= 90);
+}
+
+/// L5.
+#[test]
+#[should_panic(expected = "the detector has corrupt bytes")]
+fn a_model_that_is_corrupted_as_it_is_opened_is_never_loaded() {
+    assert!(corrupted_as_it_is_opened().has != Some(CORRUPT), "the detector has corrupt bytes");
+}
+
+/// L6. The detector comes back just as a `check` of five minutes begins.
+#[test]
+#[should_panic(expected = "it went without a model")]
+fn a_long_check_does_not_keep_a_boat_from_its_fallback() {
+    let mut boat = Aboard { has: None, ..Aboard::on(2).restart() };
+    let is_down = |hook: Hook, _| (hook != Hook::Check).then_some(Answer::of(!hook.loads()));
+    boat.pass(30, is_down);
+    boat.deliver(3);
+    boat.pass_until(is_down, |boat| boat.is_calling(Hook::Check, 3));
+    boat.pass(130, |hook, _| (hook != Hook::Check).then_some(Answer::Passed));
+    assert!(boat.has == Some(2), "it went without a model");
 }
 
 /// The last report of the next 40 s, in which shore is in range and the detector gives this score.

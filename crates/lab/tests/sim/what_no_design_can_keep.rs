@@ -98,6 +98,21 @@ fn with_a_detector_that_loads_nothing() -> u32 {
     after_a_revert(SMALL, "{ at = '9m', do = 'detector', boats = 'all', misbehaviour = 'refuses' },")
 }
 
+fn on_a_read_only_disk_with_no_activate_folder() -> u32 {
+    let faults = "{ at = '9m', do = 'detector', boats = 'all', misbehaviour = 'only-current' },
+        { at = '9m', do = 'read-only', boats = 'all' },";
+    after_a_revert(SMALL, faults)
+}
+
+/// K2.
+#[test]
+#[should_panic(expected = "no revert in 30 s")]
+fn a_boat_reverts_in_time_on_a_read_only_disk_with_a_detector_that_loads_only_current() {
+    let has = on_a_read_only_disk_with_no_activate_folder();
+    assert_ne!(has, 2);
+    assert!(has == 1, "no revert in 30 s");
+}
+
 #[test]
 fn a_rolled_back_model_is_off_in_time_though_no_other_can_be_loaded() {
     assert_eq!([on_a_slow_disk(), with_a_detector_that_loads_nothing()], [STOPPED; 2]);

@@ -1,0 +1,111 @@
+//! Known issues: a good release and a sick one can give shore the very same reports, so it is wrong about one of them.
+//! Each expected failure has a twin that passes on those reports. See journal/bugs/L3-the-same-evidence.md.
+
+mod shore_alone;
+
+use driftnet_release::*;
+use driftnet_shore::*;
+use shore_alone::*;
+
+fn well(_: &mut Report) {}
+
+fn rolling_out(stages: &[f64]) -> ShoreAlone {
+    let mut shore = ShoreAlone::new();
+    shore.hear(1..=BOATS, well);
+    shore.order(Order::Begin(NEW, Plan { stages: stages.into(), gate: false, ..Plan::default() }));
+    shore.wait(2);
+    shore
+}
+
+/// For 20 minutes every boat reports, and those that pass the test say that they fell so long after they switched.
+fn is_recalled(mut shore: ShoreAlone, fell_at_s: u32, has_fallen: impl Fn(BoatId) -> bool) -> bool {
+    for _ in 0..10 {
+        shore.hear(1..=BOATS, |report| {
+            if report.state.running == Some(NEW) && has_fallen(report.boat) {
+                (report.health.fell_at_s, report.health.score) = (Some(fell_at_s), Some(Score::new(0.5)));
+            }
+        });
+        shore.wait(114);
+    }
+    shore.is_rolled_back()
+}
+
+fn when_five_canaries_of_nine_fall() -> bool {
+    let shore = rolling_out(&[4.5, 25.0, 100.0]);
+    let five: Vec<_> = shore.cohorts[0].1.iter().copied().take(5).collect();
+    is_recalled(shore, 60, |boat| five.contains(&boat))
+}
+
+fn when_all_three_canaries_fall_after_the_rollout() -> bool {
+    let mut shore = rolling_out(&[1.5, 25.0, 100.0]);
+    (0..3).for_each(|_| shore.hear(1..=BOATS, well));
+    let canaries = shore.cohorts[0].1.clone();
+    assert_eq!((shore.percent(), canaries.len()), (100.0, 3));
+    is_recalled(shore, 900, |boat| canaries.contains(&boat))
+}
+
+fn when_all_fall_in_the_only_soak() -> bool {
+    is_recalled(rolling_out(&[100.0]), 60, |_| true)
+}
+
+#[test]
+fn a_release_that_sickens_those_boats_is_recalled() {
+    assert!(when_five_canaries_of_nine_fall());
+    assert!(when_all_three_canaries_fall_after_the_rollout());
+    assert!(when_all_fall_in_the_only_soak());
+}
+
+#[test]
+#[should_panic(expected = "a good release was recalled")]
+fn liars_that_are_well_until_they_are_staged_recall_nothing() {
+    assert!(!when_five_canaries_of_nine_fall(), "a good release was recalled");
+}
+
+#[test]
+#[should_panic(expected = "a good release was recalled")]
+fn nor_does_a_squall_over_the_only_three_canaries() {
+    assert!(!when_all_three_canaries_fall_after_the_rollout(), "a good release was recalled");
+}
+
+#[test]
+#[should_panic(expected = "a good release was recalled")]
+fn nor_a_storm_in_the_soak_of_a_release_that_went_straight_to_every_boat() {
+    assert!(!when_all_fall_in_the_only_soak(), "a good release was recalled");
+}
+
+/// Two of the canaries, and none that is added, are on it.
+fn when_a_small_island_falls() -> bool {
+    let shore = rolling_out(&[4.5, 25.0, 100.0]);
+    let two: Vec<_> = shore.cohorts[0].1.iter().copied().take(2).collect();
+    is_recalled(shore, 60, |boat| two.contains(&boat))
+}
+
+fn when_the_canaries_fall_silent() -> bool {
+    let mut shore = rolling_out(&[4.5, 25.0, 100.0]);
+    for _ in 0..30 {
+        let staged = shore.cohorts.last().unwrap().1.clone();
+        shore.reports.retain(|boat, _| !staged.contains(boat));
+        shore.hear((1..=BOATS).filter(|&boat| !staged.contains(&BoatId(boat))), well);
+        shore.wait(114);
+    }
+    assert!(shore.is_rolled_back() || shore.view().trial.unwrap().finding.unwrap().alert);
+    assert!(shore.percent() < 25.0);
+    shore.is_rolled_back()
+}
+
+#[test]
+fn two_liars_or_an_outage_recall_nothing() {
+    assert!(!when_a_small_island_falls() && !when_the_canaries_fall_silent());
+}
+
+#[test]
+#[should_panic(expected = "a sick release was not recalled")]
+fn a_release_that_sickens_only_two_boats_is_recalled() {
+    assert!(when_a_small_island_falls(), "a sick release was not recalled");
+}
+
+#[test]
+#[should_panic(expected = "a sick release was not recalled")]
+fn so_is_one_that_silences_its_boats() {
+    assert!(when_the_canaries_fall_silent(), "a sick release was not recalled");
+}
