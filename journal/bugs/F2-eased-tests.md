@@ -15,14 +15,16 @@
 | `818729b` | `a-slow-answer-wastes-every-turn`, with pulls fifteen times as slow | Passes. Two later settings stand for the one that went |
 | `fab5e60` | `a_boat_joins_on_two_beacons_that_agree_and_not_on_an_altered_one` | Passes |
 | `fab5e60` | `a_boat_that_the_schedule_sends_nothing_asks_its_neighbours_in_the_end` | Passes. It now asks by a plea, for the floor |
+| `5d5977a` | "Settled" skipped any version that failed under a detector that had ever misbehaved | It skips only what [the rule of blame](A8-blamed-for-the-computer.md) gives up (`director/blame.rs`). The 390 stories of under 40 boats with such a detector among the seeds 1000000 to 1001499 all settle |
 
 ## Cannot come back
 
 - `a_version_that_activate_alters_is_given_up` (`c386363`) blames a version for damage that a disk can do as well, which [A8](A8-blamed-for-the-computer.md) forbids. `a_version_that_its_activate_alters_returns_ever_more_seldom_and_is_never_given_up` bounds the loop that it guarded against.
 - The old forms for the cached estimate and the duty cycle (`c9cc047`), and for pull's greedy check under `tdma`, fail because the fleet does as well with the switch off. That is no fault of the system.
+- To wait for a rollback that every station lost (`bb6be47`). The lab drops one only if neither place took a write from its hearing to the daemon's end, on every station that heard it. That is [A1](A1-old-disk.md) and [K1](K1-shore-loses-both-places.md), which have their tests.
 - Captured boats' frames in the measure of the cap (`8027088`, `3d6512c`). Nothing can make a captured radio keep a cap. What it draws from honest boats is counted.
 
 ## Not yet back
 
 - The swarm's exceptions (`91eea40`, `5fda6ca`, `9a52c2c`, `3c10954`, `5d6d555`): see [F3](F3-excuses.md).
-- What "settled" skips (`5d5977a`, `bb6be47`), and four allowances of the outside check (`bfcef4e`, `03e2747`, `ae76b02`, `8d44326`).
+- Four allowances of the outside check (`bfcef4e`, `03e2747`, `ae76b02`, `8d44326`).
