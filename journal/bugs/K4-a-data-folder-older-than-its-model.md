@@ -9,4 +9,6 @@ That is a proof for a detector that has restarted. One that has kept running sti
 or learn which it is: a note in the second place may be missing or stale, since no swap waits for it, and `health` names no version. It would be leaving on a model that may be rolled back, which is
 [R1](R1-a-version-that-the-disk-never-knew.md), and worse than a step back. So it loads what it can verify. This part is a choice between promises 2 and 4, and no other was tried.
 
-**Tests.** Expected to fail: `a_boat_whose_data_folder_is_older_than_its_model_does_not_step_back`. What holds: `a_boat_whose_data_folder_is_older_than_its_model_fetches_that_again`.
+The same goes for a corrupt model whose delta is corrupt too, or cleared away: the sound bytes are nowhere on the boat.
+
+**Tests.** Expected to fail: `a_boat_whose_data_folder_is_older_than_its_model_does_not_step_back` and the next. What holds: `a_boat_whose_data_folder_is_older_than_its_model_fetches_that_again`.

@@ -38,6 +38,7 @@ class Locksmith(Operator):
         # A roll call comes before a rotation of the root.
         self.amendments += "root" in roles
         if "rollout" in roles:
+            self.fleet.record.add("sea", "new_rollout_key", amendment=self.amendments)
             shutil.copy(self.fleet.folder / self.keys["rollout"], self.fleet.folder / "shore/identity")
             with self.shore.busy:
                 self.shore.kill("new key")

@@ -57,6 +57,27 @@ class LastResort(unittest.TestCase):
         self.flags(f"0 start; 1 activated 2; 8 called 3 check; 9 answered 3 check; {rest}", [])
 
 
+class FirstLoad(unittest.TestCase):
+    """The disk never knew version 3."""
+
+    STARTED = "0 start; 1 activated 2; 9 kill; 10 start"
+    flags = LastResort.flags
+
+    def test_a_newer_rollback_may_bring_stop_once_the_load_has_failed_or_is_late(self):
+        self.flags(f"{self.STARTED}; 11 heard_rollback 3; 12 called 2; 13 load_failed 2; 14 halted 3", [])
+        self.flags(f"{self.STARTED}; 11 heard_rollback 3; 31 halted 3", [])
+        self.flags(f"{self.STARTED}; 11 heard_rollback 3; 25 halted 3", [25])
+
+    def test_so_may_a_rotation(self):
+        self.flags(f"{self.STARTED}; 11 heard_amendment; 31 halted 0", [])
+        self.flags(f"{self.STARTED}; 11 heard_rollback 3; 31 halted 0", [31])
+
+    def test_but_not_an_older_rollback_nor_after_a_command_has_succeeded(self):
+        self.flags("0 start; 1 activated 4; 9 kill; 10 start; 11 heard_rollback 3; 31 halted 3", [31])
+        self.flags(f"{self.STARTED}; 11 heard_rollback 3; 12 activated 2; 31 halted 3", [31])
+        self.flags(f"{self.STARTED}; 11 heard_rollback 3; 31 halted 3; 32 halted 3", [32])
+
+
 class WholeModel(unittest.TestCase):
     WRECKED = "0 start; 1 activated 3; 2 wreck; 10 heard_rollback 3; 11 halted 3"
 
@@ -70,6 +91,9 @@ class WholeModel(unittest.TestCase):
         self.flags(f"{self.WRECKED}; 20 current", [])
         self.flags("0 start; 1 activated 3; 20 current; 30 built 1; 30.009 current", [20, 30.009])
 
+    def test_that_has_loaded_no_sound_model_since(self):
+        self.flags(f"{self.WRECKED}; 15 activated 4; 20 current", [20])
+
     def test_and_after_the_repair_only_until_the_swap(self):
         repaired = f"{self.WRECKED}; 30 built 1"
         self.flags(f"{repaired}; 30.009 current", [])
@@ -81,6 +105,7 @@ class WholeModel(unittest.TestCase):
 def told(story, **more):
     """A whole record. Each line is a boat's unless `more`, by its time, says otherwise."""
     lines = parse(f"0 work; {story}")
+    lines[0]["deltas"] = 12
     lines = [{"station": "boat", "model": f"m{it['version']}", "file": "weights", **it} for it in lines]
     lines = [{**it, **more.get(f"at{it['t']:.0f}", {})} for it in lines]
     models = [
@@ -107,12 +132,32 @@ class ThirtySeconds(unittest.TestCase):
         self.flags(f"{self.ROLLED_BACK}; 20 kill; 90 start; 95 pause; 200 resume; 214 current 3", [])
 
 
+class Stopped(unittest.TestCase):
+    STOPPED = "0 start; 1 answered 3; 10 heard_rollback 3; 11 kill; 12 start; 13 halted 3"
+
+    def flags(self, story, times):
+        self.assertEqual(flagged(boats.a_stopped_boat_has_a_model_within_the_30_seconds, told(story)), times)
+
+    def test_stop_does_not_end_a_revert(self):
+        self.flags(f"{self.STOPPED}; 40 current; 42 current", [42])
+        self.flags(f"{self.STOPPED}; 39 answered 2; 42 current", [])
+
+    def test_a_wrecked_boat_has_its_30_seconds_from_the_repair(self):
+        self.flags(f"2 wreck; {self.STOPPED}; 90 current; 90 built 1; 119 current; 121 current", [121])
+
+
 class Corruption(unittest.TestCase):
     CORRUPT = "0 start; 1 activated 2; 2 activated 3; 9 kill; 10 rot 3; 11 start"
 
     def test_it_excuses_a_step_back_only_until_the_repair(self):
         story = told(f"{self.CORRUPT}; 12 called 2; 20 built 3; 21 activated 3; 510 called 2")
         self.assertEqual(flagged(boats.a_boat_never_goes_below_its_last_known_good, story), [510])
+
+    def test_and_not_at_all_if_the_disk_can_repair_it(self):
+        check, held = boats.a_boat_never_goes_below_its_last_known_good, "1 heard_release 3; 2 delivered 3"
+        story = f"{held}; {self.CORRUPT}; 12 called 2"
+        self.assertEqual(flagged(check, told(story)), [12])
+        self.assertEqual(flagged(check, told(f"{story}; 8 rot 3", at8={"file": "3-x.delta.0"})), [])
 
     def test_a_corrupt_model_stays_current_for_30_seconds_at_most(self):
         corrupt = {"model": "corrupt", "folder": "3-x"}
@@ -157,6 +202,14 @@ class SoundCommands(unittest.TestCase):
         for why, times in [("stages only widen", []), ("the disk does not answer", [50])]:
             narrow = {**wide, "percent": 40, "asked": 49, "answer": why, "ok": False}
             story = told("1 start; 40 answer; 50 answer", at40=wide, at50=narrow)
+            self.assertEqual(flagged(shore.a_sound_command_is_carried_out_in_time, story), times)
+
+    def test_a_new_key_may_be_refused_only_by_a_boat_that_has_not_heard_of_it(self):
+        rotation = {"station": "sea", "amendment": 2}
+        refusal = {"command": "rollback", "asked": 49, "answer": "has missed a rotation", "ok": False}
+        for heard, times in [(1, []), (2, [50])]:
+            story = "1 start; 30 new_rollout_key; 40 heard_amendment; 50 answer"
+            story = told(story, at30=rotation, at40={"number": heard}, at50=refusal)
             self.assertEqual(flagged(shore.a_sound_command_is_carried_out_in_time, story), times)
 
 

@@ -41,6 +41,9 @@ SHORE_FAULTS = {
     "hung_disk": 2,
     "hurt_second": 2,
 }
+# With `--starts`, these join them.
+BOAT_START_FAULTS = {"swap_under_the_detector": 8, "start_with_hung": 4, "typo": 4, "spoil_the_fallback": 6}
+SHORE_START_FAULTS = {"start_with_hung": 4}
 DETECTOR_FAULTS = [
     *(("activate", mode) for mode in ("fail", "hang", "crash", "slow", "late")),
     *(("check", mode) for mode in ("fail", "hang", "slow")),
@@ -262,8 +265,43 @@ class Faults:
                 for place in places:
                     place.thaw()
 
-    def start_with_hung(self, station, places):
+    def start_with_hung(self, station, places=None):
         self.hung_disk(station, places, restart=True)
+
+    def swap_under_the_detector(self, boat):
+        """Its data folder is put back, and the detector keeps a model that this may never have known."""
+        images, taken = self.dice.choice([*boat.snapshots, ({boat.data: boat.data.blank}, 0)])
+
+        def swap():
+            self.unmount(boat, boat.data)
+            boat.data.replace(images[boat.data])
+            self.world.note("disk", at=boat.name, taken=taken, how="old")
+            boat.data.mount()
+            boat.data.make_room()
+
+        with self.cut_off([boat.name] if self.dice.random() < 0.3 else []):
+            with self.misbehaving(boat, "activate", self.dice.choice(["fail", "hang", "slow", "late"])):
+                self.kill(boat, swap)
+                self.tempt(boat, "doomed")
+                self.nap(5, 40)
+
+    def typo(self, boat):
+        sound = boat.read("driftnet.toml")
+        slips = [f"{sound}\n[disc]\ndeltas = 3", f'data = "dat"\n{sound}', f'identity = "id"\n{sound}', ""]
+        with self.span("typo", boat):
+            boat.write("driftnet.toml", self.dice.choice(slips))
+            self.tempt(boat, "doomed")
+            self.dice.choice([self.kill, self.power_cut, self.ambush])(boat)
+            self.nap(5, 30)
+            boat.write("driftnet.toml", sound)
+
+    def spoil_the_fallback(self, boat):
+        current = os.path.realpath(f"{boat.data.folder}/current/w.bin")
+        for model in glob.glob(f"{boat.data.folder}/versions/*[0-9a-f]/w.bin"):
+            if model != current and self.dice.random() < 0.7:
+                self.scribble(boat, boat.data, [model])
+        self.tempt(boat, "doomed")
+        self.dice.choice([self.ambush, lambda _: self.nap(5, 10)])(boat)
 
     def corrupt(self, station):
         data, pattern = station.data.folder, self.dice.choice(CORRUPTIBLE)
@@ -310,13 +348,28 @@ class Faults:
             with self.cut_off(island):
                 self.nap(5, 15 if island == ["shore"] else 40)
 
+    def blackouts(self):
+        """Every station that no other fault has loses its power at the same moment."""
+        while self.world.faulty:
+            self.nap(50, 110)
+            free = [it for it in self.world.stations if self.world.faulty and it.busy.acquire(blocking=False)]
+            for thread in [self.world.thread(self.power_cut, station) for station in free]:
+                thread.join()
+            for station in free:
+                station.busy.release()
+
     def hurt_detectors(self):
         while self.world.faulty:
             boat, (hook, mode) = self.dice.choice(self.world.boats), self.dice.choice(DETECTOR_FAULTS)
-            with self.span("detector", boat, hook=hook, mode=mode):
-                boat.write(f"fault-{hook}", mode)
+            with self.misbehaving(boat, hook, mode):
                 self.nap(5, 35)
-                Path(boat.folder, f"fault-{hook}").unlink(missing_ok=True)
+
+    @contextmanager
+    def misbehaving(self, boat, hook, mode):
+        with self.span("detector", boat, hook=hook, mode=mode):
+            boat.write(f"fault-{hook}", mode)
+            yield
+            Path(boat.folder, f"fault-{hook}").unlink(missing_ok=True)
 
     def webhook_outages(self):
         while self.world.faulty:

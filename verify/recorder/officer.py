@@ -2,6 +2,8 @@
 
 from time import sleep
 
+from record import number
+
 
 class Officer:
     def __init__(self, world, clients, pipeline):
@@ -25,6 +27,8 @@ class Officer:
         sleep(1)
         if trouble == "replaced":
             acts = {self.greet_another_shore: 1} if station is self.shore else {lambda: None: 1}
+        elif trouble == "doomed":
+            acts = {lambda: self.doom(station): 1, lambda: None: 1}
         elif station is self.shore:
             acts = {lambda: self.roll_back(way="shore"): 5, self.pause: 2, self.promote: 3}
         else:
@@ -34,6 +38,11 @@ class Officer:
                 lambda: self.carry(station): 5,
             }
         self.dice.choices(list(acts), list(acts.values()))[0]()
+
+    def doom(self, boat):
+        """Rolls back what its detector has, which its daemon may not know."""
+        if (version := number((boat.read("loads") or "none -").split()[-2]) or 1) > 1:
+            self.clients.run(self.shore, "rollback", version)
 
     def greet_another_shore(self):
         """Asks a shore with an old disk what it cannot know yet, and in the end resumes its rollout."""

@@ -29,6 +29,7 @@ class Pipeline:
         return f"{self.world.folder}/{name}{next(self.world.names)}"
 
     def publish(self, sick=False):
+        advice = []
         for _ in range(20):
             self.newest = version = self.newest + 1
             model = self.world.model(
@@ -43,6 +44,7 @@ class Pipeline:
                 self.world.keys["release"],
                 "--label",
                 f"run-{version}",
+                *advice,
             ]
             self.sick |= {version} if sick else set()
             bundle = self.dice.random() < 0.2 and self.file("bundle")
@@ -52,6 +54,8 @@ class Pipeline:
             if answer["rc"] == 0:
                 self.published.append(version)
                 return version
+            advice = re.findall(r"publish again with `(--base) (\d+)`", answer["err"])
+            advice = advice[0] if advice else []
             if answer["rc"] < 0 and (base := re.search(r"to build version (\d+)", answer["err"])):
                 self.clients.run(
                     self.shore, "rollback", base[1]

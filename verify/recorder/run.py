@@ -20,7 +20,7 @@ from checks import violations
 from clients import Clients
 from disks import sh
 from doctor import doctor
-from faults import BOAT_FAULTS, SHORE_FAULTS, Faults
+from faults import BOAT_FAULTS, BOAT_START_FAULTS, SHORE_FAULTS, SHORE_START_FAULTS, Faults
 from officer import Officer
 from pipeline import Pipeline
 from world import World
@@ -28,7 +28,7 @@ from world import World
 NAMESPACES = ["unshare", "--mount", "--net"]
 
 
-def play(world, seconds, without):
+def play(world, seconds, without, starts):
     clients = Clients(world)
     pipeline = Pipeline(world, clients)
     officer = Officer(world, clients, pipeline)
@@ -42,9 +42,12 @@ def play(world, seconds, without):
     threads = [world.thread(pipeline.run, faults.terminate), *officer.go_on_duty()]
     if "all" not in without:
         some = lambda weights: {name: weight for name, weight in weights.items() if name not in without}
-        threads += [world.thread(faults.hurt, world.boats, some(BOAT_FAULTS), (0, 4)) for _ in range(4)]
-        threads += [world.thread(faults.hurt, [world.shore], some(SHORE_FAULTS), (6, 20))]
+        at_sea = some(BOAT_FAULTS | (BOAT_START_FAULTS if starts else {}))
+        ashore = some(SHORE_FAULTS | (SHORE_START_FAULTS if starts else {}))
+        threads += [world.thread(faults.hurt, world.boats, at_sea, (0, 4)) for _ in range(4)]
+        threads += [world.thread(faults.hurt, [world.shore], ashore, (6, 20))]
         threads += map(world.thread, [faults.hurt_detectors, faults.partitions, faults.webhook_outages])
+        threads += [world.thread(faults.blackouts)] if starts else []
     end = now() + seconds
     while now() < end and not world.failure:
         sleep(0.5)
@@ -61,7 +64,7 @@ def record(options):
     with tempfile.TemporaryDirectory(ignore_cleanup_errors=True) as folder:
         world = World(str(options.binary.resolve()), folder, options.seed, options.radio, options.deltas)
         try:
-            play(world, options.seconds, options.without.split(","))
+            play(world, options.seconds, options.without.split(","), options.starts)
             world.over = True
             events = world.collect()
         finally:
@@ -125,6 +128,7 @@ def parse():
         default="",
         help="faults to leave out, such as old_disk,blank_disk; `all` makes a control run",
     )
+    add("--starts", action="store_true", help="add faults that aim at a daemon's start, and at its fallbacks")
     add("--show", type=int, default=3, help="examples to print for each check")
     add("--out", type=Path, help="where to save the record; default: a temporary file")
     add("--doctor", action="store_true", help="falsify the record once for each check, and see that it fails")

@@ -77,5 +77,27 @@ class OldCorruption(unittest.TestCase):
         self.assertEqual(self.excuses(is_repaired=True), [False, False])
 
 
+class FirstLoad(unittest.TestCase):
+    """A boat starts, and stops its detector for a version that it never had."""
+
+    def breaches(self, after, is_rolled_back=True, has_loaded=False):
+        forgery = Forgery(SAMPLE)
+        boat, end = forgery.boat["at"], forgery.end
+        if is_rolled_back:
+            forgery.again(forgery.shore, end + 1, args=["rollback", "999"])
+        forgery.add("start", end + 2, at=boat)
+        if has_loaded:
+            forgery.add("log", end + 3, at=boat, line={"event": "activated", "version": forgery.good})
+        forgery.add("call", end + 2 + after, at=boat, pid="1", hook="stop", phase="began", version=999)
+        check = running.the_detector_is_stopped_only_for_a_bad_model_and_commands_take_turns
+        return breaches(check, forgery.events)
+
+    def test_it_may_if_that_is_rolled_back_and_its_first_load_is_late(self):
+        self.assertEqual(self.breaches(after=20), 0)
+        self.assertEqual(self.breaches(after=10), 1)
+        self.assertEqual(self.breaches(after=20, is_rolled_back=False), 1)
+        self.assertEqual(self.breaches(after=20, has_loaded=True), 1)
+
+
 if __name__ == "__main__":
     unittest.main()

@@ -24,9 +24,9 @@ fn broken(story: &str) -> Vec<u8> {
             } else {
                 (&"", version)
             };
-        let spares = *what == "data";
+        let (spares, stations) = (*what == "data", Vec::from_iter(what.split('+')));
         text += &format!(
-            r#"{{"t":{t},"boat":"{boat}","event":"{event}","version":{version},"hash":"h{hash}","via":"shore","reason":"","what":"{what}","misbehaviour":"{what}","versions":[3],"stations":["{what}"],"loss":0.85,"spares_second":{spares}}}"#
+            r#"{{"t":{t},"boat":"{boat}","event":"{event}","version":{version},"hash":"h{hash}","via":"shore","reason":"","what":"{what}","misbehaviour":"{what}","versions":[3],"stations":{stations:?},"loss":0.85,"spares_second":{spares}}}"#
         );
     }
     checker::check(&history::read(&text).unwrap()).iter().map(|violation| violation.promise).collect()
@@ -140,6 +140,7 @@ fn it_is_not_alone_beside_a_station_that_knows() {
         ("30 a restore; 30 a in_range nobody", &[2]),
         ("25 b kill; 30 a restore; 30 a in_range b", &[2]),
         ("30 a restore; 30 a in_range b", &NONE),
+        ("30 a restore; 30 a in_range b+shore", &[2]),
         ("20 a restore; 20 a in_range nobody", &NONE),
         ("20 a restore; 20 a in_range shore; 21 a in_range nobody", &NONE),
         ("15 shore pause; 20 a restore; 20 a in_range shore", &NONE),

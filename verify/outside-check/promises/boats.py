@@ -12,6 +12,8 @@ REMOVAL_LIMIT = 5
 SWAP_LIMIT = 5
 # "If its start hangs, after 20 s", and the command needs a moment to begin.
 START_LIMIT = 20 + 2
+# Until its first load, "`stop` comes when the load fails, or after 20 to 26 s". A boat's clock runs on in a pause.
+FIRST_LOAD_LIMIT = 20
 # The runbook's terms for trying a version again. A boat's clock and its log may differ by a moment.
 DOWN_WITHIN = 60 + 1
 BACK_FOR = 10 - 1
@@ -133,11 +135,32 @@ def slow_reverts(story, lines, since):
 
 def wrecks(lines):
     """Each line, and whether all of the boat's fallbacks may be beyond repair from its own disk."""
-    wrecked = False
-    for line in lines:
+    doomed, good, wrecked = {line["version"] for line in lines if sees_rollback(line)}, [], False
+    for line, corrupt in zip(lines, corruptions(lines)):
         repaired = line["what"] in ("built", "activated") and line["version"] == 1
         wrecked = line["what"] == "wreck" or wrecked and not repaired
-        yield line, wrecked
+        if line["what"] == "activated":
+            good = sorted({*good, line["version"]} - {1})[-KEPT:]
+        yield line, wrecked and not set(good) - doomed - corrupt.keys()
+
+
+@promise
+def a_stopped_boat_has_a_model_within_the_30_seconds(story, lines):
+    """Counted from the rollback, if the detector had that version then. Only the time without a sound model is left out."""
+    heard, loaded, since, seconds = {}, None, None, own_time(lines)
+    for line, wrecked in wrecks(lines):
+        if sees_rollback(line):
+            heard.setdefault(line["version"], line["t"])
+        elif is_hook(line, "answered", "activate") and line["ok"]:
+            loaded, since = line["version"], None
+        elif line["what"] == "restore":
+            loaded, since = None, None
+        elif line["what"] == "halted":
+            since = since or heard.get(loaded, line["t"])
+        if since and wrecked:
+            since = line["t"]
+        elif since and line["what"] == "current" and seconds(since, line["t"]) > REVERT_LIMIT:
+            yield line, "its detector is still stopped"
 
 
 def swaps_under_way(lines):
@@ -177,8 +200,8 @@ def the_detector_is_stopped_only_as_a_last_resort(story, lines):
     been given is a reason: `current` can move as soon as `check` has passed. Until its first load, a fallback waits for the
     records to agree, so a rollback or corruption that it has just found may bring `stop` too."""
     banned, offered, damaged, first = set(), set(), set(), False
-    for (line, wrecked), (_, up_since), over in zip(
-        wrecks(lines), uptimes(lines), reverts_that_are_over(lines)
+    for (line, wrecked), (_, up_since), over, suspects in zip(
+        wrecks(lines), uptimes(lines), reverts_that_are_over(lines), overdue_suspects(lines)
     ):
         if sees_rollback(line):
             banned.add(line["version"])
@@ -187,7 +210,7 @@ def the_detector_is_stopped_only_as_a_last_resort(story, lines):
         elif is_offer(line):
             offered.add(line["version"])
             damaged.discard(line["version"])
-        elif line["what"] == "halted":
+        elif line["what"] == "halted" and line["version"] not in suspects:
             cut_short = first and line["t"] <= up_since + START_LIMIT and line["version"] not in over
             if line["version"] not in offered:
                 yield line, "the detector never had its version"
@@ -196,6 +219,28 @@ def the_detector_is_stopped_only_as_a_last_resort(story, lines):
             ):
                 yield line, "its version is not rolled back, or it has a fallback"
         first = line["what"] == "start" or first and line["what"] not in ("called", "activated")
+
+
+def overdue_suspects(lines):
+    """For each line, the versions for which `stop` may be run though this disk never gave them to the detector. The
+    disk may be old, so from a start until a command succeeds those are the rolled-back ones that are newer than the
+    last-known-good, and 0 for whatever a rotation has withdrawn. But only once the first load has failed or is late."""
+    banned, good, rotated, started, failed = {}, {1}, None, None, False
+    for line in lines:
+        if line["what"] == "start":
+            banned, rotated, started, failed = {}, None, True, False
+        elif sees_rollback(line):
+            banned.setdefault(line["version"], line["t"])
+        elif line["what"] == "heard_amendment":
+            rotated = rotated or line["t"]
+        elif line["what"] == "activated":
+            good.add(line["version"])
+        failed |= is_hook(line, "load_failed", "activate")
+        known = {it: t for it, t in banned.items() if it > max(good - banned.keys())}
+        known |= {0: rotated} if rotated else {}
+        is_due = failed or line["t"] >= min(known.values(), default=math.inf) + FIRST_LOAD_LIMIT - 1
+        yield known.keys() if started and is_due else ()
+        started = started and line["what"] not in ("activated", "halted")
 
 
 def is_offer(line):
@@ -235,13 +280,26 @@ def unlogged_rollbacks(story, lines, at):
     return {version for version in said if story.called_for_rollback(version, lines[at]["t"])}
 
 
+def beyond_the_disk(story, lines):
+    """For each line, the corrupt models that the boat cannot make again from the factory version and its own deltas."""
+    whole, wrecked = set(), False
+    for (line, in_use), corrupt in zip(story.deltas_in_use(lines), corruptions(lines)):
+        wrecked |= line["what"] == "wreck"
+        if line["what"] == "delivered":
+            whole.add(line["version"])
+        elif line["what"] == "rot" and line["file"] != "weights":
+            whole.discard(line["version"])
+        whole &= in_use
+        yield {it for it in corrupt if wrecked or not {it, *story.ingredients(it)} - {1} <= whole}
+
+
 @promise
 def a_boat_never_goes_below_its_last_known_good(story, lines):
-    """Whether it restarts, reverts, recovers or moves on. Only a rollback excuses it, or a model that is corrupt and
-    not yet repaired. If a chunk was corrupted too, the repair may come by air, and after the step back has begun."""
+    """Whether it restarts, reverts, recovers or moves on. Only a rollback excuses it, or a corrupt model whose repair
+    must come by air. If a chunk was corrupted too, that may end after the step back has begun."""
     good, banned, lacks_a_chunk, awaited = [], set(), False, set()
-    for at, (line, corrupt) in enumerate(zip(lines, corruptions(lines))):
-        awaited |= corrupt.keys() if lacks_a_chunk else set()
+    for at, (line, corrupt) in enumerate(zip(lines, beyond_the_disk(story, lines))):
+        awaited |= corrupt if lacks_a_chunk else set()
         if sees_rollback(line):
             banned.add(line["version"])
         elif line["what"] == "rot":
@@ -251,7 +309,7 @@ def a_boat_never_goes_below_its_last_known_good(story, lines):
             good = sorted({*good, line["version"]} - banned)[-KEPT:]
         elif is_hook(line, "called", "activate") or line["what"] == "recovered":
             unlogged = unlogged_rollbacks(story, lines, at) if line["what"] == "recovered" else set()
-            floor = max(set(good) - banned - unlogged - corrupt.keys() - awaited, default=1)
+            floor = max(set(good) - banned - unlogged - corrupt - awaited, default=1)
             if story.versions.get(line["model"], floor) < floor:
                 yield line, f"version {floor} loaded here and is not rolled back"
 

@@ -43,8 +43,23 @@ def a_sound_command_is_carried_out_in_time(story, lines):
             # A kill is noted just after it has struck.
             was_up = story.was_up(line["station"], line["asked"] - START_LIMIT, line["t"] + 1)
             has_reason = any(it in line["answer"] and line["command"] in them for it, them in REASONS.items())
-            if was_up and not has_reason and not would_narrow(line, lines):
+            if (
+                was_up
+                and not has_reason
+                and not would_narrow(line, lines)
+                and not lacks_the_key(story, line, lines)
+            ):
                 yield line, "it was refused, by a station that was running"
+
+
+def lacks_the_key(story, rollback, lines):
+    """A boat cannot take a rollout key before it has heard the rotation that brings it in. It must say so."""
+    rotations = (
+        it["amendment"] for it in only(story.of("sea"), "new_rollout_key") if it["t"] < rollback["t"]
+    )
+    heard = (it["number"] for it in only(lines, "heard_amendment") if it["t"] < rollback["asked"])
+    is_refused_for_that = rollback["command"] == "rollback" and "missed a rotation" in rollback["answer"]
+    return is_refused_for_that and max(heard, default=0) < max(rotations, default=0)
 
 
 def would_narrow(stage, lines):

@@ -121,16 +121,36 @@ def every_boot_finds_a_model(r):
         yield c.rc == 0 and loaded, text, r.is_empty(c.at, c.t) and excuses.NO_MODEL
 
 
+def has_no_first_load(r, boat, stop):
+    """Its disk may be old. So until a command has succeeded after a start, the detector may have a newer version that is
+    rolled back, or whatever a rotation withdrew, which is called 0. It is stopped once that load has failed or is late."""
+    started = max(start.t for start in r.all("start", boat) if start.t < stop.t)
+    since = [c for c in r.all("call", boat) if started < c.t < stop.t]
+    answered = [e.t for e in r.logged(boat, "activated") if started < e.t < stop.t]
+    answered += [c.t for c in since if (c.hook, c.phase) == ("stop", "ok")]
+    failed = any(started < e.t < stop.t + SLACK for e in r.logged(boat, "load_failed"))
+    tried = [c.version for c in since if c.hook.startswith("activate")]
+    if stop.version:
+        is_suspect = r.forbidden[stop.version] < stop.t and stop.version > min(tried, default=1)
+    else:
+        is_suspect = r.amendments(stop.t) > 0
+    return is_suspect and not answered and (failed or stop.t > started + 20 - SLACK)
+
+
 @check(40, 55)
 def the_detector_is_stopped_only_for_a_bad_model_and_commands_take_turns(r):
     for boat in r.boats:
         calls = [c for c in r.all("call", boat) if c.phase == "began"]
         for c in calls:
             if c.hook == "stop":
+                offered = any(x.version == c.version and x.hook != "stop" and x.t < c.t for x in calls)
                 cause = (
-                    r.forbidden[c.version] < c.t if c.version else r.faults(boat, UNWRITABLE, c.t - 25, c.t)
+                    r.forbidden[c.version] < c.t and offered
+                    if c.version
+                    else r.faults(boat, UNWRITABLE, c.t - 25, c.t)
                 )
                 cause = cause or r.may_be_corrupt(boat, c.version, c.t) or r.is_empty(boat, c.t)
+                cause = cause or has_no_first_load(r, boat, c)
                 yield bool(cause), f"{boat}'s detector was stopped at {r.when(c.t)} for version {c.version}"
         for load in r.all("load", boat):
             later = [c for c in calls if load.began < c.t < load.t and c.pid != load.pid]

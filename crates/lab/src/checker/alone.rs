@@ -15,8 +15,8 @@ const REVERT_ASKS_FOR: f64 = 8.0;
 /// A station that loses more than this share of its frames may not be heard from in that time.
 const WORST_LOSS: f64 = 0.5;
 
-/// For a boat that runs `version` at this line. Either a station in its range did not know of the rollback either, and
-/// may have agreed with it. Or it has waited its time, and none that knew was there to be asked all along.
+/// For a boat that runs `version` at this line. No station that knew of the rollback was there to be asked all along.
+/// And it has waited its time, or met one that did not know either, which may have agreed with it.
 pub(crate) fn was_alone(log: &Log, line: usize, version: Version, fleet: &BTreeMap<&str, Log>) -> bool {
     let now = log.entries[line];
     let since_start =
@@ -37,8 +37,9 @@ pub(crate) fn was_alone(log: &Log, line: usize, version: Version, fleet: &BTreeM
     // A history that does not say who was in range leaves it open for every station.
     let mut met = others().filter(|(name, _)| ranges.is_empty() || ranges.iter().any(|it| is_in(it, name)));
     let mut near = others().filter(|(name, _)| !ranges.is_empty() && ranges.iter().all(|it| is_in(it, name)));
-    met.any(|(_, other)| span.was_ever_on(other) && !span.knew(other, version))
-        || has_waited && !(span.could_talk(log) && near.any(|(_, other)| span.could_talk(other)))
+    let could_ask =
+        span.could_talk(log) && near.any(|(_, other)| span.could_talk(other) && span.knew(other, version));
+    !could_ask && (has_waited || met.any(|(_, other)| span.was_ever_on(other) && !span.knew(other, version)))
 }
 
 struct Span {

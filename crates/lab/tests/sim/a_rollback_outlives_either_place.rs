@@ -1,7 +1,7 @@
 //! A boat that has heard a rollback keeps it, whichever of its two places is lost, old or read-only. If both are, any
 //! station in range tells it again before it loads. Only a boat that is alone as well cannot know.
 
-use driftnet_lab::{history::Happening, sim};
+use driftnet_lab::{history::Happening, scenario::Scenario, sim};
 
 use crate::simulated::{RADIOS, event, release, scenario};
 
@@ -94,4 +94,24 @@ fn both_places_lost_on_a_boat_that_is_alone() {
 #[should_panic(expected = "it ran the rolled-back version again")]
 fn both_places_read_only_on_a_boat_that_is_alone() {
     play(&restarted_after_a_read_only_spell(BOTH), true);
+}
+
+/// A known issue: journal/bugs/Z16-a-neighbour-that-knows-no-better.md.
+#[test]
+#[should_panic(expected = "again before it had asked any station")]
+fn both_places_lost_beside_a_boat_that_knows_no_better() {
+    let both = "boats = ['boat1', 'boat2']";
+    let events = [
+        release("at = '0s'", 2, ""),
+        event("at = '2m'", "snapshot", both),
+        event("at = '130s'", "rollback", "version = 2"),
+        event("at = '3m'", "restore", both),
+    ];
+    let text = format!("[radio]\nkind = 'links'\nloss_burst = '2s'\n{}", events.concat());
+    // About one start in seven falls in a fade of the link to shore.
+    for seed in 1..=100 {
+        let scenario = Scenario { seed, ..crate::common::scenario(&[[0.7, 0.0], [1.4, 0.0]], &text) };
+        let report = sim::run(&scenario, sim::Options::default()).unwrap().report;
+        assert!(report.violations.is_empty(), "{:?}", report.violations);
+    }
 }

@@ -156,3 +156,18 @@ fn a_boat_whose_data_folder_is_older_than_its_model_fetches_that_again() {
 fn a_boat_whose_data_folder_is_older_than_its_model_does_not_step_back() {
     assert!(!after_an_old_data_folder().contains(&1), "it stepped back with no rollback");
 }
+
+/// K4.
+#[test]
+#[should_panic(expected = "it stepped back with no rollback")]
+fn nor_does_one_whose_model_and_delta_are_both_corrupt() {
+    let history = play(
+        "model = '100kB'",
+        "{ at = '4m', do = 'cut', boats = 'all' },
+        { at = '4m', do = 'rot', boats = 'all', what = 'chunks' },
+        { at = '4m', do = 'rot', boats = 'all', what = 'running' },
+        { at = '15m', do = 'heal' }",
+    );
+    assert_eq!([has_at(&history, 239.0), has_at(&history, f64::MAX)], [2, 2]);
+    assert!(has_at(&history, 899.0) != 1, "it stepped back with no rollback");
+}
