@@ -273,6 +273,30 @@ fn a_revert_goes_no_further_back_than_a_fallback_that_the_disk_can_repair() {
     assert_eq!(boat.loads(), [2], "it fell past a version that its disk could repair");
 }
 
+/// A known issue: journal/bugs/Z17-a-repair-whose-base-is-corrupt.md.
+#[test]
+#[should_panic(expected = "it fell past a version that its disk could repair")]
+fn even_if_its_base_is_corrupt_too() {
+    let mut boat = Aboard::on(4);
+    boat.corrupt(2);
+    boat.corrupt(3);
+    boat.roll_back(4);
+    boat.pass(100, obeys);
+    assert_eq!(boat.has, Some(3));
+    assert_eq!(boat.loads(), [3], "it fell past a version that its disk could repair");
+}
+
+/// The same known issue.
+#[test]
+#[should_panic(expected = "it fell past a version that its disk could repair")]
+fn nor_does_a_corrupt_base_step_a_boat_back_with_no_rollback() {
+    let mut boat = Aboard::on(3);
+    boat.corrupt(2);
+    boat.corrupt(3);
+    boat.pass(1000, obeys);
+    assert_eq!(boat.loads(), [3], "it fell past a version that its disk could repair");
+}
+
 #[test]
 fn but_it_does_not_wait_for_one_that_needs_blocks_or_a_disk_that_hangs() {
     for writes_hang in [false, true] {

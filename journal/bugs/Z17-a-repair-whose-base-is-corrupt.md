@@ -1,0 +1,9 @@
+# Z17: a boat steps back if the base of its corrupt model is corrupt too
+
+**Seen.** In the outside check's run 6012, and then by hand on real daemons. Versions 2 and 3 were corrupt, and the disk had both deltas. The boat loaded 2, and then 3. It does so whether it ran 3, or
+reverts to it. With the factory version corrupt too, it loaded 1, 2 and 3. The return is a move forward, so a boat that has restarted alone stays on the older one.
+
+**Cause.** The rest of [A14](A14-corruption-steps-back.md). The build of 3 fails, and its base is sent to be verified. Until that ends no build can begin, so 3 is marked as needing help from neighbours.
+The mark stays when the base proves corrupt and is repaired.
+
+**Tests.** Expected to fail, in `a_forbidden_model_is_replaced_or_stopped`: `even_if_its_base_is_corrupt_too` and the next.
