@@ -145,8 +145,8 @@ class Station:
         """Runs an operator's command. Returns whether it succeeded, and its answer."""
         command = [self.fleet.binary, *map(str, arguments), "--config", self.config]
         done = subprocess.run(command, cwd=self.fleet.folder, capture_output=True, text=True)
-        # 7 is for a station that died on the order. From one that was running, it is judged as a refusal.
-        if done.returncode not in (0, 1, 7):
+        # 7 is for a station that died on the order, and 8 for half an import. From one that was running, they are judged as refusals.
+        if done.returncode not in (0, 1, 7) and (arguments[0], done.returncode) != ("import", 8):
             self.note("unreadable", text=done.stderr)
         if done.returncode != 0:
             return False, done.stderr

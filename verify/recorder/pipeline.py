@@ -83,7 +83,7 @@ class Pipeline:
         answer = self.dice.random() < 0.5 and self.clients.run(
             self.shore, *order, "--wait", *wait, limit=timeout + 60, **fields
         )
-        if (not answer or answer["rc"] in (1, 7)) and self.insist(self.shore, *order)["rc"] == 0:
+        if (not answer or answer["rc"] in (1, 7, 8)) and self.insist(self.shore, *order)["rc"] == 0:
             answer = self.clients.run(
                 self.shore, "rollout", version, "wait", *wait, limit=timeout + 60, **fields
             )

@@ -17,6 +17,8 @@ SECOND_UNWRITABLE = tuple(f"second_{kind}" for kind in UNWRITABLE)
 UNSYNCED = 6
 # And of one that the station never answered.
 UNANSWERED = 7
+# And of one that had an effect, and then failed.
+PARTLY = 8
 
 
 def number(tag):
@@ -255,8 +257,8 @@ class Record:
         return c.rc < 0 or getattr(c, "web", None) == 0 or self.faults(c.at, ["down"], c.t, c.end + SLACK)
 
     def was_refused(self, c):
-        """A command that waits may have failed only in that."""
-        return c.rc in (1, UNANSWERED) and "--wait" not in c.args and not self.died_under(c)
+        """A command that waits may have gone unanswered only in that."""
+        return (c.rc == 1 or c.rc == UNANSWERED and "--wait" not in c.args) and not self.died_under(c)
 
     def on_disk(self, at, written, t, kind="disk"):
         """Whether what was saved at `written` is in the `data/`, or the `second_disk`, that the station has at `t`."""

@@ -2,7 +2,7 @@
 
 import math
 
-from record import SECOND_UNWRITABLE, SLACK, UNANSWERED, UNSYNCED, UNWRITABLE
+from record import PARTLY, SECOND_UNWRITABLE, SLACK, UNANSWERED, UNSYNCED, UNWRITABLE
 
 from . import excuses
 from .registry import check
@@ -286,6 +286,11 @@ def lacks_the_rollout_key(r, restore):
     return rotated and "rollout key" in restore.err
 
 
+def may_end_half_way(r, c):
+    hindered = c.args[0] == "import" and (r.died_under(c) or r.faults(c.at, UNWRITABLE, c.t, c.end))
+    return c.rc == PARTLY and (hindered or "--wait" in c.args)
+
+
 @check(61, 62, 79)
 def commands_answer_in_time_and_in_form(r):
     for c in r.all("command"):
@@ -296,7 +301,7 @@ def commands_answer_in_time_and_in_form(r):
             formed = (
                 isinstance(c.out, dict)
                 if c.rc in (0, 3, 4, 5)
-                else c.rc in (1, UNSYNCED, UNANSWERED) and c.err.strip()
+                else (c.rc in (1, UNSYNCED, UNANSWERED) or may_end_half_way(r, c)) and c.err.strip()
             )
             yield bool(formed), f"{r.said(c)} exited {c.rc} with {str(c.out)[:80]!r} and {c.err[-200:]!r}"
         if c.args[0] == "restore" and not lacks_the_rollout_key(r, c):
@@ -328,10 +333,10 @@ def waiting_ends_with_the_true_exit_code(r):
                 r.faults("shore", ["down"], c.t - 3, c.t)
                 or [e for e in r.all("exit", "shore") if abs(e.t - c.t) < 3]
             ),  # Once it is waiting, a restart must not end that.
-        }.get(1 if c.rc == UNANSWERED else c.rc)
+        }.get(1 if c.rc in (UNANSWERED, PARTLY) else c.rc)
         ordered = min([d.t for d in r.orders("begin", version=c.version)] + [c.t])
         yield (
             bool(true),
             f"{r.said(c)} exited {c.rc}: {(c.out['text'] if isinstance(c.out, dict) else c.err.strip()[-200:])!r}",
-            c.rc == 1 and excuses.shore_forgot(r, ordered, c.end),
+            c.rc in (1, PARTLY) and excuses.shore_forgot(r, ordered, c.end),
         )
