@@ -41,3 +41,5 @@ A later check of the mends for a late second place found [W3](W3-a-new-volume-un
 **No answer is no refusal.** A station that died or fell silent on an order gave exit 1, though the order might be in force, and the dashboard answered an unsynced order with 409. The first now exits 7, which
 also is new. The dashboard answers 409 only to a refusal: 507 goes with exit 6, and 504 with exit 7. The tests are `an_order_that_the_station_dies_on_is_not_called_refused` and
 `the_dashboard_tells_an_unsynced_order_from_a_refused_one`.
+
+**An independent check** failed every file call of each order, in the command and in shore, and killed shore after each. That held. Other commands, and steps after the order, did not: [O7](O7-exit-1-after-an-effect.md).

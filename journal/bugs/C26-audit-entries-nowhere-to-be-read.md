@@ -13,3 +13,5 @@ from that place, and were archived again in further files. Mended (`what_could_n
 
 After a restart they could still come back once, and were then in two files. A volume whose number has been reached before now leaves out the lines that a file has. Only then are the files read.
 The test is `shore_stays_bounded::and_in_one_file_only_though_it_comes_back_from_a_second_place`.
+
+**An independent check** took out each of the two fixes, and saw its test fail. The first case holds on real daemons.

@@ -22,3 +22,5 @@ version 2 to a boat that is now away, and was then put back with all that the op
 new fleet's shore must work before any boat is up. Shore raises `twins` when it meets the boat. `even_with_the_folder_of_the_release_key` is expected to fail.
 
 **A second independent check** restored in place and replaced shore, with and without its old second place. That held, but for [V2](V2-an-earlier-restore-hides-a-later.md), which is mended.
+
+**An independent check** lost a release that was synced nowhere, and found [O10](O10-an-unsynced-release-leaves-its-number-free.md).

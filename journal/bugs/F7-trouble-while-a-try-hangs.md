@@ -7,3 +7,5 @@
 **Fix.** A route goes on looking while it sends.
 
 **Test.** `trouble_that_comes_and_goes_while_a_try_hangs_is_told`. **Cost.** A thread for each try.
+
+**An independent check** read the fix for its edges, and found nothing. It ran only the tests that there were.

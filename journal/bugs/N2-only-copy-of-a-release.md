@@ -16,3 +16,5 @@ too little room is removed, and tried again ever more seldom.
 **Cost.** Shore's second place is no longer small: 540 MB for the twelve newest deltas of 45 MB, and 2.9 GB for all 64. A start reads them all, and the newest is read again every minute. `status --json` has `spared` and `spare_error`.
 
 **What is left** is [K1](K1-shore-loses-both-places.md): a release for which the second place had no room, or which was imported on a boat, has one copy until it has spread. The command says so.
+
+**An independent check** failed each call to either place during `publish`. The exit code stayed true. A backup left out a manifest that only the second place had: [O9](O9-a-backup-lacks-what-only-the-second-place-has.md).

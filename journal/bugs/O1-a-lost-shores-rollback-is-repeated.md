@@ -8,3 +8,5 @@ and its old second place was linked in afterwards. Shore rolled the new version 
 **Fix.** An entry counts as written after a restore only if it [names that restore](V2-an-earlier-restore-hides-a-later.md).
 
 **Tests.** In `a_withdrawal_counts_as_a_recall`: `a_lost_shores_rollback_is_not_repeated_for_the_successor` and `nor_do_its_entries_cancel_the_restored_shores_own`. **Cost.** None.
+
+**An independent check** took the fix out, and saw the first test fail. The second fails, by reading, only with the whole of the old rule. It found [O14](O14-an-export-at-a-restored-shore.md).

@@ -8,3 +8,5 @@ It would have done so until that number was reached, in the place of any later r
 **Fix.** So does any stage that shore signs afterwards.
 
 **Test.** `a_withdrawal_counts_as_a_recall::the_alert_for_a_number_far_ahead_ends_with_the_next_stage`. **Cost.** None.
+
+**An independent check** read the fix, took it out, and saw each test of it fail.

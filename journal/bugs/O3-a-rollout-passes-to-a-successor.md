@@ -7,3 +7,5 @@
 **Fix.** It also ends if the release was signed under a rotation that came after the rollout began.
 
 **Test.** `a_withdrawal_counts_as_a_recall::its_rollout_does_not_pass_to_its_successor`. **Cost.** None.
+
+**An independent check** read the fix, took it out, and saw each test of it fail.

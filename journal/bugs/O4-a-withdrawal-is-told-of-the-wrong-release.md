@@ -12,3 +12,5 @@
 
 **Tests.** In `a_withdrawal_counts_as_a_recall`: `a_rollback_of_the_first_with_that_number_hides_no_withdrawal_of_the_second`, its sibling, `an_upgrade_does_not_call_a_staged_successor_withdrawn`
 and `a_recall_of_its_successor_is_told_with_its_own_reason`. **Cost.** None.
+
+**An independent check** took the fixes out, and saw a test of each of the three fail.

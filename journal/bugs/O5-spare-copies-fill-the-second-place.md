@@ -12,3 +12,5 @@
 **Tests.** `shore_keeps_spare_copies::nor_does_one_that_was_cut_short_keep_the_place_full`, and `the_log_outlasts_its_disk::the_audit_logs_files_leave_the_second_place_room_for_a_rollback`.
 
 **Cost.** On a full medium, a copy with a bad chunk goes, where it would have stayed unrepaired. The data folder then has all of it.
+
+**An independent check** read the fix, took it out, and saw each test of it fail.

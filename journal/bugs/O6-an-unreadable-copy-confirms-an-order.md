@@ -9,3 +9,5 @@
 **Test.** `the_log_outlasts_its_disk::what_only_a_copy_that_cannot_be_read_has_taken_is_not_confirmed`.
 
 **Cost.** With both faults at once, the log counts as one that takes no writes.
+
+**An independent check** read the fix, took it out, and saw each test of it fail.

@@ -15,3 +15,5 @@ Their disk now begins to hang at the first write that tells of a stage, where it
 **Cost.** One more write for each stage of shore's own, after it has left. A void draft leaves a gap in the serial numbers, as a refused order does.
 
 **Not chosen.** To save the record and cancel it later: the same stage, signed again after `resume`, has the same bytes, so the two could not be told apart.
+
+**An independent check** saved the stage with no draft, and then let any draft stand. Both tests, and `nor_does_it_leave_after_an_abort_…`, failed each time. Reading the fix against rotations and a missing second place found nothing.

@@ -15,3 +15,5 @@ a lost shore that had archived those numbers.
 **Cost.** A note has a new [tail](../../docs/disk.md#formats), with five bytes for each restore that the fleet has had. A restore that an earlier program made has no name, and is not guarded so.
 
 **Not chosen.** A serial number taken from the clock would be simpler, but a new computer's clock is the one least to be trusted.
+
+**An independent check** put the old search back, and saw `a_lost_shores_entries_undo_no_restore_…` fail. Reading the fix against restores of restores found nothing.

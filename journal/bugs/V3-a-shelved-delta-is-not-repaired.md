@@ -9,3 +9,5 @@
 six hours. Just after a start, no version is called cleared away until that place has been asked. Parity would have taken less room, but mends only a few chunks, and is no help for N2.
 
 **Test.** `nothing_waits_for_what_is_gone::even_after_an_old_delta_has_lost_a_chunk`. **Cost.** See N2. A second place that is too small for the older deltas does not protect them.
+
+**An independent check** read the fix for its edges, and found nothing. It ran only the tests that there were.

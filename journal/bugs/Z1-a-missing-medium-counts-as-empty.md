@@ -11,3 +11,5 @@ It cannot wait 30 s, as for one that is slow: it writes there itself, and the ne
 **Tests.** In `a_late_second_place_undoes_no_order`: `nor_while_the_medium_that_its_link_names_is_missing`, `nor_while_nothing_is_mounted_on_its_folder` and `and_those_of_a_medium_that_was_not_mounted`.
 
 **Cost.** A rollout needs `resume` after the second place was emptied or replaced while shore was down, or was mounted after shore started.
+
+**An independent check** had the medium go missing twice, and found [O11](O11-a-medium-is-missing-again.md).

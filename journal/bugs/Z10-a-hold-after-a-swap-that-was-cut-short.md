@@ -10,3 +10,5 @@
 **Test.** `no_hold_is_granted_while_a_swap_that_was_cut_short_stands`.
 
 **Cost.** After such a start, `hold` fails until the old version has loaded: for 20 s on a boat that is alone.
+
+**An independent check** read the fix for its edges, and found nothing. It ran only the tests that there were.

@@ -7,3 +7,5 @@
 **Fix.** While a live release has the number, `wait` reads back only to a withdrawal, or to a rollout that one ended.
 
 **Test.** `its_successor_is_not_recalled_by_the_end_of_its_rollout`. **Cost.** None.
+
+**An independent check** restarted shore before the withdrawal, and found [O13](O13-a-successor-is-called-complete.md).

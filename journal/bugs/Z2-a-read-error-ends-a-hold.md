@@ -9,3 +9,5 @@
 **Tests.** `one_error_from_the_disk_ends_no_hold` and `nor_does_a_damaged_note`.
 
 **Cost.** A boat whose old note is damaged moves forward up to 12 hours late, unless someone runs `hold 0s`. No revert waits.
+
+**An independent check** read the fix for its edges, and found nothing. It ran only the tests that there were.

@@ -12,3 +12,5 @@
 **Tests.** `a_recall_that_comes_late_from_the_second_place_is_told`, and `but_a_new_route_tells_all_that_a_restore_has_just_brought_back`.
 
 **Cost.** The route's file grows by up to 20 kB. After such a restore, old notifications come again, under their old ids.
+
+**An independent check** went by the last serial again, and saw the first test fail, with its present wait.

@@ -11,3 +11,5 @@ Without the rollout key of that epoch it alerts, as always, and signs once it ha
 **Test.** `a_withdrawal_counts_as_a_recall::a_restored_shore_that_knows_only_the_withdrawn_one_confirms_no_rollback_in_vain`.
 
 **Cost.** An operator who meant only the withdrawn release loses its successor too. The second rollback is audited as shore's, and so notified.
+
+**An independent check** brought the successor by hand, and found [O14](O14-an-export-at-a-restored-shore.md).

@@ -10,3 +10,5 @@ shore whose data folder was put back by hand. A file is copied only if it has th
 **Test.** `a_backup_is_whole::and_that_place_still_has_the_orders_of_a_volume_that_was_archived`.
 
 **Cost.** The files take their room twice. If the second place takes none, no more than 2,000 entries wait there for theirs.
+
+**An independent check** read the fix for its edges, and found nothing. It ran only the tests that there were.

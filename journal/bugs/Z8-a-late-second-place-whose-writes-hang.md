@@ -8,3 +8,5 @@ It did the same when the late place was another fleet's.
 **Fix.** That late read counts as the place's answer, and its notes are taken in.
 
 **Test.** `a_late_second_place_undoes_no_order::a_late_second_place_whose_writes_hang_has_still_answered`. **Cost.** None.
+
+**An independent check** read the fix for its edges, and found nothing. It ran only the tests that there were.

@@ -35,7 +35,10 @@ impl Shore {
         let audit = &self.writer.audit;
         let is_open = |restored: &&Entry| audit.after(restored, AuditAction::CaughtUp).next().is_none();
         let is_owed = |order: &&Entry| {
-            let mut own = audit.after(order, AuditAction::Published { by: Author::Operator });
+            // Until shore has compared records it publishes nothing, and such an entry is of an export.
+            let mut own = audit
+                .after(order, AuditAction::Published { by: Author::Operator })
+                .filter(|_| self.recovered);
             self.node.ledger().live_release(order.version).is_ok()
                 && !own.any(|it| it.version == order.version)
         };

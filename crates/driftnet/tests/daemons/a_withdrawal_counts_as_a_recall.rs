@@ -199,6 +199,26 @@ fn nor_do_its_entries_cancel_the_restored_shores_own() {
 }
 
 #[test]
+fn nor_does_an_export_that_brings_the_successor() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("shore");
+    harbour.publish(2);
+    harbour.at_shore("backup backup");
+    withdraw(&harbour, 2, "shore");
+    publish_with_the_new_key(&harbour, 2);
+    harbour.at_shore("export all");
+    harbour.stop("shore", Signal::TERM);
+    fs::remove_dir_all(harbour.path("shore")).unwrap();
+    harbour.ok("restore backup --out shore");
+    harbour.start("shore");
+    harbour.at_shore("rollback 2");
+    harbour.at_shore("import all --withdraw");
+    harbour.start("auk");
+    harbour.wait_until("shore has caught up", || audited(&harbour, "since the restore") > 0);
+    assert_eq!(harbour.status("shore")["releases"][0]["rolled_back"], true, "O14: it had no effect");
+}
+
+#[test]
 fn the_alert_for_a_number_far_ahead_ends_with_the_next_stage() {
     let harbour = Harbour::running(&["auk"]);
     harbour.write_model(66);
