@@ -1,0 +1,7 @@
+# L7: a cap of 0.3 is exceeded by a little at a sense of 2 (open)
+
+**Seen.** 30.5% in the first twelve minutes of 45 MB to `own/isles`, in one run of eight on that fleet and `own/sparse`. The other seven reached 28.0 to 30.0%. [69](../69-spells-and-guests.md#on-fresh-seeds) had seen 30.4%.
+
+**Cause.** Not traced again. There, two senders began each spell 35 ms apart, which is more than the spells leave of the cap. See [U3](U3-a-whole-model-under-the-least-cap.md).
+
+**Test.** `verify/known-bugs/cases/transfer/L7-a_sense_of_two.toml`.
