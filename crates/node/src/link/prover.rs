@@ -1,6 +1,8 @@
 //! A few rare messages are rationed by their sender's name: route adverts, and the floor's. A liar must then have no name
 //! but its own, so they always go with a [`Proof`].
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use driftnet_base::{Recent, Rng};
 use driftnet_release::{BoatId, FleetId, Secret, Trust, role};
@@ -9,7 +11,7 @@ use crate::wire::{self, Message, Proof};
 
 /// About the bytes of a proof.
 pub(super) const ADDS: usize = 190;
-const SIGNERS_KEPT: usize = 256;
+const STARTS_KEPT: usize = 32;
 /// Serial numbers that are further apart than this are from different starts.
 const ONE_START: u64 = 1 << 32;
 
@@ -18,13 +20,14 @@ pub(crate) struct Prover {
     licence: Bytes,
     fleet: FleetId,
     serial: Option<u64>,
-    /// The latest serial number from each start of each neighbour, so that its old words cannot be said again.
-    heard: Recent<(BoatId, u64), SIGNERS_KEPT>,
+    /// The latest serial number from each start of each neighbour, so that its old words cannot be said again. Only licensed
+    /// stations can be here, and none can push out another's.
+    heard: BTreeMap<BoatId, Recent<u64, STARTS_KEPT>>,
 }
 
 impl Prover {
     pub fn new(key: Secret<role::Boat>, licence: Bytes, fleet: FleetId) -> Self {
-        Self { key, licence, fleet, serial: None, heard: Recent::default() }
+        Self { key, licence, fleet, serial: None, heard: BTreeMap::new() }
     }
 
     /// Adds a proof, if there is room.
@@ -49,8 +52,9 @@ impl Prover {
         let Some(&Proof { serial, .. }) = proof.filter(|it| it.is_by(from, messages, trust)) else {
             return false;
         };
-        let last = self.heard.take(|&(boat, last)| boat == from && last.abs_diff(serial) < ONE_START);
-        self.heard.push((from, last.map_or(serial, |(_, last)| last.max(serial))));
-        last.is_none_or(|(_, last)| last < serial)
+        let starts = self.heard.entry(from).or_default();
+        let last = starts.take(|last| last.abs_diff(serial) < ONE_START);
+        starts.push(last.map_or(serial, |last| last.max(serial)));
+        last.is_none_or(|last| last < serial)
     }
 }

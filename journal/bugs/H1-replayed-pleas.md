@@ -1,0 +1,16 @@
+# H1, H2: a replayed plea cancelled the floor
+
+**Seen.** By an independent check, on the node's bench. A holder serves a boat that has named it for 15 s. Every ten seconds a liar said that boat's first plea again, which named nobody, and no symbol was ever sent.
+
+**Cause (H1).** The serial numbers that keep old proofs out were in one list of 256, with a place for each start. The liar signed 300 frames as if from as many starts of its own, and so pushed the starved boat's out.
+
+**Fix.** Each licensed station has a list of its own.
+
+**Test.** `a_replayed_plea_cancels_no_other`.
+
+**Cost.** Up to 256 bytes for each station that has been heard to plead, offer or search.
+
+**Still open (H2).** Starts have no order. So a holder that did not hear a boat's earlier start believes a recording of it, each frame once, and each puts the floor off by 15 s or more. That needs no key, but the boat must have starved in both starts.
+It ends with the recording, unless that spans over 32 starts. `nor_does_a_whole_recording_of_an_earlier_start` is expected to fail.
+
+**Not chosen.** Keeping to the start that was heard first: the recording would come first, and one frame a minute would shut the boat out. Serving every start: a liar could then draw every holder at once.
