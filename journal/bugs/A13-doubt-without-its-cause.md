@@ -20,10 +20,17 @@ with four newer rollbacks, the boat went ahead.
 
 **Its cost.** With 15 rollbacks, a lone station's hellos take 0.13% of the air at 2 Mbps, where they took 0.03%. In a crowd or a schedule nothing changes. No format changed.
 
-**What is left.** A boat whose every such hello is lost still goes ahead, as does one that needs an older rollback than they carry. It has then not seen the rollback, and reverts when it does.
-`or_one_that_is_older_than_a_frame_holds` is expected to fail.
+**An independent check** found that 14 fit only with one neighbour or none, and that a pair's three older ones take 36 s to come round, of the 20 that a boat waited.
 
-**Why no fix is whole.** The wait must end after 20 s, or a liar could hold a boat back for longer than is promised. So the boat needs proof by then, from a station that cannot know what it lacks.
+**Third fix.** A rollback that is new to a boat is proof, and no claim, that it was behind. So each is worth 20 s more, up to five minutes ahead, while a neighbour's digest differs (`is_behind`). Where the hellos' share has room, a second frame
+carries all the older rollbacks in turn. `or_one_that_is_older_than_a_frame_holds` passes with up to 300 newer ones, as does `and_of_older_ones_in_turn`.
+
+**Its cost.** Beside a liar, a boat that has just learnt of ten rollbacks moves forward after 200 s, for 20. A revert never waits, nor does a boat with no model wait longer. With over 15 rollbacks, a lone station's hellos take twice the air. No format changed.
+
+**What is left.** A boat whose every such hello is lost still goes ahead. So does one that needs an older rollback than the newest four, from stations that send no second frame: a crowd, a schedule, or a few that agree and have since
+had a complete rollout. It has then not seen the rollback, and reverts when it does. `and_of_older_ones_even_then` is expected to fail.
+
+**Why no fix is whole.** With no proof the wait must end after 20 s, or a liar could hold a boat back for longer than is promised. So the boat needs proof by then, from a station that cannot know what it lacks.
 
 - A list or bitmap of the rolled-back versions is short, but is only a claim. A liar could make it of any version.
 - Each rollback's signature takes 64 bytes. Thirty of them every 12 s are 190 kB for a pair in ten minutes, where 40 kB are allowed.

@@ -93,7 +93,7 @@ fn goes_ahead_beside_a_lone_station(newer_rollbacks: u32) -> bool {
     station.take_said();
     boat.receive(BoatId(3), Body::Messages(vec![Message::Hello(station.node.ledger().digest())]));
     boat.node.hold(boat.now, Duration::ZERO).unwrap();
-    listen(&mut boat, &mut station, 30);
+    listen(&mut boat, &mut station, 900);
     boat.runs(&second)
 }
 
@@ -108,27 +108,31 @@ fn or_one_that_is_older_than_the_newest_four() {
     assert!(!goes_ahead_beside_a_lone_station(4) && !goes_ahead_beside_a_lone_station(13));
 }
 
-/// A known bug: each rollback has a signature of its own, and a station cannot send them all every few seconds.
 #[test]
-#[should_panic(expected = "it went ahead")]
 fn or_one_that_is_older_than_a_frame_holds() {
-    assert!(!goes_ahead_beside_a_lone_station(20), "it went ahead");
+    for newer_rollbacks in [20, 44, 300] {
+        assert!(!goes_ahead_beside_a_lone_station(newer_rollbacks), "it went ahead of {newer_rollbacks}");
+    }
 }
 
 /// Whether the boat runs version 2, though it loses no hello, when the station has a neighbour that agrees.
 fn goes_ahead_beside_a_pair(newer_rollbacks: u32) -> bool {
-    let ((mut boat, second), mut station) = (ready(), Bench::new());
+    goes_ahead_beside(Bench::new(), newer_rollbacks)
+}
+
+fn goes_ahead_beside(mut station: Bench, newer_rollbacks: u32) -> bool {
+    let (mut boat, second) = ready();
     station.hear(&FLEET.rollback(&second.release));
     for version in 3..3 + newer_rollbacks {
         station.hear(&rollback(version));
     }
     station.pass(600);
     let hello = Body::Messages(vec![Message::Hello(station.node.ledger().digest())]);
-    station.receive(BoatId(2), hello.clone());
     station.take_said();
-    boat.receive(BoatId(3), hello);
+    boat.receive(BoatId(3), hello.clone());
     boat.node.hold(boat.now, Duration::ZERO).unwrap();
-    for _ in 0..30 {
+    for _ in 0..900 {
+        station.receive(BoatId(2), hello.clone());
         station.wait(1.0);
         let said = station.take_said();
         if said.iter().any(|message| matches!(message, Message::GradientAdvert(_))) {
@@ -152,4 +156,66 @@ fn and_of_the_one_before_it() {
 #[test]
 fn and_of_all_since_the_last_rollout_that_a_frame_holds() {
     assert!(!goes_ahead_beside_a_pair(13));
+}
+
+#[test]
+fn and_of_older_ones_in_turn() {
+    for newer_rollbacks in [17, 20, 40] {
+        assert!(!goes_ahead_beside_a_pair(newer_rollbacks), "it went ahead of {newer_rollbacks}");
+    }
+}
+
+fn past_a_later_rollout() -> Bench {
+    let mut station = Bench::new();
+    station.deliver(&publish(12, &FLEET.factory));
+    station
+}
+
+#[test]
+fn and_of_the_newest_four_once_a_later_version_has_gone_to_all() {
+    assert!((0..4).all(|newer_rollbacks| !goes_ahead_beside(past_a_later_rollout(), newer_rollbacks)));
+}
+
+/// A known bug: two boats that agree may sail together for weeks, and cannot go on telling each other of every rollback.
+#[test]
+#[should_panic(expected = "it went ahead")]
+fn and_of_older_ones_even_then() {
+    assert!(!goes_ahead_beside(past_a_later_rollout(), 6), "it went ahead");
+}
+
+/// How long a liar holds a boat back, if it tells it of these rollbacks as the version is ready.
+fn held_back_s(rollbacks: &[u32]) -> u32 {
+    let (mut boat, second) = ready();
+    boat.node.hold(boat.now, Duration::ZERO).unwrap();
+    let goes_ahead = |_: &u32| {
+        boat.receive(BoatId(3), Body::Messages(vec![Message::Hello(Digest(77))]));
+        rollbacks.iter().for_each(|&version| boat.hear(&rollback(version)));
+        boat.pass(1);
+        boat.runs(&second)
+    };
+    (0..1000).find(goes_ahead).unwrap()
+}
+
+#[test]
+fn only_a_rollback_that_is_new_to_the_boat_makes_it_wait_longer_and_five_minutes_at_most() {
+    assert!(held_back_s(&[3; 9]) <= 21);
+    assert!(held_back_s(&[3, 4]) <= 41);
+    assert!(held_back_s(&Vec::from_iter(3..40)) <= 301);
+}
+
+#[test]
+fn a_swap_that_waits_goes_on_waiting_while_those_rollbacks_are_saved() {
+    let (mut boat, second) = ready();
+    begin_check(&mut boat);
+    let doubt = Body::Messages(vec![Message::Hello(Digest(77))]);
+    boat.receive(BoatId(3), doubt.clone());
+    boat.pass(5);
+    (3..9).for_each(|version| boat.hear(&rollback(version)));
+    let lanes = Vec::from_iter(Lane::ALL.into_iter().filter(|&lane| lane != Lane::Records));
+    for _ in 0..60 {
+        boat.receive(BoatId(3), doubt.clone());
+        boat.wait(1.0);
+        boat.work(&lanes);
+    }
+    assert!(!boat.holds(CURRENT, &second));
 }

@@ -474,12 +474,14 @@ impl Node {
             let unscored = self.reporter.as_ref().is_some_and(|it| it.awaits_first_sample(activator));
             let next = goals.next.as_ref().filter(|_| gossip.waking.may_advance() && !unscored);
             let in_doubt = next.is_some() && gossip.in_doubt(link);
+            let is_behind = next.is_some() && gossip.is_behind(link);
             if gossip.awake() {
                 activator.let_load(link.now, ledger);
             }
             let can_repair =
                 installed.awaited_repair(ledger).is_some_and(|it| is_at_hand(it, ledger, installed, table));
-            activator.poll(link.now, out, ledger, installed, Outlook { next, in_doubt, can_repair });
+            let outlook = Outlook { next, in_doubt, is_behind, can_repair };
+            activator.poll(link.now, out, ledger, installed, outlook);
             goals
         };
         let mut plan = builder.plan(out, installed, &stock, goals);

@@ -60,6 +60,10 @@ const URGENT_FOR: Duration = seconds(10);
 /// A digest unlike ours that is not heard again stops counting after this long.
 const DOUBT_FOR: Duration = seconds(15);
 const DIGESTS_KEPT: usize = 16;
+/// A rollback that is new to a boat proves that it was behind, and more may be on their way. So each is worth this much
+/// more patience with a neighbour that still differs, up to the second figure.
+const BEHIND_FOR: Duration = seconds(20);
+const LONGEST_BEHIND: Duration = seconds(300);
 
 const MAX_FETCHES: usize = 16;
 
@@ -87,6 +91,7 @@ pub(crate) struct Gossip {
     /// `Some` while an inventory waits for its turn.
     listing: Option<Turn>,
     urgent_until: Time,
+    behind_until: Time,
     news: Recent<(RecordTag, Time), MAX_NEWS>,
     next_listed: usize,
     hello_at: Time,
@@ -114,6 +119,7 @@ impl Gossip {
             trickle,
             listing: None,
             urgent_until: link.now,
+            behind_until: link.now,
             news: Recent::default(),
             next_listed: 0,
             hello_at: link.between(Duration::ZERO, HELLO_PERIOD),
@@ -135,6 +141,12 @@ impl Gossip {
         is_fetching || recent.any(|(_, neighbour)| !self.digests.contains(&Digest(neighbour.digest)))
     }
 
+    /// Whether a neighbour may be in the midst of telling this boat of the rollbacks that it has missed.
+    pub fn is_behind(&self, link: &Link) -> bool {
+        link.now < self.behind_until
+            && link.neighbours.iter().any(|(_, neighbour)| !self.digests.contains(&Digest(neighbour.digest)))
+    }
+
     /// Call once the ledger holds the record.
     pub fn learnt(&mut self, link: &mut Link, ledger: &Ledger, record: &Verified<Record>) {
         self.digests.push(ledger.digest());
@@ -150,6 +162,7 @@ impl Gossip {
             self.news.push((record.id.into(), link.now + NEWS_FOR));
         }
         if is_rollback(record) {
+            self.behind_until = (self.behind_until.max(link.now) + BEHIND_FOR).min(link.now + LONGEST_BEHIND);
             link.egress.clear_the_way_for(link.now, replies::piece(ledger, record, 0));
         }
         self.trickle.disagree(link.now, &mut link.rng);
@@ -318,8 +331,11 @@ impl Gossip {
             // After a revocation a greeting hides its frame from boats that slept, so half the hellos go bare.
             let bare = link.egress.sealer.keyring.generation() > Generation::FOUNDING && link.rng.bool();
             let mut messages: Vec<_> = [hello].into_iter().chain(greetings.filter(|_| !bare)).collect();
-            self.unasked.add_to_hello(link, ledger, &mut messages);
+            let older = self.unasked.add_to_hello(link, ledger, &mut messages);
             link.send(Class::Hello, None, &messages);
+            if !older.is_empty() {
+                link.send(Class::Hello, None, &older);
+            }
             self.hello_at = link.between(HELLO_PERIOD * 3 / 4, HELLO_PERIOD * 5 / 4);
         }
         self.begun.poll(link, Class::WantRest, &self.partials);

@@ -81,6 +81,8 @@ pub(crate) struct Outlook<'a> {
     pub next: Option<&'a Release>,
     /// A neighbour may hold a record that this boat lacks, such as the rollback of `next`.
     pub in_doubt: bool,
+    /// That has just proved true of other rollbacks.
+    pub is_behind: bool,
     /// The builder is at work, and has the deltas for the repair that is awaited.
     pub can_repair: bool,
 }
@@ -292,9 +294,10 @@ impl Activator {
         out: &mut Outputs,
         ledger: &Ledger,
         installed: &mut Installed,
-        Outlook { next, in_doubt, can_repair }: Outlook,
+        Outlook { next, in_doubt, is_behind, can_repair }: Outlook,
     ) {
-        self.waits.in_doubt = in_doubt;
+        // A boat with no model waits no longer than for a claim.
+        (self.waits.in_doubt, self.waits.is_behind) = (in_doubt, is_behind && self.stop().is_none());
         self.verify_again_if_due(now, out);
         if self.change.is_some() || self.ending.is_some() && !self.detector.is_owed_a_stop() {
             return;

@@ -43,6 +43,8 @@ pub(super) struct Waits {
     pub ready_since: Option<Time>,
     /// Whether a neighbour may hold a record that this boat lacks.
     pub in_doubt: bool,
+    /// Whether that is more than a claim, since the boat is learning of rollbacks.
+    pub is_behind: bool,
     /// What the move forward that is under way has left of its wait for such records, and when that ends once it is used.
     doubt_left: Duration,
     doubt_ends: Option<Time>,
@@ -93,11 +95,11 @@ impl Waits {
             tries.checked_sub(SUSPICIOUS_TRIES).map(|more| backoff(PUT_OFF, more.into(), LONGEST_PUT_OFF));
         let due = self.advance_at.max(self.started + put_off.unwrap_or_default());
         (self.doubt_left, self.doubt_ends) = (DOUBT_LIMIT.saturating_sub(waited), None);
-        now >= due && (!self.in_doubt || waited >= DOUBT_LIMIT)
+        now >= due && !self.is_behind && (!self.in_doubt || waited >= DOUBT_LIMIT)
     }
 
     /// `check` may take minutes, in which the boat can come within range of a station that knows more.
     pub fn may_swap(&mut self, now: Time) -> bool {
-        !self.in_doubt || now >= *self.doubt_ends.get_or_insert(now + self.doubt_left)
+        (!self.in_doubt || now >= *self.doubt_ends.get_or_insert(now + self.doubt_left)) && !self.is_behind
     }
 }
