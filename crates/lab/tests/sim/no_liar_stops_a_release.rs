@@ -109,6 +109,20 @@ fn a_crowd_gives_one_that_pleads_for_ever_only_a_share_of_the_air() {
     }
 }
 
+#[test]
+fn nor_do_the_offers_that_its_pleas_draw_break_the_cap_of_a_slow_radio() {
+    let liar =
+        event("at = '0s'", "hostile", "boats = 'boat1'\ntactic = { scheme = { lies = { plea = 1 } } }");
+    let publish = event("at = '0s'", "publish", "version = 2\ndelta = '30kB'");
+    let text = format!(
+        "warm_up = '3m'\nlimit = '12m'\nsettled_for = '12m'\n[fleet]\npositions = ''\nmodel = '1MB'\n\
+         [radio]\nkind = 'channel'\nrate = '100kbps'\nshare = 0.2\n{liar}\n{publish}"
+    );
+    let scenario = Scenario::parse(&text, common::chart(&crowd())).unwrap();
+    let report = sim::run(&scenario, Default::default()).unwrap().report;
+    assert!(report.passed() && report.releases[0].delivered == 99, "{report}");
+}
+
 /// An open bug: see journal/bugs/M1-false-clock-under-a-cap.md.
 #[test]
 #[should_panic(expected = "a liar broke the cap")]

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use driftnet_base::{BoatId, ChunkId, Recent, StreamId, Time, crowd, millis, seconds};
 
-use super::{Message, Plea, turns};
+use super::{Message, Plea, pleading::PLEA_EVERY, turns};
 use crate::Context;
 
 const PLEADERS_KEPT: usize = 32;
@@ -33,6 +33,8 @@ struct Pleader {
     unanswered: u32,
     offers: Recent<BoatId, ENOUGH_OFFERS>,
     offer_at: Time,
+    /// Until then its pleas draw no offer, so a liar's draw few more than an honest boat's.
+    next_lot_at: Time,
 }
 
 impl Pleaders {
@@ -46,7 +48,7 @@ impl Pleaders {
     ) {
         self.0.retain(|it| cx.now - it.heard_at < cx.radio.patience(PLEA_LASTS));
         let known = self.0.take(|it| it.boat == boat);
-        if !plea.can_be_met(cx.chunks) && plea.provider != Some(cx.id) {
+        if known.is_none() && !plea.can_be_met(cx.chunks) && plea.provider != Some(cx.id) {
             return;
         }
         let mut pleader = known.unwrap_or_else(|| Pleader::new(cx.now, boat));
@@ -54,7 +56,11 @@ impl Pleaders {
             pleader.named_at = cx.now;
         }
         (pleader.plea, pleader.heard_at) = (plea.clone(), cx.now);
-        if plea.provider != Some(cx.id) && plea.held(cx.chunks).any(|chunk| may_serve(chunk.stream)) {
+        if plea.provider != Some(cx.id)
+            && cx.now >= pleader.next_lot_at
+            && plea.held(cx.chunks).any(|chunk| may_serve(chunk.stream))
+        {
+            pleader.next_lot_at = cx.now + cx.radio.patience(PLEA_EVERY) / 2;
             if crowd::speaks(cx.rng, f64::from(pleader.unanswered).exp2(), cx.neighbours.crowd()) {
                 let at = cx.between(Duration::ZERO, OFFER_SPREAD).max(cx.air.next_slot());
                 pleader.offer_at = pleader.offer_at.min(at);
@@ -105,8 +111,18 @@ impl Pleaders {
 
 impl Pleader {
     fn new(now: Time, boat: BoatId) -> Self {
-        let (plea, served, unanswered, offers) = Default::default();
-        Self { boat, plea, heard_at: now, named_at: now, served, unanswered, offers, offer_at: Time::NEVER }
+        let (plea, served, unanswered, offers, next_lot_at) = Default::default();
+        Self {
+            boat,
+            plea,
+            heard_at: now,
+            named_at: now,
+            served,
+            unanswered,
+            offers,
+            offer_at: Time::NEVER,
+            next_lot_at,
+        }
     }
 
     fn is_pleading(&self, cx: &Context) -> bool {

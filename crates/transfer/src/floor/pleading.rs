@@ -16,7 +16,7 @@ const LEAST_FED: Duration = seconds(10);
 const MOST_FED: Duration = seconds(180);
 /// A model has only the rounds that other streams leave, and may come over many hops. So it waits this many times as long.
 const MODELS_WAIT: u32 = 8;
-const PLEA_EVERY: Duration = seconds(2);
+pub(super) const PLEA_EVERY: Duration = seconds(2);
 /// A boat leaves the pleading to this many others of lower number, if it has heard each within the second figure.
 const SPEAKERS: usize = 3;
 const SPEAKS_FOR: Duration = seconds(10);
