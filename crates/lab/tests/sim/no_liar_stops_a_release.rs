@@ -68,6 +68,21 @@ fn not_by_pleading_and_offering_too() {
     assert_finishes(place, "names = 'aliases', moment = 'slots', lies = { claim = 9, plea = 6, offer = 1 }");
 }
 
+/// No spell is then long enough for a symbol and its margins.
+#[test]
+fn not_under_a_cap_on_a_slow_radio() {
+    let lies = "tactic = { scheme = { names = 'aliases', lies = { claim = 9, bid = 9 } } }";
+    let liar = event("at = '0s'", "hostile", &format!("boats = 'boat1'\n{lies}"));
+    let publish = event("at = '0s'", "publish", "version = 2\ndelta = '200kB'");
+    let text = format!(
+        "warm_up = '3m'\nlimit = '12h'\n[fleet]\npositions = ''\nmodel = '1MB'\n\
+         [radio]\nkind = 'channel'\nrate = '100kbps'\nshare = 0.5\n{liar}\n{publish}"
+    );
+    let scenario = Scenario::parse(&text, common::chart(&crowd()[..4])).unwrap();
+    let report = sim::run(&scenario, Default::default()).unwrap().report;
+    assert!(report.passed() && report.releases[0].delivered == 3, "{report}");
+}
+
 /// A hundred boats in range of shore and of each other.
 fn crowd() -> Vec<Point> {
     (0..100).map(|n| [0.5 + f64::from(n % 10) / 100.0, f64::from(n / 10) / 100.0]).collect()

@@ -18,6 +18,8 @@ const PARTS: u32 = 4;
 /// turn is then spread out to that, and makes up for a rest of up to the second figure.
 const PARTS_UNDER_A_CAP: u32 = 3;
 const LONGEST_REST: Duration = seconds(1);
+/// On a slow radio no spell is long enough for a symbol and its margins. One that has waited this long goes as the next begins.
+const LONGEST_HELD: Duration = seconds(2);
 /// Timers fire late, so a frame is queued just before the one ahead of it ends.
 const LEAD: Duration = millis(2);
 /// Others' symbols may be a liar's. So they put a turn off by at most so many periods, or up to twice that by lot.
@@ -60,6 +62,7 @@ struct Turn {
     sent: u32,
     may_give_way: bool,
     pace: TokenBucket,
+    held_until: Time,
     send_at: Time,
 }
 
@@ -132,7 +135,8 @@ impl Turns {
             let Some(code) = cx.chunks.code(chunk).filter(|_| goes_on) else {
                 return self.end_turn(cx, chunk, sent);
             };
-            turn.send_at = turn.pace.ready_at().max(cx.air.clear_at());
+            let has_waited = cx.now >= turn.held_until.max(turn.send_at) && !cx.air.is_quiet_period();
+            turn.send_at = turn.pace.ready_at().max(if has_waited { cx.now } else { cx.air.clear_at() });
             if turn.send_at > cx.now {
                 return;
             }
@@ -146,6 +150,7 @@ impl Turns {
             // Under a cap at random, or two hidden senders that collided would go on colliding.
             let jitter = if cx.radio.is_capped() { 0.5 + cx.rng.f64() } else { 1.0 };
             turn.pace.overdraw(cx.now, (gap(&cx.radio) * frames).mul_f64(jitter));
+            turn.held_until = turn.pace.ready_at().max(cx.now) + LONGEST_HELD;
             (turn.next, turn.sent) = ((turn.next + 1) % code.length, sent + 1);
             let airtime = cx.radio.bare_airtime(MAX_DATAGRAM) * frames;
             self.holds_the_radio_until = self.holds_the_radio_until.max(cx.now + LEAD) + airtime;
@@ -165,7 +170,15 @@ impl Turn {
         note!(cx, "floor", "", stream = chunk.stream.0, chunk = chunk.number);
         let pace = TokenBucket::new(if cx.radio.is_capped() { LONGEST_REST } else { LEAD });
         let next = cx.rng.u16(..cx.chunks.code(chunk)?.length);
-        Some(Self { chunk, next, sent: 0, may_give_way, pace, send_at: cx.now })
+        Some(Self {
+            chunk,
+            next,
+            sent: 0,
+            may_give_way,
+            pace,
+            held_until: cx.now + LONGEST_HELD,
+            send_at: cx.now,
+        })
     }
 }
 
