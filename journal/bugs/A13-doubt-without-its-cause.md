@@ -23,7 +23,7 @@ with four newer rollbacks, the boat went ahead.
 **An independent check** found that 14 fit only with one neighbour or none, and that a pair's three older ones take 36 s to come round, of the 20 that a boat waited.
 
 **Third fix.** A rollback that is new to a boat is proof, and no claim, that it was behind. So each is worth 20 s more, up to five minutes ahead, while a neighbour's digest differs (`is_behind`). Where the hellos' share has room, a second frame
-carries all the older rollbacks in turn. `or_one_that_is_older_than_a_frame_holds` passes with up to 300 newer ones, as does `and_of_older_ones_in_turn`.
+carries all the older rollbacks in turn. `or_one_that_is_older_than_a_frame_holds` passes with up to 300 newer ones, and `and_of_older_ones_in_turn` with up to 40.
 
 **Its cost.** Beside a liar, a boat that has just learnt of ten rollbacks moves forward after 200 s, for 20. A revert never waits, nor does a boat with no model wait longer. With over 15 rollbacks, a lone station's hellos take twice the air. No format changed.
 

@@ -19,3 +19,5 @@ The liar's first case takes 1.6 s at worst on twelve seeds. The first fix also c
 
 **What is left.** A liar that repeats the rollback twenty times a second is still believed, and the [short reminders](D2-a-rollback-put-off.md) bound that at about 10 s. `nor_one_whose_liar_repeats_it_twenty_times_a_second` is expected to fail.
 No rule about unsigned frames can end it: a liar can send all that a true crowd would, and 900 boats that each repeated it eight times would fill the air.
+
+**A second independent check** considered counting only signed repeats. They are three times as long, and a liar that hears a true crowd can pass its repeats on. It was not built.

@@ -10,3 +10,6 @@ Under pull, asks under made-up names kept the provider on one chunk for ever.
 **Tests.** `no_liar_stops_a_release.rs`, with the four first cases unchanged, and `none_of_the_best_attacks_stops_a_release_on_the_default_config`.
 
 **Still open.** The slowdown: `the_best_attacks_stay_mended_on_the_default_config` is expected to fail.
+
+**An independent check** broke it three times: [H1 and H2](H1-replayed-pleas.md), [H3](H3-offers-break-the-cap.md) and [H4](H4-no-floor-under-a-slow-cap.md). With no cap the floor held, in one run each, at 45% loss with two liars,
+with 300 ms of latency, from 100 kbps to 20 Mbps, on disks that read 100 kB/s, and beside a false schedule. Up to four pleaders kept a cap of 0.2 at 2 Mbps.

@@ -22,3 +22,6 @@ A boat cannot tell made-up names from a true crowd, and 900 boats that each sent
 **Not chosen.** Charging the pool only for what verifies: a liar can replay a true list.
 
 **An independent check** played the first case on real daemons with both relays restarted under the attack. It held, in one run: shore heard after 67 s.
+
+**A second independent check** read the second fix for a report that could block its queue, and found none: a report has 200 bytes at most. It saw no fix for what is left. To send freely what nobody is heard to repeat
+fails against a liar that replays each report once, and larger savings only move the number.

@@ -16,3 +16,5 @@ The marina takes about 1,120 s. That is within 1.2 yardsticks, and still over 15
 **Not kept.** Weighing lag by half or twice as much took 1,645 and 1,546 s. With 80 delegates it took 1,112 s, which showed the cause, but then the talk grows with the crowd.
 
 It also ended one form of [E1](E1-relay-left-out.md): `behind_a_bridge_whose_disk_is_full_too` holds on all 24 seeds, since that bridge names the sound relay.
+
+**An independent check** played the case of 27 minutes, with its stage and its own seed. It held.

@@ -37,3 +37,5 @@ Blocks move throughout, but for pauses of up to 135 s in which a boat's next hop
 Both stories are in `verify/known-bugs`.
 
 **An independent check** played the first two mended stories on five fresh seeds each. All settled: 27011235 in 624 to 1,039 s, and 27020034 in 334 to 673 s.
+
+**A second independent check** played 27010612 and 27020747 on five dice, and 27021096, 27011482 and 27020441 on one. All settled in time. The first is now `found/27010612`.

@@ -23,3 +23,5 @@ A boat that is alone in lacking records, in a crowd of 300 under the least cap, 
 **Still open.** The first frame of a rollback goes to every neighbour at once. For 120 neighbours at 100 kbps that alone is 17% of ten seconds, and a radio reached 21 to 24% under 0.2, where it was full.
 `even_on_links_so_slow_that_one_frame_for_each_neighbour_is_too_much` is expected to fail. No pace keeps both promises there: within the cap, the last neighbour would wait 27 s for each try,
 and made-up names could make it so on any radio. The rollback comes first.
+
+**An independent check** played 27020415, 27023441 and 27021900 once more. They kept the cap.

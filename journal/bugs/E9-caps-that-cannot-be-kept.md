@@ -23,3 +23,5 @@ and one that only senses it is [E3's open case](E3-two-schedules.md).
 
 **What the least cap costs.** With 20 kbps left on a channel, 300 kB reaches 13 boats over three hops in 33 to 37 minutes, or 41 just after they start. The spells may fill only a third of so scant a cap,
 since a few frames more would break it. That is slow, and no stall: see [E12](E12-the-15-minutes.md).
+
+**An independent check** played 30 boats at 21, 25 and 40 kbps, and the probe's case and the 300 boats' on five dice each. It held. The probe's case is `found/a-probe-fails-under-a-cap`.

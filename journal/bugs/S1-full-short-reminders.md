@@ -22,3 +22,6 @@ The threat model gives about two minutes, or nine under that cap. A rolled-back 
 and so does each boat of a true crowd. Coding the rollbacks together does not help, since the boat that is furthest behind lacks them all.
 
 **Not tried.** Having `Installed` signed, with a place for each signer. Old ones could be replayed, so it needs a challenge first. That is a third frame, each up to 96 s after the last under a cap, for a boat that now needs two.
+
+An independent check worked out a form with no challenge: every short reminder has a [proof](../../docs/wire.md#proofs), and in a large crowd each signer's rollbacks take turns in two places. By reckoning, the liar would then draw 9% of the air,
+but every difference would cost 6.5% for 3.6, and proofs would have to travel under the founding key. It was not built.

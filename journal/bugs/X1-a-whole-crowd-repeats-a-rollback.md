@@ -14,3 +14,5 @@ So each counted no rival, and spoke every time. The repeats also took no account
 
 **What is left.** With 123 boats at 100 kbps under 0.2, a radio is still about a third busy as a rollback passes, where it was 70%. By reckoning, that is each boat's own pushes of it in the first 3 s, which no crowd holds back.
 To ration them would let made-up names put a rollback off. `verify/known-bugs/cases/transfer/X1-a_rollback_on_a_slow_channel.toml` is expected to fail.
+
+**An independent check** played the story on five dice. It held, and is now `found/61000344`.
