@@ -6,20 +6,20 @@ use std::path::Path;
 use driftnet_lab::{
     attack::{self, Place},
     report::Report,
-    scenario::{Point, Scenario},
+    scenario::{Override, Point, Scenario},
     sim,
     units::Size,
 };
 
 use crate::{common, seeds::any_fails, simulated::event};
 
-fn story(name: &str) -> Scenario {
-    Scenario::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/liars/{name}.toml")), &[])
+fn story(name: &str, changes: &[Override]) -> Scenario {
+    Scenario::load(&Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/liars/{name}.toml")), changes)
         .unwrap()
 }
 
 fn assert_passes(name: &str) {
-    let report = sim::run(&story(name), Default::default()).unwrap().report;
+    let report = sim::run(&story(name, &[]), Default::default()).unwrap().report;
     assert!(report.passed(), "{report}");
 }
 
@@ -138,18 +138,17 @@ fn nor_do_the_offers_that_its_pleas_draw_break_the_cap_of_a_slow_radio() {
     assert!(report.passed() && report.releases[0].delivered == 99, "{report}");
 }
 
-/// An open bug: see journal/bugs/M1-false-clock-under-a-cap.md.
+/// An open bug: see journal/bugs/M1-false-clock-under-a-cap.md. Few seeds show it, and more if the liar speaks in every slot.
 #[test]
 #[should_panic(expected = "a liar broke the cap")]
 fn nor_does_a_false_clock_break_the_cap() {
-    let breaks = |seed| {
-        let scenario = Scenario { seed, ..story("a_false_clock_breaks_the_cap") };
-        sim::run(&scenario, Default::default())
-            .unwrap()
-            .report
-            .air
-            .busiest_share
-            .is_some_and(|share| share > 0.3)
-    };
-    assert!(!any_fails(24, breaks), "a liar broke the cap");
+    for (moment, seeds) in [("slots", 120), ("first-step", 24)] {
+        let changes = [format!("event.1.tactic.scheme.moment={moment}").parse().unwrap()];
+        let breaks = |seed| {
+            let scenario = Scenario { seed, ..story("a_false_clock_breaks_the_cap", &changes) };
+            let report = sim::run(&scenario, Default::default()).unwrap().report;
+            report.air.busiest_share.is_some_and(|share| share > 0.3)
+        };
+        assert!(!any_fails(seeds, breaks), "a liar broke the cap");
+    }
 }

@@ -110,7 +110,7 @@ impl<S: Strategy> Strategy for Floor<S> {
                 payload.decode().into_iter().for_each(|it| self.hear(cx, from, it))
             }
             Input::Symbol { from, symbol, .. } => {
-                self.pleading.hear_symbol(symbol);
+                self.pleading.hear_symbol(cx, symbol);
                 if symbol.is_floor {
                     self.turns.hear_symbol(cx, from);
                 } else {

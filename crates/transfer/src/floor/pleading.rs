@@ -16,6 +16,10 @@ const LEAST_FED: Duration = seconds(10);
 const MOST_FED: Duration = seconds(180);
 /// A model has only the rounds that other streams leave, and may come over many hops. So it waits this many times as long.
 const MODELS_WAIT: u32 = 8;
+/// A stream also waits its turn while the strategy has others on the air here. Each of their symbols is worth this many times
+/// its airtime, so a liar's own tenth of the air is not enough. But it can ask for them, so they are good for only so long.
+const OTHERS_FEED: u32 = 6;
+const LONGEST_QUEUE: Duration = seconds(1200);
 pub(super) const PLEA_EVERY: Duration = seconds(2);
 /// A boat leaves the pleading to this many others of lower number, if it has heard each within the second figure.
 const SPEAKERS: usize = 3;
@@ -50,6 +54,9 @@ struct Hunger {
     starves_at: Time,
     /// Since the last chunk came: the symbols from the strategy, less those from the floor.
     from_the_strategy: i64,
+    /// What other streams' symbols have earned, which counts once it is worth a pause in the pleas. And all that has counted.
+    queued: Duration,
+    queued_in_all: Duration,
 }
 
 #[derive(Clone, Copy)]
@@ -81,9 +88,13 @@ impl Pleading {
         self.hungers.keys().copied().filter(move |&stream| !self.is_fed(now, stream))
     }
 
-    pub fn hear_symbol(&mut self, symbol: SymbolId) {
-        if let Some(hunger) = self.hungers.get_mut(&symbol.chunk.stream) {
-            hunger.from_the_strategy += if symbol.is_floor { -1 } else { 1 };
+    pub fn hear_symbol(&mut self, cx: &Context, symbol: SymbolId) {
+        for (&stream, hunger) in &mut self.hungers {
+            if stream == symbol.chunk.stream {
+                hunger.from_the_strategy += if symbol.is_floor { -1 } else { 1 };
+            } else if !symbol.is_floor {
+                hunger.queue(cx);
+            }
         }
     }
 
@@ -101,6 +112,8 @@ impl Pleading {
                 lacking,
                 starves_at,
                 from_the_strategy: 0,
+                queued: Duration::ZERO,
+                queued_in_all: Duration::ZERO,
             });
             let gained = std::mem::replace(&mut hunger.lacking, lacking).saturating_sub(lacking);
             if gained > 0 {
@@ -194,6 +207,19 @@ impl Pleading {
         };
         let needs = starved.filter_map(|&id| Some((id, cx.chunks.stream(id)?.want.clone())));
         needs.filter(fits).take(MAX_STREAMS).collect()
+    }
+}
+
+impl Hunger {
+    /// Behind one symbol of another stream.
+    fn queue(&mut self, Context { now, radio, .. }: &Context) {
+        self.queued += radio.bare_airtime(MAX_DATAGRAM) * OTHERS_FEED;
+        if self.queued >= LEAST_FED && self.queued_in_all < LONGEST_QUEUE {
+            let from = self.starves_at.max(*now);
+            let until = (from + std::mem::take(&mut self.queued)).min(*now + radio.patience(MOST_FED));
+            self.queued_in_all += until.max(from) - from;
+            self.starves_at = self.starves_at.max(until);
+        }
     }
 }
 

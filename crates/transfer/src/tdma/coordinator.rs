@@ -35,7 +35,7 @@ const IN_TIME: f64 = 0.85;
 /// The share by which an old sample may differ from the recent ones, and be kept.
 const FRAME_TIME_TOLERANCE: f64 = 0.025;
 const TOLERANCE: f64 = 0.1;
-/// True timings are scarce, so fewer recent ones than this may be a liar's.
+/// True timings are scarce, so fewer recent ones than this that agree may be a liar's, or noise.
 const FEWEST_TIMINGS: usize = 3;
 /// One turn that shared the air unawares may outvote a short probe. So it takes two to slow the pace by this much.
 const FAR_SLOWER: f64 = 1.1;
@@ -291,6 +291,19 @@ mod tests {
             coordinator.revise(&old, 0).is_some_and(|new| new.frame_time > 8000)
         });
         assert_eq!(is_slowed, [false, true]);
+    }
+
+    #[test]
+    fn slow_timings_replace_the_old_ones_only_if_they_agree() {
+        let pace_after = |timings: [u32; 4]| {
+            let mut coordinator = coordinator();
+            coordinator.assume(Duration::from_micros(6270));
+            coordinator.begin_round(Time(0) + seconds(60));
+            timings.into_iter().for_each(|timing| coordinator.hear_timing(None, timing));
+            coordinator.begin_round(Time(0) + seconds(100));
+            coordinator.frame_time().as_micros() / 100 * 100
+        };
+        assert_eq!([[7060, 8910, 7810, 12_400], [7900, 7910, 7920, 12_400]].map(pace_after), [6200, 7900]);
     }
 
     #[test]

@@ -47,12 +47,14 @@ impl Samples {
     }
 
     /// Drops those over `age` that differ from the median of the rest by more than the share `tolerance`, if
-    /// there are at least `fewest` of the rest.
+    /// the rest bear that out: one does, but if `fewest` is more, so many must be as near to it.
     pub fn review(&mut self, now: Time, age: Duration, tolerance: f64, fewest: usize) {
         let is_recent = |sample: &Sample| now - sample.round < age;
         let recent = self.0.iter().filter(|sample| is_recent(sample)).map(|sample| sample.value);
-        if let Some(median) = quantile(recent.clone(), 0.5).filter(|_| recent.count() >= fewest) {
-            self.0.retain(|sample| is_recent(sample) || (sample.value / median - 1.0).abs() <= tolerance);
+        let Some(median) = quantile(recent.clone(), 0.5) else { return };
+        let is_near = |value: f64| (value / median - 1.0).abs() <= tolerance;
+        if fewest <= 1 || recent.filter(|&value| is_near(value)).count() >= fewest {
+            self.0.retain(|sample| is_recent(sample) || is_near(sample.value));
         }
     }
 }

@@ -150,6 +150,22 @@ fn one_beacon_does_not_move_the_clock() {
     assert!(boat.clock().unwrap() < boat.world.now + seconds(1));
 }
 
+#[test]
+fn a_stream_waits_its_turn_behind_others_but_not_for_ever_nor_behind_a_liars_own_symbols() {
+    let first_plea_s = |symbols_apart| {
+        let mut boat = Boat::new();
+        let input = Input::Symbol { from: NEIGHBOUR, symbol: SymbolId::plain(TWIN.chunk(0), 0), of: None };
+        while boat.count("plea", "") == 0 {
+            [input, Input::Changed].into_iter().for_each(|it| boat.tdma.handle(&mut boat.world.cx(), it));
+            boat.tdma.poll(&mut boat.world.cx());
+            boat.world.now += millis(symbols_apart);
+        }
+        boat.world.now.0 / 1_000_000
+    };
+    assert!((1200..1300).contains(&first_plea_s(25)));
+    assert!(first_plea_s(200) < 60 && first_plea_s(63) < 120);
+}
+
 fn is_batch(said: &(Time, Message)) -> bool {
     matches!(said.1, Message::TimeBatch { .. })
 }

@@ -50,9 +50,9 @@ impl Member {
         let witness = (!is_proven).then_some(from);
         match *message {
             Message::Beacon(ref beacon) => self.hear_beacon(cx, topology, from, witness, beacon),
-            // A turn that shares the air says nothing of the radio.
+            // A turn that shares the air says nothing of the radio. Nor does one whose timing comes after its end.
             Message::Timing { to, frame_time, .. }
-                if to == cx.id && !cx.radio.is_capped() && !self.is_slowed =>
+                if to == cx.id && !cx.radio.is_capped() && !self.is_slowed && self.turn.is_some() =>
             {
                 self.timing
                     .coordinator
@@ -205,11 +205,12 @@ impl Member {
 
 #[cfg(test)]
 mod tests {
-    use driftnet_base::{MAX_DATAGRAM, Time};
+    use driftnet_base::{Fraction, MAX_DATAGRAM, Time};
 
     use super::*;
     use crate::tdma::{
         Config, Gap,
+        coordinator::Coordinator,
         interferers::Interferer,
         limits::Limits,
         plan::{Plan, Share},
@@ -240,6 +241,21 @@ mod tests {
             member.turn.unwrap().contention().is_some()
         };
         assert!(!is_in_the_way(0) && is_in_the_way(PARAMS.delay.into()));
+    }
+
+    #[test]
+    fn a_timing_that_comes_after_its_turn_is_not_taken() {
+        let is_taken = |is_sending: bool| {
+            let mut world = World::new(5);
+            let (mut member, cx) = (winner(&mut world), &mut world.cx());
+            let limits = Limits::of_stream(cx, &member.config, SCHEDULE.stream).unwrap();
+            member.timing.coordinator = Some(Coordinator::new(cx.now, member.config, limits));
+            member.turn.take_if(|_| !is_sending);
+            let timing = Message::Timing { to: cx.id, frame_time: 12_400, delivery: Fraction::ONE };
+            member.hear(cx, &mut Topology::default(), BoatId(9), true, &timing);
+            member.timing.coordinator.unwrap().is_timed()
+        };
+        assert!(is_taken(true) && !is_taken(false));
     }
 
     #[test]
