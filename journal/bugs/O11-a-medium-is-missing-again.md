@@ -10,6 +10,7 @@
 
 **Cost.** A thread and a file at shore. A rollout needs `resume` after the place was exchanged while shore was down, or copied without its times.
 
-**What is left.** A data folder that has taken no write since the medium came back still names the folder underneath.
+**What cannot be fixed.** A data folder that has taken no write since the medium came back still names the folder underneath. Both are then just as an earlier run left them, as in
+[K1](K1-shore-loses-both-places.md). `even_if_the_data_folder_took_no_write_…` is expected to fail.
 
 **Not chosen.** To pause whenever the place lacks an entry of the data folder's: so does one that is read-only, or was a moment behind at a crash.

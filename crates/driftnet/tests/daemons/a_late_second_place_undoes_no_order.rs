@@ -119,6 +119,26 @@ fn nor_when_that_happens_for_the_second_time() {
     assert_eq!(audited(&harbour, "staged"), 0, "O11: it staged in spite of the pause");
 }
 
+/// The last start finds every byte as the first run left it, so no program could know of the run between.
+#[test]
+#[should_panic(expected = "O11: it staged in spite of the pause")]
+fn even_if_the_data_folder_took_no_write_while_the_medium_was_there() {
+    let disk = FaultyDisk::new();
+    let mut harbour = about_to_roll_out(&disk);
+    kill_once_its_log_has(&mut harbour, 2);
+    fs::rename(harbour.path(SECOND), harbour.path("underneath")).unwrap();
+    let _failing = disk.fault(Calls::CHANGE, "shore/data", EIO);
+    harbour.start_with("shore", disk.driftnet());
+    harbour.at_shore("rollout 2 pause");
+    harbour.stop("shore", Signal::KILL);
+
+    fs::rename(harbour.path(SECOND), harbour.path("card")).unwrap();
+    fs::rename(harbour.path("underneath"), harbour.path(SECOND)).unwrap();
+    harbour.start_all();
+    harbour.wait_until("it acts", || audited(&harbour, "staged") + audited(&harbour, "paused") > 0);
+    assert_eq!(audited(&harbour, "staged"), 0, "O11: it staged in spite of the pause");
+}
+
 #[test]
 fn a_late_second_place_whose_writes_hang_has_still_answered() {
     let disk = FaultyDisk::new();
