@@ -263,6 +263,19 @@ fn a_boat_that_was_only_away_is_neither_stopped_nor_stepped_back_for_that() {
     assert!(boat.says() == Some(2) && boat.loads().iter().all(|&version| version == 2));
 }
 
+/// A known issue: journal/bugs/Z18-a-restart-begins-the-wait-again.md.
+#[test]
+#[should_panic(expected = "the 30 s began again")]
+fn a_restart_gives_a_version_that_the_disk_never_knew_no_more_time() {
+    let only_stops = |hook, _| (hook == Hook::Stop).then_some(Answer::Passed);
+    let mut boat = Aboard { has: Some(2), ..Aboard::on(1).restart() };
+    boat.roll_back(2);
+    boat.pass(15, only_stops);
+    boat = boat.restart();
+    boat.pass(15, only_stops);
+    assert!(boat.has != Some(2), "the 30 s began again");
+}
+
 #[test]
 fn a_revert_goes_no_further_back_than_a_fallback_that_the_disk_can_repair() {
     let mut boat = Aboard::on(3);
