@@ -10,4 +10,4 @@
 
 **Cost.** Such a symbol may end in a rest. The floor's own pace keeps it within the cap.
 
-**What is left** is [D5](D5-one-liar-stops-a-release.md)'s slowdown, which is worst here. The floor's waits grow with the cap and the slowness of the radio together, so the first plea comes after 77 minutes.
+**What is left** is [D5](D5-one-liar-stops-a-release.md)'s slowdown, which is worst here. The floor's waits grow with the cap and the slowness of the radio together, so the first plea comes after 77 minutes, and those releases take two and a half to four hours.
