@@ -36,6 +36,9 @@ The yardstick takes 309 s for each 5 MB there, or 1,240 to 1,550 s in all. So th
 Blocks move throughout, but for pauses of up to 135 s in which a boat's next hop is not yet fetching the model that it lacks. A block takes 18 s a hop on clear air here, so an honest next hop often brings none in the 40 s that it is given. The route then turns to a boat that has to begin afresh. A longer patience was not tried, since liars gain by it. Neither mend above changed the time.
 Both stories are in `verify/known-bugs`.
 
+Two fresh stories were late in the same way, and symbols flowed throughout in both. 82002746 is 23 boats on a 1 Mbps channel, which late recalls send back for several whole models: 1,886 s, and 1,626 to 1,712 s on three other seeds. A fourth had not settled in time.
+81001022 is 23 boats on links of 1 Mbps under a cap of 0.4, with five deltas of 13.5 MB in all: 2,042 s. About 450 s of that went on a model that was a little shorter than the two deltas which lead to it, and those were then fetched as well.
+
 **An independent check** played the first two mended stories on five fresh seeds each. All settled: 27011235 in 624 to 1,039 s, and 27020034 in 334 to 673 s.
 
 **A second independent check** played 27010612 and 27020747 on five dice, and 27021096, 27011482 and 27020441 on one. All settled in time. The first is now `found/27010612`.

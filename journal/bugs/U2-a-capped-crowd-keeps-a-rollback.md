@@ -1,11 +1,16 @@
-# U2: under a cap, a rollback can be slow to leave a crowd (open)
+# U2: under a cap, a rollback was slow to leave a crowd
 
-**Seen.** 120 boats and their only relay all hear shore, on a channel of 1 Mbps under a cap of 0.2. On 3 seeds of 12 the boats behind the relay heard a rollback after 16 to 20 s, and in an older fleet after up to 28.
+**Seen.** 120 boats and their only relay all hear shore, on a channel of 1 Mbps under a cap of 0.2. On 3 seeds of 12 the boats behind the relay heard a rollback after 16 to 20 s, and in an older fleet after up to 65.
 Before the fixes of [X1](X1-a-whole-crowd-repeats-a-rollback.md) and [Y2](Y2-a-crowd-on-a-slow-channel-breaks-the-cap.md) it took 2.5 s at most, and up to 60% of the air.
 
-**Cause, as read.** The relay is as far from shore as the crowd, so it repeats the rollback by the same lot. That cap leaves ten draws in the six seconds, for 120, and they seldom fall on it.
+**Cause.** The relay is as far from shore as the crowd, so it repeats the rollback by the same lot, which seldom falls on it. Its own pushes went by Trickle, which the crowd's inventories silenced after the first.
 
-**Test.** `and_a_rollback_soon_gets_past_its_only_relay_on_a_channel` is expected to fail.
+**Fix.** On a channel under a cap, every boat sends a new rollback six times, whatever it hears (`sync/volleys.rs`). It does so at fixed times after it learnt of it. A crowd learns from one frame, so its frames collide,
+and 900 take little more air than 30. A boat that hears only the relay hears no collision. These volleys replace Trickle's pushes there.
 
-**Tried.** A boat that heard no repeat from its neighbours further out believed in only eight rivals. Two runs of 24 were then over 10 s, for five. It did nothing in a young fleet, probably since distances come with
-hellos, which are three minutes apart. **Left to try:** every boat sends it once or twice, whatever the lot. Each time would take 7% of the air among 900.
+**Tests.** `and_a_rollback_soon_gets_past_its_only_relay_on_a_channel` and `under_a_cap_each_boat_of_a_crowd_sends_each_new_rollback_six_times`. The worst of 24 seeds took 1.6 s. Among 900 it took 0.4 s, for 23.5.
+
+**Cost.** Amid a release under 0.2, the busiest radio is up to a point busier: 18.1% for 17.0%. Volleys are 1.2 s apart, or as far as the cap demands. That is 4 s at 250 kbps under 0.2 in a crowd of 48 or more, and 8 s at 100 kbps.
+So at 100 kbps, a rollback that is lost twice takes 17 s to leave such a crowd. It took under 2 s there, and a third of the air. Made-up names can do the same, and no more.
+
+**Tried first.** A boat that heard no repeat from its neighbours further out believed in only eight rivals. That did nothing in a young fleet, which does not yet know its distances.

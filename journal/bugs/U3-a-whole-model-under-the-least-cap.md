@@ -3,8 +3,12 @@
 **Seen.** In the swarm's story 1000238, once [its 30 minutes](F2-eased-tests.md) held under a cap too. A model of 5 MB goes to 27 boats on real air with long fades, under a cap of 0.2. They settle after 97 to 127 minutes,
 and symbols flow all that time. In one run of three a radio was 20.7% busy. Of the 143 smaller capped stories among the seeds 1000000 to 1000699, no other took half of its time, or over nine tenths of its cap.
 
-**Cause.** The lateness is not traced. At the busiest moment three senders kept the same spells, and each ran a little into the rest. A frame may be 26 ms late before anyone complains, which is most of what the spells leave of that cap.
+**Why it is late.** There is no stall. With no cap the same story is over about 1,000 s after it begins, and the spells are 16% of the time. Under the cap the fleet also falls so far behind that its deltas are gone.
+
+**Why it is over the cap.** Boats beside so slow a schedule starve, with no liar near, and [the floor](D5-one-liar-stops-a-release.md) feeds them. Each provider takes 3% of the air within the spells, and so pushes a sender's last frames into the rest.
+At the busiest moment there were two providers and two senders. The spells leave 3.9%.
 
 **Test.** `verify/known-bugs/cases/swarm/U3-1000238.toml`.
 
-**Left to try.** A larger `cap_spare_ms`. Every station must change it at once, since a boat keeps no schedule with other spells.
+**Tried.** With `cap_spare_ms = 300` three runs reached 17.8% at most in their first 80 minutes. It is not the default, since a boat keeps no schedule with other spells. So while a capped fleet was being upgraded,
+its older boats would pull beside the schedule, which is likely to break the cap by more. It also makes the spells an eighth shorter under 0.2.

@@ -12,7 +12,10 @@ So each counted no rival, and spoke every time. The repeats also took no account
 
 **Cost.** Until a crowd has said how far out it is, its only relay cannot know that it is that, and draws lots with the rest, as it did before D13's fix. Both of D13's cases still hold.
 
-**What is left.** With 123 boats at 100 kbps under 0.2, a radio is still about a third busy as a rollback passes, where it was 70%. By reckoning, that is each boat's own pushes of it in the first 3 s, which no crowd holds back.
-To ration them would let made-up names put a rollback off. `verify/known-bugs/cases/transfer/X1-a_rollback_on_a_slow_channel.toml` is expected to fail.
-
 **An independent check** played the story on five dice. It held, and is now `found/61000344`.
+
+**Second fix.** Each boat's own pushes of the first 3 s still broke a cap of 0.2: 33% with 123 boats at 100 kbps, 26% at 250 kbps, and 21% with 303 at 500 kbps. They now go in [volleys](U2-a-capped-crowd-keeps-a-rollback.md),
+and those three reach 18%, 12% and 12%. `as_it_repeats_a_rollback_on_a_slow_channel` is the test.
+
+**What is left.** If any boat misses the rollback at first, all that hear its hello send [short reminders](D2-a-rollback-put-off.md), which no share holds back. With 300 boats at 100 kbps that is 30% under a cap of 0.2, and with 120 it is about 20%.
+To ration them would let made-up names put a rollback off, and to send them in volleys would tell a liar when to jam them. `verify/known-bugs/cases/transfer/X1-a_rollback_on_a_slow_channel.toml` is expected to fail.

@@ -17,6 +17,15 @@
 
 **Cost.** Under a cap, a boat that leaves a crowd is counted for up to six minutes. 500 kB reaches 123 boats at 2 Mbps under 0.2 in 129 s, for 107.
 
-**Still open.** A boat that has just started does not know its crowd. If 300 start in the same second at 100 kbps, their first hellos, inventories and reports are 27% of the air under 0.2.
-`even_as_hundreds_start_in_the_same_second_on_a_slow_channel` is expected to fail. To be safe in any crowd, each would have to keep silent for up to two minutes. But a boat moves forward 20 s after it first hears a station
-([A1](A1-old-disk.md)), so it must have asked for its rollbacks by then.
+## Hundreds that start together
+
+**Seen.** 300 boats that started in the same second were 28% of a 100 kbps channel under 0.2, and 900 were 97% at 250 kbps.
+
+**Cause.** A boat that has just started knows no crowd, so its first hello, list and report all went at once. Its second hello then came two to four minutes later, like everyone's, and in that silence the crowd was forgotten.
+
+**Fix.** On a channel under a cap a start begins with a census (`link/census.rs`). First hellos are spread over the time that 700 need. Routine reports and floods wait until then, and their first equal part comes at random, as does the second hello.
+Records do not wait, since a boat must know of its rollbacks within 20 s ([A1](A1-old-disk.md)). Nor do alarms and canaries' reports, since a model may restart its boat sooner.
+
+**Test.** `even_as_hundreds_start_in_the_same_second_on_a_slow_channel`. Those two now reach 9% and 16%.
+
+**Cost.** After a start, a boat's first report waits 5 to 8 s at 2 Mbps under 0.2, and up to two minutes under the least cap that is taken. Its neighbours learn its distance from shore up to 5 s and 77 s after the start.

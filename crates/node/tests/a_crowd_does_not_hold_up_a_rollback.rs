@@ -59,3 +59,22 @@ fn nor_a_made_up_crowd_at_the_same_distance_whose_liar_repeats_it() {
 fn nor_one_whose_liar_repeats_it_twenty_times_a_second() {
     assert!(repeats(2, 120) >= 8, "it was held up");
 }
+
+/// All that a true crowd would say puts none of them off.
+#[test]
+fn under_a_cap_each_boat_of_a_crowd_sends_each_new_rollback_six_times() {
+    let mut bench = Bench::capped(RadioKind::Channel, 0.2);
+    for name in 10..910 {
+        bench.receive(BoatId(name), Body::Messages(vec![Message::Hello(bench.node.ledger().digest())]));
+    }
+    let rollbacks = [2, 3].map(|version| FLEET.rollback(&publish(version, &FLEET.factory).release));
+    for _ in 0..700 {
+        rollbacks.iter().for_each(|rollback| bench.hear(rollback));
+        bench.wait(0.01);
+    }
+    let said = bench.take_said();
+    for rollback in rollbacks {
+        let is_it = |it: &&Message| matches!(it, Message::Piece(piece) if piece.record == rollback.id.into());
+        assert!(said.iter().filter(is_it).count() >= 6, "it was held up");
+    }
+}

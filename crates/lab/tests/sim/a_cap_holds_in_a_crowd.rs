@@ -43,10 +43,13 @@ fn as_it_repeats_a_rollback_on_links() {
     assert_kept(120, "links", "250kbps", "40s", &a_rollback());
 }
 
-/// The relay hears shore, so it is as far from it as the crowd is. An open bug, on about one seed in six: see
-/// journal/bugs/U2-a-capped-crowd-keeps-a-rollback.md.
 #[test]
-#[should_panic(expected = "a rollback was held up")]
+fn as_it_repeats_a_rollback_on_a_slow_channel() {
+    assert_kept(120, "channel", "250kbps", "50s", &a_rollback());
+}
+
+/// The relay hears shore, so it is as far from it as the crowd is.
+#[test]
 fn and_a_rollback_soon_gets_past_its_only_relay_on_a_channel() {
     let heard_s = |seed| play(seed, 120, "channel", "1Mbps", "50s", &a_rollback()).rollbacks[0].last_heard_s;
     assert!(!any_fails(100, |seed| heard_s(seed).is_none_or(|after| after > 10.0)), "a rollback was held up");
@@ -74,9 +77,7 @@ fn even_on_links_so_slow_that_one_frame_for_each_neighbour_is_too_much() {
     assert_kept(200, "links", "100kbps", "25s", &a_rollback());
 }
 
-/// An open bug: see journal/bugs/Y2-a-crowd-on-a-slow-channel-breaks-the-cap.md.
 #[test]
-#[should_panic(expected = "a crowd was over the cap")]
 fn even_as_hundreds_start_in_the_same_second_on_a_slow_channel() {
     assert_kept(300, "channel", "100kbps", "1s", &[]);
 }

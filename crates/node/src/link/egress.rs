@@ -12,6 +12,7 @@ use driftnet_release::{Symbol, Verified};
 
 use super::{
     budget::{Budget, Sent},
+    census::Census,
     paced::Paced,
     prover::{self, Prover},
     rollback::Rollback,
@@ -27,7 +28,7 @@ const LONGEST_BACKLOG: Duration = seconds(30);
 /// Under a cap on links, talk runs at most this far ahead of the cap's pace. Its headroom allows for twice as much.
 const MOST_AHEAD: Duration = millis(1500);
 /// Bytes in a usual offer, advert or inventory.
-const SMALL_FRAME: usize = 64;
+pub(super) const SMALL_FRAME: usize = 64;
 /// Made-up names cannot stretch a boat's wait for its equal part beyond this, or as much longer as a cap demands.
 const LONGEST_PERIOD: Duration = seconds(180);
 /// A neighbour that is silent for a minute is forgotten. So hellos slow down no further than this, and the largest
@@ -53,6 +54,7 @@ pub(crate) struct Egress {
     rng: Rng,
     /// How many neighbours there are.
     pub(super) crowd: usize,
+    pub census: Option<Census>,
     budgets: [Budget; CLASSES],
     /// Ready for the radio, most urgent first.
     frames: VecDeque<(Class, Option<BoatId>, Unsealed)>,
@@ -66,7 +68,8 @@ pub(crate) struct Egress {
 }
 
 impl Egress {
-    pub fn new(radio: Radio, sealer: Sealer, rng: Rng) -> Self {
+    pub fn new(now: Time, radio: Radio, sealer: Sealer, mut rng: Rng) -> Self {
+        let census = Census::new(now, &radio, &mut rng);
         Self {
             sealer,
             signer: None,
@@ -74,6 +77,7 @@ impl Egress {
             radio,
             rng,
             crowd: 0,
+            census,
             budgets: Class::ALL.map(|class| Budget::new(class.share().savings)),
             frames: VecDeque::new(),
             idle_at: Time::default(),
@@ -92,7 +96,10 @@ impl Egress {
         let cost = self.cost(now, class, len) * self.copies(to);
         let budget = &mut self.budgets[class as usize];
         budget.charge(now, cost);
-        budget.last = Some(Sent { at: now, len, jitter: 0.75 + self.rng.f64() / 2.0 });
+        // A crowd that started together would otherwise fall silent together, for so long that it was forgotten.
+        let is_in_step = class == Class::Hello && budget.last.is_none() && self.census.is_some();
+        let jitter = if is_in_step { self.rng.f64() } else { 0.75 + self.rng.f64() / 2.0 };
+        budget.last = Some(Sent { at: now, len, jitter });
         if class.is_piggybacked() && self.slots.is_some() {
             self.piggybacked.retain(|old| messages.iter().all(|new| !old.is_same_kind(new)));
             return self.piggybacked.extend_from_slice(messages);
@@ -275,12 +282,18 @@ impl Egress {
 
     fn equal_part_at(&self, now: Time, class: Class) -> Time {
         let last = self.budgets[class as usize].last;
-        last.map_or(now, |sent| sent.at + self.period(now, class, sent.len).mul_f64(sent.jitter))
+        match (last, self.census.filter(|_| class.waits_for_a_census())) {
+            (Some(sent), _) => sent.at + self.period(now, class, sent.len).mul_f64(sent.jitter),
+            (None, Some(census)) => census.first_part_at(self.period(now, class, SMALL_FRAME)),
+            (None, None) => now,
+        }
     }
 
     fn spaced_at(&self, now: Time, class: Class) -> Time {
         let last = self.budgets[class as usize].last.filter(|_| class.is_spaced_under_a_cap());
         let spaced = last.map_or(now, |sent| sent.at + self.spacing(now));
+        let census = self.census.filter(|_| class.waits_for_a_census());
+        let spaced = census.map_or(spaced, |census| spaced.max(census.ends_at));
         if class.is_urgent() { spaced } else { spaced.max(self.has_room_at()) }
     }
 

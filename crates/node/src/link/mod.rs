@@ -4,9 +4,11 @@
 //! - `turn`: how a sender waits for its share, and for a moment without symbols.
 //! - `rollback`: the quiet period and the repeats that get a rollback past symbols.
 //! - `signer`: who is speaking, for a strategy that must know. `prover`: the same, for the few messages that always need it.
+//! - `census`: how a station that has just started counts its crowd before it takes a part of a cap.
 //! - `paced`: broadcasts that go to one neighbour at a time.
 
 mod budget;
+mod census;
 mod egress;
 mod paced;
 mod prover;
@@ -59,7 +61,7 @@ impl Link {
             id,
             radio,
             neighbours: Neighbours::new(id),
-            egress: Egress::new(radio, sealer, rng.fork()),
+            egress: Egress::new(now, radio, sealer, rng.fork()),
             gained_at: None,
             fix: None,
             rng,

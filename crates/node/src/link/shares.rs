@@ -105,6 +105,12 @@ impl Class {
         matches!(self, Self::WantRest | Self::Want | Self::Inventory | Self::Urgent | Self::Routine)
     }
 
+    /// A whole crowd has these to send as it starts, before any boat of it knows how small its part is. A canary's reports do
+    /// not wait, since a model may restart it sooner.
+    pub(super) fn waits_for_a_census(self) -> bool {
+        matches!(self, Self::Flood | Self::Routine)
+    }
+
     #[rustfmt::skip]
     pub(super) const ALL: [Self; CLASSES] = [
         Self::Rollback, Self::MissedRollback, Self::Alarm, Self::Beacon, Self::Control, Self::News, Self::WantRest,

@@ -16,6 +16,7 @@ mod reminders;
 mod replies;
 mod short_reminders;
 mod unasked_rollbacks;
+mod volleys;
 mod waking;
 
 use std::{cmp::Reverse, time::Duration};
@@ -31,6 +32,7 @@ use self::{
     replies::Replies,
     short_reminders::ShortReminders,
     unasked_rollbacks::UnaskedRollbacks,
+    volleys::Volleys,
     waking::Waking,
 };
 use crate::{
@@ -93,6 +95,7 @@ pub(crate) struct Gossip {
     urgent_until: Time,
     behind_until: Time,
     news: Recent<(RecordTag, Time), MAX_NEWS>,
+    volleys: Option<Volleys>,
     next_listed: usize,
     hello_at: Time,
     hello: Turn,
@@ -107,6 +110,7 @@ impl Gossip {
         let mut digests = Recent::default();
         digests.push(Digest::default());
         digests.push(ledger.digest());
+        let census = link.egress.census.map_or(Duration::ZERO, |census| census.hellos_take);
         Self {
             digests,
             fetches: Fetches::default(),
@@ -121,8 +125,9 @@ impl Gossip {
             urgent_until: link.now,
             behind_until: link.now,
             news: Recent::default(),
+            volleys: Volleys::new(link),
             next_listed: 0,
-            hello_at: link.between(Duration::ZERO, HELLO_PERIOD),
+            hello_at: link.between(Duration::ZERO, HELLO_PERIOD.max(census)),
             hello: Turn::default(),
             unasked: UnaskedRollbacks::default(),
             waking: Waking::new(link.now),
@@ -158,7 +163,9 @@ impl Gossip {
             link.egress.refill(class);
         }
         self.urgent_until = link.now + URGENT_FOR;
-        if record.bytes.len() <= PIECE_SIZE {
+        if let Some(volleys) = self.volleys.as_mut().filter(|_| is_rollback(record)) {
+            volleys.add(link.now, record.id.into());
+        } else if record.bytes.len() <= PIECE_SIZE {
             self.news.push((record.id.into(), link.now + NEWS_FOR));
         }
         if is_rollback(record) {
@@ -287,6 +294,7 @@ impl Gossip {
             .min(self.listing.as_ref().map_or(Time::NEVER, Turn::deadline))
             .min(self.reminders.deadline())
             .min(self.short_reminders.deadline())
+            .min(self.volleys.as_ref().map_or(Time::NEVER, Volleys::deadline))
             .min(self.begun.deadline())
             .min(self.trickle.deadline())
             .min(self.fetches.deadline())
@@ -304,6 +312,7 @@ impl Gossip {
     ) {
         let hello = Message::Hello(ledger.digest());
         let wait = if link.now < self.urgent_until { Wait::No } else { Wait::ForSlot };
+        self.volleys.iter_mut().for_each(|volleys| volleys.poll(link, ledger));
         if self.trickle.poll(link.now, &mut link.rng) {
             self.news.retain(|&(_, until)| link.now < until);
             for record in self.news.iter().filter_map(|&(tag, _)| ledger.record(tag)) {

@@ -1,0 +1,65 @@
+//! How a new rollback is pushed on a channel under a cap.
+//!
+//! Any boat of a crowd may be its only relay, so each must send it several times, and the cap has no room for that. But a
+//! crowd learns of it from the same frame. If all then send at the same moments, their frames collide, and take little
+//! more air than a few dozen would. The crowd has it already, and a boat that hears only the relay hears no collision.
+
+use std::time::Duration;
+
+use driftnet_base::{RadioKind, Recent, Time, millis};
+
+use super::{MAX_NEWS, replies};
+use crate::{
+    ledger::Ledger,
+    link::{Class, Link},
+    wire::{self, Message, RecordTag},
+};
+
+/// At 20% loss, all are lost once in 15,000.
+const VOLLEYS: u8 = 6;
+/// Rollbacks that come together go together.
+const FIRST_AFTER: Duration = millis(100);
+/// No whole number of seconds, or all could fall in a hidden sender's spells.
+const LEAST_APART: Duration = millis(1200);
+/// A volley takes as long as so many frames at most: one for each slot of the backoff, and as many again for the boats that
+/// learnt later. So made-up names can put volleys no further apart than that.
+const LONGEST_VOLLEY: usize = 48;
+
+pub(super) struct Volleys {
+    /// Each rollback, and how many more times it is to go.
+    owed: Recent<(RecordTag, u8), MAX_NEWS>,
+    next_at: Time,
+}
+
+impl Volleys {
+    /// `None` where there is no call for them.
+    pub fn new(link: &Link) -> Option<Self> {
+        let is_called_for = link.radio.kind == RadioKind::Channel && link.radio.is_capped();
+        is_called_for.then(|| Self { owed: Recent::default(), next_at: Time::NEVER })
+    }
+
+    pub fn add(&mut self, now: Time, rollback: RecordTag) {
+        self.owed.push((rollback, VOLLEYS));
+        self.next_at = self.next_at.min(now + FIRST_AFTER);
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.next_at
+    }
+
+    pub fn poll(&mut self, link: &mut Link, ledger: &Ledger) {
+        if link.now < self.next_at {
+            return;
+        }
+        let mut messages = vec![Message::Hello(ledger.digest())];
+        for (tag, left) in self.owed.iter_mut() {
+            messages.extend(ledger.record(*tag).map(|record| replies::piece(ledger, record, 0)));
+            *left -= 1;
+        }
+        self.owed.retain(|&(_, left)| left > 0);
+        link.send(Class::Rollback, None, &messages);
+        let frames = link.egress.listeners().min(LONGEST_VOLLEY) as u32;
+        let apart = LEAST_APART.max(link.radio.airtime(wire::size(&messages)) * frames);
+        self.next_at = if self.owed.is_empty() { Time::NEVER } else { self.next_at.max(link.now) + apart };
+    }
+}
