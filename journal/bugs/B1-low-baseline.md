@@ -28,8 +28,11 @@ They were mended with T1, T2 and W2, as [one design](B-passing-weather.md), whic
   It cannot recall, since a good release in a storm that goes on gives the same reports.
 - **A restart took up a dropped baseline.** A checkpoint now names the version that it was measured on, and the latest wins: `a_baseline_that_was_measured_on_a_rolled_back_version_stays_dropped_after_a_restart`.
 
+**An independent check** of those found [I6](I6-promoted-as-a-storm-clears.md), and mended one more form. A restart in the storm wiped out the usual score. For an hour after a start or a switch, a boat now takes the running version's own baseline for it, if that is higher,
+which is on its disk already (`nor_if_it_restarted_in_the_storm_before_the_stage`). The factory model has none. The cost: after scores have fallen for good, a rollout that is begun in that hour waits for `promote`.
+
 ## Still open
 
-A release that goes straight to 100% passes with no alert if it scores no less than a storm that has filled most of the boats' memory: over an hour, or since they started. Take a fleet that has scored 0.70 for as long as it remembers, and goes on
+A release that goes straight to 100% passes with no alert if it scores no less than a storm that has filled most of the boats' memory: over an hour, or since they started if they run the factory model. Take a fleet that has scored 0.70 for as long as it remembers, and goes on
 doing so on the new version. That may be a storm and then a sick version, or a detector that always scores 0.70, and no boat is left on the old version to tell. A longer memory only moves the limit, and holds every rollout for as long after a lasting fall,
 which is just when a new model is wanted. `it_is_noticed_in_a_storm_that_has_blown_for_hours` is expected to fail.

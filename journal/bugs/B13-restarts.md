@@ -17,5 +17,8 @@
 - A canary that restarted in the storm reported its fall as carried over, and so was no longer a proven boat that had fallen too. The last stage then seemed to fall alone. Such a fall still accuses nobody, but now tells of the weather.
 - Where every boat loses power, most canaries now and then restart in quick succession, and any two restarts of the later boats passed for the same sickness. Those now count only if the boat has never run steadily on the version, and restarts four times as often as before.
 
-Of 1,000 good releases, 25 were recalled among 12 boats, 6 among 30 and 3 among 100. [The table](../../docs/rollouts.md#error-rates) has the figures now. About one in 1,000 is left among 12, when over half of them restart four times in a row by chance, as a version that
+Of 1,000 good releases, 25 were recalled among 12 boats, 6 among 30 and 3 among 100. [The table](../../docs/rollouts.md#error-rates) has the figures now. About two in 1,000 are left among 12, when over half of them restart four times in a row by chance, as a version that
 restarts its boats would have them do. So `a_storm_and_power_cuts_together_recall_at_most_three_releases_in_a_thousand` holds that row to the limit of every good kind. Its first draft asked for none in 200, and met one.
+
+**An independent check** measured that row on another seed: 37 recalls in 20,000. So the limit of 3 in 1,000 is kept, and the first draft would have failed on one seed in three. The test is no weaker for it:
+a rate of 1 in 100 passes the draft 13 times in 100, and the test once. But it has little room, and would fail on about one seed in nine.

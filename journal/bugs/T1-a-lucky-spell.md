@@ -12,3 +12,9 @@ among 100 boats. With two stages it reaches every boat, and the alert never ends
 
 **Still open.** A spell of over five minutes still holds the rollout, with an alert. Its end looks just like a storm that comes, or returns. With ten minutes for five, the boats that shore adds to settle a doubt gave up true baselines,
 and 37 sick releases in 1,000 were only held where 3 had been. If `status` shows both groups at their usual scores, `promote`. `a_long_lucky_spell_holds_up_no_good_release` is expected to fail.
+
+**An independent check** found that the fix had caused [I1](I1-a-storm-that-is-over.md), and tried again to mend the rest. With two hours of memory, and 30 minutes for a rise to stand, the spell of ten minutes held no rollout of 1,000.
+But where a storm at signing outlasted the switch of 12 boats, 131 sick releases were only held where 5 had been. That was not kept, since a good release that waits harms no boat.
+
+Nor can any rule tell the two apart. Let a storm have blown for as long as the boats remember, clear for the length of the spell, and return; and let the version have a sickness that begins later and that the storm masks.
+Shore gets the same reports, and a rule that promotes the one sends the other to every boat.

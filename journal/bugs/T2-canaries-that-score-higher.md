@@ -10,3 +10,5 @@ after 4 minutes, and never calls the rollout complete, so `--wait` does not end.
 **Test.** `a_good_release_is_complete_though_its_canaries_always_score_higher`, and two rows of the table.
 
 **Cost.** None measured. False alerts among 12 boats that differ fell from 55 in 1,000 to none.
+
+**An independent check** played boats that differ by up to 0.2 through [weather drawn at random](B-passing-weather.md#an-independent-check). They were held or alerted no more often than boats that are alike.

@@ -12,3 +12,5 @@ ever have and as the accusers used to, and further above the accusers than boats
 **Tests.** `a_fall_is_not_put_down_to_a_storm_that_the_canaries_do_not_feel`, `nor_is_one_recalled_for_while_the_canaries_scores_are_older_than_it`, and the table's rows for storms that return.
 
 **Cost.** Such a recall took four minutes on real daemons: two to ask the canaries, and two that follow any storm. It alerts meanwhile.
+
+**An independent check** played storms that ease and return, with canaries that are heard and unheard. This rule held, and the excuse that it limits did not: [I3](I3-a-storm-that-eases-and-returns.md).

@@ -17,3 +17,6 @@ Until one of them proves that, the row stays as it was, with its age, and the bo
 
 **What is left.** A shore that signs no lists, because it stands by or lacks the rollout key, would never get that proof, and so still guesses. Such a shore steers no rollout.
 `and_is_not_misled_by_a_late_report` is expected to fail.
+
+**An independent check** found that such a shore kept to a wrong guess for good ([I5](I5-a-wrong-guess-for-good.md)). It now lasts half an hour at most. The guess itself cannot be mended at shore. A start's number is drawn at random, and with no new list a report
+holds nothing that dates it. So two starts that are heard in order, and two in the reverse order of which the first is heard late, give the same bytes at the same times: the test above and `a_shore_that_signs_no_lists_still_follows_a_restart` differ only in which start is which.

@@ -235,6 +235,11 @@ fn a_lucky_spell_recalls_no_better_release_and_hides_no_worse_one() {
     assert_eq!(outcomes("Drop of 0.05; scores are higher", 100, "Rolled back at the first"), 100);
 }
 
+#[test]
+fn a_storm_that_deepens_and_then_clears_lets_no_sick_release_through() {
+    assert_eq!(outcomes("deepens, and then clears | 12 |", 100, "Reached all"), 0, "I6");
+}
+
 /// What is left of T1.
 #[test]
 #[should_panic(expected = "T1")]

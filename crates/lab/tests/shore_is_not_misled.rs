@@ -164,3 +164,53 @@ fn a_boat_that_draws_the_number_of_an_earlier_start_is_still_heard() {
         assert_eq!((shown(&shore, 7), shore.view().alerts), (Some(running), vec![]));
     }
 }
+
+/// A shore that stands by repeats the list under the next number, which this one has then yet to reach.
+#[test]
+fn a_replay_is_not_taken_for_such_a_start_after_a_list_that_another_shore_repeated() {
+    let mut shore = ShoreAlone::new();
+    shore.hear([], |_| {});
+    let old = written(&mut shore, 1, NEW);
+    shore.deliver(old.clone());
+    let mut report = Report { boot: 1, ..shore.report(7) };
+    report.stamp.number += 1;
+    let newer = report.sign(&key(7), &FLEET.trust);
+    shore.deliver(newer);
+    shore.deliver(old);
+    assert_eq!(shown(&shore, 7), Some(Version::FACTORY), "I4");
+}
+
+#[test]
+fn nor_is_a_report_that_names_such_a_list_when_it_is_replayed_later() {
+    let mut shore = ShoreAlone::new();
+    shore.hear([], |_| {});
+    let stamp = Stamp { number: shore.missing_list.stamp.number + 1, ..shore.missing_list.stamp };
+    let mut old = Report { stamp, ..shore.report(7) };
+    old.state.running = Some(NEW);
+    let newer = Report { stamp, ..shore.report(7) };
+    let [old, newer] = [old, newer].map(|it| it.sign(&key(7), &FLEET.trust));
+    shore.deliver(old.clone());
+    shore.deliver(newer);
+    shore.wait(120);
+    shore.deliver(old);
+    assert_eq!(shown(&shore, 7), Some(Version::FACTORY), "I4");
+}
+
+#[test]
+fn a_shore_that_signs_no_lists_does_not_keep_to_a_wrong_guess() {
+    let mut shore = ShoreAlone::new();
+    shore.restart_without_its_key();
+    let [late, later] = [(); 2].map(|()| written(&mut shore, 1, NEW));
+    let newer = written(&mut shore, 2, Version::FACTORY);
+    shore.deliver(newer);
+    shore.deliver(late);
+    for _ in 0..2 {
+        shore.wait(600);
+        let heartbeat = written(&mut shore, 2, Version::FACTORY);
+        shore.deliver(heartbeat);
+    }
+    assert_eq!(shown(&shore, 7), Some(Version::FACTORY), "I5");
+    shore.wait(700);
+    shore.deliver(later);
+    assert_eq!(shown(&shore, 7), Some(Version::FACTORY));
+}

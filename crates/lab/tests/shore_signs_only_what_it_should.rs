@@ -407,6 +407,9 @@ fn a_storm_holds_a_rollout_and_after_the_last_soak_only_alerts() {
     shore.hear(1..=BOATS, storm);
     shore.wait(60);
     assert_eq!(verdict(&shore), Verdict::NotEnoughEvidence(Doubt::Weather));
+    shore.hear(1..=BOATS, well);
+    shore.wait(110);
+    assert_eq!(shore.percent(), 4.5, "the other boats' scores may still be the storm's");
     (0..3).for_each(|_| shore.hear(1..=BOATS, well));
     assert_eq!((shore.percent(), shore.view().rollout), (100.0, None));
 

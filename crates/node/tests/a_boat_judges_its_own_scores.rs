@@ -109,3 +109,16 @@ fn a_soak_that_begins_in_a_storm_does_not_end_in_it_though_the_boat_restarts() {
     assert!(!Watch::default().is_sagging(&score(&mut boat, 2, 0.95, 6)));
     assert!(accuses(score(&mut boat, 2, 0.85, 3)));
 }
+
+#[test]
+fn nor_if_it_restarted_in_the_storm_before_the_stage() {
+    for (minutes, is_held) in [(2, true), (40, true), (70, false)] {
+        let mut before = staged_after(0.95, 30);
+        score(&mut before, 2, 0.95, 360);
+        let mut boat = Cusum::default();
+        boat.set_trial(Version(2), Watch::default(), before.checkpoint(Version(2)));
+        score(&mut boat, 2, 0.70, 6 * minutes);
+        stage(&mut boat, 3);
+        assert_eq!(Watch::default().is_sagging(&score(&mut boat, 3, 0.70, 60)), is_held, "{minutes}");
+    }
+}

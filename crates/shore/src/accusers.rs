@@ -9,7 +9,10 @@ use driftnet_base::{Time, seconds};
 use driftnet_release::{BoatId, Health, Score, State, Watch};
 
 use crate::{
-    Evidence, Heard, Membership, Observation, Restarting, evidence::median, promotion::spread, verdict::Since,
+    Evidence, Heard, Membership, Observation, Restarting,
+    evidence::median,
+    promotion::spread,
+    verdict::{FLOODED, Since},
 };
 
 /// The restarts that show a boat to have caught them from the version, once earlier boats keep restarting.
@@ -24,6 +27,11 @@ impl Observation {
     /// Of a boat that has been counted against the version. With no baseline, shore alone can tell that it is well again.
     fn accuses(&self) -> bool {
         self.is_unhealthy() || self.report.is_some_and(|(_, it)| it.baseline.is_none() && it.score.is_some())
+    }
+
+    /// All of its reported score is newer than an accusation that has lasted this long.
+    fn is_newer_than(&self, accused_for: Duration) -> bool {
+        self.quiet.saturating_add(ALL_NEW) <= accused_for
     }
 }
 
@@ -117,6 +125,8 @@ impl Restarters {
 #[derive(Default)]
 pub(crate) struct Lookout {
     accused: Since,
+    accused_for: Duration,
+    is_fair: bool,
     /// The most that the canaries have scored.
     best: Option<Score>,
     /// Those whose scores are wanted.
@@ -124,20 +134,19 @@ pub(crate) struct Lookout {
 }
 
 impl Lookout {
+    pub fn look(&mut self, now: Time, watch: Watch, is_accused: bool, observations: &[Observation]) {
+        self.accused_for = self.accused.lasted(is_accused, now);
+        self.is_fair = self.sees_fair_weather(watch, observations);
+    }
+
     /// They score as they did, no less than the accusers used to, and far more than those do now.
-    pub fn sees_fair_weather(
-        &mut self,
-        now: Time,
-        watch: Watch,
-        is_accused: bool,
-        observations: &[Observation],
-    ) -> bool {
+    fn sees_fair_weather(&mut self, watch: Watch, observations: &[Observation]) -> bool {
         let is_last = observations.iter().all(|it| it.membership != Membership::Outside);
         let canaries = || observations.iter().filter(|it| is_last && it.membership == Membership::Canary);
         let score = |it: &Observation| it.report?.1.score;
         self.best = self.best.max(median(canaries().filter_map(score)));
-        let accused = self.accused.lasted(is_accused, now);
-        let is_fresh = |it: &&Observation| it.quiet.saturating_add(ALL_NEW) <= accused;
+        let accused = self.accused_for;
+        let is_fresh = |it: &&Observation| it.is_newer_than(accused);
         let unheard = canaries().filter(|it| accused >= ALL_NEW && !it.has_left && !is_fresh(it));
         self.asking = unheard.map(|it| it.boat).take(2 * ASKED).collect();
         let fresh: Vec<_> = canaries().filter(is_fresh).filter_map(score).collect();
@@ -157,6 +166,23 @@ impl Lookout {
         let far = watch.drop.value() + spread(&were).max(spread(&fresh));
         !watch.is_drop(best.max(usual), level) && level.value() - low.value() > far
     }
+
+    /// How low the weather may be with no alarm from the canaries, once no boat is left outside to compare with. That is
+    /// the middle baseline of those that are well. But a boat that switched in a storm reports its usual score for one.
+    /// So if most are below theirs it goes by their scores, and until those are fresh it may be any.
+    fn storm_level(&self, watch: Watch, observations: &[Observation]) -> Option<Score> {
+        if self.is_fair || observations.iter().any(|it| it.membership == Membership::Outside) {
+            return None;
+        }
+        let canaries = || observations.iter().filter(|it| it.membership == Membership::Canary);
+        let well = || canaries().filter(|it| !it.is_unhealthy());
+        let low = || well().filter(|it| it.report.is_some_and(|(_, health)| watch.is_sagging(&health)));
+        if low().count() * 2 <= canaries().count() {
+            return median(well().filter_map(|it| it.report?.1.baseline));
+        }
+        let is_telling = |it: &Observation| it.is_newer_than(self.accused_for) || self.accused_for >= FLOODED;
+        median(low().filter_map(|it| if is_telling(it) { it.report?.1.score } else { Some(Score::new(0.0)) }))
+    }
 }
 
 /// The same fleet without the word that is not enough for a recall. `None` if there is no such word.
@@ -164,11 +190,10 @@ pub(crate) fn sift(
     watch: Watch,
     observations: &[Observation],
     restarts_count: bool,
-    is_fair: bool,
+    lookout: &Lookout,
 ) -> Option<Vec<Observation>> {
     let is_accuser = |it: &Observation| it.is_staged() && it.is_unhealthy();
-    let canaries =
-        observations.iter().any(is_accuser).then(|| canaries_baseline(observations))?.filter(|_| !is_fair);
+    let canaries = observations.iter().any(is_accuser).then(|| lookout.storm_level(watch, observations))?;
     let falls_short = |it: &Observation| {
         let has_levelled = |health| canaries.is_some_and(|level| has_come_down_to(level, health, watch));
         let is_weak = |(_, health): (State, Health)| health.is_carried_over() || has_levelled(health);
@@ -190,15 +215,6 @@ pub(crate) fn sift(
 /// It neither accuses the version nor vouches for it.
 fn withdrawn((state, health): (State, Health)) -> (State, Health) {
     (State { refused: None, ..state }, Health { score: None, fell_at_s: None, ..health })
-}
-
-/// The middle baseline of the canaries that are well, once no boat is left outside to compare with.
-fn canaries_baseline(observations: &[Observation]) -> Option<Score> {
-    if observations.iter().any(|it| it.membership == Membership::Outside) {
-        return None;
-    }
-    let well = observations.iter().filter(|it| it.membership == Membership::Canary && !it.is_unhealthy());
-    median(well.filter_map(|it| it.report?.1.baseline))
 }
 
 /// A baseline may rise until its boat switches. So if the canaries switched in bad weather, and it returns, only the

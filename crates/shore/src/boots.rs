@@ -29,8 +29,8 @@ struct Boot {
     began_by: u32,
     /// It was still running once the missing-report list with this number was signed.
     ran_until: u32,
-    /// It has named lists from before a rotation, whose numbers may come again.
-    is_renumbered: bool,
+    /// No report of its so far names a higher list, of any shore's, whether or not that dates it.
+    highest_list: u32,
 }
 
 impl Boots {
@@ -39,20 +39,19 @@ impl Boots {
     pub fn enter(&mut self, now: Time, report: &Report, named: u32, missing_list: u32) -> bool {
         let has_passed = |boot: &Boot| boot.id == report.boot && boot.serial >= report.serial;
         // No repeat names a later list. So that is a new start, which has drawn an old one's number.
-        self.0.retain(|boot| !has_passed(boot) || named <= boot.ran_until || boot.is_renumbered);
+        self.0.retain(|boot| !has_passed(boot) || named <= boot.highest_list);
         if self.0.iter().any(has_passed) {
             return false;
         }
         let known = self.0.take(|boot| boot.id == report.boot);
-        let (began_by, is_renumbered) =
-            known.map_or((missing_list, false), |it| (it.began_by, it.is_renumbered));
+        let (began_by, highest_list) = known.map_or((missing_list, 0), |it| (it.began_by, it.highest_list));
         self.0.push(Boot {
             id: report.boot,
             serial: report.serial,
             heard_at: now,
             began_by,
             ran_until: named,
-            is_renumbered,
+            highest_list: highest_list.max(report.stamp.number),
         });
         true
     }
@@ -71,9 +70,9 @@ impl Boots {
 
     /// A rotation has begun the missing-report lists' numbers again, so the old ones date nothing.
     pub fn renumber(&mut self, missing_list: u32) {
-        self.0
-            .iter_mut()
-            .for_each(|boot| (boot.began_by, boot.ran_until, boot.is_renumbered) = (missing_list, 0, true));
+        self.0.iter_mut().for_each(|boot| {
+            (boot.began_by, boot.ran_until, boot.highest_list) = (missing_list, 0, u32::MAX)
+        });
     }
 
     /// Whether a new boot has just been heard, so that a poll would show whether the one before still runs.

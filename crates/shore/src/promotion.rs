@@ -92,13 +92,14 @@ pub(crate) fn reports_get_through(observations: &[Observation]) -> bool {
     observations.iter().any(|it| it.quiet < ASK_AFTER)
 }
 
-/// Most boats have run the version for a soak, and score less than they usually did. They switched in a storm, which may
-/// be over.
+/// Most staged boats have run the version for a soak, and score less than they usually did. They switched in a storm, which
+/// may be over.
 pub(crate) fn most_are_low(version: Version, watch: Watch, observations: &[Observation]) -> bool {
     let is_low = |it: &&Observation| {
         it.has_covered(version, watch) && it.report.is_some_and(|(_, health)| watch.is_sagging(&health))
     };
-    observations.iter().filter(is_low).count() * 2 > observations.len()
+    let staged = || observations.iter().filter(|it| it.membership != Membership::Outside);
+    staged().filter(is_low).count() * 2 > staged().count()
 }
 
 /// How the staged boats stand to the others, by their scores and by what those have gained since the first stage. Boats

@@ -122,6 +122,8 @@ impl ReportTable {
             true => row.boots.is_latest(report.boot, named, row.report.boot),
             // It would wait for proof in vain, and so must guess.
             false if report.boot == row.report.boot => true,
+            // It guessed wrong if the start that it shows has fallen silent, and another goes on reporting.
+            false if row.is_contested && now - row.heard_at >= LATELY => true,
             false => report.stamp > row.report.stamp || restarted && report.stamp == row.report.stamp,
         };
         if !row.boots.enter(now, &report, named, self.missing_list) {

@@ -110,6 +110,8 @@ pub struct Judge {
     undecided: Spell,
     /// After a storm, no version is called sick before this.
     clear_at: Option<Time>,
+    /// Nor is any promoted before this, since the other boats' scores may still be the storm's.
+    comparable_at: Option<Time>,
     /// Enough boats are unhealthy that the verdict may turn on which of the rest are silent.
     accused: bool,
     /// The staged boats have scored less than the others, here or at the stage that this one widens.
@@ -184,8 +186,8 @@ impl Judge {
             overdue: false,
             has_lasted,
         };
-        let is_fair = self.lookout.sees_fair_weather(now, watch, unsifted.is_sick(), observations);
-        let sifted = sift(watch, observations, restarters.blame_the_version(none_to_add), is_fair);
+        self.lookout.look(now, watch, unsifted.is_sick(), observations);
+        let sifted = sift(watch, observations, restarters.blame_the_version(none_to_add), &self.lookout);
         let firm = sifted.as_ref().map(|sifted| Evidence::gather(version, watch, sifted));
         let firm = firm.as_ref().unwrap_or(&evidence);
         let strict = Rules { firm, ..unsifted };
@@ -199,8 +201,8 @@ impl Judge {
         let scores = is_due.then(|| Comparisons::of(version, watch, observations));
         let is_lower = scores.as_ref().is_some_and(|it| it.are_lower(self.were_lower, has_lasted));
         let is_close = scores.is_some_and(|it| it.are_close()) || more_may_fall(version, watch, observations);
-        let is_all_low = evidence.outside == 0 && most_are_low(version, watch, observations);
-        let is_all_low = self.all_low.lasted(is_all_low, now) >= FLOODED;
+        let are_low = most_are_low(version, watch, observations);
+        let is_all_low = self.all_low.lasted(are_low && evidence.outside == 0, now) >= FLOODED;
         let weigh = |rules: Rules| match rules.verdict() {
             Verdict::Healthy | Unsure(Soaking) if is_lower => Unsure(Lower),
             Unsure(Soaking) if is_all_low => Unsure(FleetWideDrop),
@@ -219,8 +221,13 @@ impl Judge {
         let second_look =
             if may_promote && is_close { watch.soak().min(SECOND_LOOK) } else { Duration::ZERO };
         let is_too_close = self.close.lasted(is_close && verdict == Verdict::Healthy, now) < second_look;
+        if are_low || verdict == Unsure(Weather) {
+            self.comparable_at = Some(now + watch.soak().min(CLEARING));
+        }
+        let is_clearing = may_promote && evidence.outside > 0 && Some(now) < self.comparable_at;
         let accusers = sifted.as_deref().unwrap_or(observations);
         let verdict = match self.confirmed(now, verdict, firm, accusers, watch, checked) {
+            Verdict::Healthy if is_clearing => Unsure(Soaking),
             Verdict::Healthy if is_too_close || gathering && looked < watch.soak().min(FLOODED) => {
                 Unsure(Soaking)
             }

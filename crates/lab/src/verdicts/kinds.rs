@@ -144,6 +144,11 @@ const DARK_STORM: Kind = Kind {
     storm_begins: 0..1500,
     ..STORMY
 };
+const STORM_DEEPENS: Kind = Kind {
+    storm: (0.15, ALL),
+    storm_begins: 0..1,
+    ..bad("Drop of 0.05; a storm at signing deepens, and then clears", Story::BeginsInAStorm(600))
+};
 
 pub const KINDS: &[Kind] = &[
     GOOD,
@@ -331,6 +336,8 @@ pub const KINDS: &[Kind] = &[
     of_12(DARK_STORM),
     of_30(DARK_STORM),
     Kind { boats: 100, ..DARK_STORM },
+    of_12(STORM_DEEPENS),
+    of_30(STORM_DEEPENS),
 ];
 
 impl Kind {

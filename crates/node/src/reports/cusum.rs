@@ -13,7 +13,7 @@ use driftnet_base::{Recent, seconds};
 use driftnet_release::{Health, Score, Version, Watch};
 use driftnet_store::Checkpoint;
 
-use super::trial::{Baseline, RECENT, Source, Trial};
+use super::trial::{Baseline, Past, RECENT, Source, Trial};
 
 /// Samples in a baseline, at most: five minutes of them.
 const KEPT: usize = 30;
@@ -189,18 +189,25 @@ impl Cusum {
         if self.trials.values().all(|trial| trial.baseline.is_some()) {
             return;
         }
-        let usual = self.usual();
+        let past = self.past();
         for (&version, trial) in &mut self.trials {
             let source =
                 if self.running < Some(version) { Source::Older(self.running) } else { Source::Itself };
-            trial.take_baseline(mean, self.samples.len(), source, usual);
+            trial.take_baseline(mean, self.samples.len(), source, past);
         }
     }
 
-    fn usual(&self) -> Option<f64> {
+    fn past(&self) -> Option<Past> {
         let mut notes: Vec<_> = self.notes.iter().copied().collect();
         notes.sort_by(f64::total_cmp);
-        (notes.len() >= FEWEST_NOTES).then(|| notes[notes.len() / 2])
+        let noted = (notes.len() >= FEWEST_NOTES).then(|| notes[notes.len() / 2]);
+        // A restart or a switch loses the notes, and a storm may be all that the new ones show. The baseline of the
+        // running version is from before both.
+        let running = self.running.and_then(|running| self.checkpoint(running));
+        let before = running.filter(|_| notes.len() < NOTES / 2).map(|it| it.baseline.value());
+        let before = before.filter(|&before| self.mean(KEPT).is_some_and(|mean| before > mean));
+        let usual = noted.into_iter().chain(before).reduce(f64::max)?;
+        Some(Past { usual, kept_to: self.notes.iter().take(2).copied().reduce(f64::min).unwrap_or(usual) })
     }
 
     fn mean(&self, most: usize) -> Option<f64> {

@@ -50,6 +50,14 @@ pub(super) struct Baseline {
     usual: Option<f64>,
 }
 
+/// What a boat scored before a baseline was measured.
+#[derive(Clone, Copy)]
+pub(super) struct Past {
+    pub usual: f64,
+    /// The least of its last ten minutes or so.
+    pub kept_to: f64,
+}
+
 /// What a baseline was measured on.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Source {
@@ -126,10 +134,13 @@ impl Trial {
         }
     }
 
-    /// Unless it has one.
-    pub fn take_baseline(&mut self, mean: f64, samples: usize, source: Source, usual: Option<f64>) {
-        let is_far = |usual: &f64| !(-1.0..=STORM).contains(&((usual - mean) / self.drop()));
-        let usual = usual.filter(is_far).filter(|_| source != Source::Itself);
+    /// Unless it has one. A mean above the usual score stands at once if the boat has kept to it.
+    pub fn take_baseline(&mut self, mean: f64, samples: usize, source: Source, past: Option<Past>) {
+        let is_storm = |past: &Past| past.usual - mean > STORM * self.drop();
+        let is_spell =
+            |past: &Past| mean - past.usual > self.drop() && mean - past.kept_to > self.drop() / 2.0;
+        let past = past.filter(|past| source != Source::Itself && (is_storm(past) || is_spell(past)));
+        let usual = past.map(|past| past.usual);
         self.baseline.get_or_insert(Baseline { mean, samples, source, usual });
     }
 
@@ -225,7 +236,8 @@ impl Trial {
         let Some(baseline) = &mut self.baseline else { return };
         let Some(usual) = baseline.usual else { return };
         if usual >= baseline.mean {
-            if recent >= usual - drop / 2.0 {
+            // All the way, or noise would give a version that nearly mends a lasting fall a baseline that it cannot keep.
+            if Score::new(recent) >= Score::new(usual) {
                 (baseline.mean, baseline.usual) = (usual, None);
             }
             return;

@@ -1,0 +1,173 @@
+//! The boats' own tests of their scores and a whole shore together, in weather that changes around the first stage.
+
+mod shore_alone;
+
+use std::time::Duration;
+
+use driftnet_lab::{seed::dice, sickness::noisy};
+use driftnet_node::Cusum;
+use driftnet_release::*;
+use driftnet_shore::*;
+use shore_alone::*;
+
+const FAIR: f64 = 0.95;
+const STORM: f64 = 0.70;
+const LULL: f64 = 0.85;
+const NOISE: f64 = 0.02;
+
+struct Sea {
+    shore: ShoreAlone,
+    boats: Vec<Cusum>,
+    samples: u64,
+    unheard: Vec<u16>,
+    /// They score on the new version as on the old.
+    spared: Vec<u16>,
+}
+
+impl Sea {
+    /// Every boat has had each of these scores for so many minutes, and the rollout has just begun.
+    fn after(weather: &[(f64, u64)], stages: &[f64]) -> Self {
+        let boats = (0..BOATS).map(|_| Cusum::default()).collect();
+        let mut sea =
+            Self { shore: ShoreAlone::new(), boats, samples: 0, unheard: Vec::new(), spared: Vec::new() };
+        for &(score, minutes) in weather {
+            (0..6 * minutes).for_each(|_| sea.sample(score, score));
+        }
+        sea.report();
+        sea.shore.order(Order::Begin(NEW, Plan { stages: stages.into(), ..Plan::default() }));
+        sea.shore.wait(2);
+        sea.boats.iter_mut().for_each(|boat| boat.set_trial(NEW, Watch::default(), None));
+        sea
+    }
+
+    /// A boat switches as soon as it is staged, and reports every half minute.
+    fn sail(&mut self, minutes: u64, on_old: f64, on_new: f64) {
+        for _ in 0..2 * minutes {
+            (0..3).for_each(|_| self.sample(on_old, on_new));
+            self.report();
+            self.shore.wait(24);
+        }
+    }
+
+    fn sample(&mut self, on_old: f64, on_new: f64) {
+        self.samples += 1;
+        let mut dice = dice(1, "scores", self.samples);
+        for (boat, id) in self.boats.iter_mut().zip(1..) {
+            let is_staged = self.shore.node.ledger().allows(&RELEASE.release, BoatId(id));
+            let (version, score) = if is_staged { (NEW, on_new) } else { (Version::FACTORY, on_old) };
+            let score = if self.spared.contains(&id) { on_old } else { score };
+            boat.set_running(version);
+            boat.sample(Some(noisy(score, NOISE, &mut dice)), Duration::from_secs(10));
+        }
+    }
+
+    fn report(&mut self) {
+        self.shore.reports.retain(|boat, _| !self.unheard.contains(&boat.0));
+        let heard = (1..=BOATS).filter(|boat| !self.unheard.contains(boat));
+        self.shore.hear(heard, |report| report.health = self.boats[usize::from(report.boat.0) - 1].health());
+    }
+
+    fn canaries(&self) -> Vec<u16> {
+        self.shore.cohorts[0].1.iter().map(|boat| boat.0).collect()
+    }
+
+    fn restart_the_boats(&mut self) {
+        for boat in &mut self.boats {
+            let saved = std::mem::take(boat).checkpoint(NEW);
+            boat.set_trial(NEW, Watch::default(), saved);
+        }
+    }
+}
+
+/// The storm blew for two hours, and ended so many minutes before the stage. Shore then hears nobody for a while.
+fn recalls_after_an_outage(minutes: u64) -> bool {
+    let mut sea = Sea::after(&[(STORM, 120), (FAIR, minutes)], &[100.0]);
+    sea.unheard = (1..=BOATS).collect();
+    sea.sail(12, FAIR, 0.75);
+    sea.unheard.clear();
+    sea.sail(6, FAIR, 0.75);
+    sea.shore.is_rolled_back()
+}
+
+#[test]
+fn a_long_storm_that_is_over_excuses_no_fall_that_shore_hears_of_late() {
+    assert!(recalls_after_an_outage(15) && recalls_after_an_outage(45), "I1");
+}
+
+#[test]
+fn nor_one_on_boats_that_restart() {
+    let mut sea = Sea::after(&[(STORM, 120), (FAIR, 30)], &[100.0]);
+    sea.restart_the_boats();
+    sea.sail(6, FAIR, 0.75);
+    assert!(sea.shore.is_rolled_back(), "I1");
+}
+
+/// What is left of I1. So short a spell may have been luck.
+#[test]
+#[should_panic(expected = "I1")]
+fn nor_does_one_that_has_only_just_ended() {
+    assert!(recalls_after_an_outage(4), "I1");
+}
+
+#[test]
+fn a_release_that_nearly_mends_a_fall_of_the_whole_fleet_is_not_recalled() {
+    for score in [0.91, 0.915, 0.92] {
+        let mut sea = Sea::after(&[(FAIR, 90), (STORM, 20)], &[4.5, 25.0, 100.0]);
+        sea.sail(30, STORM, score);
+        assert!(!sea.shore.is_rolled_back(), "I2: {score}");
+    }
+}
+
+/// The canaries switched in a storm, and the rest once it had eased.
+fn promoted_in_a_lull() -> Sea {
+    let mut sea = Sea::after(&[(FAIR, 90), (STORM, 20)], &[4.5, 100.0]);
+    sea.sail(1, STORM, STORM);
+    sea.sail(16, LULL, LULL);
+    assert_eq!(sea.shore.order(Order::Promote(NEW)), Some(Ok(())));
+    sea.sail(1, LULL, LULL);
+    sea
+}
+
+#[test]
+fn a_storm_that_eases_and_returns_recalls_no_good_release() {
+    let mut sea = promoted_in_a_lull();
+    sea.sail(8, STORM, STORM);
+    assert!(!sea.shore.is_rolled_back(), "I3");
+}
+
+/// They have no news, and so say nothing until they are asked.
+#[test]
+fn nor_while_the_canaries_last_word_is_from_the_lull() {
+    let mut sea = promoted_in_a_lull();
+    sea.unheard = sea.canaries();
+    sea.sail(3, STORM, STORM);
+    sea.unheard.clear();
+    sea.sail(5, STORM, STORM);
+    assert!(!sea.shore.is_rolled_back(), "I3");
+}
+
+#[test]
+fn a_fall_that_the_canaries_do_not_share_is_recalled_for_in_that_lull() {
+    for are_heard in [true, false] {
+        let mut sea = promoted_in_a_lull();
+        sea.spared = sea.canaries();
+        sea.unheard = if are_heard { Vec::new() } else { sea.canaries() };
+        sea.sail(if are_heard { 5 } else { 8 }, LULL, STORM);
+        assert!(sea.shore.is_rolled_back(), "{are_heard}");
+    }
+}
+
+/// The weather ends better than the baselines know, and the canaries are the first to say so.
+#[test]
+fn a_sick_release_is_not_promoted_in_the_moment_that_a_storm_clears() {
+    for minutes_before in [0, 10] {
+        let mut sea = Sea::after(&[(LULL, 90), (STORM, minutes_before)], &[4.5, 100.0]);
+        sea.sail(8, STORM, STORM);
+        let canaries = sea.canaries();
+        sea.unheard = (1..=BOATS).filter(|boat| !canaries.contains(boat)).collect();
+        sea.sail(1, FAIR, 0.88);
+        sea.unheard.clear();
+        sea.sail(5, FAIR, 0.88);
+        assert!(sea.shore.percent() < 100.0, "I6: {minutes_before}");
+    }
+}

@@ -1,0 +1,12 @@
+# I6: a sick release was promoted in the moment that a storm cleared
+
+**How it showed.** In rollouts through weather that was drawn at random. Baselines are taken in poor weather, it worsens, and then it clears altogether. A drop of 0.05 then reached all of 30 boats 994 times in 1,000, with no alert.
+
+**Cause.** It was one more form of [B1](B1-low-baseline.md). Above such baselines, only the comparison of scores can show the sickness. But the canaries had long covered their soak, so the stage was healthy with their first good reports.
+The scores that those were compared with were still the storm's.
+
+**Fix.** No stage is promoted for two minutes after a storm, or after most of its boats scored too little to have soaked. A recall already waited as long.
+
+**Tests.** `a_sick_release_is_not_promoted_in_the_moment_that_a_storm_clears`, `a_storm_that_deepens_and_then_clears_lets_no_sick_release_through`, and two rows of the table.
+
+**Cost.** Those two minutes, or the soak if that is shorter. Where 12 boats also lose power every ten minutes, 157 good rollouts in 1,000 are held with an alert, where 124 were.
