@@ -171,3 +171,26 @@ fn a_sick_release_is_not_promoted_in_the_moment_that_a_storm_clears() {
         assert!(sea.shore.percent() < 100.0, "I6: {minutes_before}");
     }
 }
+
+/// The other boats raise their alarms at once. The canaries' baselines are a storm's, so they are slower to tell of it.
+#[test]
+fn nor_in_the_moment_that_one_returns() {
+    let mut sea = Sea::after(&[(STORM, 90)], &[4.5, 100.0]);
+    sea.sail(2, STORM, STORM);
+    sea.sail(5, FAIR, 0.88);
+    sea.unheard = sea.canaries();
+    sea.sail(1, 0.80, 0.73);
+    sea.unheard.clear();
+    sea.sail(5, 0.80, 0.73);
+    assert!(sea.shore.percent() < 100.0, "I7");
+}
+
+#[test]
+fn nor_after_one_minute_of_scores_as_good_as_the_others() {
+    let mut sea = Sea::after(&[(STORM, 90)], &[4.5, 100.0]);
+    sea.sail(2, STORM, STORM);
+    sea.sail(5, FAIR, 0.88);
+    sea.sail(1, FAIR, FAIR);
+    sea.sail(5, FAIR, 0.88);
+    assert!(sea.shore.percent() < 100.0, "I7");
+}

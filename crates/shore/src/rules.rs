@@ -203,7 +203,7 @@ impl Rules<'_> {
         these.forgiving(self.liars()).chance(those)
     }
 
-    fn others_are_in_a_storm(&self) -> bool {
+    pub fn others_are_in_a_storm(&self) -> bool {
         self.is_storm(self.others(), OTHERS_IN_STORM)
     }
 

@@ -112,6 +112,8 @@ pub struct Judge {
     clear_at: Option<Time>,
     /// Nor is any promoted before this, since the other boats' scores may still be the storm's.
     comparable_at: Option<Time>,
+    /// The other boats are in a storm. At first, the staged boats' scores may still be from before it.
+    storm: Since,
     /// Enough boats are unhealthy that the verdict may turn on which of the rest are silent.
     accused: bool,
     /// The staged boats have scored less than the others, here or at the stage that this one widens.
@@ -221,13 +223,11 @@ impl Judge {
         let second_look =
             if may_promote && is_close { watch.soak().min(SECOND_LOOK) } else { Duration::ZERO };
         let is_too_close = self.close.lasted(is_close && verdict == Verdict::Healthy, now) < second_look;
-        if are_low || verdict == Unsure(Weather) {
-            self.comparable_at = Some(now + watch.soak().min(CLEARING));
-        }
-        let is_clearing = may_promote && evidence.outside > 0 && Some(now) < self.comparable_at;
+        let is_held = are_low || matches!(verdict, Unsure(Weather | Lower));
+        let is_turning = self.may_weather_be_turning(now, watch, strict, is_held);
         let accusers = sifted.as_deref().unwrap_or(observations);
         let verdict = match self.confirmed(now, verdict, firm, accusers, watch, checked) {
-            Verdict::Healthy if is_clearing => Unsure(Soaking),
+            Verdict::Healthy if is_turning && may_promote && evidence.outside > 0 => Unsure(Soaking),
             Verdict::Healthy if is_too_close || gathering && looked < watch.soak().min(FLOODED) => {
                 Unsure(Soaking)
             }
@@ -244,6 +244,16 @@ impl Judge {
         }
         self.called = self.lookout.asking.iter().copied().chain(roll.asking).collect();
         Finding { verdict, alert, p_value, evidence }
+    }
+
+    /// Whether the two groups' scores may be of different weather: a storm has just begun, or low scores have only just
+    /// ceased to hold the stage.
+    fn may_weather_be_turning(&mut self, now: Time, watch: Watch, rules: Rules, is_held: bool) -> bool {
+        let (wait, is_storm) = (watch.soak().min(CLEARING), rules.others_are_in_a_storm());
+        if is_held {
+            self.comparable_at = Some(now + wait);
+        }
+        self.storm.lasted(is_storm, now) < wait && is_storm || Some(now) < self.comparable_at
     }
 
     /// Whether the doubt has lasted, or wants more boats and cannot have them.
