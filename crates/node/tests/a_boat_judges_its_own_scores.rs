@@ -122,3 +122,14 @@ fn nor_if_it_restarted_in_the_storm_before_the_stage() {
         assert_eq!(Watch::default().is_sagging(&score(&mut boat, 3, 0.70, 60)), is_held, "{minutes}");
     }
 }
+
+/// Or a canary, whose baseline rose only once, would be the only one to stay fallen when the storm is back.
+#[test]
+fn a_second_rise_does_not_put_off_the_standing_of_the_first() {
+    for version in [2, 1] {
+        let mut boat = staged_after(0.70, 30);
+        score(&mut boat, 1, 0.85, 20);
+        score(&mut boat, version, 0.95, 25);
+        assert!(accuses(score(&mut boat, 2, 0.70, 70)), "I8: {version}");
+    }
+}

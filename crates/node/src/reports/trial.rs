@@ -219,8 +219,9 @@ impl Trial {
         if surplus >= 2.0 * LIMIT {
             let Rise { scores, sum, .. } = std::mem::take(&mut self.rise);
             let (source, usual) = (Source::Older(Some(running)), baseline.usual.or(Some(baseline.mean)));
+            // A rise that has yet to stand keeps its time, as it does on a boat that has switched and rises no more.
+            self.spell = [baseline.usual.map_or(Duration::ZERO, |_| self.spell[0]), Duration::ZERO];
             *baseline = Baseline { mean: sum / scores as f64, samples: scores.min(RECENT), source, usual };
-            self.spell = Default::default();
             return true;
         }
         if baseline.samples < RECENT && is_level {
