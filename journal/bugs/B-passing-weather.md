@@ -36,4 +36,4 @@ On twelve real daemons, a lucky spell ended in a complete rollout, and W2 and a 
 It played boats with two hours of memory, which the table's stories hardly have. The usual score had caused [I1](I1-a-storm-that-is-over.md), [I2](I2-a-release-that-nearly-mends-a-fall.md) and [I3](I3-a-storm-that-eases-and-returns.md).
 
 It also drew weather at random: up to four changes among falls of 0, 0.05, 0.1 and 0.25, from 100 minutes before the stage to 25 after, over 12 to 100 boats. That found [I6](I6-promoted-as-a-storm-clears.md).
-Before that fix 2 good releases of 10,000 were recalled, and 17 drops of 0.05 in 6,000 reached every boat with no alert. After it none of 12,000 did, and 11 did with an alert. Those were [I7](I7-promoted-as-a-storm-begins.md), and now none reaches every boat.
+Before that fix 2 good releases of 10,000 were recalled, and 17 drops of 0.05 in 6,000 reached every boat with no alert. After it none of 12,000 did, and 11 did with an alert. Those were [I7](I7-promoted-as-a-storm-begins.md), of which 2 are left. [I8](I8-a-second-rise.md) was among the recalls.

@@ -223,7 +223,7 @@ impl Judge {
         let second_look =
             if may_promote && is_close { watch.soak().min(SECOND_LOOK) } else { Duration::ZERO };
         let is_too_close = self.close.lasted(is_close && verdict == Verdict::Healthy, now) < second_look;
-        let is_held = are_low || matches!(verdict, Unsure(Weather | Lower));
+        let is_held = are_low || verdict == Unsure(Weather);
         let is_turning = self.may_weather_be_turning(now, watch, strict, is_held);
         let accusers = sifted.as_deref().unwrap_or(observations);
         let verdict = match self.confirmed(now, verdict, firm, accusers, watch, checked) {
@@ -246,8 +246,8 @@ impl Judge {
         Finding { verdict, alert, p_value, evidence }
     }
 
-    /// Whether the two groups' scores may be of different weather: a storm has just begun, or low scores have only just
-    /// ceased to hold the stage.
+    /// Whether the two groups' scores may be of different weather: a storm has just begun, or has only just ceased to
+    /// hold the stage.
     fn may_weather_be_turning(&mut self, now: Time, watch: Watch, rules: Rules, is_held: bool) -> bool {
         let (wait, is_storm) = (watch.soak().min(CLEARING), rules.others_are_in_a_storm());
         if is_held {
