@@ -2,7 +2,9 @@
 
 mod shore_alone;
 
+use driftnet_release::Part;
 use driftnet_shore::{Alert, Order, Staging};
+use driftnet_store::{chunk_file, version_folder};
 use shore_alone::{
     FLEET, RELEASE, ShoreAlone,
     fleet::{noise, one_file},
@@ -23,4 +25,18 @@ fn a_staged_version_that_nobody_has_raises_an_alert_until_its_delta_comes() {
     shore.publish(&lost).unwrap().unwrap();
     shore.wait(2);
     assert!(!shore.view().alerts.contains(&Alert::BytesLost(version)));
+}
+
+/// A known issue: journal/bugs/Z19-a-model-that-nothing-can-repair.md.
+#[test]
+#[should_panic(expected = "it is being repaired for ever")]
+fn so_does_a_corrupt_one_that_was_never_staged() {
+    let mut shore = ShoreAlone::new();
+    shore.wait(10);
+    shore.disk.flip(&version_folder(&RELEASE.release).join("model.bin"), 0).unwrap();
+    shore.disk.flip(&chunk_file(&RELEASE.release, Part::Delta, 0), 0).unwrap();
+    shore.hear(1..=1, |_| {});
+    shore.wait(3600);
+    let is_damaged = shore.node.status().releases[0].damaged;
+    assert!(!is_damaged || !shore.view().alerts.is_empty(), "it is being repaired for ever");
 }

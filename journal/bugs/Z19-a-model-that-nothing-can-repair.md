@@ -1,0 +1,8 @@
+# Z19: shore says for ever that a model is being repaired
+
+**Seen.** In the recorder's run 6027. Version 2 was live, and no boat had ever run it. Its model was corrupted at shore, which was restarted several times before its scrub found that, 198 s later.
+By then twelve releases had followed, and every station had cleared the delta away. `status` said "damaged on disk; being repaired" until the run ended, and nothing alerted.
+
+**Cause.** Shore clears a delta away without reading the model that then becomes the only copy. And `bytes_lost` is only for the version on trial. By default shore keeps 64 deltas, so it takes that many releases, or a corrupt delta too.
+
+**Test.** Expected to fail: `shore_says_when_bytes_are_lost::so_does_a_corrupt_one_that_was_never_staged`.
