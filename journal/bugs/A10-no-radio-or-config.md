@@ -20,3 +20,6 @@ The first now counts as a config that cannot be used, and for the second `second
 **The rest.** A slip in `data` ended the start, and ran `stop`. Now a `data` with no charter spoils a config, if the last config's folder still has one. That looks the same as a new disk that is not yet mounted,
 and the detector may read that one. So the daemon looks every second, and ends once the folder is there, to be started on it. The second place carries the rollbacks across.
 The test is `so_does_one_in_the_name_of_its_data_folder_until_that_is_there`. To move a boat to an empty folder, the old one must now be taken away first.
+
+**An independent check** of that named an empty mount point, restarted on the last folder, moved forward and rolled back there, and then let the card appear with the rolled-back version current. The rollback held, and `guard` refused the card.
+The doctor and a hold did not: see [G4](G4-a-mount-point-becomes-the-data-folder.md). The test fails without the fix.

@@ -39,18 +39,22 @@ pub fn load(file: &Path) -> Result<(Config, Option<anyhow::Error>)> {
     }
 }
 
+/// The config in `file`, unless its `data` is a slip. To open that would make it a data folder.
+pub fn load_as_written(file: &Path) -> Result<Config> {
+    let (config, error) = check_data(Config::load(file)?, file);
+    error.map_or(Ok(config), Err)
+}
+
 /// A `data` with no charter is a slip, or a disk that is not yet mounted, if the last one is still there.
 fn check_data(written: Config, file: &Path) -> (Config, Option<anyhow::Error>) {
     let (data, file) = (written.data.clone(), file.to_owned());
-    let look = move || {
-        ensure!(
-            matches!(Store::charter(&RealDisk::new(&data)), Err(StoreError::NotProvisioned)),
-            "it may do"
-        );
-        let copy = read_copy(&file)?;
-        Ok(is_data_folder(&copy.data).then_some(copy))
-    };
-    match timed::within(GLANCE, look) {
+    let is_bare =
+        move || Ok(matches!(Store::charter(&RealDisk::new(&data)), Err(StoreError::NotProvisioned)));
+    if !timed::within(GLANCE, is_bare).unwrap_or(false) {
+        return (written, None);
+    }
+    // To give up too soon would make a data folder of a mount point, for good.
+    match timed::briefly(move || Ok(Some(read_copy(&file)?).filter(|copy| is_data_folder(&copy.data)))) {
         Ok(Some(copy)) => (copy, Some(NoData(written.data).into())),
         _ => (written, None),
     }
@@ -65,11 +69,12 @@ fn is_data_folder(folder: &Path) -> bool {
 pub struct NoData(PathBuf);
 
 impl NoData {
-    /// Returns once it is one.
-    pub fn wait_out(&self) {
+    /// Returns the folder, once it is one.
+    pub fn wait_out(self) -> PathBuf {
         while !is_data_folder(&self.0) {
             thread::sleep(TRY_AGAIN);
         }
+        self.0
     }
 }
 

@@ -64,6 +64,12 @@ fn save(data: &Path, until: Duration) -> Result<()> {
     files::replace(&data.join(FILE), &serde_json::to_vec(&lease)?)
 }
 
+/// For a boat that changes data folders.
+pub fn carry(from: &Path, to: &Path) -> Result<()> {
+    let left = remaining(from);
+    if left > remaining(to) { save(to, since_boot() + left) } else { Ok(()) }
+}
+
 /// A note that cannot be read may be of any hold, and so counts as the longest.
 pub fn remaining(data: &Path) -> Duration {
     read(data).unwrap_or_else(|error| {

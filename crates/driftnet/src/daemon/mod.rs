@@ -27,7 +27,7 @@ mod workers;
 
 use std::{
     mem, panic,
-    path::Path,
+    path::{Path, PathBuf},
     process,
     sync::{Mutex, mpsc::Receiver},
     thread,
@@ -90,7 +90,8 @@ pub fn run(config_file: &Path, role: Role) -> Result<()> {
     die_with_any_thread();
     supervisor::adopt_orphans();
     let (station, inbox) = starting::guard(config, role, |data| start(config, role, data))?;
-    spoilt.as_ref().and_then(|error| error.downcast_ref()).cloned().map(end_once_mounted).transpose()?;
+    let no_data = spoilt.as_ref().and_then(|error| error.downcast_ref()).cloned();
+    no_data.map(|no_data| end_once_mounted(no_data, config.data.clone())).transpose()?;
     let result = station.run(&inbox);
     let sockets = Sockets::of(config);
     // One that is left does no harm.
@@ -202,9 +203,12 @@ fn pass_on(late: Mutex<Receiver<Remembered>>, post: Post) -> Result<()> {
 }
 
 /// The detector may read the folder that the config names, so once that is there the daemon must be started again.
-fn end_once_mounted(no_data: NoData) -> Result<()> {
+fn end_once_mounted(no_data: NoData, last: PathBuf) -> Result<()> {
     let watch = move || {
-        no_data.wait_out();
+        let named = no_data.wait_out();
+        if let Err(error) = timed::briefly(move || lease::carry(&last, &named)) {
+            tracing::warn!(error = format!("{error:#}"), "any hold ends now");
+        }
         tracing::warn!("the data folder that the config names is there now; ending, to be started on it");
         raise(SIGTERM).expect("it is a valid signal");
     };

@@ -20,6 +20,7 @@ use crate::{
     control::Client,
     data::Data,
     identity::{self, Nameplate},
+    last_config,
 };
 
 /// A daemon that does not answer may be starting, and opening its data folder would lock it out.
@@ -49,7 +50,9 @@ enum Grade {
 
 pub fn examine(config_file: &Path, with_radio: bool) -> Findings {
     let mut findings = Findings::default();
-    let Some(config) = findings.need("config", Config::load(config_file)) else { return findings };
+    let Some(config) = findings.need("config", last_config::load_as_written(config_file)) else {
+        return findings;
+    };
     findings.add("config", Grade::Ok, format!("{} is valid", config_file.display()));
     cap(config.radio.nominal(), &mut findings);
     let plate = if identity::roster_path(&config.identity).exists() {

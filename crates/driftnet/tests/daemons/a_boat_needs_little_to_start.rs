@@ -1,6 +1,6 @@
 //! Nobody is aboard to mend a radio, a config or a disk. The boat still loads its model, reverts and catches up.
 
-use std::{fs, net::UdpSocket, os::unix::fs::PermissionsExt};
+use std::{fs, net::UdpSocket, os::unix::fs::PermissionsExt, time::Duration};
 
 use rustix::process::Signal;
 
@@ -150,4 +150,44 @@ fn so_does_one_in_the_name_of_its_data_folder_until_that_is_there() {
     harbour.start("auk");
     assert!(harbour.events("auk", "config_unusable").is_empty());
     assert_eq!(harbour.status("auk")["releases"][0]["rolled_back"], true);
+}
+
+/// The config names a new card, of which there is only the mount point.
+fn with_an_empty_mount_point() -> Harbour {
+    let harbour = after_a_power_cut();
+    let config = harbour.read("auk/driftnet.toml");
+    fs::write(harbour.path("auk/driftnet.toml"), format!("data = 'card'\n{config}")).unwrap();
+    fs::create_dir(harbour.path("auk/card")).unwrap();
+    harbour
+}
+
+#[test]
+fn the_doctor_does_not_make_a_data_folder_of_a_mount_point() {
+    let mut harbour = with_an_empty_mount_point();
+    let doctor = harbour.run("doctor --no-radio --config auk/driftnet.toml");
+    assert_eq!(fs::read_dir(harbour.path("auk/card")).unwrap().count(), 0);
+    assert!(!doctor.status.success() && String::from_utf8_lossy(&doctor.stdout).contains("no data folder"));
+    harbour.start("auk");
+    wait_loaded(&harbour, "2");
+}
+
+#[test]
+fn nor_does_recover_if_the_last_config_is_slow_to_read() {
+    let (harbour, disk) = (with_an_empty_mount_point(), FaultyDisk::new());
+    let _slow = disk.fault(Calls::READ, "auk/second/driftnet.toml", Effect::Slow(Duration::from_millis(300)));
+    harbour.run_with(disk.driftnet(), "recover --config auk/driftnet.toml");
+    assert_eq!(fs::read_dir(harbour.path("auk/card")).unwrap().count(), 0);
+}
+
+#[test]
+fn a_hold_goes_with_the_boat_to_the_folder_that_appears() {
+    let mut harbour = with_an_empty_mount_point();
+    harbour.copy("auk/data", "auk/unmounted");
+    harbour.start("auk");
+    harbour.ok("hold 1h --config auk/driftnet.toml");
+    fs::rename(harbour.path("auk/unmounted"), harbour.path("auk/card")).unwrap();
+    harbour.wait_until("it ends", || !harbour.events("auk", "stopped").is_empty());
+    harbour.stop("auk", Signal::KILL);
+    harbour.start("auk");
+    assert!(harbour.status("auk")["held_for_s"].as_u64() > Some(3000), "the hold is gone");
 }
