@@ -12,3 +12,6 @@ If the last-known-good fails to load in a revert, the boat falls further, and tr
 
 **Tests.** Expected to fail: `it_reverts_in_time_with_no_sound_model_left`, `a_boat_reverts_in_time_on_a_disk_that_cannot_read_a_model_in_that_time`, `a_boat_reverts_in_time_on_a_read_only_disk_with_a_detector_that_loads_only_current` and `a_boat_reverts_in_time_with_a_detector_that_loads_nothing`.
 What holds: `a_rolled_back_model_is_off_in_time_though_no_sound_one_is_left` and `a_rolled_back_model_is_off_in_time_though_no_other_can_be_loaded`.
+
+**Two more cases** stood in `docs/promises.md` and were not among the known issues. A detector that obeys neither `activate` nor `stop` keeps its model.
+One that restarts with no guard loads `current`, which a read-only disk will not move, and has it until the next `stop` or `activate_folder`. Both are expected to fail in `what_a_boat_still_gets_wrong`.

@@ -79,6 +79,27 @@ fn a_long_check_does_not_keep_a_boat_from_its_fallback() {
     assert!(boat.has == Some(2), "it went without a model");
 }
 
+/// K2.
+#[test]
+#[should_panic(expected = "it runs the rolled-back model")]
+fn a_rolled_back_model_is_off_though_the_detector_obeys_nothing() {
+    let mut boat = Aboard::on(2);
+    boat.roll_back(2);
+    boat.pass(30, |_, _| Some(Answer::Failed));
+    assert!(boat.has != Some(2), "it runs the rolled-back model");
+}
+
+/// K2.
+#[test]
+#[should_panic(expected = "it runs the rolled-back model")]
+fn or_restarts_with_no_guard_on_a_current_that_cannot_move() {
+    let mut boat = Aboard { current_is_stuck: true, ..Aboard::on(2) };
+    boat.roll_back(2);
+    boat.pass_until(obeys, |boat| boat.has == Some(1));
+    boat.restart_detector();
+    assert!(boat.has != Some(2), "it runs the rolled-back model");
+}
+
 /// The last report of the next 40 s, in which shore is in range and the detector gives this score.
 fn report_while_scoring(bench: &mut Bench, score: f64) -> Option<Report> {
     let mut last = None;
