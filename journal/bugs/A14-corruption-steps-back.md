@@ -19,3 +19,5 @@ The tests are `a_revert_goes_no_further_back_than_a_fallback_that_the_disk_can_r
 
 Such a revert reads the fallback up to three times, where it read two models before. On a disk that takes over seven seconds for each reading, or behind another build, the detector is stopped at 20 s and has the
 repaired model late. To repair during the verification would be quicker, but a write that hung there would keep every other fallback from being verified.
+
+**An independent check** of that hung the repair, and the boat was left with no model: see [G2](G2-a-repair-that-hangs.md). The first test fails without the wait.

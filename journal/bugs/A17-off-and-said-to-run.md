@@ -16,3 +16,5 @@ ever more seldom. Sooner could hide from shore a model that silences its detecto
 **The rest.** If someone else stopped the detector, status named its version until that reload. It now names none from 15 s after the first `health` that gave no score, until a score or a load
 (`status_names_no_version_once_someone_else_has_stopped_the_detector`). So a boat whose `health` is broken mostly says that what it runs is not known. With no `health` command, nothing can show that the detector is off.
 A report still names the version, with no score, since that is how shore finds a model that silences its detector.
+
+**An independent check** saw that test, and the one after it, fail without the doubt. It read the rest, and found nothing.

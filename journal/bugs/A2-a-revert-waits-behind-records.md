@@ -20,3 +20,6 @@ The swap to a fallback no longer takes the log's lock.
 **The rest.** A mark waited for the log on that lane too, as did a removal and the swap of a move forward. A rollback that came meanwhile waited for that save before `current` moved: 36 s in that story.
 All three now write the log on a lane of their own, and a move forward notes its offer there before it swaps. So nothing on the lane of swaps needs the log
 (`nor_behind_the_mark_of_the_version_that_it_leaves`, `nor_behind_a_move_forward_that_waits_for_the_log`). It costs a thread.
+
+**An independent check** saw both of those fail with the lanes joined again. It also hung a real boat's reads of the chunks that it was serving, and rolled back two versions: it reverted at once, and passed the rollbacks on.
+Only the lane of chunks takes the lock on what was last served.

@@ -17,3 +17,5 @@ to spare, or at 20 s. So a load gets at least 15 s on any disk, less what the fa
 The tests are the last two of `a_boat_steps_only_where_it_may`.
 
 A load that is still unconfirmed by then cannot be told from one that hangs on the rolled-back model, so the boat must break in.
+
+**An independent check** saw both fail without the standby. It read how a standby ends, is overtaken or proves corrupt, and found nothing; it tried no new story.

@@ -11,3 +11,6 @@ A log that could then be read only from the page cache is read again from the di
 **Tests.** `commands_need_no_data_disk::when_shore_starts_on_a_disk_whose_syncs_hang` and the next. For the cache, the last test of `the_log_outlasts_its_disk`.
 
 **Cost.** Such a start takes 10 to 14 s. A disk whose syncs take seconds refuses writes for a moment after a start. A disk whose reads hang still keeps a station from starting: it has no records to start on.
+
+**An independent check** started a real boat with every sync hung, with every change hung, and with syncs of four seconds. It rolled back during the hang, and killed and restarted the boat in it. Each start took 10 to 12 s,
+each revert was in time, and the rollback reached the data folder once the disk answered. All three tests fail without their fix.

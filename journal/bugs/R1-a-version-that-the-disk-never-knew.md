@@ -13,3 +13,6 @@ from the first load, so that a start still asks its neighbours first. A daemon t
 
 **Cost.** While a newer version stands rolled back, or it has loaded nothing that was signed since a rotation, a boat whose first load fails or takes over 20 s has its detector stopped until a load succeeds, though the model may have been sound.
 Nothing aboard tells the two cases apart. A note in the second place could not either: no swap may wait for it, so a missing note proves nothing.
+
+**An independent check** found that this stopped sound detectors at every restart after a rollback, and that a boat which was alone could be 46 s late. [G1](G1-a-restart-stops-a-sound-detector.md) narrows it,
+and replaces what is said above of a rollback that the data folder already had, and the cost.

@@ -11,3 +11,5 @@ If the detector refuses it on its return, it gets the other mark.
 **Tests.** `stations_survive::a_boat_that_fell_from_a_corrupt_model_starts_on_it_once_it_is_repaired`, and `with_no_hold_a_restart_begins_with_a_repaired_version`.
 
 **Cost.** A new kind of mark, which an older program ignores. A start reads a model that is still damaged before it loads the older one.
+
+**An independent check** saw both tests fail with the old mark. A hold just after a boot broke the fix: see [G3](G3-a-hold-undoes-recover.md).

@@ -173,3 +173,16 @@ fn even_while_the_fallback_is_being_verified_which_is_not_begun_again() {
         }
     }
 }
+
+#[test]
+fn a_hold_after_a_boot_does_not_undo_what_recover_chose() {
+    let mut boat = repaired_by_air(Duration::ZERO);
+    boat.pass_until(hangs_on((Hook::Check, 2)), |boat| boat.is_calling(Hook::Check, 2));
+    assert_eq!(boat.bench.recover().unwrap(), Version(2));
+    boat.restart_detector();
+    boat.calls.clear();
+    boat = boat.restart();
+    boat.bench.node.hold(boat.bench.now, HOUR).unwrap();
+    boat.pass(60, obeys);
+    assert_eq!(boat.loads(), [2], "it stepped back under a hold");
+}

@@ -7,7 +7,7 @@ mod office;
 use aboard::{Aboard, CORRUPT, obeys};
 use driftnet_node::{Answer, Event, Hook, Stop};
 use driftnet_release::{Part, Version};
-use driftnet_store::CURRENT;
+use driftnet_store::{CURRENT, Lane};
 
 fn loads_only_current(hook: Hook, _: u32) -> Option<Answer> {
     Some(if hook == Hook::ActivateFolder { Answer::unset(hook) } else { Answer::Passed })
@@ -69,7 +69,7 @@ fn recover_leaves_no_link_to_one() {
         boat.ruin(1);
         if is_rolled_back {
             boat.roll_back(2);
-            boat.bench.work(&[driftnet_store::Lane::Records]);
+            boat.bench.work(&[Lane::Records]);
         } else {
             boat.ruin(2);
         }
@@ -238,7 +238,7 @@ fn in_time_though_activate_hangs_or_the_daemon_restarts_first() {
     for restarts in [false, true] {
         let mut boat = Aboard { has: Some(2), ..Aboard::on(1).restart() };
         boat.roll_back(2);
-        boat.bench.work(&[driftnet_store::Lane::Records]);
+        boat.bench.work(&[Lane::Records]);
         if restarts {
             boat = boat.restart();
         }
@@ -359,4 +359,91 @@ fn a_current_that_is_lost_or_diverted_is_put_back_and_loaded() {
         boat.pass(200, obeys);
         assert_eq!((boat.has, boat.loads()), (Some(2), vec![2]));
     }
+}
+
+#[test]
+fn a_rollback_or_rotation_that_is_long_past_stops_no_detector_at_a_start() {
+    for (is_rotation, is_slow) in [(false, false), (false, true), (true, false), (true, true)] {
+        let mut boat = Aboard::on(if is_rotation { 1 } else { 3 });
+        if is_rotation {
+            boat.bench.hear(&office::Office::new().rotate());
+        } else {
+            boat.roll_back(3);
+        }
+        boat.pass(60, obeys);
+        let had = boat.has;
+        boat = boat.restart();
+        boat.pass(100, |hook, _| {
+            (hook == Hook::Stop).then_some(Answer::Passed).or((!is_slow).then_some(Answer::Failed))
+        });
+        assert_eq!(boat.has, had, "a sound detector was stopped");
+    }
+}
+
+#[test]
+fn nor_does_one_that_an_earlier_start_has_settled() {
+    let mut boat = Aboard::on(2).restart();
+    boat.roll_back(3);
+    boat.pass(60, obeys);
+    boat = boat.restart();
+    boat.pass(100, |hook, _| Some(Answer::of(hook == Hook::Stop)));
+    assert_eq!(boat.has, Some(2), "a sound detector was stopped");
+}
+
+/// Its data folder was put back, and its daemon was killed as soon as it had saved the rollback of what the detector runs.
+fn restarted_alone_with_an_unknown_model(on: u32) -> Aboard {
+    let mut boat = Aboard { has: Some(on + 1), ..Aboard::on(on).restart() };
+    boat.roll_back(on + 1);
+    boat.bench.work(&[Lane::Records]);
+    Aboard { bench: boat.bench.restart_alone(), ..boat }
+}
+
+#[test]
+fn one_that_is_not_settled_is_stopped_in_time_on_a_boat_that_is_alone() {
+    let mut boat = restarted_alone_with_an_unknown_model(1);
+    for _ in 0..26 {
+        boat.bench.work(&Lane::ALL);
+        boat.bench.wait(1.0);
+    }
+    assert!(boat.is_calling(Hook::Stop, 2), "it is left running");
+}
+
+#[test]
+fn but_the_first_load_still_gives_a_station_time_to_speak() {
+    let mut boat = restarted_alone_with_an_unknown_model(2);
+    boat.bench.pass(2);
+    assert_eq!(boat.says(), None);
+    boat.roll_back(2);
+    boat.pass(30, obeys);
+    assert_eq!(boat.loads(), [1]);
+}
+
+#[test]
+fn a_repair_that_hangs_does_not_leave_it_without_a_model() {
+    for is_revert in [true, false] {
+        let mut boat = Aboard { hung: Some(Lane::Builds), ..Aboard::on(if is_revert { 3 } else { 2 }) };
+        boat.corrupt(2);
+        if is_revert {
+            boat.roll_back(3);
+        } else {
+            boat = boat.restart();
+        }
+        boat.pass(200, obeys);
+        assert_eq!(boat.has, Some(1), "it has no model");
+        boat.hung = None;
+        boat.pass(60, obeys);
+        assert_eq!(boat.says(), Some(2));
+    }
+}
+
+#[test]
+fn nor_on_the_corrupt_one_if_stop_fails() {
+    let mut boat = Aboard { hung: Some(Lane::Builds), ..Aboard::on(2) };
+    boat.corrupt(2);
+    boat.restart_detector();
+    boat = boat.restart();
+    let cannot_stop = |hook, _| Some(Answer::of(hook != Hook::Stop));
+    boat.pass_until(cannot_stop, is_damaged(2));
+    boat.pass(28, cannot_stop);
+    assert_eq!(boat.has, Some(1), "the corrupt model is left running");
 }

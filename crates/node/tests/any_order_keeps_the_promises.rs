@@ -49,6 +49,9 @@ struct Voyage {
     first_call: bool,
     /// When the daemon started, until an `activate` or a `stop` has succeeded.
     unsure_since: Option<Time>,
+    /// How many rollbacks the daemon knows, and whether one came before a run's first load, with no load since.
+    rollbacks: usize,
+    is_unsettled: bool,
 }
 
 impl Voyage {
@@ -83,6 +86,8 @@ impl Voyage {
             rolled_back_at: BTreeMap::new(),
             first_call: false,
             unsure_since: None,
+            rollbacks: 0,
+            is_unsettled: false,
         }
     }
 
@@ -93,6 +98,7 @@ impl Voyage {
                 self.corrupt(&bench);
                 bench = bench.restart();
                 (self.first_call, self.unsure_since) = (bench.call.is_some(), Some(bench.now));
+                self.rollbacks = self.rollbacks_known(&bench);
             }
             self.step(&mut bench, step / STEPS_PER_RECORD + 1);
             self.check(&bench);
@@ -132,12 +138,20 @@ impl Voyage {
         }
     }
 
+    fn rollbacks_known(&self, bench: &Bench) -> usize {
+        self.versions.iter().filter(|it| bench.node.ledger().is_rolled_back(&it.release)).count()
+    }
+
     fn check(&mut self, bench: &Bench) {
         for Published { release, .. } in &self.versions {
             if bench.node.ledger().is_rolled_back(release) {
                 self.rolled_back_at.entry(release.version).or_insert(bench.now);
             }
         }
+        let known = self.rollbacks_known(bench);
+        let has_loaded = bench.events.iter().any(|event| matches!(event, Event::Activated { .. }));
+        self.is_unsettled = !has_loaded && (self.is_unsettled || known > self.rollbacks);
+        self.rollbacks = known;
         let (seed, whole) = (self.seed, self.versions.iter().any(|version| bench.holds(CURRENT, version)));
         assert!(whole || self.rots, "seed {seed}: no model is current");
         let Some(call) = &bench.call else { return };
@@ -149,7 +163,8 @@ impl Voyage {
                     && bench.path(version_folder(&version.release)).exists()
             };
             // A data folder that was put back has no folder for the version that the detector runs.
-            let unsure = self.unsure_since.zip(self.rolled_back_at.get(&call.version));
+            let unsure =
+                self.unsure_since.filter(|_| self.is_unsettled).zip(self.rolled_back_at.get(&call.version));
             let late = self.versions.iter().any(lingers)
                 || unsure.is_some_and(|(started, &heard)| (bench.now - started.max(heard)).as_secs() >= 20);
             // A restart cannot tell how much of a revert's time is left.

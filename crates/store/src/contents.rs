@@ -26,6 +26,9 @@ pub struct Contents {
     /// The versions that an earlier run of the daemon may have left the detector with, oldest first: those that have
     /// loaded, and those that `current` has pointed at since the last did. Each counts until it is removed.
     pub detector_may_have: Vec<Release>,
+    /// This folder may be older than the detector's model, and that model may be forbidden: a rollback or an amendment came
+    /// before the first load of an earlier run, and none has loaded since, or only the second place has it.
+    pub is_unsettled: bool,
     pub checkpoints: BTreeMap<ReleaseId, Checkpoint>,
     /// Every note that was saved and not archived, in no particular order.
     pub notes: Vec<Bytes>,

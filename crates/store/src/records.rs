@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_release::{Record, Release, ReleaseId, Score, Trust, Verified};
+use driftnet_release::{Hash, Record, Release, ReleaseId, Score, Trust, Verified};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -15,6 +15,9 @@ use crate::{
     durable::{Drafts, or_later},
     log::Log,
 };
+
+/// Among the offers, this stands for any version: see [`Contents::is_unsettled`](crate::Contents::is_unsettled).
+const ANY_VERSION: ReleaseId = ReleaseId(Hash([0; 32]));
 
 /// New kinds go at the end. An entry that this program does not know is kept, and otherwise ignored.
 ///
@@ -56,6 +59,8 @@ pub(crate) struct Records {
     /// The highest serial number of any checkpoint.
     checkpoints: u64,
     pub offers: Offers,
+    /// Whether the detector has loaded a version since the log was opened.
+    has_seen_a_load: bool,
 }
 
 /// The releases that have loaded, or whose offer is synced. A swap asks here, since the log is locked for as long as a save takes.
@@ -121,13 +126,28 @@ impl Records {
         checkpoints.sort_by_key(|&(serial, _, it)| (serial, it.soaked_s, it.baseline, it.samples));
         let serial = checkpoints.last().map_or(0, |&(serial, ..)| serial);
         let checkpoints = checkpoints.into_iter().map(|(_, release, it)| (release, it)).collect();
-        let mut log = Self { log, marks, offered, checkpoints: serial, offers: Offers::default() };
+        let offers = Offers::default();
+        let mut log = Self { log, marks, offered, checkpoints: serial, offers, has_seen_a_load: false };
         log.list_offers();
         if !lost_notes.is_empty() {
             or_later(log.append(lost_notes.iter().cloned().map(Entry::Note)));
         }
         notes.extend(lost_notes);
         Ok((log, Found { records, withdrawn, notes, checkpoints, from_second }))
+    }
+
+    /// A rollback or an amendment that comes before the first load is noted as unsettled, ahead of it in the same write.
+    pub fn save_records(&mut self, records: &[Verified<Record>]) -> Result<(), JobError> {
+        let unsettles = !self.has_seen_a_load && records.iter().any(|record| Kept::of(record).is_some());
+        self.offered.serial += u64::from(unsettles && self.offered.releases.insert(ANY_VERSION));
+        let note = unsettles.then(|| Entry::Offered(self.offered.clone()));
+        let records = records.iter().map(|record| Entry::Record(record.bytes.clone()));
+        let entries: Vec<_> = note.into_iter().chain(records).map(encode).collect();
+        self.log.offer(&entries, &[]).map_err(|(fate, error)| JobError::Unsaved(fate, error))
+    }
+
+    pub fn is_unsettled(&self) -> bool {
+        self.is_offered(ANY_VERSION)
     }
 
     pub fn save(&mut self, sure: &[Noted], refusable: &[Noted]) -> Result<(), JobError> {
@@ -196,6 +216,7 @@ impl Records {
         if !mark.has_loaded() && self.has_loaded(release) {
             self.offer(release)?;
         }
+        self.has_seen_a_load |= mark == Mark::Loaded;
         self.set_mark(release, Some(mark))?;
         // Once the detector has loaded one version, it has no other.
         self.keep_offered(|&other| mark != Mark::Loaded || other == release)

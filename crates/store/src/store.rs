@@ -85,6 +85,7 @@ impl Store {
             unfinished: Vec::new(),
             marks: vec![(factory.clone(), Mark::Loaded)],
             detector_may_have: vec![factory.clone()],
+            is_unsettled: log.is_unsettled() || !from_second.is_empty(),
             checkpoints,
             records,
             notes,
@@ -117,7 +118,14 @@ impl Store {
         let (records, built) = (Mutex::new(log).into(), Mutex::new(contents.built.clone()).into());
         let second = second.map(|disk| Arc::new(Second::new(disk)));
         let served = Arc::default();
-        Ok((Self { disk, math, factory, charter, drafts, served, records, offers, built, second }, contents))
+        let store = Self { disk, math, factory, charter, drafts, served, records, offers, built, second };
+        // `recover` has gone back to it, and the detector may have started on it.
+        for (release, mark) in &mut contents.marks {
+            if *mark == Mark::LeftDamaged && store.is_current(release).unwrap_or(false) {
+                *mark = Mark::Loaded;
+            }
+        }
+        Ok((store, contents))
     }
 
     /// The charter in a data folder. It changes nothing there.
@@ -169,8 +177,8 @@ impl Store {
     fn carry_out(&self, job: Job) -> Done {
         match job {
             Job::SaveRecords(records) => {
-                let entries: Vec<_> = records.iter().cloned().map(Into::into).collect();
-                Done::SaveRecords(records, self.records().save(&entries, &[]))
+                let result = self.records().save_records(&records);
+                Done::SaveRecords(records, result)
             }
             Job::SaveOrders { sure, refusable } => Done::SaveOrders(self.records().save(&sure, &refusable)),
             Job::Archive(volume) => Done::Archive(self.archive(&volume).map_err(Into::into)),

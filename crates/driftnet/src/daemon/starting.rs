@@ -75,9 +75,8 @@ fn needs_no_stop(config: &Config, data: &Result<Data>) -> bool {
     }
 }
 
-/// A data folder that lacks what the second place has may be older than the detector's model.
 fn is_clear(contents: &Contents) -> bool {
-    contents.from_second.as_ref().is_none_or(Vec::is_empty)
+    !contents.is_unsettled
         && !contents.detector_may_have.iter().any(|release| contents.is_rolled_back(release))
 }
 

@@ -101,6 +101,32 @@ fn recover_merges_the_two_places_both_ways() {
 }
 
 #[test]
+fn a_first_load_that_fails_brings_stop_only_if_the_data_folder_was_put_back() {
+    let mut harbour = Harbour::running(&["a"]);
+    set_aside(&mut harbour, "a");
+    harbour.release(2);
+    harbour.wait_running("a", 2);
+    harbour.at_shore("rollback 2");
+    harbour.wait_until("it has removed version 2", || {
+        let mut names = fs::read_dir(harbour.path("a/data/versions")).unwrap();
+        names.all(|entry| !entry.unwrap().file_name().to_string_lossy().starts_with("2-"))
+    });
+    wait_for_a_record_in_second(&harbour, "a");
+    harbour.stop("a", Signal::TERM);
+    harbour.configure("a", "[detector]\nactivate = 'false'\nstop = 'touch off'");
+    harbour.start("a");
+    harbour.wait_until("it fails twice", || harbour.count("a", "load_failed", 1) >= 2);
+    assert!(!harbour.path("a/off").exists(), "a sound detector was stopped");
+
+    harbour.stop("shore", Signal::KILL);
+    harbour.stop("a", Signal::KILL);
+    bring_back(&harbour, "a");
+    harbour.ok("recover --config a/driftnet.toml");
+    harbour.start("a");
+    harbour.wait_until("it stops the detector", || harbour.path("a/off").exists());
+}
+
+#[test]
 fn shore_loses_no_order_with_an_old_data_folder() {
     let mut harbour = Harbour::running(&["a"]);
     harbour.release(2);
@@ -141,5 +167,24 @@ fn even_if_one_read_of_its_charter_fails() {
         assert_eq!(fault.struck(), 1);
         let charter = |harbour: &Harbour| fs::read(harbour.path("a/second/charter")).unwrap();
         assert!(charter(&harbour) == charter(&other), "O12: it was taken over");
+    }
+}
+
+#[test]
+fn a_daemon_that_cannot_start_on_a_data_folder_that_was_put_back_stops_the_detector() {
+    let mut harbour = Harbour::running(&["a"]);
+    set_aside(&mut harbour, "a");
+    harbour.release(2);
+    harbour.wait_running("a", 2);
+    harbour.at_shore("rollback 2");
+    wait_for_a_record_in_second(&harbour, "a");
+    harbour.stop("a", Signal::KILL);
+    bring_back(&harbour, "a");
+    harbour.configure("a", "[detector]\nactivate = 'true'\nstop = 'touch off'");
+    fs::remove_file(harbour.path("a/identity/frame.key")).unwrap();
+    for _before_and_after_recover in 0..2 {
+        assert!(!harbour.run("boat --config a/driftnet.toml").status.success());
+        fs::remove_file(harbour.path("a/off")).expect("the detector is stopped");
+        harbour.ok("recover --config a/driftnet.toml");
     }
 }

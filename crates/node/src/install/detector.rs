@@ -114,6 +114,11 @@ impl Detector {
         first.map(|deadline| now - deadline.since)
     }
 
+    /// The same, if a [`suspect`](Self::suspect) is the only cause.
+    pub fn suspected_for(&self, now: Time) -> Option<Duration> {
+        self.time_gone(now).filter(|_| self.may_have.forbidden().next().is_none())
+    }
+
     /// Whether a forbidden model has yet to be replaced or stopped for the first time.
     pub fn is_owed_a_stop(&self) -> bool {
         self.deadline.as_ref().is_some_and(|deadline| !deadline.is_repeat)

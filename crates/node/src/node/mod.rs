@@ -152,8 +152,10 @@ impl Node {
             table,
         };
         contents.records.iter().for_each(|record| node.note_order(record));
+        if contents.is_unsettled {
+            node.activator.suspect(now, &node.ledger);
+        }
         if let Some(records) = contents.from_second.filter(|records| !records.is_empty()) {
-            records.iter().for_each(|record| node.activator.note_record(now, &node.ledger, record));
             node.saves.push(Save::new(now, Urgency::Routine, records.into_iter().map(Into::into).collect()));
         }
         node.rekey();
@@ -476,7 +478,7 @@ impl Node {
             let in_doubt = next.is_some() && gossip.in_doubt(link);
             let is_behind = next.is_some() && gossip.is_behind(link);
             if gossip.awake() {
-                activator.let_load(link.now, ledger);
+                activator.let_load(link.now);
             }
             let can_repair =
                 installed.awaited_repair(ledger).is_some_and(|it| is_at_hand(it, ledger, installed, table));

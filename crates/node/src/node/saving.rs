@@ -99,7 +99,7 @@ impl Node {
             return self.review_at = self.review_at.min(at);
         }
         if self.gossip.awake() {
-            self.activator.let_load(self.link.now, &self.ledger);
+            self.activator.let_load(self.link.now);
         }
         self.activator.poll(
             self.link.now,

@@ -22,6 +22,8 @@ pub struct Aboard {
     pub calls: Vec<(Hook, u32)>,
     pub current_is_stuck: bool,
     pub writes_hang: bool,
+    /// The jobs of this lane do not end.
+    pub hung: Option<Lane>,
     /// The versions that the boat has told shore that it refused.
     pub refused: Vec<Version>,
 }
@@ -42,6 +44,7 @@ impl Aboard {
             calls: vec![],
             current_is_stuck: false,
             writes_hang: false,
+            hung: None,
             refused: vec![],
         };
         for number in 2..=version + 1 {
@@ -144,7 +147,7 @@ impl Aboard {
                 self.bench.fail_swaps();
             }
             let lanes = if self.writes_hang { &[Lane::Verifies][..] } else { &Lane::ALL };
-            if !lanes.iter().copied().any(|lane| self.bench.run_job(lane)) {
+            if !lanes.iter().copied().any(|lane| Some(lane) != self.hung && self.bench.run_job(lane)) {
                 return self.bench.report_jobs();
             }
         }

@@ -25,7 +25,7 @@ use crate::{
 };
 
 /// A boat with honest neighbours wakes within this.
-const USUAL_AGREEMENT: Duration = seconds(3);
+pub(super) const USUAL_AGREEMENT: Duration = seconds(3);
 /// How long to wait after the disk fails a verification.
 const VERIFY_AGAIN: Duration = seconds(1);
 /// A swap that took this long has hung, and the version is verified again before it loads. No revert that is still in

@@ -24,7 +24,7 @@ use driftnet_store::{Job, JobError};
 
 pub(crate) use self::waits::SUSPICIOUS_TRIES;
 use self::{
-    change::{Change, Step},
+    change::{Change, Step, USUAL_AGREEMENT},
     relapses::Relapses,
     silence::Silence,
     standby::Standby,
@@ -133,14 +133,8 @@ impl Activator {
     }
 
     /// The disk may be old. So until this is called, the detector is left alone unless it may have a forbidden model.
-    ///
-    /// A rollback that the data folder already had is no such reason, since it is nearly always long past. But `recover`,
-    /// or a daemon that was killed, may have just saved it, so its time runs from now.
-    pub fn let_load(&mut self, now: Time, ledger: &Ledger) {
-        if self.waits.woke_at.is_none() {
-            self.waits.woke_at = Some(now);
-            self.suspect(now, ledger);
-        }
+    pub fn let_load(&mut self, now: Time) {
+        self.waits.woke_at.get_or_insert(now);
     }
 
     /// For each record that the data folder did not have at the start.
@@ -150,7 +144,8 @@ impl Activator {
         }
     }
 
-    fn suspect(&mut self, now: Time, ledger: &Ledger) {
+    /// Also at a start, if an earlier run had such a record and loaded nothing after it.
+    pub fn suspect(&mut self, now: Time, ledger: &Ledger) {
         if self.boat != BoatId::SHORE && self.detector.suspect(now, ledger) {
             self.waits.fall_back_at = now;
         }
@@ -304,7 +299,8 @@ impl Activator {
         }
         let is_pressed =
             self.detector.is_reverting() || self.detector.is_owed_a_stop() || self.detector.may_relapse();
-        if self.waits.woke_at.is_none() && !is_pressed {
+        let asks_first = self.detector.suspected_for(now).is_some_and(|gone| gone < USUAL_AGREEMENT);
+        if self.waits.woke_at.is_none() && (!is_pressed || asks_first) {
             return;
         }
         // A start begins with the last-known-good, which may have been repaired.
@@ -317,7 +313,9 @@ impl Activator {
         if !self.chosen.as_ref().is_some_and(|chosen| self.detector.surely_runs(chosen)) {
             self.standing = Standing::Unloaded;
         }
-        if !installed.awaited_repair(ledger).is_some_and(|it| self.may_await_repair(now, it, can_repair)) {
+        let awaited = installed.awaited_repair(ledger);
+        self.waits.repair_since = awaited.map(|_| self.waits.repair_since.unwrap_or(now));
+        if !awaited.is_some_and(|it| self.may_await_repair(now, it, can_repair)) {
             self.fall_back(now, out, ledger, installed);
         }
         // While a fallback waits to be tried again, the detector may as well be offered the new version.
@@ -330,11 +328,13 @@ impl Activator {
     }
 
     /// A revert waits for a repair that should succeed, and for any other only as long as an older fallback can spare.
-    /// It does not once `stop` has failed, or for the factory version, which is repaired as it is verified.
+    /// It does not for the factory version, which is repaired as it is verified. Nothing waits once `stop` has failed,
+    /// or for a repair that hangs.
     fn may_await_repair(&self, now: Time, release: &Release, can_repair: bool) -> bool {
         let has_time = self.detector.time_gone(now).is_some_and(|gone| gone < self.waits.grace());
-        let is_futile = self.stop() == Some(Stop::Failed) || release.version == Version::FACTORY;
-        !self.detector.is_reverting() || !is_futile && (can_repair || has_time)
+        let is_futile = self.stop() == Some(Stop::Failed) || self.waits.is_repair_overdue(now);
+        let suits_a_revert = release.version != Version::FACTORY && (can_repair || has_time);
+        !is_futile && (!self.detector.is_reverting() || suits_a_revert)
     }
 
     fn fall_back(&mut self, now: Time, out: &mut Outputs, ledger: &Ledger, installed: &Installed) {

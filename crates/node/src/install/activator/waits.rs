@@ -27,6 +27,8 @@ const FALL_BACK_BY: Duration = seconds(27);
 /// than it was, as when the model has left the page cache.
 const LEAST_GRACE: Duration = seconds(3);
 const MOST_GRACE: Duration = seconds(15);
+/// Time for a build that is ahead, and for repairing a model and its base, on the slowest disk that keeps the promise.
+const LONGEST_REPAIR: Duration = seconds(180);
 
 #[derive(Default)]
 pub(super) struct Waits {
@@ -41,6 +43,8 @@ pub(super) struct Waits {
     pub held_until: Time,
     /// Since when there has been a version to move forward to.
     pub ready_since: Option<Time>,
+    /// Since when the version to fall back to has been awaiting its repair.
+    pub repair_since: Option<Time>,
     /// Whether a neighbour may hold a record that this boat lacks.
     pub in_doubt: bool,
     /// Whether that is more than a claim, since the boat is learning of rollbacks.
@@ -69,6 +73,10 @@ impl Waits {
     /// A boat whose disks were old is being told of one rollback after another, and its fallback's may be next.
     pub fn is_catching_up(&self, reverting_for: Duration) -> bool {
         self.woke_at.is_none() && self.has_company && reverting_for < CATCH_UP
+    }
+
+    pub fn is_repair_overdue(&self, now: Time) -> bool {
+        self.repair_since.is_some_and(|since| now - since >= LONGEST_REPAIR)
     }
 
     /// Counts a failure, and returns when to try again.
