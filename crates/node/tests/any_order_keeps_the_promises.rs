@@ -85,7 +85,7 @@ impl Voyage {
             due,
             rolled_back_at: BTreeMap::new(),
             first_call: false,
-            unsure_since: None,
+            unsure_since: Some(Time(0)),
             rollbacks: 0,
             is_unsettled: false,
         }
