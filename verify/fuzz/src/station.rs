@@ -61,6 +61,7 @@ impl Station {
             unfinished: Vec::new(),
             checkpoints: Default::default(),
             notes: Vec::new(),
+            is_unsettled: false,
             from_second: None,
             second_is_unread: false,
             second_is_blank: false,
