@@ -21,3 +21,4 @@ Such a revert reads the fallback up to three times, where it read two models bef
 repaired model late. To repair during the verification would be quicker, but a write that hung there would keep every other fallback from being verified.
 
 **An independent check** of that hung the repair, and the boat was left with no model: see [G2](G2-a-repair-that-hangs.md). The first test fails without the wait.
+A slow repair also made a revert late, so it now waits 15 s at most in every case: see [G5](G5-a-repair-makes-a-revert-late.md).

@@ -5,7 +5,7 @@ which was sound. If the running model was the corrupt one and `stop` failed, it 
 
 **Cause.** [A14](A14-corruption-steps-back.md)'s wait for a repair ended only when the build did.
 
-**Fix.** It ends after three minutes, or once `stop` has failed. The boat returns when the repair is done.
+**Fix.** It ends after three minutes, or once `stop` has failed. A revert waits far less: see [G5](G5-a-repair-makes-a-revert-late.md). The boat returns when the repair is done.
 
 **Tests.** `a_repair_that_hangs_does_not_leave_it_without_a_model` and the next.
 

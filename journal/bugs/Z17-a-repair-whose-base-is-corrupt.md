@@ -6,4 +6,8 @@ reverts to it. With the factory version corrupt too, it loaded 1, 2 and 3. The r
 **Cause.** The rest of [A14](A14-corruption-steps-back.md). The build of 3 fails, and its base is sent to be verified. Until that ends no build can begin, so 3 is marked as needing help from neighbours.
 The mark stays when the base proves corrupt and is repaired.
 
-**Tests.** Expected to fail, in `a_forbidden_model_is_replaced_or_stopped`: `even_if_its_base_is_corrupt_too` and the next.
+**Fix.** When a version proves corrupt, every other gets another try from this disk.
+
+**Cost.** One more build that may fail. If the base is not the next fallback, that one may still load before the base has been read; this was not tried.
+
+**Tests.** In `a_forbidden_model_is_replaced_or_stopped`: `even_if_its_base_is_corrupt_too` and the next.

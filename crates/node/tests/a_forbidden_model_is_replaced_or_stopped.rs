@@ -286,9 +286,7 @@ fn a_revert_goes_no_further_back_than_a_fallback_that_the_disk_can_repair() {
     assert_eq!(boat.loads(), [2], "it fell past a version that its disk could repair");
 }
 
-/// A known issue: journal/bugs/Z17-a-repair-whose-base-is-corrupt.md.
 #[test]
-#[should_panic(expected = "it fell past a version that its disk could repair")]
 fn even_if_its_base_is_corrupt_too() {
     let mut boat = Aboard::on(4);
     boat.corrupt(2);
@@ -299,9 +297,7 @@ fn even_if_its_base_is_corrupt_too() {
     assert_eq!(boat.loads(), [3], "it fell past a version that its disk could repair");
 }
 
-/// The same known issue.
 #[test]
-#[should_panic(expected = "it fell past a version that its disk could repair")]
 fn nor_does_a_corrupt_base_step_a_boat_back_with_no_rollback() {
     let mut boat = Aboard::on(3);
     boat.corrupt(2);
@@ -446,4 +442,16 @@ fn nor_on_the_corrupt_one_if_stop_fails() {
     boat.pass_until(cannot_stop, is_damaged(2));
     boat.pass(28, cannot_stop);
     assert_eq!(boat.has, Some(1), "the corrupt model is left running");
+}
+
+#[test]
+fn a_slow_repair_does_not_make_a_revert_late() {
+    let mut boat = Aboard { hung: Some(Lane::Builds), ..Aboard::on(3) };
+    boat.corrupt(2);
+    boat.roll_back(3);
+    boat.pass(20, obeys);
+    assert_eq!(boat.calls, [(Hook::Activate, 1)]);
+    boat.hung = None;
+    boat.pass(60, obeys);
+    assert_eq!(boat.says(), Some(2));
 }

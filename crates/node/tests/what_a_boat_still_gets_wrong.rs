@@ -100,6 +100,17 @@ fn or_restarts_with_no_guard_on_a_current_that_cannot_move() {
     assert!(boat.has != Some(2), "it runs the rolled-back model");
 }
 
+/// K2: see G5. It would otherwise have no model for as long as the repair takes.
+#[test]
+#[should_panic(expected = "it fell past its last-known-good")]
+fn a_slow_repair_of_its_fallback_sends_a_revert_no_further_back() {
+    let mut boat = Aboard { hung: Some(driftnet_store::Lane::Builds), ..Aboard::on(3) };
+    boat.corrupt(2);
+    boat.roll_back(3);
+    boat.pass(40, obeys);
+    assert!(boat.has != Some(1), "it fell past its last-known-good");
+}
+
 /// The last report of the next 40 s, in which shore is in range and the detector gives this score.
 fn report_while_scoring(bench: &mut Bench, score: f64) -> Option<Report> {
     let mut last = None;

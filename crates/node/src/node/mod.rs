@@ -480,9 +480,7 @@ impl Node {
             if gossip.awake() {
                 activator.let_load(link.now);
             }
-            let can_repair =
-                installed.awaited_repair(ledger).is_some_and(|it| is_at_hand(it, ledger, installed, table));
-            let outlook = Outlook { next, in_doubt, is_behind, can_repair };
+            let outlook = Outlook { next, in_doubt, is_behind };
             activator.poll(link.now, out, ledger, installed, outlook);
             goals
         };

@@ -83,8 +83,6 @@ pub(crate) struct Outlook<'a> {
     pub in_doubt: bool,
     /// That has just proved true of other rollbacks.
     pub is_behind: bool,
-    /// The builder is at work, and has the deltas for the repair that is awaited.
-    pub can_repair: bool,
 }
 
 /// How far `chosen` has taken hold, from the least to the most.
@@ -289,7 +287,7 @@ impl Activator {
         out: &mut Outputs,
         ledger: &Ledger,
         installed: &mut Installed,
-        Outlook { next, in_doubt, is_behind, can_repair }: Outlook,
+        Outlook { next, in_doubt, is_behind }: Outlook,
     ) {
         // A boat with no model waits no longer than for a claim.
         (self.waits.in_doubt, self.waits.is_behind) = (in_doubt, is_behind && self.stop().is_none());
@@ -315,7 +313,7 @@ impl Activator {
         }
         let awaited = installed.awaited_repair(ledger);
         self.waits.repair_since = awaited.map(|_| self.waits.repair_since.unwrap_or(now));
-        if !awaited.is_some_and(|it| self.may_await_repair(now, it, can_repair)) {
+        if !awaited.is_some_and(|it| self.may_await_repair(now, it)) {
             self.fall_back(now, out, ledger, installed);
         }
         // While a fallback waits to be tried again, the detector may as well be offered the new version.
@@ -327,13 +325,12 @@ impl Activator {
         self.command(now, out, ledger, installed);
     }
 
-    /// A revert waits for a repair that should succeed, and for any other only as long as an older fallback can spare.
-    /// It does not for the factory version, which is repaired as it is verified. Nothing waits once `stop` has failed,
-    /// or for a repair that hangs.
-    fn may_await_repair(&self, now: Time, release: &Release, can_repair: bool) -> bool {
+    /// A revert waits for a repair only as long as an older fallback can spare, and not for the factory version, which is
+    /// repaired as it is verified. Nothing waits once `stop` has failed, or for a repair that hangs.
+    fn may_await_repair(&self, now: Time, release: &Release) -> bool {
         let has_time = self.detector.time_gone(now).is_some_and(|gone| gone < self.waits.grace());
         let is_futile = self.stop() == Some(Stop::Failed) || self.waits.is_repair_overdue(now);
-        let suits_a_revert = release.version != Version::FACTORY && (can_repair || has_time);
+        let suits_a_revert = release.version != Version::FACTORY && has_time;
         !is_futile && (!self.detector.is_reverting() || suits_a_revert)
     }
 
