@@ -19,7 +19,7 @@ The usual score is not simply made the baseline. Every boat would then be unheal
 
 ## How it was measured
 
-The table's rows of up to 100 boats were played again in full. The larger ones were played with the first 200 rollouts of each, and differed only by chance, but for fewer false alerts among boats that differ. Only that row of theirs was measured anew.
+The table's rows of up to 100 boats were played again in full. The larger ones were played with the first 200 rollouts of each, and differed only by chance, but for fewer false alerts among boats that differ. They have since been played in full, and every figure was the same.
 On twelve real daemons, a lucky spell ended in a complete rollout, and W2 and a drop of 0.05 among boats that differ in a recall.
 
 ## What it cost

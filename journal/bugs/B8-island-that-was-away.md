@@ -16,3 +16,5 @@
 **What cannot be fixed.** An island of under 5% of the fleet only alerts, and stays on the sick version. Let the same boats be captured, and the version good. They keep silent through the rollout, and then send the reports that the sick island would, under their own keys.
 Shore has the same bytes at the same times, and no honest boat is on the island to ask. A rule that recalled would let those boats recall any version, however long it had run, and that cannot be undone. The same holds for the alert, with two boats or one in 100.
 `a_small_island_that_falls_in_a_late_soak_is_recalled_for` is expected to fail.
+
+**An independent check** found no gap in that proof. Nor can the island step back by itself, since a boat may do that only for a signed rollback, which is of the version on every boat. The table's five rows for islands that were away were played again in full, and held.

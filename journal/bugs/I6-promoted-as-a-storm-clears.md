@@ -9,4 +9,4 @@ The scores that those were compared with were still the storm's.
 
 **Tests.** `a_sick_release_is_not_promoted_in_the_moment_that_a_storm_clears`, `a_storm_that_deepens_and_then_clears_lets_no_sick_release_through`, and two rows of the table.
 
-**Cost.** Those two minutes, or the soak if that is shorter. Where 12 boats also lose power every ten minutes, 157 good rollouts in 1,000 are held with an alert, where 124 were.
+**Cost.** Those two minutes, or the soak if that is shorter. Where the boats also lose power every ten minutes, more good rollouts are held with an alert, by this wait and [I7](I7-promoted-as-a-storm-begins.md)'s: 166 in 1,000 for 124 among 12 boats, 12 for 6 among 30, and 414 for 348 among 100.
