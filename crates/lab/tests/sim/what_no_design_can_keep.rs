@@ -68,15 +68,26 @@ fn a_rollback_that_no_boat_heard_outlives_both_of_shores_places() {
     assert_the_rollback_outlives("");
 }
 
-#[test]
-fn a_release_that_no_boat_heard_outlives_shores_data_folder() {
+fn assert_the_release_outlives(place: &str) {
     let events = "{ at = '3m', do = 'snapshot', boats = 'shore' },
         { at = '4m', do = 'cut', boats = 'shore' },
         { at = '5m', do = 'publish', version = 3, delta = '50kB' },
         { after = '0s', do = 'stage', version = 3, percent = 100 },
-        { at = '6m', do = 'restore', boats = 'shore', place = 'data' },
+        { at = '6m', do = 'restore', boats = 'shore'PLACE },
         { at = '7m', do = 'heal' }";
-    assert!(has_at(&play(SMALL, events), f64::MAX) == 3, "the release was lost");
+    assert!(has_at(&play(SMALL, &events.replace("PLACE", place)), f64::MAX) == 3, "the release was lost");
+}
+
+#[test]
+fn a_release_that_no_boat_heard_outlives_shores_data_folder() {
+    assert_the_release_outlives(", place = 'data'");
+}
+
+/// K1, and N2: a second place that had no room for it is as good as lost.
+#[test]
+#[should_panic(expected = "the release was lost")]
+fn a_release_that_no_boat_heard_outlives_both_of_shores_places() {
+    assert_the_release_outlives("");
 }
 
 /// What the detector has 30 s after the boat hears the rollback of version 2.
