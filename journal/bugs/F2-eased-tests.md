@@ -26,7 +26,4 @@
   but a model must now follow within the 30 s. `current` may lead nowhere for up to 5 s after the repair of a boat's only model (`ae76b02`), which must first be verified ([K2](K2-nothing-to-revert-to.md)).
   And an audit entry is not sought in a reading that was made before it (`8d44326`).
 - Captured boats' frames in the measure of the cap (`8027088`, `3d6512c`). Nothing can make a captured radio keep a cap. What it draws from honest boats is counted.
-
-## Not yet back
-
-- The swarm's exceptions (`91eea40`, `5fda6ca`, `9a52c2c`, `3c10954`, `5d6d555`): see [F3](F3-excuses.md).
+- The swarm with no exceptions (`91eea40`, `5fda6ca`, `9a52c2c`, `3c10954`, `5d6d555`). Each that is left is a known issue with a test of its own, or a swap that a restart cut short: see [F3](F3-excuses.md).
