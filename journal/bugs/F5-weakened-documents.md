@@ -79,7 +79,7 @@ An independent check found about 40 known bugs scattered over the journal, and a
 | | A thief holds recalls | Listed: L4 |
 | | A replayer gets half of a boat's frames | It stays, as a bound. Nobody is starved: [D1](D1-stolen-addresses.md) |
 | | A liar stretches the forecast four times | It stays. A boat's progress is its own word, and nothing but the forecast rests on it |
-| radio | "Set it to 0.29" | Listed: L7 |
+| radio | "Set it to 0.29" | Listed: L7. It now takes 0.28 |
 | | Two schedules can be over the cap | See E3 |
 | | Pull gave 23% under 0.2; 58% under 0.5; 48% at 100 kbps | Undone |
 | rollouts | A soak waits for every boat | It stays. That is the stricter rule: [B2](B2-dead-canaries.md), [B11](B11-too-little.md) |
