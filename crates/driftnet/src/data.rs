@@ -13,7 +13,7 @@ use driftnet_store::{
     Contents, Disk, Done, Job, Kept, RECORDS, RealDisk, Remembered, SecondChange, Store, StoreError,
 };
 
-use crate::{config::Config, identity, impatient::Impatient, last_second::Founded, lock::Lock, owner, timed};
+use crate::{config::Config, identity, impatient::Impatient, last_second::Last, lock::Lock, owner, timed};
 
 const ADVICE: &str = "`data` must name a folder made by `driftnet enrol` or `driftnet new-shore`";
 /// For all the writes and syncs of opening a station's folder. It leaves a boat half of the time that it has to start.
@@ -35,9 +35,9 @@ impl Data {
 
     /// A station's data folder, with what its second place can add within `patience`.
     pub fn open_both(config: &Config, patience: Duration) -> Result<Self> {
-        let (second, last) = (config.second.clone(), Founded::noted_in(&config.data));
+        let (second, last) = (config.second.clone(), Last::noted_in(&config.data));
         let read = move || {
-            let is_another = last.is_some_and(|last| Founded::of(&second).is_some_and(|it| it != last));
+            let is_another = last.may_differ_from(&second);
             let read = Remembered::read(&RealDisk::new(&second)).unwrap_or_else(|_| Remembered::unread());
             Remembered { is_another, ..read }
         };

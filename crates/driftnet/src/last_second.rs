@@ -6,6 +6,7 @@
 use std::{
     fs, io,
     path::Path,
+    sync::mpsc::{self, Sender},
     thread,
     time::{Duration, SystemTime},
 };
@@ -15,36 +16,59 @@ use driftnet_store::SECOND_CHARTER;
 use crate::{config::Config, files};
 
 const FILE: &str = "last-second";
+const TRIES: usize = 3;
 /// A medium may be mounted at any time.
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq)]
-pub struct Founded(SystemTime);
+pub enum Last {
+    /// No place has been noted.
+    None,
+    Founded(SystemTime),
+    /// The note cannot be read, and so may be of any place.
+    Unknown,
+}
 
-impl Founded {
-    pub fn of(second: &Path) -> Option<Self> {
-        fs::metadata(second.join(SECOND_CHARTER)).and_then(|it| it.modified()).ok().map(Self)
+impl Last {
+    pub fn noted_in(data: &Path) -> Self {
+        match insist(|| fs::read(data.join(FILE))) {
+            Ok(note) => serde_json::from_slice(&note).map_or(Self::Unknown, Self::Founded),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Self::None,
+            Err(_) => Self::Unknown,
+        }
     }
 
-    pub fn noted_in(data: &Path) -> Option<Self> {
-        serde_json::from_slice(&fs::read(data.join(FILE)).ok()?).ok().map(Self)
+    pub fn may_differ_from(self, second: &Path) -> bool {
+        self != Self::None && founded(second).is_some_and(|at| self != Self::Founded(at))
     }
 }
 
-/// On a thread of its own, since either disk may hang.
-pub fn follow(config: &Config) -> io::Result<()> {
+fn founded(second: &Path) -> Option<SystemTime> {
+    insist(|| fs::metadata(second.join(SECOND_CHARTER))?.modified()).ok()
+}
+
+fn insist<T>(look: impl Fn() -> io::Result<T>) -> io::Result<T> {
+    (1..TRIES).fold(look(), |seen, _| seen.or_else(|_| look()))
+}
+
+/// On a thread of its own, since either disk may hang. It begins when it is told to: until shore has saved the pause
+/// that another place calls for, only the old note can tell the next start of it.
+pub fn follow(config: &Config) -> io::Result<Sender<()>> {
     let (data, second) = (config.data.clone(), config.second.clone());
+    let (begin, told) = mpsc::channel();
     let follow = move || {
-        let mut noted = Founded::noted_in(&data);
+        let Ok(()) = told.recv() else { return };
+        let mut noted = Last::noted_in(&data);
         loop {
-            if let Some(founded) = Founded::of(&second).filter(|&it| Some(it) != noted)
-                && let Ok(note) = serde_json::to_vec(&founded.0)
+            if let Some(at) = founded(&second).filter(|&at| noted != Last::Founded(at))
+                && let Ok(note) = serde_json::to_vec(&at)
                 && files::replace(&data.join(FILE), &note).is_ok()
             {
-                noted = Some(founded);
+                noted = Last::Founded(at);
             }
             thread::sleep(LOOK_EVERY);
         }
     };
-    thread::Builder::new().name("last-second".into()).spawn(follow).map(drop)
+    thread::Builder::new().name("last-second".into()).spawn(follow)?;
+    Ok(begin)
 }

@@ -106,6 +106,7 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
     mem::forget(lock);
     let (post, inbox) = inbox::open()?;
     stop_on_signal(post.clone())?;
+    let awaits_second = late.is_some();
     late.map(|late| pass_on(late, post.clone())).transpose()?;
     let (name, settings, credentials) = settings(config, role, &contents.trust)?;
     let (id, probes) = (settings.id, Listener::new(ProbeKey::new(&settings.frame_key), settings.id));
@@ -118,7 +119,6 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
     config.position.map(|source| position::start(source, post.clone())).transpose()?;
     if role == Role::Shore {
         notify::start(config)?;
-        last_second::follow(config)?;
     }
     last_config::keep(config, contents.trust.bytes().to_vec())?;
 
@@ -142,6 +142,8 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
         sampler: Detector::new(config, &name, post)?,
         operator: Operator::new(name.clone()),
         probes,
+        awaits_second,
+        note_second: (role == Role::Shore).then(|| last_second::follow(config)).transpose()?,
     };
     tracing::info!(event = "started", name, number = id.0);
     Ok((station, inbox))

@@ -4,6 +4,7 @@
 
 use std::{
     net::SocketAddr,
+    sync::mpsc::Sender,
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
@@ -41,6 +42,10 @@ pub struct Station {
     pub symptoms: Symptoms,
     pub operator: Operator,
     pub probes: Listener,
+    /// What the second place held at the start has yet to come.
+    pub awaits_second: bool,
+    /// At shore, until it has [begun to note](crate::last_second::follow) which second place it uses.
+    pub note_second: Option<Sender<()>>,
 }
 
 impl Station {
@@ -50,6 +55,11 @@ impl Station {
         self.carry_out();
         while !self.node.may_end() {
             watchdog.feed();
+            if let Some(begin) =
+                self.note_second.take_if(|_| !self.awaits_second && self.node.has_saved_all())
+            {
+                begin.send(()).expect("its thread waits for this");
+            }
             let timeout = self.clock.until(self.node.poll_timeout()).min(watchdog.time_left());
             let ready = inbox.sleep(self.udp.socket(), timeout)?;
             self.node.set_wall_clock(self.clock.now(), unix_s());
@@ -65,7 +75,10 @@ impl Station {
                         self.operator.serve(call, &mut self.node, self.udp.traffic, self.clock.now())
                     }
                     Input::Position(fix) => self.node.handle_position(self.clock.now(), Some(fix)),
-                    Input::Remembered(late) => self.node.handle_remembered(self.clock.now(), *late),
+                    Input::Remembered(late) => {
+                        self.awaits_second = false;
+                        self.node.handle_remembered(self.clock.now(), *late)
+                    }
                     Input::Stop => self.node.end(self.clock.now()),
                 }
                 self.carry_out();

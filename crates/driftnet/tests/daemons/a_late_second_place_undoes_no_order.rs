@@ -1,6 +1,6 @@
 //! An order may be synced only in the second place, and a start does not wait for that to answer.
 
-use std::fs;
+use std::{fs, thread, time::Duration};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -89,10 +89,10 @@ fn nor_while_nothing_is_mounted_on_its_folder() {
     harbour.wait_running("ada", 2);
 }
 
-/// The first time, shore fills the folder underneath, which is then no longer blank.
-#[test]
-fn nor_when_that_happens_for_the_second_time() {
-    let (mut harbour, disk) = (Harbour::new(&["ada"]), FaultyDisk::new());
+/// Only the medium has a pause, and it is missing for the second time. The first time, shore filled the folder
+/// underneath, which is no longer blank.
+fn without_its_medium_again(disk: &FaultyDisk) -> Harbour {
+    let mut harbour = Harbour::new(&["ada"]);
     let exchange = |harbour: &Harbour, away, back| {
         fs::rename(harbour.path(SECOND), harbour.path(away)).unwrap();
         fs::rename(harbour.path(back), harbour.path(SECOND)).unwrap();
@@ -114,9 +114,57 @@ fn nor_when_that_happens_for_the_second_time() {
     harbour.stop("shore", Signal::KILL);
 
     exchange(&harbour, "card", "underneath");
-    harbour.start_all();
+    harbour
+}
+
+fn assert_it_stages_nothing(mut harbour: Harbour, disk: &FaultyDisk) {
+    harbour.start_with("shore", disk.driftnet());
+    harbour.start("ada");
     harbour.wait_until("it acts", || audited(&harbour, "staged") + audited(&harbour, "paused") > 0);
     assert_eq!(audited(&harbour, "staged"), 0, "O11: it staged in spite of the pause");
+}
+
+#[test]
+fn nor_when_that_happens_for_the_second_time() {
+    let disk = FaultyDisk::new();
+    assert_it_stages_nothing(without_its_medium_again(&disk), &disk);
+}
+
+#[test]
+fn even_if_the_note_of_the_last_place_cannot_be_read() {
+    let disk = FaultyDisk::new();
+    let harbour = without_its_medium_again(&disk);
+    let _failing = disk.fault(Calls::READ, "shore/data/last-second", EIO);
+    assert_it_stages_nothing(harbour, &disk);
+}
+
+#[test]
+fn or_is_corrupt() {
+    let disk = FaultyDisk::new();
+    let harbour = without_its_medium_again(&disk);
+    fs::write(harbour.path("shore/data/last-second"), [0; 50]).unwrap();
+    assert_it_stages_nothing(harbour, &disk);
+}
+
+#[test]
+fn or_the_first_look_at_the_charter_fails() {
+    let disk = FaultyDisk::new();
+    let harbour = without_its_medium_again(&disk);
+    let _failing = disk.fault_at(1..=1, Calls::STAT, "shore/second/charter", EIO);
+    assert_it_stages_nothing(harbour, &disk);
+}
+
+#[test]
+fn or_shore_dies_before_it_has_saved_its_own_pause() {
+    let disk = FaultyDisk::new();
+    let mut harbour = without_its_medium_again(&disk);
+    let slow = [LOG, SECOND].map(|place| disk.fault(Calls::WRITE, place, Effect::Hang));
+    harbour.start_with("shore", disk.driftnet());
+    // Time to note the place.
+    thread::sleep(Duration::from_secs(1));
+    harbour.stop("shore", Signal::KILL);
+    drop(slow);
+    assert_it_stages_nothing(harbour, &disk);
 }
 
 /// The last start finds every byte as the first run left it, so no program could know of the run between.

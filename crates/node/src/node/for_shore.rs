@@ -82,6 +82,11 @@ impl Node {
         self.submissions.is_saving() || self.saves.undecided().next().is_some()
     }
 
+    /// Whether the data folder has answered every save, even if with an error.
+    pub fn has_saved_all(&self) -> bool {
+        self.saves.queue.iter().all(Save::has_ended)
+    }
+
     /// Why nothing can be saved in the data folder's log, while that is so.
     pub fn cannot_save(&self) -> Option<&str> {
         self.saves.failure(self.link.now)
