@@ -121,6 +121,20 @@ def every_boot_finds_a_model(r):
         yield c.rc == 0 and loaded, text, r.is_empty(c.at, c.t) and excuses.NO_MODEL
 
 
+def had_settled(r, boat, started, until):
+    """Whether an earlier run loaded a version after it had heard every rollback and amendment, on a disk that kept that."""
+    seen, amendments = r.saw_rollbacks(boat), r.amendments(until)
+    heard = [min(seen.get(version, [math.inf])) for version, t in r.forbidden.items() if t < until]
+    if amendments:
+        last = [e.t for e in r.logged(boat, "heard_amendment") if e.line["number"] >= amendments]
+        heard.append(min(last, default=math.inf))
+    since = max(heard, default=0)
+    loads = [e.t for e in r.logged(boat, "activated") if since < e.t < started]
+    is_kept = lambda t: not r.faults(boat, ["down", "off", *UNWRITABLE], t - SLACK, t + SLACK)
+    swapped = [e for e in r.all("disk", boat) if since < e.t < until]
+    return any(map(is_kept, loads)) and not swapped and not r.faults(boat, ["corrupt"], since, until)
+
+
 def has_no_first_load(r, boat, stop):
     """Its disk may be old. So until a command has succeeded after a start, the detector may have a newer version that is
     rolled back, or whatever a rotation withdrew, which is called 0. It is stopped once that load has failed or is late."""
@@ -134,7 +148,8 @@ def has_no_first_load(r, boat, stop):
         is_suspect = r.forbidden[stop.version] < stop.t and stop.version > min(tried, default=1)
     else:
         is_suspect = r.amendments(stop.t) > 0
-    return is_suspect and not answered and (failed or stop.t > started + 20 - SLACK)
+    is_due = failed or stop.t > started + 20 - SLACK
+    return is_suspect and is_due and not answered and not had_settled(r, boat, started, stop.t)
 
 
 @check(40, 55)
