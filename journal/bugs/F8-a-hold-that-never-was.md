@@ -9,3 +9,5 @@
 **Test.** That one, unchanged. It shows the bug only if the status wins a race.
 
 **Cost.** None.
+
+**An independent check** read it, and found nothing.

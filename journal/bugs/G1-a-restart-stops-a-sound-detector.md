@@ -15,3 +15,5 @@ The first load still gives a station three seconds to speak.
 
 **Cost.** One more entry in the log, which an older program ignores. A boat that was off during a rollback or a rotation still cannot be told from one that was put back. If it hears of that before its first load,
 and the load fails or takes 20 s, its detector is stopped until a load succeeds. That is once for each such record.
+
+**An independent check** found one way of saving that left the note out: [V5](V5-a-rollback-saved-with-an-import.md).

@@ -13,3 +13,5 @@ found that only at its next boot, when it may be alone, and its delta and fallba
 
 **Left.** Linux keeps pages that a process has mapped. A detector that maps its model runs on those sound pages, and corruption under them is found once it lets go, or at the next start.
 Reading past them would find damage that the repair, which reads the cache, could not see.
+
+**An independent check** read what the eviction does to a repair, a mapped model and a disk whose writes hang, and found nothing.

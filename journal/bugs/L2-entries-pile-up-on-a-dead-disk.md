@@ -11,3 +11,5 @@ and each look at the fleet went through them all.
 
 **Cost.** On such a disk the log can be ten minutes late to say that a version is healthy, or which boats have no fallback. The latter is shown and notified from the reports, as before.
 No entry is dropped, so they still add up, by a few hundred a day at most for each thing that wavers, while `cannot_save` stands.
+
+**An independent check** read what else waits for an entry. Shore acts on a verdict only once it is in the log, so on such a disk a promotion, or more boats for a doubt, can be ten minutes late too. A recall is not.

@@ -14,3 +14,5 @@
 [K1](K1-shore-loses-both-places.md). `even_if_the_data_folder_took_no_write_…` is expected to fail.
 
 **Not chosen.** To pause whenever the place lacks an entry of the data folder's: so does one that is read-only, or was a moment behind at a crash.
+
+**An independent check** found that an error or an early death hid the change: [V4](V4-the-note-of-the-second-place.md). By reading, only a new charter changes the time, so no start after the first pauses for it.

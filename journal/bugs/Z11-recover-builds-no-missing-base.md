@@ -9,3 +9,5 @@
 **Test.** `recover_builds_a_base_that_was_cleared_away`.
 
 **Cost.** Such a start takes as long as those builds, and the detector waits.
+
+**An independent check** read it, and found no wrong choice. `recover` clears away none of the bases that it builds, so a long chain can fill the disk, and it then steps back as before. One that outlasts the unit's five minutes leaves the corrupt model to the guard and the daemon. Neither was tried.

@@ -8,3 +8,5 @@ It need only import the amendments first, or a rollback that was signed at shore
 **Fix.** The station cannot tell a newer key from another fleet's, so the message names each cause, and says to import the amendments.
 
 **Test.** `a_boat_that_missed_a_rotation_says_how_to_make_it_take_the_new_key`. **Cost.** None.
+
+**An independent check** read the two commands that give the message, and found nothing.

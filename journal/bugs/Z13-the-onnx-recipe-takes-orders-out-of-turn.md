@@ -8,3 +8,5 @@ and then loaded the model, in 2 of 500 tries on a busy machine. After a rollback
 **Fix.** Questions are numbered as they are accepted, and an order is carried out only if no later one has been read.
 
 **Test.** `test_an_order_whose_thread_begins_late_undoes_no_later_one`, in `examples/onnx-detector/test_detector.py`. **Cost.** None.
+
+**An independent check** read each order of `stop`, `activate` and `health`. An order that is overtaken goes unanswered, so the daemon takes it for failed. It found nothing.

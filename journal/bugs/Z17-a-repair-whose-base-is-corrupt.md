@@ -11,3 +11,5 @@ The mark stays when the base proves corrupt and is repaired.
 **Cost.** One more build that may fail. If the base is not the next fallback, that one may still load before the base has been read; this was not tried.
 
 **Tests.** In `a_forbidden_model_is_replaced_or_stopped`: `even_if_its_base_is_corrupt_too` and the next.
+
+**An independent check** read what can keep a repair awaited. Only the disk and the operator can have a model verified, and no neighbour can. `stop` never waits for that, and [G2](G2-a-repair-that-hangs.md) bounds the time with no model.

@@ -7,3 +7,5 @@
 **Fix.** The recall that the page is sent names the versions that have been staged since. None of those is a fallback.
 
 **Test.** `a_version_that_is_first_staged_after_a_recall_is_no_fallback`. **Cost.** None.
+
+**An independent check** read it, also with a number that is used again, and found nothing.

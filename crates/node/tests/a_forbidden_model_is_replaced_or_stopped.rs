@@ -5,7 +5,7 @@ mod bench;
 mod office;
 
 use aboard::{Aboard, CORRUPT, obeys};
-use driftnet_node::{Answer, Event, Hook, Stop};
+use driftnet_node::{Answer, BundlePart, Event, Hook, Stop};
 use driftnet_release::{Part, Version};
 use driftnet_store::{CURRENT, Lane};
 
@@ -454,4 +454,18 @@ fn a_slow_repair_does_not_make_a_revert_late() {
     boat.hung = None;
     boat.pass(60, obeys);
     assert_eq!(boat.says(), Some(2));
+}
+
+#[test]
+fn a_rollback_that_is_saved_together_with_an_import_is_unsettled_too() {
+    let mut boat = Aboard { has: Some(2), ..Aboard::on(1).restart() };
+    // The first keeps the log busy.
+    boat.bench.hear(&boat.version(2).records[0]);
+    let records = vec![bench::publish(3, &boat.version(1)).records[0].clone()];
+    boat.bench.node.submit(boat.bench.now, BundlePart { records, chunks: Vec::new() });
+    boat.roll_back(2);
+    boat.bench.work(&[Lane::Records]);
+    boat = boat.restart();
+    boat.pass(27, |hook, _| Some(Answer::of(hook == Hook::Stop)));
+    assert_eq!(boat.has, None, "it is left running");
 }

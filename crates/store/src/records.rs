@@ -136,16 +136,6 @@ impl Records {
         Ok((log, Found { records, withdrawn, notes, checkpoints, from_second }))
     }
 
-    /// A rollback or an amendment that comes before the first load is noted as unsettled, ahead of it in the same write.
-    pub fn save_records(&mut self, records: &[Verified<Record>]) -> Result<(), JobError> {
-        let unsettles = !self.has_seen_a_load && records.iter().any(|record| Kept::of(record).is_some());
-        self.offered.serial += u64::from(unsettles && self.offered.releases.insert(ANY_VERSION));
-        let note = unsettles.then(|| Entry::Offered(self.offered.clone()));
-        let records = records.iter().map(|record| Entry::Record(record.bytes.clone()));
-        let entries: Vec<_> = note.into_iter().chain(records).map(encode).collect();
-        self.log.offer(&entries, &[]).map_err(|(fate, error)| JobError::Unsaved(fate, error))
-    }
-
     pub fn is_unsettled(&self) -> bool {
         self.is_offered(ANY_VERSION)
     }
@@ -155,8 +145,19 @@ impl Records {
             let record = record.iter().map(|record| Entry::Record(record.bytes.clone()));
             record.chain(note.clone().map(Entry::Note)).flat_map(encode).collect()
         };
-        let [sure, refusable] = [sure, refusable].map(|entries| entries.iter().map(join).collect::<Vec<_>>());
+        let note = self.unsettle(sure).map(encode);
+        let sure: Vec<_> = note.into_iter().chain(sure.iter().map(join)).collect();
+        let refusable: Vec<_> = refusable.iter().map(join).collect();
         self.log.offer(&sure, &refusable).map_err(|(fate, error)| JobError::Unsaved(fate, error))
+    }
+
+    /// A rollback or an amendment that comes before the first load is noted as unsettled, ahead of it in the same write.
+    /// One with an audit entry is shore's, which has no detector.
+    fn unsettle(&mut self, entries: &[Noted]) -> Option<Entry> {
+        let mut records = entries.iter().filter(|it| it.note.is_none()).flat_map(|it| &it.record);
+        let unsettles = !self.has_seen_a_load && records.any(|record| Kept::of(record).is_some());
+        self.offered.serial += u64::from(unsettles && self.offered.releases.insert(ANY_VERSION));
+        unsettles.then(|| Entry::Offered(self.offered.clone()))
     }
 
     pub fn save_checkpoint(&mut self, release: ReleaseId, checkpoint: Checkpoint) -> io::Result<()> {

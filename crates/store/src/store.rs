@@ -177,8 +177,8 @@ impl Store {
     fn carry_out(&self, job: Job) -> Done {
         match job {
             Job::SaveRecords(records) => {
-                let result = self.records().save_records(&records);
-                Done::SaveRecords(records, result)
+                let entries: Vec<_> = records.iter().cloned().map(Into::into).collect();
+                Done::SaveRecords(records, self.records().save(&entries, &[]))
             }
             Job::SaveOrders { sure, refusable } => Done::SaveOrders(self.records().save(&sure, &refusable)),
             Job::Archive(volume) => Done::Archive(self.archive(&volume).map_err(Into::into)),
