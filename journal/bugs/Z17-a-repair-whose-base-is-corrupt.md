@@ -6,10 +6,12 @@ reverts to it. With the factory version corrupt too, it loaded 1, 2 and 3. The r
 **Cause.** The rest of [A14](A14-corruption-steps-back.md). The build of 3 fails, and its base is sent to be verified. Until that ends no build can begin, so 3 is marked as needing help from neighbours.
 The mark stays when the base proves corrupt and is repaired.
 
-**Fix.** When a version proves corrupt, every other gets another try from this disk.
+**Fix.** No version is marked so while something is being verified.
 
-**Cost.** One more build that may fail. If the base is not the next fallback, that one may still load before the base has been read; this was not tried.
+**Tried first.** Taking the marks away once the base proved corrupt. That is too late if a sound version lies between the two.
 
-**Tests.** In `a_forbidden_model_is_replaced_or_stopped`: `even_if_its_base_is_corrupt_too` and the next.
+**Cost.** If the base proves sound, and blocks must come by air after all, the step back is later by that reading. A revert's limits are as they were.
+
+**Tests.** In `a_forbidden_model_is_replaced_or_stopped`: `even_if_its_base_is_corrupt_too` and the next two.
 
 **An independent check** read what can keep a repair awaited. Only the disk and the operator can have a model verified, and no neighbour can. `stop` never waits for that, and [G2](G2-a-repair-that-hangs.md) bounds the time with no model.

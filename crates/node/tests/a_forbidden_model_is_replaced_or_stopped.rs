@@ -307,6 +307,18 @@ fn nor_does_a_corrupt_base_step_a_boat_back_with_no_rollback() {
 }
 
 #[test]
+fn nor_one_that_is_further_back_than_a_sound_version() {
+    let mut boat = Aboard::on(2);
+    boat.versions[2] = bench::publish(3, &boat.version(1));
+    boat.deliver(3);
+    boat.pass(10, obeys);
+    boat.corrupt(1);
+    boat.corrupt(3);
+    boat.pass(1000, obeys);
+    assert_eq!(boat.loads(), [3, 3], "it fell past a version that its disk could repair");
+}
+
+#[test]
 fn but_it_does_not_wait_for_one_that_needs_blocks_or_a_disk_that_hangs() {
     for writes_hang in [false, true] {
         let mut boat = Aboard { writes_hang, ..Aboard::on(3) };

@@ -86,6 +86,8 @@ pub(crate) struct Stock<'a> {
     pub in_demand: &'a [&'a Release],
     /// What a byte of a whole model costs to fetch, in bytes of a delta.
     pub model_cost: u64,
+    /// Something is being verified, such as the base of a build that failed. Its repair may give that build another try.
+    pub has_doubts: bool,
 }
 
 impl Builder {
@@ -115,7 +117,7 @@ impl Builder {
         let mut last_resort = Vec::new();
         for goal in &goals.to_build {
             last_resort.extend(self.pursue(installed, stock, goal, &mut plan));
-            if self.building.is_none() && !installed.is_clearing() {
+            if self.building.is_none() && !installed.is_clearing() && !stock.has_doubts {
                 installed.note_stalled(goal);
             }
         }

@@ -341,8 +341,6 @@ impl Installed {
         if let Some(built) = self.built.get_mut(&key(release)).filter(|built| !built.damaged) {
             built.damaged = true;
             out.event(Event::Damaged { version: release.version });
-            // This may be why another's repair failed, and it may be mended in its turn.
-            self.built.values_mut().for_each(|built| built.needs_help = false);
         }
     }
 

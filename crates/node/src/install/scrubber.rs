@@ -41,6 +41,7 @@ pub(crate) struct Scrubber {
     piece_at: Time,
     round_at: Time,
     reading: bool,
+    is_reading_a_doubt: bool,
 }
 
 impl Scrubber {
@@ -52,6 +53,10 @@ impl Scrubber {
         if self.doubts.len() < MOST_DOUBTS && !self.doubts.contains(&scrub) {
             self.doubts.push_back(scrub);
         }
+    }
+
+    pub fn has_doubts(&self) -> bool {
+        self.is_reading_a_doubt || !self.doubts.is_empty()
     }
 
     /// `busy` says whether a symbol has been sent or heard within [`BUSY_FOR`].
@@ -82,7 +87,7 @@ impl Scrubber {
             other => Some(other),
         };
         if let Some(scrub) = std::iter::from_fn(|| self.doubts.pop_front()).find_map(still_here) {
-            self.reading = true;
+            (self.reading, self.is_reading_a_doubt) = (true, true);
             return out.job(Job::Scrub(scrub));
         }
         let Some(scrub) = std::iter::from_fn(|| self.round.pop_front()).find_map(still_here) else { return };
@@ -99,7 +104,7 @@ impl Scrubber {
         scrub: &Scrub,
         result: Result<Repairs, JobError>,
     ) -> Result<Repairs, JobError> {
-        self.reading = false;
+        (self.reading, self.is_reading_a_doubt) = (false, false);
         let Scrub::Chunks(release, ..) = scrub else { return result };
         let result = self.read_errors.judge(now, LASTING, release, result);
         if let Err(JobError::Unreadable { .. }) = result {
