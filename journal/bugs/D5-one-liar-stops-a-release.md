@@ -9,6 +9,24 @@ Under pull, asks under made-up names kept the provider on one chunk for ever.
 
 **Tests.** `no_liar_stops_a_release.rs`, with the four first cases unchanged, and `none_of_the_best_attacks_stops_a_release_on_the_default_config`.
 
+**Measured.** On three dice the four first cases take 266 to 284, 175 to 196, 744 to 1,177 and 163 to 259 s. The 19 kept attacks take 3.6 times as long as peace at worst, and 5.5 under a cap of 0.5, in two other fleets.
+None of 640 fresh ones stopped 4 MB. Each row is `driftnet-lab attack --no-climb --places 10 --delta 4MB --stop-at 30`, and gives the time over that in peace. The rows with a \* have [M1](M1-false-clock-under-a-cap.md)'s whole fix.
+
+| Seed | Boats | Liars | Cap | Attacks | Median | Worst |
+|---|---|---|---|---|---|---|
+| 311 | 40 | 1 | none | 150 | 1.4 | 16.1 |
+| 312 | 40 | 2 | none | 90 | 1.6 | 13.6 |
+| 315 | 200 | 1 | none | 40 | 1.5 | **17.2** |
+| 314 | 40 | 2 | 0.8 | 80 | 1.3 | 9.3 |
+| 313 | 40 | 1 | 0.5 | 80 | 1.1 | 8.7 |
+| 323\* | 40 | 1 | 0.5 | 80 | 1.2 | 10.6 |
+| 316 | 200 | 2 | 0.5 | 30 | 1.4 | 7.4 |
+| 324\* | 40 | 2 | 0.3 | 50 | 1.4 | 9.2 |
+| 317 | 40 | 1 | 0.2 | 40 | 1.2 | 5.0 |
+
+**Cost.** None that shows in peace. `kestrel-channel` takes 819 s, for 828, with 1.38 copies on its busiest link, and the floor sends nothing. Ten drawn fleets of 200 take 839 s on average, and 840 s if no boat may plead.
+`links` has no floor. A backlog paid more, until [M2](M2-the-floor-in-a-queue.md).
+
 **Still open.** The slowdown: `the_best_attacks_stay_mended_on_the_default_config` is expected to fail.
 
 **An independent check** broke it three times: [H1 and H2](H1-replayed-pleas.md), [H3](H3-offers-break-the-cap.md) and [H4](H4-no-floor-under-a-slow-cap.md). With no cap the floor held, in one run each, at 45% loss with two liars,

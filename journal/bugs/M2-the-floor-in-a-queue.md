@@ -8,6 +8,6 @@
 
 **Test.** `a_stream_waits_its_turn_behind_others_but_not_for_ever_nor_behind_a_liars_own_symbols`.
 
-**Cost.** A liar that keeps honest boats sending other streams can hold the floor back for those 20 minutes. With its own symbols, at a tenth of the air, it makes a boat wait two and a half times as long.
+**Cost.** A liar that keeps honest boats sending other streams can hold the floor back for those 20 minutes. Two of 510 drawn attacks seem to have, by asking for models: 4 MB took 16 and 17 times as long, and 14 at worst otherwise. With its own symbols, at a tenth of the air, it makes a boat wait two and a half times as long.
 
 **Tried in vain.** Letting a boat's own models feed its deltas, putting deltas before models, and doing so only after a plea. Each left two to four dice of ten late.

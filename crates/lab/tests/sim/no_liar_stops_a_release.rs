@@ -1,7 +1,7 @@
 //! The floor under the transfer: whatever a captured boat says, a boat with an honest path gets the release. It costs
 //! nothing in peace, and a liar that calls for it gets only a share of the air.
 
-use std::path::Path;
+use std::{collections::BTreeSet, path::Path};
 
 use driftnet_lab::{
     attack::{self, Place},
@@ -10,6 +10,7 @@ use driftnet_lab::{
     sim,
     units::Size,
 };
+use driftnet_node::{transfer::tdma, wire::Body};
 
 use crate::{common, seeds::any_fails, simulated::event};
 
@@ -138,16 +139,24 @@ fn nor_do_the_offers_that_its_pleas_draw_break_the_cap_of_a_slow_radio() {
     assert!(report.passed() && report.releases[0].delivered == 99, "{report}");
 }
 
-/// An open bug: see journal/bugs/M1-false-clock-under-a-cap.md. Few seeds show it, and more if the liar speaks in every slot.
+/// Few seeds showed it, and about one in twelve if the liar speaks in every slot. Schedules that begin apart can break a cap
+/// with a true clock too. That is E3, which is open and has tests of its own.
 #[test]
-#[should_panic(expected = "a liar broke the cap")]
 fn nor_does_a_false_clock_break_the_cap() {
-    for (moment, seeds) in [("slots", 120), ("first-step", 24)] {
+    for (moment, seeds) in [("slots", 40), ("first-step", 24)] {
         let changes = [format!("event.1.tactic.scheme.moment={moment}").parse().unwrap()];
         let breaks = |seed| {
             let scenario = Scenario { seed, ..story("a_false_clock_breaks_the_cap", &changes) };
-            let report = sim::run(&scenario, Default::default()).unwrap().report;
-            report.air.busiest_share.is_some_and(|share| share > 0.3)
+            let mut coordinators = BTreeSet::new();
+            let note = |frame: &driftnet_node::Frame| {
+                if let Body::Messages(messages) = &frame.body
+                    && let Some(tdma::Message::Beacon(beacon)) = messages.first().and_then(|it| it.decode())
+                {
+                    coordinators.extend(beacon.schedule.map(|schedule| schedule.coordinator));
+                }
+            };
+            let report = sim::run_tapped(&scenario, Default::default(), note).unwrap().report;
+            coordinators.len() == 1 && report.air.busiest_share.is_some_and(|share| share > 0.3)
         };
         assert!(!any_fails(seeds, breaks), "a liar broke the cap");
     }

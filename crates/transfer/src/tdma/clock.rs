@@ -14,7 +14,8 @@ const SETTLED_SLEW: u64 = 3000;
 const UNPROVEN_SLEW: u64 = SETTLED_SLEW / 2;
 /// Each hop joins a little behind the last, and the error is passed on for this many rounds before it is made up.
 const SETTLING_ROUNDS: u8 = 5;
-/// The clock leaps only if, in one round, more than one beacon in this many was too far ahead.
+/// The clock leaps only if, in one round, more than one beacon in this many was too far ahead. Under a cap there is no such
+/// vote: a lone relay's would go to the boats behind it for good, and it would be busy in their spells and in the others'.
 const OUTVOTED: usize = 3;
 /// And only to where this many of them agree, which takes two boats or a proven one.
 const AGREEING: usize = 3;
@@ -92,7 +93,7 @@ impl Clock {
         let settled = (SETTLED_SLEW as f64 / duty.get()) as u64;
         self.leads.sort_unstable();
         let agreed = self.leads.windows(AGREEING).find(|leads| leads[AGREEING - 1].0 - leads[0].0 <= delay);
-        *self = match agreed.filter(|_| self.refused * OUTVOTED > self.heard) {
+        *self = match agreed.filter(|_| duty < Fraction::ONE || self.refused * OUTVOTED > self.heard) {
             Some(leads) => Self::with_slew(self.offset.wrapping_add(leads[0].0), delay),
             None if self.settles_in > 1 => {
                 Self { settles_in: self.settles_in - 1, ..Self::with_slew(self.offset, self.slew) }

@@ -40,6 +40,11 @@ impl Rests {
         first + latest.saturating_sub(first) / self.period * self.period
     }
 
+    /// How far the rests move, either way, if the clock leaps by so much.
+    pub fn shift(self, leap: u64) -> u64 {
+        (leap % self.period).min(self.period - leap % self.period)
+    }
+
     pub fn is_resting(self, clock: u64) -> bool {
         clock % self.period >= self.spell
     }

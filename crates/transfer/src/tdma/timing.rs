@@ -28,6 +28,10 @@ const FIRST_CHANGE: u64 = 3;
 const URGENT: f64 = 1.04;
 /// A beacon this much later than usual, in microseconds, is taken for a replay.
 const STALE: u64 = 100_000;
+/// A leap of the clock moves the rests, and spreads by a hop a round. If it moves them by more than this many microseconds,
+/// a boat sends nothing for so many rounds: until it has reached the far side of every station that senses this one.
+const LEAP_IN_STEP: u64 = 15_000;
+const LEAP_SPREADS: u8 = 4;
 
 pub(super) struct Timing {
     config: Config,
@@ -40,6 +44,8 @@ pub(super) struct Timing {
     limits: Limits,
     /// Steps for which the schedule is still worth describing.
     news: u8,
+    /// Rounds for which boats nearby may still rest when this one did, before its clock leapt.
+    out_of_step: u8,
 }
 
 /// What a beacon turned out to be.
@@ -92,6 +98,7 @@ impl Timing {
             intrusion: Intrusion::new(),
             limits,
             news: NEWS_FOR,
+            out_of_step: 0,
         })
     }
 
@@ -133,6 +140,11 @@ impl Timing {
         Heard::Realigned
     }
 
+    /// Whether it is so for the round that is so many `ahead`. A station between two sets of spells would be busy in both.
+    pub fn is_out_of_step(&self, ahead: u8) -> bool {
+        self.out_of_step > ahead
+    }
+
     /// When this round ends, or the lease if that is sooner.
     pub fn round_ends(&self) -> u64 {
         self.round.span.end.min(self.schedule.expires)
@@ -149,8 +161,11 @@ impl Timing {
 
     /// Moves on to the round that the clock is now in. Returns whether the schedule goes on.
     pub fn advance(&mut self, now: Time) -> bool {
+        let before = self.clock.read(now);
         self.clock.end_round(self.schedule.params.delay.into(), self.schedule.params.duty);
         let reads = self.clock.read(now);
+        let has_leapt = self.round.rests.shift(reads.wrapping_sub(before)) > LEAP_IN_STEP;
+        self.out_of_step = if has_leapt { LEAP_SPREADS } else { self.out_of_step.saturating_sub(1) };
         if let Some(next) = self.schedule.next.take_if(|next| reads >= next.from) {
             self.schedule.params = next;
         }

@@ -282,6 +282,9 @@ impl Member {
         let Some(stream) = limits::host(cx, self.stream()).filter(|_| self.timing.advance(cx.now)) else {
             return false;
         };
+        if self.turn.take_if(|_| self.timing.is_out_of_step(0)).is_some() {
+            note!(cx, "not_sent", "out_of_step");
+        }
         self.utility.begin_round(cx.now, &stream, &self.timing);
         self.open_election(cx);
         self.since.anyone_gave <= IDLE_AFTER

@@ -129,7 +129,7 @@ impl Member {
             .most_jammed(&topology.peers, utility)
             .filter(|_| self.since.heard.min(self.since.won) <= DUTY_WAITS);
         let had_claimed = self.election.own.state.is_claimed;
-        let offered = if is_reading { &Plan::default() } else { plan };
+        let offered = if is_reading || self.timing.is_out_of_step(1) { &Plan::default() } else { plan };
         self.election.decide(Situation { topology, plan: offered, utility, most_jammed, may_claim });
         match (had_claimed, self.election.obstacle) {
             (false, None) => {
