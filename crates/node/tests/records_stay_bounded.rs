@@ -2,14 +2,15 @@
 //! for a longer one, or `ONE_IN` for more rollbacks, and pass `--nocapture` to see the figures.
 
 mod bench;
+mod meeting;
 
 use std::{env, fs, ops::Range, sync::LazyLock};
 
 use bench::{Bench, FLEET, fleet::Published, publish};
-use driftnet_node::{Frame, wire::*};
+use driftnet_node::wire::*;
 use driftnet_release::*;
-use driftnet_store::{Lane, RECORDS, version_folder};
-use fastrand::Rng;
+use driftnet_store::{RECORDS, version_folder};
+use meeting::meet;
 
 static RELEASES: LazyLock<u32> = LazyLock::new(|| env::var("RELEASES").map_or(300, |n| n.parse().unwrap()));
 static ONE_IN: LazyLock<u32> = LazyLock::new(|| env::var("ONE_IN").map_or(10, |n| n.parse().unwrap()));
@@ -46,48 +47,6 @@ fn running_second() -> (Bench, Published) {
     bench.deliver(&second);
     bench.pass(30);
     (bench, second)
-}
-
-/// Two boats meet, at 20% loss, until `done`. Returns the seconds that took, and the bytes spent on records.
-fn meet(pair: [&mut Bench; 2], done: impl Fn(&Bench, &Bench, f64) -> bool) -> (f64, usize) {
-    const TICK: f64 = 0.02;
-    let (mut pair, mut dice, mut seconds, mut bytes) = (pair, Rng::with_seed(1), 0.0, 0);
-    while !done(pair[0], pair[1], seconds) && seconds < 3600.0 {
-        for _ in 0..2 {
-            pair.reverse();
-            pair[0].wait(TICK);
-            pair[0].work(&[Lane::Records]);
-            for datagram in std::mem::take(&mut pair[0].sent) {
-                let Body::Messages(mut messages) =
-                    Frame::open(pair[0].node.keyring(), &datagram).unwrap().body
-                else {
-                    continue;
-                };
-                messages.retain_mut(is_gossip);
-                bytes += if messages.is_empty() { 0 } else { datagram.len() };
-                if dice.f64() >= 0.2 {
-                    pair[1].receive(BoatId(2), Body::Messages(messages));
-                }
-            }
-        }
-        seconds += TICK;
-    }
-    (seconds, bytes)
-}
-
-/// Each bench is boat 1, and takes the other for boat 2.
-fn is_gossip(message: &mut Message) -> bool {
-    if let Message::WantRecord { from, .. } = message {
-        *from = BoatId(1);
-    }
-    matches!(
-        message,
-        Message::Hello(_)
-            | Message::Installed(_)
-            | Message::Inventory(_)
-            | Message::WantRecord { .. }
-            | Message::Piece(_)
-    )
 }
 
 fn agree(a: &Bench, b: &Bench, _: f64) -> bool {
