@@ -25,7 +25,7 @@ None of 640 fresh ones stopped 4 MB. Each row is `driftnet-lab attack --no-climb
 | 317 | 40 | 1 | 0.2 | 40 | 1.2 | 5.0 |
 
 **Cost.** None that shows in peace. `kestrel-channel` takes 819 s, for 828, with 1.38 copies on its busiest link, and the floor sends nothing. Ten drawn fleets of 200 take 839 s on average, and 840 s if no boat may plead.
-`links` has no floor. A backlog paid more, until [M2](M2-the-floor-in-a-queue.md).
+`links` has no floor, and `kestrel-links` takes 343 s, for 344. A backlog paid more, until [M2](M2-the-floor-in-a-queue.md).
 
 **Still open.** The slowdown: `the_best_attacks_stay_mended_on_the_default_config` is expected to fail.
 
