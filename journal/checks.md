@@ -155,3 +155,14 @@ The cases of Z1 to Z10, Z12 and Z13 were played again after their fixes, and hel
 
 The outside check was corrected twice, and the records of 5003 and 5008 were judged again. At a start, and before the first load, it allows `stop` for a model that was found corrupt, and a second `stop`.
 And a stage may be refused if a wider one was confirmed.
+
+## Fresh stories, around the fixes of U2 and Y2
+
+These were run by the author of those fixes. No story broke the cap, or a promise about what a boat runs, beyond the swarm's stated exceptions.
+
+| Commit | First seed | Stories | Result |
+|---|--:|--:|---|
+| 76189e2 | 81000000 | 1,500 | 81001022 settled late: [E7](bugs/E7-late-fleets.md) |
+| 76189e2, with a draft of the fixes | 81001500 | 750 | 81001777 settled late: [**U4**](bugs/U4-a-wavering-canary.md), new, in shore's verdict |
+| The same | 82000000 | 585: of 3,000, those on a channel with a cap or a shared disk | 82002746 settled late: E7 |
+| b159ddc | 81003000 | 1,500 | All passed. 81003616 took 1,772 s of its 1,800 |

@@ -37,7 +37,7 @@ Blocks move throughout, but for pauses of up to 135 s in which a boat's next hop
 Both stories are in `verify/known-bugs`.
 
 Two fresh stories were late in the same way, and symbols flowed throughout in both. 82002746 is 23 boats on a 1 Mbps channel, which late recalls send back for several whole models: 1,886 s, and 1,626 to 1,712 s on three other seeds. A fourth had not settled in time.
-81001022 is 23 boats on links of 1 Mbps under a cap of 0.4, with five deltas of 13.5 MB in all: 2,042 s. About 450 s of that went on a model that was a little shorter than the two deltas which lead to it, and those were then fetched as well.
+81001022 is 23 boats on links of 1 Mbps under a cap of 0.4, with five deltas of 13.5 MB in all: 2,042 s. About 450 s of that went on a model that was a little shorter than the two deltas which lead to it, and those were then fetched as well. It is in `verify/known-bugs` too.
 
 **An independent check** played the first two mended stories on five fresh seeds each. All settled: 27011235 in 624 to 1,039 s, and 27020034 in 334 to 673 s.
 

@@ -247,6 +247,33 @@ fn a_long_lucky_spell_holds_up_no_good_release() {
     assert_eq!(outcomes("scores are higher for ten minutes", 8, "Reached all"), 8, "T1");
 }
 
+/// Whether shore adds boats in ten minutes. Two of five canaries are dead, and a third has this score in every third minute.
+fn adds_boats_beside_a_canary_that_dips_to(score: f64) -> bool {
+    let mut shore = rolling_out(&[2.5, 100.0]);
+    let canaries = cohort(&shore, 0);
+    shore.reports.retain(|boat, _| !canaries[..2].contains(&boat.0));
+    for minute in 0..10 {
+        shore.hear((1..=BOATS).filter(|boat| !canaries[..2].contains(boat)), |report| {
+            if report.boat.0 == canaries[2] && minute % 3 == 0 {
+                report.health.score = Some(Score::new(score));
+            }
+        });
+        shore.wait(54);
+    }
+    shore.percent() > 2.5
+}
+
+#[test]
+fn shore_adds_boats_in_place_of_two_dead_canaries() {
+    assert!(adds_boats_beside_a_canary_that_dips_to(0.95));
+}
+
+#[test]
+#[should_panic(expected = "U4")]
+fn even_if_a_third_dips_below_its_baseline_now_and_then() {
+    assert!(adds_boats_beside_a_canary_that_dips_to(0.915), "U4: no boat was added");
+}
+
 /// Now and then most boats of so small a fleet lose power in quick succession, just as if the version did it.
 #[test]
 fn a_storm_and_power_cuts_together_recall_at_most_three_releases_in_a_thousand() {
