@@ -161,3 +161,36 @@ fn or_a_boat_which_loads_its_model_and_saves_again_once_they_end() {
     harbour.release(2);
     harbour.wait_for("auk", "activated", 2);
 }
+
+/// A known issue: journal/bugs/Z21-no-start-on-a-frozen-disk.md.
+#[test]
+#[should_panic(expected = "a start writes to its lock")]
+fn a_start_leaves_its_lock_alone_since_a_write_there_could_hang_without_limit() {
+    use std::os::unix::fs::MetadataExt;
+
+    let mut harbour = Harbour::new(&["auk"]);
+    let lock = harbour.path("auk/data/lock");
+    let changed = || fs::metadata(&lock).map(|it| (it.ctime(), it.ctime_nsec())).unwrap();
+    let before = changed();
+    thread::sleep(Duration::from_millis(50));
+    harbour.start("auk");
+    assert!(changed() == before, "a start writes to its lock");
+}
+
+/// A known issue: journal/bugs/Z22-a-hold-goes-with-the-data-folder.md.
+#[test]
+#[should_panic(expected = "the hold is gone")]
+fn a_hold_outlives_the_data_folder() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.copy("auk/data", "old");
+    harbour.start_all();
+    harbour.wait_running("auk", 1);
+    harbour.ok("hold 1h --config auk/driftnet.toml");
+    harbour.stop("auk", rustix::process::Signal::KILL);
+    fs::rename(harbour.path("auk/data"), harbour.path("lost")).unwrap();
+    harbour.copy("old", "auk/data");
+    harbour.start("auk");
+    let status = harbour.run("status --json --config auk/driftnet.toml").stdout;
+    let status: serde_json::Value = serde_json::from_slice(&status).unwrap();
+    assert!(status["held_for_s"].as_f64().is_some_and(|left| left > 0.0), "the hold is gone");
+}
