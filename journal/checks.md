@@ -166,3 +166,58 @@ These were run by the author of those fixes. No story broke the cap, or a promis
 | 76189e2, with a draft of the fixes | 81001500 | 750 | 81001777 settled late: [**U4**](bugs/U4-a-wavering-canary.md), new, in shore's verdict |
 | The same | 82000000 | 585: of 3,000, those on a channel with a cap or a shared disk | 82002746 settled late: E7 |
 | b159ddc | 81003000 | 1,500 | All passed. 81003616 took 1,772 s of its 1,800 |
+
+## A third look
+
+A fourth independent check, which wrote no fix, began at 76189e2. The load was 70 to 240 on 32 cores. From 6007 and 6015 on, the checkers were [the narrowed ones](bugs/F3-excuses.md).
+
+| Commit | Checker | Seed | Radio | Options | Result |
+|---|---|--:|---|---|---|
+| 76189e2 | recorder | 6001, 6002 | both | | All kept |
+| 76189e2 | outside | 6003 | links | `keys` | All kept |
+| 76189e2 | outside | 6004 | channel | `captured-rollouts` | All kept |
+| 76189e2 | recorder, as first written | 6005 | links | | Broken: K4 five times. False alarms: 15 exits with 6, each on a failing disk; three with 7, each as its station died; two amendments for one rotation of the root |
+| 76189e2 | recorder, as first written | 6006 | channel | | Broken: K4 seven times. False alarms: eight exits with 6 and one with 7, likewise |
+| 76189e2 | outside | 6007, 6009 | links | `forgetting`, `rollouts` | All kept |
+| 76189e2 | outside | 6008, 6010, 6020 | channel | `capped-light`, `captured`, `capped` | All kept |
+| 76189e2 | recorder | 6011, 6014 | both | `--deltas 2` | All kept |
+| 76189e2 | outside | 6012 | channel | `keys` | Broken: **Z17**, new |
+| 76189e2 | recorder | 6015 | links | `--starts` | False alarm: a paused daemon was sent SIGHUP as the shell that had begun the run ended |
+| 76189e2 | recorder | 6016, 6017, 6018 | both | `--starts`, the last with `--deltas 2` | All kept |
+| 76189e2 | trials | 6201 | links | all | All kept |
+| 76189e2 | swarm | 63000000 | both | 500 stories | All passed, five by the exception for a disk that is stuck in a revert |
+| e996778 | recorder | 6021, 6022 | both | the first with `--starts` | All kept |
+| e996778 | outside | 6023, 6024, 6025 | both | `keys`, `forgetting`, `captured` | All kept |
+| e996778 | trials | 6202 | channel | five, with boats of e21df73 | All kept |
+| e996778 | trials | 6203 | links | boats of d001b2a | Kept |
+| G1 to G4, before they landed | outside | 6026 | channel | `keys` | All kept |
+| The same | recorder | 6027 | links | `--starts` | Broken: **Z19**, new |
+| 8574369 | outside | 6028, 6030 | channel | `captured-rollouts`, `capped-light` | All kept |
+| 8574369 | recorder | 6029 | links | | All kept |
+| f7b5d63 | recorder | 6032, 6033 | both | the first with `--starts` | All kept |
+| f7b5d63 | trials | 6204 | channel | six of the verdict | All kept |
+| 127d202 | outside | 6034, 6037 | both | `rollouts`, `keys` | All kept |
+| 127d202 | recorder | 6035 | links | `--starts` | Broken: **Z21** and **Z22**, new |
+| 127d202 | recorder | 6036 | channel | | All kept |
+| 24f9cc2 | recorder | 6038 | channel | `--starts` | All kept |
+| 24f9cc2 | outside | 6039 | links | `keys` | All kept |
+
+Z21 had struck in every run with `--starts`, unseen. No check asks that a station answer while its disk hangs.
+
+| Staged by hand | What broke | What held |
+|---|---|---|
+| Two neighbours that lose both places, 600 times in the lab | Z16 | No start in 200 at a plain loss of 20% |
+| R1, in 15 ways | Three were late, by up to 27 s. G1 mended two, and the third is Z18 | A detector that loads or refuses, and SIGTERM in the wait |
+| A14, with 21 sets of corrupt models | Z17. Its first fix brought Z20: with the factory version and the fallback both corrupt, 10 boats in 32 stayed on version 1 | After its second fix, at 24f9cc2, 16 of 16 went straight to the fallback |
+
+**The cases that first showed the bugs** were all played again at 76189e2, and those of the lab at e996778. Those of disks, inputs and promises were played once more at 8574369, and those of shore and the dashboard at f7b5d63.
+None had come back. Eight cannot hold as they were written:
+
+| Case | Why | In its ruled form |
+|---|---|---|
+| A restart after a read-only spell, in the lab | It strikes both places of a boat that is alone: A1 | |
+| A reboot during `activate` | Its boat is alone, and so may not move forward | Holds beside a second boat |
+| A damaged backup | Its restored shore is alone, and so may not publish | Holds beside a boat |
+| A rollback confirmed from the page cache | The second place now takes it | Holds with that place gone |
+| A recall's alert, as the audit log moves on | It passes the limit of 1,000 releases | Holds with a limit of 2,000 |
+| Three of the cap | Their settings are refused | |
