@@ -11,6 +11,9 @@ The [threat model](../../docs/threat-model.md#the-keys) had most of these. None 
 | A rotation from a boat's export withdraws the releases that the boat has forgotten | A rotation must list what stands, or a retired key could sign in the past. Nothing at hand knows those releases | `a_rotation_from_a_boats_export_keeps_a_release_that_the_boat_has_forgotten` |
 
 **The digest.** [52](../52-records-under-attack.md) put the hiding of a rollback at 2^64 hashes, for a stage with the same tag. It is far cheaper. A digest is the XOR of the tags, so some of any hundred stages add up to the rollback's.
-A boat that is given those while it is away then seems to agree with the fleet, and compares no records until another is signed. Hellos carry the newest rollbacks for that reason ([D2](D2-a-rollback-put-off.md)), but not the older ones, nor a rotation.
-A digest that is not linear would end that. It was not built: every station would disagree with every older one for good, and the same thief can stage or roll back anything until the key is replaced.
-The runbook's new release after a rotation is such another record.
+A boat that is given those while it is away then seems to agree with the fleet, and so is sent no reminder. Hellos carry the newest rollbacks for that reason ([D2](D2-a-rollback-put-off.md)).
+Stations that agree also list their versions, amendments and records every minute or two. Between two boats at 20% loss an old rollback came within 115 s, on 20 dice
+(`but_they_keep_it_from_a_boat_that_runs_the_version_for_minutes_only`). In a crowd each boat lists less often; that was not measured.
+
+A digest that is not linear would end the delay. It was not built, since it would bring a worse bug: in a fleet that is being upgraded, with no thief, every station would disagree with every older one,
+and a crowd would spend its air on reminders as in [S1](S1-full-short-reminders.md).
