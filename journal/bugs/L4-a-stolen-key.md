@@ -7,7 +7,7 @@ The [threat model](../../docs/threat-model.md#the-keys) had most of these. None 
 | A retired root key keeps a boat that hears its amendment first | A key can sign two successors, and a boat has nothing to choose by: [20](../20-keys.md) | `a_boat_that_hears_a_retired_roots_amendment_first_comes_back_to_the_fleet` |
 | A retired rollout key rolls back releases of its own time | A signature has no date, and a crew's true rollback that the root never saw must stand | `a_retired_rollout_key_cannot_touch_an_earlier_release` |
 | The rollout key makes shore stand by, so that it recalls nothing | To shore the thief is a second shore. It alerts, and a rollback by hand still works | `a_thief_of_the_rollout_key_holds_up_no_recall` |
-| The rollout key hides an old rollback, or a rotation, from a boat that was away | See below | `a_thiefs_stages_do_not_pass_for_a_rollback_in_a_digest` |
+| The rollout key delays an old rollback, or a rotation, to a boat that was away | See below | `a_thiefs_stages_do_not_pass_for_a_rollback_in_a_digest` |
 | A rotation from a boat's export withdraws the releases that the boat has forgotten | A rotation must list what stands, or a retired key could sign in the past. Nothing at hand knows those releases | `a_rotation_from_a_boats_export_keeps_a_release_that_the_boat_has_forgotten` |
 
 **The digest.** [52](../52-records-under-attack.md) put the hiding of a rollback at 2^64 hashes, for a stage with the same tag. It is far cheaper. A digest is the XOR of the tags, so some of any hundred stages add up to the rollback's.

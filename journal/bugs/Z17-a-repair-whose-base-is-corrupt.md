@@ -6,7 +6,8 @@ reverts to it. With the factory version corrupt too, it loaded 1, 2 and 3. The r
 **Cause.** The rest of [A14](A14-corruption-steps-back.md). The build of 3 fails, and its base is sent to be verified. Until that ends no build can begin, so 3 is marked as needing help from neighbours.
 The mark stays when the base proves corrupt and is repaired.
 
-**Fix.** No version is marked so while something is being verified.
+**Fix.** No version is marked so while the base of a failed build is being verified. At first any doubt counted, so an unrelated bad sector held a repair up for two minutes
+(`no_revert_waits_for_the_reading_of_a_model_that_its_repair_does_not_need`).
 
 **Tried first.** Taking the marks away once the base proved corrupt. That is too late if a sound version lies between the two.
 

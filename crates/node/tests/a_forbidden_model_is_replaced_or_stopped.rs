@@ -319,6 +319,35 @@ fn nor_one_that_is_further_back_than_a_sound_version() {
 }
 
 #[test]
+fn a_repair_is_tried_again_once_the_revert_has_repaired_the_factory_version() {
+    let mut boat = Aboard::on(3);
+    boat.corrupt(1);
+    boat.corrupt(2);
+    boat.roll_back(3);
+    boat.bench.work(&[Lane::Records, Lane::Verifies]);
+    assert!(boat.bench.run_job(Lane::Builds));
+    boat.hung = Some(Lane::Builds);
+    boat.pass_until(obeys, |boat| boat.has == Some(1));
+    boat.hung = None;
+    assert!(boat.pass_until(obeys, |boat| boat.has == Some(2)) <= 30, "it stayed on the factory version");
+}
+
+#[test]
+fn no_revert_waits_for_the_reading_of_a_model_that_its_repair_does_not_need() {
+    let mut boat = Aboard::on(3);
+    boat.ruin(2);
+    boat.roll_back(3);
+    boat.bench.work(&[Lane::Records, Lane::Verifies]);
+    boat.bench.node.doubt(Version::FACTORY);
+    for _with_the_delta_and_without in 0..2 {
+        assert!(boat.bench.run_job(Lane::Builds));
+        boat.bench.report_jobs();
+    }
+    boat.hung = Some(Lane::Builds);
+    assert!(boat.pass_until(obeys, |boat| boat.has == Some(1)) <= 2, "it waited");
+}
+
+#[test]
 fn but_it_does_not_wait_for_one_that_needs_blocks_or_a_disk_that_hangs() {
     for writes_hang in [false, true] {
         let mut boat = Aboard { writes_hang, ..Aboard::on(3) };

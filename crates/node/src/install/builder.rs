@@ -54,8 +54,8 @@ struct Shortfall {
     chunks: BitSet,
     /// The blocks that have arrived, and lie loose on the disk.
     fetched: BitSet,
-    /// Whether that build had the delta and its base. If not, one that has them may do better.
-    had_base: bool,
+    /// The base, if that build had it and the delta. If not, one that has them may do better.
+    base: Option<ReleaseId>,
     stale_at: Time,
 }
 
@@ -86,8 +86,8 @@ pub(crate) struct Stock<'a> {
     pub in_demand: &'a [&'a Release],
     /// What a byte of a whole model costs to fetch, in bytes of a delta.
     pub model_cost: u64,
-    /// Something is being verified, such as the base of a build that failed. Its repair may give that build another try.
-    pub has_doubts: bool,
+    /// The models that are waiting to be verified.
+    pub doubted: &'a [ReleaseId],
 }
 
 impl Builder {
@@ -117,7 +117,7 @@ impl Builder {
         let mut last_resort = Vec::new();
         for goal in &goals.to_build {
             last_resort.extend(self.pursue(installed, stock, goal, &mut plan));
-            if self.building.is_none() && !installed.is_clearing() && !stock.has_doubts {
+            if self.building.is_none() && !installed.is_clearing() && !self.awaits_a_base(stock) {
                 installed.note_stalled(goal);
             }
         }
@@ -147,6 +147,11 @@ impl Builder {
             out.job(Job::Build { release, base });
         }
         plan
+    }
+
+    /// Whether the base of a build that failed is being verified. Its repair may give that build another try.
+    fn awaits_a_base(&self, stock: &Stock) -> bool {
+        self.lacks.values().filter_map(|lacks| lacks.base).any(|base| stock.doubted.contains(&base))
     }
 
     /// Returns the blocks to ask for as a last resort, if the goal's deltas are not coming.
@@ -252,6 +257,11 @@ impl Builder {
         self.lacks.remove(&release.id());
     }
 
+    /// A version has become sound, and may have blocks that others lack.
+    pub fn look_again(&mut self, now: Time) {
+        self.lacks.values_mut().for_each(|lacks| lacks.stale_at = now);
+    }
+
     pub fn handle_built(
         &mut self,
         now: Time,
@@ -264,8 +274,7 @@ impl Builder {
             Ok(()) => {
                 installed.add(&release, now);
                 self.lacks.remove(&release.id());
-                // It may have blocks that others lack.
-                self.lacks.values_mut().for_each(|lacks| lacks.stale_at = now);
+                self.look_again(now);
                 out.event(Event::Built { version: release.version });
                 return None;
             }
@@ -278,10 +287,10 @@ impl Builder {
                 return None;
             }
         };
-        let (had_base, stale_at) = (base.is_some(), now + LOOK_AGAIN);
+        let (built_on, stale_at) = (base.as_ref().map(|base| base.id()), now + LOOK_AGAIN);
         let earlier = self.lacks.get(&release.id()).filter(|earlier| earlier.part == part);
         let fetched = earlier.iter().flat_map(|earlier| earlier.fetched.without(&chunks)).collect();
-        self.lacks.insert(release.id(), Shortfall { part, chunks, fetched, had_base, stale_at });
+        self.lacks.insert(release.id(), Shortfall { part, chunks, fetched, base: built_on, stale_at });
         // A whole delta on a sound base lacks nothing, so the base is probably corrupt.
         base.map(Damage::Base)
     }
@@ -290,7 +299,7 @@ impl Builder {
     fn build(&mut self, now: Time, installed: &mut Installed, release: &Release, base: Option<&Release>) {
         let lacks = self.lacks.get(&release.id()).filter(|lacks| now < lacks.stale_at);
         let futile =
-            lacks.is_some_and(|lacks| !lacks.chunks.is_empty() && (lacks.had_base || base.is_none()));
+            lacks.is_some_and(|lacks| !lacks.chunks.is_empty() && (lacks.base.is_some() || base.is_none()));
         let free = self.building.is_none() && now >= self.retry_at && !installed.is_clearing();
         if free && !futile && installed.begin(release) {
             self.building = Some((release.clone(), base.cloned()));

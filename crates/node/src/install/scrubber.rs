@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, num::NonZero, time::Duration};
 
 use driftnet_base::{Time, seconds};
-use driftnet_release::{BitSet, Part, Release};
+use driftnet_release::{BitSet, Part, Release, ReleaseId};
 use driftnet_store::{Job, JobError, Repairs, Scrub};
 
 use super::{Installed, LASTING, ReadErrors};
@@ -41,7 +41,8 @@ pub(crate) struct Scrubber {
     piece_at: Time,
     round_at: Time,
     reading: bool,
-    is_reading_a_doubt: bool,
+    /// The doubt that is being read, if it is one.
+    in_hand: Option<Scrub>,
 }
 
 impl Scrubber {
@@ -55,8 +56,13 @@ impl Scrubber {
         }
     }
 
-    pub fn has_doubts(&self) -> bool {
-        self.is_reading_a_doubt || !self.doubts.is_empty()
+    /// The releases whose models have yet to be read for some cause.
+    pub fn doubted(&self) -> Vec<ReleaseId> {
+        let model = |scrub: &Scrub| match scrub {
+            Scrub::Chunks(release, Part::Model, _) => Some(release.id()),
+            _ => None,
+        };
+        self.doubts.iter().chain(&self.in_hand).filter_map(model).collect()
     }
 
     /// `busy` says whether a symbol has been sent or heard within [`BUSY_FOR`].
@@ -87,7 +93,7 @@ impl Scrubber {
             other => Some(other),
         };
         if let Some(scrub) = std::iter::from_fn(|| self.doubts.pop_front()).find_map(still_here) {
-            (self.reading, self.is_reading_a_doubt) = (true, true);
+            (self.reading, self.in_hand) = (true, Some(scrub.clone()));
             return out.job(Job::Scrub(scrub));
         }
         let Some(scrub) = std::iter::from_fn(|| self.round.pop_front()).find_map(still_here) else { return };
@@ -104,7 +110,7 @@ impl Scrubber {
         scrub: &Scrub,
         result: Result<Repairs, JobError>,
     ) -> Result<Repairs, JobError> {
-        (self.reading, self.is_reading_a_doubt) = (false, false);
+        (self.reading, self.in_hand) = (false, None);
         let Scrub::Chunks(release, ..) = scrub else { return result };
         let result = self.read_errors.judge(now, LASTING, release, result);
         if let Err(JobError::Unreadable { .. }) = result {

@@ -72,6 +72,7 @@ impl Node {
         }
         if result.is_ok() && installed.is_damaged(&factory) {
             installed.add(&factory, link.now);
+            self.builder.look_again(link.now);
             out.event(Event::Built { version: factory.version });
         }
         self.handle_verified(&factory, result);

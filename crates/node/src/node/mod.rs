@@ -464,7 +464,7 @@ impl Node {
             search,
             in_demand: &ledger.in_demand(retention.deltas),
             model_cost: self.transfer.strategy.model_cost(),
-            has_doubts: self.scrubber.has_doubts(),
+            doubted: &self.scrubber.doubted(),
         };
         let on_disk = ledger.in_demand(retention.deltas_on_disk());
         let goals = if link.id == BoatId::SHORE {
