@@ -5,4 +5,8 @@ In run 6035 that made a revert late. The rolled-back model was stopped in time.
 
 **Cause.** `Lock::take` sets the lock's mode at every start, outside P1's limit. P1's tests hang only syncs. With that call skipped, a boat started on the frozen disk in 2 s.
 
-**Test.** Expected to fail: `commands_need_no_data_disk::a_start_leaves_its_lock_alone_since_a_write_there_could_hang_without_limit`.
+**Fix.** The mode is set only if it is wrong, and that has two seconds.
+
+**Cost.** None.
+
+**Test.** `commands_need_no_data_disk::a_start_leaves_its_lock_alone_since_a_write_there_could_hang_without_limit`.

@@ -4,4 +4,8 @@
 
 **Cause.** A hold is saved only in `data/`.
 
-**Test.** Expected to fail: `commands_need_no_data_disk::a_hold_outlives_the_data_folder`.
+**Fix.** It is noted in the second place too, with the time at which it was taken. The later note counts.
+
+**Cost.** A second place that hangs delays `hold`, and a start, by a second.
+
+**Tests.** `commands_need_no_data_disk::a_hold_outlives_the_data_folder` and the next. `a_reboot_ends_a_hold` now gives both notes the earlier boot, as a reboot does.

@@ -4,15 +4,15 @@
 //! that only the station's own user can open.
 
 use std::{
-    fs::{File, OpenOptions, Permissions, TryLockError},
+    fs::{self, File, OpenOptions, Permissions, TryLockError},
     io,
     os::unix::fs::{OpenOptionsExt, PermissionsExt},
-    path::Path,
+    path::{Path, PathBuf},
 };
 
 use anyhow::{Context, Result};
 
-use crate::files::SECRET;
+use crate::{files::SECRET, timed};
 
 const FILE: &str = "lock";
 
@@ -36,8 +36,7 @@ impl Lock {
             Err(error) if error.kind() == io::ErrorKind::NotFound => {
                 Self::provide(folder).or_else(|_| File::open(folder))
             }
-            // A `chmod -R` for the detector's sake may have opened it up. On a read-only disk that cannot be undone.
-            found => found.inspect(|file| _ = file.set_permissions(Permissions::from_mode(SECRET))),
+            found => found.inspect(|_| keep_secret(folder.join(FILE))),
         };
         let file = file.with_context(|| format!("cannot lock {name}; run this as the station's user"))?;
         match file.try_lock() {
@@ -45,5 +44,12 @@ impl Lock {
             Err(TryLockError::WouldBlock) => Err(Taken(name.to_string()).into()),
             Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {name}")),
         }
+    }
+}
+
+/// A `chmod -R` for the detector's sake may have opened it up. On a read-only or frozen disk that cannot be undone.
+fn keep_secret(file: PathBuf) {
+    if fs::metadata(&file).is_ok_and(|it| it.permissions().mode() & 0o777 != SECRET) {
+        let _ = timed::briefly(move || Ok(fs::set_permissions(file, Permissions::from_mode(SECRET))?));
     }
 }

@@ -122,7 +122,7 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
     }
     last_config::keep(config, contents.trust.bytes().to_vec())?;
 
-    let held_for = lease::remaining(&config.data);
+    let held_for = lease::remaining(&config.data, Some(config.second.clone()));
     let clock = Clock::start();
     let unix_s = station::unix_s();
     let mut node = driftnet_shore::Station::new(settings, credentials, contents, clock.now(), unix_s);

@@ -76,7 +76,7 @@ impl Caller {
 /// The caller holds the lock on the data folder. `dashboard` is its address, if it is served.
 pub fn open(config: &Config, dashboard: Option<String>, post: &Post) -> io::Result<()> {
     let sockets = Sockets::of(config);
-    let leases = Mutex::new(lease::Keeper::start(sockets.data.clone())?);
+    let leases = Mutex::new(lease::Keeper::start(config)?);
     let server = Arc::new(Server { leases, dashboard, routes: Route::all(config), post: post.clone() });
     server.clone().listen(sockets.listen_without_disk()?)?;
     if let Err(error) = timed::briefly(move || Ok(server.listen(sockets.listen_on_disk()?)?)) {
@@ -193,10 +193,9 @@ impl Server {
         ensure!(length <= lease::LONGEST, "a hold lasts 12 hours at most; take a shorter one, and renew it");
         let leases = self.leases.lock().expect("a panic ends the daemon");
         self.ask(stream, VerifiedRequest::Hold(length))?;
-        let saved = leases.save(length);
+        let saving = leases.save(length);
         drop(leases);
-        let saved = saved.recv_timeout(PATIENCE).unwrap_or_else(|_| Err("the disk does not answer".into()));
-        Ok(saved.map_or_else(Reply::Unsynced, |()| Reply::Done))
+        Ok(saving.wait(PATIENCE).map_or_else(Reply::Unsynced, |()| Reply::Done))
     }
 
     fn ask(&self, stream: &UnixStream, request: VerifiedRequest) -> Result<Reply> {

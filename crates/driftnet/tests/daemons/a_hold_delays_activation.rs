@@ -85,8 +85,10 @@ fn a_reboot_ends_a_hold() {
     harbour.ok(&format!("hold 1h {AUK}"));
     harbour.stop("auk", Signal::KILL);
     let this_boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
-    let note = harbour.read("auk/data/hold").replace(this_boot.trim(), "an earlier boot");
-    std::fs::write(harbour.path("auk/data/hold"), note).unwrap();
+    for file in ["auk/data/hold", "auk/second/hold"] {
+        let note = harbour.read(file).replace(this_boot.trim(), "an earlier boot");
+        std::fs::write(harbour.path(file), note).unwrap();
+    }
     harbour.start("auk");
     assert_eq!(harbour.status("auk")["held_for_s"], 0);
 }

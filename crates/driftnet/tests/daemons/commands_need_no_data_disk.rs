@@ -162,9 +162,7 @@ fn or_a_boat_which_loads_its_model_and_saves_again_once_they_end() {
     harbour.wait_for("auk", "activated", 2);
 }
 
-/// A known issue: journal/bugs/Z21-no-start-on-a-frozen-disk.md.
 #[test]
-#[should_panic(expected = "a start writes to its lock")]
 fn a_start_leaves_its_lock_alone_since_a_write_there_could_hang_without_limit() {
     use std::os::unix::fs::MetadataExt;
 
@@ -177,9 +175,7 @@ fn a_start_leaves_its_lock_alone_since_a_write_there_could_hang_without_limit() 
     assert!(changed() == before, "a start writes to its lock");
 }
 
-/// A known issue: journal/bugs/Z22-a-hold-goes-with-the-data-folder.md.
 #[test]
-#[should_panic(expected = "the hold is gone")]
 fn a_hold_outlives_the_data_folder() {
     let mut harbour = Harbour::new(&["auk"]);
     harbour.copy("auk/data", "old");
@@ -193,4 +189,21 @@ fn a_hold_outlives_the_data_folder() {
     let status = harbour.run("status --json --config auk/driftnet.toml").stdout;
     let status: serde_json::Value = serde_json::from_slice(&status).unwrap();
     assert!(status["held_for_s"].as_f64().is_some_and(|left| left > 0.0), "the hold is gone");
+}
+
+#[test]
+fn and_so_does_its_end() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("auk");
+    harbour.ok("hold 1h --config auk/driftnet.toml");
+    let note = harbour.read("auk/data/hold");
+    harbour.ok("hold 0s --config auk/driftnet.toml");
+    let end = harbour.read("auk/data/hold");
+    for (behind, ahead) in [("auk/data/hold", "auk/second/hold"), ("auk/second/hold", "auk/data/hold")] {
+        harbour.stop("auk", rustix::process::Signal::KILL);
+        fs::write(harbour.path(behind), &note).unwrap();
+        fs::write(harbour.path(ahead), &end).unwrap();
+        harbour.start("auk");
+        assert_eq!(harbour.status("auk")["held_for_s"], 0);
+    }
 }
