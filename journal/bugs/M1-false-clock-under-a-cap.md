@@ -7,7 +7,9 @@ At a lone relay it did not spread at all: the beacons from behind outvoted those
 
 **Fix.** Under a cap there is no such vote, so a leap always spreads. And a boat whose rests have moved by over 15 ms neither claims nor sends for four rounds. With the silence alone, 3 runs of 64 were still over.
 
-**Test.** `nor_does_a_false_clock_break_the_cap`, now also with a liar that speaks in every control slot. That was over the cap on about one seed in twelve.
-It judges the runs that have one schedule. In 1 of 136 since the fix, three began apart and took 31.5%, which is [E3](E3-two-schedules.md).
+**Test.** `a_false_clock_in_every_slot_seldom_breaks_the_cap`. Such a liar was over the cap on about one seed in twelve, and now is on 2 in 400.
 
 **Cost.** None without a cap. Under one, a liar that keeps the clock leaping leaves the whole fleet to the floor: under 0.3, 4 MB takes nine times as long, where it took twice as long. With signed talk that takes two boats, or a proven one.
+
+**Still open.** An independent check played the first story on 450 seeds. Six were over the cap, at up to 38%, and none of the first 200 is with no liar. On seed 12 the liar makes three schedules begin apart, as in [E3](E3-two-schedules.md),
+and a true clock is no better. Seeds 152 and 189 have one schedule, and keep the cap if the clock is true; they were not traced. `nor_does_a_false_clock_break_the_cap` is expected to fail.

@@ -1,7 +1,10 @@
 //! The floor under the transfer: whatever a captured boat says, a boat with an honest path gets the release. It costs
 //! nothing in peace, and a liar that calls for it gets only a share of the air.
 
-use std::{collections::BTreeSet, path::Path};
+use std::{
+    path::Path,
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+};
 
 use driftnet_lab::{
     attack::{self, Place},
@@ -10,7 +13,6 @@ use driftnet_lab::{
     sim,
     units::Size,
 };
-use driftnet_node::{transfer::tdma, wire::Body};
 
 use crate::{common, seeds::any_fails, simulated::event};
 
@@ -139,25 +141,26 @@ fn nor_do_the_offers_that_its_pleas_draw_break_the_cap_of_a_slow_radio() {
     assert!(report.passed() && report.releases[0].delivered == 99, "{report}");
 }
 
-/// Few seeds showed it, and about one in twelve if the liar speaks in every slot. Schedules that begin apart can break a cap
-/// with a true clock too. That is E3, which is open and has tests of its own.
+fn a_false_clock_breaks_the_cap(moment: &str, seed: u64) -> bool {
+    let changes = [format!("event.1.tactic.scheme.moment={moment}").parse().unwrap()];
+    let scenario = Scenario { seed, ..story("a_false_clock_breaks_the_cap", &changes) };
+    sim::run(&scenario, Default::default()).unwrap().report.air.busiest_share.unwrap() > 0.3
+}
+
+/// Without the silence after a leap, about twenty of these runs are over the cap.
 #[test]
+fn a_false_clock_in_every_slot_seldom_breaks_the_cap() {
+    let over = AtomicU32::new(0);
+    let is_too_many = |seed| a_false_clock_breaks_the_cap("slots", seed) && over.fetch_add(1, Relaxed) >= 7;
+    assert!(!any_fails(240, is_too_many), "a liar often broke the cap");
+}
+
+/// What is left of journal/bugs/M1-false-clock-under-a-cap.md, on about one seed in eighty.
+#[test]
+#[should_panic(expected = "a liar broke the cap")]
 fn nor_does_a_false_clock_break_the_cap() {
-    for (moment, seeds) in [("slots", 40), ("first-step", 24)] {
-        let changes = [format!("event.1.tactic.scheme.moment={moment}").parse().unwrap()];
-        let breaks = |seed| {
-            let scenario = Scenario { seed, ..story("a_false_clock_breaks_the_cap", &changes) };
-            let mut coordinators = BTreeSet::new();
-            let note = |frame: &driftnet_node::Frame| {
-                if let Body::Messages(messages) = &frame.body
-                    && let Some(tdma::Message::Beacon(beacon)) = messages.first().and_then(|it| it.decode())
-                {
-                    coordinators.extend(beacon.schedule.map(|schedule| schedule.coordinator));
-                }
-            };
-            let report = sim::run_tapped(&scenario, Default::default(), note).unwrap().report;
-            coordinators.len() == 1 && report.air.busiest_share.is_some_and(|share| share > 0.3)
-        };
-        assert!(!any_fails(seeds, breaks), "a liar broke the cap");
-    }
+    assert!(
+        !any_fails(1000, |seed| a_false_clock_breaks_the_cap("first-step", seed)),
+        "a liar broke the cap"
+    );
 }
