@@ -5,4 +5,9 @@ By then twelve releases had followed, and every station had cleared the delta aw
 
 **Cause.** Shore clears a delta away without reading the model that then becomes the only copy. And `bytes_lost` is only for the version on trial. By default shore keeps 64 deltas, so it takes that many releases, or a corrupt delta too.
 
-**Test.** Expected to fail: `shore_says_when_bytes_are_lost::so_does_a_corrupt_one_that_was_never_staged`.
+**Fix.** `bytes_lost` is also raised for any live version but the factory's that shore has found corrupt, has for five minutes lacked the means to repair, and that no boat runs. Importing its bundle repairs it, and ends the alert.
+Where the delta is not whole, `status` says "damaged on disk; needs a sound copy".
+
+**Test.** `shore_says_when_bytes_are_lost::so_does_a_corrupt_one_that_was_never_staged`.
+
+**Cost.** The alert also stands while a boat that only keeps the version as a fallback is out of range, or slow to send it. Shore still does not read a model before it clears the delta away, so the bytes can be lost as before.

@@ -27,9 +27,7 @@ fn a_staged_version_that_nobody_has_raises_an_alert_until_its_delta_comes() {
     assert!(!shore.view().alerts.contains(&Alert::BytesLost(version)));
 }
 
-/// A known issue: journal/bugs/Z19-a-model-that-nothing-can-repair.md.
 #[test]
-#[should_panic(expected = "it is being repaired for ever")]
 fn so_does_a_corrupt_one_that_was_never_staged() {
     let mut shore = ShoreAlone::new();
     shore.wait(10);
@@ -37,6 +35,8 @@ fn so_does_a_corrupt_one_that_was_never_staged() {
     shore.disk.flip(&chunk_file(&RELEASE.release, Part::Delta, 0), 0).unwrap();
     shore.hear(1..=1, |_| {});
     shore.wait(3600);
-    let is_damaged = shore.node.status().releases[0].damaged;
-    assert!(!is_damaged || !shore.view().alerts.is_empty(), "it is being repaired for ever");
+    assert_eq!(shore.view().alerts, [Alert::BytesLost(RELEASE.release.version)]);
+    shore.publish(&RELEASE).unwrap().unwrap();
+    shore.wait(10);
+    assert!(shore.node.status().releases[0].built && shore.view().alerts.is_empty());
 }

@@ -22,7 +22,7 @@ pub enum Alert {
     Cloned { boat: BoatId, name: String },
     /// A rotation has voided a stage of this version that was signed here.
     StageVoided(Version),
-    /// The version on trial has long been neither at shore nor running on any boat.
+    /// The version on trial, or one that shore found corrupt, has long been neither at shore nor running on any boat.
     BytesLost(Version),
     /// Boats still run this version, though a newer one is staged, and shore's doubt about it needs the operator.
     OlderInDoubt(Version),
@@ -52,7 +52,6 @@ impl Shore {
             recalled.max(self.withdrawn_elsewhere()).map(Alert::Recalled),
             has_twin(ledger, live).then_some(Alert::Twins(live.version)),
             self.voided_stage(),
-            self.lost_bytes(),
             self.hears_no_boat(now).then_some(Alert::HearsNoBoat),
             self.credentials.key(ledger).err().map(|_| Alert::NoRolloutKey),
             self.node.cannot_save().map(|_| Alert::CannotSave),
@@ -65,6 +64,7 @@ impl Shore {
         of_fleet
             .into_iter()
             .flatten()
+            .chain(self.lost_bytes())
             .chain(self.older_in_doubt().map(Alert::OlderInDoubt))
             .chain(cloned)
             .collect()

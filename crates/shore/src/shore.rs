@@ -45,8 +45,8 @@ pub struct Shore {
     pub(crate) started: Time,
     /// When a standing trouble was last written down.
     pub(crate) standing_at: Option<Time>,
-    /// The version on trial while no station is known to have it, and since when.
-    pub(crate) lacking: Option<(Version, Time)>,
+    /// The versions that shore should have, and that no station is known to, and since when.
+    pub(crate) lacking: BTreeMap<Version, Time>,
     /// The audit log tells what the rotation that began this one withdrew.
     pub(crate) withdrawals_logged: Epoch,
 }
@@ -86,7 +86,7 @@ impl Shore {
             look_at: now,
             started: now,
             standing_at: None,
-            lacking: None,
+            lacking: BTreeMap::new(),
             withdrawals_logged: Epoch::FIRST,
         };
         if second_is_blank {

@@ -1,4 +1,4 @@
-//! Versions that shore has staged, and that will reach no more boats unless the operator acts.
+//! Versions that will reach no more boats unless the operator acts.
 
 use std::time::Duration;
 
@@ -33,17 +33,18 @@ impl Shore {
 
     /// Call at each look.
     pub(crate) fn watch_for_lost_bytes(&mut self) {
-        let on_trial = self.node.ledger().on_trial().map(|(release, _)| release);
-        let lacking =
-            on_trial.filter(|release| !self.is_known_to_exist(release)).map(|release| release.version);
-        let since = self.lacking.filter(|&(version, _)| Some(version) == lacking).map(|(_, since)| since);
-        self.lacking = lacking.map(|version| (version, since.unwrap_or(self.now)));
+        let ledger = self.node.ledger();
+        let on_trial = ledger.on_trial().map(|(release, _)| release);
+        // Every boat has the factory version.
+        let damaged = ledger.live().filter(|it| it.version != Version::FACTORY && self.node.is_damaged(it));
+        let lacking = on_trial.into_iter().chain(damaged).filter(|release| !self.is_known_to_exist(release));
+        let since = |version| self.lacking.get(&version).copied().unwrap_or(self.now);
+        self.lacking = lacking.map(|release| (release.version, since(release.version))).collect();
     }
 
-    pub(crate) fn lost_bytes(&self) -> Option<Alert> {
-        self.lacking
-            .filter(|&(_, since)| self.now - since >= LOST_AFTER)
-            .map(|(version, _)| Alert::BytesLost(version))
+    pub(crate) fn lost_bytes(&self) -> impl Iterator<Item = Alert> {
+        let lost = self.lacking.iter().filter(|&(_, &since)| self.now - since >= LOST_AFTER);
+        lost.map(|(&version, _)| Alert::BytesLost(version))
     }
 
     /// For an order that would have boats fetch this version. Any other fault in it is found later.

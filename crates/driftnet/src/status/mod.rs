@@ -100,6 +100,9 @@ fn delta_columns(release: &ReleaseStatus) -> [String; 4] {
 fn state(release: &ReleaseStatus, station: &Status) -> &'static str {
     match release {
         ReleaseStatus { rolled_back: true, .. } => "rolled back",
+        ReleaseStatus { damaged: true, .. } if release.held_bytes < release.delta_bytes => {
+            "damaged on disk; needs a sound copy"
+        }
         ReleaseStatus { damaged: true, .. } => "damaged on disk; being repaired",
         ReleaseStatus { failed: true, .. } => "the detector refused it",
         _ if station.running == Some(release.version) => "running",

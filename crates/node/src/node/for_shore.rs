@@ -49,6 +49,11 @@ impl Node {
         is_at_hand(release, &self.ledger, &self.installed, &self.table)
     }
 
+    /// Whether it was built here, and has been found corrupt.
+    pub fn is_damaged(&self, release: &Release) -> bool {
+        self.installed.is_damaged(release)
+    }
+
     /// Whether stations still keep and fetch its delta.
     pub fn is_in_demand(&self, release: &Release) -> bool {
         self.ledger.in_demand(self.retention.deltas).contains(&release)
