@@ -5,4 +5,15 @@ and its `activate` hung. The daemon was killed 15 s later, and started again. Ve
 
 **Cause.** The deadline for a version that the disk never knew is only in memory. A start after a revert that was cut short runs `stop` at once, but this is no revert.
 
-**Test.** Expected to fail: `a_forbidden_model_is_replaced_or_stopped::a_restart_gives_a_version_that_the_disk_never_knew_no_more_time`.
+**Fix.** The daemon notes in `data/suspicion` when that time began, on the kernel's boot clock, and the next start goes on from there. A reboot ends it, since the detector then starts on `current`.
+In the case above, version 3 is now stopped after 26 s.
+
+**Tests.** `a_restart_gives_a_version_that_the_disk_never_knew_no_more_time` and the next, in `a_forbidden_model_is_replaced_or_stopped`. On real daemons, `restarts_do_not_put_off_that_stop`.
+The recorder allows such a `stop` only if the record is 20 s old, as is a start since which no command has succeeded.
+
+**Cost.** One small file, never synced, and a thread. A boat that was only away, hears a rollback before its first load, and whose daemon is then down for 20 s, has its detector stopped until that load succeeds.
+
+**Not chosen.** To run `stop` at every start that finds [G1](G1-a-restart-stops-a-sound-detector.md)'s note. That would also hit a boat that was enrolled after a rotation, or that `recover` has just told.
+To note that a load had begun: a daemon that is killed before each load would never stop the detector.
+
+**What is left.** On a disk that is full or read-only the time cannot be noted, and begins again at each start. The daemon logs a warning. Expected to fail: `rollbacks_outlive_the_data_folder::even_if_the_time_cannot_be_noted`.

@@ -263,9 +263,7 @@ fn a_boat_that_was_only_away_is_neither_stopped_nor_stepped_back_for_that() {
     assert!(boat.says() == Some(2) && boat.loads().iter().all(|&version| version == 2));
 }
 
-/// A known issue: journal/bugs/Z18-a-restart-begins-the-wait-again.md.
 #[test]
-#[should_panic(expected = "the 30 s began again")]
 fn a_restart_gives_a_version_that_the_disk_never_knew_no_more_time() {
     let only_stops = |hook, _| (hook == Hook::Stop).then_some(Answer::Passed);
     let mut boat = Aboard { has: Some(2), ..Aboard::on(1).restart() };
@@ -274,6 +272,22 @@ fn a_restart_gives_a_version_that_the_disk_never_knew_no_more_time() {
     boat = boat.restart();
     boat.pass(15, only_stops);
     assert!(boat.has != Some(2), "the 30 s began again");
+}
+
+#[test]
+fn nor_do_many_however_quickly_they_come() {
+    for every in [1, 2, 5, 13] {
+        let mut boat = Aboard { has: Some(2), ..Aboard::on(1).restart() };
+        boat.roll_back(2);
+        for second in 1..=27 {
+            assert!(boat.has == Some(2) || second > 20, "it was stopped early");
+            boat.pass(1, |hook, _| (hook == Hook::Stop).then_some(Answer::Passed));
+            if second % every == 0 {
+                boat = boat.restart();
+            }
+        }
+        assert_eq!(boat.has, None, "with a restart every {every} s");
+    }
 }
 
 #[test]

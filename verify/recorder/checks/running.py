@@ -148,8 +148,18 @@ def has_no_first_load(r, boat, stop):
         is_suspect = r.forbidden[stop.version] < stop.t and stop.version > min(tried, default=1)
     else:
         is_suspect = r.amendments(stop.t) > 0
-    is_due = failed or stop.t > started + 20 - SLACK
+    is_due = failed or stop.t > started + 20 - SLACK or an_earlier_run_began_the_wait(r, boat, stop)
     return is_suspect and is_due and not answered and not had_settled(r, boat, started, stop.t)
+
+
+def an_earlier_run_began_the_wait(r, boat, stop):
+    """The record is 20 s old, as is a start since which no command has succeeded."""
+    by = stop.t - 20 + SLACK
+    started = max((start.t for start in r.all("start", boat) if start.t < by), default=None)
+    answers = r.logged(boat, "activated")
+    answers += [c for c in r.all("call", boat) if (c.hook, c.phase) == ("stop", "ok")]
+    is_old = r.forbidden[stop.version] < by if stop.version else r.amendments(by) > 0
+    return is_old and started is not None and not any(started < x.t < stop.t for x in answers)
 
 
 @check(40, 55)

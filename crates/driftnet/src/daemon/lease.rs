@@ -12,9 +12,9 @@ use std::{
 };
 
 use anyhow::Result;
-use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 
+use super::boot_clock::{since_boot, this_boot};
 use crate::{config::Config, files, timed};
 
 /// Longer than any survey line, and short enough that a forgotten hold costs less than a day.
@@ -24,7 +24,6 @@ const FILE: &str = "hold";
 const READS: usize = 3;
 /// No hold or start waits longer for the second place.
 const SECOND_ANSWERS: Duration = Duration::from_secs(1);
-const BOOT_ID: &str = "/proc/sys/kernel/random/boot_id";
 
 #[derive(Serialize, Deserialize)]
 struct Lease {
@@ -88,7 +87,7 @@ impl Saving {
 }
 
 fn save(folder: &Path, taken: Duration, length: Duration) -> Result<()> {
-    let lease = Lease { boot: fs::read_to_string(BOOT_ID)?, until: taken + length, taken };
+    let lease = Lease { boot: this_boot()?, until: taken + length, taken };
     files::replace(&folder.join(FILE), &serde_json::to_vec(&lease)?)
 }
 
@@ -119,9 +118,5 @@ fn read(folder: &Path) -> Result<Option<Lease>> {
         bytes => bytes?,
     };
     let lease: Lease = serde_json::from_slice(&bytes)?;
-    Ok((fs::read_to_string(BOOT_ID)? == lease.boot).then_some(lease))
-}
-
-fn since_boot() -> Duration {
-    clock_gettime(ClockId::Boottime).try_into().expect("the boot is in the past")
+    Ok((this_boot()? == lease.boot).then_some(lease))
 }

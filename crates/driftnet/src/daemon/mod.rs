@@ -9,6 +9,7 @@
 //! The store is safe against a kill at any moment. A signal to end waits only for a revert, or its `stop`.
 
 mod addresses;
+mod boot_clock;
 mod detector;
 mod diagnosis;
 mod inbox;
@@ -21,6 +22,7 @@ mod server;
 mod spool;
 mod starting;
 mod station;
+mod suspicion;
 mod udp;
 mod watchdog;
 mod workers;
@@ -52,6 +54,7 @@ use self::{
     inbox::{Inbox, Input, Post},
     operator::Operator,
     station::{Clock, Station},
+    suspicion::Suspicion,
     udp::Udp,
     workers::Workers,
 };
@@ -128,6 +131,7 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
     let mut node = driftnet_shore::Station::new(settings, credentials, contents, clock.now(), unix_s);
     node.resume_hold(held_for);
     let station = Station {
+        suspicion: Suspicion::resume(&config.data, &mut node)?,
         node,
         id,
         clock,

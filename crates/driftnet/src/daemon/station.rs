@@ -20,6 +20,7 @@ use super::{
     inbox::{Inbox, Input},
     log,
     operator::Operator,
+    suspicion::Suspicion,
     udp::Udp,
     watchdog::Watchdog,
     workers::Workers,
@@ -40,6 +41,7 @@ pub struct Station {
     /// For the `health` command, which must never stand in a revert's way.
     pub sampler: Detector,
     pub symptoms: Symptoms,
+    pub suspicion: Suspicion,
     pub operator: Operator,
     pub probes: Listener,
     /// What the second place held at the start has yet to come.
@@ -89,6 +91,7 @@ impl Station {
                 self.carry_out();
             }
         }
+        self.suspicion.finish();
         Ok(())
     }
 
@@ -168,6 +171,7 @@ impl Station {
                 Output::Event(event) => log::event(&event),
             }
         }
+        self.suspicion.follow(&self.node);
         self.workers.set_reverting(self.node.is_reverting());
     }
 }

@@ -1,6 +1,6 @@
 //! The second place: what a station still knows when its data folder comes back old.
 
-use std::{fs, time::Duration};
+use std::{fs, thread, time::Duration};
 
 use driftnet_store::{Kept, RealDisk, Remembered};
 use rustix::process::Signal;
@@ -124,6 +124,44 @@ fn a_first_load_that_fails_brings_stop_only_if_the_data_folder_was_put_back() {
     harbour.ok("recover --config a/driftnet.toml");
     harbour.start("a");
     harbour.wait_until("it stops the detector", || harbour.path("a/off").exists());
+}
+
+/// Boat `a` is put back under a version that is rolled back. Its `activate` hangs, and it is killed every ten seconds.
+fn is_stopped_despite_restarts(can_note: bool) -> bool {
+    let mut harbour = Harbour::running(&["a"]);
+    set_aside(&mut harbour, "a");
+    harbour.release(2);
+    harbour.wait_running("a", 2);
+    harbour.stop("a", Signal::KILL);
+    harbour.at_shore("rollback 2");
+    bring_back(&harbour, "a");
+    if !can_note {
+        fs::create_dir(harbour.path("a/data/suspicion")).unwrap();
+    }
+    harbour.configure("a", "[detector]\nactivate = 'sleep 100'\nstop = 'touch off'");
+    harbour.start("a");
+    harbour.wait_for("a", "heard_rollback", 2);
+    for _ in 0..2 {
+        thread::sleep(Duration::from_secs(10));
+        harbour.stop("a", Signal::KILL);
+        harbour.start("a");
+    }
+    thread::sleep(Duration::from_secs(10));
+    let is_stopped = harbour.path("a/off").exists();
+    harbour.stop("a", Signal::KILL);
+    is_stopped
+}
+
+#[test]
+fn restarts_do_not_put_off_that_stop() {
+    assert!(is_stopped_despite_restarts(true), "the 30 s began again");
+}
+
+/// A known issue: journal/bugs/Z18-a-restart-begins-the-wait-again.md.
+#[test]
+#[should_panic(expected = "the 30 s began again")]
+fn even_if_the_time_cannot_be_noted() {
+    assert!(is_stopped_despite_restarts(false), "the 30 s began again");
 }
 
 #[test]

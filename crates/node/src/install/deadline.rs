@@ -21,6 +21,8 @@ const LONGEST_RETRY: Duration = seconds(60);
 
 pub(super) struct Deadline {
     pub since: Time,
+    /// How much of the time had gone by then, since an earlier run of the daemon began it.
+    pub spent: Duration,
     /// The detector was rid of the model at `since`, but may take it again from `current`.
     pub is_repeat: bool,
     /// When `stop` runs if the detector is idle or only checking, and when it breaks into a command that loads.
@@ -32,7 +34,18 @@ pub(super) struct Deadline {
 impl Deadline {
     pub fn new(now: Time, is_repeat: bool) -> Self {
         let stop_at = now + STOP_AFTER;
-        Self { since: now, is_repeat, stop_at, abort_at: stop_at + LAST_CHANCE, failed_stops: 0 }
+        let abort_at = stop_at + LAST_CHANCE;
+        Self { since: now, spent: Duration::ZERO, is_repeat, stop_at, abort_at, failed_stops: 0 }
+    }
+
+    pub fn resume(&mut self, spent: Duration) {
+        self.spent = spent;
+        self.stop_at = self.stop_at.min(self.after(STOP_AFTER));
+        self.abort_at = self.abort_at.min(self.after(LOADED_BY));
+    }
+
+    fn after(&self, span: Duration) -> Time {
+        self.since + span.saturating_sub(self.spent)
     }
 
     pub fn bring_forward(&mut self, now: Time) {
@@ -48,7 +61,7 @@ impl Deadline {
 
     /// `stop` breaks into a load only while it can keep the promise. Later, a slow `activate` is the best hope.
     pub fn note_failed_stop(&mut self, now: Time) {
-        let mut times = RETRY_BY.into_iter().map(|after| self.since + after);
+        let mut times = RETRY_BY.into_iter().map(|span| self.after(span));
         self.abort_at = times.find(|&at| at > now).unwrap_or(Time::NEVER);
         self.stop_at = self.abort_at.min(now + backoff(RETRY, self.failed_stops, LONGEST_RETRY));
         self.failed_stops += 1;

@@ -167,6 +167,17 @@ impl Detector {
         self.suspect.is_some()
     }
 
+    /// How long it has had a [`suspect`](Self::suspect), over all runs of the daemon.
+    pub fn suspicion(&self, now: Time) -> Option<Duration> {
+        self.suspect.and(self.deadline.as_ref()).map(|deadline| now - deadline.since + deadline.spent)
+    }
+
+    pub fn resume_suspicion(&mut self, spent: Duration) {
+        if let Some(deadline) = self.suspect.and(self.deadline.as_mut()) {
+            deadline.resume(spent);
+        }
+    }
+
     /// There is no fallback left to wait for. A `stop` that is only being repeated keeps its pace.
     pub fn stop_now(&mut self, now: Time) {
         if let Some(deadline) = self.deadline.as_mut().filter(|it| !it.is_repeat || self.stop.is_none()) {

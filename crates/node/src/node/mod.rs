@@ -375,6 +375,17 @@ impl Node {
         self.activator.resume_hold(self.link.now + left);
     }
 
+    /// For how long the detector has been suspected of a rolled-back version that the data folder never knew.
+    pub fn suspicion(&self) -> Option<Duration> {
+        self.activator.suspicion(self.link.now)
+    }
+
+    /// For one that began this long ago, in an earlier run. Call it at the start.
+    pub fn resume_suspicion(&mut self, spent: Duration) {
+        self.activator.resume_suspicion(spent);
+        self.review();
+    }
+
     /// The daemon has been told to end. Go on as before until [`may_end`](Self::may_end).
     pub fn end(&mut self, now: Time) {
         self.link.now = now;

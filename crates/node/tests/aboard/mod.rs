@@ -91,8 +91,12 @@ impl Aboard {
         self.has = self.read(Path::new(CURRENT));
     }
 
+    /// The computer stays up, so the daemon's note of a suspicion counts.
     pub fn restart(self) -> Self {
-        Self { bench: self.bench.restart(), ..self }
+        let suspicion = self.bench.node.suspicion();
+        let mut bench = self.bench.restart();
+        suspicion.into_iter().for_each(|spent| bench.resume_suspicion(spent));
+        Self { bench, ..self }
     }
 
     pub fn says(&self) -> Option<u32> {

@@ -83,6 +83,11 @@ impl Bench {
         Self::start(self.folder, self.radio, self.now, None)
     }
 
+    pub fn resume_suspicion(&mut self, spent: Duration) {
+        self.node.resume_suspicion(spent);
+        self.carry_out();
+    }
+
     /// A neighbour has the same records, and the boat has listened for long enough to believe it.
     pub fn woken(mut self) -> Self {
         self.receive(NEIGHBOUR, Body::Messages(vec![Message::Hello(self.node.ledger().digest())]));

@@ -149,6 +149,14 @@ impl Activator {
         }
     }
 
+    pub fn suspicion(&self, now: Time) -> Option<Duration> {
+        self.detector.suspicion(now)
+    }
+
+    pub fn resume_suspicion(&mut self, spent: Duration) {
+        self.detector.resume_suspicion(spent);
+    }
+
     pub fn note_company(&mut self) {
         self.waits.has_company = true;
     }
