@@ -9,3 +9,5 @@
 **Test.** `a_repair_is_tried_again_once_the_revert_has_repaired_the_factory_version`.
 
 **Cost.** One more build that may fail.
+
+**An independent check** had the build end after that repair, and found [V6](V6-a-repair-that-a-revert-overtook.md).

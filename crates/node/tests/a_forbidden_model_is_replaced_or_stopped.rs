@@ -346,6 +346,21 @@ fn a_repair_is_tried_again_once_the_revert_has_repaired_the_factory_version() {
     assert!(boat.pass_until(obeys, |boat| boat.has == Some(2)) <= 30, "it stayed on the factory version");
 }
 
+/// A revert holds a build up wherever it is.
+#[test]
+fn even_if_that_repair_had_read_the_corrupt_block_and_not_yet_ended() {
+    let mut boat = Aboard::on(3);
+    boat.corrupt(1);
+    boat.corrupt(2);
+    boat.roll_back(3);
+    boat.bench.work(&[Lane::Records, Lane::Verifies]);
+    assert!(boat.bench.run_job(Lane::Builds));
+    let held_up = boat.bench.ended.pop();
+    boat.pass_until(obeys, |boat| boat.has == Some(1));
+    boat.bench.ended.extend(held_up);
+    assert!(boat.pass_until(obeys, |boat| boat.has == Some(2)) <= 30, "it stayed on the factory version");
+}
+
 #[test]
 fn no_revert_waits_for_the_reading_of_a_model_that_its_repair_does_not_need() {
     let mut boat = Aboard::on(3);

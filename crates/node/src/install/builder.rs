@@ -33,6 +33,8 @@ pub(crate) struct Builder {
     starved_after: Duration,
     /// The release being built, and its base.
     building: Option<(Release, Option<Release>)>,
+    /// A version has become sound since that build began.
+    is_overtaken: bool,
     /// What earlier builds could not find, less what has arrived since.
     lacks: BTreeMap<ReleaseId, Shortfall>,
     /// The releases that this station's own goals need next, and when a chunk of one last arrived. Only these count
@@ -260,6 +262,7 @@ impl Builder {
     /// A version has become sound, and may have blocks that others lack.
     pub fn look_again(&mut self, now: Time) {
         self.lacks.values_mut().for_each(|lacks| lacks.stale_at = now);
+        self.is_overtaken = self.building.is_some();
     }
 
     pub fn handle_built(
@@ -270,6 +273,7 @@ impl Builder {
         result: Result<(), JobError>,
     ) -> Option<Damage> {
         let (release, base) = self.building.take().expect("a build is never abandoned");
+        let stale_at = if std::mem::take(&mut self.is_overtaken) { now } else { now + LOOK_AGAIN };
         let (part, chunks) = match self.read_errors.judge(now, LASTING, &release, result) {
             Ok(()) => {
                 installed.add(&release, now);
@@ -287,7 +291,7 @@ impl Builder {
                 return None;
             }
         };
-        let (built_on, stale_at) = (base.as_ref().map(|base| base.id()), now + LOOK_AGAIN);
+        let built_on = base.as_ref().map(|base| base.id());
         let earlier = self.lacks.get(&release.id()).filter(|earlier| earlier.part == part);
         let fetched = earlier.iter().flat_map(|earlier| earlier.fetched.without(&chunks)).collect();
         self.lacks.insert(release.id(), Shortfall { part, chunks, fetched, base: built_on, stale_at });

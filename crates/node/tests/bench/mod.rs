@@ -48,7 +48,7 @@ pub struct Bench {
     store: Store,
     waiting: Vec<Job>,
     /// Jobs that have run, of which the node has not been told.
-    ended: Vec<Done>,
+    pub ended: Vec<Done>,
     folder: TempDir,
 }
 

@@ -1,0 +1,8 @@
+# V6: a boat still stayed on the factory version, if a repair was under way
+
+**Seen.** By an independent check of [Z20's fix](Z20-a-boat-stays-on-the-factory-version.md). The fallback's repair had read a corrupt block of the factory version. The revert held that build up, mended the factory version and loaded it.
+The build then failed, and was not tried again for three minutes.
+
+**Cause.** Only builds that had already failed were given another try.
+
+**Fix.** So is the one under way, if it fails. **Test.** `even_if_that_repair_had_read_the_corrupt_block_and_not_yet_ended`. **Cost.** One more build that may fail.
