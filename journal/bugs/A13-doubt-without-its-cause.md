@@ -36,3 +36,7 @@ had a complete rollout. It has then not seen the rollback, and reverts when it d
 - Each rollback's signature takes 64 bytes. Thirty of them every 12 s are 190 kB for a pair in ten minutes, where 40 kB are allowed.
 - One summary signed by shore would lift the limit on their number. It would be a second kind of rollback for every station to keep and for a rotation to void, and was not built.
   Nor would it help where the hellos are lost, or are 30 s apart, as in a large crowd.
+
+**A second independent check** took `is_behind` out, and every test still passed (W6). They looked at the boat after 900 s, when one that had gone ahead had long reverted. They now look every second, and two fail without it.
+`and_once_they_are_saved_until_its_patience_is_spent` does the same for a swap that waits, which holds up no revert. Tests also fail without the second frame, the turns in the last place, or the five minutes.
+A liar with no key gains nothing by repeats. A thief with a retired key did gain ([W5](W5-a-retired-key-holds-a-release-back.md)).

@@ -14,3 +14,5 @@
 It ends with the recording, unless that spans over 32 starts. `nor_does_a_whole_recording_of_an_earlier_start` is expected to fail.
 
 **Not chosen.** Keeping to the start that was heard first: the recording would come first, and one frame a minute would shut the boat out. Serving every start: a liar could then draw every holder at once.
+
+**An independent check** put the stations back in one list, and the test failed. It found no way round the fix by reading.

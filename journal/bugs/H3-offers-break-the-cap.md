@@ -9,3 +9,5 @@
 **Test.** `nor_do_the_offers_that_its_pleas_draw_break_the_cap_of_a_slow_radio`.
 
 **Cost.** None for an honest pleader.
+
+**An independent check** took the fix out, and the test failed on both dice that were tried. It found no way round the fix by reading.

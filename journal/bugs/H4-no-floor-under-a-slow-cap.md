@@ -11,3 +11,5 @@
 **Cost.** Such a symbol may end in a rest. The floor's own pace keeps it within the cap.
 
 **What is left** is [D5](D5-one-liar-stops-a-release.md)'s slowdown, which is worst here. The floor's waits grow with the cap and the slowness of the radio together, so the first plea comes after 77 minutes, and those releases take two and a half to four hours.
+
+**An independent check** took the fix out, and the test failed on both dice that were tried. It found no way round the fix by reading.

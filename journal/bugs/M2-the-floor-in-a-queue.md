@@ -11,3 +11,5 @@
 **Cost.** A liar that keeps honest boats sending other streams can hold the floor back for those 20 minutes. Two of 510 drawn attacks seem to have, by asking for models: 4 MB took 16 and 17 times as long, and 14 at worst otherwise. With its own symbols, at a tenth of the air, it makes a boat wait two and a half times as long.
 
 **Tried in vain.** Letting a boat's own models feed its deltas, putting deltas before models, and doing so only after a plea. Each left two to four dice of ten late.
+
+**An independent check** saw the test fail without the fix. Symbols have one length, so a liar cannot earn the wait with short ones. With a sixth of the air, its own earn the whole 20 minutes.

@@ -14,3 +14,5 @@
 **Tests.** That one, unchanged, with `a_timing_that_comes_after_its_turn_is_not_taken` and `slow_timings_replace_the_old_ones_only_if_they_agree`.
 
 **Cost.** A liar that pleads, or sends scattered timings, can keep a pace that is too quick from being put right while it goes on.
+
+**An independent check** saw both new tests fail without their rules.

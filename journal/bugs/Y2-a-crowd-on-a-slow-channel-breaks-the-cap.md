@@ -29,3 +29,6 @@ Records do not wait, since a boat must know of its rollbacks within 20 s ([A1](A
 **Test.** `even_as_hundreds_start_in_the_same_second_on_a_slow_channel`. Those two now reach 9% and 16%.
 
 **Cost.** After a start, a boat's first report waits 5 to 8 s at 2 Mbps under 0.2, and up to two minutes under the least cap that is taken. Its neighbours learn its distance from shore up to 5 s and 77 s after the start.
+
+**An independent check** restarted 24 boats at once, at 100 kbps under 0.2, with the census and without. They heard a rollback that they had missed within a second either way. A good rollout went through, and a sick release was recalled,
+about a minute later with the census. The test fails without it.

@@ -25,9 +25,10 @@ fn begin_check(boat: &mut Bench) {
     assert_eq!(boat.call.as_ref().map(|call| call.hook), Some(Hook::Check));
 }
 
-/// Passes on the station's regular hellos for this long, but for every other one.
-fn listen(boat: &mut Bench, station: &mut Bench, seconds: u32) {
-    let mut is_lost = true;
+/// Passes on the station's regular hellos for this long, but for every other one. Returns whether the boat ever left the
+/// factory version, since it reverts once it hears the rollback.
+fn listen(boat: &mut Bench, station: &mut Bench, seconds: u32) -> bool {
+    let (mut is_lost, mut went_ahead) = (true, false);
     for _ in 0..seconds {
         station.wait(1.0);
         let said = station.take_said();
@@ -38,7 +39,9 @@ fn listen(boat: &mut Bench, station: &mut Bench, seconds: u32) {
             }
         }
         boat.pass(1);
+        went_ahead |= !boat.runs(&FLEET.factory);
     }
+    went_ahead
 }
 
 #[test]
@@ -82,7 +85,7 @@ fn a_rollback_that_comes_meanwhile_ends_the_move() {
     assert!(boat.runs(&FLEET.factory));
 }
 
-/// Whether the boat runs version 2, when it loses half the hellos of a station that hears nobody.
+/// Whether the boat ever runs version 2, when it loses half the hellos of a station that hears nobody.
 fn goes_ahead_beside_a_lone_station(newer_rollbacks: u32) -> bool {
     let ((mut boat, second), mut station) = (ready(), Bench::new());
     station.hear(&FLEET.rollback(&second.release));
@@ -93,8 +96,7 @@ fn goes_ahead_beside_a_lone_station(newer_rollbacks: u32) -> bool {
     station.take_said();
     boat.receive(BoatId(3), Body::Messages(vec![Message::Hello(station.node.ledger().digest())]));
     boat.node.hold(boat.now, Duration::ZERO).unwrap();
-    listen(&mut boat, &mut station, 900);
-    boat.runs(&second)
+    listen(&mut boat, &mut station, 900)
 }
 
 fn rollback(version: u32) -> Verified<Record> {
@@ -115,7 +117,7 @@ fn or_one_that_is_older_than_a_frame_holds() {
     }
 }
 
-/// Whether the boat runs version 2, though it loses no hello, when the station has a neighbour that agrees.
+/// Whether the boat ever runs version 2, though it loses no hello, when the station has a neighbour that agrees.
 fn goes_ahead_beside_a_pair(newer_rollbacks: u32) -> bool {
     goes_ahead_beside(Bench::new(), newer_rollbacks)
 }
@@ -139,8 +141,11 @@ fn goes_ahead_beside(mut station: Bench, newer_rollbacks: u32) -> bool {
             boat.receive(BoatId(3), Body::Messages(said));
         }
         boat.pass(1);
+        if boat.runs(&second) {
+            return true;
+        }
     }
-    boat.runs(&second)
+    false
 }
 
 #[test]
@@ -217,5 +222,37 @@ fn a_swap_that_waits_goes_on_waiting_while_those_rollbacks_are_saved() {
         boat.wait(1.0);
         boat.work(&lanes);
     }
-    assert!(!boat.holds(CURRENT, &second));
+    assert!(boat.call.is_none() && !boat.holds(CURRENT, &second));
+}
+
+#[test]
+fn and_once_they_are_saved_until_its_patience_is_spent() {
+    let (mut boat, second) = ready();
+    begin_check(&mut boat);
+    (3..9).for_each(|version| boat.hear(&rollback(version)));
+    let goes_ahead = |_: &u32| {
+        boat.receive(BoatId(3), Body::Messages(vec![Message::Hello(Digest(77))]));
+        boat.pass(1);
+        boat.holds(CURRENT, &second)
+    };
+    let waited = (0..1000).find(goes_ahead).unwrap();
+    assert!((119..=121).contains(&waited), "it went ahead after {waited} s");
+}
+
+#[test]
+fn a_swap_that_waits_holds_up_no_revert() {
+    let (mut boat, second) = ready();
+    boat.node.hold(boat.now, Duration::ZERO).unwrap();
+    boat.pass(30);
+    assert!(boat.runs(&second));
+    (4..20).for_each(|version| boat.hear(&rollback(version)));
+    boat.node.hold(boat.now, Duration::from_secs(3600)).unwrap();
+    boat.deliver(&publish(3, &FLEET.factory));
+    boat.pass(5);
+    begin_check(&mut boat);
+    boat.receive(BoatId(3), Body::Messages(vec![Message::Hello(Digest(77))]));
+    boat.pass(5);
+    boat.hear(&FLEET.rollback(&second.release));
+    boat.pass(2);
+    assert!(boat.runs(&FLEET.factory));
 }

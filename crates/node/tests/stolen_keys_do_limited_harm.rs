@@ -3,6 +3,8 @@
 mod bench;
 mod office;
 
+use std::time::Duration;
+
 use bench::{Bench, FLEET, fleet::Published};
 use driftnet_node::{
     BundlePart, Frame, Keyring, LedgerError, Withdrawal,
@@ -354,4 +356,26 @@ fn a_revoked_boat_makes_up_no_crowd_and_keeps_none_that_it_made_up_before() {
         bench.pass(10);
     }
     assert_eq!(bench.node.status().neighbours, 20 + 8);
+}
+
+/// It can still roll back each earlier release, and a boat that learns of rollbacks waits for more.
+#[test]
+fn nor_can_a_retired_rollout_key_hold_a_later_release_back() {
+    let (mut bench, mut office) = (Bench::new(), Office::new());
+    let earlier = Vec::from_iter((2..20).map(|version| office.publish(version)));
+    earlier.iter().for_each(|version| bench.hear(&version.records[0]));
+    let mut thief = office.clone();
+    bench.hear(&office.rotate());
+    bench.node.hold(bench.now, Duration::from_secs(3600)).unwrap();
+    let later = office.release_to(&mut bench, 20);
+    bench.node.hold(bench.now, Duration::ZERO).unwrap();
+    let mut waited = 0;
+    while !bench.runs(&later) {
+        bench.receive(BoatId(3), Body::Messages(vec![Message::Hello(Digest(77))]));
+        earlier.get(waited / 10).into_iter().for_each(|version| bench.hear(&thief.rollback(version)));
+        bench.pass(1);
+        waited += 1;
+        assert!(waited < 1000);
+    }
+    assert!(waited <= 21, "it was held back for {waited} s");
 }

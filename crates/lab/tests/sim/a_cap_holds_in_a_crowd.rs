@@ -8,14 +8,18 @@ use crate::{
     simulated::{event, release},
 };
 
-/// So many boats lie beside shore, with three hops beyond them.
 fn play(seed: u64, boats: u16, kind: &str, rate: &str, limit: &str, events: &[String]) -> Report {
+    let scenario = harbour(boats, kind, rate, limit, events);
+    sim::run(&Scenario { seed, ..scenario }, Default::default()).unwrap().report
+}
+
+/// So many boats lie beside shore, with three hops beyond them.
+fn harbour(boats: u16, kind: &str, rate: &str, limit: &str, events: &[String]) -> Scenario {
     let harbour = (0..boats).map(|n| [0.45 + 0.12 * f64::from(n) / f64::from(boats), 0.0]);
     let boats = Vec::from_iter(harbour.chain((1..=3).map(|hop| [0.9 * f64::from(hop), 0.0])));
     let head = format!("warm_up = '70s'\nlimit = '{limit}'\n[fleet]\npositions = ''\nmodel = '2MB'");
     let radio = format!("[radio]\nkind = '{kind}'\nrate = '{rate}'\npreamble = '386us'\nshare = 0.2");
-    let scenario = Scenario::parse(&format!("{head}\n{radio}\n{}", events.concat()), common::chart(&boats));
-    sim::run(&Scenario { seed, ..scenario.unwrap() }, Default::default()).unwrap().report
+    Scenario::parse(&format!("{head}\n{radio}\n{}", events.concat()), common::chart(&boats)).unwrap()
 }
 
 fn assert_kept(boats: u16, kind: &str, rate: &str, limit: &str, events: &[String]) {
@@ -55,6 +59,19 @@ fn and_a_rollback_soon_gets_past_its_only_relay_on_a_channel() {
     assert!(!any_fails(100, |seed| heard_s(seed).is_none_or(|after| after > 10.0)), "a rollback was held up");
 }
 
+/// An open bug, on about one seed in four: see journal/bugs/U2-a-capped-crowd-keeps-a-rollback.md.
+#[test]
+#[should_panic(expected = "a rollback was held up")]
+fn even_if_the_crowd_is_near_enough_to_spoil_the_relays_frames() {
+    let is_late = |seed| {
+        let mut scenario = Scenario { seed, ..harbour(120, "channel", "1Mbps", "50s", &a_rollback()) };
+        scenario.radio.interference = 1.3;
+        let report = sim::run(&scenario, Default::default()).unwrap().report;
+        report.rollbacks[0].last_heard_s.is_none_or(|after| after > 10.0)
+    };
+    assert!(!any_fails(100, is_late), "a rollback was held up");
+}
+
 #[test]
 fn as_it_asks_for_many_records_on_links() {
     assert_kept(120, "links", "200kbps", "80s", &a_return_to_five_releases());
@@ -80,4 +97,33 @@ fn even_on_links_so_slow_that_one_frame_for_each_neighbour_is_too_much() {
 #[test]
 fn even_as_hundreds_start_in_the_same_second_on_a_slow_channel() {
     assert_kept(300, "channel", "100kbps", "1s", &[]);
+}
+
+/// Whether four hops of six boats each, which have long held a release of this health, break the cap at 100 kbps.
+fn a_few_break_it(health: f64, events: &[String]) -> bool {
+    let boats = Vec::from_iter((0..24).map(|n| [0.9 * f64::from(1 + n / 6), 0.02 * f64::from(n % 6)]));
+    let publish = event("at = '0s'", "publish", &format!("version = 2\ndelta = '10kB'\nhealth = {health}"));
+    let text = format!(
+        "warm_up = '6m'\nlimit = '90m'\n[fleet]\npositions = ''\nmodel = '1MB'\n\
+         [radio]\nkind = 'channel'\nrate = '100kbps'\nshare = 0.2\n{publish}\n{}",
+        events.concat()
+    );
+    any_fails(12, |seed| {
+        let scenario = Scenario { seed, ..Scenario::parse(&text, common::chart(&boats)).unwrap() };
+        sim::run(&scenario, Default::default()).unwrap().report.air.busiest_share.unwrap() > 0.2
+    })
+}
+
+#[test]
+fn as_a_few_boats_send_volleys_that_do_not_collide() {
+    let stage = event("at = '50m'", "stage", "version = 2\npercent = 25");
+    assert!(!a_few_break_it(0.95, &[stage, event("after = '2m'", "rollback", "version = 2")]));
+}
+
+/// An open bug: see journal/bugs/W7-a-few-boats-break-the-cap.md.
+#[test]
+#[should_panic(expected = "a recall was over the cap")]
+fn even_as_their_alarms_have_a_release_recalled() {
+    let rollout = event("at = '50m'", "rollout", "version = 2\nstages = [25, 100]");
+    assert!(!a_few_break_it(0.3, &[rollout]), "a recall was over the cap");
 }

@@ -168,8 +168,12 @@ impl Gossip {
         } else if record.bytes.len() <= PIECE_SIZE {
             self.news.push((record.id.into(), link.now + NEWS_FOR));
         }
-        if is_rollback(record) {
-            self.behind_until = (self.behind_until.max(link.now) + BEHIND_FOR).min(link.now + LONGEST_BEHIND);
+        if let Content::Rollback(rollback) = &record.content {
+            // A retired key can still sign these, and must have no hold on a later release.
+            if rollback.epoch >= ledger.newest_live().epoch {
+                self.behind_until =
+                    (self.behind_until.max(link.now) + BEHIND_FOR).min(link.now + LONGEST_BEHIND);
+            }
             link.egress.clear_the_way_for(link.now, replies::piece(ledger, record, 0));
         }
         self.trickle.disagree(link.now, &mut link.rng);

@@ -24,6 +24,8 @@ const LEAST_APART: Duration = millis(1200);
 /// A volley takes as long as so many frames at most: one for each slot of the backoff, and as many again for the boats that
 /// learnt later. So made-up names can put volleys no further apart than that.
 const LONGEST_VOLLEY: usize = 48;
+/// A few boats' frames do not collide, and a radio also senses the next hop's. So each counts as so many.
+const ROOM_FOR_EACH: usize = 3;
 
 pub(super) struct Volleys {
     /// Each rollback, and how many more times it is to go.
@@ -58,7 +60,7 @@ impl Volleys {
         }
         self.owed.retain(|&(_, left)| left > 0);
         link.send(Class::Rollback, None, &messages);
-        let frames = link.egress.listeners().min(LONGEST_VOLLEY) as u32;
+        let frames = (link.egress.listeners() * ROOM_FOR_EACH).min(LONGEST_VOLLEY) as u32;
         let apart = LEAST_APART.max(link.radio.airtime(wire::size(&messages)) * frames);
         self.next_at = if self.owed.is_empty() { Time::NEVER } else { self.next_at.max(link.now) + apart };
     }

@@ -1,0 +1,14 @@
+# W7, W8: a few boats broke the cap with a rollback
+
+**Seen.** By an independent check, in virtual time. 24 boats lay in four hops, on a channel of 100 kbps under a cap of 0.2. A rollback took them over it on 8 seeds of 16, at up to 22.3%. With no [volleys](U2-a-capped-crowd-keeps-a-rollback.md) it was one seed, at 20.1%.
+
+**Cause (W7).** Volleys left time for one frame from each neighbour at the cap's pace. A crowd's frames collide and take less than that. A few boats' frames take all of it, beside the repeats and the reminders.
+
+**Fix.** Volleys leave time for three frames from each, and for 48 at most, as before. The worst of those seeds is now 17.6%.
+
+**Test.** `as_a_few_boats_send_volleys_that_do_not_collide`.
+
+**Cost.** Among fewer than 48 boats on a slow radio, volleys are up to three times as far apart. That rollback still reached every boat in 0.3 s.
+
+**Still open (W8).** If the release is sick, and six canaries' alarms have it recalled, about a third of the seeds are over the cap, at up to 31%, and about two in three if the fleet has just restarted. At 250 kbps it was one, at 20.6%, and at 500 kbps none is over 11%.
+It is older than the volleys. The cause is not traced, but neither alarms nor rollbacks wait for a cap. No fix was tried. `even_as_their_alarms_have_a_release_recalled` is expected to fail.
