@@ -11,7 +11,7 @@ The lab strikes each place or both, and its checker now lets a boat forget only 
 
 **Tests.** `rollbacks_outlive_the_data_folder` on real daemons, `a_rollback_outlives_either_place` in `sim`, `a_boat_that_has_just_started_asks_first`.
 
-**Cost.** On real daemons, from a start until the detector has its model: 0.1 s before; now 2.1 to 7.1 s with shore in range at 20% loss (median 2.6 s, ten starts), and 20.1 s alone.
+**Cost.** On real daemons, from a start until the detector has its model: 0.1 s before; now 2.1 to 7.1 s with shore in range at 20% loss (median 2.6 s, ten starts), and 20.1 s alone. Since [Z16](Z16-a-neighbour-that-knows-no-better.md) it is that wherever shore is out of range.
 A detector that starts by itself on `current` does not wait.
 A boat that restarts alone stays on its version until it meets a station, even if a newer one is built and staged.
 

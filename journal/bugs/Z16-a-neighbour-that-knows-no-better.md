@@ -11,6 +11,11 @@ It loaded the rolled-back version 2 s after its start, and reverted when it hear
 
 **Cause.** A boat trusts its records once it has listened for 2 s and agrees with all whom it has heard (`sync/waking.rs`). It cannot know of a station that it has not heard.
 
-**Open.** It is [A1](A1-old-disk.md)'s case, but for the length of the wait. Listening for all 20 s would make it rare, and would cost every start 18 s. That was not tried.
+**Fix.** A boat's word no longer lets the first load go ahead. That waits until shore agrees, or for the whole 20 s, unless the boat has only the factory version. Serving and reverts are as they were.
+What is left is [A1](A1-old-disk.md): no station that knows is heard in 20 s.
 
-**Test.** Expected to fail: `a_rollback_outlives_either_place::both_places_lost_beside_a_boat_that_knows_no_better`.
+**Tried.** Shorter waits. In fades of 2 s, 28 starts of 200 loaded it after 2 s, 12 after 5 s, one after 10 s and none after 20 s.
+
+**Cost.** Out of shore's range, every start now takes 20 s until the first load and the first report, where it took 2 to 7 s. A detector that starts by itself on `current` does not wait.
+
+**Tests.** `a_rollback_outlives_either_place::both_places_lost_beside_a_boat_that_knows_no_better`, and `a_boat_that_agrees_may_have_lost_as_much_…`.

@@ -20,7 +20,7 @@ fn with_a_version_ready() -> (Bench, Published) {
 
 fn running_second() -> (Bench, Published) {
     let (bench, second) = with_a_version_ready();
-    let mut bench = bench.woken();
+    let mut bench = bench.woken_by(BoatId::SHORE);
     bench.pass(1);
     assert!(bench.runs(&second));
     (bench.restart_alone(), second)
@@ -48,11 +48,38 @@ fn it_leaves_the_detector_alone_for_twenty_seconds_if_nobody_agrees() {
 }
 
 #[test]
-fn it_loads_as_soon_as_a_neighbour_agrees() {
+fn it_loads_as_soon_as_shore_agrees() {
     let (bench, second) = running_second();
-    let mut bench = bench.woken();
+    let mut bench = bench.woken_by(BoatId::SHORE);
     bench.pass(1);
     assert!(bench.runs(&second));
+}
+
+#[test]
+fn a_boat_that_agrees_may_have_lost_as_much_and_so_it_waits_for_shore_or_twenty_seconds() {
+    for is_shore_heard in [false, true] {
+        let (bench, second) = running_second();
+        let mut bench = bench.woken();
+        for _ in 2..20 {
+            if is_shore_heard {
+                bench.receive(BoatId::SHORE, Body::Messages(vec![Message::Hello(Digest(77))]));
+            }
+            bench.work(&Lane::ALL);
+            assert_eq!(bench.call, None);
+            bench.wait(1.0);
+        }
+        bench.pass(1);
+        assert!(bench.runs(&second));
+    }
+}
+
+#[test]
+fn but_its_word_is_enough_for_a_revert() {
+    let (bench, second) = running_second();
+    let mut bench = bench.woken();
+    bench.hear(&FLEET.rollback(&second.release));
+    bench.pass(1);
+    assert!(bench.runs(&FLEET.factory));
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::{collections::BTreeMap, env, fs};
 
 use bench::{Bench, FLEET, fleet::Published, publish};
 use driftnet_node::{BundlePart, DetectorCall, Hook, Time};
+use driftnet_release::BoatId;
 use driftnet_store::{Lane, version_folder};
 use fastrand::Rng;
 use office::Office;
@@ -78,7 +79,7 @@ fn even_one_whose_folder_was_lost_while_the_daemon_was_down() {
     let (mut bench, second) = on_second();
     fs::remove_dir_all(bench.path(version_folder(&second.release))).unwrap();
     for _restart in 0..2 {
-        bench = bench.restart().woken();
+        bench = bench.restart().woken_by(BoatId::SHORE);
         bench.work(&Lane::ALL);
         bench.answer(false);
         bench.work(&Lane::ALL);

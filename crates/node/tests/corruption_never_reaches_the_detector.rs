@@ -6,7 +6,7 @@ use std::{fs, os::unix::fs::PermissionsExt, time::Duration};
 
 use bench::{Bench, FLEET, fleet::Published, publish};
 use driftnet_node::{Event, Hook};
-use driftnet_release::{Part, Version};
+use driftnet_release::{BoatId, Part, Version};
 use driftnet_store::{CURRENT, Lane, chunk_file, version_folder};
 
 fn corrupt(bench: &Bench, version: &Published) {
@@ -228,7 +228,7 @@ fn a_newer_version_does_not_wait_for_one_that_keeps_being_altered() {
 #[test]
 fn a_failed_read_long_after_another_is_not_taken_for_a_bad_sector() {
     let (bench, _) = running_second();
-    let mut bench = bench.restart().woken();
+    let mut bench = bench.restart().woken_by(BoatId::SHORE);
     for pause in [1.0, 86_400.0] {
         bench.wait(pause);
         bench.fail_to_read();

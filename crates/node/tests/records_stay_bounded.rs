@@ -79,7 +79,7 @@ fn only_rollbacks_add_up_and_none_is_forgotten() {
 fn a_fallback_keeps_its_manifest_however_old_it_is() {
     let (mut bench, second) = running_second();
     live_through(&mut bench, 3..100);
-    let mut bench = bench.restart().woken();
+    let mut bench = bench.restart().woken_by(BoatId::SHORE);
     bench.pass(1);
     assert!(bench.runs(&second));
     bench.hear(&FLEET.rollback(&second.release));

@@ -96,9 +96,7 @@ fn both_places_read_only_on_a_boat_that_is_alone() {
     play(&restarted_after_a_read_only_spell(BOTH), true);
 }
 
-/// A known issue: journal/bugs/Z16-a-neighbour-that-knows-no-better.md.
 #[test]
-#[should_panic(expected = "again before it had asked any station")]
 fn both_places_lost_beside_a_boat_that_knows_no_better() {
     let both = "boats = ['boat1', 'boat2']";
     let events = [

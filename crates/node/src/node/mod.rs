@@ -490,7 +490,7 @@ impl Node {
             let in_doubt = next.is_some() && gossip.in_doubt(link);
             let is_behind = next.is_some() && gossip.is_behind(link);
             if gossip.awake() {
-                activator.let_load(link.now);
+                activator.wake(link.now, gossip.is_sure(link, ledger, installed));
             }
             let outlook = Outlook { next, in_doubt, is_behind };
             activator.poll(link.now, out, ledger, installed, outlook);
@@ -520,7 +520,7 @@ impl Node {
             return out.notice(Notice::Reviewed { has_neighbours, in_doubt });
         };
         reporter.sample(link.now, out, ledger, activator);
-        if gossip.awake() && !activator.is_at_first_load(link.now) {
+        if activator.may_load() && !activator.is_at_first_load(link.now) {
             let state = reports::state(link.now, link.id, ledger, installed, table, activator);
             reporter.report(link, ledger, state, router);
         }

@@ -99,7 +99,8 @@ impl Node {
             return self.review_at = self.review_at.min(at);
         }
         if self.gossip.awake() {
-            self.activator.let_load(self.link.now);
+            self.activator
+                .wake(self.link.now, self.gossip.is_sure(&self.link, &self.ledger, &self.installed));
         }
         self.activator.poll(
             self.link.now,

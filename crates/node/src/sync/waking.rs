@@ -36,6 +36,10 @@ impl Waking {
         self.phase >= Phase::Alone
     }
 
+    pub fn has_listened_in_full(&self, now: Time) -> bool {
+        now - self.started >= GIVE_UP
+    }
+
     pub fn may_advance(&self) -> bool {
         self.phase == Phase::Met
     }

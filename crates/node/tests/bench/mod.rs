@@ -89,8 +89,12 @@ impl Bench {
     }
 
     /// A neighbour has the same records, and the boat has listened for long enough to believe it.
-    pub fn woken(mut self) -> Self {
-        self.receive(NEIGHBOUR, Body::Messages(vec![Message::Hello(self.node.ledger().digest())]));
+    pub fn woken(self) -> Self {
+        self.woken_by(NEIGHBOUR)
+    }
+
+    pub fn woken_by(mut self, station: BoatId) -> Self {
+        self.receive(station, Body::Messages(vec![Message::Hello(self.node.ledger().digest())]));
         self.wait(2.0);
         self
     }

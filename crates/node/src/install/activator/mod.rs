@@ -130,9 +130,14 @@ impl Activator {
         }
     }
 
-    /// The disk may be old. So until this is called, the detector is left alone unless it may have a forbidden model.
-    pub fn let_load(&mut self, now: Time) {
-        self.waits.woke_at.get_or_insert(now);
+    /// The disk may be old. So until the station is awake, and sure, the detector is left alone unless it may have a forbidden model.
+    pub fn wake(&mut self, now: Time, is_sure: bool) {
+        self.waits.is_awake = true;
+        self.waits.woke_at = self.waits.woke_at.or(is_sure.then_some(now));
+    }
+
+    pub fn may_load(&self) -> bool {
+        self.waits.woke_at.is_some()
     }
 
     /// For each record that the data folder did not have at the start.

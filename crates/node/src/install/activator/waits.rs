@@ -33,6 +33,8 @@ const LONGEST_REPAIR: Duration = seconds(180);
 #[derive(Default)]
 pub(super) struct Waits {
     started: Time,
+    /// Whether its records have agreed with a station's, or it has waited in vain.
+    pub is_awake: bool,
     /// When the first load was let go ahead.
     pub woke_at: Option<Time>,
     /// Whether it has heard another station since the start.
@@ -72,7 +74,7 @@ impl Waits {
 
     /// A boat whose disks were old is being told of one rollback after another, and its fallback's may be next.
     pub fn is_catching_up(&self, reverting_for: Duration) -> bool {
-        self.woke_at.is_none() && self.has_company && reverting_for < CATCH_UP
+        !self.is_awake && self.has_company && reverting_for < CATCH_UP
     }
 
     pub fn is_repair_overdue(&self, now: Time) -> bool {
