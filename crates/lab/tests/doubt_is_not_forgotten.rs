@@ -269,7 +269,6 @@ fn shore_adds_boats_in_place_of_two_dead_canaries() {
 }
 
 #[test]
-#[should_panic(expected = "U4")]
 fn even_if_a_third_dips_below_its_baseline_now_and_then() {
     assert!(adds_boats_beside_a_canary_that_dips_to(0.915), "U4: no boat was added");
 }

@@ -63,8 +63,11 @@ impl Observation {
         let is_telling = |(_, health): (State, Health)| {
             health.score.is_some() && health.baseline.is_some() && !watch.is_sagging(&health)
         };
-        let is_in_touch = self.heard == Heard::Lately && !self.silent;
-        is_in_touch && self.has_covered(version, watch) && self.report.is_some_and(is_telling)
+        self.is_in_touch() && self.has_covered(version, watch) && self.report.is_some_and(is_telling)
+    }
+
+    fn is_in_touch(&self) -> bool {
+        self.heard == Heard::Lately && !self.silent
     }
 }
 
@@ -237,6 +240,25 @@ pub(crate) fn fell_in_a_late_soak(version: Version, watch: Watch, observations: 
     let fell = healths.clone().filter(|it| it.fell_at_s.is_some_and(|at| (1..=watch.soak_s).contains(&at)));
     let usual = fell.clone().next().and_then(|_| median(healths.map(|it| it.watched_s)));
     fell.filter(|it| Some(it.watched_s.saturating_add(watch.soak_s)) <= usual).count()
+}
+
+/// The staged boats that are in touch and have run the version for a soak, but score too little to have soaked.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Sagging {
+    pub staged: usize,
+    pub newcomers: usize,
+}
+
+impl Sagging {
+    pub fn count(version: Version, watch: Watch, observations: &[Observation]) -> Self {
+        let sags = |it: &&Observation| {
+            let is_low = it.report.is_some_and(|(_, health)| watch.is_sagging(&health));
+            is_low && it.is_in_touch() && it.has_covered(version, watch) && !it.is_unhealthy()
+        };
+        let boats = || observations.iter().filter(|it| it.is_staged()).filter(sags);
+        let newcomers = boats().filter(|it| it.membership == Membership::Newcomer).count();
+        Self { staged: boats().count(), newcomers }
+    }
 }
 
 /// How long ago the middle one of the staged boats that are unhealthy said so.

@@ -5,7 +5,7 @@
 //! - It is healthy only on the word of boats that have soaked.
 //! - A silent boat counts on neither side.
 
-use crate::{Doubt, Evidence, Verdict, Widening, tally::Tally};
+use crate::{Doubt, Evidence, Verdict, Widening, evidence::Sagging, tally::Tally};
 
 /// The test is looked at every second, so it uses the Haybittle-Peto boundary: a strict level for every look during
 /// the soak, and a milder one at its end.
@@ -66,8 +66,14 @@ impl Rules<'_> {
     }
 
     /// Only a boat or two keep the soak from ending. They may be captured, and never speak.
-    pub fn is_short_handed(&self) -> bool {
+    ///
+    /// A boat or two more may be `sagging`, or one whose score wavers would keep setting the wait back. If more sag, or
+    /// as many as have answered, it may be the version or a storm, and that is no reason to stage others.
+    pub fn is_short_handed(&self, sagging: Sagging) -> bool {
         let Evidence { included, answered, newcomers, soaked, .. } = *self.evidence;
+        let are_few = sagging.staged <= LIARS && sagging.staged < answered;
+        let sagging = if are_few { sagging } else { Sagging::default() };
+        let (answered, soaked) = (answered + sagging.staged, soaked + sagging.newcomers);
         let lacks_few = |boats: usize, answered| boats - answered <= LIARS.max(excused(boats));
         answered * 2 >= included && lacks_few(included, answered) && lacks_few(newcomers, soaked)
     }

@@ -13,7 +13,7 @@ use self::{Doubt::*, Verdict::NotEnoughEvidence as Unsure};
 use crate::{
     Evidence, Membership, Observation,
     accusers::{Accusation, Lookout, Restarters, sift},
-    evidence::{NAMED, fell_in_a_late_soak},
+    evidence::{NAMED, Sagging, fell_in_a_late_soak},
     promotion::{Comparisons, RollCall, more_may_fall, most_are_low, reports_get_through},
     rules::Rules,
 };
@@ -214,7 +214,8 @@ impl Judge {
             }
             verdict => verdict,
         };
-        let (verdict, overdue) = self.allow_for_waiting(now, is_due, strict, weigh);
+        let sagging = Sagging::count(version, watch, observations);
+        let (verdict, overdue) = self.allow_for_waiting(now, is_due, strict, sagging, weigh);
         // Waiting settles neither restarts that may be the version's, nor a stage whose boats are all revoked.
         let needs_boats = evidence.included == 0
             || verdict == Unsure(Suspect) && restarters.need_company() && strict.is_sick();
@@ -283,6 +284,7 @@ impl Judge {
         now: Time,
         is_due: bool,
         strict: Rules,
+        sagging: Sagging,
         weigh: impl Fn(Rules) -> Verdict,
     ) -> (Verdict, bool) {
         // Judged without the leniency that waiting brings, or the wait would begin again once it had paid off.
@@ -290,7 +292,7 @@ impl Judge {
         // A version that looks sick by turns is stalled too, or one boat could put off every verdict by wavering.
         // A soak that only seems unfinished, because shore hears nobody, is not.
         let is_stalled = matches!(at_once, Verdict::Sick | Unsure(Suspect | Absent | Lower))
-            || at_once == Unsure(Soaking) && strict.is_short_handed() && strict.verdict() == at_once;
+            || at_once == Unsure(Soaking) && strict.is_short_handed(sagging) && strict.verdict() == at_once;
         let overdue = self.stalled.lasted(is_due && is_stalled, now) >= FLOODED;
         self.accused = (at_once == Unsure(Suspect) || strict.evidence.silent > 0) && strict.silence_matters();
         (if overdue { weigh(Rules { overdue, ..strict }) } else { at_once }, overdue)
