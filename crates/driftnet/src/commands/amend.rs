@@ -5,17 +5,21 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     num::ParseIntError,
+    ops::RangeInclusive,
     path::PathBuf,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use driftnet_node::Withdrawal;
 use driftnet_release::{BoatId, Change, Public, Role, Roster, Version, role};
 use serde_json::json;
 
-use super::{Format, carry, fleet::Fleet};
+use super::{Format, carry, fleet::Fleet, list};
 use crate::identity::{self, Nameplate, random_seed};
+
+/// The most ranges of versions that a refusal names.
+const NAMED: usize = 16;
 
 #[derive(Args)]
 pub struct Rotate {
@@ -25,12 +29,16 @@ pub struct Rotate {
     /// The keys to replace
     #[arg(required = true)]
     keys: Vec<Key>,
-    /// A fresh `driftnet export`. Of the releases and stages signed so far, only those in it will stand
-    #[arg(long, value_name = "FILE")]
-    records: PathBuf,
+    /// A fresh `driftnet export`. Of the releases and stages signed so far, only those in it will stand. Can be given again,
+    /// for an older export that has what a boat has forgotten
+    #[arg(long, value_name = "FILE", required = true)]
+    records: Vec<PathBuf>,
     /// Do not keep what a thief signed: a version, a range such as 66-90 or 66-, or `unstaged`. Can be given more than once
     #[arg(long, value_name = "VERSIONS", value_parser = withdrawal)]
     withdraw: Vec<Withdrawal>,
+    /// Go ahead even if the records may lack old releases, as a boat's do. Those are withdrawn from the whole fleet
+    #[arg(long)]
+    withdraw_forgotten: bool,
 }
 
 fn withdrawal(text: &str) -> Result<Withdrawal, ParseIntError> {
@@ -40,6 +48,14 @@ fn withdrawal(text: &str) -> Result<Withdrawal, ParseIntError> {
     let (first, last) = text.split_once('-').unwrap_or((text, text));
     let last = if last.is_empty() { u32::MAX } else { last.parse()? };
     Ok(Withdrawal::Versions(Version(first.parse()?)..=Version(last)))
+}
+
+fn ranges(ranges: &[RangeInclusive<Version>]) -> String {
+    let text = |range: &RangeInclusive<Version>| match (range.start(), range.end()) {
+        (first, last) if first == last => first.to_string(),
+        (first, last) => format!("{first}-{last}"),
+    };
+    list(ranges.iter().take(NAMED).map(text).chain((ranges.len() > NAMED).then(|| "and more".into())))
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
@@ -52,12 +68,22 @@ enum Key {
 impl Rotate {
     pub fn run(self, format: Format) -> Result<()> {
         let mut fleet = Fleet::open(&self.fleet)?;
-        // Any other bundle would pass for a fleet with next to nothing to keep, so it must stand alone too.
-        fleet.ledger = carry::read_records(&self.records, None)
-            .and_then(|_| carry::read_records(&self.records, Some(fleet.ledger)))
-            .with_context(|| format!("cannot use {}", self.records.display()))?;
+        for records in &self.records {
+            // Any other bundle would pass for a fleet with next to nothing to keep, so it must stand alone too.
+            fleet.ledger = carry::read_records(records, None)
+                .and_then(|_| carry::read_records(records, Some(fleet.ledger)))
+                .with_context(|| format!("cannot use {}", records.display()))?;
+        }
         let root = fleet.root_key()?;
         let mut rotation = fleet.ledger.closing(&self.withdraw)?;
+        let forgotten = fleet.ledger.may_have_forgotten(&self.withdraw);
+        ensure!(
+            forgotten.is_empty() || self.withdraw_forgotten,
+            "the records have no version {}. A boat forgets releases that old, and the rotation would withdraw them, so that \
+             boats which run one revert. To keep them, give an export of shore's that has them as a second --records. If no \
+             boat needs them, or the numbers were never used, add --withdraw-forgotten",
+            ranges(&forgotten)
+        );
         if self.keys.contains(&Key::Root) {
             // It is saved with the rotation, or not at all.
             let roll_call =

@@ -41,6 +41,44 @@ fn by_signing_many_large_stages() {
     harbour.wait_for("auk", "heard_rollback", 2);
 }
 
+/// L4. Shore is stolen, so the only fresh export is a boat's, and the boat's window has passed version 2.
+#[test]
+fn nor_make_it_withdraw_a_release_that_a_boat_has_forgotten() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("shore");
+    harbour.publish(2);
+    harbour.at_shore("export older --records-only");
+    harbour.stop("shore", Signal::TERM);
+    let read = |name| {
+        BundleReader::new(File::open(harbour.path(name)).unwrap(), None).unwrap().merge_into(None).unwrap()
+    };
+    let (mut ledger, key) = (read("older"), Secret::from_text(&harbour.read("fleet/release.key")).unwrap());
+    let second = ledger.newest_live().clone();
+    for version in (3..).take(Charter::HISTORY.into()).map(Version) {
+        ledger.insert(Manifest { version, ..(*second).clone() }.sign(&key, ledger.trust()).unwrap());
+    }
+    BundleWriter::export(File::create(harbour.path("all")).unwrap(), &ledger).unwrap().finish().unwrap();
+    harbour.start("auk");
+    harbour.ok("import older --config auk/driftnet.toml");
+    harbour.ok("import all --config auk/driftnet.toml");
+    harbour.wait_until("the boat forgets", || harbour.status("auk")["records"] == Charter::HISTORY);
+    harbour.ok("export records --records-only --config auk/driftnet.toml");
+    harbour.copy("fleet", "other");
+
+    harbour.refused(
+        "rotate --fleet fleet --records records rollout",
+        &["no version 2.", "--withdraw-forgotten"],
+    );
+    let kept = harbour.ok("rotate --fleet fleet --records records --records older rollout");
+    assert!(kept.contains(" 3, 2, 1."), "{kept}");
+    let withdrawn = harbour.ok("rotate --fleet other --records records --withdraw-forgotten rollout");
+    assert!(withdrawn.contains(" 3, 1."), "{withdrawn}");
+    // The first rotation has settled what stands of its epoch.
+    for fleet in ["fleet", "other"] {
+        harbour.ok(&format!("rotate --fleet {fleet} --records records rollout"));
+    }
+}
+
 /// Shore judges every version that a boat runs, and twins of that one must not each cost a trial.
 #[test]
 fn by_staging_many_twins_of_a_version_that_is_run() {

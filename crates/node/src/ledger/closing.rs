@@ -53,6 +53,26 @@ impl Ledger {
         Ok(Rotation { keys: self.trust().keys(), releases, stages: self.stages_to_keep(&kept) })
     }
 
+    /// The numbers that releases of this epoch may have, which a boat has forgotten. A rotation would withdraw those.
+    ///
+    /// They are the gaps before the window, but for what is `withdrawn` anyway. Nothing tells them from unused numbers.
+    pub fn may_have_forgotten(&self, withdrawn: &[Withdrawal]) -> Vec<RangeInclusive<Version>> {
+        let rotations = self.records().filter_map(|record| match &record.content {
+            Content::Amendment(amendment) => amendment.change.rotation(),
+            _ => None,
+        });
+        let closed = rotations.filter_map(|it| Some(it.releases.last()?.0)).max().unwrap_or(Version::FACTORY);
+        let known = self.by_version.keys().map(|&(version, _)| version);
+        let known: BTreeSet<_> =
+            known.filter(|it| (closed..=self.window.start()).contains(it)).chain([closed]).collect();
+        let gaps = known.iter().zip(known.iter().skip(1)).map(|(a, b)| Version(a.0 + 1)..=Version(b.0 - 1));
+        let is_withdrawn = |gap: &RangeInclusive<Version>| {
+            let has = |all: &RangeInclusive<Version>| all.contains(gap.start()) && all.contains(gap.end());
+            withdrawn.iter().any(|it| matches!(it, Withdrawal::Versions(versions) if has(versions)))
+        };
+        gaps.filter(|gap| !gap.is_empty() && !is_withdrawn(gap)).collect()
+    }
+
     fn staged_and_their_bases(&self) -> BTreeSet<ReleaseId> {
         let mut found = BTreeSet::new();
         for release in self.releases() {
