@@ -196,3 +196,31 @@ fn nor_after_one_minute_of_scores_as_good_as_the_others() {
     sea.sail(5, FAIR, 0.88);
     assert!(sea.shore.percent() < 100.0, "I7");
 }
+
+/// Only the comparison of scores holds the stage, and after shore's restart the canaries are the first to be heard.
+#[test]
+fn nor_while_a_shore_that_has_restarted_has_no_scores_to_compare_with() {
+    let mut sea = Sea::after(&[(STORM, 90)], &[4.5, 100.0]);
+    sea.sail(2, STORM, STORM);
+    sea.sail(5, FAIR, 0.88);
+    assert!(sea.shore.percent() < 100.0);
+    sea.shore.restart();
+    let canaries = sea.canaries();
+    sea.unheard = (1..=BOATS).filter(|boat| !canaries.contains(boat)).collect();
+    sea.sail(2, FAIR, 0.88);
+    sea.unheard.clear();
+    sea.sail(5, FAIR, 0.88);
+    assert!(sea.shore.percent() < 100.0, "I9");
+}
+
+/// What is left of I6. The last that shore heard of the other boats is from the storm.
+#[test]
+#[should_panic(expected = "I6")]
+fn nor_while_the_other_boats_go_unheard_as_a_storm_clears() {
+    let mut sea = Sea::after(&[(LULL, 90)], &[4.5, 100.0]);
+    sea.sail(8, STORM, STORM);
+    let canaries = sea.canaries();
+    sea.unheard = (1..=BOATS).filter(|boat| !canaries.contains(boat)).collect();
+    sea.sail(4, FAIR, 0.88);
+    assert!(sea.shore.percent() < 100.0, "I6");
+}

@@ -15,7 +15,7 @@ use crate::{
     accusers::{Accusation, Lookout, Restarters, sift},
     evidence::{NAMED, Sagging, fell_in_a_late_soak},
     promotion::{Comparisons, RollCall, more_may_fall, most_are_low, reports_get_through},
-    rules::Rules,
+    rules::{FEWEST_CANARIES, Rules},
 };
 
 /// A sick verdict must stand for two samples, so that a storm's first victims are not taken for the version's.
@@ -219,8 +219,10 @@ impl Judge {
         // Waiting settles neither restarts that may be the version's, nor a stage whose boats are all revoked.
         let needs_boats = evidence.included == 0
             || verdict == Unsure(Suspect) && restarters.need_company() && strict.is_sick();
-        // After a restart, the boats that have not been heard again may be just the sick ones.
-        let gathering = evidence.staged.boats + left < evidence.included && evidence.outside > 0;
+        // After a restart, the boats that have not been heard again may be just the sick ones, or those whose scores
+        // would show the sickness.
+        let gathering = evidence.staged.boats + left < evidence.included && evidence.outside > 0
+            || evidence.others.boats < evidence.outside.div_ceil(2).min(FEWEST_CANARIES);
         let second_look =
             if may_promote && is_close { watch.soak().min(SECOND_LOOK) } else { Duration::ZERO };
         let is_too_close = self.close.lasted(is_close && verdict == Verdict::Healthy, now) < second_look;
