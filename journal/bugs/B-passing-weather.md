@@ -37,3 +37,7 @@ It played boats with two hours of memory, which the table's stories hardly have.
 
 It also drew weather at random: up to four changes among falls of 0, 0.05, 0.1 and 0.25, from 100 minutes before the stage to 25 after, over 12 to 100 boats. That found [I6](I6-promoted-as-a-storm-clears.md).
 Before that fix 2 good releases of 10,000 were recalled, and 17 drops of 0.05 in 6,000 reached every boat with no alert. After it none of 12,000 did, and 11 did with an alert. Those were [I7](I7-promoted-as-a-storm-begins.md), of which 2 are left. [I8](I8-a-second-rise.md) was among the recalls.
+
+A second check drew such weather again, with half of the changes from ten minutes before the stage on. Among 12 and 30 boats, 10 good releases in 12,000 were recalled, and 3 drops of 0.05 in 12,000 reached every boat, 2 of them with no alert at the end.
+In most of those recalls the weather had changed by 0.05 or 0.1 within five minutes before the stage, so that the baselines were a mix. Every boat then sits about one drop under its own, on any version, and raises its alarm by chance. Sooner or later most of the canaries have, and few of the others.
+The two groups' scores were alike, but a recall does not ask that. It was left, since that is within the table's 0.4%, and canaries that always score more can be sick at the others' level.

@@ -39,7 +39,7 @@ An independent check found about 40 known bugs scattered over the journal, and a
 | A retired root forks the chain; a retired rollout key rolls back | Reproduced, and listed: [L4](L4-a-stolen-key.md) |
 | A thief of the rollout key fills memory and disks | Mended: [D4](D4-a-thiefs-records.md) |
 | That thief holds recalls, or shadows a rollback | Reproduced, and listed: L4 |
-| A rotation from a boat's export withdraws what that boat forgot | Reproduced, and listed: L4. The runbook says how to avoid it |
+| A rotation from a boat's export withdraws what that boat forgot | Reproduced, and listed: L4. `rotate` now refuses, unless it is told to or is given what was forgotten |
 | A revoked boat reads and disturbs gossip | Reading is no bug: a boat that was away has no other key to learn of the revocation by. What it can disturb is bounded by D2 and [S1](S1-full-short-reminders.md) |
 | A local user takes the radio's port | The boat now runs all the same, and opens the port when it can: A10. The rest is jamming. The threat model's line was stale |
 | A ban is not told to shore | Not a bug: nothing promises it, no verdict needs it, and each boat finds the polluter for itself |

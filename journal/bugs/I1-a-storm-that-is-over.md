@@ -12,3 +12,5 @@
 
 **Still open.** The same, if the long storm ended less than 10 to 15 minutes before the stage, or after it. Under five minutes, a boat has the same scores as from a lucky spell and then a release that is better than the last, which must not be recalled.
 It accuses the version for ten minutes all the same, so it takes an outage or a restart too. Short of 100% the comparison of scores holds the stage. `nor_does_one_that_has_only_just_ended` is expected to fail.
+
+**An independent check** tried the other side: fair spells of 4 to 30 minutes before the stage, which ended seven minutes after it. No good release was recalled, and the staged rollouts were held, as in T1.

@@ -9,3 +9,5 @@
 **Test.** `a_release_that_nearly_mends_a_fall_of_the_whole_fleet_is_not_recalled`.
 
 **Cost.** A drop of 0.05 that a young storm had masked was recalled 30 times in 1,000, by the same noise. Those are now held with an alert, as the other 970 were.
+
+**An independent check** tried releases that score 0.925, 0.93 and 0.94, in stages and straight to 100%. Each reached every boat.

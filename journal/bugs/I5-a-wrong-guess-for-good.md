@@ -9,3 +9,5 @@
 **Test.** `a_shore_that_signs_no_lists_does_not_keep_to_a_wrong_guess`.
 
 **Cost.** None. The wrong row can still stand for up to half an hour.
+
+**An independent check** read it, and found by reading alone that the rule cuts both ways. Two late reports of an old start take the row of a boat that has been silent for 15 minutes, on such a shore.

@@ -9,3 +9,5 @@
 **Test.** `a_second_rise_does_not_put_off_the_standing_of_the_first`.
 
 **Cost.** A lucky spell on top of another rise can stand sooner, and then holds the rollout.
+
+**An independent check** tried 15 timings of two rises and a fall. None recalled a good release.

@@ -8,7 +8,12 @@ The [threat model](../../docs/threat-model.md#the-keys) had most of these. None 
 | A retired rollout key rolls back releases of its own time | A signature has no date, and a crew's true rollback that the root never saw must stand | `a_retired_rollout_key_cannot_touch_an_earlier_release` |
 | The rollout key makes shore stand by, so that it recalls nothing | To shore the thief is a second shore. It alerts, and a rollback by hand still works | `a_thief_of_the_rollout_key_holds_up_no_recall` |
 | The rollout key delays an old rollback, or a rotation, to a boat that was away | See below | `a_thiefs_stages_do_not_pass_for_a_rollback_in_a_digest` |
-| A rotation from a boat's export withdraws the releases that the boat has forgotten | A rotation must list what stands, or a retired key could sign in the past. Nothing at hand knows those releases | `a_rotation_from_a_boats_export_keeps_a_release_that_the_boat_has_forgotten` |
+| A rotation from a boat's export alone cannot keep the releases that the boat has forgotten | A rotation must list what stands, or a retired key could sign in the past. Nothing at hand knows those releases. It is no longer silent: see below | `a_rotation_from_a_boats_export_keeps_a_release_that_the_boat_has_forgotten` |
+
+**Forgotten releases.** `rotate` used to withdraw them without a word, and an `import` at the same boat could not warn. It now refuses if a number is missing between the last rotation's newest release and the window, and names it.
+`--records` can be given again, so any older export that has those releases keeps them. `--withdraw-forgotten` goes ahead without. The test is `nor_make_it_withdraw_a_release_that_a_boat_has_forgotten`.
+The cost: an export does not say whose it is, so a fleet that has over 64 releases and skips numbers needs that flag with shore's export too. Going by missing bases would spare it that, but would miss whatever `--base` has passed over.
+To keep every number below some bound, with no list, would let a retired release key sign in the past, and would change what a rotation means to every station.
 
 **The digest.** [52](../52-records-under-attack.md) put the hiding of a rollback at 2^64 hashes, for a stage with the same tag. It is far cheaper. A digest is the XOR of the tags, so some of any hundred stages add up to the rollback's.
 A boat that is given those while it is away then seems to agree with the fleet, and so is sent no reminder. Hellos carry the newest rollbacks for that reason ([D2](D2-a-rollback-put-off.md)).
