@@ -16,6 +16,9 @@ What is left is [A1](A1-old-disk.md): no station that knows is heard in 20 s.
 
 **Tried.** Shorter waits. In fades of 2 s, 28 starts of 200 loaded it after 2 s, 12 after 5 s, one after 10 s and none after 20 s.
 
-**Cost.** Out of shore's range, every start now takes 20 s until the first load and the first report, where it took 2 to 7 s. A detector that starts by itself on `current` does not wait.
+**Cost.** Out of shore's range, every start now takes 20 s until the first load, where it took 2 to 7 s. A detector that starts by itself on `current` does not wait.
 
 **Tests.** `a_rollback_outlives_either_place::both_places_lost_beside_a_boat_that_knows_no_better`, and `a_boat_that_agrees_may_have_lost_as_much_…`.
+
+**An independent check** found none of 400 starts loading it, in fades or at 45% loss. On real daemons three hops from shore, a rollback during the wait was obeyed in 0.1 s, or 3 s with an old data folder, and `stop` ran only where `activate` hung.
+A model that was corrupted while the daemon was down is now found after those 20 s. It found [V7](V7-a-far-boat-that-keeps-restarting.md), which this fix brought, and [V8](V8-a-blank-boat-moves-forward.md), which it left.

@@ -113,3 +113,23 @@ fn both_places_lost_beside_a_boat_that_knows_no_better() {
         assert!(report.violations.is_empty(), "{:?}", report.violations);
     }
 }
+
+/// A known issue: journal/bugs/V8-a-blank-boat-moves-forward.md.
+#[test]
+#[should_panic(expected = "again before it had asked any station")]
+fn both_places_blank_beside_a_boat_that_knows_no_better() {
+    let events = [
+        event("at = '0s'", "publish", "version = 2\ndelta = '50kB'"),
+        event("at = '0s'", "stage", "version = 2\npercent = 100"),
+        event("at = '2m'", "snapshot", "boats = ['boat2']"),
+        event("at = '130s'", "rollback", "version = 2"),
+        event("at = '3m'", "restore", "boats = ['boat2']"),
+        event("at = '3m'", "wipe", "boats = ['boat1']"),
+    ];
+    let text = format!("[radio]\nkind = 'links'\nloss_burst = '2s'\n{}", events.concat());
+    for seed in 1..=200 {
+        let scenario = Scenario { seed, ..crate::common::scenario(&[[0.7, 0.0], [1.4, 0.0]], &text) };
+        let report = sim::run(&scenario, sim::Options::default()).unwrap().report;
+        assert!(report.violations.is_empty(), "{:?}", report.violations);
+    }
+}

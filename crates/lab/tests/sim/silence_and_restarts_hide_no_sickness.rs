@@ -17,12 +17,25 @@ const EVERYWHERE: &str = "running = 2\nrolled_back = []";
 fn harbour(boats: usize, release: &str, events: &str, expect: &str) -> Outcome {
     let points: Vec<Point> =
         (0..boats).map(|at| [0.2 + (at / 5) as f64 * 0.2, (at % 5) as f64 * 0.1]).collect();
+    play(&points, release, events, expect)
+}
+
+/// The same for twelve boats, of which only the first can hear shore.
+#[track_caller]
+fn beyond_a_relay(release: &str, events: &str, expect: &str) -> Outcome {
+    let far = (0..11).map(|at| [1.2 + f64::from(at / 4) * 0.2, f64::from(at % 4) * 0.1]);
+    play(&Vec::from_iter([[0.8, 0.0]].into_iter().chain(far)), release, events, expect)
+}
+
+#[track_caller]
+fn play(points: &[Point], release: &str, events: &str, expect: &str) -> Outcome {
+    let boats = points.len();
     let publish = event("at = '1m'", "publish", &format!("version = 2\ndelta = '50kB'\n{release}"));
     let text = format!(
         "warm_up = '20s'\nlimit = '30m'\nsettled_for = '15m'\nfleet = {{ positions = '', model = '200kB' }}\n\
          radio = {{ kind = 'links' }}\n{publish}{events}[expect]\n{expect}"
     );
-    let scenario = Scenario::parse(&text, common::chart(&points)).unwrap();
+    let scenario = Scenario::parse(&text, common::chart(points)).unwrap();
     let outcome = sim::run(&scenario, sim::Options::default()).unwrap();
     assert!(outcome.report.passed(), "{boats} boats, {release}: {:?}", outcome.report.unmet);
     outcome
@@ -99,12 +112,23 @@ fn a_release_that_keeps_restarting_its_boats_is_recalled() {
 }
 
 #[test]
+fn even_where_they_cannot_hear_shore_and_never_last_until_their_first_load() {
+    for (stages, seconds) in [(25, 5), (25, 15), (25, 25), (25, 60), (100, 15)] {
+        let events =
+            rollout(&format!("[{stages}]")) + &restarts("canaries", seconds, 1200 / seconds as usize);
+        let recalled_at = recalled_at(&beyond_a_relay("", &events, RECALLED));
+        assert!(recalled_at < 180.0 + 5.0 * seconds as f64, "every {seconds} s: {recalled_at}");
+    }
+}
+
+#[test]
 fn a_good_release_is_not_recalled_because_boats_lose_power() {
     let now_and_then = rollout("[25, 100]") + &restarts("canaries", 40, 3);
     let on_every_version = rollout("[25, 100]") + &restarts("all", 40, 10);
     let as_before_it_came = restarts("all", 40, 3) + &rollout("[100]") + &restarts("all", 40, 10);
     for events in [now_and_then, on_every_version, as_before_it_came] {
         harbour(12, "", &events, EVERYWHERE);
+        beyond_a_relay("", &events, EVERYWHERE);
     }
 }
 

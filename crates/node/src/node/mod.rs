@@ -520,9 +520,12 @@ impl Node {
             return out.notice(Notice::Reviewed { has_neighbours, in_doubt });
         };
         reporter.sample(link.now, out, ledger, activator);
-        if activator.may_load() && !activator.is_at_first_load(link.now) {
+        // The version on trial may restart the boat before the wait for its first load is over, time after time.
+        let is_on_trial = |(release, _)| installed.last_known_good(ledger) == Some(release);
+        let is_early = gossip.awake() && !activator.may_load() && ledger.on_trial().is_some_and(is_on_trial);
+        if is_early || activator.may_load() && !activator.is_at_first_load(link.now) {
             let state = reports::state(link.now, link.id, ledger, installed, table, activator);
-            reporter.report(link, ledger, state, router);
+            reporter.report(link, ledger, state, router, is_early);
         }
     }
 }

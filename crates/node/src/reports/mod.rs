@@ -78,7 +78,7 @@ pub(crate) struct Reporter {
     has_sampled: bool,
     boot: u16,
     serial: u32,
-    /// Whether a report that shore can use has been written since the start.
+    /// Whether a report that shore can use has been written since the start, other than an early one.
     has_reported: bool,
     news: Option<News>,
     /// The next report, and the wait for the one after.
@@ -218,7 +218,15 @@ impl Reporter {
         }
     }
 
-    pub fn report(&mut self, link: &mut Link, ledger: &Ledger, state: State, router: &mut Router) {
+    /// `is_early` says that it last ran the version on trial, and still waits to load it.
+    pub fn report(
+        &mut self,
+        link: &mut Link,
+        ledger: &Ledger,
+        state: State,
+        router: &mut Router,
+        is_early: bool,
+    ) {
         let stage = ledger.on_trial().map(|(_, stage)| stage).filter(|stage| stage.includes(link.id));
         let cohort = stage.and_then(|stage| stage.boats.as_ref());
         let canary = cohort.is_some_and(|boats| boats.len() <= MOST_CANARIES);
@@ -226,7 +234,8 @@ impl Reporter {
         let health = self.health(link.now, &state);
         let news = News::new(state, &health, stage, polled, [router.prompts(), self.cusum.rises()]);
         // The version on trial may be what restarted the boat, and may do so again before a routine report leaves.
-        let restarted = !self.has_reported && stage.is_some_and(|stage| state.running == Some(stage.version));
+        let is_on_trial = is_early || stage.is_some_and(|stage| state.running == Some(stage.version));
+        let restarted = !self.has_reported && is_on_trial;
         let priority = match () {
             _ if news.unhealthy => Priority::Alarm,
             _ if canary || polled || restarted => Priority::Urgent,
@@ -275,6 +284,7 @@ impl Reporter {
             let flooded = FloodedReport { licence: self.licence.clone(), report };
             router.flood.handle_report(link, ledger.trust(), &flooded);
         }
+        self.has_reported &= !is_early;
     }
 
     /// With no score unless the version that runs has had one lately.

@@ -1,0 +1,12 @@
+# V7: a model that restarts its boats was not recalled, if they could not hear shore
+
+**Seen.** By an independent check of [Z16's fix](Z16-a-neighbour-that-knows-no-better.md), which brought it. Of twelve boats, only one could hear shore. Version 2 restarted each boat that ran it after 8 or 15 s, and the detector
+came up on `current` by itself. Before that fix, real daemons recalled it after 73 and 117 s. After it, they had not after 330 s, nor had the lab after half an hour. Now they do after 74 and 124 s.
+
+**Cause.** Such a boat reported nothing until its first load, 20 s after its start, and never lasted that long. Shore counts restarts from reports.
+
+**Fix.** A boat that last ran the version on trial reports as soon as its records agree with a station's, as it did before. That report says that what it runs is not known. The load waits as Z16 has it.
+
+**Tests.** `silence_and_restarts_hide_no_sickness::even_where_they_cannot_hear_shore_and_never_last_until_their_first_load`. The stories of `a_good_release_is_not_recalled_because_boats_lose_power` now also play beyond a relay.
+
+**Cost.** One more report for each such start, and shore shows no version for that boat until the next.
