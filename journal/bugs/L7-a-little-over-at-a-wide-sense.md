@@ -5,3 +5,4 @@
 **Cause.** Not traced again. There, two senders began each spell 35 ms apart, which is more than the spells leave of the cap. See [U3](U3-a-whole-model-under-the-least-cap.md).
 
 **Test.** `verify/known-bugs/cases/transfer/L7-a_sense_of_two.toml`.
+Its seed is one that shows it, and any change to the protocol may call for another. One of 16 does now, at 30.1%.
