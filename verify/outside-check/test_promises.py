@@ -72,6 +72,14 @@ class FirstLoad(unittest.TestCase):
         self.flags(f"{self.STARTED}; 11 heard_amendment; 31 halted 0", [])
         self.flags(f"{self.STARTED}; 11 heard_rollback 3; 31 halted 0", [31])
 
+    def test_that_time_runs_on_through_a_restart_only_for_a_new_record(self):
+        for record, version in [("heard_rollback 3", 3), ("heard_amendment", 0)]:
+            again = f"12 kill; 31 start; 31 {record}; 32 halted {version}"
+            self.flags(f"{self.STARTED}; 11 {record}; {again}", [])
+            self.flags(f"{self.STARTED}; 11 {record}; 11 activated 2; {again}", [32])
+            self.flags(f"0 start; 1 activated 2; 5 {record}; 9 kill; 10 start; 11 {record}; {again}", [32])
+            self.flags(f"{self.STARTED}; 11 {record}; 12 kill; 20 start; 21 halted {version}", [21])
+
     def test_but_not_an_older_rollback_nor_after_a_command_has_succeeded(self):
         self.flags("0 start; 1 activated 4; 9 kill; 10 start; 11 heard_rollback 3; 31 halted 3", [31])
         self.flags(f"{self.STARTED}; 11 heard_rollback 3; 12 activated 2; 31 halted 3", [31])

@@ -224,11 +224,20 @@ def the_detector_is_stopped_only_as_a_last_resort(story, lines):
 def overdue_suspects(lines):
     """For each line, the versions for which `stop` may be run though this disk never gave them to the detector. The
     disk may be old, so from a start until a command succeeds those are the rolled-back ones that are newer than the
-    last-known-good, and 0 for whatever a rotation has withdrawn. But only once the first load has failed or is late."""
+    last-known-good, and 0 for whatever a rotation has withdrawn. But only once the first load has failed or is late.
+    For a record that was new to the disk before a first load, that time runs on through restarts."""
     banned, good, rotated, started, failed = {}, {1}, None, None, False
+    heard, unsettled = set(), {}
     for line in lines:
+        if sees_rollback(line) or line["what"] == "heard_amendment":
+            version = line["version"] if sees_rollback(line) else 0
+            if started and (version, line.get("number")) not in heard:
+                unsettled.setdefault(version, line["t"])
+            heard.add((version, line.get("number")))
         if line["what"] == "start":
-            banned, rotated, started, failed = {}, None, True, False
+            unsettled = unsettled if started else {}
+            banned, started, failed = dict(unsettled), True, False
+            rotated = banned.pop(0, None)
         elif sees_rollback(line):
             banned.setdefault(line["version"], line["t"])
         elif line["what"] == "heard_amendment":
