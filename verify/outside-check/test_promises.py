@@ -80,6 +80,13 @@ class FirstLoad(unittest.TestCase):
             self.flags(f"0 start; 1 activated 2; 5 {record}; 9 kill; 10 start; 11 {record}; {again}", [32])
             self.flags(f"{self.STARTED}; 11 {record}; 12 kill; 20 start; 21 halted {version}", [21])
 
+    def test_after_a_stop_it_begins_again_at_the_next_start_until_a_load_succeeds(self):
+        stopped = f"{self.STARTED}; 11 heard_rollback 3; 31 halted 3"
+        again = "33 kill; 40 start; 40 heard_rollback 3; 41 kill"
+        self.flags(f"{stopped}; {again}; 60 start; 61 halted 3", [])
+        self.flags(f"{stopped}; {again}; 50 start; 51 halted 3", [51])
+        self.flags(f"{stopped}; 32 activated 2; {again}; 60 start; 61 halted 3", [61])
+
     def test_but_not_an_older_rollback_nor_after_a_command_has_succeeded(self):
         self.flags("0 start; 1 activated 4; 9 kill; 10 start; 11 heard_rollback 3; 31 halted 3", [31])
         self.flags(f"{self.STARTED}; 11 heard_rollback 3; 12 activated 2; 31 halted 3", [31])

@@ -225,7 +225,8 @@ def overdue_suspects(lines):
     """For each line, the versions for which `stop` may be run though this disk never gave them to the detector. The
     disk may be old, so from a start until a command succeeds those are the rolled-back ones that are newer than the
     last-known-good, and 0 for whatever a rotation has withdrawn. But only once the first load has failed or is late.
-    For a record that was new to the disk before a first load, that time runs on through restarts."""
+    For a record that was new to the disk before a first load, that time runs on through restarts. After a `stop` it
+    begins again at the next start, until a load succeeds."""
     banned, good, rotated, started, failed = {}, {1}, None, None, False
     heard, unsettled = set(), {}
     for line in lines:
@@ -235,7 +236,7 @@ def overdue_suspects(lines):
                 unsettled.setdefault(version, line["t"])
             heard.add((version, line.get("number")))
         if line["what"] == "start":
-            unsettled = unsettled if started else {}
+            unsettled = unsettled if started else dict.fromkeys(unsettled, line["t"])
             banned, started, failed = dict(unsettled), True, False
             rotated = banned.pop(0, None)
         elif sees_rollback(line):
@@ -244,6 +245,7 @@ def overdue_suspects(lines):
             rotated = rotated or line["t"]
         elif line["what"] == "activated":
             good.add(line["version"])
+            unsettled = {}
         failed |= is_hook(line, "load_failed", "activate")
         known = {it: t for it, t in banned.items() if it > max(good - banned.keys())}
         known |= {0: rotated} if rotated else {}
