@@ -114,9 +114,7 @@ fn both_places_lost_beside_a_boat_that_knows_no_better() {
     }
 }
 
-/// A known issue: journal/bugs/V8-a-blank-boat-moves-forward.md.
 #[test]
-#[should_panic(expected = "again before it had asked any station")]
 fn both_places_blank_beside_a_boat_that_knows_no_better() {
     let events = [
         event("at = '0s'", "publish", "version = 2\ndelta = '50kB'"),

@@ -385,17 +385,16 @@ impl Gossip {
         lists
     }
 
-    /// A neighbour that agrees may have lost as much. So a model that a rollback could forbid waits for shore, or the whole time.
+    /// Whether the first load may begin. Only a model that a rollback could forbid has to wait.
     pub fn is_sure(&self, link: &Link, ledger: &Ledger, installed: &Installed) -> bool {
         let is_safe = installed.sound().all(|release| release == ledger.trust().factory());
-        let shore_agrees = link.neighbours.get(BoatId::SHORE).is_some() && !self.in_doubt(link);
-        link.id == BoatId::SHORE || is_safe || shore_agrees || self.waking.has_listened_in_full(link.now)
+        link.id == BoatId::SHORE || is_safe || self.waking.is_sure()
     }
 
     pub fn try_to_wake(&mut self, link: &Link) {
         if !self.waking.may_advance() {
             let agrees = link.neighbours.count() > 0 && !self.in_doubt(link);
-            self.waking.review(link.now, agrees);
+            self.waking.review(link.now, agrees, link.neighbours.get(BoatId::SHORE).is_some());
         }
     }
 

@@ -17,6 +17,8 @@ pub(crate) struct Waking {
     /// Whether the crew has handed it stages. Their bundle speaks for the fleet where no radio does.
     has_imported: bool,
     phase: Phase,
+    /// Whether shore has agreed, or the whole time has passed. A neighbour that agrees may have lost as much.
+    is_sure: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -29,19 +31,19 @@ enum Phase {
 
 impl Waking {
     pub fn new(now: Time) -> Self {
-        Self { started: now, first_heard: None, has_imported: false, phase: Phase::Listening }
+        Self { started: now, first_heard: None, has_imported: false, phase: Phase::Listening, is_sure: false }
     }
 
     pub fn is_awake(&self) -> bool {
         self.phase >= Phase::Alone
     }
 
-    pub fn has_listened_in_full(&self, now: Time) -> bool {
-        now - self.started >= GIVE_UP
+    pub fn is_sure(&self) -> bool {
+        self.is_sure
     }
 
     pub fn may_advance(&self) -> bool {
-        self.phase == Phase::Met
+        self.phase == Phase::Met && self.is_sure
     }
 
     pub fn heard_a_station(&mut self, now: Time) {
@@ -53,13 +55,12 @@ impl Waking {
     }
 
     /// `agrees` says that it has a neighbour, and that none seems to hold a record that it lacks.
-    pub fn review(&mut self, now: Time, agrees: bool) {
+    pub fn review(&mut self, now: Time, agrees: bool, hears_shore: bool) {
         let has_passed = |since: Option<Time>, span| since.is_some_and(|since| now - since >= span);
         let has_given_up = has_passed(Some(self.started), GIVE_UP);
-        if agrees && has_passed(Some(self.started), LISTEN)
-            || has_passed(self.first_heard, GIVE_UP)
-            || self.has_imported && has_given_up
-        {
+        let agrees = agrees && has_passed(Some(self.started), LISTEN);
+        self.is_sure |= agrees && hears_shore || has_given_up;
+        if agrees || has_passed(self.first_heard, GIVE_UP) || self.has_imported && has_given_up {
             self.phase = Phase::Met;
         } else if has_given_up {
             self.phase = self.phase.max(Phase::Alone);
