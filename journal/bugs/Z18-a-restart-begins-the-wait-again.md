@@ -16,4 +16,17 @@ The recorder allows such a `stop` only if the record is 20 s old, as is a start 
 **Not chosen.** To run `stop` at every start that finds [G1](G1-a-restart-stops-a-sound-detector.md)'s note. That would also hit a boat that was enrolled after a rotation, or that `recover` has just told.
 To note that a load had begun: a daemon that is killed before each load would never stop the detector.
 
-**What is left.** On a disk that is full or read-only the time cannot be noted, and begins again at each start. The daemon logs a warning. Expected to fail: `rollbacks_outlive_the_data_folder::even_if_the_time_cannot_be_noted`.
+**Second fix.** On a data disk that was full or read-only the time could not be noted, and began again at each start. It is now noted in the second place too, and the earliest note counts.
+Each place has a thread, and nothing waits for either. If both refuse the note, or neither has taken it in two seconds, there is no wait: `stop` runs at once, and the load follows.
+
+On real daemons and real file systems, with an `activate` that hangs and a kill every ten seconds:
+
+| Full, or read-only | Stopped before | Now |
+|---|---|---|
+| `data/` | Not in 60 s | After 20 s |
+| Both places | Not in 60 s | At once |
+
+**Its tests.** In `rollbacks_outlive_the_data_folder`: `even_if_the_time_cannot_be_noted` and the three after it. The recorder allows the early `stop` only while both places have such a fault.
+
+**Its cost.** Two more threads. A boat that can write to neither place, and hears before its first load of a rollback or a rotation that its data folder lacks, has its detector stopped until that load succeeds,
+though the model may be sound. Since it cannot save the record, that can recur at each start.

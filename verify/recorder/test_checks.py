@@ -80,7 +80,7 @@ class OldCorruption(unittest.TestCase):
 class FirstLoad(unittest.TestCase):
     """A boat starts, and stops its detector for a version that it never had."""
 
-    def breaches(self, after, is_rolled_back=True, has_loaded=False, had_loaded=False):
+    def breaches(self, after, is_rolled_back=True, has_loaded=False, had_loaded=False, faults=()):
         forgery = Forgery(SAMPLE)
         boat, end = forgery.boat["at"], forgery.end
         if is_rolled_back:
@@ -88,6 +88,8 @@ class FirstLoad(unittest.TestCase):
         if had_loaded:
             forgery.add("log", end + 1.2, at=boat, line={"event": "heard_rollback", "version": 999})
             forgery.add("log", end + 1.4, at=boat, line={"event": "activated", "version": forgery.good})
+        for what in faults:
+            forgery.add("fault", end + 1.5, at=boat, what=what, end=end + 60)
         forgery.add("start", end + 2, at=boat)
         if has_loaded:
             forgery.add("log", end + 3, at=boat, line={"event": "activated", "version": forgery.good})
@@ -100,6 +102,11 @@ class FirstLoad(unittest.TestCase):
         self.assertEqual(self.breaches(after=10), 1)
         self.assertEqual(self.breaches(after=20, is_rolled_back=False), 1)
         self.assertEqual(self.breaches(after=20, has_loaded=True), 1)
+
+    def test_or_at_once_if_neither_place_can_be_written(self):
+        self.assertEqual(self.breaches(after=1, faults=["full", "second_read_only"]), 0)
+        self.assertEqual(self.breaches(after=1, faults=["full"]), 1)
+        self.assertEqual(self.breaches(after=1, faults=["second_read_only"]), 1)
 
     def test_but_not_if_an_earlier_run_loaded_a_version_after_that_rollback(self):
         self.assertEqual(self.breaches(after=20, had_loaded=True), 1)

@@ -27,6 +27,8 @@ pub enum Input {
     Operator(Call),
     Position(Position),
     Remembered(Box<Remembered>),
+    /// How much of the time until `stop` had gone before this run began to [suspect](super::suspicion) the detector.
+    Suspected(Duration),
     Stop,
 }
 

@@ -81,6 +81,7 @@ impl Station {
                         self.awaits_second = false;
                         self.node.handle_remembered(self.clock.now(), *late)
                     }
+                    Input::Suspected(spent) => self.node.resume_suspicion(spent),
                     Input::Stop => self.node.end(self.clock.now()),
                 }
                 self.carry_out();

@@ -1,24 +1,29 @@
-//! Since when the detector may have had a rolled-back version that the data folder never knew. It is noted there, so that
-//! a restart of the daemon gives that version no more time.
+//! Since when the detector may have had a rolled-back version that the data folder never knew. It is noted in both places,
+//! so that a restart of the daemon gives that version no more time. If neither takes the note, it gets no time at all.
 //!
 //! A reboot ends it, since the detector then starts on `current`. So the note is never synced.
 
 use std::{
-    fs,
-    path::Path,
-    sync::mpsc,
+    fs, io, iter,
+    path::{Path, PathBuf},
+    sync::mpsc::{self, Receiver, Sender},
     thread::{self, JoinHandle},
     time::Duration,
 };
 
 use anyhow::Result;
-use driftnet_node::Node;
+use driftnet_node::{LOADED_BY, Node};
 use serde::{Deserialize, Serialize};
 
-use super::boot_clock::{since_boot, this_boot};
-use crate::timed;
+use super::{
+    boot_clock::{since_boot, this_boot},
+    inbox::{Input, Post},
+};
+use crate::{config::Config, timed};
 
 const FILE: &str = "suspicion";
+/// A place that has not taken the note by then counts as hung.
+const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Serialize, Deserialize)]
 struct Note {
@@ -26,32 +31,35 @@ struct Note {
     since: Duration,
 }
 
-/// Keeps the note on a thread of its own, since the disk may hang.
+/// When the suspicion began, on the boot clock. `None` once it has ended.
+type Change = Option<Duration>;
+
+/// Keeps the notes on a thread for each place, since either may hang. Nothing waits for them.
 pub struct Suspicion {
     is_noted: bool,
-    changes: mpsc::Sender<Option<Duration>>,
-    keeper: JoinHandle<()>,
+    /// To the keepers, and to the thread that hears from them.
+    changes: Vec<Sender<Change>>,
+    keepers: Vec<JoinHandle<()>>,
 }
 
 impl Suspicion {
-    /// Tells a node that has just started of the time that has gone.
-    pub fn resume(data: &Path, node: &mut Node) -> Result<Self> {
-        let (file, (changes, changed)) = (data.join(FILE), mpsc::channel());
-        let since = node.suspicion().and_then(|_| read(&file));
-        if let Some(since) = since {
-            node.resume_suspicion(since_boot().saturating_sub(since));
-        }
-        let keep = move || {
-            for error in changed.iter().filter_map(|since| save(&file, since).err()) {
-                tracing::warn!(
-                    error = format!("{error:#}"),
-                    "cannot note in {} when `stop` is due",
-                    file.display()
-                );
-            }
+    /// Posts the time that had gone before this run. A run has one suspicion at most.
+    pub fn start(config: &Config, node: &Node, post: Post) -> io::Result<Self> {
+        // One that comes later is not an earlier run's.
+        let resumes = node.suspicion().is_some();
+        let (mut changes, mut keepers, (noted, notes)) = (Vec::new(), Vec::new(), mpsc::channel());
+        let mut follower = || {
+            let (sender, changed) = mpsc::channel();
+            changes.push(sender);
+            (thread::Builder::new().name("suspicion".into()), changed)
         };
-        let keeper = thread::Builder::new().name("suspicion".into()).spawn(keep)?;
-        Ok(Self { is_noted: since.is_some(), changes, keeper })
+        for place in [&config.data, &config.second] {
+            let (file, noted, (thread, changed)) = (place.join(FILE), noted.clone(), follower());
+            keepers.push(thread.spawn(move || keep(file, resumes, changed, noted))?);
+        }
+        let (thread, changed) = follower();
+        thread.spawn(move || changed.recv().ok().flatten().map(|since| report(since, &notes, &post)))?;
+        Ok(Self { is_noted: false, changes, keepers })
     }
 
     pub fn follow(&mut self, node: &Node) {
@@ -59,26 +67,57 @@ impl Suspicion {
         if self.is_noted != spent.is_some() {
             self.is_noted = spent.is_some();
             let since = spent.map(|spent| since_boot().saturating_sub(spent));
-            self.changes.send(since).expect("a panic ends the daemon");
+            // A thread that has done its part has left.
+            self.changes.iter().for_each(|thread| _ = thread.send(since));
         }
     }
 
     /// A note that is left can only bring a `stop` forward.
     pub fn finish(self) {
         drop(self.changes);
-        let _ = timed::briefly(move || Ok(self.keeper.join()));
+        let _ = timed::briefly(move || Ok(self.keepers.into_iter().try_for_each(JoinHandle::join)));
     }
 }
 
-fn save(file: &Path, since: Option<Duration>) -> Result<()> {
-    match since {
-        Some(since) => Ok(fs::write(file, serde_json::to_vec(&Note { boot: this_boot()?, since })?)?),
-        None => Ok(fs::remove_file(file)?),
+/// Says what time this place has noted, if any, and removes the note at the end.
+fn keep(file: PathBuf, resumes: bool, changed: Receiver<Change>, noted: Sender<Duration>) {
+    let Ok(Some(since)) = changed.recv() else { return };
+    let earlier = resumes.then(|| read(&file)).flatten();
+    match earlier.map_or_else(|| save(&file, since).map(|()| since), Ok) {
+        Ok(since) => _ = noted.send(since),
+        Err(error) => {
+            tracing::warn!(
+                error = format!("{error:#}"),
+                "cannot note in {} when `stop` is due",
+                file.display()
+            )
+        }
     }
+    drop(noted);
+    if changed.recv().is_ok() {
+        let _ = fs::remove_file(file);
+    }
+}
+
+/// The earliest note counts. With none, the next start could not tell how much time is left.
+fn report(since: Duration, notes: &Receiver<Duration>, post: &Post) {
+    let Ok(first) = notes.recv_timeout(PATIENCE) else {
+        return post.send(Input::Suspected(LOADED_BY));
+    };
+    let mut earliest = since;
+    for noted in iter::once(first).chain(notes) {
+        if noted < earliest {
+            earliest = noted;
+            post.send(Input::Suspected(since - noted));
+        }
+    }
+}
+
+fn save(file: &Path, since: Duration) -> Result<()> {
+    Ok(fs::write(file, serde_json::to_vec(&Note { boot: this_boot()?, since })?)?)
 }
 
 fn read(file: &Path) -> Option<Duration> {
-    let file = file.to_owned();
-    let note: Note = timed::briefly(move || Ok(serde_json::from_slice(&fs::read(file)?)?)).ok()?;
+    let note: Note = serde_json::from_slice(&fs::read(file).ok()?).ok()?;
     (note.boot == this_boot().ok()?).then_some(note.since)
 }

@@ -127,7 +127,7 @@ fn a_first_load_that_fails_brings_stop_only_if_the_data_folder_was_put_back() {
 }
 
 /// Boat `a` is put back under a version that is rolled back. Its `activate` hangs, and it is killed every ten seconds.
-fn is_stopped_despite_restarts(can_note: bool) -> bool {
+fn is_stopped_despite_restarts(cannot_note: &[&str]) -> bool {
     let mut harbour = Harbour::running(&["a"]);
     set_aside(&mut harbour, "a");
     harbour.release(2);
@@ -135,8 +135,8 @@ fn is_stopped_despite_restarts(can_note: bool) -> bool {
     harbour.stop("a", Signal::KILL);
     harbour.at_shore("rollback 2");
     bring_back(&harbour, "a");
-    if !can_note {
-        fs::create_dir(harbour.path("a/data/suspicion")).unwrap();
+    for place in cannot_note {
+        fs::create_dir(harbour.path(place).join("suspicion")).unwrap();
     }
     harbour.configure("a", "[detector]\nactivate = 'sleep 100'\nstop = 'touch off'");
     harbour.start("a");
@@ -154,14 +154,47 @@ fn is_stopped_despite_restarts(can_note: bool) -> bool {
 
 #[test]
 fn restarts_do_not_put_off_that_stop() {
-    assert!(is_stopped_despite_restarts(true), "the 30 s began again");
+    assert!(is_stopped_despite_restarts(&[]), "the 30 s began again");
 }
 
-/// A known issue: journal/bugs/Z18-a-restart-begins-the-wait-again.md.
 #[test]
-#[should_panic(expected = "the 30 s began again")]
 fn even_if_the_time_cannot_be_noted() {
-    assert!(is_stopped_despite_restarts(false), "the 30 s began again");
+    assert!(is_stopped_despite_restarts(&["a/data"]), "the 30 s began again");
+}
+
+#[test]
+fn in_either_place() {
+    assert!(is_stopped_despite_restarts(&["a/data", "a/second"]), "the 30 s began again");
+}
+
+/// Whether a detector whose first load takes five seconds is stopped, after its data folder was put back.
+fn is_a_sound_detector_stopped(notes: &str, effect: Effect) -> bool {
+    let (mut harbour, disk) = (Harbour::running(&["a"]), FaultyDisk::new());
+    set_aside(&mut harbour, "a");
+    harbour.release(2);
+    harbour.wait_running("a", 2);
+    harbour.at_shore("rollback 2");
+    wait_for_a_record_in_second(&harbour, "a");
+    harbour.stop("a", Signal::KILL);
+    bring_back(&harbour, "a");
+    harbour.configure("a", "[detector]\nactivate = 'sleep 5; touch on'\nstop = 'touch off'");
+    let fault = disk.fault(Calls::ALL, notes, effect);
+    harbour.start_with("a", disk.driftnet());
+    harbour.wait_until("it loads its model", || harbour.path("a/on").exists());
+    assert!(fault.struck() > 0);
+    harbour.path("a/off").exists()
+}
+
+#[test]
+fn one_place_that_takes_the_note_is_enough_for_a_first_load_to_have_its_time() {
+    assert!(!is_a_sound_detector_stopped("a/data/suspicion", EIO));
+    assert!(!is_a_sound_detector_stopped("a/data/suspicion", Effect::Hang));
+    assert!(!is_a_sound_detector_stopped("a/second/suspicion", Effect::Hang));
+}
+
+#[test]
+fn if_both_hang_the_detector_is_stopped_and_then_loaded() {
+    assert!(is_a_sound_detector_stopped("suspicion", Effect::Hang));
 }
 
 #[test]

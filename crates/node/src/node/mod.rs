@@ -380,7 +380,7 @@ impl Node {
         self.activator.suspicion(self.link.now)
     }
 
-    /// For one that began this long ago, in an earlier run. Call it at the start.
+    /// For one that an earlier run began, this long before this run took it up.
     pub fn resume_suspicion(&mut self, spent: Duration) {
         self.activator.resume_suspicion(spent);
         self.review();
