@@ -250,7 +250,7 @@ impl Client {
         let data = self.sockets.data.display();
         self.sockets.connect().map_err(|error| match error.kind() {
             io::ErrorKind::NotFound | io::ErrorKind::ConnectionRefused => anyhow!(
-                "the station in {data} is not running; start it with `driftnet shore` or `driftnet boat`"
+                "the station in {data} is not running, or is still starting; `driftnet shore` or `driftnet boat` starts it"
             ),
             _ => anyhow!(error).context(format!("cannot reach the station in {data}; run this as its user")),
         })

@@ -5,7 +5,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Error, Result, anyhow, ensure};
 use driftnet_node::{LedgerError, ReleaseStatus, Retention};
 use driftnet_release::{Release, Version};
 use driftnet_store::{ModelFiles, version_folder};
@@ -25,10 +25,8 @@ pub fn wait_for_build(shore: &Client, config: &Config, base: &Release) -> Result
     while !folder.try_exists().with_context(|| format!("cannot look for {}", folder.display()))? {
         let releases = shore.status()?.status.releases;
         let live = || releases.iter().filter(|release| !release.rolled_back);
-        let (place, base) =
-            live().enumerate().find(|(_, release)| release.version == version).with_context(|| {
-                format!("version {version} has been rolled back meanwhile; publish again, from another base")
-            })?;
+        let found = live().enumerate().find(|(_, release)| release.version == version);
+        let (place, base) = found.ok_or_else(|| rolled_back(version))?;
         let held: u64 = releases.iter().map(|release| release.held_bytes).sum();
         if fed.is_none() && place < kept {
             warn(format_args!("Waiting for the station to build version {version}..."));
@@ -46,7 +44,20 @@ pub fn wait_for_build(shore: &Client, config: &Config, base: &Release) -> Result
         );
         thread::sleep(LOOK_EVERY);
     }
-    open_model(&folder)
+    open_model(&folder).map_err(|error| explain(shore, version, error))
+}
+
+/// For a base that could not be read. Shore removes the folder of a version that is rolled back.
+pub fn explain(shore: &Client, base: Version, error: Error) -> Error {
+    let is_gone = |release: &ReleaseStatus| release.version == base && release.rolled_back;
+    match shore.status() {
+        Ok(shore) if shore.status.releases.iter().any(is_gone) => rolled_back(base),
+        _ => error,
+    }
+}
+
+fn rolled_back(base: Version) -> Error {
+    anyhow!("version {base} has been rolled back meanwhile; publish again, from another base")
 }
 
 /// Whether whole deltas lead to it from a version that is built.

@@ -15,7 +15,7 @@ use serde::Serialize;
 
 use super::{
     Format, StationArgs,
-    base::wait_for_build,
+    base::{explain, wait_for_build},
     carry::{self, Destination},
     last_published::LastPublished,
     new_model::NewModel,
@@ -84,6 +84,10 @@ impl Publish {
             Some(path) => open_model(path)?,
             None => wait_for_build(&station, &config, base)?,
         };
+        let unread = |error| match self.base_model {
+            Some(_) => error,
+            None => explain(&station, base.version, error),
+        };
         let (hints, unparsed) = driftnet_tensors::hints(&base_model, &model.files);
         unparsed.iter().for_each(|file| warn(format_args!("Warning: {file}.")));
         let radio = config.radio.nominal();
@@ -95,11 +99,13 @@ impl Publish {
         let packed =
             pack(base, &base_model, &model.files, &hints, |len| driftnet_node::cut(radio.kind, len), show)
                 .inspect_err(|_| _ = self.base_model.is_none().then(|| station.doubt(base.version)))
-                .with_context(|| format!("cannot make a delta from version {}", base.version))?;
+                .with_context(|| format!("cannot make a delta from version {}", base.version))
+                .map_err(unread)?;
         let forecast = Forecast::new(version, base.version, &packed.delta, radio, &audit);
         forecast.warn_if_slow();
-        let files =
-            Listing::new(&base_model, &model.files).context("cannot compare the model with its base")?;
+        let files = Listing::new(&base_model, &model.files)
+            .context("cannot compare the model with its base")
+            .map_err(unread)?;
         let concerns = review::concerns(&ledger, version, packed.model, &files);
         model.ensure_unchanged(packed.model)?;
         let preview = Preview { forecast, description: description.clone(), files };
@@ -121,14 +127,14 @@ impl Publish {
         };
         let record = manifest.sign(&key, ledger.trust()).context("boats would refuse this release")?;
         let release = record.content.release().expect("a manifest was signed");
-        busy("Trying the delta", || try_out(release, &packed.chunks, base, &base_model)).with_context(
-            || {
+        busy("Trying the delta", || try_out(release, &packed.chunks, base, &base_model))
+            .with_context(|| {
                 format!(
                     "version {} changed while it was being read, so nothing was published; try again",
                     base.version
                 )
-            },
-        )?;
+            })
+            .map_err(unread)?;
 
         let mut bundle = BundleWriter::new(Vec::new(), &ledger)?;
         bundle.delta(&record, packed.chunks.into_iter().map(Ok))?;

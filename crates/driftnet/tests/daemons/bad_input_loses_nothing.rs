@@ -97,7 +97,7 @@ fn a_damaged_foreign_or_outdated_bundle_is_refused() {
 #[test]
 fn a_folder_has_one_daemon_and_commands_say_when_it_has_none() {
     let mut harbour = Harbour::new(&["auk"]);
-    harbour.refused(&format!("status {SHORE}"), &["not running", "driftnet shore"]);
+    harbour.refused(&format!("status {SHORE}"), &["not running, or is still starting", "driftnet shore"]);
     harbour.start_all();
     harbour.refused(&format!("shore {SHORE}"), &["already running"]);
     harbour.refused("recover --config auk/driftnet.toml", &["already running"]);

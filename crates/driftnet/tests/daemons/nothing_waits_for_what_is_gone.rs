@@ -1,7 +1,9 @@
 //! Stations keep only the newest releases' bytes, and shore can be lost with the only copy.
 
 use std::{
-    fs, thread,
+    fs,
+    io::{self, Read},
+    thread,
     time::{Duration, Instant},
 };
 
@@ -145,6 +147,34 @@ fn publish_stops_waiting_for_a_base_that_is_rolled_back() {
         assert_eq!(publish.join().unwrap().status.code(), Some(1));
     });
     assert!(harbour.read("said").contains("rolled back meanwhile"));
+}
+
+#[test]
+fn publish_says_so_if_its_base_is_rolled_back_as_it_reads() {
+    let harbour = keeping_little();
+    publish_and_build(&harbour, 2..=2);
+    harbour.write_model(3);
+    // It warns of each once it has opened the base, and stands still when the pipe is full.
+    for number in 0..1000 {
+        fs::write(harbour.path(format!("model3/{number:0200}.safetensors")), "no tensors").unwrap();
+    }
+    let (mut said, stderr) = io::pipe().unwrap();
+    let mut driftnet = std::process::Command::new(crate::harbour::DRIFTNET);
+    driftnet.stderr(stderr);
+    thread::scope(|scope| {
+        let publish =
+            scope.spawn(|| harbour.run_with(driftnet, &format!("publish model3 --version 3 {KEY} {SHORE}")));
+        said.read_exact(&mut [0]).unwrap();
+        harbour.at_shore("rollback 2");
+        harbour.wait_until("its folder is gone", || {
+            let mut names = fs::read_dir(harbour.path("shore/data/versions")).unwrap();
+            !names.any(|entry| entry.unwrap().file_name().to_string_lossy().starts_with("2-"))
+        });
+        let said = io::read_to_string(said).unwrap();
+        let last = said.lines().last().unwrap();
+        assert!(last.contains("version 2 has been rolled back meanwhile"), "{last}");
+        assert_eq!(publish.join().unwrap().status.code(), Some(1));
+    });
 }
 
 #[test]

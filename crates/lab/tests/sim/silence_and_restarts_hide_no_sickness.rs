@@ -132,6 +132,13 @@ fn a_good_release_is_not_recalled_because_boats_lose_power() {
     }
 }
 
+/// A known issue: shore hears just what it does of a release that restarts its boats. See journal/bugs/L3-the-same-evidence.md.
+#[test]
+#[should_panic(expected = "rolled_back: [2], not []")]
+fn nor_if_they_all_begin_to_lose_it_as_they_take_the_release() {
+    harbour(12, "", &(rollout("[100]") + &restarts("canaries", 15, 80)), EVERYWHERE);
+}
+
 #[test]
 fn the_audit_log_gives_the_score_that_the_sick_release_had() {
     for release in ["health = 0.5", "health = 0.5\nsick_after = '90s'"] {
