@@ -239,18 +239,18 @@ def a_boat_that_starts_alone_does_not_move_forward(r):
     for boat in r.boats:
         for start in r.all("start", boat):
             cuts = [f for f in r.faults(None, ["cut"], start.t, start.t) if f.island == [boat]]
-            # Only boats that are cut off at once can hear each other.
-            others = lambda f: any(
-                boat not in g.island and g.island for g in r.faults(None, ["cut"], f.t, f.end)
-            )
-            for cut in [f for f in cuts if not others(f)]:
+            for cut in cuts:
+                # Boats that are cut off at once can hear each other.
+                joined = [f.t for f in r.faults(None, ["cut"], start.t, cut.end) if set(f.island) - {boat}]
+                if min(joined, default=math.inf) <= start.t:
+                    continue
                 imports = [c.t for c in r.orders("import", "rollback") if c.at == boat and c.end > start.t]
                 loads = r.all("load", boat)
                 had = max([x.version or 1 for x in loads if x.t < start.t + SLACK] + [1])
                 moved = [
                     x.tag
                     for x in loads
-                    if start.t < x.t < min([cut.end, *imports]) and (x.version or 1) > had
+                    if start.t < x.t < min([cut.end, *joined, *imports]) and (x.version or 1) > had
                 ]
                 yield not moved, f"{boat} started alone at {r.when(start.t)}, and loaded {moved}"
 
