@@ -41,3 +41,20 @@ A place that does not answer must delay no start, so until it does it is as good
 No longer wait would mend that. Take two boats with the same data folder, both alone, whose second places both hang. One holds a rollback, and the other none. Until one answers, a program sees the same on both.
 The second boat must start its model, since a hung second place may keep no boat from that. So the first starts it too, and reverts when its place answers.
 `one_that_does_not_answer_is_as_good_as_lost` is expected to fail. See also [R1](R1-a-version-that-the-disk-never-knew.md).
+
+## A detector that starts by itself
+
+**Seen.** Under a real systemd, with the recipe of `examples/systemd`. Both places were put back to before a rollback, and the boat booted beside shore. The detector ran the rolled-back version for 3 s.
+
+**Cause.** It started on the `current` that `recover` chose, and `recover` has no radio.
+
+**Fix.** In that recipe it is now the daemon's first load that starts the detector. `detector-at-boot.service` starts it after 30 s if the daemon has not, and at once if the daemon is disabled.
+
+**Test.** The second boot of `packaging/test/run`.
+
+**Cost.** After a boot, such a detector starts 2 to 20 s later than it did, and 30 s later if the daemon cannot start. A boat that is set up already must take the two units, and run `systemctl reenable detector`.
+
+**Not chosen.** A `guard` that waits. It may run before the daemon is up, and the unit gives it only 15 s.
+
+**What cannot be fixed** is a detector that loads `current` by itself before the daemon has listened. No frame has been heard by then, so the boat is as good as alone, and the proof above holds.
+All that Driftnet could do is to make it wait, which is the fix, and that lies in how the detector is started. `recover_heeds_a_station_in_range_if_both_places_are_lost` is expected to fail.

@@ -100,6 +100,18 @@ fn recover_merges_the_two_places_both_ways() {
     assert_eq!(remembered(&harbour, "a").len(), 1);
 }
 
+/// A known issue, for a detector that starts by itself on `current`: journal/bugs/A1-old-disk.md.
+#[test]
+#[should_panic(expected = "it chose the rolled-back version")]
+fn recover_heeds_a_station_in_range_if_both_places_are_lost() {
+    let mut harbour = after_a_rollback();
+    bring_back(&harbour, "a");
+    fs::remove_dir_all(harbour.path("a/second")).unwrap();
+    harbour.start("shore");
+    harbour.ok("recover --config a/driftnet.toml");
+    assert!(!harbour.is_current("a", 2), "it chose the rolled-back version");
+}
+
 #[test]
 fn a_first_load_that_fails_brings_stop_only_if_the_data_folder_was_put_back() {
     let mut harbour = Harbour::running(&["a"]);
