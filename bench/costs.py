@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""How long a rollout, a recall, a revert and a start take, with this tree and with an older one."""
+"""How long a rollout, a recall, a revert and a start take, with this tree and before the bug fixes."""
 
 import json
 import math
@@ -79,6 +79,7 @@ def play(program, seed, how, scenario, *changes):
 
 
 def main():
+    programs.BASELINE = "e21df73"
     args = lab.parser(__doc__, seeds=[1, 2, 3, 4, 5]).parse_args()
     # The rig runs the `driftnet` that lies beside it.
     programs.both(args, "driftnet")
