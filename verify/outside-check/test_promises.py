@@ -87,6 +87,23 @@ class FirstLoad(unittest.TestCase):
         self.flags(f"{stopped}; {again}; 50 start; 51 halted 3", [51])
         self.flags(f"{stopped}; 32 activated 2; {again}; 60 start; 61 halted 3", [61])
 
+    def test_the_second_place_keeps_that_time_if_a_disk_is_put_back(self):
+        def flagged(story, places):
+            lines = [{**it, "station": "b", "number": 0} for it in parse(story)]
+            lines = [{**it, "places": places} if "restore" in it["what"] else it for it in lines]
+            *_, disk = Story.disks(types.SimpleNamespace(of=lambda _: lines), "b")
+            return [it["t"] for it, _ in boats.the_detector_is_stopped_only_as_a_last_resort(None, disk)]
+
+        heard = "0 start; 1 activated 2; 8 kill; 9 snapshot; 10 start; 11 heard_rollback 3"
+        again = "12 kill; 13 restore; 31 start; 31 heard_rollback 3; 32 halted 3"
+        self.assertEqual(flagged(f"{heard}; {again}", ["data"]), [])
+        self.assertEqual(flagged(f"{heard}; {again}", ["data", "second"]), [32])
+        self.assertEqual(flagged(f"{heard}; 11 activated 2; {again}", ["data"]), [32])
+        early = "12 kill; 13 restore; 20 start; 20 heard_rollback 3; 21 halted 3"
+        self.assertEqual(flagged(f"{heard}; {early}", ["data"]), [21])
+        old = f"{heard}; 12 snapshot; 13 halted 3; 14 kill; 15 restore_second; 31 start; 32 halted 3"
+        self.assertEqual(flagged(old, ["second"]), [13])
+
     def test_but_not_an_older_rollback_nor_after_a_command_has_succeeded(self):
         self.flags("0 start; 1 activated 4; 9 kill; 10 start; 11 heard_rollback 3; 31 halted 3", [31])
         self.flags(f"{self.STARTED}; 11 heard_rollback 3; 12 activated 2; 31 halted 3", [31])

@@ -226,9 +226,9 @@ def overdue_suspects(lines):
     disk may be old, so from a start until a command succeeds those are the rolled-back ones that are newer than the
     last-known-good, and 0 for whatever a rotation has withdrawn. But only once the first load has failed or is late.
     For a record that was new to the disk before a first load, that time runs on through restarts. After a `stop` it
-    begins again at the next start, until a load succeeds."""
+    begins again at the next start, until a load succeeds. The second place keeps that time if a disk is put back."""
     banned, good, rotated, started, failed = {}, {1}, None, None, False
-    heard, unsettled = set(), {}
+    heard, unsettled, noted = set(), {}, math.inf
     for line in lines:
         if sees_rollback(line) or line["what"] == "heard_amendment":
             version = line["version"] if sees_rollback(line) else 0
@@ -246,12 +246,15 @@ def overdue_suspects(lines):
         elif line["what"] == "activated":
             good.add(line["version"])
             unsettled = {}
+        elif line["what"] == "second_note":
+            noted = line["since"]
         failed |= is_hook(line, "load_failed", "activate")
         known = {it: t for it, t in banned.items() if it > max(good - banned.keys())}
         known |= {0: rotated} if rotated else {}
-        is_due = failed or line["t"] >= min(known.values(), default=math.inf) + FIRST_LOAD_LIMIT - 1
+        is_due = failed or line["t"] >= min([noted, *known.values()]) + FIRST_LOAD_LIMIT - 1
         yield known.keys() if started and is_due else ()
-        started = started and line["what"] not in ("activated", "halted")
+        if line["what"] in ("activated", "halted"):
+            started, noted = False, math.inf
 
 
 def is_offer(line):

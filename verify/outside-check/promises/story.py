@@ -51,9 +51,10 @@ class Story:
 
     def disks(self, station):
         """The lines of each disk that the station has had. One that is restored has its snapshot's past, and the
-        rollbacks in its second place if that was spared."""
+        rollbacks in its second place if that was spared. When either place is put back, a `second_note` tells of the
+        second's wait for `stop`."""
         lines, snapshots, in_second, just_heard = [], {}, set(), []
-        for line in self.of(station):
+        for line, since in second_notes(self.of(station)):
             lines.append(line)
             if sees_rollback(line):
                 just_heard.append(line)
@@ -68,6 +69,8 @@ class Story:
                 yield lines
                 kept = [{**line, "what": "heard_rollback", "version": it} for it in sorted(in_second)]
                 lines = snapshots[line["number"]] + kept
+            if "places" in line:
+                lines.append({**line, "what": "second_note", "since": since})
         yield lines
 
     def was_up(self, station, since, until):
@@ -169,6 +172,24 @@ def corruptions(lines):
 def sees_rollback(line):
     handed = line["what"] == "answer" and line["command"] == "rollback" and line["ok"]
     return handed or line["what"] == "heard_rollback"
+
+
+def second_notes(lines):
+    """Each line, and the earliest that the second place can then say that a wait for `stop` began: at a rollback or a
+    rotation that came before a first load, with no load or `stop` since."""
+    since, snapshots, started = math.inf, {}, False
+    for line in lines:
+        if line["what"] == "start":
+            started = True
+        elif line["what"] in ("activated", "halted"):
+            since, started = math.inf, False
+        elif started and (sees_rollback(line) or line["what"] == "heard_amendment"):
+            since = min(since, line["t"])
+        elif line["what"] == "snapshot":
+            snapshots[line["number"]] = since
+        elif "second" in line.get("places", []):
+            since = snapshots[line["number"]]
+        yield line, since
 
 
 def corrupts_model(line):
