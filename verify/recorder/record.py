@@ -312,11 +312,11 @@ class Record:
         )
 
     def is_empty(self, boat, t):
-        """Whether it was given a `data/` with nothing in it, and has not had a model since."""
+        """Whether it was given a `data/` with nothing in it, or a copy of one such, and has not had a model since."""
         swaps = [swap for swap in self.all("disk", boat) if swap.t < t]
         return (
             swaps
-            and swaps[-1].how == "empty"
+            and (swaps[-1].how == "empty" or self.is_empty(boat, swaps[-1].taken))
             and not any(swaps[-1].t < e.t < t for e in self.logged(boat, "activated"))
         )
 

@@ -29,6 +29,17 @@ class Checks(unittest.TestCase):
                 self.assertIn(f"`{check.__name__}`", rows[str(number)], number)
 
 
+class EmptyDisk(unittest.TestCase):
+    def test_a_copy_is_empty_only_if_it_was_taken_before_the_boat_had_a_model_again(self):
+        for taken, is_empty in [(0, False), (2, True), (4, False)]:
+            forgery = Forgery(SAMPLE)
+            end = forgery.end
+            forgery.add("disk", end + 1, at="b0", taken=0, how="empty")
+            forgery.add("log", end + 3, at="b0", line={"event": "activated", "version": 1})
+            forgery.add("disk", end + 5, at="b0", taken=end + taken, how="old")
+            self.assertEqual(bool(Record(forgery.events).is_empty("b0", end + 6)), is_empty)
+
+
 class ForgottenRollback(unittest.TestCase):
     """A boat comes back with another disk, and loads a version whose rollback it had seen."""
 

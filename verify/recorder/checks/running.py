@@ -151,7 +151,8 @@ def has_no_first_load(r, boat, stop):
     is_due = failed or stop.t > started + 20 - SLACK or an_earlier_run_began_the_wait(r, boat, stop)
     # With nowhere to note when the wait began, there is none.
     is_due = is_due or all(
-        r.faults(boat, kinds, max(started, stop.t - 2 - SLACK), stop.t) for kinds in (UNWRITABLE, SECOND_UNWRITABLE)
+        r.faults(boat, kinds, max(started, stop.t - 2 - SLACK), stop.t)
+        for kinds in (UNWRITABLE, SECOND_UNWRITABLE)
     )
     return is_suspect and is_due and not answered and not had_settled(r, boat, started, stop.t)
 
