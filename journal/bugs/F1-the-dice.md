@@ -32,6 +32,17 @@ Each has a test that plays seeds until one is over the old limit, and is marked 
 | Bad weather far from the coordinator costs up to 2% more than its limit | 1 in 20 | The spread of the election: see [71](../71-elections-in-fades-and-wide-sense.md#two-tests-that-failed), where several cures were tried |
 | One liar slows a fleet by 45%, even with signed talk | 1 in 8 | Not its false clock, as was thought, but its false records. Each neighbour answers them with nine frames a second. They have not joined the schedule, so they keep no slots, and jam the lone relay that they are waiting for |
 
+**Tried for the forecasts,** on seeds 1 to 60 of their tests. None of these ends the misses, and none was kept.
+
+| Change | Misses | Its price |
+|---|---|---|
+| Short releases, as they are | 10 | |
+| What shore expected counts half as much | 9 | |
+| Every forecast is a tenth shorter | 3 | The five other runs are too early throughout, by up to 17% where it was 8% |
+| The nearly deaf boat, as it is | 6 | |
+| The fleet's period counts 0.3 as much against a boat's own | 4 | |
+| No boat is expected to catch up | 2 | Lossy links are up to 10% too late, for 5%. [It has been 34%](../70-the-fleet-as-a-pipe.md#the-forecast) |
+
 **Tried for the false records.** It is the wants for them that jam the relay, and not the inventories. With the wants' share cut from 0.5% to 0.1%, the slowest of 24 seeds took 230 s, for 306 (194 in peace).
 But that share is also all that gets a true record past a liar: a spoiler then held up its own revocation for 74 s, over its limit of 60. That is the worse bug, so the cut was undone. A quarter of the inventories' share changed nothing.
 
