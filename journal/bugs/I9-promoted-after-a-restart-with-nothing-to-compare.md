@@ -8,6 +8,8 @@
 
 **Test.** `nor_while_a_shore_that_has_restarted_has_no_scores_to_compare_with`.
 
+**An independent check** saw that test fail without the fix. With eight, nine or all of the others heard in the first minute, the stage was held. But if their reports had no score, as just after a start, that wait ended and the release went to every boat.
+
 **Cost.** A promotion after a restart can come up to four minutes later.
 
 **Still open.** If no other boat is heard in those four minutes, the stage passes on the canaries' word, as it does in what is left of I6.

@@ -22,3 +22,6 @@ Stations that agree also list their versions, amendments and records every minut
 
 A digest that is not linear would end the delay. It was not built, since it would bring a worse bug: in a fleet that is being upgraded, with no thief, every station would disagree with every older one,
 and a crowd would spend its air on reminders as in [S1](S1-full-short-reminders.md).
+
+**An independent check** saw `rotate`'s test fail without the refusal. A thief of the release key who signs 64 versions from a far higher number brings the refusal on, even with shore's own export, and the runbook's command for that key did not say so.
+It does now. With `--withdraw-forgotten` the rotation keeps what it should (`nor_by_filling_the_window_from_a_far_higher_number`).

@@ -13,5 +13,6 @@ At a lone relay it did not spread at all: the beacons from behind outvoted those
 
 **Still open.** An independent check played the first story on 450 seeds. Six were over the cap, at up to 38%, and none of the first 200 is with no liar. On seed 12 the liar makes three schedules begin apart, as in [E3](E3-two-schedules.md),
 and a true clock is no better. Seeds 152 and 189 have one schedule, and keep the cap if the clock is true; they were not traced. `nor_does_a_false_clock_break_the_cap` is expected to fail.
+That left no test to notice if this story got worse, so `so_does_one_at_the_first_step` allows nine runs in 240.
 
 **Another independent check** paused a boat, restarted shore and cut a fleet of 24 in two amid a capped release. With no liar, six seeds took as long as before the fix. A false clock stopped none of six, which took two to six times as long.

@@ -21,3 +21,6 @@ The limit is there so that a version or a storm that lowers most canaries is giv
 | Drop of 0.05 | 0 | 0 | 1000 | 1000 |
 
 **Cost.** A version that is nearly a drop worse reaches a few more boats before it is recalled or held. With no canary cut off, one drop of 0.025 in 1,000 reached every boat, with an alert, where none had.
+
+**An independent check** saw the test fail without the fix. It played 54 rollouts with 2 to 9 canaries, up to two of them dead and up to three steadily a drop low, as was the same share of later boats. None was recalled.
+None reached every boat with more than two canaries low, or with over a quarter of the live ones.

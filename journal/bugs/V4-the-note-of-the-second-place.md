@@ -10,3 +10,5 @@ if one `stat` of the charter failed, or if shore was killed just after its start
 **Tests.** `a_late_second_place_undoes_no_order::even_if_the_note_of_the_last_place_cannot_be_read` and the three after it.
 
 **Cost.** A rollout needs `resume` after a start that could not read the note.
+
+**An independent check** saw all four tests fail without the fix. It then made both logs refuse the pause, and every look at the charter fail. Shore staged both times: [V11](V11-a-place-is-noted-without-its-pause.md).

@@ -6,3 +6,5 @@ while an import waited for the log. The daemon restarted, and `activate` kept fa
 **Cause.** The note that a rollback is unsettled was written only by a save that had nothing refusable in it.
 
 **Fix.** Every save writes it. **Test.** `a_rollback_that_is_saved_together_with_an_import_is_unsettled_too`. **Cost.** None.
+
+**An independent check** saw the test fail without the fix. It then imported the rollback itself, and a rotation, before the first load, and restarted the daemon. `stop` ran in time for both. Those are now the next two tests.

@@ -9,3 +9,5 @@
 **Test.** `nor_can_a_retired_rollout_key_hold_a_later_release_back`.
 
 **Cost.** A boat that knows of a release under new keys, and is about to run one under the old, waits only the usual 20 s for the old keys' rollbacks.
+
+**An independent check** saw the test fail without the fix. The thief could still gain 270 s by speaking before the manifest came. [V10](V10-patience-by-the-wrong-release.md) mends that, and ends the cost above.

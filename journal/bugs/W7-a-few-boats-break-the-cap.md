@@ -12,3 +12,7 @@
 
 **Still open (W8).** If the release is sick, and six canaries' alarms have it recalled, about a third of the seeds are over the cap, at up to 31%, and about two in three if the fleet has just restarted. At 250 kbps it was one, at 20.6%, and at 500 kbps none is over 11%.
 It is older than the volleys. The cause is not traced, but neither alarms nor rollbacks wait for a cap. No fix was tried. `even_as_their_alarms_have_a_release_recalled` is expected to fail.
+
+**An independent check** saw the test fail without the fix, and played six other seeds on each of six fleets. At 100 kbps, 8, 12, 24 and 40 boats kept the cap, at up to 18.6%, and every boat heard the rollback in 0.4 s.
+But 64 boats in four hops were over on all six, at 20.3 to 22.8%, with no alarm. Without the rollback they took under 14%, and at 250 kbps under 15%.
+`even_with_sixteen_boats_in_each_of_four_hops` is expected to fail.

@@ -30,3 +30,5 @@ On real daemons and real file systems, with an `activate` that hangs and a kill 
 
 **Its cost.** Two more threads. A boat that can write to neither place, and hears before its first load of a rollback or a rotation that its data folder lacks, has its detector stopped until that load succeeds,
 though the model may be sound. Since it cannot save the record, that can recur at each start.
+
+**An independent check** saw three of the tests fail when the time that had gone was ignored. With a rollback that neither log would take, each restart still began the wait again: [V12](V12-an-unsaved-rollback-begins-the-wait-again.md).

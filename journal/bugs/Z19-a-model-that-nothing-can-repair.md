@@ -11,3 +11,5 @@ Where the delta is not whole, `status` says "damaged on disk; needs a sound copy
 **Test.** `shore_says_when_bytes_are_lost::so_does_a_corrupt_one_that_was_never_staged`.
 
 **Cost.** The alert also stands while a boat that only keeps the version as a fallback is out of range, or slow to send it. Shore still does not read a model before it clears the delta away, so the bytes can be lost as before.
+
+**An independent check** saw the test fail without the fix. A corrupt model with a sound delta raised no alert. With both corrupt, the alert was back within 12 minutes of each of six restarts of shore.

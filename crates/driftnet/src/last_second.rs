@@ -38,13 +38,15 @@ impl Last {
         }
     }
 
+    /// A place whose charter cannot be looked at may be any.
     pub fn may_differ_from(self, second: &Path) -> bool {
-        self != Self::None && founded(second).is_some_and(|at| self != Self::Founded(at))
+        let is_there = |error: io::Error| error.kind() != io::ErrorKind::NotFound;
+        self != Self::None && founded(second).map_or_else(is_there, |at| self != Self::Founded(at))
     }
 }
 
-fn founded(second: &Path) -> Option<SystemTime> {
-    insist(|| fs::metadata(second.join(SECOND_CHARTER))?.modified()).ok()
+fn founded(second: &Path) -> io::Result<SystemTime> {
+    insist(|| fs::metadata(second.join(SECOND_CHARTER))?.modified())
 }
 
 fn insist<T>(look: impl Fn() -> io::Result<T>) -> io::Result<T> {
@@ -60,7 +62,7 @@ pub fn follow(config: &Config) -> io::Result<Sender<()>> {
         let Ok(()) = told.recv() else { return };
         let mut noted = Last::noted_in(&data);
         loop {
-            if let Some(at) = founded(&second).filter(|&at| noted != Last::Founded(at))
+            if let Some(at) = founded(&second).ok().filter(|&at| noted != Last::Founded(at))
                 && let Ok(note) = serde_json::to_vec(&at)
                 && files::replace(&data.join(FILE), &note).is_ok()
             {

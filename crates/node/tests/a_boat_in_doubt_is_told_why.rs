@@ -1,6 +1,7 @@
 //! A boat hears a station that has a rollback, and that cannot hear it. It must not activate that version.
 
 mod bench;
+mod office;
 
 use std::time::Duration;
 
@@ -8,6 +9,7 @@ use bench::{Bench, FLEET, fleet::Published, publish};
 use driftnet_node::{Hook, wire::*};
 use driftnet_release::{BoatId, Epoch, Record, Rollback, Verified, Version};
 use driftnet_store::{CURRENT, Lane};
+use office::Office;
 
 /// It has built version 2, which is staged, and waits for a hold to end.
 fn ready() -> (Bench, Published) {
@@ -255,4 +257,26 @@ fn a_swap_that_waits_holds_up_no_revert() {
     boat.hear(&FLEET.rollback(&second.release));
     boat.pass(2);
     assert!(boat.runs(&FLEET.factory));
+}
+
+/// The boat knows of a release under new keys, which is not staged. It is about to run one under the old.
+#[test]
+fn a_later_release_under_new_keys_takes_none_of_that_patience() {
+    let (mut boat, second) = ready();
+    let mut office = Office { records: second.records.clone(), ..Office::new() };
+    office.stage(&second);
+    (3..9).for_each(|version| _ = office.publish(version));
+    boat.hear(&office.rotate());
+    boat.hear(&office.publish(400).records[0]);
+    boat.pass(60);
+    boat.receive(BoatId(3), Body::Messages(vec![Message::Hello(Digest(77))]));
+    boat.node.hold(boat.now, Duration::ZERO).unwrap();
+    (3..9).for_each(|version| boat.hear(&rollback(version)));
+    let goes_ahead = |_: &u32| {
+        boat.receive(BoatId(3), Body::Messages(vec![Message::Hello(Digest(77))]));
+        boat.pass(1);
+        boat.holds(CURRENT, &second)
+    };
+    let waited = (0..1000).find(goes_ahead).unwrap();
+    assert!((119..=125).contains(&waited), "it went ahead after {waited} s");
 }

@@ -539,3 +539,30 @@ fn a_rollback_that_is_saved_together_with_an_import_is_unsettled_too() {
     boat.pass(27, |hook, _| Some(Answer::of(hook == Hook::Stop)));
     assert_eq!(boat.has, None, "it is left running");
 }
+
+#[test]
+fn so_is_one_that_is_itself_imported() {
+    let mut boat = Aboard { has: Some(2), ..Aboard::on(1).restart() };
+    let second = boat.version(2);
+    let records = vec![second.records[0].clone(), bench::FLEET.rollback(&second.release)];
+    boat.bench.node.submit(boat.bench.now, BundlePart { records, chunks: Vec::new() });
+    boat.bench.wait(0.01);
+    boat.bench.work(&[Lane::Records]);
+    assert!(boat.bench.node.ledger().is_rolled_back(&second.release));
+    boat = boat.restart();
+    boat.pass(27, |hook, _| Some(Answer::of(hook == Hook::Stop)));
+    assert_eq!(boat.has, None, "it is left running");
+}
+
+#[test]
+fn and_a_rotation_that_is_imported() {
+    let mut boat = Aboard { has: Some(2), ..Aboard::on(1).restart() };
+    let records = vec![office::Office::new().rotate()];
+    boat.bench.node.submit(boat.bench.now, BundlePart { records, chunks: Vec::new() });
+    boat.bench.wait(0.01);
+    boat.bench.work(&[Lane::Records]);
+    assert!(boat.bench.node.suspicion().is_some());
+    boat = boat.restart();
+    boat.pass(27, |hook, _| Some(Answer::of(hook == Hook::Stop)));
+    assert_eq!(boat.has, None, "it is left running");
+}

@@ -379,3 +379,25 @@ fn nor_can_a_retired_rollout_key_hold_a_later_release_back() {
     }
     assert!(waited <= 21, "it was held back for {waited} s");
 }
+
+#[test]
+fn even_with_rollbacks_that_come_just_before_its_manifest() {
+    let held_back_s = |rollbacks| {
+        let (mut bench, mut office) = (Bench::new(), Office::new());
+        let earlier = Vec::from_iter((2..20).map(|version| office.publish(version)));
+        earlier.iter().for_each(|version| bench.hear(&version.records[0]));
+        let mut thief = office.clone();
+        bench.hear(&office.rotate());
+        bench.node.hold(bench.now, Duration::from_secs(3600)).unwrap();
+        earlier.iter().take(rollbacks).for_each(|version| bench.hear(&thief.rollback(version)));
+        let later = office.release_to(&mut bench, 20);
+        bench.node.hold(bench.now, Duration::ZERO).unwrap();
+        let goes_ahead = |_: &u32| {
+            bench.receive(BoatId(3), Body::Messages(vec![Message::Hello(Digest(77))]));
+            bench.pass(1);
+            bench.runs(&later)
+        };
+        (1..1000).find(goes_ahead).unwrap()
+    };
+    assert_eq!(held_back_s(18), held_back_s(0));
+}

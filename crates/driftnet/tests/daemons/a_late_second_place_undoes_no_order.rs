@@ -372,3 +372,24 @@ fn nor_does_a_new_volume_undo_a_rollout_that_comes_late() {
     harbour.wait_until("the order has come", || audited(&harbour, "began") == 2);
     assert_eq!(fleet(&harbour)["rollout"]["version"], 3, "Y1: the rollout is gone");
 }
+
+#[test]
+fn or_neither_place_takes_that_pause() {
+    let disk = FaultyDisk::new();
+    let mut harbour = without_its_medium_again(&disk);
+    let failing = [LOG, SECOND].map(|place| disk.fault(Calls::WRITE, place, EIO));
+    harbour.start_with("shore", disk.driftnet());
+    // Time to note the place.
+    thread::sleep(Duration::from_secs(2));
+    harbour.stop("shore", Signal::KILL);
+    drop(failing);
+    assert_it_stages_nothing(harbour, &disk);
+}
+
+#[test]
+fn or_the_date_of_the_charter_can_never_be_told() {
+    let disk = FaultyDisk::new();
+    let harbour = without_its_medium_again(&disk);
+    let _failing = disk.fault(Calls::STAT, "shore/second/charter", EIO);
+    assert_it_stages_nothing(harbour, &disk);
+}

@@ -146,3 +146,31 @@ fn tell_shore(harbour: &Harbour, records: &[Verified<Record>]) {
     }
     panic!("shore does not take the records");
 }
+
+/// The numbers that the thief has skipped look like forgotten releases, even in shore's own export.
+#[test]
+fn nor_by_filling_the_window_from_a_far_higher_number() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("shore");
+    harbour.publish(2);
+    harbour.at_shore("export before --records-only");
+    let mut ledger = BundleReader::new(File::open(harbour.path("before")).unwrap(), None)
+        .unwrap()
+        .merge_into(None)
+        .unwrap();
+    let key = Secret::from_text(&harbour.read("fleet/release.key")).unwrap();
+    let second = ledger.newest_live().clone();
+    for version in (1000..).step_by(2).take(usize::from(Charter::HISTORY) + 5).map(Version) {
+        ledger.insert(Manifest { version, ..(*second).clone() }.sign(&key, ledger.trust()).unwrap());
+    }
+    BundleWriter::export(File::create(harbour.path("all")).unwrap(), &ledger).unwrap().finish().unwrap();
+    harbour.at_shore("import all");
+    harbour.at_shore("export records --records-only");
+    for (fleet, withdrawn, live) in [("a", "1000-", "rotation: 2, 1."), ("b", "unstaged", "rotation: 1.")] {
+        harbour.copy("fleet", fleet);
+        let rotate = format!("rotate --fleet {fleet} --records records release --withdraw {withdrawn}");
+        harbour.refused(&rotate, &["no version 3-999", "--withdraw-forgotten"]);
+        let said = harbour.ok(&format!("{rotate} --withdraw-forgotten"));
+        assert!(said.contains(live), "{said}");
+    }
+}

@@ -271,3 +271,25 @@ fn a_daemon_that_cannot_start_on_a_data_folder_that_was_put_back_stops_the_detec
         harbour.ok("recover --config a/driftnet.toml");
     }
 }
+
+/// Neither log takes the rollback, so each run hears it afresh. The notes can be written.
+/// A known issue: journal/bugs/V12-an-unsaved-rollback-begins-the-wait-again.md.
+#[test]
+#[should_panic(expected = "the 30 s began again")]
+fn restarts_do_not_put_off_that_stop_if_the_rollback_cannot_be_saved() {
+    let (mut harbour, disk) = (Harbour::running(&["a"]), FaultyDisk::new());
+    set_aside(&mut harbour, "a");
+    harbour.release(2);
+    harbour.wait_running("a", 2);
+    harbour.stop("a", Signal::KILL);
+    harbour.at_shore("rollback 2");
+    bring_back(&harbour, "a");
+    harbour.configure("a", "[detector]\nactivate = 'sleep 100'\nstop = 'touch off'");
+    let _failing = ["a/data/records", "a/second/records"].map(|log| disk.fault(Calls::WRITE, log, EIO));
+    for _ in 0..4 {
+        harbour.start_with("a", disk.driftnet());
+        thread::sleep(Duration::from_secs(10));
+        harbour.stop("a", Signal::KILL);
+    }
+    assert!(harbour.path("a/off").exists(), "the 30 s began again");
+}

@@ -127,3 +127,25 @@ fn even_as_their_alarms_have_a_release_recalled() {
     let rollout = event("at = '50m'", "rollout", "version = 2\nstages = [25, 100]");
     assert!(!a_few_break_it(0.3, &[rollout]), "a recall was over the cap");
 }
+
+/// An open bug: see journal/bugs/W7-a-few-boats-break-the-cap.md.
+#[test]
+#[should_panic(expected = "a rollback was over the cap")]
+fn even_with_sixteen_boats_in_each_of_four_hops() {
+    let boats = Vec::from_iter((0..64).map(|n| [0.9 * f64::from(1 + n / 16), f64::from(n % 16) / 160.0]));
+    let events = [
+        event("at = '0s'", "publish", "version = 2\ndelta = '10kB'"),
+        event("at = '50m'", "stage", "version = 2\npercent = 25"),
+        event("after = '2m'", "rollback", "version = 2"),
+    ];
+    let text = format!(
+        "warm_up = '6m'\nlimit = '90m'\n[fleet]\npositions = ''\nmodel = '1MB'\n\
+         [radio]\nkind = 'channel'\nrate = '100kbps'\nshare = 0.2\n{}",
+        events.concat()
+    );
+    let is_over = |seed| {
+        let scenario = Scenario { seed, ..Scenario::parse(&text, common::chart(&boats)).unwrap() };
+        sim::run(&scenario, Default::default()).unwrap().report.air.busiest_share.unwrap() > 0.2
+    };
+    assert!(!any_fails(12, is_over), "a rollback was over the cap");
+}

@@ -155,6 +155,15 @@ fn a_false_clock_in_every_slot_seldom_breaks_the_cap() {
     assert!(!any_fails(240, is_too_many), "a liar often broke the cap");
 }
 
+/// About three of these runs are over the cap. The next test shows that, and so cannot tell if it gets worse.
+#[test]
+fn so_does_one_at_the_first_step() {
+    let over = AtomicU32::new(0);
+    let is_too_many =
+        |seed| a_false_clock_breaks_the_cap("first-step", seed) && over.fetch_add(1, Relaxed) >= 9;
+    assert!(!any_fails(240, is_too_many), "a liar often broke the cap");
+}
+
 /// What is left of journal/bugs/M1-false-clock-under-a-cap.md, on about one seed in eighty.
 #[test]
 #[should_panic(expected = "a liar broke the cap")]

@@ -87,9 +87,10 @@ impl Node {
         self.submissions.is_saving() || self.saves.undecided().next().is_some()
     }
 
-    /// Whether the data folder has answered every save, even if with an error.
+    /// Whether the data folder has answered every save, and the second place has synced whatever that refused.
     pub fn has_saved_all(&self) -> bool {
         self.saves.queue.iter().all(Save::has_ended)
+            && (self.cannot_save().is_none() || self.second.has_synced_all())
     }
 
     /// Why nothing can be saved in the data folder's log, while that is so.

@@ -488,7 +488,7 @@ impl Node {
             let unscored = self.reporter.as_ref().is_some_and(|it| it.awaits_first_sample(activator));
             let next = goals.next.as_ref().filter(|_| gossip.waking.may_advance() && !unscored);
             let in_doubt = next.is_some() && gossip.in_doubt(link);
-            let is_behind = next.is_some() && gossip.is_behind(link);
+            let is_behind = next.is_some_and(|next| gossip.is_behind(link, next));
             if gossip.awake() {
                 activator.wake(link.now, gossip.is_sure(link, ledger, installed));
             }

@@ -47,6 +47,10 @@ impl Second {
         self.exists && self.keeps_all
     }
 
+    pub fn has_synced_all(&self) -> bool {
+        self.waiting.add.is_empty() && self.saving.is_none() && self.unsynced.is_empty()
+    }
+
     fn add_record(&mut self, record: &Record) {
         self.entry_for(record).into_iter().for_each(|entry| self.add(entry));
     }

@@ -19,10 +19,10 @@ mod unasked_rollbacks;
 mod volleys;
 mod waking;
 
-use std::{cmp::Reverse, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use driftnet_base::{Recent, Time, Trickle, millis, seconds};
-use driftnet_release::{BoatId, Content, Generation, Record, Verified};
+use driftnet_release::{BoatId, Content, Epoch, Generation, Record, Release, Verified};
 
 use self::{
     chain::AmendmentFetches,
@@ -93,7 +93,8 @@ pub(crate) struct Gossip {
     /// `Some` while an inventory waits for its turn.
     listing: Option<Turn>,
     urgent_until: Time,
-    behind_until: Time,
+    /// By the epoch of the rollbacks. A retired key can still sign some, and must have no hold on a later release.
+    behind_until: BTreeMap<Epoch, Time>,
     news: Recent<(RecordTag, Time), MAX_NEWS>,
     volleys: Option<Volleys>,
     next_listed: usize,
@@ -123,7 +124,7 @@ impl Gossip {
             trickle,
             listing: None,
             urgent_until: link.now,
-            behind_until: link.now,
+            behind_until: BTreeMap::new(),
             news: Recent::default(),
             volleys: Volleys::new(link),
             next_listed: 0,
@@ -146,10 +147,14 @@ impl Gossip {
         is_fetching || recent.any(|(_, neighbour)| !self.digests.contains(&Digest(neighbour.digest)))
     }
 
-    /// Whether a neighbour may be in the midst of telling this boat of the rollbacks that it has missed.
-    pub fn is_behind(&self, link: &Link) -> bool {
-        link.now < self.behind_until
+    /// Whether a neighbour may be in the midst of telling this boat of the rollbacks that it has missed, such as that of `next`.
+    pub fn is_behind(&self, link: &Link, next: &Release) -> bool {
+        link.now < self.patient_until(link, next.epoch)
             && link.neighbours.iter().any(|(_, neighbour)| !self.digests.contains(&Digest(neighbour.digest)))
+    }
+
+    fn patient_until(&self, link: &Link, epoch: Epoch) -> Time {
+        self.behind_until.range(epoch..).map(|(_, &until)| until).fold(link.now, Time::max)
     }
 
     /// Call once the ledger holds the record.
@@ -169,11 +174,9 @@ impl Gossip {
             self.news.push((record.id.into(), link.now + NEWS_FOR));
         }
         if let Content::Rollback(rollback) = &record.content {
-            // A retired key can still sign these, and must have no hold on a later release.
-            if rollback.epoch >= ledger.newest_live().epoch {
-                self.behind_until =
-                    (self.behind_until.max(link.now) + BEHIND_FOR).min(link.now + LONGEST_BEHIND);
-            }
+            let until = self.patient_until(link, rollback.epoch) + BEHIND_FOR;
+            self.behind_until.retain(|_, until| *until > link.now);
+            self.behind_until.insert(rollback.epoch, until.min(link.now + LONGEST_BEHIND));
             link.egress.clear_the_way_for(link.now, replies::piece(ledger, record, 0));
         }
         self.trickle.disagree(link.now, &mut link.rng);
