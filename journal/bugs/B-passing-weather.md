@@ -41,3 +41,5 @@ Before that fix 2 good releases of 10,000 were recalled, and 17 drops of 0.05 in
 A second check drew such weather again, with half of the changes from ten minutes before the stage on. Among 12 and 30 boats, 10 good releases in 12,000 were recalled, and 3 drops of 0.05 in 12,000 reached every boat, 2 of them with no alert at the end.
 In most of those recalls the weather had changed by 0.05 or 0.1 within five minutes before the stage, so that the baselines were a mix. Every boat then sits about one drop under its own, on any version, and raises its alarm by chance. Sooner or later most of the canaries have, and few of the others.
 The two groups' scores were alike, but a recall does not ask that. It was left, since that is within the table's 0.4%, and canaries that always score more can be sick at the others' level.
+
+Those three drops could not be played again. Weather that was drawn in the same way gave 10 in 30,000, and the nine that were traced were all [I7](I7-promoted-as-a-storm-begins.md).

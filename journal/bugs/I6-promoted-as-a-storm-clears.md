@@ -13,5 +13,24 @@ The scores that those were compared with were still the storm's.
 
 **An independent check** broke it in two ways. One was a restart of shore: [I9](I9-promoted-after-a-restart-with-nothing-to-compare.md).
 
-**Still open.** The other is that the wait goes by the clock, and not by fresh word. If the other boats go unheard for all of those two minutes, the canaries are still compared with the storm's scores.
-`nor_while_the_other_boats_go_unheard_as_a_storm_clears` is expected to fail. No fix has been tried. One would ask some of the other boats before such a promotion, as before a recall.
+## The other boats go unheard
+
+**How it showed.** That was the other way. The wait went by the clock, so with no word from the other boats the canaries were still compared with the storm's scores.
+
+**Fix.** If the weather may have changed, a promotion needs fresh scores from some of the other boats, and is compared with those too (`other_boats.rs`). The signs are a storm, scores below the others', and canaries that score a drop above their baselines.
+Shore asks up to 12. Their silence holds the stage, and alerts after 15 minutes.
+
+**Tests.** `nor_while_the_other_boats_go_unheard_as_a_storm_clears`, `their_silence_after_a_storm_holds_the_stage_and_alerts_until_they_are_heard`, `as_a_long_storm_clears_shore_asks_the_other_boats_and_goes_by_their_answers`. `in_steady_weather_boats_that_are_away_hold_nothing_up` shows the other side.
+
+**How it was measured.** The table's boats report every score, so this changed none of its rows of 12 boats. So its player was given, for the occasion, [random weather](B-passing-weather.md#an-independent-check) and other boats that report only news, every ten minutes, or when asked.
+Then those were also cut off, once, for 2 to 14 minutes. Each figure is of 6,000 rollouts among 12 and 30 boats, before and after this fix and the last of I7.
+
+| The other boats | Drops of 0.05 that reached all | Good releases recalled | Held, with an alert | Mean time to the first promotion |
+|---|--:|--:|--:|--:|
+| report only news | 11, 0 | 3, 4 | 1,166, 1,175 | 527 s, 533 s |
+| are cut off too | 52, 10 | 142, 170 | 1,057, 1,077 | 524 s, 555 s |
+
+**Cost.** Those times. A release that is a drop *better* than the last waits for the other boats too, and needs `promote` if they are away.
+A stage that waits is exposed for longer to a known risk: a storm that only the canaries can tell of recalls a good release after four minutes. That is the likely cause of the last row's recalls, which were not traced one by one.
+
+What is left is [I10](I10-weather-that-nobody-tells-of.md).

@@ -12,4 +12,7 @@
 
 **Cost.** A promotion after a restart can come up to four minutes later.
 
-**Still open.** If no other boat is heard in those four minutes, the stage passes on the canaries' word, as it does in what is left of I6.
+**The rest.** If no other boat was heard in those four minutes, the stage still passed on the canaries' word. [I6](I6-promoted-as-a-storm-clears.md#the-other-boats-go-unheard)'s wait for fresh scores has no such limit, and now holds it.
+It outlasts a restart, since the audit log tells of a storm or of lower scores. The tests are `so_it_does_after_a_restart_if_the_canaries_had_scored_less` and `their_silence_after_a_storm_holds_the_stage_and_alerts_until_they_are_heard`.
+An independent check found that answers without a score, from boats that had only just started, ended the wait. They do not count now: `an_answer_without_a_score_is_none`.
+With no sign of a change in the weather the stage passes as before: see [I10](I10-weather-that-nobody-tells-of.md).

@@ -71,6 +71,29 @@ impl Sea {
         self.shore.cohorts[0].1.iter().map(|boat| boat.0).collect()
     }
 
+    fn hear_only_the_canaries(&mut self) {
+        let canaries = self.canaries();
+        self.unheard = (1..=BOATS).filter(|boat| !canaries.contains(boat)).collect();
+    }
+
+    /// The other boats report only if shore asks them to.
+    fn sail_quietly(&mut self, minutes: u64, on_old: f64, on_new: f64) {
+        for _ in 0..2 * minutes {
+            self.hear_only_the_canaries();
+            self.unheard.retain(|&boat| !self.shore.missing_list.awaited.contains(boat));
+            let canaries = self.canaries();
+            (0..3).for_each(|_| self.sample(on_old, on_new));
+            self.report();
+            self.shore.reports.retain(|boat, _| canaries.contains(&boat.0));
+            self.shore.wait(24);
+        }
+    }
+
+    fn has_alerted(&self) -> bool {
+        let alerts = |it: &Entry| matches!(&it.action, AuditAction::Judged { finding, .. } if finding.alert);
+        self.shore.view().audit.iter().any(alerts)
+    }
+
     fn restart_the_boats(&mut self) {
         for boat in &mut self.boats {
             let saved = std::mem::take(boat).checkpoint(NEW);
@@ -185,6 +208,22 @@ fn nor_in_the_moment_that_one_returns() {
     assert!(sea.shore.percent() < 100.0, "I7");
 }
 
+/// The other boats' scores have begun to fall, and the first of them has raised its alarm. That is no storm yet.
+#[test]
+fn nor_in_the_moment_before_that() {
+    let mut sea = Sea::after(&[(STORM, 90)], &[4.5, 100.0]);
+    sea.sail(2, STORM, STORM);
+    sea.sail(5, FAIR, 0.88);
+    let canaries = sea.canaries();
+    let others: Vec<_> = (1..=BOATS).filter(|boat| !canaries.contains(boat)).collect();
+    sea.shore.hear(others.clone(), |report| {
+        report.health.score = Some(Score::new(0.88));
+        report.health.fell_at_s = (report.boat.0 == others[0]).then_some(400);
+    });
+    sea.sail(5, 0.80, 0.73);
+    assert!(sea.shore.percent() < 100.0, "I7");
+}
+
 /// What is left of I7.
 #[test]
 #[should_panic(expected = "I7")]
@@ -213,9 +252,8 @@ fn nor_while_a_shore_that_has_restarted_has_no_scores_to_compare_with() {
     assert!(sea.shore.percent() < 100.0, "I9");
 }
 
-/// What is left of I6. The last that shore heard of the other boats is from the storm.
+/// The last that shore heard of the other boats is from the storm.
 #[test]
-#[should_panic(expected = "I6")]
 fn nor_while_the_other_boats_go_unheard_as_a_storm_clears() {
     let mut sea = Sea::after(&[(LULL, 90)], &[4.5, 100.0]);
     sea.sail(8, STORM, STORM);
@@ -223,4 +261,82 @@ fn nor_while_the_other_boats_go_unheard_as_a_storm_clears() {
     sea.unheard = (1..=BOATS).filter(|boat| !canaries.contains(boat)).collect();
     sea.sail(4, FAIR, 0.88);
     assert!(sea.shore.percent() < 100.0, "I6");
+}
+
+#[test]
+fn their_silence_after_a_storm_holds_the_stage_and_alerts_until_they_are_heard() {
+    for restarts in [false, true] {
+        let mut sea = Sea::after(&[(LULL, 90)], &[4.5, 100.0]);
+        sea.sail(8, STORM, STORM);
+        sea.hear_only_the_canaries();
+        sea.sail(1, LULL, LULL);
+        if restarts {
+            sea.shore.restart();
+        }
+        sea.sail(20, LULL, LULL);
+        assert!(sea.shore.percent() < 100.0 && sea.has_alerted(), "I6: {restarts}");
+        sea.unheard.clear();
+        sea.sail(2, LULL, LULL);
+        assert_eq!(sea.shore.percent(), 100.0);
+    }
+}
+
+#[test]
+fn so_it_does_after_a_restart_if_the_canaries_had_scored_less() {
+    let mut sea = Sea::after(&[(STORM, 90)], &[4.5, 100.0]);
+    sea.sail(2, STORM, STORM);
+    sea.sail(5, FAIR, 0.88);
+    sea.shore.restart();
+    sea.hear_only_the_canaries();
+    sea.sail(20, FAIR, 0.88);
+    assert!(sea.shore.percent() < 100.0 && sea.has_alerted(), "I9");
+}
+
+/// They have only just started.
+#[test]
+fn an_answer_without_a_score_is_none() {
+    let mut sea = Sea::after(&[(STORM, 90)], &[4.5, 100.0]);
+    sea.sail(2, STORM, STORM);
+    sea.sail(5, FAIR, 0.88);
+    sea.shore.restart();
+    sea.hear_only_the_canaries();
+    sea.shore.hear(sea.unheard.clone(), |report| report.health.score = None);
+    sea.sail(2, FAIR, 0.88);
+    assert!(sea.shore.percent() < 100.0, "I9");
+}
+
+/// No boat falls, so only the canaries' rise tells of the change.
+#[test]
+fn as_a_long_storm_clears_shore_asks_the_other_boats_and_goes_by_their_answers() {
+    for (on_new, is_promoted) in [(0.88, false), (FAIR, true)] {
+        let mut sea = Sea::after(&[(STORM, 90)], &[4.5, 100.0]);
+        sea.sail(2, STORM, STORM);
+        sea.sail_quietly(5, FAIR, on_new);
+        assert_eq!(sea.shore.percent() == 100.0, is_promoted, "I6");
+    }
+}
+
+#[test]
+fn in_steady_weather_boats_that_are_away_hold_nothing_up() {
+    for restarts in [false, true] {
+        let mut sea = Sea::after(&[(FAIR, 90)], &[4.5, 100.0]);
+        sea.hear_only_the_canaries();
+        sea.sail(2, FAIR, FAIR);
+        if restarts {
+            sea.shore.restart();
+        }
+        sea.sail(6, FAIR, FAIR);
+        assert_eq!(sea.shore.percent(), 100.0, "{restarts}");
+    }
+}
+
+/// The canaries score as they did, and so shore has just the reports of a good release in steady weather.
+#[test]
+#[should_panic(expected = "I10")]
+fn unheard_weather_that_improves_by_just_the_drop_hides_no_sick_release() {
+    let mut sea = Sea::after(&[(LULL, 90)], &[4.5, 100.0]);
+    sea.sail(2, LULL, LULL);
+    sea.hear_only_the_canaries();
+    sea.sail(5, FAIR, LULL);
+    assert!(sea.shore.percent() < 100.0, "I10");
 }

@@ -8,7 +8,8 @@
 //! - `report_table`, `boots`, `restarts`, `missing_lists`, `cohort`: what the boats have reported, telling them so, and
 //!   which of them a stage includes.
 //! - `evidence`, `tally`, `rules`, `verdict`, `poll`, `silence`, `trial`: whether a staged version is healthy.
-//! - `accusers`, `promotion`, `watch`: what more a recall needs, what more a promotion needs, and which stages are judged.
+//! - `accusers`, `promotion`, `other_boats`, `watch`: what more a recall needs, what more a promotion needs, and which
+//!   stages are judged.
 //! - `delivery`, `pace`: how far the newest release has come, and when it will have arrived.
 //! - `orders`, `retry`, `autopilot`, `draft`: what the operator asks for, and the steps that shore takes by itself.
 //! - `audit`, `audit_writer`, `steering`, `restore`, `scores`, `view`: the record of it all, and the picture for the operator.
@@ -28,6 +29,7 @@ mod evidence;
 pub mod forecast;
 mod missing_lists;
 mod orders;
+mod other_boats;
 mod pace;
 mod poll;
 mod promotion;

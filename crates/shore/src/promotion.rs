@@ -102,6 +102,13 @@ pub(crate) fn most_are_low(version: Version, watch: Watch, observations: &[Obser
     staged().filter(is_low).count() * 2 > staged().count()
 }
 
+/// Most staged boats score a drop more than their baselines. The version may be better, or only the weather.
+pub(crate) fn most_have_risen(version: Version, watch: Watch, observations: &[Observation]) -> bool {
+    let scores = observations.iter().filter(|it| it.is_staged() && it.has_covered(version, watch));
+    let scores = scores.filter_map(|it| it.report).filter_map(|(_, it)| it.score.zip(it.baseline));
+    scores.clone().filter(|&(score, baseline)| watch.is_drop(score, baseline)).count() * 2 > scores.count()
+}
+
 /// How the staged boats stand to the others, by their scores and by what those have gained since the first stage. Boats
 /// that differ can hide a sickness in the first, and weather that differs in the second.
 pub(crate) struct Comparisons {

@@ -74,6 +74,10 @@ impl Trial {
         Self { resumed: Some(Since::default()), ..Self::new(stage, None) }
     }
 
+    pub fn need_other_boats(&mut self) {
+        self.judge.need_other_boats();
+    }
+
     /// An older version has been recalled, so it was no storm that ailed its boats.
     pub fn forget_storm(&mut self) {
         self.judge.forget_storm();

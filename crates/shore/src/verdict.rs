@@ -14,14 +14,15 @@ use crate::{
     Evidence, Membership, Observation,
     accusers::{Accusation, Lookout, Restarters, sift},
     evidence::{NAMED, Sagging, fell_in_a_late_soak},
-    promotion::{Comparisons, RollCall, more_may_fall, most_are_low, reports_get_through},
+    other_boats::OtherBoats,
+    promotion::{Comparisons, RollCall, more_may_fall, most_are_low, most_have_risen, reports_get_through},
     rules::{FEWEST_CANARIES, Rules},
 };
 
 /// A sick verdict must stand for two samples, so that a storm's first victims are not taken for the version's.
 const CONFIRM: Duration = seconds(20);
 /// Time for every score that a boat's reported one is the mean of to be new.
-const SECOND_LOOK: Duration = seconds(60);
+pub(crate) const SECOND_LOOK: Duration = seconds(60);
 /// After a storm, boats recover one by one. The last of them are not the version's victims either.
 const CLEARING: Duration = seconds(120);
 /// Time for a report that was swallowed to be missed, flooded, and carried home. A guess; see journal/34.
@@ -114,12 +115,15 @@ pub struct Judge {
     comparable_at: Option<Time>,
     /// The other boats are in a storm. At first, the staged boats' scores may still be from before it.
     storm: Since,
+    others: OtherBoats,
     /// Enough boats are unhealthy that the verdict may turn on which of the rest are silent.
     accused: bool,
     /// The staged boats have scored less than the others, here or at the stage that this one widens.
     were_lower: bool,
     /// They pass, but only just.
     close: Since,
+    /// Until then, it is less than a second look since they were lower or nearly so.
+    close_until: Option<Time>,
     /// No boat is left to compare with, and most score less than they used to, though they have not fallen.
     all_low: Since,
     called: Vec<BoatId>,
@@ -131,7 +135,14 @@ impl Judge {
     /// The judge of a stage that adds a few boats to this one. The doubt is no younger for that.
     pub fn widened(&self) -> Self {
         let Self { undecided, were_lower, alerted_before, .. } = *self;
-        Self { undecided, were_lower, alerted_before, ..Self::default() }
+        let mut judge = Self { undecided, were_lower, alerted_before, ..Self::default() };
+        judge.others.are_needed = self.others.are_needed;
+        judge
+    }
+
+    /// The audit log tells of a storm or of lower scores, so the stage does not pass on its own boats' word.
+    pub(crate) fn need_other_boats(&mut self) {
+        self.others.are_needed = true;
     }
 
     /// The judge of a stage whose last verdict alerted. It goes on alerting until the version is healthy.
@@ -200,9 +211,15 @@ impl Judge {
                 RollCall::afterwards(observations, if self.alerted_before { Duration::MAX } else { looked })
             }
         };
-        let scores = is_due.then(|| Comparisons::of(version, watch, observations));
-        let is_lower = scores.as_ref().is_some_and(|it| it.are_lower(self.were_lower, has_lasted));
-        let is_close = scores.is_some_and(|it| it.are_close()) || more_may_fall(version, watch, observations);
+        let scores = if is_due { self.compare(now, version, watch, observations) } else { Vec::new() };
+        let is_lower = scores.iter().any(|it| it.are_lower(self.were_lower, has_lasted));
+        let is_close =
+            scores.iter().any(Comparisons::are_close) || more_may_fall(version, watch, observations);
+        if is_close || is_lower {
+            self.close_until = Some(now + watch.soak().min(SECOND_LOOK));
+        }
+        // The other boats' first alarm may be a storm's, which reaches their scores first and so closes the gap.
+        let is_close = is_close || evidence.others.unhealthy > 0 && Some(now) < self.close_until;
         let are_low = most_are_low(version, watch, observations);
         let is_all_low = self.all_low.lasted(are_low && evidence.outside == 0, now) >= FLOODED;
         let weigh = |rules: Rules| match rules.verdict() {
@@ -228,6 +245,7 @@ impl Judge {
         let is_too_close = self.close.lasted(is_close && verdict == Verdict::Healthy, now) < second_look;
         let is_held = are_low || verdict == Unsure(Weather);
         let is_turning = self.may_weather_be_turning(now, watch, strict, is_held);
+        self.others.are_needed |= is_turning || is_lower;
         let accusers = sifted.as_deref().unwrap_or(observations);
         let verdict = match self.confirmed(now, verdict, firm, accusers, watch, checked) {
             Verdict::Healthy if is_turning && may_promote && evidence.outside > 0 => Unsure(Soaking),
@@ -238,15 +256,40 @@ impl Judge {
             Unsure(Absent | Lower) if overdue && widening == Widening::Possible => Unsure(Inconclusive),
             verdict => verdict,
         };
+        // One boat alone could feign a storm and then keep silent, so it is waited for only until the doubt has lasted.
+        let passes = verdict == Verdict::Healthy && may_promote && evidence.outside > usize::from(has_lasted);
+        let awaits_others = self.others.are_awaited(now, passes);
+        let verdict = if awaits_others { Unsure(Soaking) } else { verdict };
 
         let alert = self.alerts(now, verdict, is_due, overdue, widening);
         self.were_lower = verdict == Unsure(Lower) || self.were_lower && verdict != Verdict::Healthy;
         let p_value = strict.p_value();
         if verdict == Unsure(Absent) {
             evidence.awaited = roll.absent.into_iter().take(NAMED).collect();
+        } else if awaits_others {
+            evidence.awaited = self.others.asking.clone();
         }
-        self.called = self.lookout.asking.iter().copied().chain(roll.asking).collect();
+        self.called = [&self.lookout.asking[..], &roll.asking, &self.others.asking].concat();
         Finding { verdict, alert, p_value, evidence }
+    }
+
+    /// With all the other boats, and after a change in the weather also with those whose scores are fresh.
+    fn compare(
+        &mut self,
+        now: Time,
+        version: Version,
+        watch: Watch,
+        observations: &[Observation],
+    ) -> Vec<Comparisons> {
+        self.others.are_needed |= most_have_risen(version, watch, observations);
+        self.others.look(now, watch, observations);
+        let fresh = self.others.without_old_scores(now, observations);
+        fresh
+            .as_deref()
+            .into_iter()
+            .chain([observations])
+            .map(|it| Comparisons::of(version, watch, it))
+            .collect()
     }
 
     /// Whether the two groups' scores may be of different weather: a storm has just begun, or has only just ceased to

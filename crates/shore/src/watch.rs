@@ -23,14 +23,24 @@ impl Shore {
         for (place, stage) in self.watched_stages(&before).into_iter().enumerate() {
             let mut trial = match before.iter().position(|trial| trial.is_of(&stage)) {
                 Some(at) => before.remove(at),
-                None if self.writer.audit.last_alerted(&stage) => Trial::alerting(&stage),
-                None => Trial::new(&stage, before.iter().find(|it| it.stage.release == stage.release)),
+                None => self.begin_trial(&stage, &before),
             };
             self.look(&mut trial, place == 0);
             judged.push(trial);
         }
         let mut judged = judged.into_iter();
         (self.trial, self.other_trials) = (judged.next(), judged.collect());
+    }
+
+    fn begin_trial(&self, stage: &Stage, before: &[Trial]) -> Trial {
+        let mut trial = match self.writer.audit.last_alerted(stage) {
+            true => Trial::alerting(stage),
+            false => Trial::new(stage, before.iter().find(|it| it.stage.release == stage.release)),
+        };
+        if self.writer.audit.doubted_scores(stage.version) {
+            trial.need_other_boats();
+        }
+        trial
     }
 
     /// The stages that looked sick when shore stopped, and that a wider one has followed.
