@@ -131,7 +131,7 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
     let mut node = driftnet_shore::Station::new(settings, credentials, contents, clock.now(), unix_s);
     node.resume_hold(held_for);
     let station = Station {
-        suspicion: Suspicion::start(config, &node, post.clone())?,
+        suspicion: Suspicion::start(config, post.clone())?,
         node,
         id,
         clock,

@@ -137,8 +137,12 @@ impl Station {
 
     fn carry_out(&mut self) {
         while let Some(output) = self.node.poll_output() {
-            if let Output::Event(shore::Event::Node(Event::DiskError { error })) = &output {
-                self.symptoms.note(Symptom::DiskError(error.clone()));
+            match &output {
+                Output::Event(shore::Event::Node(Event::DiskError { error })) => {
+                    self.symptoms.note(Symptom::DiskError(error.clone()))
+                }
+                Output::Event(shore::Event::Node(Event::Activated { .. })) => self.suspicion.end(),
+                _ => {}
             }
             match output {
                 Output::Send { to, datagram } => {

@@ -44,9 +44,7 @@ pub struct Suspicion {
 
 impl Suspicion {
     /// Posts the time that had gone before this run. A run has one suspicion at most.
-    pub fn start(config: &Config, node: &Node, post: Post) -> io::Result<Self> {
-        // One that comes later is not an earlier run's.
-        let resumes = node.suspicion().is_some();
+    pub fn start(config: &Config, post: Post) -> io::Result<Self> {
         let (mut changes, mut keepers, (noted, notes)) = (Vec::new(), Vec::new(), mpsc::channel());
         let mut follower = || {
             let (sender, changed) = mpsc::channel();
@@ -55,7 +53,7 @@ impl Suspicion {
         };
         for place in [&config.data, &config.second] {
             let (file, noted, (thread, changed)) = (place.join(FILE), noted.clone(), follower());
-            keepers.push(thread.spawn(move || keep(file, resumes, changed, noted))?);
+            keepers.push(thread.spawn(move || keep(file, changed, noted))?);
         }
         let (thread, changed) = follower();
         thread.spawn(move || changed.recv().ok().flatten().map(|since| report(since, &notes, &post)))?;
@@ -66,10 +64,18 @@ impl Suspicion {
         let spent = node.suspicion();
         if self.is_noted != spent.is_some() {
             self.is_noted = spent.is_some();
-            let since = spent.map(|spent| since_boot().saturating_sub(spent));
-            // A thread that has done its part has left.
-            self.changes.iter().for_each(|thread| _ = thread.send(since));
+            self.tell(spent.map(|spent| since_boot().saturating_sub(spent)));
         }
+    }
+
+    /// A load has succeeded. That also ends the suspicion of an earlier run, whose rollback this one has yet to hear.
+    pub fn end(&self) {
+        self.tell(None);
+    }
+
+    fn tell(&self, change: Change) {
+        // A thread that has done its part has left.
+        self.changes.iter().for_each(|thread| _ = thread.send(change));
     }
 
     /// A note that is left can only bring a `stop` forward.
@@ -80,21 +86,20 @@ impl Suspicion {
 }
 
 /// Says what time this place has noted, if any, and removes the note at the end.
-fn keep(file: PathBuf, resumes: bool, changed: Receiver<Change>, noted: Sender<Duration>) {
-    let Ok(Some(since)) = changed.recv() else { return };
-    let earlier = resumes.then(|| read(&file)).flatten();
-    match earlier.map_or_else(|| save(&file, since).map(|()| since), Ok) {
-        Ok(since) => _ = noted.send(since),
-        Err(error) => {
-            tracing::warn!(
-                error = format!("{error:#}"),
-                "cannot note in {} when `stop` is due",
-                file.display()
-            )
+fn keep(file: PathBuf, changed: Receiver<Change>, noted: Sender<Duration>) {
+    let mut change = changed.recv();
+    if let Ok(Some(since)) = change {
+        match read(&file).map_or_else(|| save(&file, since).map(|()| since), Ok) {
+            Ok(since) => _ = noted.send(since),
+            Err(error) => {
+                let error = format!("{error:#}");
+                tracing::warn!(error, "cannot note in {} when `stop` is due", file.display())
+            }
         }
+        drop(noted);
+        change = changed.recv();
     }
-    drop(noted);
-    if changed.recv().is_ok() {
+    if change.is_ok() && file.exists() {
         let _ = fs::remove_file(file);
     }
 }

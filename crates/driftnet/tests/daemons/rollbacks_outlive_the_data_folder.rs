@@ -205,6 +205,16 @@ fn one_place_that_takes_the_note_is_enough_for_a_first_load_to_have_its_time() {
 }
 
 #[test]
+fn a_load_takes_away_the_notes_of_an_earlier_run() {
+    let mut harbour = Harbour::running(&["a"]);
+    harbour.stop("a", Signal::KILL);
+    let notes = ["a/data/suspicion", "a/second/suspicion"].map(|note| harbour.path(note));
+    notes.iter().for_each(|note| fs::write(note, "{}").unwrap());
+    harbour.start("a");
+    harbour.wait_until("they are gone", || !notes.iter().any(|note| note.exists()));
+}
+
+#[test]
 fn if_both_hang_the_detector_is_stopped_and_then_loaded() {
     assert!(is_a_sound_detector_stopped("suspicion", Effect::Hang));
 }
@@ -273,9 +283,7 @@ fn a_daemon_that_cannot_start_on_a_data_folder_that_was_put_back_stops_the_detec
 }
 
 /// Neither log takes the rollback, so each run hears it afresh. The notes can be written.
-/// A known issue: journal/bugs/V12-an-unsaved-rollback-begins-the-wait-again.md.
 #[test]
-#[should_panic(expected = "the 30 s began again")]
 fn restarts_do_not_put_off_that_stop_if_the_rollback_cannot_be_saved() {
     let (mut harbour, disk) = (Harbour::running(&["a"]), FaultyDisk::new());
     set_aside(&mut harbour, "a");
