@@ -110,6 +110,22 @@ class FirstLoad(unittest.TestCase):
         self.flags(f"{self.STARTED}; 11 heard_rollback 3; 31 halted 3; 32 halted 3", [32])
 
 
+class Holds(unittest.TestCase):
+    def flagged(self, lease, places):
+        story = "1 ask; 2 answer; 3 snapshot; 10 ask; 11 answer; 20 restore; 30 called 2"
+        usual = {"station": "b", "number": 0, "command": "hold"}
+        lines = [{**it, **usual, "lease": 90 if it["t"] < 10 else lease} for it in parse(story)]
+        lines[5]["places"] = places
+        story = types.SimpleNamespace(of=lambda _: lines)
+        *_, disk = Story.disks(story, "b")
+        return len(list(boats.a_hold_keeps_a_boat_from_moving_forward(story, disk)))
+
+    def test_an_old_disks_hold_stands_unless_the_second_place_knows_that_it_was_ended(self):
+        self.assertEqual(self.flagged(0, ["data"]), 0)
+        self.assertEqual(self.flagged(90, ["data"]), 1)
+        self.assertEqual(self.flagged(0, ["data", "second"]), 1)
+
+
 class WholeModel(unittest.TestCase):
     WRECKED = "0 start; 1 activated 3; 2 wreck; 10 heard_rollback 3; 11 halted 3"
 

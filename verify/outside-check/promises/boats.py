@@ -434,10 +434,24 @@ def a_hold_keeps_a_boat_from_moving_forward(story, lines):
             asked_at, held_until = line["t"], min(held_until, line["t"] + line["lease"])
         elif line["what"] == "answer" and line["command"] == "hold" and line["ok"]:
             held_until = asked_at + line["lease"]
+        elif line["what"] == "second_note" and line["places"] == ["data"]:
+            held_until = min(held_until, end_of_a_later_hold(story.of(line["station"]), asked_at, line["t"]))
         elif is_hook(line, "called", "activate") and line["version"] > newest:
             newest = line["version"]
             if line["t"] < held_until:
                 yield line, "the boat is held"
+
+
+def end_of_a_later_hold(lines, since, until):
+    """An old data folder may have a hold that has since been cut short. The second place knows, unless it was put back."""
+    end = math.inf
+    for line in lines:
+        if since < line["t"] < until:
+            if line["what"] == "ask" and line["command"] == "hold":
+                end = min(end, line["t"] + line["lease"])
+            elif "second" in line.get("places", []):
+                end = math.inf
+    return end
 
 
 @promise
