@@ -221,3 +221,47 @@ None had come back. Eight cannot hold as they were written:
 | A rollback confirmed from the page cache | The second place now takes it | Holds with that place gone |
 | A recall's alert, as the audit log moves on | It passes the limit of 1,000 releases | Holds with a limit of 2,000 |
 | Three of the cap | Their settings are refused | |
+
+## A fourth look
+
+A fifth independent check, which wrote no fix, began at 795fee7. The load was 60 to 600 on 32 cores.
+
+| Commit | Checker | Seed | Radio | Options | Result |
+|---|---|--:|---|---|---|
+| 795fee7 | all | 7001 to 7015, 7101 | both | | Spoilt: beside a rig of 1,000 daemons, the machine ran out of process ids. Some died of that, and the rest were ended after two minutes |
+| 795fee7 | recorder | 7031, 7033 | links | the second with `--starts` | Broken: **Z24**, new, once in each. The machine stalled, and a start took 4 s and 6 s |
+| 795fee7 | recorder | 7032 | channel | | All kept |
+| 795fee7 | recorder | 7034 | channel | `--starts` | False alarm: a lone boat heard an island that was cut off with it |
+| 795fee7 | recorder, as first written | 7035 | links | | Broken: K4 three times. False alarms: six exits with 6 and four with 8, each on a failing disk |
+| 795fee7 | recorder, as first written | 7036 | channel | | Broken: K4 seven times. False alarms: seven exits with 6 and six with 8, likewise; two with 7, each as its station died |
+| 795fee7 | trials | 7037 | links | all 23, with no older build | All kept |
+| 795fee7 | outside | 7039 | links | `keys` | Broken: Z24, in a start of over 7 s |
+| 795fee7 | outside | 7041 | links | `forgetting` | Broken: **Z23**, new. False alarm: a stopped detector was stopped again, before any load |
+| 795fee7 | outside | 7042 | channel | `captured-rollouts` | Broken: Z24, in a start of 4 s |
+| 795fee7 | outside | 7046 | channel | `by-hand` | Broken: Z23 |
+| 795fee7 | outside | 7043, 7045, 7047, 7049, 7051, 7053 | links | `rollouts`, `captured`, `capped`, `captured-rollouts`, `capped-light`, `by-hand` | All kept |
+| 795fee7 | outside | 7040, 7044, 7048, 7050, 7052, 7054 | channel | `capped`, `capped-light`, `keys`, `forgetting`, `rollouts`, `captured` | All kept |
+| 160a801 | recorder | 7061 | links | `--starts` | All kept |
+| 160a801 | recorder | 7062 | channel | `--starts` | False alarm: a boat got back a copy of its empty disk, and so had no model |
+| 160a801 | outside | 7063, 7065 | links | `keys`, `forgetting` | False alarms, on five boats: since Z18's second fix, the second place keeps the wait for `stop` when a disk is put back |
+| 160a801 | outside | 7064, 7068 | channel | `by-hand`, `captured` | All kept |
+| 160a801 | outside | 7066 | channel | `rollouts` | False alarm: an old data folder had a hold, and the second place knew that the crew had ended it |
+| 160a801 | recorder | 7071 | links | `--starts` | All kept |
+| 160a801 | trials | 7072 | channel | the 17 short ones | All kept |
+| 160a801 | outside | 7074, 7075, 7076 | both | `keys` twice, `forgetting` | All kept |
+
+Each false alarm of the project's own two checkers was corrected, and the same record was judged again. None was left.
+
+It also staged faults by hand, on 9 or 12 real boats in a grid. "Far" boats cannot hear shore.
+
+| Commit | Seed | Story | Result |
+|---|--:|---|---|
+| 795fee7 | 7103, 7106 | A sick release. Its five far canaries' daemons are killed every 3 to 18 s, and in two stories shore restarts too | Broken, four times in four, and **new**: shore went from 40% to 83%, alerted, and had not recalled it after 480 s. Ten of ten staged boats were unhealthy, but the five that only restarted counted as healthy |
+| 795fee7 | 7103 | A good release goes straight to 100%. Under a minute later, nine daemons of twelve begin to be killed every 10 to 30 s | Recalled, in both stories: L3, which now names it |
+| 795fee7 | 7105 | The same restarts, from before a staged rollout | Not recalled, in both stories. It completed once they ended |
+| 795fee7, f320e67 | 7103, 7108 | Far boats restart three times in a good rollout | It completed, and no detector was stopped |
+| 795fee7, f320e67 | 7103, 7108 | Four rollbacks, while far boats are killed or lose power every 1 to 18 s | Each model was off in 3 s. In 7108 the restarts then recalled the fallback, which had hardly run: L3 |
+| 795fee7, f320e67 | 7103, 7108 | An old or blank `data/`, on an island whose other boats know no better | No rolled-back version was loaded |
+| 795fee7 | 7103 | Both places of six far boats are put back at once, five times | The same |
+| 795fee7 | 7103, 7104 | Both places are old or blank. For 10 s the boats hear only neighbours that run the rolled-back version | Held on old disks. One blank start in twelve loaded it: V8 |
+| f320e67 | 7108 | The same, after V8's fix | Held, in six starts of each kind |
