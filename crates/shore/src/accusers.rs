@@ -205,8 +205,10 @@ pub(crate) fn sift(
         let restarting = if counts { it.restarting } else { Restarting::No };
         let report = if falls_short(it) { it.report.map(withdrawn) } else { it.report };
         if (restarting, report) != (it.restarting, it.report) {
+            // One that never lasts until it has a score counts on neither side.
+            let is_mute = restarting != it.restarting && report.is_none_or(|(_, it)| it.score.is_none());
             sifted.get_or_insert_with(|| observations.to_vec())[place] =
-                Observation { restarting, report, ..*it };
+                Observation { restarting, report, silent: it.silent || is_mute, ..*it };
         }
     }
     sifted

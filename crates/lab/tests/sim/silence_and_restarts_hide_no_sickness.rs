@@ -122,6 +122,14 @@ fn even_where_they_cannot_hear_shore_and_never_last_until_their_first_load() {
 }
 
 #[test]
+fn canaries_that_restart_too_often_to_score_do_not_outvote_the_boats_that_fall() {
+    let events = rollout("[40, 100]") + &restarts("canaries", 12, 1) + &restarts("same", 12, 100);
+    let recalled_at = recalled_at(&beyond_a_relay("health = 0.5", &events, RECALLED));
+    assert!(recalled_at < 900.0, "{recalled_at}");
+    beyond_a_relay("", &events, "rolled_back = []");
+}
+
+#[test]
 fn a_good_release_is_not_recalled_because_boats_lose_power() {
     let now_and_then = rollout("[25, 100]") + &restarts("canaries", 40, 3);
     let on_every_version = rollout("[25, 100]") + &restarts("all", 40, 10);

@@ -1,0 +1,15 @@
+# Z25: canaries that kept restarting outvoted the boats that fell
+
+**Seen.** By an independent check, in trial 7103 on twelve real daemons. Version 3 scored 0.5 for 0.9. Its five canaries were out of shore's range, and their daemons were killed every 4 to 18 s.
+Shore added five boats, and all five fell. It alerted, but had not recalled the release after 480 s.
+
+**Cause.** Restarts alone may not carry a recall ([B13](B13-restarts.md)), so those canaries' word was taken out. But they were still counted, as boats that are not unhealthy: five of ten is no majority.
+Since [Z16](Z16-a-neighbour-that-knows-no-better.md) they never lasted until a first load, and so never had a score of their own.
+
+**Fix.** A boat whose restarts do not count, and that has no score, counts on neither side, as a silent one does. The quorum of three is as it was.
+
+**Test.** `silence_and_restarts_hide_no_sickness::canaries_that_restart_too_often_to_score_do_not_outvote_the_boats_that_fall`. That release is recalled after 509 s. Before, it was only when the restarts ended, after 1,534 s.
+
+**Not chosen.** To let the restarts count once the added boats fall. Then cold detectors on those few boats could recall a good release.
+
+**Cost.** None found in the table's rows with restarts or power cuts. The recall still waits for boats to be added, four minutes each time.
