@@ -9,6 +9,7 @@ Since [Z16](Z16-a-neighbour-that-knows-no-better.md) they never lasted until a f
 **Fix.** A boat whose restarts do not count, and that has no score, counts on neither side, as a silent one does. The quorum of three is as it was.
 
 **Test.** `silence_and_restarts_hide_no_sickness::canaries_that_restart_too_often_to_score_do_not_outvote_the_boats_that_fall`. That release is recalled after 509 s. Before, it was only when the restarts ended, after 1,534 s.
+On real daemons, the trial's two forms were then recalled after 12 and 420 s.
 
 **Not chosen.** To let the restarts count once the added boats fall. Then cold detectors on those few boats could recall a good release.
 

@@ -48,8 +48,22 @@ fn when_all_fall_in_the_only_soak() -> bool {
     is_recalled(rolling_out(&[100.0]), 60, |_| true)
 }
 
+fn when_the_canaries_fall_and_no_other_boat_answers() -> bool {
+    let mut shore = rolling_out(&[4.5, 25.0, 100.0]);
+    let canaries: Vec<_> = shore.cohorts[0].1.iter().map(|boat| boat.0).collect();
+    shore.reports.clear();
+    for _ in 0..5 {
+        shore.hear(canaries.clone(), |report| {
+            (report.health.fell_at_s, report.health.score) = (Some(60), Some(Score::new(0.5)));
+        });
+        shore.wait(114);
+    }
+    shore.is_rolled_back()
+}
+
 #[test]
 fn a_release_that_sickens_those_boats_is_recalled() {
+    assert!(when_the_canaries_fall_and_no_other_boat_answers());
     assert!(when_five_canaries_of_nine_fall());
     assert!(when_all_three_canaries_fall_after_the_rollout());
     assert!(when_all_fall_in_the_only_soak());
@@ -71,6 +85,12 @@ fn nor_does_a_squall_over_the_only_three_canaries() {
 #[should_panic(expected = "a good release was recalled")]
 fn nor_a_storm_in_the_soak_of_a_release_that_went_straight_to_every_boat() {
     assert!(!when_all_fall_in_the_only_soak(), "a good release was recalled");
+}
+
+#[test]
+#[should_panic(expected = "a good release was recalled")]
+fn nor_one_that_comes_while_all_other_boats_are_cut_off() {
+    assert!(!when_the_canaries_fall_and_no_other_boat_answers(), "a good release was recalled");
 }
 
 /// Two of the canaries, and none that is added, are on it.
