@@ -111,11 +111,12 @@ class FirstLoad(unittest.TestCase):
 
 
 class Holds(unittest.TestCase):
-    def flagged(self, lease, places):
-        story = "1 ask; 2 answer; 3 snapshot; 10 ask; 11 answer; 20 restore; 30 called 2"
+    def flagged(self, lease, places, before=""):
+        story = f"1 ask; 2 answer; 3 snapshot; {before} 10 ask; 11 answer; 20 restore; 30 called 2"
         usual = {"station": "b", "number": 0, "command": "hold"}
         lines = [{**it, **usual, "lease": 90 if it["t"] < 10 else lease} for it in parse(story)]
-        lines[5]["places"] = places
+        lines = [{**it, "lease": 0} if 3 < it["t"] < 10 else it for it in lines]
+        lines[-2]["places"] = places
         story = types.SimpleNamespace(of=lambda _: lines)
         *_, disk = Story.disks(story, "b")
         return len(list(boats.a_hold_keeps_a_boat_from_moving_forward(story, disk)))
@@ -124,6 +125,9 @@ class Holds(unittest.TestCase):
         self.assertEqual(self.flagged(0, ["data"]), 0)
         self.assertEqual(self.flagged(90, ["data"]), 1)
         self.assertEqual(self.flagged(0, ["data", "second"]), 1)
+
+    def test_so_it_does_if_it_was_ended_and_then_taken_again(self):
+        self.assertEqual(self.flagged(90, ["data"], before="5 ask; 6 answer;"), 1)
 
 
 class WholeModel(unittest.TestCase):

@@ -444,11 +444,14 @@ def a_hold_keeps_a_boat_from_moving_forward(story, lines):
 
 def end_of_a_later_hold(lines, since, until):
     """An old data folder may have a hold that has since been cut short. The second place knows, unless it was put back."""
-    end = math.inf
+    end = asked = math.inf
     for line in lines:
         if since < line["t"] < until:
             if line["what"] == "ask" and line["command"] == "hold":
-                end = min(end, line["t"] + line["lease"])
+                asked = line["t"] + line["lease"]
+                end = min(end, asked)
+            elif line["what"] == "answer" and line["command"] == "hold" and line["ok"]:
+                end = asked
             elif "second" in line.get("places", []):
                 end = math.inf
     return end
