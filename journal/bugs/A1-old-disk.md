@@ -58,3 +58,6 @@ The second boat must start its model, since a hung second place may keep no boat
 
 **What cannot be fixed** is a detector that loads `current` by itself before the daemon has listened. No frame has been heard by then, so the boat is as good as alone, and the proof above holds.
 All that Driftnet could do is to make it wait, which is the fix, and that lies in how the detector is started. `recover_heeds_a_station_in_range_if_both_places_are_lost` is expected to fail.
+
+**An independent check** read the two units, and found no boot that leaves a boat without its detector for good: a start that the guard refuses is tried again, and the guard also covers a start at 30 s that follows a `stop`.
+Those 30 s do not wait for the daemon. If it takes over ten to start, the detector may start on `current` before the asking has ended.

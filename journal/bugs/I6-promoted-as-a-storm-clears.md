@@ -34,3 +34,6 @@ Then those were also cut off, once, for 2 to 14 minutes. Each figure is of 6,000
 A stage that waits is exposed for longer to a known risk: a storm that only the canaries can tell of recalls a good release after four minutes. That is the likely cause of the last row's recalls, which were not traced one by one.
 
 What is left is [I10](I10-weather-that-nobody-tells-of.md).
+
+**An independent check** of this wait could not break it, with shore alone among 200 boats. A sick release was held when the scores rose sharply just as the other boats went unheard, at four levels of weather.
+One or two liars outside the stage held a good one for no more than three minutes after a storm. With too few answers a running rollout alerted. A paused one waited an hour with no alert, as any late soak does where the operator signs the stages.

@@ -16,3 +16,5 @@
 It outlasts a restart, since the audit log tells of a storm or of lower scores. The tests are `so_it_does_after_a_restart_if_the_canaries_had_scored_less` and `their_silence_after_a_storm_holds_the_stage_and_alerts_until_they_are_heard`.
 An independent check found that answers without a score, from boats that had only just started, ended the wait. They do not count now: `an_answer_without_a_score_is_none`.
 With no sign of a change in the weather the stage passes as before: see [I10](I10-weather-that-nobody-tells-of.md).
+
+**A second independent check** played the answers without a score again, from nine of the other boats and from all. The sick release was held each time.

@@ -10,3 +10,5 @@
 **Fix.** Patience is kept for each epoch. A release waits only for that of keys which could roll it back. W5's cost is gone.
 
 **Tests.** `even_with_rollbacks_that_come_just_before_its_manifest` and `a_later_release_under_new_keys_takes_none_of_that_patience`. **Cost.** None.
+
+**An independent check** read the fix and found no fault.

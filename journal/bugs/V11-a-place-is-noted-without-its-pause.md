@@ -12,3 +12,5 @@
 **Tests.** `a_late_second_place_undoes_no_order::or_neither_place_takes_that_pause` and the next.
 
 **Cost.** A rollout needs `resume` after a start that could not look at that charter.
+
+**An independent check** read the fix and found no fault.

@@ -10,3 +10,5 @@ Both logs refused every write, but other files could be written. The daemon was 
 **Cost.** Each start looks for the two notes. One that could not be taken away brings a later `stop` forward, until the next boot.
 
 **Tests.** `restarts_do_not_put_off_that_stop_if_the_rollback_cannot_be_saved` and `a_load_takes_away_the_notes_of_an_earlier_run`.
+
+**An independent check** read the fix, with Z18's, and found no way to put off `stop`. On sound disks it comes early only after a suspicion of this boot that no load or `stop` has ended, or if neither place takes a small write in two seconds.

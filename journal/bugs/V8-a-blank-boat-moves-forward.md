@@ -10,3 +10,5 @@ In fades of 2 s, 22 starts of 200 fetched the rolled-back version from the neigh
 **Test.** `a_rollback_outlives_either_place::both_places_blank_beside_a_boat_that_knows_no_better`, which is that story.
 
 **Cost.** Out of shore's range, a boat on the factory version that has just started moves forward up to 18 s later. What is left is [A1](A1-old-disk.md): no station that knows is heard in those 20 s.
+
+**An independent check** read the fix and found no fault. The wait ends by the boat's own clock, so no neighbour can prolong it.

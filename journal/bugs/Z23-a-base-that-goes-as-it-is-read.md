@@ -9,3 +9,5 @@
 **Test.** `nothing_waits_for_what_is_gone::publish_says_so_if_its_base_is_rolled_back_as_it_reads`.
 
 **Cost.** None.
+
+**An independent check** read the fix and found no fault. Only a command that has already failed changes its words.

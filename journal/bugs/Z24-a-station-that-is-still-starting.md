@@ -11,3 +11,5 @@
 **Test.** `bad_input_loses_nothing` holds the words.
 
 **Cost.** None.
+
+**An independent check** read the fix and found no fault.

@@ -14,3 +14,6 @@ On real daemons, the trial's two forms were then recalled after 12 and 420 s.
 **Not chosen.** To let the restarts count once the added boats fall. Then cold detectors on those few boats could recall a good release.
 
 **Cost.** None found in the table's rows with restarts or power cuts. The recall still waits for boats to be added, four minutes each time.
+
+**An independent check** found that the fix let three cold detectors recall a good release: [Z26](Z26-restarts-hasten-a-recall.md). Two liars recalled nothing in a rollout of 3, 4, 5 or 9 canaries, with up to seven of them restarting.
+Where the operator signs a stage of four, two liars now recall it beside one boat that keeps restarting, as they already did beside a dead one.

@@ -129,3 +129,32 @@ fn a_release_that_sickens_only_two_boats_is_recalled() {
 fn so_is_one_that_silences_its_boats() {
     assert!(when_the_canaries_fall_silent(), "a sick release was not recalled");
 }
+
+/// Four of nine canaries restart every 12 s, and never score. So many others are low for so long. When is it recalled?
+fn recalled_beside_restarts(low: usize, low_for_s: u16) -> Option<u16> {
+    let mut shore = rolling_out(&[4.5, 100.0]);
+    let canaries: Vec<_> = shore.cohorts[0].1.iter().copied().collect();
+    (0..600).step_by(12).find(|&at| {
+        let heard = (1..=BOATS).filter(|&boat| at % 120 == 0 || canaries.contains(&BoatId(boat)));
+        shore.hear(heard, |report| {
+            report.health.watched_s = at.into();
+            if canaries[..4].contains(&report.boat) {
+                (report.boot, report.health) = (at, Health::default());
+                report.state.running = (at == 0).then_some(NEW);
+            } else if canaries[4..][..low].contains(&report.boat) && at < low_for_s {
+                (report.health.fell_at_s, report.health.score) = (Some(10), Some(Score::new(0.5)));
+            }
+        });
+        shore.wait(6);
+        shore.is_rolled_back()
+    })
+}
+
+/// Time tells these apart.
+#[test]
+fn three_cold_detectors_recall_nothing_though_four_canaries_keep_restarting() {
+    assert_eq!(recalled_beside_restarts(3, 120), None, "Z26");
+    assert_eq!(recalled_beside_restarts(2, 600), None);
+    assert!(recalled_beside_restarts(3, 600).is_some_and(|at| at < 330));
+    assert!(recalled_beside_restarts(5, 600).is_some_and(|at| at < 60));
+}

@@ -92,6 +92,13 @@ impl Rules<'_> {
         beyond_chance || most || if self.is_alone() { self.is_sick_when_alone() } else { self.is_island() }
     }
 
+    /// The firm accusers are enough only because boats that restart too often to score count on neither side.
+    pub fn rests_on_the_mute(&self) -> bool {
+        let Evidence { silent, .. } = *self.evidence;
+        self.firm.silent > silent
+            && !Rules { evidence: &Evidence { silent, ..self.firm.clone() }, ..*self }.is_sick()
+    }
+
     /// The version is sick on one island alone, which has too few staged boats for the test. See [`LAST_WORD`].
     fn is_island(&self) -> bool {
         let (staged, others) = (self.staged(), self.others());

@@ -247,6 +247,8 @@ impl Judge {
         let is_turning = self.may_weather_be_turning(now, watch, strict, is_held);
         self.others.are_needed |= is_turning || is_lower;
         let accusers = sifted.as_deref().unwrap_or(observations);
+        // A boat that restarts is given as long to speak for the version as a silent one.
+        let checked = checked && !strict.rests_on_the_mute();
         let verdict = match self.confirmed(now, verdict, firm, accusers, watch, checked) {
             Verdict::Healthy if is_turning && may_promote && evidence.outside > 0 => Unsure(Soaking),
             Verdict::Healthy if is_too_close || gathering && looked < watch.soak().min(FLOODED) => {
