@@ -168,6 +168,9 @@ impl Health {
 }
 
 impl Report {
+    /// The serial number of a start notice. It only says that this boot has begun, and what the boat last ran.
+    pub const START_NOTICE: u32 = 0;
+
     /// The first report of a boat next to shore, with nothing to say beyond its state.
     pub fn new(boat: BoatId, state: State) -> Self {
         Self {

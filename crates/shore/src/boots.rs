@@ -12,7 +12,7 @@ use driftnet_release::Report;
 use crate::LATELY;
 
 /// A report could be replayed once its boat has restarted this often since.
-const KEPT: usize = 16;
+pub(crate) const KEPT: usize = 16;
 /// Long enough for a few missing-report lists. After that, the boat's routine reports settle it.
 const POLL_FOR: Duration = seconds(60);
 

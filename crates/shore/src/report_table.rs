@@ -5,10 +5,14 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
+use driftnet_base::Recent;
 use driftnet_base::seconds;
 use driftnet_release::{BoatId, Report, Score, Verified, Version};
 
-use crate::{Restarting, Restarts, boots::Boots};
+use crate::{
+    Restarting, Restarts,
+    boots::{Boots, KEPT},
+};
 use driftnet_node::{HEARTBEAT, Time};
 
 /// A boat that is silent for longer has missed a heartbeat.
@@ -43,6 +47,8 @@ struct Row {
     report: Verified<Report>,
     heard_at: Time,
     boots: Boots,
+    /// The boots that were counted as restarts on their start notices.
+    announced: Recent<u16, KEPT>,
     /// Another boot's report has come since, which may be the newer or the older.
     is_contested: bool,
     unhealthy_already: bool,
@@ -56,6 +62,19 @@ struct Row {
 }
 
 impl Row {
+    /// A boat that has just started shows no fall. So its notice counts as a restart, and changes nothing else.
+    fn note_start(&mut self, now: Time, notice: &Report) {
+        let is_new = self.boots.is_successor(notice.boot) && !self.has_announced(notice.boot);
+        if is_new && notice.state.running >= self.restarts.version() {
+            self.announced.push(notice.boot);
+            self.restarts.note(now, &notice.state, &notice.health, true);
+        }
+    }
+
+    fn has_announced(&self, boot: u16) -> bool {
+        self.announced.iter().any(|&it| it == boot)
+    }
+
     fn is_unconfirmed_until(&self, time: Time) -> bool {
         self.unconfirmed_since.is_some_and(|since| time - since >= UNCONFIRMED_FOR)
     }
@@ -102,10 +121,17 @@ impl ReportTable {
         if report.stamp.shore_boot != self.boot && self.current(report.boat).is_some() {
             return;
         }
+        if report.serial == Report::START_NOTICE {
+            if let Some(row) = self.rows.get_mut(&report.boat) {
+                row.note_start(now, &report);
+            }
+            return;
+        }
         let new = || Row {
             report: report.clone(),
             heard_at: now,
             boots: Boots::default(),
+            announced: Recent::default(),
             is_contested: false,
             unhealthy_already: false,
             restarts: Restarts::default(),
@@ -132,7 +158,8 @@ impl ReportTable {
         // Whichever of two boots came first, there was a restart between them.
         if is_latest || restarted && report.state.running.is_none_or(|it| Some(it) == row.restarts.version())
         {
-            row.restarts.note(now, &report.state, &report.health, restarted);
+            let is_uncounted = restarted && !row.has_announced(report.boot);
+            row.restarts.note(now, &report.state, &report.health, is_uncounted);
         }
         row.is_contested = !is_latest;
         if row.is_contested {

@@ -185,10 +185,13 @@ pub(crate) fn observations(
     // What a rolled-back version scores tells nothing of the weather.
     let is_rolled_back = |version| ledger.release(version).is_some_and(|it| ledger.is_rolled_back(it));
     let observation = |boat| {
-        let report = reports.current(boat).map(|report| (report.state, report.health));
+        let last_ran = reports.last_ran(boat);
+        // A start notice may have shown that it has moved on since its report.
+        let known =
+            |state: State| State { running: state.running.filter(|&it| Some(it) >= last_ran), ..state };
+        let report = reports.current(boat).map(|report| (known(report.state), report.health));
         let is_mute = |state: &State| joined_at(boat).is_none() && state.running.is_some_and(is_rolled_back);
         let before = reports.score_before(boat, release.version).filter(|&(_, on)| !is_rolled_back(on));
-        let last_ran = reports.last_ran(boat);
         let has_left = last_ran.is_some_and(|it| newer.contains(&it));
         let is_on_newer = last_ran > Some(release.version);
         Observation {

@@ -57,7 +57,8 @@ impl Shore {
         let ledger = self.node.ledger();
         let roster = self.credentials.roster(ledger);
         let heard = roster.boats.iter().filter(|it| self.reports.heard(it.id, self.now) == Heard::Lately);
-        let run: BTreeSet<_> = heard.filter_map(|it| self.reports.current(it.id)?.state.running).collect();
+        let run: BTreeSet<_> =
+            heard.filter_map(|it| self.reports.current(it.id).and(self.reports.last_ran(it.id))).collect();
         let widest =
             ledger.staged().enumerate().filter(|(place, (it, _))| *place == 0 || run.contains(&it.version));
         let widest: Vec<_> = widest.map(|(_, (_, stage))| stage).collect();

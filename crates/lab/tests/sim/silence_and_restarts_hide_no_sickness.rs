@@ -284,9 +284,7 @@ fn doubt_about_a_version_that_is_not_the_newest_raises_an_alert() {
     );
 }
 
-/// A known issue: journal/bugs/V9-restarts-that-shore-does-not-hear-of.md.
 #[test]
-#[should_panic(expected = "V9: it was not recalled while they restarted")]
 fn an_older_version_that_keeps_restarting_far_boats_is_recalled_though_a_newer_one_is_staged() {
     let events = event("after = '0s'", "stage", "version = 2\npercent = 100")
         + &publish_3("after = '10s'", "")
@@ -297,9 +295,7 @@ fn an_older_version_that_keeps_restarting_far_boats_is_recalled_though_a_newer_o
     assert!(is_recalled, "V9: it was not recalled while they restarted");
 }
 
-/// The same known issue.
 #[test]
-#[should_panic(expected = "V9: a good release was recalled")]
 fn a_good_release_is_not_blamed_for_restarts_every_few_seconds_that_began_before_it_came() {
     let events = restarts("all", 40, 1)
         + &restarts("all", 8, 10)
@@ -307,4 +303,29 @@ fn a_good_release_is_not_blamed_for_restarts_every_few_seconds_that_began_before
         + &restarts("all", 38, 1)
         + &restarts("all", 8, 20);
     assert!(harbour(12, "", &events, "").report.rollbacks.is_empty(), "V9: a good release was recalled");
+}
+
+/// A known issue: journal/bugs/V9-restarts-that-shore-does-not-hear-of.md.
+#[test]
+#[should_panic(expected = "V9: it was not recalled while they restarted")]
+fn an_older_version_is_recalled_though_far_boats_last_only_three_seconds() {
+    let events = event("after = '0s'", "stage", "version = 2\npercent = 100")
+        + &publish_3("after = '10s'", "")
+        + &event("after = '0s'", "stage", "version = 3\npercent = 3")
+        + &restarts("all", 3, 300);
+    let history = beyond_a_relay("", &events, "").history;
+    let is_recalled = history.iter().any(|it| matches!(it.event, Happening::Rollback { .. }) && it.t < 600.0);
+    assert!(is_recalled, "V9: it was not recalled while they restarted");
+}
+
+#[test]
+fn a_power_cut_just_before_a_release_does_not_excuse_the_restarts_that_it_causes() {
+    for stages in ["[25]", "[100]"] {
+        let events = restarts("all", 8, 1)
+            + &event("after = '30s'", "rollout", &format!("version = 2\nstages = {stages}"))
+            + &restarts("canaries", 15, 40);
+        for outcome in [harbour(12, "", &events, RECALLED), beyond_a_relay("", &events, RECALLED)] {
+            assert!(recalled_at(&outcome) < 400.0, "{stages}: {}", recalled_at(&outcome));
+        }
+    }
 }

@@ -13,7 +13,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftnet_base::{Position, Radio, Time, seconds};
-use driftnet_release::{BoatId, Diagnosis, FrameKey, Part, Record, Release, Secret, Verified, Version, role};
+use driftnet_release::{
+    BoatId, Diagnosis, FrameKey, Part, Record, Release, Secret, State, Verified, Version, role,
+};
 use driftnet_store::{Contents, Done, Mark, Scrub};
 use driftnet_transfer::{Input, Strategy, SymbolId};
 
@@ -521,11 +523,21 @@ impl Node {
         };
         reporter.sample(link.now, out, ledger, activator);
         // The version on trial may restart the boat before the wait for its first load is over, time after time.
-        let is_on_trial = |(release, _)| installed.last_known_good(ledger) == Some(release);
-        let is_early = gossip.awake() && !activator.may_load() && ledger.on_trial().is_some_and(is_on_trial);
+        let is_on_trial = || {
+            ledger.on_trial().is_some_and(|(release, _)| installed.last_known_good(ledger) == Some(release))
+        };
+        let is_early = gossip.awake() && !activator.may_load() && is_on_trial();
         if is_early || activator.may_load() && !activator.is_at_first_load(link.now) {
             let state = reports::state(link.now, link.id, ledger, installed, table, activator);
             reporter.report(link, ledger, state, router, is_early);
+        }
+        if gossip.awake() && reporter.owes_start_notice(link, router) {
+            // A boat on the version on trial reports at once anyway. Before any release there is none to blame.
+            let is_of_use = !is_on_trial() && ledger.newest_live().version > Version::FACTORY;
+            let last_ran = installed.last_known_good(ledger).map(|release| release.version);
+            let state = || reports::state(link.now, link.id, ledger, installed, table, activator);
+            let state = is_of_use.then(|| State { running: last_ran, ..state() });
+            reporter.tell_of_start(link, ledger, state, router);
         }
     }
 }

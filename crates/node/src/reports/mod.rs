@@ -80,6 +80,8 @@ pub(crate) struct Reporter {
     serial: u32,
     /// Whether a report that shore can use has been written since the start, other than an early one.
     has_reported: bool,
+    /// Whether shore has been told of this start, by any report or by a start notice, or need not be.
+    has_told_of_start: bool,
     news: Option<News>,
     /// The next report, and the wait for the one after.
     due: (Time, Priority),
@@ -129,6 +131,7 @@ impl Reporter {
             boot,
             serial: 0,
             has_reported: false,
+            has_told_of_start: false,
             news: None,
             due: (Time::NEVER, Priority::Whenever),
             repeat: HEARTBEAT,
@@ -287,6 +290,32 @@ impl Reporter {
         self.has_reported &= !is_early;
     }
 
+    pub fn owes_start_notice(&self, link: &Link, router: &Router) -> bool {
+        !self.has_told_of_start
+            && router.flood.list().is_some()
+            && router.relay.has_way(link, Priority::Urgent)
+    }
+
+    /// Sends a start notice, if there is a `state` for it. The boat may restart again before its first report leaves.
+    pub fn tell_of_start(
+        &mut self,
+        link: &mut Link,
+        ledger: &Ledger,
+        state: Option<State>,
+        router: &mut Router,
+    ) {
+        self.has_told_of_start = true;
+        let Some((state, list)) = state.zip(router.flood.list()) else { return };
+        let notice = Report {
+            boot: self.boot,
+            serial: Report::START_NOTICE,
+            stamp: list.stamp,
+            ..Report::new(link.id, state)
+        };
+        let report = notice.sign(&self.key, ledger.trust());
+        router.relay.post(link, Envelope { priority: Priority::Urgent, report });
+    }
+
     /// With no score unless the version that runs has had one lately.
     fn health(&self, now: Time, state: &State) -> Health {
         let current = self.scored.is_some_and(|(of, until)| state.running == Some(of) && now < until);
@@ -304,6 +333,7 @@ impl Reporter {
     ) -> Bytes {
         self.serial += 1;
         self.has_reported |= router.flood.list().is_some();
+        self.has_told_of_start |= self.has_reported;
         let report = Report {
             boat: link.id,
             boot: self.boot,
