@@ -5,6 +5,7 @@
 | The reports | One cause | The other | Shore |
 |---|---|---|---|
 | Three or more staged boats fall once they are staged | A release that sickens them | Captured boats | Recalls |
+| Two boats fall in a hand-signed stage of four, and a third is dead or keeps restarting | A sick release | Two liars | Recalls |
 | Most of the first stage falls, after the rollout | A sickness that takes hours | A squall over three canaries | Recalls |
 | The canaries fall, and no other boat answers for four minutes | A sick release, and an outage | A storm, and an outage | Recalls |
 | All fall in the only soak | A sick release | A storm | Recalls |
@@ -16,5 +17,5 @@
 
 **Why it cannot be fixed.** Shore has only the reports. Whatever it does in a row, it is wrong for one of the two causes. More boats and more time are what it can buy, and it does.
 
-**Tests.** `what_shore_cannot_tell_apart.rs` has six of the rows as expected failures, each beside a test that asks for the opposite on the same reports.
+**Tests.** `what_shore_cannot_tell_apart.rs` has seven of the rows as expected failures, each beside a test that asks for the opposite on the same reports.
 The restarts are in `silence_and_restarts_hide_no_sickness.rs`, in the same way. An independent check met them on real daemons.

@@ -10,3 +10,6 @@ The release was recalled after 60 s. It had not been before that fix, and was no
 **Test.** `what_shore_cannot_tell_apart::three_cold_detectors_recall_nothing_though_four_canaries_keep_restarting`.
 
 **Cost.** Z25's release is recalled after 631 s, for 509. A recall that has a majority without that rule is as quick as it was. The table of error rates was not played again.
+
+**An independent check** read the fix and found no fault. It only lengthens a confirmation, so it can delay a recall but cause none.
+It does not stop liars who keep on: two in a stage of four still recall a release beside a boat that restarts ([L3](L3-the-same-evidence.md)).

@@ -158,3 +158,38 @@ fn three_cold_detectors_recall_nothing_though_four_canaries_keep_restarting() {
     assert!(recalled_beside_restarts(3, 600).is_some_and(|at| at < 330));
     assert!(recalled_beside_restarts(5, 600).is_some_and(|at| at < 60));
 }
+
+/// The operator has signed a stage of four. Two of them fall, one is well, and the last may restart every 12 s.
+fn when_two_of_four_fall(last_restarts: bool) -> bool {
+    let mut shore = ShoreAlone::new();
+    shore.hear(1..=BOATS, well);
+    let (watch, picks) = Default::default();
+    shore.order(Order::Stage(Staging { version: NEW, percent: 2.0, watch, picks }));
+    let staged: Vec<_> = shore.cohorts[0].1.iter().copied().collect();
+    assert_eq!(staged.len(), 4);
+    for at in (0..900).step_by(12) {
+        let heard = (1..=BOATS).filter(|&boat| at % 120 == 0 || staged.contains(&BoatId(boat)));
+        shore.hear(heard, |report| {
+            report.health.watched_s = at.into();
+            if staged[..2].contains(&report.boat) {
+                (report.health.fell_at_s, report.health.score) = (Some(10), Some(Score::new(0.5)));
+            } else if report.boat == staged[3] && last_restarts {
+                (report.boot, report.health) = (at, Health::default());
+                report.state.running = (at == 0).then_some(NEW);
+            }
+        });
+        shore.wait(6);
+    }
+    shore.is_rolled_back()
+}
+
+#[test]
+fn two_boats_of_four_recall_a_release_only_if_another_cannot_speak_for_it() {
+    assert!(when_two_of_four_fall(true) && !when_two_of_four_fall(false));
+}
+
+#[test]
+#[should_panic(expected = "a good release was recalled")]
+fn two_liars_in_a_stage_of_four_recall_nothing_though_a_third_boat_keeps_restarting() {
+    assert!(!when_two_of_four_fall(true), "a good release was recalled");
+}

@@ -329,3 +329,37 @@ fn a_power_cut_just_before_a_release_does_not_excuse_the_restarts_that_it_causes
         }
     }
 }
+
+/// A known issue: journal/bugs/V9-restarts-that-shore-does-not-hear-of.md.
+#[test]
+#[should_panic(expected = "V9: a good release was recalled")]
+fn a_first_release_is_not_blamed_for_quick_restarts_that_began_before_it_was_published() {
+    let events = restarts("all", 40, 1)
+        + &restarts("all", 8, 10)
+        + &event("after = '0s'", "publish", "version = 2\ndelta = '50kB'")
+        + &rollout("[100]")
+        + &restarts("all", 38, 1)
+        + &restarts("all", 8, 20);
+    let text = format!(
+        "warm_up = '20s'\nlimit = '30m'\nsettled_for = '15m'\nfleet = {{ positions = '', model = '200kB' }}\n\
+         radio = {{ kind = 'links' }}\n{events}[expect]\n"
+    );
+    let points: Vec<Point> =
+        (0..12).map(|at| [0.2 + f64::from(at / 5) * 0.2, f64::from(at % 5) * 0.1]).collect();
+    let scenario = Scenario::parse(&text, common::chart(&points)).unwrap();
+    let outcome = sim::run(&scenario, sim::Options::default()).unwrap();
+    assert!(outcome.report.rollbacks.is_empty(), "V9: a good release was recalled");
+}
+
+/// The same known issue.
+#[test]
+#[should_panic(expected = "V9: it was not recalled")]
+fn quick_power_cuts_just_before_a_release_do_not_excuse_the_restarts_that_it_causes() {
+    let events = restarts("all", 30, 1)
+        + &restarts("all", 8, 2)
+        + &event("after = '30s'", "rollout", "version = 2\nstages = [100]")
+        + &restarts("canaries", 25, 60);
+    let outcome = harbour(12, "", &events, "");
+    assert!(has_alerted(&outcome));
+    assert!(!outcome.report.rollbacks.is_empty(), "V9: it was not recalled");
+}
