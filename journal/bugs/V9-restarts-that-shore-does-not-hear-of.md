@@ -41,9 +41,10 @@ The second has `a_first_release_is_not_blamed_for_quick_restarts_that_began_befo
 **An independent check** played the same stories before the fix and after. With shore alone, a notice replaced no fall, and counted once whether it came early, late or again: `a_start_notice_is_only_a_restart`.
 Relays do not read reports, and send alarms first. It found three things.
 
-- The fix can get a good release recalled that no boat has run. Version 2 restarted far boats each 15 s, and version 3, of 60 MB, was staged for all. Both were recalled, where before neither was.
+- The fix could get a good release recalled that no boat has run. Version 2 restarted far boats each 15 s, and version 3, of 60 MB, was staged for all. Both were recalled, where before neither was.
   A notice of version 2 left each boat with no known version, and such a boat's restarts count against any stage that includes it.
-  `a_release_that_no_boat_has_run_is_not_blamed_for_restarts_on_the_one_before` is expected to fail.
+  Now a notice does that only for the version that it names, and older ones. In that story version 2 alone is recalled.
+  `a_release_that_no_boat_has_run_is_not_blamed_for_restarts_on_the_one_before` failed before.
 - The excuse is wider than the cost above says. Three power cuts 8 s apart, the last 30 s before a release, excused sixty restarts that were 25 s apart. Shore only alerted, where before it recalled at 267 s.
   Cuts 15 s apart already did so. `quick_power_cuts_just_before_a_release_do_not_excuse_the_restarts_that_it_causes` is expected to fail.
 - Boats outside a stage that restart each 8 s now look like a storm. Beside shore, a sick release was recalled at 306 s for 188. A good one that was recalled in such restarts no longer is.

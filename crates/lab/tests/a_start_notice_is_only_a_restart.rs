@@ -80,7 +80,6 @@ fn notices_alone_tell_a_shore_that_has_restarted_nothing() {
 
 /// The boats take version 2, which keeps restarting them before they can say so. None ever gets version 3.
 #[test]
-#[should_panic(expected = "a good release was recalled")]
 fn a_release_that_no_boat_has_run_is_not_blamed_for_restarts_on_the_one_before() {
     let mut shore = heard();
     let third = FLEET.publish(&RELEASE, one_file(&noise(2, 2000)));

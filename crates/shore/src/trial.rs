@@ -186,9 +186,9 @@ pub(crate) fn observations(
     let is_rolled_back = |version| ledger.release(version).is_some_and(|it| ledger.is_rolled_back(it));
     let observation = |boat| {
         let last_ran = reports.last_ran(boat);
-        // A start notice may have shown that it has moved on since its report.
-        let known =
-            |state: State| State { running: state.running.filter(|&it| Some(it) >= last_ran), ..state };
+        // A start notice may have shown that it has moved on since its report, though perhaps not as far as this version.
+        let is_outdated = |running| Some(running) < last_ran && last_ran >= Some(release.version);
+        let known = |state: State| State { running: state.running.filter(|&it| !is_outdated(it)), ..state };
         let report = reports.current(boat).map(|report| (known(report.state), report.health));
         let is_mute = |state: &State| joined_at(boat).is_none() && state.running.is_some_and(is_rolled_back);
         let before = reports.score_before(boat, release.version).filter(|&(_, on)| !is_rolled_back(on));
