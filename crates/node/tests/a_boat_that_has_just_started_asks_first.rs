@@ -170,3 +170,36 @@ fn the_rollback_of_a_version_that_it_has_left_stops_no_detector() {
     assert!(!bench.events.iter().any(|event| matches!(event, driftnet_node::Event::NothingToRun { .. })));
     assert!(bench.runs(&third));
 }
+
+/// It runs version 3, and is killed seven seconds after the rollback of version 2. Returns whether the next start runs `stop`.
+fn stops_after_the_rollback_of_its_fallback(a_swap_waits: bool) -> bool {
+    let (bench, second, third) = catching_up();
+    let mut bench = bench.woken_by(BoatId::SHORE);
+    bench.pass(60);
+    if a_swap_waits {
+        bench.deliver(&publish(4, &third));
+        while bench.call.is_none() {
+            bench.wait(1.0);
+            bench.work(&Lane::ALL);
+        }
+    }
+    hear_a_stranger(&mut bench);
+    bench.pass(1);
+    bench.hear(&FLEET.rollback(&second.release));
+    bench.pass(7);
+    assert!(bench.runs(&third));
+    let mut bench = bench.restart_alone();
+    bench.pass(1);
+    bench.events.iter().any(|event| matches!(event, driftnet_node::Event::NothingToRun { .. }))
+}
+
+#[test]
+fn nor_does_it_at_the_next_start() {
+    assert!(!stops_after_the_rollback_of_its_fallback(false));
+}
+
+#[test]
+#[should_panic(expected = "Z27")]
+fn even_if_it_came_while_a_swap_waited() {
+    assert!(!stops_after_the_rollback_of_its_fallback(true), "Z27: a sound detector was stopped");
+}
