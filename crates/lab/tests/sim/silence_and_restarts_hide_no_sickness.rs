@@ -129,6 +129,16 @@ fn canaries_that_restart_too_often_to_score_do_not_outvote_the_boats_that_fall()
     beyond_a_relay("", &events, "rolled_back = []");
 }
 
+/// A known issue. See journal/bugs/Z25-restarting-canaries-outvote-the-sick.md.
+#[test]
+#[should_panic(expected = "Z25")]
+fn and_that_release_is_recalled_within_eight_minutes() {
+    let events = rollout("[40, 100]") + &restarts("canaries", 12, 1) + &restarts("same", 12, 100);
+    let recalled_at = recalled_at(&beyond_a_relay("health = 0.5", &events, RECALLED));
+    // The rollout begins at one minute.
+    assert!(recalled_at < 60.0 + 480.0, "Z25: it was recalled at {recalled_at} s");
+}
+
 #[test]
 fn a_good_release_is_not_recalled_because_boats_lose_power() {
     let now_and_then = rollout("[25, 100]") + &restarts("canaries", 40, 3);
