@@ -203,3 +203,37 @@ fn nor_does_it_at_the_next_start() {
 fn even_if_it_came_while_a_swap_waited() {
     assert!(!stops_after_the_rollback_of_its_fallback(true), "Z27: a sound detector was stopped");
 }
+
+/// Its time for a version that the disk never knew is spent, so `stop` runs at once. Returns whether it has a model again
+/// after two runs of this length, beside a station that never agrees.
+fn has_a_model_after_a_stop_and_two_runs_of(seconds: u32) -> bool {
+    let (mut bench, second) = running_second();
+    bench.hear(&FLEET.rollback(&publish(3, &second).release));
+    bench.work(&Lane::ALL);
+    (0..2)
+        .fold((bench, false), |(bench, had_one), _| {
+            let mut bench = bench.restart_alone();
+            bench.resume_suspicion(Duration::from_secs(20));
+            for _ in 0..seconds {
+                hear_a_stranger(&mut bench);
+                bench.pass(1);
+            }
+            let was_stopped =
+                bench.events.iter().any(|it| matches!(it, driftnet_node::Event::NothingToRun { .. }));
+            assert!(was_stopped || had_one);
+            let has_one = bench.runs(&second);
+            (bench, had_one || has_one)
+        })
+        .1
+}
+
+#[test]
+fn a_detector_that_is_stopped_at_a_start_has_a_model_after_the_twenty_seconds() {
+    assert!(has_a_model_after_a_stop_and_two_runs_of(22));
+}
+
+#[test]
+#[should_panic(expected = "Z28")]
+fn even_if_the_daemon_restarts_in_them() {
+    assert!(has_a_model_after_a_stop_and_two_runs_of(18), "Z28: it was left with no model");
+}
