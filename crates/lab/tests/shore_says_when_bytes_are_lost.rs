@@ -40,3 +40,16 @@ fn so_does_a_corrupt_one_that_was_never_staged() {
     shore.wait(10);
     assert!(shore.node.status().releases[0].built && shore.view().alerts.is_empty());
 }
+
+/// A known issue. See journal/bugs/Z19-a-model-that-nothing-can-repair.md.
+#[test]
+#[should_panic(expected = "Z19")]
+fn and_is_repaired_with_no_bundle() {
+    let mut shore = ShoreAlone::new();
+    shore.wait(10);
+    shore.disk.flip(&version_folder(&RELEASE.release).join("model.bin"), 0).unwrap();
+    shore.disk.flip(&chunk_file(&RELEASE.release, Part::Delta, 0), 0).unwrap();
+    shore.hear(1..=1, |_| {});
+    shore.wait(3600);
+    assert!(shore.node.status().releases[0].built, "Z19: the model is lost");
+}
