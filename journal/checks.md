@@ -265,3 +265,46 @@ It also staged faults by hand, on 9 or 12 real boats in a grid. "Far" boats cann
 | 795fee7 | 7103 | Both places of six far boats are put back at once, five times | The same |
 | 795fee7 | 7103, 7104 | Both places are old or blank. For 10 s the boats hear only neighbours that run the rolled-back version | Held on old disks. One blank start in twelve loaded it: V8 |
 | f320e67 | 7108 | The same, after V8's fix | Held, in six starts of each kind |
+
+## After the last fix
+
+A sixth independent check, which wrote none of the fixes from Z25 on, and changed no checker. It began at 5680302. One more fix, at shore, landed while it ran, so it went on at 175651d, **the last commit that changes the program**.
+The load was up to 180 on 32 cores. No run was played again to make it pass.
+
+| Commit | Checker | Seed | Radio | Options | Result |
+|---|---|--:|---|---|---|
+| 175651d | recorder | 7401, 7403, 7405, 7407 | links | the last two with `--starts` | All kept |
+| 175651d | recorder | 7402, 7406, 7408 | channel | the last two with `--starts` | All kept |
+| 175651d | recorder | 7404 | channel | | Broken: K1. Shore lost both places 8 s after it had published a version and staged it for all. Boats had one of its two chunks, so none could run it. Later releases from another base went through |
+| 175651d | outside | 7411 | links | `keys` | Broken: **Z28**, new |
+| 175651d | outside | 7413, 7415, 7417 | links | `captured-rollouts`, `forgetting`, `by-hand` | All kept |
+| 175651d | outside | 7412, 7414, 7416, 7418 | channel | `capped`, `captured`, `capped-light`, `rollouts` | All kept |
+| 5680302 | recorder | 7201, 7231, 7203, 7233 | links | the last two with `--starts` | All kept |
+| 5680302 | recorder | 7232, 7204, 7234 | channel | the last two with `--starts` | All kept |
+| 5680302 | recorder | 7202 | channel | | Broken: the rest of Z19. An old model was corrupted at shore, and found after every station had cleared its delta away |
+| 5680302 | recorder, as first written | 7205 | links | | Broken: K4 five times. False alarms: seven exits with 6 and six with 8, each on a failing disk; 19 stations with three amendments for two rotations, one of the root |
+| 5680302 | recorder, as first written | 7206 | channel | | Broken: K4 three times, one of them by a corrupt model on a full disk. K2 once: a hung disk, with no `activate_folder`. False alarms: five exits with 6 and four with 8, each on a failing disk |
+| 5680302 | trials | 7207 | links | all 23, with no older build | All kept |
+| 5680302 | outside | 7209 | links | `keys` | Broken: **Z27**, new |
+| 5680302 | outside | 7215 | links | `captured` | Broken: K1, on a boat. A confirmed rollback was lost with both places of the boat that had signed it |
+| 5680302 | outside | 7218 | channel | `keys` | False alarm, not corrected: see below |
+| 5680302 | outside | 7211, 7213, 7217, 7219, 7221, 7223 | links | `forgetting`, `rollouts`, `capped`, `captured-rollouts`, `capped-light`, `by-hand` | All kept |
+| 5680302 | outside | 7210, 7212, 7214, 7216, 7220, 7222, 7224 | channel | `capped`, `captured-rollouts`, `capped-light`, `by-hand`, `forgetting`, `rollouts`, `captured` | All kept |
+
+In 7218 one frame under a stolen key was noted 6.3 s after its sender had heard of the revocation, and 5 s are allowed. The tap notes a frame when the relay reads it, and the relay was then far behind:
+the first frame after a start was noted 5 to 10 s later, and mostly within 2 s at the beginning of the run. The record does not say when a frame was sent, so it cannot be judged again.
+
+The faults that were staged by hand in the fourth look were played too. Seed 7302 is on a channel, and the others are on links.
+
+| Commit | Seed | Story | Result |
+|---|--:|---|---|
+| both | 7103 | Z25's case: a sick release, whose far canaries are killed every 4 to 18 s | Recalled after 11 and 13 s. That is too soon for Z25's rule to have mattered |
+| both | 7103 | The same, and shore restarts | **Broken** on both: not recalled within the limit of 480 s. Shore had gone from 40% to 83%, and was in Z26's four minutes |
+| both | 7103 | Copies of that, watched for longer. On 5680302, of the first story too | Recalled after 537 and 536 s. The first story after 13 s |
+| 5680302 | 7301 | The canaries are killed every 3 to 8 s | **Broken** in the same way. A copy that was watched for longer was recalled after 511 s |
+| 5680302 | 7302 | The first story | Recalled after 13 s |
+| 5680302 | 7301 | A good release goes straight to 100%, and then nine daemons of twelve keep being killed | Recalled, in both stories: L3 |
+| both | 7301, 7302, 7303 | The same restarts, from before a staged rollout | Not recalled, in four stories. It completed once they ended |
+| both | 7301, 7302, 7303 | Far boats restart three times in a good rollout | It completed each time, and no detector was stopped |
+| 5680302 | 7301, 7302 | Four rollbacks, while far boats are killed or lose power | Kept in 7302. In 7301 each of the first three was off in 3 s, and the restarts then recalled the fallback: L3 |
+| 5680302 | 7301 | The five stories of old and blank disks | No rolled-back version was loaded |

@@ -9,3 +9,5 @@ hear the same from every boat, so any program does the same on both, and is wron
 
 **Tests.** Expected to fail: `a_rollback_that_no_boat_heard_outlives_both_of_shores_places` and `an_audit_entry_outlives_both_places`.
 What holds: `a_rollback_that_no_boat_heard_outlives_shores_data_folder`.
+
+**On a boat.** The same holds for a rollback that is signed aboard. In run 7215 of the outside check, that boat was killed 10 ms after it took one, and both its places were put back. No other station ever had it, and boats ran the version on.

@@ -13,3 +13,5 @@ Where the delta is not whole, `status` says "damaged on disk; needs a sound copy
 **Cost.** The alert also stands while a boat that only keeps the version as a fallback is out of range, or slow to send it. Shore still does not read a model before it clears the delta away, so the bytes can be lost as before.
 
 **An independent check** saw the test fail without the fix. A corrupt model with a sound delta raised no alert. With both corrupt, the alert was back within 12 minutes of each of six restarts of shore.
+
+**Still open.** That loss came again in the recorder's run 7202, which ended before the alert was due. `and_is_repaired_with_no_bundle` is expected to fail.

@@ -18,3 +18,6 @@ On real daemons, the trial's two forms were then recalled after 12 and 420 s.
 **An independent check** found that the fix let three cold detectors recall a good release: [Z26](Z26-restarts-hasten-a-recall.md). Two liars recalled nothing in a rollout of 3, 4, 5 or 9 canaries, with up to seven of them restarting.
 Where the operator signs a stage of four, two liars now recall it beside one boat that keeps restarting, as they already did beside a dead one.
 `what_shore_cannot_tell_apart::two_liars_in_a_stage_of_four_recall_nothing_though_a_third_boat_keeps_restarting` is expected to fail.
+
+**Still open.** With Z26's wait, that recall is late. On real daemons two forms of the trial missed its limit of 480 s, with ten boats of twelve on the sick release. Copies with a longer watch recalled it after 511 and 537 s:
+[the runs](../checks.md#after-the-last-fix). `and_that_release_is_recalled_within_eight_minutes` is expected to fail.
