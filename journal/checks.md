@@ -268,7 +268,7 @@ It also staged faults by hand, on 9 or 12 real boats in a grid. "Far" boats cann
 
 ## After the last fix
 
-A sixth independent check, which wrote none of the fixes from Z25 on, and changed no checker. It began at 5680302. One more fix, at shore, landed while it ran, so it went on at 175651d, **the last commit that changes the program**.
+A sixth independent check, which wrote no fix and changed no checker, began at 5680302. One more fix, at shore, landed while it ran, so it went on at 175651d, **the last commit that changes the program**.
 The load was up to 180 on 32 cores. No run was played again to make it pass.
 
 | Commit | Checker | Seed | Radio | Options | Result |
