@@ -42,3 +42,5 @@ Two fresh stories were late in the same way, and symbols flowed throughout in bo
 **An independent check** played the first two mended stories on five fresh seeds each. All settled: 27011235 in 624 to 1,039 s, and 27020034 in 334 to 673 s.
 
 **A second independent check** played 27010612 and 27020747 on five dice, and 27021096, 27011482 and 27020441 on one. All settled in time. The first is now `found/27010612`.
+
+**In the last 5,000 stories,** two more were late in this way, with no pause of a minute. Both have 40% loss, a cap of 0.2, and nine or more large deltas. 93000514 took 1,847 s, and 93003368, which is twelve boats in a line, 6,379 s.

@@ -57,3 +57,17 @@ strangers, and the one that had sent more got the long ban. That is now only for
 - No passing test played the attack with false records any more. One does again, with the old limit on the mean of seven seeds, and a bound on the worst.
 
 With the limit on one boat's push taken out of `Clock::sync`, both tests of that attack still pass. `one_witness_pushes_it_by_half_of_a_rounds_slew_at_most` does not.
+
+## After the other fixes
+
+The suite **does not pass under ten shifts**. On 92363cf, of 294 tests:
+
+| Shift | Failed |
+|--:|---|
+| 1 | None |
+| 2 | Two tests of the cap ([E13](E13-more-runs-over-the-cap.md)). The forecast for the last boat, once 42% out. `even_where_they_cannot_hear_shore_and_never_last_until_their_first_load` |
+| 3 | One test of the cap (E13) |
+| 4 | `a_lone_link_does_not_idle_between_chunks`, not traced. The run was stopped with three tests to go, and the other shifts were not played |
+
+The last of shift 2 depends on its dice. Two of its three canaries lost power before they had loaded the version, and never lasted the 20 s to move forward. So only one boat ran it, and shore rightly held the stage and alerted.
+None of these tests was changed.

@@ -7,6 +7,6 @@ The detector was off for 62 s, and the daemon was up for 38 of them.
 **Cause.** `stop` ends the suspicion, so nothing presses for a load any more. The first load then [waits for agreement](Z16-a-neighbour-that-knows-no-better.md), for up to 20 s, though the detector has no model.
 Each start begins that wait again. So a boat whose records do not agree in time, and whose daemon never lasts 20 s, stays stopped.
 
-**Not fixed.** It was found after the last fix, and no fix was tried. No wrong model runs.
+**Not fixed.** It was found after the last fix, and no fix was tried. No wrong model runs. To load at once would give up the asking that Z16 added, on just the boats whose disks may be old.
 
 **Test.** `a_boat_that_has_just_started_asks_first::even_if_the_daemon_restarts_in_them` is expected to fail. The one before it has runs of 22 s, and passes.
