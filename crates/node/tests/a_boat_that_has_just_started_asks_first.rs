@@ -30,6 +30,10 @@ fn hear_a_stranger(bench: &mut Bench) {
     bench.receive(BoatId(2), Body::Messages(vec![Message::Hello(Digest(77))]));
 }
 
+fn was_stopped(bench: &Bench) -> bool {
+    bench.events.iter().any(|event| matches!(event, driftnet_node::Event::NothingToRun { .. }))
+}
+
 #[test]
 fn it_leaves_the_detector_alone_for_twenty_seconds_if_nobody_agrees() {
     for is_alone in [true, false] {
@@ -151,7 +155,7 @@ fn it_loads_no_fallback_whose_rollback_is_a_moment_behind() {
 fn a_station_that_never_agrees_keeps_no_rolled_back_model_on_and_no_fallback_off() {
     let (mut bench, second) = reverting_before_it_has_caught_up();
     bench.pass(4);
-    assert!(bench.events.iter().any(|event| matches!(event, driftnet_node::Event::NothingToRun { .. })));
+    assert!(was_stopped(&bench));
     for _ in 0..6 {
         hear_a_stranger(&mut bench);
         bench.pass(1);
@@ -167,7 +171,7 @@ fn the_rollback_of_a_version_that_it_has_left_stops_no_detector() {
         hear_a_stranger(&mut bench);
         bench.pass(1);
     }
-    assert!(!bench.events.iter().any(|event| matches!(event, driftnet_node::Event::NothingToRun { .. })));
+    assert!(!was_stopped(&bench));
     assert!(bench.runs(&third));
 }
 
@@ -190,7 +194,7 @@ fn stops_after_the_rollback_of_its_fallback(a_swap_waits: bool) -> bool {
     assert!(bench.runs(&third));
     let mut bench = bench.restart_alone();
     bench.pass(1);
-    bench.events.iter().any(|event| matches!(event, driftnet_node::Event::NothingToRun { .. }))
+    was_stopped(&bench)
 }
 
 #[test]
@@ -199,9 +203,21 @@ fn nor_does_it_at_the_next_start() {
 }
 
 #[test]
-#[should_panic(expected = "Z27")]
 fn even_if_it_came_while_a_swap_waited() {
-    assert!(!stops_after_the_rollback_of_its_fallback(true), "Z27: a sound detector was stopped");
+    assert!(!stops_after_the_rollback_of_its_fallback(true));
+}
+
+#[test]
+#[should_panic(expected = "Z27")]
+fn or_if_the_daemon_ended_before_the_fallback_was_cleared_away() {
+    let (bench, second, _) = catching_up();
+    let mut bench = bench.woken_by(BoatId::SHORE);
+    bench.pass(60);
+    bench.hear(&FLEET.rollback(&second.release));
+    bench.work(&[Lane::Records]);
+    let mut bench = bench.restart_alone();
+    bench.pass(1);
+    assert!(!was_stopped(&bench), "Z27: a sound detector was stopped");
 }
 
 /// Its time for a version that the disk never knew is spent, so `stop` runs at once. Returns whether it has a model again
@@ -218,9 +234,7 @@ fn has_a_model_after_a_stop_and_two_runs_of(seconds: u32) -> bool {
                 hear_a_stranger(&mut bench);
                 bench.pass(1);
             }
-            let was_stopped =
-                bench.events.iter().any(|it| matches!(it, driftnet_node::Event::NothingToRun { .. }));
-            assert!(was_stopped || had_one);
+            assert!(was_stopped(&bench) || had_one);
             let has_one = bench.runs(&second);
             (bench, had_one || has_one)
         })
@@ -233,7 +247,25 @@ fn a_detector_that_is_stopped_at_a_start_has_a_model_after_the_twenty_seconds() 
 }
 
 #[test]
-#[should_panic(expected = "Z28")]
 fn even_if_the_daemon_restarts_in_them() {
-    assert!(has_a_model_after_a_stop_and_two_runs_of(18), "Z28: it was left with no model");
+    assert!(has_a_model_after_a_stop_and_two_runs_of(18));
+}
+
+#[test]
+fn but_it_is_given_no_fallback_whose_rollback_is_a_moment_behind() {
+    let (mut bench, second) = running_second();
+    bench.hear(&FLEET.rollback(&publish(3, &second).release));
+    bench.work(&Lane::ALL);
+    let mut bench = bench.restart_alone();
+    bench.resume_suspicion(Duration::from_secs(20));
+    for second_of_run in 0..8 {
+        if second_of_run >= 2 {
+            hear_a_stranger(&mut bench);
+        }
+        bench.pass(1);
+        assert!(was_stopped(&bench) && !bench.runs(&second));
+    }
+    bench.hear(&FLEET.rollback(&second.release));
+    bench.pass(2);
+    assert!(bench.runs(&FLEET.factory));
 }

@@ -502,7 +502,7 @@ impl Node {
         search
             .review(link, ledger, &plan, installed, |release| is_at_hand(release, ledger, installed, table));
         if activator.lets_versions_go() {
-            plan.ingredients.splice(..0, activator.checking().cloned());
+            plan.ingredients.splice(..0, activator.pending().cloned());
             plan.ingredients.extend(activator.unconfirmed(installed));
             let in_use: Vec<_> = activator.in_use(ledger).collect();
             installed.clear_out(out, ledger, &in_use, &plan.ingredients);

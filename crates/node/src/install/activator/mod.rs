@@ -229,14 +229,18 @@ impl Activator {
         self.change.as_ref().is_some_and(|change| change.step.verifies())
     }
 
-    /// In mid-change, `current` may point at a version that is about to go. A check has not moved it yet.
+    /// In mid-change, `current` may point at a version that is about to go. A move that is pending has not touched it.
     pub fn lets_versions_go(&self) -> bool {
-        !self.has_overdue_write() && (self.change.is_none() || self.checking().is_some())
+        !self.has_overdue_write() && (self.change.is_none() || self.pending().is_some())
     }
 
-    /// The version whose `check` is running, which may take minutes.
-    pub fn checking(&self) -> Option<&Release> {
-        self.change.as_ref().filter(|change| change.step == Step::Check).map(|change| &change.release)
+    /// The version whose `check` is running, or whose swap then waits for the neighbours' records. Either may take minutes.
+    pub fn pending(&self) -> Option<&Release> {
+        let change = self.change.as_ref()?;
+        let is_waiting = change.step == Step::VerifyAgain { passed: true }
+            && change.swapped.is_none()
+            && self.verifying.is_empty();
+        (change.step == Step::Check || is_waiting).then_some(&change.release)
     }
 
     pub fn held_for(&self, now: Time) -> Duration {
@@ -308,10 +312,7 @@ impl Activator {
         if self.change.is_some() || self.ending.is_some() && !self.detector.is_owed_a_stop() {
             return;
         }
-        let is_pressed =
-            self.detector.is_reverting() || self.detector.is_owed_a_stop() || self.detector.may_relapse();
-        let asks_first = self.detector.suspected_for(now).is_some_and(|gone| gone < USUAL_AGREEMENT);
-        if self.waits.woke_at.is_none() && (!is_pressed || asks_first) {
+        if self.waits.woke_at.is_none() && !self.is_pressed(now) {
             return;
         }
         // A start begins with the last-known-good, which may have been repaired.
@@ -336,6 +337,17 @@ impl Activator {
         }
         self.unlink_if_due(now, out);
         self.command(now, out, ledger, installed);
+    }
+
+    /// Whether the first load cannot wait until the boat is sure of its records: the detector may have a forbidden model,
+    /// or has been stopped for one. If that model is only suspected, the neighbours are asked for a moment first.
+    fn is_pressed(&self, now: Time) -> bool {
+        let detector = &self.detector;
+        match detector.suspected_for(now) {
+            Some(gone) => gone >= USUAL_AGREEMENT,
+            None if detector.is_reverting() || detector.is_owed_a_stop() || detector.may_relapse() => true,
+            None => self.stop().is_some() && self.waits.has_run_for(now, USUAL_AGREEMENT),
+        }
     }
 
     /// A revert waits for a repair only as long as an older fallback can spare, and not for the factory version, which is

@@ -68,6 +68,10 @@ impl Waits {
         Self { started: now, ..Self::default() }
     }
 
+    pub fn has_run_for(&self, now: Time, span: Duration) -> bool {
+        now - self.started >= span
+    }
+
     pub fn has_just_woken(&self, now: Time) -> bool {
         self.woke_at.is_some_and(|at| now - at < FIRST_LOAD)
     }
