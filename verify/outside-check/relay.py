@@ -7,6 +7,7 @@ that socket reaches it. What is sent to the hub reaches everyone in range.
 import random
 import selectors
 import socket
+import struct
 
 LOSS = 0.2
 RANGE = 1.5
@@ -14,6 +15,15 @@ RANGE = 1.5
 NOISE = 0.02
 KEPT_FOR_REPLAY = 4096
 TICK = 0.002
+# Linux's number for the option, which Python does not name, and the `timespec` that it gives.
+SO_TIMESTAMPNS, STAMP = 35, struct.Struct("ll")
+
+
+def receive(antenna):
+    """A datagram, its source, and the kernel's time for it. On loopback that is when it was sent, however late it is read."""
+    datagram, [(_, _, stamp)], _, source = antenna.recvmsg(65536, socket.CMSG_SPACE(STAMP.size))
+    seconds, nanoseconds = STAMP.unpack(stamp)
+    return datagram, source, seconds + nanoseconds / 1e9
 
 
 class Relay:
@@ -32,6 +42,7 @@ class Relay:
     def listen(self, name):
         antenna = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         antenna.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
+        antenna.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
         antenna.bind(("127.0.0.1", 0))
         self.selector.register(antenna, selectors.EVENT_READ, name)
         return antenna
@@ -46,19 +57,19 @@ class Relay:
     def run(self):
         while True:
             for key, _ in self.selector.select(TICK if self.thieves else None):
-                datagram, source = key.fileobj.recvfrom(65536)
+                datagram, source, sent_at = receive(key.fileobj)
                 if source in self.names:
-                    self.take(self.names[source], key.data, datagram)
+                    self.take(self.names[source], key.data, datagram, sent_at)
             for thief in self.thieves.values():
                 thief.tick()
 
-    def take(self, sender, to, datagram):
+    def take(self, sender, to, datagram, sent_at):
         if sender in self.thieves:
             self.thieves[sender].rewrite(to, datagram)
             return
         self.carry(sender, to, datagram)
         if sender in self.taps:
-            self.taps[sender].hear(sender, datagram)
+            self.taps[sender].hear(sender, datagram, sent_at)
 
     def carry(self, sender, to, datagram):
         """Returns the sender's airtime."""

@@ -1,7 +1,6 @@
 """Opens every datagram that an honest station sends, and puts on record what matters of it."""
 
 import collections
-import time
 
 import wire
 from thieves import TAINT
@@ -14,10 +13,11 @@ class Tap:
         self.record, self.folder, self.keys = record, folder, wire.Keys(folder)
         # A hash of the first symbol that was sent for each place and XOR set, and the records found to be signed.
         self.symbols, self.signed = {}, set()
-        self.noted_in = {}
+        self.noted_in, self.sent_at = {}, None
         self.counts = collections.Counter()
 
-    def hear(self, sender, datagram):
+    def hear(self, sender, datagram, sent_at):
+        self.sent_at = sent_at
         if len(datagram) > wire.MAX_DATAGRAM:
             self.note(sender, "sent_wrong", thing="a datagram that is too long")
         if datagram[0] != wire.FOUNDING_KEY:
@@ -51,8 +51,8 @@ class Tap:
         return record in self.signed
 
     def note(self, sender, what, **fields):
-        """The same thing is noted once a second at most."""
-        same, second = (sender, what, *fields.values()), int(time.time())
+        """It is dated as the datagram is. The same thing is noted once a second at most."""
+        same, second = (sender, what, *fields.values()), int(self.sent_at)
         if self.noted_in.get(same) != second:
             self.noted_in[same] = second
-            self.record.add(sender, what, **fields)
+            self.record.add(sender, what, t=self.sent_at, **fields)

@@ -1,6 +1,8 @@
 #!/usr/bin/env python3
 """Shows that the checks with the most exceptions still flag what is wrong."""
 
+import socket
+import time
 import types
 import unittest
 from pathlib import Path
@@ -8,6 +10,7 @@ from pathlib import Path
 import wire
 from promises import boats, shore
 from promises.story import Story
+from relay import Relay, receive
 
 
 def parse(story):
@@ -338,6 +341,19 @@ class Kinds(unittest.TestCase):
         self.assertEqual(
             keys.talk_signature([bytes.fromhex("0402020527")], key).hex(), self.VECTORS["signature"]
         )
+
+
+class Stamps(unittest.TestCase):
+    def test_a_datagram_that_is_read_late_has_the_time_of_its_sending(self):
+        with Relay(1, None).hub as hub, socket.socket(type=socket.SOCK_DGRAM) as station:
+            # The kernel begins to stamp a moment after the first socket asks it to.
+            time.sleep(1)
+            before = time.time()
+            station.sendto(b"frame", hub.getsockname())
+            time.sleep(1)
+            after = time.time()
+            time.sleep(0.1)
+            self.assertTrue(before <= receive(hub)[2] <= after)
 
 
 if __name__ == "__main__":
