@@ -47,6 +47,28 @@ fn a_rollout_says_so_if_a_signed_stage_keeps_another_soak() {
     assert!(said.contains("keeps its soak of 1h"), "{said}");
 }
 
+/// Z31.
+#[test]
+#[should_panic(expected = "a good release was recalled")]
+fn a_health_command_that_cannot_be_run_blames_no_version() {
+    let mut harbour = Harbour::new(&["auk"]);
+    let health = harbour.path("auk/health");
+    std::os::unix::fs::symlink("/bin/echo", &health).unwrap();
+    harbour.configure("auk", "[detector]\nhealth = ['./health', '0.95']\nhealth_every = '1s'");
+    harbour.start_all();
+    harbour.wait_until("it scores", || harbour.at_shore("status --boats").contains("0.950"));
+    harbour.publish(2);
+    harbour.at_shore("rollout 2 --stages 100 --soak 20s");
+    harbour.wait_running("auk", 2);
+    std::fs::remove_file(health).unwrap();
+    let is_recalled = || harbour.count("auk", "heard_rollback", 2) > 0;
+    let tries = || harbour.read("auk/log").matches("cannot run ./health").count();
+    for enough in 1..=40 {
+        harbour.wait_until("it is tried again", || is_recalled() || tries() >= enough);
+    }
+    assert!(!is_recalled(), "a good release was recalled");
+}
+
 #[test]
 fn a_health_command_that_hangs_or_prints_no_score_counts_against_the_release() {
     for sick in ["sleep 600", "echo fine"] {

@@ -1,0 +1,7 @@
+# Z29: a corrupt index holds up the fetch of a model
+
+**Seen.** By the recorder, on seed 7504. A boat with an empty disk was fetching the factory model, and its copy of the index was corrupted. It logged `bad_symbols` and had no model for two minutes, until a power cut.
+
+**Cause.** No block can be checked without the index. The job says so, but the builder is not told. It asks for the same blocks until it next looks at the disk, after three minutes.
+
+**Open.** Test: `an_index_that_is_corrupted_while_its_model_is_fetched_is_fetched_again`.

@@ -1,0 +1,7 @@
+# Z30: a failed load goes back below a repaired version
+
+**Seen.** By the outside check, on seed 7516. A boat fell from a corrupt version 9 to version 3, and began to load 14. Version 9 was repaired meanwhile. When 14 failed, the boat loaded 3 again, and moved on a second later.
+
+**Cause.** The return to a repaired version is a move forward, except at a start ([Z14](Z14-a-start-below-a-repaired-model.md)). A failed load first goes back to what ran.
+
+**Open.** Test: `a_failed_load_goes_back_to_a_version_that_was_repaired_meanwhile`.
