@@ -155,6 +155,7 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
         Job::Assemble(chunk, _) => held(&chunk.release).contains(chunk.number),
         Job::SaveDelta(release, chunks) => dropping(release) || held(release).len() == chunks.len(),
         Job::Build { release, .. } => removing(release) || contents.built.contains(release),
+        Job::SaveSummary(it) => contents.summary.as_ref() == Some(it),
         Job::SaveCheckpoint(release, it) => contents.checkpoints.get(&release.id()) == Some(it),
         Job::Mark(release, mark) => removing(release) || contents.marks.contains(&(release.clone(), *mark)),
         Job::RemoveVersion(release) => !contents.built.contains(release),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bench::{Bench, FLEET, fleet::Published, publish};
 use driftnet_node::{Hook, wire::*};
-use driftnet_release::{BoatId, Epoch, Record, Rollback, Verified, Version};
+use driftnet_release::{BoatId, Edition, Epoch, Record, Rollback, Summary, Verified, Version};
 use driftnet_store::{CURRENT, Lane};
 use office::Office;
 
@@ -183,10 +183,20 @@ fn and_of_the_newest_four_once_a_later_version_has_gone_to_all() {
     assert!((0..4).all(|newer_rollbacks| !goes_ahead_beside(past_a_later_rollout(), newer_rollbacks)));
 }
 
-/// A known bug: two boats that agree may sail together for weeks, and cannot go on telling each other of every rollback.
+#[test]
+fn and_of_older_ones_even_then() {
+    let edition = Edition { epoch: Epoch::FIRST, rollbacks: 7 };
+    let summary =
+        Summary::new(edition, &(2..9).map(Version).collect()).sign(&FLEET.rollout_key, &FLEET.trust);
+    let mut station = past_a_later_rollout();
+    station.receive(BoatId::SHORE, Body::Messages(vec![Message::Summary(summary)]));
+    assert!(!goes_ahead_beside(station, 6), "it went ahead");
+}
+
+/// A known bug: only a shore that has the rollout key signs a summary.
 #[test]
 #[should_panic(expected = "it went ahead")]
-fn and_of_older_ones_even_then() {
+fn and_with_no_summary() {
     assert!(!goes_ahead_beside(past_a_later_rollout(), 6), "it went ahead");
 }
 

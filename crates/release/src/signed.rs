@@ -60,6 +60,7 @@ pub(crate) mod kind {
     pub const VOUCHER: u8 = 19;
     pub const MISSING_LIST: u8 = 20;
     pub const TALK: u8 = 21;
+    pub const SUMMARY: u8 = 22;
 }
 
 pub(crate) trait Statement: Serialize + DeserializeOwned {

@@ -30,6 +30,8 @@ pub struct Contents {
     /// before the first load of an earlier run, and none has loaded since, or only the second place has it.
     pub is_unsettled: bool,
     pub checkpoints: BTreeMap<ReleaseId, Checkpoint>,
+    /// The latest summary of the rollbacks that the key in force has signed.
+    pub summary: Option<Bytes>,
     /// Every note that was saved and not archived, in no particular order.
     pub notes: Vec<Bytes>,
     /// Those of `records` that only the second place held. `None` if the store has no second place.

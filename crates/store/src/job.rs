@@ -69,6 +69,8 @@ pub enum Job {
     Mark(Release, Mark),
     /// Needs no new space. It has the lane of records, so on a slow disk the version may run before it is saved.
     SaveCheckpoint(Release, Checkpoint),
+    /// A signed summary of the rollbacks, in place of any earlier one. Needs no new space.
+    SaveSummary(Bytes),
     /// Removes the version's folder with its `Loaded` mark, its index and any blocks fetched for it. Never
     /// the factory version. Needs no new space.
     RemoveVersion(Release),
@@ -139,6 +141,7 @@ impl Job {
             Self::SaveRecords(_)
             | Self::SaveOrders { .. }
             | Self::SaveCheckpoint(..)
+            | Self::SaveSummary(_)
             | Self::Archive(_)
             | Self::Forget(_)
             | Self::Scrub(Scrub::Records) => Lane::Records,
@@ -177,6 +180,7 @@ pub enum Done {
     Unlink(Release, Result<(), JobError>),
     Mark(Release, Mark, Result<(), JobError>),
     SaveCheckpoint(Result<(), JobError>),
+    SaveSummary(Result<(), JobError>),
     RemoveVersion(Release, Result<(), JobError>),
     RemoveDelta(Release, Result<(), JobError>),
     Forget(Result<(), JobError>),

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_release::{Hash, Record, Release, ReleaseId, Score, Trust, Verified};
+use driftnet_release::{Hash, Record, Release, ReleaseId, Score, Summary, Trust, Verified};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -42,6 +42,8 @@ enum Entry {
         release: ReleaseId,
         checkpoint: Checkpoint,
     },
+    /// The latest edition under the key in force wins.
+    Summary(Bytes),
 }
 
 /// The versions that the detector may have, besides those that are marked `Loaded`. A mark could not tell: it is the same
@@ -59,6 +61,7 @@ pub(crate) struct Records {
     /// The highest serial number of any checkpoint.
     checkpoints: u64,
     pub offers: Offers,
+    pub summary: Option<Bytes>,
     /// Whether the detector has loaded a version since the log was opened.
     has_seen_a_load: bool,
 }
@@ -93,11 +96,12 @@ impl Records {
     pub fn open(disk: Arc<dyn Disk>, trust: &mut Trust, remembered: Vec<Kept>) -> io::Result<(Self, Found)> {
         let (log, entries) = Log::open(disk)?;
         let (mut signed, mut marks, mut notes) = (Vec::new(), BTreeMap::new(), Vec::new());
-        let (mut checkpoints, mut offered) = (Vec::new(), Offered::default());
+        let (mut checkpoints, mut offered, mut summaries) = (Vec::new(), Offered::default(), Vec::new());
         for entry in entries.iter().flat_map(parts).filter_map(|part| postcard::from_bytes(&part).ok()) {
             match entry {
                 Entry::Record(bytes) => signed.push(bytes),
                 Entry::Note(note) => notes.push(note),
+                Entry::Summary(summary) => summaries.push(summary),
                 Entry::OldCheckpoint(release, (soaked_s, baseline, samples)) => {
                     checkpoints.push((0, release, Checkpoint::new(soaked_s, baseline, samples)));
                 }
@@ -126,8 +130,11 @@ impl Records {
         checkpoints.sort_by_key(|&(serial, _, it)| (serial, it.soaked_s, it.baseline, it.samples));
         let serial = checkpoints.last().map_or(0, |&(serial, ..)| serial);
         let checkpoints = checkpoints.into_iter().map(|(_, release, it)| (release, it)).collect();
+        summaries.sort_by_cached_key(|it| Summary::claimed(it));
+        let summary = summaries.into_iter().rfind(|it| Summary::verify(it, trust).is_ok());
         let offers = Offers::default();
-        let mut log = Self { log, marks, offered, checkpoints: serial, offers, has_seen_a_load: false };
+        let mut log =
+            Self { log, marks, offered, checkpoints: serial, offers, summary, has_seen_a_load: false };
         log.list_offers();
         if !lost_notes.is_empty() {
             or_later(log.append(lost_notes.iter().cloned().map(Entry::Note)));
@@ -165,6 +172,11 @@ impl Records {
         self.append([Entry::Checkpoint { serial: self.checkpoints, release, checkpoint }].into_iter())
     }
 
+    pub fn save_summary(&mut self, summary: Bytes) -> io::Result<()> {
+        self.summary = Some(summary.clone());
+        self.append([Entry::Summary(summary)].into_iter())
+    }
+
     pub fn drop_notes(&mut self, notes: &[Bytes], drafts: &Drafts) -> io::Result<()> {
         let spent: BTreeSet<_> = notes.iter().collect();
         retain(&mut self.log, drafts, |entry| match entry {
@@ -188,6 +200,7 @@ impl Records {
                 !gone.contains(&release)
             }
             Ok(Entry::Offered(offered)) => offered.serial == self.offered.serial,
+            Ok(Entry::Summary(summary)) => self.summary == Some(summary),
             Ok(Entry::Note(_)) | Err(_) => true,
         })?;
         // Not before, or a copy that still has the old marks could outrank a new one.

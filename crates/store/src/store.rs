@@ -87,6 +87,7 @@ impl Store {
             detector_may_have: vec![factory.clone()],
             is_unsettled: log.is_unsettled() || !from_second.is_empty(),
             checkpoints,
+            summary: log.summary.clone(),
             records,
             notes,
             from_second: second.is_some().then_some(from_second),
@@ -200,6 +201,9 @@ impl Store {
             Job::SaveCheckpoint(release, checkpoint) => Done::SaveCheckpoint(
                 self.records().save_checkpoint(release.id(), checkpoint).map_err(Into::into),
             ),
+            Job::SaveSummary(summary) => {
+                Done::SaveSummary(self.records().save_summary(summary).map_err(Into::into))
+            }
             Job::RemoveVersion(release) => {
                 Done::RemoveVersion(release.clone(), self.remove_version(&release))
             }

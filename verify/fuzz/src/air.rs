@@ -17,7 +17,7 @@ use driftnet_node::{
     },
     wire::*,
 };
-use driftnet_release::{BitSet, BoatId, Fingerprint, Licence, Part, SYMBOL_SIZE, Symbol, Voucher, XorSet};
+use driftnet_release::{BitSet, BoatId, Edition, Epoch, Fingerprint, Licence, Part, SYMBOL_SIZE, Summary, Symbol, Voucher, XorSet};
 
 use crate::{
     FLEET, boat_key, joined, parts,
@@ -64,7 +64,7 @@ fn with_talk_signed(station: BoatId, mut messages: Vec<Message>) -> Vec<Message>
 
 fn with_signatures(mut message: Message) -> Message {
     match &mut message {
-        Message::Voucher(statement) | Message::MissingList(statement) => *statement = signed(statement),
+        Message::Voucher(statement) | Message::MissingList(statement) | Message::Summary(statement) => *statement = signed(statement),
         Message::Piece(piece) => piece.bytes = signed(&piece.bytes),
         Message::Reports(batch) => {
             batch.envelopes.iter_mut().for_each(|envelope| envelope.report = signed(&envelope.report))
@@ -120,6 +120,10 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Message::MissingList(unsigned(&missing_list())),
         Message::FloodedReport(FloodedReport { licence: unsigned(&LICENCE), report: unsigned(&report()) }),
         Message::Chain { first: 0, tags: vec![rollback.id.into()] },
+        Message::Summary(unsigned(
+            &Summary::new(Edition { epoch: Epoch::FIRST, rollbacks: 1 }, &[MOVING.0.version].into())
+                .sign(&FLEET.rollout_key, &FLEET.trust),
+        )),
         Message::WantVouchers,
         Message::Signature(TalkSignature::new(vec![7; 64].into())),
         Message::Licence(TalkLicence::new(LICENCE.clone())),

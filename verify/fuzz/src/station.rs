@@ -60,6 +60,7 @@ impl Station {
             detector_may_have: vec![FLEET.factory.release.clone()],
             unfinished: Vec::new(),
             checkpoints: Default::default(),
+            summary: None,
             notes: Vec::new(),
             is_unsettled: false,
             from_second: None,

@@ -9,6 +9,7 @@ mod closing;
 mod past;
 mod publishing;
 mod quota;
+mod summary;
 mod window;
 
 use std::{
@@ -37,6 +38,7 @@ pub struct Ledger {
     stages: BTreeMap<ReleaseId, Vec<Stage>>,
     /// For each version, that of the latest epoch, which forbids all that the others do.
     rollbacks: BTreeMap<Version, (Rollback, RecordTag)>,
+    summary: Option<summary::Held>,
 }
 
 impl Ledger {
@@ -52,6 +54,7 @@ impl Ledger {
             releases: BTreeMap::from([(factory.id(), factory)]),
             stages: BTreeMap::new(),
             rollbacks: BTreeMap::new(),
+            summary: None,
         }
     }
 
@@ -61,6 +64,12 @@ impl Ledger {
         records.into_iter().for_each(|record| _ = ledger.enter(record));
         ledger.recount();
         ledger
+    }
+
+    /// The summary stays, if its key is still in force.
+    fn rebuild(&mut self, records: impl IntoIterator<Item = Verified<Record>>) {
+        let before = mem::replace(self, Self::with_records(self.trust.clone(), records));
+        before.summary().into_iter().for_each(|(_, bytes)| self.take_summary(bytes));
     }
 
     /// Returns whether the record is new, and stands.
@@ -97,8 +106,8 @@ impl Ledger {
             }
             Content::Amendment(amendment) => {
                 if self.trust.amend(&record) && amendment.change.rotation().is_some() {
-                    *self =
-                        Self::with_records(self.trust.clone(), mem::take(&mut self.records).into_values());
+                    let records = mem::take(&mut self.records);
+                    self.rebuild(records.into_values());
                 }
             }
         }
@@ -217,9 +226,11 @@ impl Ledger {
         self.staged().next()
     }
 
-    /// Whether the records let `boat` activate the release.
+    /// Whether the records, and the summary, let `boat` activate the release.
     pub fn allows(&self, release: &Release, boat: BoatId) -> bool {
-        !self.is_rolled_back(release) && self.stages(release).iter().any(|stage| stage.includes(boat))
+        !self.is_rolled_back(release)
+            && !self.is_in_summary(release)
+            && self.stages(release).iter().any(|stage| stage.includes(boat))
     }
 
     /// The releases whose deltas should move, newest first: the live ones and their ingredients, among the

@@ -41,7 +41,8 @@ impl Ledger {
         let (spent, kept): (Vec<_>, Vec<_>) = self.records().partition(|record| is_spent(record));
         let spent: Vec<_> = spent.into_iter().cloned().collect();
         if !spent.is_empty() {
-            *self = Self::with_records(self.trust.clone(), kept.into_iter().cloned());
+            let kept: Vec<_> = kept.into_iter().cloned().collect();
+            self.rebuild(kept);
         }
         spent
     }

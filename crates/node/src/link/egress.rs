@@ -251,10 +251,19 @@ impl Egress {
     /// How long each boat should leave between frames of this class and length, if all its neighbours send them too.
     pub fn period(&self, now: Time, class: Class, len: usize) -> Duration {
         let longest = match class {
-            Class::Hello => LONGEST_HELLO_PERIOD.mul_f64(self.radio.slowdown()).min(LONGEST_PERIOD),
+            Class::Hello => self.longest_hello_period(),
             _ => self.radio.patience(LONGEST_PERIOD),
         };
         (self.cost(now, class, len) * self.crowd.max(1) as u32).min(longest)
+    }
+
+    fn longest_hello_period(&self) -> Duration {
+        LONGEST_HELLO_PERIOD.mul_f64(self.radio.slowdown()).min(LONGEST_PERIOD)
+    }
+
+    /// Whether there is a cap, and hellos this long can slow down no further. Longer ones would then take more of it.
+    pub fn hellos_strain_a_cap(&self, now: Time, len: usize) -> bool {
+        self.radio.is_capped() && self.period(now, Class::Hello, len) >= self.longest_hello_period()
     }
 
     /// Time for every neighbour to send one small frame within a cap. It is zero without one.

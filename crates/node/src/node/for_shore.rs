@@ -108,6 +108,11 @@ impl Node {
         self.router.flood.handle_list(&mut self.link, self.ledger.trust(), signed);
     }
 
+    /// Puts a signed summary of the rollbacks in the hellos, by which it spreads.
+    pub fn spread_summary(&mut self, signed: &Bytes) {
+        self.ledger.take_summary(signed);
+    }
+
     /// A shore that stands by attracts no reports, and relays them as a boat does.
     pub fn stand_by(&mut self, standing_by: bool) {
         self.router.relay.is_home = !standing_by;

@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftnet_base::{Position, Radio, Time, seconds};
 use driftnet_release::{
-    BoatId, Diagnosis, FrameKey, Part, Record, Release, Secret, State, Verified, Version, role,
+    BoatId, Diagnosis, Edition, FrameKey, Part, Record, Release, Secret, State, Verified, Version, role,
 };
 use driftnet_store::{Contents, Done, Mark, Scrub};
 use driftnet_transfer::{Input, Strategy, SymbolId};
@@ -89,6 +89,8 @@ pub struct Node {
     /// At shore, a random number that tells this start from every other.
     boot: u32,
     saves: Saves,
+    /// The edition of the last summary that went to the log.
+    summary_saved: Option<Edition>,
     /// Models and deltas that the disk would not remove, and when to try again.
     unremoved: Vec<(Release, Part)>,
     disk_retry_at: Time,
@@ -111,7 +113,8 @@ impl Node {
             .then(|| Reporter::new(now, link.rng.u16(..), key, licence, sample_every, checkpoints));
         let installed = Installed::new(&contents, settings.retention.versions);
         let second = Second::new(&contents, at_shore);
-        let ledger = Ledger::with_records(contents.trust, contents.records.iter().cloned());
+        let mut ledger = Ledger::with_records(contents.trust, contents.records.iter().cloned());
+        contents.summary.iter().for_each(|summary| ledger.take_summary(summary));
         // A kill may have come between the save and the saying so.
         contents.records.iter().for_each(|record| announce(&mut out, settings.id, record));
         let mut table = ChunkTable::new(settings.strategy.moves_one_stream_at_a_time());
@@ -140,6 +143,7 @@ impl Node {
             reporter,
             boot,
             saves: Saves::default(),
+            summary_saved: ledger.summary().map(|(edition, _)| edition),
             unremoved: Vec::new(),
             disk_retry_at: now,
             lapsed: Vec::new(),
@@ -215,6 +219,7 @@ impl Node {
             Message::Transfer(payload) => self.tell_strategy(Input::Message { from, payload }),
             Message::WantVouchers => self.transfer.vouching.asked(link.now),
             Message::Voucher(voucher) => self.table.handle_voucher(link.now, out, ledger.trust(), voucher),
+            Message::Summary(summary) => ledger.take_summary(summary),
             Message::Search(adverts) => self.search.handle(link, ledger, from, adverts, is_proven),
             _ => {
                 self.router.handle(link, out, ledger.trust(), from, message);
@@ -315,7 +320,9 @@ impl Node {
                 installed.handle_marked();
                 result.unwrap_or_else(|error| out.disk_error(&error));
             }
-            Done::Forget(result) => result.unwrap_or_else(|error| out.disk_error(&error)),
+            Done::Forget(result) | Done::SaveSummary(result) => {
+                result.unwrap_or_else(|error| out.disk_error(&error))
+            }
             Done::SaveCheckpoint(result) => {
                 self.reporter.iter_mut().for_each(Reporter::handle_checkpoint_saved);
                 result.unwrap_or_else(|error| out.disk_error(&error));
@@ -443,6 +450,7 @@ impl Node {
         self.try_the_disk_again();
         self.clear_leftovers();
         self.review_saves();
+        self.save_summary();
         self.tend_second();
         self.tend_spares();
         self.gossip.try_to_wake(&self.link);

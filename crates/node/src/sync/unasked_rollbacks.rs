@@ -4,6 +4,8 @@
 //! digests alike. That boat waits only 20 s for what it cannot verify, so a list of versions would not do. It must be
 //! sent the rollbacks themselves, as many as the air allows. Each that is new to it makes it wait longer, so the older ones
 //! can take turns.
+//!
+//! Any of those may be lost, or come too late. So every hello also has shore's summary, which proves them all at once.
 
 use driftnet_release::Version;
 
@@ -34,6 +36,9 @@ impl UnaskedRollbacks {
     pub fn add_to_hello(&mut self, link: &Link, ledger: &Ledger, hello: &mut Vec<Message>) -> Vec<Message> {
         self.hellos = (self.hellos + 1) % HELLOS_TO_A_ROLLBACK;
         let is_level = is_level(link, ledger);
+        if self.hellos == 0 || !link.egress.hellos_strain_a_cap(link.now, wire::size(hello)) {
+            hello.extend(ledger.summary().map(|(_, bytes)| Message::Summary(bytes.clone())));
+        }
         // A station with few neighbours may be the only one that such a boat hears.
         if self.hellos > 0 && (is_level || link.neighbours.count() > FEW_NEIGHBOURS) {
             return Vec::new();
@@ -77,6 +82,7 @@ fn pieces_of(ledger: &Ledger, versions: impl Iterator<Item = Version>) -> Vec<Me
 /// Whether two frames this long can go as often as hellos ever do. In a schedule they go with beacons, whose slots are short.
 fn has_air_for(link: &Link, hello: &[Message]) -> bool {
     !link.egress.has_control_slots()
+        && wire::fits(hello)
         && link.egress.period(link.now, Class::Hello, wire::size(hello)) <= HELLO_PERIOD / 2
 }
 

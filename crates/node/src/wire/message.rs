@@ -81,6 +81,8 @@ pub enum Message {
     WantLicences(Vec<BoatId>),
     /// For the messages in this frame that need one.
     Proof(Proof),
+    /// A signed [`Summary`](driftnet_release::Summary) of the rollbacks.
+    Summary(Bytes),
 }
 
 impl<M: Protocol> From<M> for Message {

@@ -72,6 +72,8 @@ fn every_kind_of_signed_statement() {
     let (unhealthy, awaited) = ([1].into_iter().collect(), [2, 9].into_iter().collect());
     let signer = Signer { boot: STAMP.shore_boot, heard: 7, staging: Some(Version(2)) };
     let missing_list = MissingList { stamp: STAMP, unhealthy, awaited, polled: vec![BoatId(900)], signer };
+    let edition = Edition { epoch: Epoch::FIRST, rollbacks: 4 };
+    let summary = Summary::new(edition, &[2, 5, 6, 300].map(Version).into());
     let vectors = [
         ("charter", fleet.trust.bytes().clone()),
         ("roster", roster().sign(&fleet.root, &fleet.trust)),
@@ -82,6 +84,7 @@ fn every_kind_of_signed_statement() {
         ("licence", licence),
         ("voucher", voucher.sign(&auk, fleet.trust.fleet())),
         ("muster", missing_list.sign(&fleet.rollout_key, &fleet.trust)),
+        ("summary", summary.sign(&fleet.rollout_key, &fleet.trust)),
     ];
 
     expect_vectors("statements.txt", vectors);

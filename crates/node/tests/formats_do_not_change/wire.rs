@@ -164,6 +164,7 @@ fn messages() -> Vec<(&'static str, Message)> {
             floor::Message::Plea(floor::Plea { needs: vec![(STREAM, set())], provider: Some(TO) }).into(),
         ),
         ("floor's offer", floor::Message::Offer { to: TO }.into()),
+        ("summary", Message::Summary("summary".into())),
     ]
 }
 

@@ -69,6 +69,7 @@ pub fn outcome(done: Done) -> Result<(), JobError> {
         Done::Encode(_, result) => result.map(drop),
         Done::SaveOrders(result)
         | Done::SaveCheckpoint(result)
+        | Done::SaveSummary(result)
         | Done::SaveRecords(_, result)
         | Done::Assemble(_, result)
         | Done::Mark(_, _, result) => result,

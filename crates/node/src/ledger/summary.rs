@@ -1,0 +1,51 @@
+//! The latest summary of the rollbacks, for boats that cannot ask for those themselves.
+//!
+//! It is no record: no digest counts it, and a later one replaces it. So it only keeps a boat from moving forward, and a
+//! revert still needs the rollback.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use driftnet_release::{Edition, Release, Summary, Verified};
+
+use super::Ledger;
+
+pub(super) struct Held {
+    summary: Verified<Summary>,
+    bytes: Bytes,
+}
+
+impl Ledger {
+    /// Keeps it if it is true, and later than the one that is held.
+    pub(crate) fn take_summary(&mut self, bytes: &Bytes) {
+        if Summary::claimed(bytes) > self.summary().map(|(edition, _)| edition)
+            && let Ok(summary) = Summary::verify(bytes, &self.trust)
+        {
+            self.summary = Some(Held { summary, bytes: Bytes::copy_from_slice(bytes) });
+        }
+    }
+
+    pub fn summary(&self) -> Option<(Edition, &Bytes)> {
+        self.summary.as_ref().map(|held| (held.summary.edition, &held.bytes))
+    }
+
+    pub(super) fn is_in_summary(&self, release: &Release) -> bool {
+        self.summary.as_ref().is_some_and(|held| held.summary.names(release))
+    }
+
+    /// That of a summary of these records.
+    pub(crate) fn edition(&self) -> Edition {
+        Edition { epoch: self.trust.epoch(), rollbacks: self.rollbacks.len() as u32 }
+    }
+
+    /// The summary for shore to sign, if the one that is held is out of date.
+    pub fn summary_due(&self) -> Option<Summary> {
+        let is_due = Some(self.edition()) > self.summary().map(|(edition, _)| edition);
+        (is_due && !self.rollbacks.is_empty()).then(|| {
+            let mut versions: BTreeSet<_> = self.rolled_back_versions().collect();
+            // A release of a later epoch than a rollback may have its number.
+            self.live().for_each(|release| _ = versions.remove(&release.version));
+            Summary::new(self.edition(), &versions)
+        })
+    }
+}

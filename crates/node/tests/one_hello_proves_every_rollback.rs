@@ -1,0 +1,197 @@
+//! A boat has version 2 ready, and nobody hears it. Shore's summary, in any hello, must keep it from that version.
+
+mod bench;
+mod office;
+
+use std::{collections::BTreeSet, fs, time::Duration};
+
+use bench::{Bench, FLEET, fleet::Published, publish};
+use bytes::Bytes;
+use driftnet_node::{Hook, RadioKind, transfer::tdma, wire::*};
+use driftnet_release::*;
+use driftnet_store::{Lane, RECORDS};
+use office::Office;
+
+/// It has built version 2, which is staged, and waits for a hold to end.
+fn ready() -> (Bench, Published) {
+    let (mut boat, second) = (Bench::new(), publish(2, &FLEET.factory));
+    boat.node.hold(boat.now, Duration::from_secs(3600)).unwrap();
+    boat.deliver(&second);
+    boat.pass(60);
+    (boat, second)
+}
+
+fn ever_runs(boat: &mut Bench, version: &Published) -> bool {
+    boat.node.hold(boat.now, Duration::ZERO).unwrap();
+    (0..400).any(|_| {
+        boat.pass(1);
+        boat.runs(version)
+    })
+}
+
+fn summary(rollbacks: u32, versions: &[u32], key: &Secret<role::Rollout>) -> Bytes {
+    let versions = versions.iter().copied().map(Version).collect();
+    Summary::new(Edition { epoch: Epoch::FIRST, rollbacks }, &versions).sign(key, &FLEET.trust)
+}
+
+fn tell(station: &mut Bench, summary: Bytes) {
+    station.receive(BoatId(3), Body::Messages(vec![Message::Summary(summary)]));
+}
+
+/// Version 2 and every other one up to 300 are rolled back, and a later one has gone to all.
+fn knowing(mut station: Bench) -> Bench {
+    station.deliver(&publish(15, &FLEET.factory));
+    for version in (2..=300).step_by(2).map(Version) {
+        let rollback = Rollback { version, epoch: Epoch::FIRST };
+        station.hear(&rollback.sign(&FLEET.rollout_key, &FLEET.trust).unwrap());
+    }
+    let signed = station.node.ledger().summary_due().unwrap().sign(&FLEET.rollout_key, &FLEET.trust);
+    tell(&mut station, signed);
+    station.pass(60);
+    station
+}
+
+/// The next six frames with its regular hello, while it has so many neighbours that agree.
+fn hellos(mut station: Bench, neighbours: u16, meanwhile: impl Fn(&mut Bench)) -> Vec<Vec<Message>> {
+    let mut hellos = Vec::new();
+    for second in 0..2000 {
+        let hello = Body::Messages(vec![Message::Hello(station.node.ledger().digest())]);
+        (0..neighbours).for_each(|it| station.receive(BoatId(2 + it), hello.clone()));
+        meanwhile(&mut station);
+        (0..20).for_each(|_| station.wait(0.05));
+        for datagram in std::mem::take(&mut station.sent) {
+            if let Body::Messages(said) = Frame::open(station.node.keyring(), &datagram).unwrap().body
+                && said.iter().any(|message| matches!(message, Message::GradientAdvert(_)))
+                && second > 60
+            {
+                hellos.push(said);
+            }
+        }
+        if hellos.len() >= 6 {
+            return hellos;
+        }
+    }
+    panic!("it says no hello");
+}
+
+fn misled_by(hellos: &[Vec<Message>]) -> usize {
+    let misleads = |hello: &&Vec<Message>| {
+        let (mut boat, second) = ready();
+        boat.receive(BoatId(3), Body::Messages(hello.to_vec()));
+        ever_runs(&mut boat, &second)
+    };
+    hellos.iter().filter(misleads).count()
+}
+
+#[test]
+fn from_a_lone_station_a_pair_or_a_crowd() {
+    for neighbours in [0, 1, 30, 900] {
+        let hellos = hellos(knowing(Bench::on(RadioKind::Channel)), neighbours, |_| {});
+        assert_eq!(misled_by(&hellos), 0, "with {neighbours} neighbours");
+    }
+}
+
+#[test]
+fn from_a_station_in_a_schedule() {
+    let (mut station, moving) = (knowing(Bench::on(RadioKind::Channel)), publish(17, &FLEET.factory));
+    station.deliver(&moving);
+    let hellos = hellos(station, 3, |station| station.hear_beacons(&moving, Fraction::ONE));
+    let is_beacon = |it: &Message| matches!(it.decode(), Some(tdma::Message::Beacon(_)));
+    assert!(hellos.iter().all(|hello| hello.iter().any(is_beacon)));
+    assert_eq!(misled_by(&hellos), 0);
+}
+
+#[test]
+fn from_one_that_has_restarted_since() {
+    assert_eq!(misled_by(&hellos(knowing(Bench::new()).restart(), 1, |_| {})), 0);
+}
+
+#[test]
+fn under_a_cap_too_but_only_every_third_from_a_crowd_that_strains_it() {
+    let capped = || knowing(Bench::capped(RadioKind::Channel, 0.5));
+    assert_eq!(misled_by(&hellos(capped(), 30, |_| {})), 0);
+    assert_eq!(misled_by(&hellos(capped(), 900, |_| {})), 4);
+}
+
+#[test]
+fn it_ends_a_move_that_is_under_way() {
+    let (mut boat, second) = ready();
+    boat.node.hold(boat.now, Duration::ZERO).unwrap();
+    boat.wait(1.0);
+    boat.work(&Lane::ALL);
+    assert_eq!(boat.call.as_ref().map(|call| call.hook), Some(Hook::Check));
+    tell(&mut boat, summary(1, &[2], &FLEET.rollout_key));
+    assert!(!ever_runs(&mut boat, &second));
+}
+
+#[test]
+fn neither_a_restart_nor_a_replay_of_an_earlier_one_undoes_it() {
+    let (mut boat, second) = ready();
+    tell(&mut boat, summary(2, &[2, 3], &FLEET.rollout_key));
+    boat.pass(2);
+    let mut boat = boat.restart();
+    tell(&mut boat, summary(1, &[3], &FLEET.rollout_key));
+    assert!(!ever_runs(&mut boat, &second));
+}
+
+#[test]
+fn nor_does_forgetting_old_releases() {
+    let ((mut boat, second), mut office) = (ready(), Office::new());
+    for (rollbacks, versions) in [(0, &[300][..]), (2, &[2, 300])] {
+        tell(&mut boat, summary(rollbacks, versions, &FLEET.rollout_key));
+        boat.pass(2);
+    }
+    (3..90).for_each(|version| boat.hear(&office.publish(version).records[0]));
+    boat.pass(10);
+    assert!(boat.node.ledger().release(Version(3)).is_none());
+    assert!(!ever_runs(&mut boat, &second) && !ever_runs(&mut boat.restart(), &second));
+}
+
+#[test]
+fn it_holds_no_other_version_back_and_a_forged_one_holds_none() {
+    let (mut boat, second) = ready();
+    tell(&mut boat, summary(2, &[3, 4], &FLEET.rollout_key));
+    tell(&mut boat, summary(9, &[2], &Secret::from_seed([77; 32])));
+    boat.node.hold(boat.now, Duration::ZERO).unwrap();
+    boat.pass(2);
+    assert!(boat.runs(&second));
+}
+
+#[test]
+fn a_thiefs_fill_no_log_and_end_with_the_rotation() {
+    let (mut boat, second) = ready();
+    let log =
+        |boat: &Bench| fs::read(boat.path(RECORDS[0])).unwrap().into_iter().filter(|&it| it != 0).count();
+    let before = log(&boat);
+    for edition in 0..300 {
+        tell(&mut boat, summary(u32::MAX - 300 + edition, &[2], &FLEET.rollout_key));
+        boat.pass(1);
+    }
+    assert!(log(&boat) - before < 300);
+    let mut office = Office { records: second.records.clone(), ..Office::new() };
+    office.stage(&second);
+    boat.hear(&office.rotate());
+    tell(&mut boat, summary(u32::MAX, &[2], &FLEET.rollout_key));
+    assert!(ever_runs(&mut boat, &second));
+
+    let honest = summary(1, &[3], &office.keys.rollout_key);
+    tell(&mut boat, honest.clone());
+    boat.pass(2);
+    assert_eq!(boat.restart().node.ledger().summary().map(|(_, bytes)| bytes), Some(&honest));
+}
+
+#[test]
+fn a_summary_names_its_versions_and_no_others_and_drops_the_oldest_for_room() {
+    let release =
+        |version| FLEET.sign(&Manifest { version, ..(*publish(2, &FLEET.factory).release).clone() }).0;
+    let releases = Vec::from_iter((2..40).chain([u32::MAX - 1, u32::MAX]).map(Version).map(release));
+    let (mut dice, edition) = (fastrand::Rng::with_seed(1), Edition { epoch: Epoch::FIRST, rollbacks: 1 });
+    for _ in 0..200 {
+        let versions: BTreeSet<_> = releases.iter().map(|it| it.version).filter(|_| dice.bool()).collect();
+        let summary = Summary::new(edition, &versions);
+        assert!(releases.iter().all(|it| summary.names(it) == versions.contains(&it.version)));
+    }
+    let long = Summary::new(edition, &(2..2000).step_by(2).map(Version).collect());
+    assert!(Summary::verify(&long.sign(&FLEET.rollout_key, &FLEET.trust), &FLEET.trust).is_ok());
+    assert!(long.names(&release(Version(2000 - 2 * 160))) && !long.names(&releases[0]));
+}
