@@ -193,7 +193,7 @@ fn and_of_older_ones_even_then() {
     assert!(!goes_ahead_beside(station, 6), "it went ahead");
 }
 
-/// A known bug: only a shore that has the rollout key signs a summary.
+/// A known bug: a rollback that came by `import` has no summary until a holder of the rollout key signs one.
 #[test]
 #[should_panic(expected = "it went ahead")]
 fn and_with_no_summary() {

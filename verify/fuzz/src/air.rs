@@ -17,7 +17,9 @@ use driftnet_node::{
     },
     wire::*,
 };
-use driftnet_release::{BitSet, BoatId, Edition, Epoch, Fingerprint, Licence, Part, SYMBOL_SIZE, Summary, Symbol, Voucher, XorSet};
+use driftnet_release::{
+    BitSet, BoatId, Edition, Epoch, Fingerprint, Licence, Part, SYMBOL_SIZE, Summary, Symbol, Voucher, XorSet,
+};
 
 use crate::{
     FLEET, boat_key, joined, parts,
@@ -55,7 +57,13 @@ fn with_talk_signed(station: BoatId, mut messages: Vec<Message>) -> Vec<Message>
         let licence = Licence { station, key: key.public() }.sign(&FLEET.root, &FLEET.trust);
         messages.retain(|message| !matches!(message, Message::Proof(_)));
         let serial = SERIAL.fetch_add(1, Relaxed);
-        messages.push(Message::Proof(Proof::new(&messages, serial, &key, licence.clone(), FLEET.trust.fleet())));
+        messages.push(Message::Proof(Proof::new(
+            &messages,
+            serial,
+            &key,
+            licence.clone(),
+            FLEET.trust.fleet(),
+        )));
         messages.push(Message::Signature(TalkSignature::sign(&messages, &key, FLEET.trust.fleet())));
         messages.push(Message::Licence(TalkLicence::new(licence)));
     }
@@ -64,7 +72,9 @@ fn with_talk_signed(station: BoatId, mut messages: Vec<Message>) -> Vec<Message>
 
 fn with_signatures(mut message: Message) -> Message {
     match &mut message {
-        Message::Voucher(statement) | Message::MissingList(statement) | Message::Summary(statement) => *statement = signed(statement),
+        Message::Voucher(statement) | Message::MissingList(statement) | Message::Summary(statement) => {
+            *statement = signed(statement)
+        }
         Message::Piece(piece) => piece.bytes = signed(&piece.bytes),
         Message::Reports(batch) => {
             batch.envelopes.iter_mut().for_each(|envelope| envelope.report = signed(&envelope.report))
@@ -142,7 +152,12 @@ pub fn seeds() -> Vec<Vec<u8>> {
         tdma::Message::Backlog { sender: us, slot: 4, late: 3 }.into(),
         tdma::Message::AmILate { slot: 4 }.into(),
         tdma::Message::OnTime { sender: us, slot: 4 }.into(),
-        tdma::Message::Guests(vec![tdma::GuestNeeds { stream, can_wait: false, needs: Needs { chunks: all.clone(), partial: vec![(1, 9)] } }]).into(),
+        tdma::Message::Guests(vec![tdma::GuestNeeds {
+            stream,
+            can_wait: false,
+            needs: Needs { chunks: all.clone(), partial: vec![(1, 9)] },
+        }])
+        .into(),
         floor::Message::Plea(floor::Plea { needs: vec![(stream, all.clone())], provider: Some(us) }).into(),
         floor::Message::Offer { to: us }.into(),
         unicast::Message::Needs { stream, chunks: all }.into(),

@@ -90,7 +90,10 @@ impl Station {
     }
 
     pub fn hear(&mut self, sender: BoatId, body: Body) {
-        self.node.handle_frame(self.now, &Frame { sender, generation: Generation::FOUNDING, body, is_floor: false });
+        self.node.handle_frame(
+            self.now,
+            &Frame { sender, generation: Generation::FOUNDING, body, is_floor: false },
+        );
         self.carry_out();
     }
 

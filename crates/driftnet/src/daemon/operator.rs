@@ -38,6 +38,10 @@ impl Operator {
                 node.doubt(version);
                 return caller.reply(Reply::Done);
             }
+            VerifiedRequest::Summary(summary) => {
+                node.spread_summary(&summary);
+                return caller.reply(Reply::Done);
+            }
             VerifiedRequest::Order(order, who) => (node.order_as(now, order, Some(who.name())), obeyed),
             VerifiedRequest::Submit(bundle, who) => {
                 (node.submit_as(now, bundle, who.name()), |_, _| Reply::Done)

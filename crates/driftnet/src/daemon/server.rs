@@ -16,6 +16,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
+use bytes::Bytes;
 use driftnet_node::BundlePart;
 use driftnet_release::{ReleaseId, Version};
 use driftnet_shore::Order;
@@ -57,6 +58,8 @@ pub enum VerifiedRequest {
     Submit(BundlePart, Who),
     Hold(Duration),
     Doubt(Version),
+    /// The ledger verifies it, as it does one from the air.
+    Summary(Bytes),
 }
 
 pub struct Call {
@@ -137,6 +140,7 @@ impl Server {
             Request::Submit(who) => self.submit(stream, &who),
             Request::Hold(length) => self.hold(stream, length),
             Request::Doubt(version) => self.ask(stream, VerifiedRequest::Doubt(version)),
+            Request::Summary(summary) => self.ask(stream, VerifiedRequest::Summary(summary)),
             Request::TestNotify => notify::test(&self.routes).map(Reply::Notified),
             Request::Dashboard => {
                 let link = self.dashboard.clone();

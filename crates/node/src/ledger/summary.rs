@@ -38,7 +38,7 @@ impl Ledger {
         Edition { epoch: self.trust.epoch(), rollbacks: self.rollbacks.len() as u32 }
     }
 
-    /// The summary for shore to sign, if the one that is held is out of date.
+    /// The summary to sign, if the one that is held is out of date.
     pub fn summary_due(&self) -> Option<Summary> {
         let is_due = Some(self.edition()) > self.summary().map(|(edition, _)| edition);
         (is_due && !self.rollbacks.is_empty()).then(|| {

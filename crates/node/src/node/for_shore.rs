@@ -108,7 +108,7 @@ impl Node {
         self.router.flood.handle_list(&mut self.link, self.ledger.trust(), signed);
     }
 
-    /// Puts a signed summary of the rollbacks in the hellos, by which it spreads.
+    /// Puts a signed summary of the rollbacks in the hellos, by which it spreads. A boat may be given one too.
     pub fn spread_summary(&mut self, signed: &Bytes) {
         self.ledger.take_summary(signed);
     }
