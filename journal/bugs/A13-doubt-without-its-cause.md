@@ -27,16 +27,42 @@ carries all the older rollbacks in turn. `or_one_that_is_older_than_a_frame_hold
 
 **Its cost.** Beside a liar, a boat that has just learnt of ten rollbacks moves forward after 200 s, for 20. A revert never waits, nor does a boat with no model wait longer. With over 15 rollbacks, a lone station's hellos take twice the air. No format changed.
 
-**What is left.** A boat whose every such hello is lost still goes ahead. So does one that needs an older rollback than the newest four, from stations that send no second frame: a crowd, a schedule, or a few that agree and have since
-had a complete rollout. It has then not seen the rollback, and reverts when it does. `and_of_older_ones_even_then` is expected to fail.
-
-**Why no fix is whole.** With no proof the wait must end after 20 s, or a liar could hold a boat back for longer than is promised. So the boat needs proof by then, from a station that cannot know what it lacks.
-
-- A list or bitmap of the rolled-back versions is short, but is only a claim. A liar could make it of any version.
-- Each rollback's signature takes 64 bytes. Thirty of them every 12 s are 190 kB for a pair in ten minutes, where 40 kB are allowed.
-- One summary signed by shore would lift the limit on their number. It would be a second kind of rollback for every station to keep and for a rotation to void, and was not built.
-  Nor would it help where the hellos are lost, or are 30 s apart, as in a large crowd.
-
 **A second independent check** took `is_behind` out, and every test still passed (W6). They looked at the boat after 900 s, when one that had gone ahead had long reverted. They now look every second, and two fail without it.
 `and_once_they_are_saved_until_its_patience_is_spent` does the same for a swap that waits, which holds up no revert. Tests also fail without the second frame, the turns in the last place, or the five minutes.
 A liar with no key gains nothing by repeats. A thief with a retired key did gain ([W5](W5-a-retired-key-holds-a-release-back.md)).
+
+**Still seen.** A boat went ahead if it needed an older rollback than the newest four, from a crowd, a schedule, or a few that agree and had since had a complete rollout. So did one that lost the few hellos with rollbacks.
+
+**Fourth fix.** The rollout key signs a [summary](../../docs/wire.md#records): the rolled-back versions, in runs, under one signature. Shore does so after each rollback, and so does `driftnet rollback`, wherever it is given.
+Every station keeps the latest in its log, and puts it in every regular hello. A boat does not move forward to a version that it names, and gives up such a move.
+So the hello that raises a doubt also brings the proof, and no wait has grown. A captured boat cannot sign one, and a replay is an earlier edition.
+
+It is no record, and starts no revert. A new kind of rollback would do that too, but an older program would drop it, and go on running the version.
+
+**Its tests.** `one_hello_proves_every_rollback`, where seven of ten failed with the rule taken out, as did `and_of_older_ones_even_then`. Also `shore_sums_up_its_rollbacks` and `a_rollback_by_hand_is_summed_up`.
+Three real daemons on `links` had seven rollbacks and then a complete rollout, and one boat's frames were all dropped. Before the fix it activated version 2. After it, it stayed on version 1.
+
+**Its cost.** A new statement, message and entry of the log, which older programs skip. Once a fleet has had a rollback, each hello is 74 bytes longer, and 2 more for each further run, up to about 400.
+For two boats that agree, that is by arithmetic 22 kB more in ten minutes, and 40 kB with 31 runs. `comparing_costs_what_is_lacking_of_the_window` has no summary, so its 40 kB do not count that.
+Hellos keep to their share, so they are rarer in a crowd. A release after three rollbacks is about 2% slower on a channel. These are seconds to the last boat, from seed 1 on:
+
+| Fleet | Before | After |
+|---|---|---|
+| The bay, 15 MB | 302, 296, 301, 304 | 307, 306, 316, 297 |
+| The same under a cap of 0.5 | 631, 633, 636, 627 | 640, 664, 641, 639 |
+| The marina, 15 MB | 312, 320 | 325, 311 |
+| The same under a cap of 0.5 | 698 | 683 |
+| Kestrel's archipelago, 45 MB | 824, 809 | 820, 854 |
+
+A thief of the rollout key can now hold boats back with no rollback in the audit log, until that key is rotated.
+
+**What no design can avoid.** Take a boat that has heard a station, but no frame of it with a proof that the boat can check. A captured boat could have sent just those frames, with no rollback anywhere.
+The boat cannot tell the two apart, and beside the captured boat it must go ahead in time. So it does here too. To demand an answer does not help, since a liar gives none either.
+That covers a boat that loses every hello with the summary, and one that has missed the rotation to the key which signed it.
+
+**What else is left.** There the older fixes stand alone.
+
+- A rollback that came by `import` has no summary, until a shore with the rollout key hears it or `driftnet rollback` is given again. `and_with_no_summary` is expected to fail.
+- Under a cap, a crowd whose hellos can slow down no further puts it only in every third.
+- It leaves out what lies behind some 160 runs, or fewer if the numbers are far apart.
+- A boat that already runs the version, or falls back to it, goes on until it hears the rollback itself.
