@@ -80,6 +80,21 @@ fn with_an_empty_data_folder_it_catches_up() {
     harbour.wait_running("auk", 1);
 }
 
+/// Z32. By default the two places share a disk.
+#[test]
+#[should_panic(expected = "it cannot start")]
+fn and_with_both_places_empty() {
+    let mut harbour = after_a_power_cut();
+    for place in ["auk/data", "auk/second"] {
+        fs::remove_dir_all(harbour.path(place)).unwrap();
+        fs::create_dir(harbour.path(place)).unwrap();
+    }
+    let said = harbour.run("recover --config auk/driftnet.toml").stderr;
+    assert!(!String::from_utf8_lossy(&said).contains("no readable charter"), "it cannot start");
+    harbour.start("auk");
+    harbour.wait_running("auk", 2);
+}
+
 #[test]
 fn but_not_with_another_fleets_charter() {
     let (other, harbour) = (after_a_power_cut(), Harbour::new(&["auk"]));
