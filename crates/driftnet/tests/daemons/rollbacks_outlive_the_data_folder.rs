@@ -301,3 +301,22 @@ fn restarts_do_not_put_off_that_stop_if_the_rollback_cannot_be_saved() {
     }
     assert!(harbour.path("a/off").exists(), "the 30 s began again");
 }
+
+/// The same with a data folder that was not put back, and so knows the version.
+#[test]
+fn nor_the_stop_of_a_version_that_the_disk_knows() {
+    let (mut harbour, disk) = (Harbour::running(&["a"]), FaultyDisk::new());
+    harbour.release(2);
+    harbour.wait_for("a", "activated", 2);
+    harbour.stop("a", Signal::KILL);
+    harbour.at_shore("rollback 2");
+    harbour.configure("a", "[detector]\nactivate = 'sleep 100'\nstop = 'touch off'");
+    let _failing = ["a/data/records", "a/second/records"].map(|log| disk.fault(Calls::WRITE, log, EIO));
+    for _ in 0..4 {
+        harbour.start_with("a", disk.driftnet());
+        harbour.wait_for("a", "heard_rollback", 2);
+        thread::sleep(Duration::from_secs(10));
+        harbour.stop("a", Signal::KILL);
+    }
+    assert!(harbour.path("a/off").exists(), "V14: the 30 s began again");
+}

@@ -131,3 +131,36 @@ fn both_places_blank_beside_a_boat_that_knows_no_better() {
         assert!(report.violations.is_empty(), "{:?}", report.violations);
     }
 }
+
+/// Both boats are put back, and the far one to just after `between`. Only shore knows that version 2 is rolled back.
+fn beside_a_boat_that_knows_a_little_more(before: &str, between: &str) {
+    let events = [
+        event("at = '0s'", "publish", "version = 2\ndelta = '50kB'"),
+        event("at = '0s'", "stage", "version = 2\npercent = 100"),
+        before.into(),
+        event("at = '100s'", "snapshot", "boats = 'boat1'"),
+        between.into(),
+        event("at = '160s'", "snapshot", "boats = 'boat2'"),
+        event("at = '170s'", "rollback", "version = 2"),
+        event("at = '4m'", "restore", "boats = 'all'"),
+    ];
+    let text = format!("[radio]\nkind = 'links'\nloss_burst = '2s'\n{}", events.concat());
+    for seed in 1..=150 {
+        let scenario = Scenario { seed, ..crate::common::scenario(&[[0.7, 0.0], [1.4, 0.0]], &text) };
+        let report = sim::run(&scenario, sim::Options::default()).unwrap().report;
+        assert!(report.violations.is_empty(), "V13: seed {seed}: {:?}", report.violations);
+    }
+}
+
+#[test]
+fn even_if_that_boat_knows_the_rollback_of_a_version_that_never_came() {
+    let publish = event("at = '105s'", "publish", "version = 3\ndelta = '50kB'");
+    beside_a_boat_that_knows_a_little_more("", &(publish + &event("at = '2m'", "rollback", "version = 3")));
+}
+
+#[test]
+fn or_that_of_the_version_which_ran() {
+    let third = event("at = '50s'", "publish", "version = 3\ndelta = '50kB'")
+        + &event("at = '50s'", "stage", "version = 3\npercent = 100");
+    beside_a_boat_that_knows_a_little_more(&third, &event("at = '2m'", "rollback", "version = 3"));
+}
