@@ -320,3 +320,22 @@ fn nor_the_stop_of_a_version_that_the_disk_knows() {
     }
     assert!(harbour.path("a/off").exists(), "V14: the 30 s began again");
 }
+
+#[test]
+fn nor_if_the_notes_can_be_written_and_not_read() {
+    let (mut harbour, disk) = (Harbour::running(&["a"]), FaultyDisk::new());
+    set_aside(&mut harbour, "a");
+    harbour.release(2);
+    harbour.wait_running("a", 2);
+    harbour.stop("a", Signal::KILL);
+    harbour.at_shore("rollback 2");
+    bring_back(&harbour, "a");
+    harbour.configure("a", "[detector]\nactivate = 'sleep 100'\nstop = 'touch off'");
+    let _failing = disk.fault(Calls::READ, "suspicion", EIO);
+    for _ in 0..4 {
+        harbour.start_with("a", disk.driftnet());
+        thread::sleep(Duration::from_secs(10));
+        harbour.stop("a", Signal::KILL);
+    }
+    assert!(harbour.path("a/off").exists(), "V15: the 30 s began again");
+}
