@@ -4,4 +4,8 @@
 
 **Cause.** No block can be checked without the index. The job says so, but the builder is not told. It asks for the same blocks until it next looks at the disk, after three minutes.
 
-**Open.** Test: `an_index_that_is_corrupted_while_its_model_is_fetched_is_fetched_again`.
+**Fix.** The builder is told, and looks again at once. No `bad_symbols` is logged, since no sender was at fault.
+
+**Test.** `a_boat_steps_only_where_it_may::an_index_that_is_corrupted_while_its_model_is_fetched_is_fetched_again`.
+
+**Cost.** One more look at the disk.

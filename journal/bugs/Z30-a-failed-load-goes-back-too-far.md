@@ -4,4 +4,8 @@
 
 **Cause.** The return to a repaired version is a move forward, except at a start ([Z14](Z14-a-start-below-a-repaired-model.md)). A failed load first goes back to what ran.
 
-**Open.** Test: `a_failed_load_goes_back_to_a_version_that_was_repaired_meanwhile`.
+**Fix.** When a load fails, any version that was left for damage and is now repaired becomes a plain fallback again.
+
+**Test.** `a_boat_steps_only_where_it_may::a_failed_load_goes_back_to_a_version_that_was_repaired_meanwhile`.
+
+**Cost.** If the detector then refuses that version too, the boat keeps trying it, as it does any last-known-good.

@@ -47,7 +47,7 @@ impl Data {
         let remembered = in_time.unwrap_or_else(Remembered::unread);
         if let Some(trust) = lost_charter(config, &remembered) {
             let _lock = Lock::take(&config.data)?;
-            Store::found_again(&RealDisk::new(&config.data), trust)
+            Store::found_again(&RealDisk::new(&config.data), &trust)
                 .context("cannot write in the data folder")?;
         }
         let disk = Arc::new(Impatient::new(RealDisk::new(&config.data), WRITES));
@@ -93,11 +93,14 @@ impl Data {
     }
 }
 
-/// The second place's charter, if a boat's data folder has none and the boat's licence shows it to be its fleet's.
-/// Shore could fetch no past release from its boats, so it needs a backup.
-fn lost_charter<'a>(config: &Config, remembered: &'a Remembered) -> Option<&'a Trust> {
+/// The second place's charter, or else the identity's, if a boat's data folder has none and the boat's licence shows it
+/// to be its fleet's. Shore could fetch no past release from its boats, so it needs a backup.
+fn lost_charter(config: &Config, remembered: &Remembered) -> Option<Trust> {
     let is_lost = matches!(Store::charter(&RealDisk::new(&config.data)), Err(StoreError::NotProvisioned));
-    let charter = remembered.charter.as_ref().filter(|_| is_lost && config.data.is_dir())?;
+    if !is_lost || !config.data.is_dir() {
+        return None;
+    }
+    let charter = remembered.charter.clone().or_else(|| identity::read_charter(&config.identity))?;
     let mut amended = charter.clone();
     let records = remembered.entries.iter().filter_map(|entry| match entry {
         Kept::Record(bytes) => Some(bytes.clone()),
@@ -105,7 +108,8 @@ fn lost_charter<'a>(config: &Config, remembered: &'a Remembered) -> Option<&'a T
     });
     amended.replay(records.collect());
     let licence = identity::read_licence(&config.identity).ok()?;
-    let licence = Licence::verify(&licence, &amended).or_else(|_| Licence::verify(&licence, charter)).ok()?;
+    let licence =
+        Licence::verify(&licence, &amended).or_else(|_| Licence::verify(&licence, &charter)).ok()?;
     (licence.station != BoatId::SHORE).then_some(charter)
 }
 

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::files;
 
+const CHARTER: &str = "charter";
 const FRAME_KEY: &str = "frame.key";
 const LICENCE: &str = "licence";
 const NAMEPLATE: &str = "boat.toml";
@@ -105,6 +106,15 @@ pub fn read_licence(folder: &Path) -> Result<Bytes> {
     let path = folder.join(LICENCE);
     let advice = || format!("cannot read {}; `driftnet enrol` or `new-shore` writes it", path.display());
     Ok(fs::read(&path).with_context(advice)?.into())
+}
+
+/// For the day that a boat's `data/` and `second/` are both empty.
+pub fn write_charter(folder: &Path, trust: &Trust) -> Result<()> {
+    files::create(&folder.join(CHARTER), trust.bytes(), files::PUBLIC)
+}
+
+pub fn read_charter(folder: &Path) -> Option<Trust> {
+    Trust::from_bytes(fs::read(folder.join(CHARTER)).ok()?.into()).ok()
 }
 
 /// A station's own key, with the root's word for it.

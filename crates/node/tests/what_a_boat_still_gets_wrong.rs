@@ -8,7 +8,7 @@ use std::time::Duration;
 use aboard::{Aboard, CORRUPT, obeys};
 use bench::{Bench, FLEET};
 use driftnet_node::{Answer, Hook, wire::*};
-use driftnet_release::{BoatId, Part, Report, Score, Version};
+use driftnet_release::{BoatId, Report, Score, Version};
 
 /// What the detector has 30 s after a rollback, when nothing on the disk can make the only other version whole.
 fn with_no_sound_model() -> Option<u32> {
@@ -109,45 +109,6 @@ fn a_slow_repair_of_its_fallback_sends_a_revert_no_further_back() {
     boat.roll_back(3);
     boat.pass(40, obeys);
     assert!(boat.has != Some(1), "it fell past its last-known-good");
-}
-
-/// Z29. A neighbour offers the index and the blocks all the time.
-#[test]
-#[should_panic(expected = "it never asked for the index")]
-fn an_index_that_is_corrupted_while_its_model_is_fetched_is_fetched_again() {
-    let mut boat = Aboard::on(2);
-    let second = boat.version(2);
-    boat.ruin(2);
-    boat.pass_until(obeys, |boat| boat.says() == Some(1));
-    let index = boat.bench.path(driftnet_store::chunk_file(&second.release, Part::Index, 0));
-    std::fs::remove_file(&index).unwrap();
-    std::fs::write(index, "rot").unwrap();
-    for _ in 0..60 {
-        boat.bench.hear_part(&second, Part::Index);
-        boat.bench.hear_part(&second, Part::Model);
-        boat.pass(1, obeys);
-    }
-    assert!(boat.says() == Some(2), "it never asked for the index");
-}
-
-/// Z30.
-#[test]
-#[should_panic(expected = "it went back below its last-known-good")]
-fn a_failed_load_goes_back_to_a_version_that_was_repaired_meanwhile() {
-    let mut boat = Aboard::on(2);
-    let hangs = |hook, version| ((hook, version) != (Hook::Activate, 3)).then_some(Answer::Passed);
-    boat.versions[2] = bench::publish(3, &FLEET.factory);
-    boat.ruin(2);
-    boat.pass_until(obeys, |boat| boat.says() == Some(1));
-    boat.deliver(3);
-    boat.pass_until(hangs, |boat| boat.is_calling(Hook::Activate, 3));
-    boat.bench.hear_part(&boat.version(2), Part::Model);
-    boat.pass(5, hangs);
-    assert!(boat.bench.holds(driftnet_store::version_folder(&boat.version(2).release), &boat.version(2)));
-    boat.calls.clear();
-    boat.bench.answer(false);
-    boat.pass(10, obeys);
-    assert!(boat.loads()[0] == 2, "it went back below its last-known-good: {:?}", boat.calls);
 }
 
 /// The last report of the next 40 s, in which shore is in range and the detector gives this score.

@@ -1,4 +1,4 @@
-//! Since when the detector may have had a rolled-back version that the data folder never knew. It is noted in both places,
+//! Since when the detector may have had a rolled-back version that this run did not give it. It is noted in both places,
 //! so that a restart of the daemon gives that version no more time. If neither takes the note, it gets no time at all.
 //!
 //! A reboot ends it, since the detector then starts on `current`. So the note is never synced.
@@ -89,7 +89,7 @@ impl Suspicion {
 fn keep(file: PathBuf, changed: Receiver<Change>, noted: Sender<Duration>) {
     let mut change = changed.recv();
     if let Ok(Some(since)) = change {
-        match read(&file).map_or_else(|| save(&file, since).map(|()| since), Ok) {
+        match earlier_or_new(&file, since) {
             Ok(since) => _ = noted.send(since),
             Err(error) => {
                 let error = format!("{error:#}");
@@ -118,11 +118,16 @@ fn report(since: Duration, notes: &Receiver<Duration>, post: &Post) {
     }
 }
 
-fn save(file: &Path, since: Duration) -> Result<()> {
-    Ok(fs::write(file, serde_json::to_vec(&Note { boot: this_boot()?, since })?)?)
-}
-
-fn read(file: &Path) -> Option<Duration> {
-    let note: Note = serde_json::from_slice(&fs::read(file).ok()?).ok()?;
-    (note.boot == this_boot().ok()?).then_some(note.since)
+/// A note that cannot be read is not written over, since it may be the earlier.
+fn earlier_or_new(file: &Path, since: Duration) -> Result<Duration> {
+    let boot = this_boot()?;
+    let earlier = match fs::read(file) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+        read => serde_json::from_slice::<Note>(&read?).ok(),
+    };
+    if let Some(note) = earlier.filter(|note| note.boot == boot) {
+        return Ok(note.since);
+    }
+    fs::write(file, serde_json::to_vec(&Note { boot, since })?)?;
+    Ok(since)
 }

@@ -80,9 +80,8 @@ fn with_an_empty_data_folder_it_catches_up() {
     harbour.wait_running("auk", 1);
 }
 
-/// Z32. By default the two places share a disk.
+/// By default the two places share a disk.
 #[test]
-#[should_panic(expected = "it cannot start")]
 fn and_with_both_places_empty() {
     let mut harbour = after_a_power_cut();
     for place in ["auk/data", "auk/second"] {

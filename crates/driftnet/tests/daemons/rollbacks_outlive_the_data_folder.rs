@@ -318,7 +318,7 @@ fn nor_the_stop_of_a_version_that_the_disk_knows() {
         thread::sleep(Duration::from_secs(10));
         harbour.stop("a", Signal::KILL);
     }
-    assert!(harbour.path("a/off").exists(), "V14: the 30 s began again");
+    assert!(harbour.path("a/off").exists(), "the 30 s began again");
 }
 
 #[test]
@@ -337,5 +337,5 @@ fn nor_if_the_notes_can_be_written_and_not_read() {
         thread::sleep(Duration::from_secs(10));
         harbour.stop("a", Signal::KILL);
     }
-    assert!(harbour.path("a/off").exists(), "V15: the 30 s began again");
+    assert!(harbour.path("a/off").exists(), "the 30 s began again");
 }

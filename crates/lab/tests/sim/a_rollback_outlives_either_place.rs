@@ -148,7 +148,7 @@ fn beside_a_boat_that_knows_a_little_more(before: &str, between: &str) {
     for seed in 1..=150 {
         let scenario = Scenario { seed, ..crate::common::scenario(&[[0.7, 0.0], [1.4, 0.0]], &text) };
         let report = sim::run(&scenario, sim::Options::default()).unwrap().report;
-        assert!(report.violations.is_empty(), "V13: seed {seed}: {:?}", report.violations);
+        assert!(report.violations.is_empty(), "seed {seed}: {:?}", report.violations);
     }
 }
 

@@ -165,6 +165,7 @@ impl ChunkTable {
             Err(JobError::Lacks(Lacks::Delta(chunks))) => {
                 self.lose(out, &chunk.release, Part::Delta, chunks.iter())
             }
+            Err(JobError::Lacks(Lacks::Index)) => {}
             Err(_) => out.event(Event::BadSymbols { version: chunk.release.version }),
         }
     }

@@ -167,13 +167,23 @@ impl Detector {
         self.suspect.is_some()
     }
 
-    /// How long it has had a [`suspect`](Self::suspect), over all runs of the daemon.
+    /// Whether it may have had a rolled-back version since before this run of the daemon: a [`suspect`](Self::suspect),
+    /// or the one that this run began with. An earlier run may have heard that rollback too, and failed to save it.
+    fn is_under_suspicion(&self) -> bool {
+        let began_with = self.unknown_after.as_ref().map(|known| known.version);
+        self.suspect.is_some() || began_with.is_some() && self.reverts_from >= began_with
+    }
+
+    /// How long that has lasted, over all runs of the daemon.
     pub fn suspicion(&self, now: Time) -> Option<Duration> {
-        self.suspect.and(self.deadline.as_ref()).map(|deadline| now - deadline.since + deadline.spent)
+        let deadline = self.deadline.as_ref().filter(|_| self.is_under_suspicion())?;
+        Some(now - deadline.since + deadline.spent)
     }
 
     pub fn resume_suspicion(&mut self, spent: Duration) {
-        if let Some(deadline) = self.suspect.and(self.deadline.as_mut()) {
+        if self.is_under_suspicion()
+            && let Some(deadline) = &mut self.deadline
+        {
             deadline.resume(spent);
         }
     }

@@ -320,6 +320,13 @@ impl Installed {
         newest
     }
 
+    /// The same, but only for those that have been repaired.
+    pub fn take_back_repaired(&mut self) {
+        for built in self.built.values_mut().filter(|built| !built.damaged) {
+            built.passed_over.take_if(|why| *why == Passed::Damaged);
+        }
+    }
+
     /// The newest version that the boat has fallen past, and may return to.
     pub fn passed_over<'a>(&self, ledger: &'a Ledger, boat: BoatId) -> Option<&'a Release> {
         self.targets(ledger, boat).find(|release| self.has_loaded(release) && self.has(release))

@@ -16,7 +16,7 @@ use driftnet_base::{Position, Radio, Time, seconds};
 use driftnet_release::{
     BoatId, Diagnosis, Edition, FrameKey, Part, Record, Release, Secret, State, Verified, Version, role,
 };
-use driftnet_store::{Contents, Done, Mark, Scrub};
+use driftnet_store::{Contents, Done, JobError, Lacks, Mark, Scrub};
 use driftnet_transfer::{Input, Strategy, SymbolId};
 
 pub use self::status::{ReleaseStatus, Status};
@@ -268,10 +268,14 @@ impl Node {
             Done::Encode(chunk, Err(error)) => self.handle_unreadable(&chunk, &error),
             Done::Assemble(chunk, result) => {
                 table.handle_assembled(link, out, &chunk, &result);
-                if result.is_ok() {
-                    link.gained_at = Some(now);
-                    builder.handle_fetched(now, &chunk);
-                    self.search.handle_fetched();
+                match result {
+                    Ok(()) => {
+                        link.gained_at = Some(now);
+                        builder.handle_fetched(now, &chunk);
+                        self.search.handle_fetched();
+                    }
+                    Err(JobError::Lacks(Lacks::Index)) => builder.handle_lost(&chunk.release),
+                    Err(_) => {}
                 }
             }
             Done::SaveRecords(_, result) | Done::SaveOrders(result) => self.handle_saved(result),
@@ -384,7 +388,7 @@ impl Node {
         self.activator.resume_hold(self.link.now + left);
     }
 
-    /// For how long the detector has been suspected of a rolled-back version that the data folder never knew.
+    /// For how long the detector has been suspected of a rolled-back version that it had before this run began.
     pub fn suspicion(&self) -> Option<Duration> {
         self.activator.suspicion(self.link.now)
     }

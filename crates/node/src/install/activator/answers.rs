@@ -118,6 +118,10 @@ impl Activator {
             } else {
                 installed.save_tries(out, &release, false);
             }
+            if hook.loads() {
+                // The detector must load something now, and it need not be what it had fallen to.
+                installed.take_back_repaired();
+            }
         } else if self.detector.has_fallen_back_to(&release) && release.version != Version::FACTORY {
             self.refuses = Some(release.version);
             installed.pass_over(out, &release, Passed::Refused);

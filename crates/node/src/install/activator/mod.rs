@@ -132,7 +132,6 @@ impl Activator {
 
     /// The disk may be old. So until the station is awake, and sure, the detector is left alone unless it may have a forbidden model.
     pub fn wake(&mut self, now: Time, is_sure: bool) {
-        self.waits.is_awake = true;
         self.waits.woke_at = self.waits.woke_at.or(is_sure.then_some(now));
     }
 

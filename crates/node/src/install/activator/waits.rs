@@ -18,8 +18,8 @@ const LONGEST_RETRY: Duration = seconds(120);
 pub(crate) const SUSPICIOUS_TRIES: u8 = 3;
 const PUT_OFF: Duration = seconds(30);
 const LONGEST_PUT_OFF: Duration = seconds(24 * 3600);
-/// The longest that a fallback waits for the first agreement after a start. Verifying it once more then still leaves
-/// time to load it.
+/// The longest that a fallback waits for the boat to be sure of its records after a start. Verifying it once more then
+/// still leaves time to load it.
 const CATCH_UP: Duration = seconds(8);
 /// A little short of the promised 30 seconds.
 const FALL_BACK_BY: Duration = seconds(27);
@@ -33,8 +33,6 @@ const LONGEST_REPAIR: Duration = seconds(180);
 #[derive(Default)]
 pub(super) struct Waits {
     started: Time,
-    /// Whether its records have agreed with a station's, or it has waited in vain.
-    pub is_awake: bool,
     /// When the first load was let go ahead.
     pub woke_at: Option<Time>,
     /// Whether it has heard another station since the start.
@@ -76,9 +74,10 @@ impl Waits {
         self.woke_at.is_some_and(|at| now - at < FIRST_LOAD)
     }
 
-    /// A boat whose disks were old is being told of one rollback after another, and its fallback's may be next.
+    /// A boat whose disks were old is being told of one rollback after another, and its fallback's may be next. A
+    /// neighbour that agrees may have lost as much.
     pub fn is_catching_up(&self, reverting_for: Duration) -> bool {
-        !self.is_awake && self.has_company && reverting_for < CATCH_UP
+        self.woke_at.is_none() && self.has_company && reverting_for < CATCH_UP
     }
 
     pub fn is_repair_overdue(&self, now: Time) -> bool {

@@ -1,0 +1,13 @@
+# V14: a rollback that cannot be saved begins the wait again, for a version that the disk knows
+
+**Seen.** By an independent check of [V12's fix](V12-an-unsaved-rollback-begins-the-wait-again.md), on real daemons. Both logs refused writes, `activate` hung, and the daemon was killed every ten seconds. In four runs it never ran `stop`.
+
+**Cause.** The time was noted only for a version that the data folder never knew. For any other, the saved rollback was meant to tell the next start.
+
+**Fix.** It is also noted for the version that a run began with, until a command of that run has succeeded.
+
+**Test.** `rollbacks_outlive_the_data_folder::nor_the_stop_of_a_version_that_the_disk_knows`.
+
+**Cost.** A boat that can write to neither place, and hears that rollback before its first load, runs `stop` at once and then loads its fallback.
+
+**What is left.** The run in which the detector had last loaded notes nothing. If that is killed in such a revert, the time begins again once.
