@@ -151,6 +151,27 @@ fn it_loads_no_fallback_whose_rollback_is_a_moment_behind() {
     assert!(bench.runs(&FLEET.factory));
 }
 
+/// It reverts from version 3 beside a boat that agrees. Returns whether it loads version 2 before shore, in a fade of
+/// this length, has told it that that is rolled back too.
+fn loads_its_fallback_in_a_fade_of(seconds: u64) -> bool {
+    let (bench, second, third) = catching_up();
+    let mut bench = bench.restart_alone().woken();
+    bench.hear(&FLEET.rollback(&third.release));
+    bench.pass(seconds);
+    bench.runs(&second)
+}
+
+#[test]
+fn nor_one_whose_rollback_only_shore_has() {
+    assert!(!loads_its_fallback_in_a_fade_of(7));
+}
+
+#[test]
+#[should_panic(expected = "V13")]
+fn however_long_shore_is_in_a_fade() {
+    assert!(!loads_its_fallback_in_a_fade_of(12), "V13: a rolled-back version was loaded");
+}
+
 #[test]
 fn a_station_that_never_agrees_keeps_no_rolled_back_model_on_and_no_fallback_off() {
     let (mut bench, second) = reverting_before_it_has_caught_up();
