@@ -383,7 +383,7 @@ fn a_thief_of_the_rollout_key_holds_up_no_recall() {
     assert!(shore.is_rolled_back(), "the thief held up a recall");
 }
 
-/// So it never has to guess which of two starts is the later (X2). Its rows only age.
+/// So it never has to ask which of two starts is the later (X2). Its rows only age.
 #[test]
 fn a_shore_that_stands_by_takes_no_report() {
     let [_, mut standby] = two_with_one_rollout();

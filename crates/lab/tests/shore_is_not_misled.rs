@@ -89,25 +89,104 @@ fn nor_does_one_that_names_a_later_list_than_the_newer() {
     }
 }
 
-/// What a shore that lacks the rollout key shows of two starts, of which the newer runs the factory version.
-fn shown_with_no_lists(is_in_order: bool) -> Option<Version> {
+/// As a start that runs the factory version answers shore's latest question, if that asks it.
+fn answer(shore: &mut ShoreAlone, boot: u16) -> Option<bytes::Bytes> {
+    let stamp = shore.questions.last().filter(|question| question.asked.contains(7))?.stamp;
+    Some(Report { boot, stamp, ..shore.report(7) }.sign(&key(7), &FLEET.trust))
+}
+
+/// Shore must ask within two seconds.
+fn is_asked_and_answers(shore: &mut ShoreAlone, boot: u16) {
+    shore.questions.clear();
+    shore.wait(2);
+    let answer = answer(shore, boot).expect("X2: it was not asked");
+    shore.deliver(answer);
+}
+
+/// A shore that lacks the rollout key hears two starts, of which the newer runs the factory version.
+fn with_no_lists(is_in_order: bool) -> ShoreAlone {
     let mut shore = ShoreAlone::new();
     shore.restart_without_its_key();
     let mut reports = [written(&mut shore, 1, NEW), written(&mut shore, 2, Version::FACTORY)];
     (!is_in_order).then(|| reports.reverse());
     reports.into_iter().for_each(|report| shore.deliver(report));
-    shown(&shore, 7)
+    shore
 }
 
 #[test]
 fn a_shore_that_signs_no_lists_still_follows_a_restart() {
-    assert_eq!(shown_with_no_lists(true), Some(Version::FACTORY));
+    let mut shore = with_no_lists(true);
+    is_asked_and_answers(&mut shore, 2);
+    assert_eq!(shown(&shore, 7), Some(Version::FACTORY));
+    shore.wait(600);
+    let heartbeat = written(&mut shore, 2, Version(3));
+    shore.deliver(heartbeat);
+    shore.wait(600);
+    assert_eq!((shown(&shore, 7), shore.questions.len()), (Some(Version(3)), 1));
 }
 
 #[test]
-#[should_panic(expected = "X2")]
 fn and_is_not_misled_by_a_late_report() {
-    assert_eq!(shown_with_no_lists(false), Some(Version::FACTORY), "X2");
+    assert_eq!(shown(&with_no_lists(false), 7), Some(Version::FACTORY), "X2");
+}
+
+#[test]
+fn nor_by_a_late_answer_or_an_overtaken_one() {
+    let mut shore = ShoreAlone::new();
+    shore.restart_without_its_key();
+    let first = written(&mut shore, 1, NEW);
+    shore.deliver(first);
+    shore.wait(2);
+    let late = answer(&mut shore, 1).unwrap();
+    let restarted = written(&mut shore, 2, Version::FACTORY);
+    shore.deliver(restarted);
+    shore.wait(11);
+    let overtaken = answer(&mut shore, 2).unwrap();
+    shore.wait(21);
+    let answered = answer(&mut shore, 2).unwrap();
+    let newest = written(&mut shore, 2, Version(3));
+    shore.deliver(answered.clone());
+    shore.deliver(newest);
+    for report in [late, overtaken, answered] {
+        shore.deliver(report);
+        assert_eq!(shown(&shore, 7), Some(Version(3)));
+    }
+}
+
+/// The start that is running has nothing to say for ten minutes.
+#[test]
+fn nor_for_long_by_a_late_report_that_is_the_first_it_hears() {
+    let mut shore = ShoreAlone::new();
+    let late = written(&mut shore, 1, NEW);
+    shore.restart_without_its_key();
+    shore.deliver(late);
+    is_asked_and_answers(&mut shore, 2);
+    shore.wait(8);
+    is_asked_and_answers(&mut shore, 2);
+    assert_eq!(shown(&shore, 7), Some(Version::FACTORY));
+}
+
+#[test]
+fn it_asks_a_silent_boat_ever_more_rarely_and_one_that_is_back_at_once() {
+    let mut shore = with_no_lists(true);
+    shore.wait(3600);
+    assert!((8..=12).contains(&shore.questions.len()), "{}", shore.questions.len());
+    let back = written(&mut shore, 2, Version::FACTORY);
+    shore.deliver(back);
+    is_asked_and_answers(&mut shore, 2);
+    assert_eq!(shown(&shore, 7), Some(Version::FACTORY));
+}
+
+#[test]
+fn it_believes_a_start_that_has_answered_that_its_detector_runs_again() {
+    let mut shore = ShoreAlone::new();
+    shore.hear([7], |report| (report.state.running, report.state.waiting) = (None, Some(Waiting::Stopped)));
+    shore.restart_without_its_key();
+    let restarted = written(&mut shore, 2, Version::FACTORY);
+    shore.deliver(restarted);
+    assert!(shore.view().boats[6].no_model);
+    is_asked_and_answers(&mut shore, 2);
+    assert!(!shore.view().boats[6].no_model);
 }
 
 /// There are too many to poll.

@@ -19,6 +19,7 @@ mod manifest;
 mod math;
 mod missing_list;
 mod planes;
+mod question;
 mod record;
 mod report;
 mod roster;
@@ -46,6 +47,7 @@ pub use manifest::{BLOCK_SIZE, Cut, Delta, Layout, Manifest, Model, Part, Releas
 pub use math::{Direct, Math};
 pub use missing_list::{MAX_LISTED, MissingList, Signer, Stamp};
 pub use planes::Width;
+pub use question::Question;
 pub use record::{Content, MAX_RECORD_SIZE, Record, RecordId, RetryOrder, Rollback, Stage};
 pub use report::{Health, MAX_REPORT_SIZE, Report, Score, State, Waiting, Watch};
 pub use roster::{Member, Roster};

@@ -31,7 +31,8 @@ pub struct Report {
     pub position: Option<Position>,
     /// A few boats in its range. The first is nearer to shore.
     pub neighbours: Vec<BoatId>,
-    /// The latest missing-report list that it had heard, which proves the report to be no older than that.
+    /// The latest missing-report list that it had heard, which proves the report to be no older than that. An answer to
+    /// a [`Question`](crate::Question) names that instead.
     pub stamp: Stamp,
     pub diagnosis: Diagnosis,
 }

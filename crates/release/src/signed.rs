@@ -61,6 +61,7 @@ pub(crate) mod kind {
     pub const MISSING_LIST: u8 = 20;
     pub const TALK: u8 = 21;
     pub const SUMMARY: u8 = 22;
+    pub const QUESTION: u8 = 23;
 }
 
 pub(crate) trait Statement: Serialize + DeserializeOwned {

@@ -80,7 +80,6 @@ impl Shore {
         }
         self.look_at = self.now + LOOK_EVERY;
         let stands_by = self.stands_by();
-        self.reports.signs_lists = !stands_by && self.credentials.key(self.node.ledger()).is_ok();
         self.sum_up_rollbacks();
         if stands_by {
             (self.trial, self.other_trials) = (None, Vec::new());

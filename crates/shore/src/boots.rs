@@ -3,6 +3,8 @@
 //! After a restart, the boot before writes no more reports. So there are two boats of one name if each of two boots has
 //! written a report since shore first heard the other. A report proves its age by the missing-report list that it
 //! names, under the boat's own signature: neither delay, replay nor a false name can make one boat look like two.
+//!
+//! At a shore that lacks the rollout key, its questions take the place of those lists.
 
 use std::time::Duration;
 
@@ -33,14 +35,22 @@ struct Boot {
     highest_list: u32,
 }
 
+impl Boot {
+    fn has_passed(&self, report: &Report) -> bool {
+        self.id == report.boot && self.serial >= report.serial
+    }
+}
+
 impl Boots {
+    /// No repeat names a later list. So one that seems to is of a new start, which has drawn an old one's number.
+    pub fn forget_namesake(&mut self, report: &Report, named: u32) {
+        self.0.retain(|boot| !boot.has_passed(report) || named <= boot.highest_list);
+    }
+
     /// Returns whether the report is new. `missing_list` is the number of shore's latest missing-report list, and
     /// `named` is the number of the one that the report names.
     pub fn enter(&mut self, now: Time, report: &Report, named: u32, missing_list: u32) -> bool {
-        let has_passed = |boot: &Boot| boot.id == report.boot && boot.serial >= report.serial;
-        // No repeat names a later list. So that is a new start, which has drawn an old one's number.
-        self.0.retain(|boot| !has_passed(boot) || named <= boot.highest_list);
-        if self.0.iter().any(has_passed) {
+        if self.0.iter().any(|boot| boot.has_passed(report)) {
             return false;
         }
         let known = self.0.take(|boot| boot.id == report.boot);
@@ -63,6 +73,19 @@ impl Boots {
         self.0.iter().filter(is_rival).all(|rival| named > rival.began_by && named >= rival.ran_until)
     }
 
+    /// The latest list under which this boot is known to have run, or zero.
+    pub fn ran_until(&self, id: u16) -> u32 {
+        self.0.iter().find(|boot| boot.id == id).map_or(0, |boot| boot.ran_until)
+    }
+
+    fn all_began_by(&self) -> u32 {
+        self.0.iter().map(|boot| boot.began_by).max().unwrap_or(0)
+    }
+
+    pub fn has_outlived_every_start(&self, id: u16) -> bool {
+        self.ran_until(id) > self.all_began_by()
+    }
+
     /// Whether this boot has not been heard before, and some other has.
     pub fn is_successor(&self, id: u16) -> bool {
         !self.0.is_empty() && self.0.iter().all(|boot| boot.id != id)
@@ -77,7 +100,7 @@ impl Boots {
 
     /// Whether a new boot has just been heard, so that a poll would show whether the one before still runs.
     pub fn is_worth_a_poll(&self, now: Time) -> bool {
-        let Some(began_by) = self.0.iter().map(|boot| boot.began_by).max() else { return false };
+        let began_by = self.all_began_by();
         self.0.len() > 1
             && now - self.0[0].heard_at < POLL_FOR
             && self.0.iter().all(|boot| boot.ran_until <= began_by)

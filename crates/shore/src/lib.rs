@@ -33,6 +33,7 @@ mod other_boats;
 mod pace;
 mod poll;
 mod promotion;
+mod questions;
 mod refusal;
 mod report_table;
 mod restarts;

@@ -56,10 +56,10 @@ impl Shore {
         }
     }
 
-    /// Signs a missing-report list if one is due.
+    /// Signs a missing-report list if one is due, or without the rollout key a question.
     pub(crate) fn call_missing_list(&mut self) {
         let (ledger, (_, at_sea)) = (self.node.ledger(), self.node.latest_list());
-        let Ok(key) = self.credentials.key(ledger) else { return };
+        let Ok(key) = self.credentials.key(ledger) else { return self.ask_which_starts_run() };
         let lists = &mut self.missing_lists;
         // After a start, the boats hold a missing-report list of an earlier boot, and heed only a higher number.
         let standing = lists.last.as_ref().filter(|last| last.stamp == at_sea);
@@ -84,7 +84,7 @@ impl Shore {
         };
         list.stamp = Stamp { number: at_sea.number.saturating_add(1), shore_boot: self.reports.boot() };
         self.node.flood_list(&list.sign(key, ledger.trust()));
-        self.reports.note_missing_list(list.stamp.number);
+        self.reports.note_stamp(list.stamp);
         (lists.last, lists.called_at) = (Some(list), self.now);
     }
 }

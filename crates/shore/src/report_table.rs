@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_base::Recent;
 use driftnet_base::seconds;
-use driftnet_release::{BoatId, Report, Score, Verified, Version};
+use driftnet_release::{BoatId, Report, Score, Stamp, Verified, Version};
 
 use crate::{
     Restarting, Restarts,
@@ -36,16 +36,16 @@ pub enum Heard {
 pub struct ReportTable {
     /// Shore's boot number. Its missing-report lists carry it to the boats, and their reports bring it back.
     boot: u32,
-    /// The number of the latest missing-report list that shore has signed.
-    missing_list: u32,
-    /// It does not without the rollout key, or while it stands by.
-    pub(crate) signs_lists: bool,
+    /// Of the latest missing-report list that shore has signed, or without the rollout key its latest question.
+    stamp: Stamp,
     rows: BTreeMap<BoatId, Row>,
 }
 
 struct Row {
     report: Verified<Report>,
     heard_at: Time,
+    /// Shore's stamp when a new report last came, of any boot.
+    heard_under: Stamp,
     boots: Boots,
     /// The boots that were counted as restarts on their start notices.
     announced: Recent<u16, KEPT>,
@@ -69,6 +69,10 @@ impl Row {
             self.announced.push(notice.boot);
             self.restarts.note(now, &notice.state, &notice.health, true);
         }
+    }
+
+    fn is_unproven(&self) -> bool {
+        self.is_contested || !self.boots.has_outlived_every_start(self.report.boot)
     }
 
     fn has_announced(&self, boot: u16) -> bool {
@@ -102,23 +106,24 @@ impl Row {
 
 impl ReportTable {
     pub fn new(boot: u32) -> Self {
-        Self { boot, missing_list: 0, signs_lists: true, rows: BTreeMap::new() }
+        Self { boot, stamp: Stamp { number: 0, shore_boot: boot }, rows: BTreeMap::new() }
     }
 
     pub fn boot(&self) -> u32 {
         self.boot
     }
 
-    pub(crate) fn note_missing_list(&mut self, number: u32) {
-        if number < self.missing_list {
-            self.rows.values_mut().for_each(|row| row.boots.renumber(number));
+    pub(crate) fn note_stamp(&mut self, stamp: Stamp) {
+        if stamp.shore_boot != self.stamp.shore_boot || stamp.number < self.stamp.number {
+            self.rows.values_mut().for_each(|row| row.boots.renumber(stamp.number));
         }
-        self.missing_list = number;
+        self.stamp = stamp;
     }
 
     /// Ignores a report that is a repeat, or was overtaken on its way.
     pub fn enter(&mut self, now: Time, report: Verified<Report>, staged: bool) {
-        if report.stamp.shore_boot != self.boot && self.current(report.boat).is_some() {
+        let signs_lists = self.stamp.shore_boot == self.boot;
+        if signs_lists && report.stamp.shore_boot != self.boot && self.current(report.boat).is_some() {
             return;
         }
         if report.serial == Report::START_NOTICE {
@@ -130,6 +135,7 @@ impl ReportTable {
         let new = || Row {
             report: report.clone(),
             heard_at: now,
+            heard_under: self.stamp,
             boots: Boots::default(),
             announced: Recent::default(),
             is_contested: false,
@@ -140,19 +146,17 @@ impl ReportTable {
             was_away: false,
         };
         let row = self.rows.entry(report.boat).or_insert_with(new);
-        // Only this shore's own missing-report lists date a report. A higher number is from before a rotation.
-        let is_dated = report.stamp.shore_boot == self.boot && report.stamp.number <= self.missing_list;
+        // Only this shore's own lists or questions date a report. A higher number is from before a rotation.
+        let is_dated = report.stamp.shore_boot == self.stamp.shore_boot && report.stamp <= self.stamp;
         let named = if is_dated { report.stamp.number } else { 0 };
+        // Of all the reports that follow a question, only the answer names it.
+        let named = if signs_lists { named } else { named.max(row.boots.ran_until(report.boot)) };
         let restarted = row.boots.is_successor(report.boot);
-        let is_latest = match self.signs_lists {
-            true => row.boots.is_latest(report.boot, named, row.report.boot),
-            // It would wait for proof in vain, and so must guess.
-            false if report.boot == row.report.boot => true,
-            // It guessed wrong if the start that it shows has fallen silent, and another goes on reporting.
-            false if row.is_contested && now - row.heard_at >= LATELY => true,
-            false => report.stamp > row.report.stamp || restarted && report.stamp == row.report.stamp,
-        };
-        if !row.boots.enter(now, &report, named, self.missing_list) {
+        let is_latest = row.boots.is_latest(report.boot, named, row.report.boot);
+        if signs_lists {
+            row.boots.forget_namesake(&report, named);
+        }
+        if !row.boots.enter(now, &report, named, self.stamp.number) {
             return;
         }
         // Whichever of two boots came first, there was a restart between them.
@@ -161,7 +165,7 @@ impl ReportTable {
             let is_uncounted = restarted && !row.has_announced(report.boot);
             row.restarts.note(now, &report.state, &report.health, is_uncounted);
         }
-        row.is_contested = !is_latest;
+        (row.is_contested, row.heard_under) = (!is_latest, self.stamp);
         if row.is_contested {
             return;
         }
@@ -178,6 +182,12 @@ impl ReportTable {
     /// Its report, if that was written since shore started.
     pub fn current(&self, boat: BoatId) -> Option<&Report> {
         self.report(boat).filter(|report| report.stamp.shore_boot == self.boot)
+    }
+
+    /// The same, or its report from a boot that has answered a question.
+    pub(crate) fn since_start(&self, boat: BoatId) -> Option<&Report> {
+        let row = self.rows.get(&boat).filter(|row| row.boots.ran_until(row.report.boot) > 0);
+        self.current(boat).or(row.map(|row| &*row.report))
     }
 
     /// Whether it has been unhealthy since before any stage included it.
@@ -204,6 +214,16 @@ impl ReportTable {
     /// The boats that have either just restarted, or been joined by a clone.
     pub(crate) fn restarted(&self, now: Time) -> impl Iterator<Item = BoatId> {
         self.rows.iter().filter(move |(_, row)| row.boots.is_worth_a_poll(now)).map(|(&boat, _)| boat)
+    }
+
+    /// The boats whose rows may be of a start that has ended.
+    pub(crate) fn unproven(&self) -> impl Iterator<Item = BoatId> {
+        self.rows.iter().filter(|(_, row)| row.is_unproven()).map(|(&boat, _)| boat)
+    }
+
+    /// Whether one of them has reported since the latest question.
+    pub(crate) fn has_news_to_prove(&self) -> bool {
+        self.rows.values().any(|row| row.heard_under == self.stamp && row.is_unproven())
     }
 
     /// Whether two of its reports, far enough apart, have named no model. One alone may be from a boat that then left range.

@@ -8,8 +8,8 @@ use driftnet_store::Contents;
 
 use crate::{
     Alert, Credentials, Event, ReportTable, audit_writer::AuditWriter, delivery::Tracker,
-    missing_lists::MissingLists, orders::Queued, scores::Scores, second_shore::SecondShore, trial::Trial,
-    verdict::Since,
+    missing_lists::MissingLists, orders::Queued, questions::Questions, scores::Scores,
+    second_shore::SecondShore, trial::Trial, verdict::Since,
 };
 
 pub struct Shore {
@@ -18,6 +18,7 @@ pub struct Shore {
     pub(crate) out: Outputs<Event>,
     pub(crate) credentials: Credentials,
     pub(crate) missing_lists: MissingLists,
+    pub(crate) questions: Questions,
     pub(crate) writer: AuditWriter,
     pub(crate) reports: ReportTable,
     pub(crate) trial: Option<Trial>,
@@ -66,6 +67,7 @@ impl Shore {
             reports: ReportTable::new(node.boot()),
             second_shore: SecondShore::new(node.boot()),
             missing_lists: MissingLists::new(now),
+            questions: Questions::new(now, node.boot()),
             node,
             now,
             out: Outputs::default(),

@@ -17,7 +17,7 @@ impl Shore {
     /// Why a boat has no fallback, by its report or else by what shore knew before its start.
     pub(crate) fn no_fallback(&self, boat: BoatId, logged: &WithoutFallback) -> Option<Waiting> {
         let reasons = [(Waiting::Stopped, &logged.stopped), (Waiting::StopFailed, &logged.stop_failed)];
-        let is_so = |(reason, boats): &(Waiting, &Vec<BoatId>)| match self.reports.current(boat) {
+        let is_so = |(reason, boats): &(Waiting, &Vec<BoatId>)| match self.reports.since_start(boat) {
             Some(report) => report.state.waiting == Some(*reason),
             None => boats.contains(&boat),
         };

@@ -23,7 +23,7 @@ use driftnet_release::{
 
 use crate::{
     FLEET, boat_key, joined, parts,
-    statements::{missing_list, report, signed, unsigned},
+    statements::{missing_list, question, report, signed, unsigned},
     station::{LICENCE, MOVING, Station},
 };
 
@@ -72,7 +72,10 @@ fn with_talk_signed(station: BoatId, mut messages: Vec<Message>) -> Vec<Message>
 
 fn with_signatures(mut message: Message) -> Message {
     match &mut message {
-        Message::Voucher(statement) | Message::MissingList(statement) | Message::Summary(statement) => {
+        Message::Voucher(statement)
+        | Message::MissingList(statement)
+        | Message::Summary(statement)
+        | Message::Question(statement) => {
             *statement = signed(statement)
         }
         Message::Piece(piece) => piece.bytes = signed(&piece.bytes),
@@ -128,6 +131,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Message::Installed(vec![MOVING.0.version]),
         Message::Taken { from: us, number: 0, count: 1 },
         Message::MissingList(unsigned(&missing_list())),
+        Message::Question(unsigned(&question())),
         Message::FloodedReport(FloodedReport { licence: unsigned(&LICENCE), report: unsigned(&report()) }),
         Message::Chain { first: 0, tags: vec![rollback.id.into()] },
         Message::Summary(unsigned(

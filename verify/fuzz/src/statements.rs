@@ -26,6 +26,7 @@ pub fn run(input: &[u8]) {
     let _ = Report::verify_licensed(&statement, &LICENCE, ledger.trust());
     let _ = Report::verify_licensed(&REPORT, &statement, ledger.trust());
     let _ = MissingList::verify(&statement, ledger.trust());
+    let _ = Question::verify(&statement, ledger.trust());
     let _ = Voucher::verify(&statement, ledger.trust());
     let Ok(record) = ledger.trust().verify(statement) else { return };
     if let Content::Release(release) = &record.content {
@@ -51,6 +52,7 @@ pub(crate) fn signed(statement: &[u8]) -> Bytes {
         Some(3) => 2,
         Some(4 | 5 | 20 | 22) => 3,
         Some(17 | 19) => 101,
+        Some(23) => 100,
         _ => 1,
     };
     let name = blake3::hash(&[b"driftnet statement 1", &FLEET.trust.fleet().0.0[..], statement].concat());
@@ -84,6 +86,12 @@ pub(crate) fn missing_list() -> Bytes {
     list.sign(&FLEET.rollout_key, &FLEET.trust)
 }
 
+pub(crate) fn question() -> Bytes {
+    let key = boat_key(BoatId::SHORE);
+    let licence = Licence { station: BoatId::SHORE, key: key.public() }.sign(&FLEET.root, &FLEET.trust);
+    Question { stamp: Stamp::default(), asked: BitSet::full(3), licence }.sign(&key, &FLEET.trust)
+}
+
 pub fn seeds() -> Vec<Vec<u8>> {
     let (trust, id) = (&FLEET.trust, BoatId(1));
     let changes = [
@@ -99,6 +107,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let others = [
         voucher,
         missing_list(),
+        question(),
         LICENCE.clone(),
         trust.bytes().clone(),
         roster().sign(&FLEET.root, trust),

@@ -224,3 +224,30 @@ fn a_retired_root_licenses_no_new_key_and_a_revoked_shore_loses_its_licence() {
     let trust = amended("revoke shore --fleet fleet");
     assert!(Licence::verify(&of_shore, &trust).is_err() && Licence::verify(&of_auk, &trust).is_ok());
 }
+
+/// X2. The far boat hears shore's questions through the near one, which also reminds a new start of shore of their numbers.
+#[test]
+fn a_shore_that_was_not_given_the_new_rollout_key_follows_a_far_boats_restarts() {
+    let mut harbour = Harbour::running(&["auk", "brant"]);
+    let report = |harbour: &Harbour| harbour.status("shore")["fleet"]["boats"][1]["report"].clone();
+    harbour.wait_until("brant names a list", || report(&harbour)["stamp"]["number"].as_u64() > Some(0));
+    harbour.at_shore("export records --records-only");
+    harbour.ok("rotate rollout --fleet fleet --records records");
+    harbour.ok(&format!("{IMPORT} --config auk/driftnet.toml"));
+    for station in ["shore", "brant"] {
+        harbour.wait_until("it hears of the rotation", || harbour.status(station)["amendments"] == 1);
+    }
+    for shore_restarts in [false, true] {
+        let before = report(&harbour);
+        for station in ["shore", "brant"].into_iter().skip((!shore_restarts).into()) {
+            harbour.stop(station, Signal::KILL);
+            harbour.start(station);
+        }
+        harbour.wait_until("shore shows the new start, which has answered", || {
+            let now = report(&harbour);
+            now["boot"] != before["boot"]
+                && now["stamp"]["number"].as_u64() > Some(0)
+                && now["stamp"]["shore_boot"] != before["stamp"]["shore_boot"]
+        });
+    }
+}

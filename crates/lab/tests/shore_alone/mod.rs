@@ -59,6 +59,8 @@ pub struct ShoreAlone {
     /// The latest that shore has sent.
     pub missing_list: MissingList,
     pub signed_missing_list: Bytes,
+    /// All that it has sent.
+    pub questions: Vec<Question>,
     /// What each boat last said. If it is polled, it says so again.
     pub reports: BTreeMap<BoatId, Report>,
     store: Store,
@@ -86,6 +88,7 @@ impl ShoreAlone {
             jobs: VecDeque::new(),
             missing_list,
             signed_missing_list: Bytes::new(),
+            questions: Vec::new(),
             reports,
             store,
             answers,
@@ -254,6 +257,10 @@ impl ShoreAlone {
                 (self.missing_list, self.signed_missing_list) =
                     (MissingList::claimed(bytes).unwrap(), bytes.clone());
             }
+            [Message::Question(bytes)] => {
+                self.questions.push(Question::claimed(bytes).unwrap());
+                self.questions.dedup();
+            }
             [Message::Piece(piece), ..] => _ = self.sent.insert(piece.record),
             _ => {}
         }
@@ -314,7 +321,7 @@ fn start(disk: &Arc<MemoryDisk>, now: Duration, credentials: Credentials) -> (St
         strategy: driftnet_node::transfer::Config::default().build(driftnet_node::RadioKind::Links).unwrap(),
         id: BoatId::SHORE,
         key: key(0),
-        licence: Default::default(),
+        licence: Licence { station: BoatId::SHORE, key: key(0).public() }.sign(&FLEET.root, &FLEET.trust),
         frame_key: FrameKey([0; 32]),
         radio: Radio { kind: RadioKind::Links, bits_per_second: 2_000_000, share: 1.0 },
         sample_every: None,

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use driftnet_base::{Radio, Rng, Time};
-use driftnet_release::{MissingList, Record, Release, Stamp, Verified};
+use driftnet_release::{BitSet, MissingList, Question, Record, Release, Stamp, Verified};
 use driftnet_store::Noted;
 
 use super::Node;
@@ -111,6 +111,18 @@ impl Node {
     /// Puts a signed summary of the rollbacks in the hellos, by which it spreads. A boat may be given one too.
     pub fn spread_summary(&mut self, signed: &Bytes) {
         self.ledger.take_summary(signed);
+    }
+
+    /// The stamp of the latest question that this node has heard, which the next must exceed.
+    pub fn latest_question(&self) -> Stamp {
+        self.router.questions.stamp()
+    }
+
+    /// Signs a [`Question`], and floods it to the fleet.
+    pub fn ask(&mut self, stamp: Stamp, asked: BitSet) {
+        let trust = self.ledger.trust();
+        let signed = Question { stamp, asked, licence: self.licence.clone() }.sign(&self.key, trust);
+        self.router.questions.handle(&mut self.link, trust, &signed);
     }
 
     /// A shore that stands by attracts no reports, and relays them as a boat does.

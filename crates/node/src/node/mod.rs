@@ -68,6 +68,7 @@ pub struct Node {
     link: Link,
     out: Outputs,
     key: Secret<role::Boat>,
+    licence: Bytes,
     ledger: Ledger,
     gossip: Gossip,
     table: ChunkTable,
@@ -122,8 +123,12 @@ impl Node {
         link.egress.signer = settings.strategy.signs_its_talk().then(signer);
         link.egress.prover =
             Some(Prover::new(settings.key.clone(), settings.licence.clone(), ledger.trust().fleet()));
-        let vouching =
-            Vouching::new(settings.key.clone(), settings.licence, ledger.trust().fleet(), link.rng.fork());
+        let vouching = Vouching::new(
+            settings.key.clone(),
+            settings.licence.clone(),
+            ledger.trust().fleet(),
+            link.rng.fork(),
+        );
         for (release, chunks) in &contents.deltas {
             table.add(&mut out, release, chunks.iter());
         }
@@ -152,6 +157,7 @@ impl Node {
             spares: Spares::new(now),
             review_at: now,
             key: settings.key,
+            licence: settings.licence,
             link,
             out,
             ledger,

@@ -287,6 +287,12 @@ impl Reporter {
             let flooded = FloodedReport { licence: self.licence.clone(), report };
             router.flood.handle_report(link, ledger.trust(), &flooded);
         }
+        // An answer stands in for no other report, since a shore that has the rollout key would ignore it.
+        if let Some(stamp) = router.questions.take_owed(link.now) {
+            let answer = Report { stamp, ..self.draft(link, state, self.diagnosis.clone(), router) };
+            let report = answer.sign(&self.key, ledger.trust());
+            router.relay.post(link, Envelope { priority: Priority::Soon, report });
+        }
         self.has_reported &= !is_early;
     }
 
@@ -331,10 +337,14 @@ impl Reporter {
         diagnosis: Diagnosis,
         router: &Router,
     ) -> Bytes {
-        self.serial += 1;
         self.has_reported |= router.flood.list().is_some();
         self.has_told_of_start |= self.has_reported;
-        let report = Report {
+        self.draft(link, state, diagnosis, router).sign(&self.key, ledger.trust())
+    }
+
+    fn draft(&mut self, link: &mut Link, state: State, diagnosis: Diagnosis, router: &Router) -> Report {
+        self.serial += 1;
+        Report {
             boat: link.id,
             boot: self.boot,
             serial: self.serial,
@@ -346,8 +356,7 @@ impl Reporter {
             neighbours: named_neighbours(link),
             stamp: router.flood.list().map(|list| list.stamp).unwrap_or_default(),
             diagnosis,
-        };
-        report.sign(&self.key, ledger.trust())
+        }
     }
 }
 

@@ -23,7 +23,7 @@ use crate::{
 };
 
 /// Of a neighbourhood, about this many answer a boat that holds another missing-report list.
-const ANSWERERS: f64 = 4.0;
+pub(super) const ANSWERERS: f64 = 4.0;
 /// Of a neighbourhood, about this many repeat a flooded frame as soon as they can.
 const PROMPT: f64 = 4.0;
 /// A hurried alarm waits no longer than this for the share. The largest crowd then takes a quarter of the air, until
@@ -231,7 +231,7 @@ impl Hurry {
 
 /// A crowd that all went `soon` would collide, and frames that nobody hears are charged to no pool. So only a few of
 /// those that could go in each other's place do, and the rest spread over their equal part of the air.
-fn next_turn(link: &mut Link, soon: Time) -> Turn {
+pub(super) fn next_turn(link: &mut Link, soon: Time) -> Turn {
     let period = link.egress.period(link.now, Class::Flood, room(link) / 2);
     let is_prompt =
         link.egress.listeners() == 1 || crowd::speaks(&mut link.rng, PROMPT, link.neighbours.abreast());

@@ -4,9 +4,12 @@
 //!   boat can drop all that comes near it.
 //! - `flood`, `flooded_reports`: shore lists the boats that it has not heard, and their reports are flooded. That is
 //!   expensive, but cannot be blocked.
+//!
+//! A shore that lacks the rollout key can sign no list, and floods `questions` instead.
 
 mod flood;
 mod flooded_reports;
+mod questions;
 mod queue;
 mod relay;
 
@@ -15,7 +18,7 @@ use std::time::Duration;
 use driftnet_base::{Time, UNREACHABLE, seconds};
 use driftnet_release::{BoatId, Trust};
 
-use self::{flood::Flood, relay::Relay};
+use self::{flood::Flood, questions::Questions, relay::Relay};
 use crate::{
     link::{Class, Link},
     output::{Notice, Outputs},
@@ -32,13 +35,19 @@ const ROOM_WHILE_BUSY: usize = 800;
 pub(crate) struct Router {
     pub relay: Relay,
     pub flood: Flood,
+    pub questions: Questions,
     /// How often this boat has found a way to shore after having none.
     reconnections: u32,
 }
 
 impl Router {
     pub fn new(link: &mut Link) -> Self {
-        Self { relay: Relay::new(link), flood: Flood::default(), reconnections: 0 }
+        Self {
+            relay: Relay::new(link),
+            flood: Flood::default(),
+            questions: Questions::default(),
+            reconnections: 0,
+        }
     }
 
     /// To go with every hello.
@@ -60,7 +69,7 @@ impl Router {
         sender: BoatId,
         message: &Message,
     ) {
-        if matches!(message, Message::MissingList(_) | Message::FloodedReport(_)) {
+        if matches!(message, Message::MissingList(_) | Message::FloodedReport(_) | Message::Question(_)) {
             link.egress.overheard(link.now, Class::Flood, wire::size(std::slice::from_ref(message)));
         }
         match message {
@@ -79,17 +88,19 @@ impl Router {
                 out.notice(Notice::Report(flooded.report.clone()))
             }
             Message::FloodedReport(flooded) => self.flood.handle_report(link, trust, flooded),
+            Message::Question(bytes) => self.questions.handle(link, trust, bytes),
             _ => {}
         }
     }
 
     pub fn deadline(&self) -> Time {
-        self.relay.deadline().min(self.flood.deadline())
+        self.relay.deadline().min(self.flood.deadline()).min(self.questions.deadline())
     }
 
     pub fn poll(&mut self, link: &mut Link) {
         self.relay.poll(link);
         self.flood.poll(link);
+        self.questions.poll(link);
     }
 }
 

@@ -83,6 +83,8 @@ pub enum Message {
     Proof(Proof),
     /// A signed [`Summary`](driftnet_release::Summary) of the rollbacks.
     Summary(Bytes),
+    /// A signed [`Question`](driftnet_release::Question).
+    Question(Bytes),
 }
 
 impl<M: Protocol> From<M> for Message {

@@ -74,6 +74,7 @@ fn every_kind_of_signed_statement() {
     let missing_list = MissingList { stamp: STAMP, unhealthy, awaited, polled: vec![BoatId(900)], signer };
     let edition = Edition { epoch: Epoch::FIRST, rollbacks: 4 };
     let summary = Summary::new(edition, &[2, 5, 6, 300].map(Version).into());
+    let question = Question { stamp: STAMP, asked: [2, 9].into_iter().collect(), licence: "licence".into() };
     let vectors = [
         ("charter", fleet.trust.bytes().clone()),
         ("roster", roster().sign(&fleet.root, &fleet.trust)),
@@ -85,6 +86,7 @@ fn every_kind_of_signed_statement() {
         ("voucher", voucher.sign(&auk, fleet.trust.fleet())),
         ("muster", missing_list.sign(&fleet.rollout_key, &fleet.trust)),
         ("summary", summary.sign(&fleet.rollout_key, &fleet.trust)),
+        ("question", question.sign(&Secret::from_seed([10; 32]), &fleet.trust)),
     ];
 
     expect_vectors("statements.txt", vectors);

@@ -165,6 +165,7 @@ fn messages() -> Vec<(&'static str, Message)> {
         ),
         ("floor's offer", floor::Message::Offer { to: TO }.into()),
         ("summary", Message::Summary("summary".into())),
+        ("question", Message::Question("question".into())),
     ]
 }
 

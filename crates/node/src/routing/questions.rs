@@ -1,0 +1,88 @@
+//! Spreads the questions of a shore that lacks the rollout key.
+//!
+//! - A station holds only the latest, so a replay goes no further than the stations that have heard no later one.
+//! - Shore saves no number. A station that hears an older question sends its own, and so reminds a shore that has restarted.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use driftnet_base::{Time, crowd, millis, seconds};
+use driftnet_release::{Generation, Question, Stamp, Trust};
+
+use super::flood::{ANSWERERS, next_turn};
+use crate::{
+    link::{Class, Link, Turn, Wait},
+    wire::{self, Message},
+};
+
+/// A boat that misses a question is not sent it later, as it is a list. So each goes this often, where neighbours are few.
+const REPEATS: u8 = 3;
+/// Any neighbour can replay an old question, and must not take the air from flooded reports by that.
+const REMINDERS_APART: Duration = seconds(30);
+/// The answers are spread over this long for each boat that is asked.
+const ANSWERS_APART: Duration = millis(20);
+
+#[derive(Default)]
+pub(crate) struct Questions {
+    /// One that is heard after a revocation wins whatever its number, so a stolen shore cannot use the numbers up.
+    held: Option<((Generation, Stamp), Bytes)>,
+    sends_left: u8,
+    turn: Turn,
+    remind_from: Time,
+    /// The question that this boat has yet to answer, and when it is to.
+    owed: Option<(Stamp, Time)>,
+}
+
+impl Questions {
+    /// Of the latest that has been heard.
+    pub fn stamp(&self) -> Stamp {
+        self.held.as_ref().map(|&((_, stamp), _)| stamp).unwrap_or_default()
+    }
+
+    pub fn handle(&mut self, link: &mut Link, trust: &Trust, bytes: &Bytes) {
+        let Ok(Question { stamp, .. }) = Question::claimed(bytes) else { return };
+        let (rank, held) = ((trust.generation(), stamp), self.held.as_ref().map(|&(rank, _)| rank));
+        if Some(rank) < held && link.now >= self.remind_from {
+            self.remind_from = link.now + link.radio.patience(REMINDERS_APART);
+            self.send(link, 0);
+        }
+        if Some(rank) <= held || !wire::fits(&[Message::Question(bytes.clone())]) {
+            return;
+        }
+        let Ok(question) = Question::verify(bytes, trust) else { return };
+        if question.asked.contains(Question::place(link.id)) {
+            let at = link.between(Duration::ZERO, ANSWERS_APART * question.asked.len() as u32);
+            self.owed = Some((stamp, self.owed.map_or(at, |(_, earlier)| earlier)));
+        }
+        self.held = Some((rank, bytes.clone()));
+        self.send(link, 1);
+    }
+
+    /// The stamp that a report is to name now, in answer.
+    pub fn take_owed(&mut self, now: Time) -> Option<Stamp> {
+        self.owed.take_if(|(_, at)| now >= *at).map(|(stamp, _)| stamp)
+    }
+
+    pub(super) fn deadline(&self) -> Time {
+        if self.sends_left == 0 { Time::NEVER } else { self.turn.deadline() }
+    }
+
+    pub(super) fn poll(&mut self, link: &mut Link) {
+        let Some((_, bytes)) = self.held.as_ref().filter(|_| self.sends_left > 0) else { return };
+        if self.turn.has_come(link, Class::Flood, Wait::ForSlot) {
+            link.send(Class::Flood, None, &[Message::Question(bytes.clone())]);
+            self.sends_left -= 1;
+            self.turn = next_turn(link, link.now);
+        }
+    }
+
+    /// A few stations of a neighbourhood send it again and again, and the rest `least` times.
+    fn send(&mut self, link: &mut Link, least: u8) {
+        if self.sends_left == 0 {
+            let soon = link.egress.spread(link.now, Class::Flood);
+            self.turn = next_turn(link, soon);
+        }
+        let repeats = crowd::speaks(&mut link.rng, ANSWERERS, link.neighbours.count());
+        self.sends_left = self.sends_left.max(if repeats { REPEATS } else { least });
+    }
+}
