@@ -6,7 +6,7 @@
 
 **Fix.** The node is given the time that is left, and adds it to its own clock.
 
-**Test.** That one, unchanged. It shows the bug only if the status wins a race.
+**Tests.** That one shows the bug only if the status wins a race. `a_status_that_comes_before_the_first_step_tells_of_no_hold` holds the start up until the status is waiting. It failed with the bug put back.
 
 **Cost.** None.
 

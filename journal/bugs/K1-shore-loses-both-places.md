@@ -11,3 +11,4 @@ hear the same from every boat, so any program does the same on both, and is wron
 What holds: `a_rollback_that_no_boat_heard_outlives_shores_data_folder`.
 
 **On a boat.** The same holds for a rollback that is signed aboard. In run 7215 of the outside check, that boat was killed 10 ms after it took one, and both its places were put back. No other station ever had it, and boats ran the version on.
+`a_rollback_that_was_signed_aboard_outlives_both_of_the_boats_places` is expected to fail. What holds: `a_rollback_that_was_signed_aboard_outlives_either_of_the_boats_places`.

@@ -1,8 +1,10 @@
+use std::{process::Command, thread, time::Duration};
+
 use rustix::process::Signal;
 
 use crate::{
-    faulty_disk::{Calls, EIO, FaultyDisk},
-    harbour::Harbour,
+    faulty_disk::{Calls, EIO, Effect, FaultyDisk},
+    harbour::{DRIFTNET, Harbour},
 };
 
 const AUK: &str = "--config auk/driftnet.toml";
@@ -91,6 +93,32 @@ fn a_reboot_ends_a_hold() {
     }
     harbour.start("auk");
     assert_eq!(harbour.status("auk")["held_for_s"], 0);
+}
+
+/// F8. The start is held up once its socket is open, so that the status is the first thing that the node is given.
+#[test]
+fn a_status_that_comes_before_the_first_step_tells_of_no_hold() {
+    let (mut harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
+    let note = r#"{"boot": "an earlier boot", "until": {"secs": 3600, "nanos": 0}}"#;
+    std::fs::write(harbour.path("auk/data/hold"), note).unwrap();
+    let (hung, folder) = (disk.fault(Calls::READ, "auk/data/hold", Effect::Hang), harbour.path("auk"));
+    let output = thread::scope(|scope| {
+        let driftnet = disk.driftnet();
+        let starting = scope.spawn(|| harbour.start_with("auk", driftnet));
+        // The thread that keeps the note reads it too.
+        while hung.struck() < 2 && !starting.is_finished() {
+            thread::sleep(Duration::from_millis(10));
+        }
+        let status =
+            scope.spawn(|| Command::new(DRIFTNET).args(["status", "--json"]).current_dir(&folder).output());
+        // Time to ask. A status that comes later passes too.
+        thread::sleep(Duration::from_secs(1));
+        assert!(!starting.is_finished());
+        drop(hung);
+        status.join().unwrap().unwrap()
+    });
+    let status: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+    assert_eq!(status["held_for_s"], 0, "F8");
 }
 
 #[test]

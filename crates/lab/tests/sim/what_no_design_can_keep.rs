@@ -68,6 +68,35 @@ fn a_rollback_that_no_boat_heard_outlives_both_of_shores_places() {
     assert_the_rollback_outlives("");
 }
 
+/// The crew signs a rollback with no station in range, and the boat is then put back to a backup from before that.
+fn assert_the_crews_rollback_outlives(place: &str) {
+    let events = format!(
+        "{{ at = '3m', do = 'snapshot', boats = 'boat1' }},
+        {{ at = '4m', do = 'cut', boats = 'boat1' }},
+        {{ at = '5m', do = 'rollback', version = 2, via = 'boat1' }},
+        {{ at = '6m', do = 'restore', boats = 'boat1'{place} }},
+        {{ at = '7m', do = 'heal' }}"
+    );
+    let history = play(SMALL, &events);
+    assert_eq!([290.0, 350.0].map(|time| has_at(&history, time)), [2, 1]);
+    let has_spread =
+        |line: &Line| line.boat == "shore" && line.event == Happening::HeardRollback { version: 2 };
+    assert!(has_at(&history, f64::MAX) == 1 && history.iter().any(has_spread), "the rollback was lost");
+}
+
+#[test]
+fn a_rollback_that_was_signed_aboard_outlives_either_of_the_boats_places() {
+    assert_the_crews_rollback_outlives(", place = 'data'");
+    assert_the_crews_rollback_outlives(", place = 'second'");
+}
+
+/// K1, on a boat.
+#[test]
+#[should_panic(expected = "the rollback was lost")]
+fn a_rollback_that_was_signed_aboard_outlives_both_of_the_boats_places() {
+    assert_the_crews_rollback_outlives("");
+}
+
 fn assert_the_release_outlives(place: &str) {
     let events = "{ at = '3m', do = 'snapshot', boats = 'shore' },
         { at = '4m', do = 'cut', boats = 'shore' },
