@@ -11,3 +11,5 @@
 **Cost.** None. The wrong row can still stand for up to half an hour.
 
 **An independent check** read it, and found by reading alone that the rule cuts both ways. Two late reports of an old start take the row of a boat that has been silent for 15 minutes, on such a shore.
+
+That rule has since gone, with the guess: such a shore now [asks](X2-two-starts-in-the-wrong-order.md#the-fifth-a-question).

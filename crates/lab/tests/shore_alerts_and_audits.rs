@@ -149,10 +149,29 @@ fn a_new_boot_is_polled_so_that_a_clone_shows_at_once() {
     }
     shore.wait(11);
     assert_eq!(MissingList::claimed(&shore.signed_missing_list).unwrap().polled, [BoatId(7)]);
-    shore.hear([7], |report| report.boot = 1);
-    shore.hear([7], |report| report.boot = 2);
+    // Each answers one list, and then the next, which must come at once and poll it again.
+    for round in 0..2 {
+        let list = MissingList::claimed(&shore.signed_missing_list).unwrap();
+        assert_eq!((list.polled, shore.view().alerts), (vec![BoatId(7)], vec![]), "{round}");
+        for boot in [1, 2] {
+            let report = Report { boot, ..shore.report(7) };
+            shore.deliver(report.sign(&key(7), &FLEET.trust));
+        }
+        shore.wait(11);
+    }
     assert!(matches!(shore.view().alerts[..], [Alert::Cloned { .. }]));
     assert_eq!(MissingList::claimed(&shore.signed_missing_list).unwrap().polled, []);
+}
+
+/// J2. The first start wrote one report, so the serial numbers of the last do not give it away.
+#[test]
+fn a_start_that_draws_an_earlier_ones_number_is_no_clone() {
+    let mut shore = ShoreAlone::new();
+    for boot in [1, 2, 3, 1, 4, 5, 4] {
+        shore.hear([7], |report| report.boot = boot);
+        shore.wait(30);
+        assert_eq!(shore.view().alerts, [], "J2");
+    }
 }
 
 #[test]

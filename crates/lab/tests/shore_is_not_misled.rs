@@ -293,3 +293,26 @@ fn a_shore_that_signs_no_lists_does_not_keep_to_a_wrong_guess() {
     shore.deliver(later);
     assert_eq!(shown(&shore, 7), Some(Version::FACTORY));
 }
+
+/// J3. A relay holds the report until the lists under the new key have reached the number that it names.
+#[test]
+fn a_late_report_from_before_a_rotation_does_not_pass_for_a_new_one() {
+    let (mut shore, next) = (ShoreAlone::new(), Secret::from_seed([9; 32]));
+    shore.restart_with_the_next_key(next.clone());
+    shore.hear([7], |report| report.boot = 1);
+    shore.wait(3600);
+    let (late, number) = (written(&mut shore, 1, NEW), shore.missing_list.stamp.number);
+    let keys = Keys { rollout: next.public(), ..FLEET.trust.keys() };
+    let rotation = Rotation { keys, releases: [(NEW, RELEASE.release.id())].into(), stages: [].into() };
+    let rotation = Change::Rotate(rotation).sign(&FLEET.root, &FLEET.trust).unwrap();
+    assert_eq!(shore.submit(&rotation), Some(Ok(())));
+    for _ in 0..2 {
+        shore.wait(20);
+        shore.hear([7], |report| report.boot = 2);
+    }
+    while shore.missing_list.stamp.number < number {
+        shore.wait(10);
+    }
+    shore.deliver(late);
+    assert_eq!((shown(&shore, 7), shore.view().alerts), (Some(Version::FACTORY), vec![]), "J3");
+}

@@ -3,6 +3,7 @@
 //! After a restart, the boot before writes no more reports. So there are two boats of one name if each of two boots has
 //! written a report since shore first heard the other. A report proves its age by the missing-report list that it
 //! names, under the boat's own signature: neither delay, replay nor a false name can make one boat look like two.
+//! Chance can, when a start draws the number of an earlier one. So the two must then do it again: a start that has ended cannot.
 //!
 //! At a shore that lacks the rollout key, its questions take the place of those lists.
 
@@ -33,6 +34,8 @@ struct Boot {
     ran_until: u32,
     /// No report of its so far names a higher list, of any shore's, whether or not that dates it.
     highest_list: u32,
+    /// The latest list when it first seemed to have run beside another.
+    suspected_by: Option<u32>,
 }
 
 impl Boot {
@@ -54,7 +57,12 @@ impl Boots {
             return false;
         }
         let known = self.0.take(|boot| boot.id == report.boot);
-        let (began_by, highest_list) = known.map_or((missing_list, 0), |it| (it.began_by, it.highest_list));
+        let (began_by, highest_list, mut suspected_by) =
+            known.map_or((missing_list, 0, None), |it| (it.began_by, it.highest_list, it.suspected_by));
+        for other in self.0.iter_mut().filter(|other| named > other.began_by && other.ran_until > began_by) {
+            other.suspected_by.get_or_insert(missing_list);
+            suspected_by.get_or_insert(missing_list);
+        }
         self.0.push(Boot {
             id: report.boot,
             serial: report.serial,
@@ -62,6 +70,7 @@ impl Boots {
             began_by,
             ran_until: named,
             highest_list: highest_list.max(report.stamp.number),
+            suspected_by,
         });
         true
     }
@@ -78,12 +87,17 @@ impl Boots {
         self.0.iter().find(|boot| boot.id == id).map_or(0, |boot| boot.ran_until)
     }
 
-    fn all_began_by(&self) -> u32 {
-        self.0.iter().map(|boot| boot.began_by).max().unwrap_or(0)
+    /// Only a later list than this can show which boots still run.
+    fn in_doubt_since(&self) -> u32 {
+        self.0.iter().map(|boot| boot.suspected_by.unwrap_or(boot.began_by)).max().unwrap_or(0)
+    }
+
+    pub fn was_suspected_by(&self, missing_list: u32) -> bool {
+        self.0.iter().any(|boot| boot.suspected_by == Some(missing_list))
     }
 
     pub fn has_outlived_every_start(&self, id: u16) -> bool {
-        self.ran_until(id) > self.all_began_by()
+        self.ran_until(id) > self.in_doubt_since()
     }
 
     /// Whether this boot has not been heard before, and some other has.
@@ -91,27 +105,28 @@ impl Boots {
         !self.0.is_empty() && self.0.iter().all(|boot| boot.id != id)
     }
 
-    /// A rotation has begun the missing-report lists' numbers again, so the old ones date nothing.
+    /// The numbers have begun again, so the old ones date nothing.
     pub fn renumber(&mut self, missing_list: u32) {
         self.0.iter_mut().for_each(|boot| {
-            (boot.began_by, boot.ran_until, boot.highest_list) = (missing_list, 0, u32::MAX)
+            (boot.began_by, boot.ran_until, boot.highest_list) = (missing_list, 0, u32::MAX);
+            boot.suspected_by = None;
         });
     }
 
-    /// Whether a new boot has just been heard, so that a poll would show whether the one before still runs.
+    /// Whether a new boot has just been heard or suspected, so that a poll would show whether the one before still runs.
     pub fn is_worth_a_poll(&self, now: Time) -> bool {
-        let began_by = self.all_began_by();
+        let since = self.in_doubt_since();
         self.0.len() > 1
             && now - self.0[0].heard_at < POLL_FOR
-            && self.0.iter().all(|boot| boot.ran_until <= began_by)
+            && self.0.iter().all(|boot| boot.ran_until <= since)
     }
 
     /// Whether two that ran at the same time have both been heard lately.
     pub fn overlap(&self, now: Time) -> bool {
         let lately = || self.0.iter().take_while(|boot| now - boot.heard_at < LATELY);
-        let outlived_start = |one: &Boot, other: &Boot| one.ran_until > other.began_by;
+        let outlived = |one: &Boot, other: &Boot| other.suspected_by.is_some_and(|by| one.ran_until > by);
         lately().enumerate().any(|(place, one)| {
-            lately().take(place).any(|other| outlived_start(one, other) && outlived_start(other, one))
+            lately().take(place).any(|other| outlived(one, other) && outlived(other, one))
         })
     }
 }

@@ -16,6 +16,8 @@ const FIRST_REPEAT: Duration = seconds(60);
 /// Boats that are polled at once, and of them those that may have a clone. A missing-report list must fit in one frame.
 const MOST_POLLED: usize = 20;
 const MOST_RESTARTED: usize = 8;
+/// Only a thief drives the numbers this high. They then begin again with the next rotation.
+const USED_UP: u32 = u32::MAX / 2;
 
 pub(crate) struct MissingLists {
     /// The last that was signed since the start.
@@ -77,12 +79,15 @@ impl Shore {
         let others = restarted.chain(called()).chain(self.reports.to_confirm(self.now));
         list.polled = for_a_recall.chain(others).take(MOST_POLLED).collect();
         (list.stamp, list.signer) = (at_sea, self.second_shore.signer());
-        lists.repeat = match standing {
+        lists.repeat = match standing.filter(|_| !self.reports.suspects_a_clone()) {
             Some(last) if *last == list && waited < lists.repeat => return,
             Some(last) if *last == list => backoff(lists.repeat, 1, HEARTBEAT),
             _ => FIRST_REPEAT,
         };
-        list.stamp = Stamp { number: at_sea.number.saturating_add(1), shore_boot: self.reports.boot() };
+        // After a rotation any number would do. But a late report that names an old list must not pass for a new one.
+        let own = Some(lists.stamp().number).filter(|&number| number < USED_UP).unwrap_or(0);
+        let number = at_sea.number.max(own).saturating_add(1);
+        list.stamp = Stamp { number, shore_boot: self.reports.boot() };
         self.node.flood_list(&list.sign(key, ledger.trust()));
         self.reports.note_stamp(list.stamp);
         (lists.last, lists.called_at) = (Some(list), self.now);

@@ -211,6 +211,11 @@ impl ReportTable {
         self.rows.iter().filter(move |(_, row)| row.boots.overlap(now)).map(|(&boat, _)| boat)
     }
 
+    /// Whether some boat has seemed to be two since the latest list, so that it takes another to tell.
+    pub(crate) fn suspects_a_clone(&self) -> bool {
+        self.rows.values().any(|row| row.boots.was_suspected_by(self.stamp.number))
+    }
+
     /// The boats that have either just restarted, or been joined by a clone.
     pub(crate) fn restarted(&self, now: Time) -> impl Iterator<Item = BoatId> {
         self.rows.iter().filter(move |(_, row)| row.boots.is_worth_a_poll(now)).map(|(&boat, _)| boat)

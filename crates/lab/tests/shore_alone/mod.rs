@@ -108,6 +108,10 @@ impl ShoreAlone {
         self.restart_as(credentials(Vec::new()));
     }
 
+    pub fn restart_with_the_next_key(&mut self, next: Secret<role::Rollout>) {
+        self.restart_as(credentials(vec![FLEET.rollout_key.clone(), next]));
+    }
+
     fn restart_as(&mut self, credentials: Credentials) {
         (self.node, self.store) = start(&self.disk, self.now, credentials);
         self.answers.clear();

@@ -1,0 +1,15 @@
+# J2: a boat that restarted was said to have a clone
+
+**How it showed.** One false `cloned` was remembered from an earlier run, of which no record was kept. So this cause was found by reading and shown by a test, and may not be that run's.
+
+**Cause.** A start's number has 16 bits. A boat starts as 1, then as 2, and then draws 1 again. [J1's rule](J1-a-start-draws-an-old-number.md) sees that only if the serial number goes back, and it need not if the first start was short.
+Then 1 has reported since 2 began, and 2 since 1 began, which was the proof of a clone. It takes the same lot as one of the last 15 minutes: at most one restart in 4,000, on a boat that keeps restarting.
+
+**Fix.** That only makes the two suspects. Shore signs another list at once, and polls the boat again. It alerts when both have named a later list, which a start that has ended cannot do.
+
+**Tests.** `a_start_that_draws_an_earlier_ones_number_is_no_clone` failed before.
+`a_new_boot_is_polled_so_that_a_clone_shows_at_once` was replaced: its one round of answers is just what such a restart sends. It now plays two, and checks the poll of each.
+
+**Cost.** A clone is named one list later: 10 s and a round trip. No format changed. Two such draws among a boat's last 16 starts can still raise the alert.
+
+**Not chosen.** A longer number, which older programs could not read.
