@@ -10,8 +10,17 @@
 
 **Cost.** A thread and a file at shore. A rollout needs `resume` after the place was exchanged while shore was down, or copied without its times.
 
-**What cannot be fixed.** A data folder that has taken no write since the medium came back still names the folder underneath. Both are then just as an earlier run left them, as in
-[K1](K1-shore-loses-both-places.md). `even_if_the_data_folder_took_no_write_…` is expected to fail.
+**What no start can know.** A data folder that has taken no write since the medium came back still names the folder underneath. Both are then just as an earlier run left them, as in
+[K1](K1-shore-loses-both-places.md). So a pause that had exited 0 was undone.
+
+**Second fix.** The shore that takes the order can know. `pause`, and the order that begins a rollout, are confirmed only if the data folder has synced them, or names the second place that has.
+Otherwise they are in force, and exit 6: a restart may undo them. Shore looks at the place as it answers, so a medium that was mounted a moment ago counts as another.
+
+**Tests.** `even_if_the_data_folder_took_no_write_…` demanded both exit 0 and a lasting pause, which nothing can give. It now demands a lasting pause of any exit but 6. So does the next, for a medium that is mounted while shore runs.
+Both stories exited 0 before. `a_place_that_was_noted_confirms_a_pause_…` guards the other side.
+
+**Cost.** Such an order takes 8 s to exit 6, even if the medium then stays. On sound disks it may wait half a second, just after the place was exchanged.
+The pause is still lost if shore starts without the medium, as any order that exited 6 may be. One that was confirmed is also lost if the data folder is put back *and* the medium is missing, which is K1.
 
 **Not chosen.** To pause whenever the place lacks an entry of the data folder's: so does one that is read-only, or was a moment behind at a crash.
 

@@ -5,15 +5,18 @@
 
 use std::{
     fs, io,
-    path::Path,
-    sync::mpsc::{self, Sender},
+    path::{Path, PathBuf},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        mpsc::{self, Sender},
+    },
     thread,
     time::{Duration, SystemTime},
 };
 
 use driftnet_store::SECOND_CHARTER;
 
-use crate::{config::Config, files};
+use crate::{config::Config, files, timed};
 
 const FILE: &str = "last-second";
 const TRIES: usize = 3;
@@ -53,24 +56,47 @@ fn insist<T>(look: impl Fn() -> io::Result<T>) -> io::Result<T> {
     (1..TRIES).fold(look(), |seen, _| seen.or_else(|_| look()))
 }
 
-/// On a thread of its own, since either disk may hang. It begins when it is told to: until shore has saved the pause
-/// that another place calls for, only the old note can tell the next start of it.
-pub fn follow(config: &Config) -> io::Result<Sender<()>> {
-    let (data, second) = (config.data.clone(), config.second.clone());
-    let (begin, told) = mpsc::channel();
-    let follow = move || {
-        let Ok(()) = told.recv() else { return };
-        let mut noted = Last::noted_in(&data);
-        loop {
-            if let Some(at) = founded(&second).ok().filter(|&at| noted != Last::Founded(at))
-                && let Ok(note) = serde_json::to_vec(&at)
-                && files::replace(&data.join(FILE), &note).is_ok()
-            {
-                noted = Last::Founded(at);
+/// What the note says now. It is kept in memory, since the data folder may die.
+#[derive(Clone)]
+pub struct Note {
+    last: Arc<Mutex<Last>>,
+    data: PathBuf,
+    second: PathBuf,
+}
+
+impl Note {
+    pub fn read(config: &Config) -> Self {
+        let last = Arc::new(Mutex::new(Last::noted_in(&config.data)));
+        Self { last, data: config.data.clone(), second: config.second.clone() }
+    }
+
+    /// Whether it names the place in use, so that a start without that place would miss it.
+    pub fn is_up_to_date(&self) -> bool {
+        let second = self.second.clone();
+        timed::briefly(move || Ok(founded(&second)?)).is_ok_and(|at| *self.last() == Last::Founded(at))
+    }
+
+    /// On a thread of its own, since either disk may hang. It begins when it is told to: until shore has saved the pause
+    /// that another place calls for, only the old note can tell the next start of it.
+    pub fn follow(self) -> io::Result<Sender<()>> {
+        let (begin, told) = mpsc::channel();
+        let follow = move || {
+            let Ok(()) = told.recv() else { return };
+            loop {
+                if let Some(at) = founded(&self.second).ok().filter(|&at| *self.last() != Last::Founded(at))
+                    && let Ok(note) = serde_json::to_vec(&at)
+                    && files::replace(&self.data.join(FILE), &note).is_ok()
+                {
+                    *self.last() = Last::Founded(at);
+                }
+                thread::sleep(LOOK_EVERY);
             }
-            thread::sleep(LOOK_EVERY);
-        }
-    };
-    thread::Builder::new().name("last-second".into()).spawn(follow)?;
-    Ok(begin)
+        };
+        thread::Builder::new().name("last-second".into()).spawn(follow)?;
+        Ok(begin)
+    }
+
+    fn last(&self) -> MutexGuard<'_, Last> {
+        self.last.lock().expect("a panic ends the daemon")
+    }
 }

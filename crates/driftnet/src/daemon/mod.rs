@@ -63,7 +63,8 @@ use crate::{
     data::Data,
     identity::{self, Nameplate},
     last_config::{self, NoData},
-    last_second, notify,
+    last_second::Note,
+    notify,
     probe::{Listener, ProbeKey},
     sockets::Sockets,
     supervisor, timed, web,
@@ -118,7 +119,8 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
         Role::Shore => Udp::open(&config.radio)?,
     };
     let dashboard = serve_web(config, role);
-    server::open(config, dashboard, &post).context("cannot make the control socket")?;
+    let note = (role == Role::Shore).then(|| Note::read(config));
+    server::open(config, dashboard, note.clone(), &post).context("cannot make the control socket")?;
     config.position.map(|source| position::start(source, post.clone())).transpose()?;
     if role == Role::Shore {
         notify::start(config)?;
@@ -147,7 +149,7 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
         operator: Operator::new(name.clone()),
         probes,
         awaits_second,
-        note_second: (role == Role::Shore).then(|| last_second::follow(config)).transpose()?,
+        note_second: note.map(Note::follow).transpose()?,
     };
     tracing::info!(event = "started", name, number = id.0);
     Ok((station, inbox))

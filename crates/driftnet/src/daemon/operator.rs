@@ -42,6 +42,9 @@ impl Operator {
                 node.spread_summary(&summary);
                 return caller.reply(Reply::Done);
             }
+            VerifiedRequest::IsSaved => {
+                return caller.reply(node.unsaved().map_or(Reply::Done, |why| Reply::Unsynced(why.into())));
+            }
             VerifiedRequest::Order(order, who) => (node.order_as(now, order, Some(who.name())), obeyed),
             VerifiedRequest::Submit(bundle, who) => {
                 (node.submit_as(now, bundle, who.name()), |_, _| Reply::Done)

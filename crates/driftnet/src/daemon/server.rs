@@ -12,7 +12,7 @@ use std::{
         mpsc::{self, Receiver, RecvTimeoutError},
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -30,6 +30,7 @@ use crate::{
     BundleReader, Who,
     config::Config,
     control::{self, Reply, Request, Unanswered},
+    last_second::Note,
     notify::{self, Route},
     sockets::{self, Sockets},
     timed,
@@ -44,6 +45,10 @@ const PATIENCE: Duration = Duration::from_secs(10);
 /// Accepting fails when descriptors run out, which takes time to pass.
 const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(1);
 
+/// As long as the node waits for a disk that hangs, before it answers that an order is unsynced.
+const NOTED_WITHIN: Duration = Duration::from_secs(8);
+
+const UNNOTED: &str = "the second place does not count until the data folder has noted that it is in use";
 const PARTLY_DONE: &str =
     "the records at the start of the file have taken effect, and the rest of it is refused; import it again";
 
@@ -60,6 +65,8 @@ pub enum VerifiedRequest {
     Doubt(Version),
     /// The ledger verifies it, as it does one from the air.
     Summary(Bytes),
+    /// Answered with `Done` if the data folder has synced all that it was given, and else with `Unsynced`.
+    IsSaved,
 }
 
 pub struct Call {
@@ -77,10 +84,10 @@ impl Caller {
 }
 
 /// The caller holds the lock on the data folder. `dashboard` is its address, if it is served.
-pub fn open(config: &Config, dashboard: Option<String>, post: &Post) -> io::Result<()> {
+pub fn open(config: &Config, dashboard: Option<String>, note: Option<Note>, post: &Post) -> io::Result<()> {
     let sockets = Sockets::of(config);
     let leases = Mutex::new(lease::Keeper::start(config)?);
-    let server = Arc::new(Server { leases, dashboard, routes: Route::all(config), post: post.clone() });
+    let server = Arc::new(Server { leases, dashboard, note, routes: Route::all(config), post: post.clone() });
     server.clone().listen(sockets.listen_without_disk()?)?;
     if let Err(error) = timed::briefly(move || Ok(server.listen(sockets.listen_on_disk()?)?)) {
         tracing::warn!(%error, "running without a control socket in the data folder");
@@ -92,6 +99,8 @@ struct Server {
     /// Locked, so that holds are noted in the order that they took effect.
     leases: Mutex<lease::Keeper>,
     dashboard: Option<String>,
+    /// Only shore has one.
+    note: Option<Note>,
     routes: Vec<Route>,
     post: Post,
 }
@@ -136,6 +145,9 @@ impl Server {
             Request::Status => self.ask(stream, VerifiedRequest::Status),
             Request::Records => self.ask(stream, VerifiedRequest::Records),
             Request::Outline => self.ask(stream, VerifiedRequest::Outline),
+            Request::Order(order @ (Order::Pause(_) | Order::Begin(..)), who) => {
+                self.restrain(stream, order, who)
+            }
             Request::Order(order, who) => self.ask(stream, VerifiedRequest::Order(order, who)),
             Request::Submit(who) => self.submit(stream, &who),
             Request::Hold(length) => self.hold(stream, length),
@@ -147,6 +159,24 @@ impl Server {
                 link.map(Reply::Dashboard).context("shore could not serve the dashboard; its log says why")
             }
         }
+    }
+
+    /// For an order that may hold a rollout back, and that no boat will hear of. The next start must find it, or else know
+    /// that it lacks a place. So the second place alone confirms it only if the data folder names that place.
+    fn restrain(&self, stream: &UnixStream, order: Order, who: Who) -> Result<Reply> {
+        let reply = self.ask(stream, VerifiedRequest::Order(order, who))?;
+        let (Reply::Obeyed(_), Some(note), since) = (&reply, &self.note, Instant::now()) else {
+            return Ok(reply);
+        };
+        while let Reply::Unsynced(reason) = self.ask(stream, VerifiedRequest::IsSaved)?
+            && !note.is_up_to_date()
+        {
+            if since.elapsed() >= NOTED_WITHIN {
+                return Ok(Reply::Unsynced(format!("{UNNOTED}: {reason}")));
+            }
+            thread::sleep(LOOK_EVERY);
+        }
+        Ok(reply)
     }
 
     fn submit(&self, stream: &UnixStream, who: &Who) -> Result<Reply> {

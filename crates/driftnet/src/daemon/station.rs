@@ -46,7 +46,7 @@ pub struct Station {
     pub probes: Listener,
     /// What the second place held at the start has yet to come.
     pub awaits_second: bool,
-    /// At shore, until it has [begun to note](crate::last_second::follow) which second place it uses.
+    /// At shore, until it has [begun to note](crate::last_second::Note::follow) which second place it uses.
     pub note_second: Option<Sender<()>>,
 }
 

@@ -1,6 +1,9 @@
 //! An order may be synced only in the second place, and a start does not wait for that to answer.
 
-use std::{fs, thread, time::Duration};
+use std::{
+    fs, thread,
+    time::{Duration, UNIX_EPOCH},
+};
 
 use rustix::process::Signal;
 use serde_json::Value;
@@ -167,24 +170,50 @@ fn or_shore_dies_before_it_has_saved_its_own_pause() {
     assert_it_stages_nothing(harbour, &disk);
 }
 
-/// The last start finds every byte as the first run left it, so no program could know of the run between.
-#[test]
-#[should_panic(expected = "O11: it staged in spite of the pause")]
-fn even_if_the_data_folder_took_no_write_while_the_medium_was_there() {
+/// Only the medium takes the pause, and the data folder cannot note that it is there. A start without it then finds every
+/// byte as the first run left it, so no program could know of the pause.
+fn assert_no_confirmed_pause_is_undone(is_mounted_late: bool) {
     let disk = FaultyDisk::new();
     let mut harbour = about_to_roll_out(&disk);
     kill_once_its_log_has(&mut harbour, 2);
-    fs::rename(harbour.path(SECOND), harbour.path("underneath")).unwrap();
+    harbour.copy(SECOND, "card");
+    fs::File::open(harbour.path("card/charter")).unwrap().set_modified(UNIX_EPOCH).unwrap();
+    let exchange = |harbour: &Harbour, away, back| {
+        fs::rename(harbour.path(SECOND), harbour.path(away)).unwrap();
+        fs::rename(harbour.path(back), harbour.path(SECOND)).unwrap();
+    };
     let _failing = disk.fault(Calls::CHANGE, "shore/data", EIO);
-    harbour.start_with("shore", disk.driftnet());
-    harbour.at_shore("rollout 2 pause");
+    is_mounted_late.then(|| harbour.start_with("shore", disk.driftnet()));
+    exchange(&harbour, "underneath", "card");
+    (!is_mounted_late).then(|| harbour.start_with("shore", disk.driftnet()));
+    let pause = harbour.run("rollout 2 pause --config shore/driftnet.toml").status;
+    assert_eq!(fleet(&harbour)["rollout"]["paused"], true);
     harbour.stop("shore", Signal::KILL);
 
-    fs::rename(harbour.path(SECOND), harbour.path("card")).unwrap();
-    fs::rename(harbour.path("underneath"), harbour.path(SECOND)).unwrap();
-    harbour.start_all();
-    harbour.wait_until("it acts", || audited(&harbour, "staged") + audited(&harbour, "paused") > 0);
-    assert_eq!(audited(&harbour, "staged"), 0, "O11: it staged in spite of the pause");
+    exchange(&harbour, "card", "underneath");
+    if pause.code() != Some(6) {
+        assert_it_stages_nothing(harbour, &FaultyDisk::new());
+    }
+}
+
+#[test]
+fn even_if_the_data_folder_took_no_write_while_the_medium_was_there() {
+    assert_no_confirmed_pause_is_undone(false);
+}
+
+#[test]
+fn or_the_medium_was_mounted_just_before_the_pause() {
+    assert_no_confirmed_pause_is_undone(true);
+}
+
+#[test]
+fn a_place_that_was_noted_confirms_a_pause_though_the_data_folder_is_dead() {
+    let disk = FaultyDisk::new();
+    let mut harbour = about_to_roll_out(&disk);
+    harbour.wait_until("the place is noted", || harbour.path("shore/data/last-second").exists());
+    restart(&mut harbour, &disk);
+    let _dead = disk.fault(Calls::CHANGE | Calls::READ, "shore/data", EIO);
+    harbour.at_shore("rollout 2 pause");
 }
 
 #[test]

@@ -9,7 +9,7 @@ use super::Node;
 use crate::{
     install::is_at_hand,
     output::{Notice, Ticket},
-    saves::{Save, Urgency},
+    saves::{SILENT, Save, Urgency},
 };
 
 impl Node {
@@ -91,6 +91,11 @@ impl Node {
     pub fn has_saved_all(&self) -> bool {
         self.saves.queue.iter().all(Save::has_ended)
             && (self.cannot_save().is_none() || self.second.has_synced_all())
+    }
+
+    /// Why the data folder lacks something that it was given, if it does.
+    pub fn unsaved(&self) -> Option<&str> {
+        self.cannot_save().or((!self.saves.queue.iter().all(Save::has_ended)).then_some(SILENT))
     }
 
     /// Why nothing can be saved in the data folder's log, while that is so.
