@@ -207,6 +207,7 @@ fn one_place_that_takes_the_note_is_enough_for_a_first_load_to_have_its_time() {
 #[test]
 fn a_load_takes_away_the_notes_of_an_earlier_run() {
     let mut harbour = Harbour::running(&["a"]);
+    harbour.wait_until("it has made its second place", || harbour.path("a/second").exists());
     harbour.stop("a", Signal::KILL);
     let notes = ["a/data/suspicion", "a/second/suspicion"].map(|note| harbour.path(note));
     notes.iter().for_each(|note| fs::write(note, "{}").unwrap());
