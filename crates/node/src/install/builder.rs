@@ -86,6 +86,8 @@ pub(crate) struct Stock<'a> {
     pub table: &'a ChunkTable,
     pub search: &'a Search,
     pub in_demand: &'a [&'a Release],
+    /// One of those whose delta may be nowhere. It is asked for, but not counted on until a chunk has come.
+    pub unseen: Option<&'a Release>,
     /// What a byte of a whole model costs to fetch, in bytes of a delta.
     pub model_cost: u64,
     /// The models that are waiting to be verified.
@@ -172,6 +174,9 @@ impl Builder {
             .extend([model, begun, oldest_base(goal, installed, stock)].into_iter().flatten().cloned());
         if !upgrade.by_blocks {
             plan.wants.extend(upgrade.chain.iter().map(|(release, _)| delta(stock.table, release)));
+        } else if stock.unseen == Some(goal) {
+            // Ahead of the blocks, since shore may have kept it.
+            plan.wants.push(delta(stock.table, goal));
         }
         let model = model.filter(|_| upgrade.by_blocks || self.starving)?;
         plan.sought.extend(upgrade.shortcuts.iter().copied().cloned());

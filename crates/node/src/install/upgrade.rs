@@ -27,12 +27,13 @@ pub(super) struct Upgrade<'a> {
 
 impl<'a> Upgrade<'a> {
     pub fn to(goal: &'a Release, installed: &Installed, stock: &Stock<'a>) -> Self {
-        let Stock { ledger, table, in_demand, model_cost, .. } = *stock;
+        let Stock { ledger, table, in_demand, unseen, model_cost, .. } = *stock;
         if installed.has(goal) {
             return Self::default();
         }
         let is_here = |release: &Release| table.lacking(release).is_empty();
-        let can_be_had = |release: &Release| in_demand.contains(&release) || is_here(release);
+        let can_be_had =
+            |release: &Release| in_demand.contains(&release) && unseen != Some(release) || is_here(release);
         let chain = chain(ledger, installed, goal, can_be_had);
         let lacks = |&(release, _): &(&Release, &Release)| !is_here(release);
         let gone = (!is_rooted(&chain, installed) || !can_be_had(chain[0].0)).then_some(0);

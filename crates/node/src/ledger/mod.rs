@@ -250,4 +250,10 @@ impl Ledger {
         }
         wanted
     }
+
+    /// The newest live release, if only rollbacks have put it in demand again. Its delta may have been cleared away everywhere.
+    pub fn back_in_demand(&self, newest: usize) -> Option<&Release> {
+        let live = self.newest_live();
+        self.by_version.values().rev().take(newest).all(|it| it != live).then_some(live)
+    }
 }

@@ -494,6 +494,9 @@ impl Node {
             table,
             search,
             in_demand: &ledger.in_demand(retention.deltas),
+            unseen: ledger
+                .back_in_demand(retention.deltas)
+                .filter(|it| table.held(it, Part::Delta).is_none_or(|held| held.is_empty())),
             model_cost: self.transfer.strategy.model_cost(),
             doubted: &self.scrubber.doubted(),
         };
