@@ -17,6 +17,27 @@ So at 100 kbps, a rollback that is lost twice takes 17 s to leave such a crowd. 
 
 **An independent check** found no way to overflow a volley, which holds four rollbacks at most. It held with two relays that cannot hear each other: 1.6 s at worst on 24 seeds. But the volleys of a few boats broke the cap ([W7](W7-a-few-boats-break-the-cap.md)).
 
-**Still open.** A boat that hears only the relay does suffer the collision, if senders out of its range can spoil a frame, as on real air. With `interference = 1.3`, 12 seeds of 48 took over 10 s, and the worst 59 s. With no volleys it was 14, and 40 s.
-With `propagation = "physical"` it was 6 of 24. `even_if_the_crowd_is_near_enough_to_spoil_the_relays_frames` is expected to fail. The relay needs the air to itself, and does not know that it is the relay.
-One such frame from each of 120 boats is 2% of ten seconds at 1 Mbps, and it takes several. A release leaves about 2% of that cap, so this was not tried.
+## Where the crowd spoils the relay's frames
+
+**Seen.** A boat that hears only the relay does suffer the collision, if senders out of its range can spoil a frame, as on real air. With `interference = 1.3`, 12 seeds of 48 took over 10 s, and the worst 59 s.
+
+**Cause.** The relay needs the air to itself, and did not know that it was the relay. A young fleet has no hops to tell it by.
+
+**Fix.** Hellos slow down with the count of a station's neighbours. So a neighbour that says hello four times as often as this boat is heard by at most a quarter as many (`sync/outliers.rs`).
+A boat with such a neighbour also sends halfway between the volleys, when the crowd is quiet. No message has changed.
+
+**Test.** `even_if_the_crowd_is_near_enough_to_spoil_the_relays_frames`, on 100 seeds. It was expected to fail.
+
+| The crowd, with `interference = 1.3` | Seeds | Over 10 s before | Now | The worst now |
+|---|--:|--:|--:|--:|
+| 120 at 1 Mbps | 24 | 6 | 0 | 2.1 s |
+| The same, with `propagation = "physical"` instead | 24 | 4 | 0 | 3.3 s |
+| 400 at 1 Mbps | 6 | 6 | 0 | 1.0 s |
+| 120 at 250 kbps | 12 | 7 | 0 | 8.7 s |
+| 120 at 100 kbps | 12 | 6 | 4 | over 28 s |
+
+**Cost.** Five more frames from each such boat. The busiest radio's worst was 13.9% for 12.1% at 250 kbps, and 13.8% for 13.3% amid a release, with eight outliers round a crowd.
+A liar that says hello often has its neighbours send eleven volleys for six.
+
+**Still open.** At 100 kbps even the outlier's hellos are about a minute apart, and the crowd's are never over three minutes, so the relay often cannot tell. Its extra frames are 4 s later there too.
+`even_if_it_spoils_them_on_the_slowest_channel` is expected to fail.

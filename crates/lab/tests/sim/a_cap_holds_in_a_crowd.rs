@@ -59,17 +59,26 @@ fn and_a_rollback_soon_gets_past_its_only_relay_on_a_channel() {
     assert!(!any_fails(100, |seed| heard_s(seed).is_none_or(|after| after > 10.0)), "a rollback was held up");
 }
 
-/// An open bug, on about one seed in four: see journal/bugs/U2-a-capped-crowd-keeps-a-rollback.md.
-#[test]
-#[should_panic(expected = "a rollback was held up")]
-fn even_if_the_crowd_is_near_enough_to_spoil_the_relays_frames() {
+fn assert_soon_past_a_spoilt_relay(rate: &str) {
     let is_late = |seed| {
-        let mut scenario = Scenario { seed, ..harbour(120, "channel", "1Mbps", "50s", &a_rollback()) };
+        let mut scenario = Scenario { seed, ..harbour(120, "channel", rate, "50s", &a_rollback()) };
         scenario.radio.interference = 1.3;
         let report = sim::run(&scenario, Default::default()).unwrap().report;
         report.rollbacks[0].last_heard_s.is_none_or(|after| after > 10.0)
     };
     assert!(!any_fails(100, is_late), "a rollback was held up");
+}
+
+#[test]
+fn even_if_the_crowd_is_near_enough_to_spoil_the_relays_frames() {
+    assert_soon_past_a_spoilt_relay("1Mbps");
+}
+
+/// An open bug, on about one seed in three: see journal/bugs/U2-a-capped-crowd-keeps-a-rollback.md.
+#[test]
+#[should_panic(expected = "a rollback was held up")]
+fn even_if_it_spoils_them_on_the_slowest_channel() {
+    assert_soon_past_a_spoilt_relay("100kbps");
 }
 
 #[test]

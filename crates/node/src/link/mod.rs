@@ -77,11 +77,15 @@ impl Link {
     pub fn poll(&mut self) {
         if self.now >= self.sweep_at {
             self.sweep_at = self.now + SWEEP;
-            let hellos_apart = self.egress.period(self.now, Class::Hello, USUAL_HELLO);
-            self.neighbours.forget_the_silent(self.now, hellos_apart, self.egress.has_control_slots());
+            self.neighbours.forget_the_silent(self.now, self.hellos_apart(), self.egress.has_control_slots());
             self.egress.crowd = self.neighbours.crowd();
         }
         self.egress.poll(self.now, &self.neighbours);
+    }
+
+    /// As far as their share of the air demands, in this crowd.
+    pub fn hellos_apart(&self) -> Duration {
+        self.egress.period(self.now, Class::Hello, USUAL_HELLO)
     }
 
     pub fn position(&self) -> Option<Position> {

@@ -11,6 +11,7 @@
 mod chain;
 mod fetches;
 mod missed_rollbacks;
+mod outliers;
 mod partials;
 mod reminders;
 mod replies;
@@ -195,6 +196,9 @@ impl Gossip {
         }
         match message {
             Message::Hello(digest) => self.greeted(link, ledger, *digest),
+            Message::GradientAdvert(_) => {
+                self.volleys.iter_mut().for_each(|volleys| volleys.outliers.hear_hello(link, sender))
+            }
             Message::Inventory(tags) => {
                 if link.neighbours.get(sender).is_some_and(|it| Digest(it.digest) == ledger.digest()) {
                     self.trickle.agree();

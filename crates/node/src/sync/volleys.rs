@@ -3,12 +3,15 @@
 //! Any boat of a crowd may be its only relay, so each must send it several times, and the cap has no room for that. But a
 //! crowd learns of it from the same frame. If all then send at the same moments, their frames collide, and take little
 //! more air than a few dozen would. The crowd has it already, and a boat that hears only the relay hears no collision.
+//!
+//! On real air the crowd can spoil the relay's frames all the same. So a boat with an [outlier](super::outliers) in range
+//! also sends halfway between the volleys, when the crowd is quiet.
 
 use std::time::Duration;
 
 use driftnet_base::{RadioKind, Recent, Time, millis};
 
-use super::{MAX_NEWS, replies};
+use super::{MAX_NEWS, outliers::Outliers, replies};
 use crate::{
     ledger::Ledger,
     link::{Class, Link},
@@ -31,13 +34,21 @@ pub(super) struct Volleys {
     /// Each rollback, and how many more times it is to go.
     owed: Recent<(RecordTag, u8), MAX_NEWS>,
     next_at: Time,
+    /// Halfway to that, or never.
+    between_at: Time,
+    pub outliers: Outliers,
 }
 
 impl Volleys {
     /// `None` where there is no call for them.
     pub fn new(link: &Link) -> Option<Self> {
         let is_called_for = link.radio.kind == RadioKind::Channel && link.radio.is_capped();
-        is_called_for.then(|| Self { owed: Recent::default(), next_at: Time::NEVER })
+        is_called_for.then(|| Self {
+            owed: Recent::default(),
+            next_at: Time::NEVER,
+            between_at: Time::NEVER,
+            outliers: Outliers::default(),
+        })
     }
 
     pub fn add(&mut self, now: Time, rollback: RecordTag) {
@@ -46,22 +57,28 @@ impl Volleys {
     }
 
     pub fn deadline(&self) -> Time {
-        self.next_at
+        self.next_at.min(self.between_at)
     }
 
     pub fn poll(&mut self, link: &mut Link, ledger: &Ledger) {
+        if link.now < self.deadline() {
+            return;
+        }
+        let records = self.owed.iter().filter_map(|&(tag, _)| ledger.record(tag));
+        let mut messages = vec![Message::Hello(ledger.digest())];
+        messages.extend(records.map(|record| replies::piece(ledger, record, 0)));
+        link.send(Class::Rollback, None, &messages);
+        self.between_at = Time::NEVER;
         if link.now < self.next_at {
             return;
         }
-        let mut messages = vec![Message::Hello(ledger.digest())];
-        for (tag, left) in self.owed.iter_mut() {
-            messages.extend(ledger.record(*tag).map(|record| replies::piece(ledger, record, 0)));
-            *left -= 1;
-        }
+        self.owed.iter_mut().for_each(|(_, left)| *left -= 1);
         self.owed.retain(|&(_, left)| left > 0);
-        link.send(Class::Rollback, None, &messages);
         let frames = (link.egress.listeners() * ROOM_FOR_EACH).min(LONGEST_VOLLEY) as u32;
         let apart = LEAST_APART.max(link.radio.airtime(wire::size(&messages)) * frames);
         self.next_at = if self.owed.is_empty() { Time::NEVER } else { self.next_at.max(link.now) + apart };
+        if !self.owed.is_empty() && self.outliers.is_any_in_range(link.now) {
+            self.between_at = link.now + apart / 2;
+        }
     }
 }
