@@ -3,13 +3,17 @@
 //! Routine reports wait while a release moves. So a boat or two in each neighbourhood say how far they have come, a
 //! few times. The boats choose it without a word, and so a fleet of any shape is sampled evenly.
 
-use driftnet_base::{Rng, Time};
+use std::time::Duration;
+
+use driftnet_base::{RadioKind, Rng, Time, seconds};
 use driftnet_release::{BoatId, State, Version};
 
 use crate::link::Link;
 
 /// In percent of the delta. They are close together at first, so that there is a forecast early.
 const MARKS: [u8; 7] = [5, 10, 15, 25, 50, 75, 100];
+/// A report is stale once the download has gone on for half as long again, and for this long at least.
+const FRESH_FOR: Duration = seconds(20);
 
 /// The download of the newest release.
 #[derive(Default)]
@@ -18,20 +22,36 @@ pub(super) struct Download {
     held_percent: u8,
     began_at: Time,
     gained_at: Time,
+    /// When a report was last due, or else the first gain.
+    marked_at: Option<Time>,
 }
 
 impl Download {
     /// Returns whether a progress report is due.
     pub fn follow(&mut self, link: &Link, &State { newest, held_percent, .. }: &State) -> bool {
         if self.version != Some(newest) || held_percent < self.held_percent {
-            *self = Self { version: Some(newest), held_percent, began_at: link.now, gained_at: link.now };
+            *self = Self {
+                version: Some(newest),
+                held_percent,
+                began_at: link.now,
+                gained_at: link.now,
+                marked_at: None,
+            };
         }
         if held_percent == self.held_percent {
             return false;
         }
         let gained = self.held_percent + 1..=held_percent;
         (self.held_percent, self.gained_at) = (held_percent, link.now);
-        MARKS.iter().any(|mark| gained.contains(mark)) && is_chosen(link, newest)
+        let marked_at = *self.marked_at.get_or_insert(link.now);
+        // On links a nearly deaf boat can take most of the delivery to go from one mark to the next.
+        let is_stale = link.now - marked_at > FRESH_FOR.max((marked_at - self.began_at) / 2);
+        let is_due =
+            MARKS.iter().any(|mark| gained.contains(mark)) || is_stale && link.radio.kind == RadioKind::Links;
+        if is_due {
+            self.marked_at = Some(link.now);
+        }
+        is_due && is_chosen(link, newest)
     }
 
     pub fn took_ms(&self) -> u32 {
