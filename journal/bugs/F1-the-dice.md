@@ -28,7 +28,7 @@ Each has a test that plays seeds until one is over the old limit, and is marked 
 | Bug | How often | Cause |
 |---|---|---|
 | The forecast for a release of under a minute is out by over a fifth | 1 seed in 6 | It is a tenth too late on average, and one round is 3% of the whole. On 1 seed of 60 it is far too early: shore's probe failed, the next measured 80 ms of latency for 20 amid pulls, and the release took 167 s for 48 |
-| The forecast for a nearly deaf last boat is over a tenth too early | 1 in 8 | It moves only in steps, when a report from that boat gets through |
+| The forecast for a nearly deaf last boat is over a tenth too early | 1 in 40 | It moves only in steps, when a report from that boat gets through |
 | Bad weather far from the coordinator costs up to 2% more than its limit | 1 in 20 | The spread of the election: see [71](../71-elections-in-fades-and-wide-sense.md#two-tests-that-failed), where several cures were tried |
 | One liar slows a fleet by 45%, even with signed talk | 1 in 8 | Not its false clock, as was thought, but its false records. Each neighbour answers them with nine frames a second. They have not joined the schedule, so they keep no slots, and jam the lone relay that they are waiting for |
 
@@ -67,7 +67,19 @@ The suite **does not pass under ten shifts**. On 92363cf, of 294 tests:
 | 1 | None |
 | 2 | Two tests of the cap ([E13](E13-more-runs-over-the-cap.md)). The forecast for the last boat, once 42% out. `even_where_they_cannot_hear_shore_and_never_last_until_their_first_load` |
 | 3 | One test of the cap (E13) |
-| 4 | `a_lone_link_does_not_idle_between_chunks`, not traced. The run was stopped with three tests to go, and the other shifts were not played |
+| 4 | `a_lone_link_does_not_idle_between_chunks`. The run was stopped with three tests to go, and the other shifts were not played |
 
 The last of shift 2 depends on its dice. Two of its three canaries lost power before they had loaded the version, and never lasted the 20 s to move forward. So only one boat ran it, and shore rightly held the stage and alerted.
 None of these tests was changed.
+
+### The forecast of shift 2 was the system's fault
+
+The nearly deaf boat held 3% after 200 s, and its first report was due at 5%. So shore thought that all were done. On links, a boat now also reports a gain when its download has gone on half as long again since its last report, and 20 s at least.
+The worst of 130 runs is now 15% too early, and three are over a tenth. `and_never_far_too_early_while_that_boat_is_between_two_marks` bounds 30 seeds at a quarter, where two were 28% and 29%.
+It costs a few more reports from about one boat in each neighbourhood. With no least wait, a lone link took 1.3% longer and broke its limit.
+
+### The lone link of shift 4 was the test's fault
+
+Lost frames held the manifest up for 5.2 s, where 0.8 s is usual, and the chunks then took their usual time. The bound on the worst run counted that wait, and one seed in 1,000 was over it. So about one shift in 30 would fail.
+The mean still counts all of the time, against the same limit. The worst run has the same bound too, but a wait for the manifest counts there only up to the median. No such wait may be over 10 s.
+The test fails with `uploads_to_one` at 1, and at 2 on the slow link.

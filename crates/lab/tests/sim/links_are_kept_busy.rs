@@ -4,7 +4,7 @@ use driftnet_lab::{
     director::Outcome,
     history::Happening,
     scenario::{Point, Scenario},
-    sim::{self, Options},
+    sim::{self, Note, Options},
 };
 
 use crate::{common, seeds::Figures};
@@ -14,12 +14,18 @@ const FLOOR_S: f64 = 15.9;
 const PUBLISH: &str = "[[event]]\nat = '0s'\ndo = 'publish'\nversion = 2\ndelta = '3MB'\n";
 
 fn play(boats: &[Point], radio: &str, events: &str) -> Outcome {
-    play_seed(1, boats, radio, events)
+    play_seed(1, boats, radio, events, |_| {})
 }
 
-fn play_seed(seed: u64, boats: &[Point], radio: &str, events: &str) -> Outcome {
+fn play_seed(
+    seed: u64,
+    boats: &[Point],
+    radio: &str,
+    events: &str,
+    watch: impl FnMut(&Note) + Send,
+) -> Outcome {
     let scenario = common::scenario(boats, &format!("[radio]\nkind = 'links'\n{radio}\n{events}"));
-    let outcome = sim::run(&Scenario { seed, ..scenario }, Options::default()).unwrap();
+    let outcome = sim::run_watched(&Scenario { seed, ..scenario }, Options::default(), watch).unwrap();
     assert!(outcome.report.passed(), "{:#?}", outcome.report);
     outcome
 }
@@ -40,11 +46,27 @@ fn harbour() -> Vec<Point> {
     (0..20).map(|n| [0.1 + f64::from(n % 5) / 10.0, f64::from(n / 5) / 10.0]).collect()
 }
 
-/// The time of one boat beside shore.
+/// The time of one boat beside shore, and how much of that it waited for the manifest.
+fn lone_link(seed: u64, radio: &str) -> (f64, f64) {
+    let mut manifests = Vec::new();
+    let watch = |note: &Note| manifests.extend((note.event == Note::MANIFEST).then_some(note.at));
+    let took = last(&play_seed(seed, &[[0.5, 0.0]], radio, PUBLISH, watch));
+    (took, (manifests[1] - manifests[0]) as f64 / 1e6 / FLOOR_S)
+}
+
+/// A few lost frames in a row hold a manifest up for seconds, and no chunk can move until it comes. That counts in the mean.
+/// In the worst run, the part of it that is over the median has a limit of its own.
 #[track_caller]
 fn assert_lone_link_takes(floors: f64, seeds: u64, radio: &str) {
-    let took = Figures::over_seeds(seeds, |seed| last(&play_seed(seed, &[[0.5, 0.0]], radio, PUBLISH)));
-    took.assert_under(Figures::mean, floors, 1.15);
+    let runs = Vec::from_iter((1..=seeds).map(|seed| lone_link(seed, radio)));
+    let over = |figure: &dyn Fn((f64, f64)) -> f64| {
+        Figures::over_seeds(seeds, |seed| figure(runs[seed as usize - 1]))
+    };
+    let (took, waited) = (over(&|(took, _)| took), over(&|(_, waited)| waited));
+    let moved = over(&|(took, wait)| took - (wait - waited.median()).max(0.0));
+    assert!(took.mean() < floors, "usually over {floors}: {took:.3?}");
+    assert!(moved.worst() < floors * 1.15, "once over 1.15 times {floors}: {moved:.3?}");
+    assert!(waited.worst() * FLOOR_S < 10.0, "a manifest was held up: {waited:.3?}");
 }
 
 #[test]
