@@ -28,16 +28,34 @@ A slow start may pause one slot longer.
 | 27021096 | not in 57 minutes; 6,736 s on one | 946 to 1,136 s |
 | 27011482, 27020441, 51000172 | in time | 104 to 450 s |
 
+## Routes in a circle
+
+**Seen.** In 27020133, boats asked each other for a model for 330 s, while a neighbour of theirs had a way to it of one hop.
+
+**Cause.** On a slow, busy line an honest next hop often brings no block in its 40 s. It was then avoided for 15 minutes, whatever it brought later. Any other route was preferred, and on a line those all lead back.
+Their counts had to rise past 32 before the boats forgave it.
+
+**Fix.** Three rules, in `search/route.rs`. Each has a test in `a_search_for_a_model_is_bounded` that fails without the fix.
+
+- A next hop has three minutes while symbols are on the air. A liar could already have that, by saying that it is building the model.
+- It is forgiven when a block comes.
+- A route of 18 hops may be the boat's own doubt come round again. It counts as a broken promise, and as more when it grows.
+
+On 24 fresh dice the story was late on 2, and had been on 12. No pause was over 90 s, and there had been six. With only the first two rules, or only the last, about a fifth of some 30 dice were still late.
+
+**Cost.** Where the only honest way is 18 hops or more, a liar must break two promises or more before it is left. On 60 dice of `a_false_way_to_a_model_is_passed_by`, with `route = 2`, every time is as it was. One of them is 1,830 s.
+
+**Tried first.** The last rule began at 16 hops. A neighbour of the same liar says 16 too, so that test took 1,997 s for 783.
+
 ## Still open
 
-**Several whole models along a slow line** (27011191, 27020133, and `found/1003102`). These are 15 hops at 1 Mbps, with 30 or 40% loss, a sense of 2, and only one or two deltas kept. 27011191 takes 2,400 to 3,900 s
-of the 1,800 allowed, and 27020133 from 1,300 s to just over. A late recall sends its boats back to three different versions, so 20 to 25 MB must cross the line after the last fault.
-The yardstick takes 309 s for each 5 MB there, or 1,240 to 1,550 s in all. So the story is not impossible, and the swarm still draws its like. But the transfer takes 742 s for even one such delta, which is [E12](E12-the-15-minutes.md)'s gap.
-Blocks move throughout, but for pauses of up to 135 s in which a boat's next hop is not yet fetching the model that it lacks. A block takes 18 s a hop on clear air here, so an honest next hop often brings none in the 40 s that it is given. The route then turns to a boat that has to begin afresh. A longer patience was not tried, since liars gain by it. Neither mend above changed the time.
-Both stories are in `verify/known-bugs`.
+**Several whole models along a slow line** (27011191, `found/1003102`, and 27020133 on one die in twelve). These are 15 hops at 1 Mbps, with 30 or 40% loss, a sense of 2, and only one or two deltas kept. 27011191 takes 3,300 to 3,900 s
+of the 1,800 allowed. A model and two deltas, 10 MB, cross the line in about 1,600 s. Only then can the newest version be recalled, which sends boats back to older ones, and 10 to 15 MB more must cross.
+That is not impossible. At 700 kbps after loss, with three hops that take turns, 25 MB needs 860 s, and the yardstick takes 1,240 to 1,550 s. So the swarm still draws its like. But the transfer takes 742 s for even one delta of 5 MB there, which is [E12](E12-the-15-minutes.md)'s gap.
+The longest pause is 139 s. The story is in `verify/known-bugs`.
 
 Two fresh stories were late in the same way, and symbols flowed throughout in both. 82002746 is 23 boats on a 1 Mbps channel, which late recalls send back for several whole models: 1,886 s, and 1,626 to 1,712 s on three other seeds. A fourth had not settled in time.
-81001022 is 23 boats on links of 1 Mbps under a cap of 0.4, with five deltas of 13.5 MB in all: 2,042 s. About 450 s of that went on a model that was a little shorter than the two deltas which lead to it, and those were then fetched as well. It is in `verify/known-bugs` too.
+81001022 is 23 boats on links of 1 Mbps under a cap of 0.4, with five deltas of 13.5 MB in all: 2,000 to 2,200 s. About 450 s of that went on a model that was a little shorter than the two deltas which lead to it, and those were then fetched as well. It is in `verify/known-bugs` too.
 
 **An independent check** played the first two mended stories on five fresh seeds each. All settled: 27011235 in 624 to 1,039 s, and 27020034 in 334 to 673 s.
 

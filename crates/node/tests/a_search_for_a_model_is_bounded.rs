@@ -2,7 +2,12 @@
 
 mod bench;
 
-use bench::{Bench, FLEET, fleet::Published, publish};
+use bench::{
+    Bench, FLEET,
+    fleet::{Published, noise, one_file},
+    publish,
+};
+use driftnet_base::ChunkId;
 use driftnet_node::wire::*;
 use driftnet_release::{BoatId, Part};
 use driftnet_store::{Lane, version_folder};
@@ -284,6 +289,64 @@ fn a_wait_for_a_next_hop_adds_up_though_the_asking_pauses() {
         bench.pass(10);
     }
     assert_eq!(last_asked(&mut bench, &second), Some((2, honest)));
+}
+
+const NEAR: BoatId = BoatId(3);
+const FAR: BoatId = BoatId(4);
+
+/// For so long a seeker asks for the model, one neighbour has it, and another may be so many hops from it. Returns the last advert.
+fn ask_for(
+    bench: &mut Bench,
+    version: &Published,
+    seconds: u64,
+    far: Option<u8>,
+    each_second: impl Fn(&mut Bench),
+) -> RouteAdvert {
+    for _ in 0..seconds {
+        tell(bench, SEEKER, vec![ask(version)]);
+        offer(bench, NEAR, 0, std::slice::from_ref(version));
+        far.into_iter().for_each(|hops| offer(bench, FAR, hops, std::slice::from_ref(version)));
+        each_second(bench);
+        bench.pass(1);
+    }
+    last_said(bench).unwrap()
+}
+
+fn hear_symbols(bench: &mut Bench, version: &Published, block: u16, count: u16) {
+    let id = ChunkId { stream: route_advert(version).model, number: block };
+    let code = version.release.layout(Part::Model).code(block);
+    for symbol in code.encode(&version.model.blocks[usize::from(block)], 0..count.min(code.needed())) {
+        bench.receive(NEAR, Body::Symbol(id, symbol));
+    }
+}
+
+#[test]
+fn a_next_hop_has_three_minutes_while_the_air_is_in_use() {
+    let ((mut bench, second), other) = (bystander(), publish(3, &FLEET.factory));
+    for (seconds, next_hop) in [(150, NEAR), (50, FAR)] {
+        let said = ask_for(&mut bench, &second, seconds, Some(3), |bench| hear_symbols(bench, &other, 0, 1));
+        assert_eq!(said.next_hop, Some(next_hop));
+    }
+}
+
+/// A boat that avoids its next hop says 16, so a route of 18 may be its own, come round again.
+#[test]
+fn one_broken_promise_does_not_send_a_boat_round_in_a_circle_but_a_long_way_is_taken_in_the_end() {
+    let (mut bench, second) = bystander();
+    for (seconds, next_hop) in [(100, NEAR), (50, FAR)] {
+        assert_eq!(ask_for(&mut bench, &second, seconds, Some(18), |_| {}).next_hop, Some(next_hop));
+    }
+}
+
+#[test]
+fn a_next_hop_is_forgiven_once_a_block_comes() {
+    let (mut bench, second) = (Bench::new(), FLEET.publish(&FLEET.factory, one_file(&noise(2, 2_500_000))));
+    bench.hear(&second.records[0]);
+    ask_for(&mut bench, &second, 30, None, |_| {});
+    bench.hear_part(&second, Part::Index);
+    assert_eq!(ask_for(&mut bench, &second, 70, None, |_| {}).hops, Some(16));
+    hear_symbols(&mut bench, &second, 0, u16::MAX);
+    assert_eq!(ask_for(&mut bench, &second, 10, None, |_| {}).hops, Some(1));
 }
 
 #[test]

@@ -1,7 +1,8 @@
 //! The route to one model: which neighbour to ask for it, and which neighbours ask this boat.
 //!
 //! A route advert is only a neighbour's word. So a next hop that brings nothing fails its promise check, and any other
-//! route is then preferred for a while.
+//! route is then preferred for a while. That must seldom befall an honest one: where it is the only way, every other route
+//! leads back to this boat, and brings nothing.
 
 use std::time::Duration;
 
@@ -30,6 +31,9 @@ const REFUSED_AFTER: Duration = seconds(120);
 const TO_BUILD: Duration = seconds(180);
 const TO_FETCH: Duration = seconds(300);
 const TO_FETCH_A_HOP: Duration = seconds(30);
+/// Any next hop is excused while the air is in use, since its blocks may be waiting their turn. That is for no longer than
+/// it could claim to be building.
+const IN_USE_FOR: Duration = seconds(5);
 /// How long a broken promise is held against a neighbour.
 const AVOIDED_FOR: Duration = seconds(900);
 /// A route by such a neighbour is advertised as at least this long, which few true ones are. Otherwise the boats on a
@@ -38,6 +42,10 @@ const AVOIDED_HOPS: u8 = 16;
 /// What such an advert counts for against this boat's own next hop. Each of a liar's neighbours would otherwise take
 /// minutes to find it out, one after another. It may be a lie too, so it counts for less than a broken promise.
 const HEARSAY: f64 = 0.5;
+/// A route this long may be this boat's own such advert, come back round a circle, whose counts then keep rising. So it counts
+/// as one broken promise, and as another for each so many hops more.
+const CIRCLE_HOPS: u8 = AVOIDED_HOPS + 2;
+const HOPS_TO_A_STRIKE: f64 = 4.0;
 /// An asker that is crowded out soon asks again.
 const MAX_ASKERS: usize = 8;
 
@@ -86,6 +94,14 @@ struct NextHop {
     /// Its own next hop.
     via: Option<BoatId>,
     heard_at: Time,
+}
+
+impl NextHop {
+    /// What its count says against the rest of the way, in units of [`HEARSAY`].
+    fn strikes_beyond(&self) -> u32 {
+        let beyond = self.hops.checked_sub(CIRCLE_HOPS);
+        beyond.map_or(0, |hops| ((1.0 + f64::from(hops) / HOPS_TO_A_STRIKE) / HEARSAY) as u32)
+    }
 }
 
 impl Route {
@@ -145,20 +161,19 @@ impl Route {
         // Every count changes as each relay finishes. So a next hop that is at work gives way only to one twice as near.
         let is_at_work = |next: &NextHop| self.asking.is_some() && next.boat != sender;
         let hops = |next: &NextHop| if is_at_work(next) { next.hops.div_ceil(2) } else { next.hops };
-        let rank = |next: &NextHop| (strikes(next.boat), next.via.map_or(0, strikes), hops(next));
+        let rank = |next: &NextHop| {
+            (strikes(next.boat) + next.strikes_beyond(), next.via.map_or(0, strikes), hops(next))
+        };
         self.next_hop = present.into_iter().chain(offer).min_by_key(rank);
         self.doubt(now, promises);
-        let is_excused = |next: NextHop| {
-            let allowed = if next.via == Some(next.boat) {
-                TO_BUILD
-            } else {
-                TO_FETCH + TO_FETCH_A_HOP * next.hops.into()
-            };
-            let excuse_lasts = link.radio.patience(allowed.saturating_sub(self.patience()));
-            next.boat == sender && next.hops > 0 && self.wait.length - self.wait.at_break < excuse_lasts
-        };
-        if advert.is_asked && self.next_hop.is_some_and(is_excused) {
-            self.wait.at_excuse = self.wait.length;
+        if let Some(next) =
+            self.next_hop.filter(|next| advert.is_asked && next.boat == sender && next.hops > 0)
+        {
+            let is_building = next.via == Some(next.boat);
+            self.excuse(
+                link,
+                if is_building { TO_BUILD } else { TO_FETCH + TO_FETCH_A_HOP * next.hops.into() },
+            );
         }
         self.news() != before
     }
@@ -178,7 +193,13 @@ impl Route {
         if self.next_hop.is_some_and(|next| next.hops > UNREACHABLE / 2) {
             *promises = Promises::default();
         }
-        self.in_vain &= self.asking.zip(lacking).is_none_or(|((_, lacked), lacking)| lacking >= lacked);
+        if self.asking.zip(lacking).is_some_and(|((_, lacked), lacking)| lacking < lacked) {
+            self.in_vain = false;
+            self.next_hop.iter().for_each(|next| promises.kept(next.boat));
+        }
+        if link.symbols_within(IN_USE_FOR) {
+            self.excuse(link, TO_BUILD);
+        }
         self.wait.length += self.asking.map_or(Duration::ZERO, |(reviewed_at, _)| now - reviewed_at);
         self.asking = self.next_hop.and(lacking).map(|lacking| (now, lacking));
         let Wait { length, at_break, at_excuse } = self.wait;
@@ -196,6 +217,15 @@ impl Route {
         self.in_vain |= !at_break.is_zero() && length > patience;
         // The blocks themselves drown most frames, and a proxy fetch that lapsed would lose those that it has.
         self.news() != before || self.asking.is_some() || self.is_asked(now)
+    }
+
+    /// The wait so far is not held against the next hop, unless it would then have more than is `allowed`.
+    fn excuse(&mut self, link: &Link, allowed: Duration) {
+        if self.wait.length - self.wait.at_break
+            < link.radio.patience(allowed.saturating_sub(self.patience()))
+        {
+            self.wait.at_excuse = self.wait.length;
+        }
     }
 
     fn doubt(&mut self, now: Time, promises: &Promises) {
