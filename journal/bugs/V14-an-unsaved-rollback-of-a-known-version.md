@@ -10,4 +10,5 @@
 
 **Cost.** A boat that can write to neither place, and hears that rollback before its first load, runs `stop` at once and then loads its fallback.
 
-**What is left.** The run in which the detector had last loaded notes nothing. If that is killed in such a revert, the time begins again once.
+**An independent check** saw `stop` in time under all of 16 mixes of faults, for 12 before. It found that a run which had already loaded noted nothing, so one kill still began the time again (V23).
+Every revert is now noted. If that note cannot be written, the next start most likely cannot write its own either, and then runs `stop` at once. The test after that one shows it.

@@ -4,8 +4,8 @@
 
 **Cause.** The daemon's unit waits for the network. `detector-at-boot.service` counted its 30 s from the boot.
 
-**Fix.** It counts them from the daemon's start, or from the failure of that.
+**Fix.** It counts them from the daemon's start, or from the failure of that, and waits two minutes at most for either. A plain `After=` left a boat with no detector if the network never came, as an independent check found.
 
 **Test.** The second boot of `packaging/test/run` now has such a unit.
 
-**Cost.** The detector waits for the network too, at boot. A boat that is set up already must take the new unit.
+**Cost.** The detector waits for the network too at boot, for up to 150 s. After that it starts unasked, as before. A boat that is set up already must take the new unit.

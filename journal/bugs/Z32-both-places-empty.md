@@ -4,8 +4,11 @@
 
 **Cause.** The rest of [A20](A20-empty-data-folder.md). The charter is only in the two places, and by default they share a disk. A shore takes no charter from its second place, so it does not start on an empty `data/`.
 
-**Fix.** `enrol` writes the charter to `identity/` too, and the boat takes it from there if neither place has one. Its licence must bear it out, as before. Shore is as it was: it refuses to start, and says to restore a backup, since no boat could give it its past releases.
+**Fix.** `enrol` writes the charter to `identity/` too, and the boat takes it from there if neither place has one. Shore is as it was: it refuses to start, and says to restore a backup, since no boat could give it its past releases.
 
 **Test.** `a_boat_needs_little_to_start::and_with_both_places_empty`.
 
-**Cost.** One more file in `identity/`. A boat that was enrolled earlier lacks it, and can be given the one in any `second/`. One that was enrolled after a rotation of the root still does not start, since its licence needs the amendments.
+**Cost.** One more file in `identity/`. A boat that was enrolled earlier lacks it, and can be given the one in any `second/`.
+
+**An independent check** found that a boat which was enrolled after a rotation of the root still did not start (V22): its licence had to bear the charter out, and that needs the amendments. The identity's own charter now needs no such proof.
+Test: `a_boat_enrolled_after_a_rotation_starts_with_both_places_empty`.

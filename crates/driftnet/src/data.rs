@@ -93,14 +93,14 @@ impl Data {
     }
 }
 
-/// The second place's charter, or else the identity's, if a boat's data folder has none and the boat's licence shows it
-/// to be its fleet's. Shore could fetch no past release from its boats, so it needs a backup.
+/// The charter for a boat's data folder that has none: the second place's, if the boat's licence shows it to be its fleet's,
+/// and the identity's if that place has none either. Shore could fetch no past release from its boats, so it needs a backup.
 fn lost_charter(config: &Config, remembered: &Remembered) -> Option<Trust> {
     let is_lost = matches!(Store::charter(&RealDisk::new(&config.data)), Err(StoreError::NotProvisioned));
     if !is_lost || !config.data.is_dir() {
         return None;
     }
-    let charter = remembered.charter.clone().or_else(|| identity::read_charter(&config.identity))?;
+    let Some(charter) = remembered.charter.clone() else { return identity::read_charter(&config.identity) };
     let mut amended = charter.clone();
     let records = remembered.entries.iter().filter_map(|entry| match entry {
         Kept::Record(bytes) => Some(bytes.clone()),

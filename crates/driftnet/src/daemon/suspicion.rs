@@ -1,5 +1,5 @@
-//! Since when the detector may have had a rolled-back version that this run did not give it. It is noted in both places,
-//! so that a restart of the daemon gives that version no more time. If neither takes the note, it gets no time at all.
+//! Since when the detector may have had a rolled-back version. It is noted in both places, so that a restart of the daemon
+//! gives that version no more time. If neither takes the note, a version from before this run gets no time at all.
 //!
 //! A reboot ends it, since the detector then starts on `current`. So the note is never synced.
 
@@ -43,7 +43,7 @@ pub struct Suspicion {
 }
 
 impl Suspicion {
-    /// Posts the time that had gone before this run. A run has one suspicion at most.
+    /// Posts the time that had gone before this run. Only a run's first suspicion can be an earlier run's.
     pub fn start(config: &Config, post: Post) -> io::Result<Self> {
         let (mut changes, mut keepers, (noted, notes)) = (Vec::new(), Vec::new(), mpsc::channel());
         let mut follower = || {
@@ -85,22 +85,20 @@ impl Suspicion {
     }
 }
 
-/// Says what time this place has noted, if any, and removes the note at the end.
+/// Says what time this place has noted for the first suspicion, if any, and removes each note at its end.
 fn keep(file: PathBuf, changed: Receiver<Change>, noted: Sender<Duration>) {
-    let mut change = changed.recv();
-    if let Ok(Some(since)) = change {
-        match earlier_or_new(&file, since) {
-            Ok(since) => _ = noted.send(since),
-            Err(error) => {
+    let mut noted = Some(noted);
+    for change in changed {
+        let noted = noted.take();
+        match change.map(|since| earlier_or_new(&file, since)) {
+            Some(Ok(since)) => _ = noted.map(|noted| noted.send(since)),
+            Some(Err(error)) => {
                 let error = format!("{error:#}");
                 tracing::warn!(error, "cannot note in {} when `stop` is due", file.display())
             }
+            None if file.exists() => _ = fs::remove_file(&file),
+            None => {}
         }
-        drop(noted);
-        change = changed.recv();
-    }
-    if change.is_ok() && file.exists() {
-        let _ = fs::remove_file(file);
     }
 }
 

@@ -251,3 +251,15 @@ fn a_shore_that_was_not_given_the_new_rollout_key_follows_a_far_boats_restarts()
         });
     }
 }
+
+#[test]
+fn a_boat_enrolled_after_a_rotation_starts_with_both_places_empty() {
+    let mut harbour = Harbour::running(&["auk"]);
+    rotate(&mut harbour, "records");
+    harbour.ok("enrol --fleet fleet --out . coot");
+    harbour.copy("auk/driftnet.toml", "coot/driftnet.toml");
+    fs::remove_dir_all(harbour.path("coot/data")).unwrap();
+    fs::create_dir(harbour.path("coot/data")).unwrap();
+    let said = harbour.run("recover --config coot/driftnet.toml").stderr;
+    assert!(!String::from_utf8_lossy(&said).contains("no readable charter"), "it cannot start");
+}

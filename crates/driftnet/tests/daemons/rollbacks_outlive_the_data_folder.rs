@@ -340,3 +340,23 @@ fn nor_if_the_notes_can_be_written_and_not_read() {
     }
     assert!(harbour.path("a/off").exists(), "the 30 s began again");
 }
+
+/// The run that first hears the rollback has already loaded the version.
+#[test]
+fn nor_does_one_restart_put_it_off_if_the_rollback_came_to_a_daemon_that_was_running() {
+    let (mut harbour, disk) = (Harbour::new(&["a"]), FaultyDisk::new());
+    harbour.configure("a", "[detector]\nactivate = 'test ! -e hangs || sleep 100'\nstop = 'touch off'");
+    harbour.start("shore");
+    harbour.start_with("a", disk.driftnet());
+    harbour.release(2);
+    harbour.wait_for("a", "activated", 2);
+    fs::write(harbour.path("a/hangs"), "").unwrap();
+    let _failing = ["a/data/records", "a/second/records"].map(|log| disk.fault(Calls::WRITE, log, EIO));
+    harbour.at_shore("rollback 2");
+    harbour.wait_for("a", "heard_rollback", 2);
+    thread::sleep(Duration::from_secs(18));
+    harbour.stop("a", Signal::KILL);
+    harbour.start_with("a", disk.driftnet());
+    thread::sleep(Duration::from_secs(14));
+    assert!(harbour.path("a/off").exists(), "the 30 s began again");
+}

@@ -174,9 +174,10 @@ impl Detector {
         self.suspect.is_some() || began_with.is_some() && self.reverts_from >= began_with
     }
 
-    /// How long that has lasted, over all runs of the daemon.
+    /// How long it has been owed a `stop` for a rolled-back version, over all runs of the daemon.
     pub fn suspicion(&self, now: Time) -> Option<Duration> {
-        let deadline = self.deadline.as_ref().filter(|_| self.is_under_suspicion())?;
+        let is_rolled_back = self.suspect.is_some() || self.is_reverting();
+        let deadline = self.deadline.as_ref().filter(|it| is_rolled_back && !it.is_repeat)?;
         Some(now - deadline.since + deadline.spent)
     }
 

@@ -394,7 +394,7 @@ impl Node {
         self.activator.resume_hold(self.link.now + left);
     }
 
-    /// For how long the detector has been suspected of a rolled-back version that it had before this run began.
+    /// For how long the detector has been suspected of a rolled-back version.
     pub fn suspicion(&self) -> Option<Duration> {
         self.activator.suspicion(self.link.now)
     }
