@@ -13,8 +13,9 @@
 **The round or two in which they meet** was still over the cap, on one seed in thirty. The boat between them was deaf to the other schedule's beacons, since its own sender drowned them.
 But it hears the other's symbols in its rests. It now tells its own sender that it is late, which stops the turn. Anyone can send symbols in a rest, so that is done for half a minute, and then for a tenth of the time at most.
 `a_cap_holds_even_in_the_round_in_which_two_schedules_meet` has a story that provokes it: 16 seeds of 48 were over the cap, by up to 61%, and now none is. The first story had none in 220.
+About one seed in 300 still was, so the complaint is now [a request for a pause](E13-more-runs-over-the-cap.md).
 
-**Still open.** A radio whose carrier sense reaches further than its frames is busy with a schedule, or a probe, that it cannot hear. With a sense of 2 that story reaches 85%, until the schedules do meet.
+**Still open.** A radio whose carrier sense reaches further than its frames is busy with a schedule, or a probe, that it cannot hear. With a sense of 2 that story reaches 85%, until the schedules do meet. With the pauses, 11 seeds of 20 are over, at up to 63%.
 `a_cap_holds_between_two_schedules_that_are_sensed_before_they_are_heard` is expected to fail. A program that only has a socket cannot see carrier sense, and if the spells do not overlap, no symbol is even late.
 Only rests that the whole fleet keeps at all times would end that, and they need a common clock that is right to a few milliseconds with no schedule to measure the latency.
 

@@ -6,7 +6,7 @@ and symbols flow all that time. In one run of three a radio was 20.7% busy. Of t
 **Why it is late.** There is no stall. With no cap the same story is over about 1,000 s after it begins, and the spells are 16% of the time. Under the cap the fleet also falls so far behind that its deltas are gone.
 
 **Why it is over the cap.** Boats beside so slow a schedule starve, with no liar near, and [the floor](D5-one-liar-stops-a-release.md) feeds them. Each provider takes 3% of the air within the spells, and so pushes a sender's last frames into the rest.
-At the busiest moment there were two providers and two senders. The spells leave 3.9%. Since [M2](M2-the-floor-in-a-queue.md) six runs have kept the cap, but one reached 19.9%.
+At the busiest moment there were two providers and two senders. The spells leave 3.9%. Since [M2](M2-the-floor-in-a-queue.md) six runs have kept the cap, but one reached 19.9%. With [E13's pauses](E13-more-runs-over-the-cap.md) one run reached 18.8%, and settled after 98 minutes.
 
 **Test.** `verify/known-bugs/cases/swarm/U3-1000238.toml`.
 

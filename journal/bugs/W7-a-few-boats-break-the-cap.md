@@ -10,9 +10,18 @@
 
 **Cost.** Among fewer than 48 boats on a slow radio, volleys are up to three times as far apart. That rollback still reached every boat in 0.3 s.
 
-**Still open (W8).** If the release is sick, and six canaries' alarms have it recalled, about a third of the seeds are over the cap, at up to 31%, and about two in three if the fleet has just restarted. At 250 kbps it was one, at 20.6%, and at 500 kbps none is over 11%.
-It is older than the volleys. The cause is not traced, but neither alarms nor rollbacks wait for a cap. No fix was tried. `even_as_their_alarms_have_a_release_recalled` is expected to fail.
+**W8.** If the release is sick, and six canaries' alarms have it recalled, about a third of the seeds are over the cap, at up to 31%, and about two in three if the fleet has just restarted. At 250 kbps it was one, at 20.6%, and at 500 kbps none is over 11%.
+It was older than the volleys.
 
 **An independent check** saw the test fail without the fix, and played six other seeds on each of six fleets. At 100 kbps, 8, 12, 24 and 40 boats kept the cap, at up to 18.6%, and every boat heard the rollback in 0.4 s.
 But 64 boats in four hops were over on all six, at 20.3 to 22.8%, with no alarm. Without the rollback they took under 14%, and at 250 kbps under 15%.
-`even_with_sixteen_boats_in_each_of_four_hops` is expected to fail.
+
+**Causes (W8).** Each hop draws its own lot for a rollback's repeats, so a radio heard three times the air that was meant for them. And every boat repeated the flooded alarms within 20 s, however long a frame takes: up to 15% of the air.
+
+**Fix.** Under a cap, the hops that a boat hears share the air for repeats, three at most. Hurried alarms leave time for three full frames from each neighbour, up to two minutes. The 24 boats now reach 18.4% on 36 seeds, and the 64 reach 17.9% on 12.
+
+**Tests.** `even_as_their_alarms_have_a_release_recalled` and `even_with_sixteen_boats_in_each_of_four_hops`, which were expected to fail.
+
+**Cost.** Those rollbacks still reach every boat in 0.3 s. The story with the recall settles after 224 s on average, for 191. Under a cap on a slow channel, made-up names can make a hurried alarm wait two minutes a hop, for 20 s.
+
+**Tried first.** A third of the repeats for every boat. A crowd's only relay then took 10.5 s to pass a rollback on, on one seed of 40.

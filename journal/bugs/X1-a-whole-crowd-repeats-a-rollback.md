@@ -19,3 +19,6 @@ and those three reach 18%, 12% and 12%. `as_it_repeats_a_rollback_on_a_slow_chan
 
 **What is left.** If any boat misses the rollback at first, all that hear its hello send [short reminders](D2-a-rollback-put-off.md), which no share holds back. With 300 boats at 100 kbps that is 30% under a cap of 0.2, and with 120 it is about 20%.
 To ration them would let made-up names put a rollback off, and to send them in volleys would tell a liar when to jam them. `verify/known-bugs/cases/transfer/X1-a_rollback_on_a_slow_channel.toml` is expected to fail.
+
+**Tried.** Under a cap each reminder goes 32 to 48 s after its cause. Drawing that from 8 to 48 s puts none off. It took the 300 boats from 33 to 34% down to between 18 and 29%.
+But the early ones meet the volleys, and 120 boats were over the cap on 8 seeds of 16, for 4. It was dropped.

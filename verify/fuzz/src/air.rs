@@ -156,6 +156,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         tdma::Message::Backlog { sender: us, slot: 4, late: 3 }.into(),
         tdma::Message::AmILate { slot: 4 }.into(),
         tdma::Message::OnTime { sender: us, slot: 4 }.into(),
+        tdma::Message::Pause.into(),
         tdma::Message::Guests(vec![tdma::GuestNeeds {
             stream,
             can_wait: false,

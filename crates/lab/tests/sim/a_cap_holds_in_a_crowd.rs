@@ -129,17 +129,13 @@ fn as_a_few_boats_send_volleys_that_do_not_collide() {
     assert!(!a_few_break_it(0.95, &[stage, event("after = '2m'", "rollback", "version = 2")]));
 }
 
-/// An open bug: see journal/bugs/W7-a-few-boats-break-the-cap.md.
 #[test]
-#[should_panic(expected = "a recall was over the cap")]
 fn even_as_their_alarms_have_a_release_recalled() {
     let rollout = event("at = '50m'", "rollout", "version = 2\nstages = [25, 100]");
     assert!(!a_few_break_it(0.3, &[rollout]), "a recall was over the cap");
 }
 
-/// An open bug: see journal/bugs/W7-a-few-boats-break-the-cap.md.
 #[test]
-#[should_panic(expected = "a rollback was over the cap")]
 fn even_with_sixteen_boats_in_each_of_four_hops() {
     let boats = Vec::from_iter((0..64).map(|n| [0.9 * f64::from(1 + n / 16), f64::from(n % 16) / 160.0]));
     let events = [

@@ -211,6 +211,17 @@ fn a_cap_holds_even_in_the_round_in_which_two_schedules_meet() {
     assert_kept_as_two_schedules_meet(1.0);
 }
 
+/// Every boat is paused just after it starts, and then joins shore's schedule on a beacon that is seconds old.
+#[test]
+fn a_cap_holds_when_boats_join_on_a_stale_beacon() {
+    let story = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/found/92001067.toml");
+    let is_over = |seed| {
+        let scenario = Scenario { seed, ..Scenario::load(story.as_ref(), &[]).unwrap() };
+        sim::run(&scenario, Default::default()).unwrap().report.air.busiest_share.unwrap() > 0.4
+    };
+    assert!(!any_fails(40, is_over), "over the cap");
+}
+
 /// An open bug: see journal/bugs/E3-two-schedules.md.
 #[test]
 #[should_panic(expected = "over the cap")]

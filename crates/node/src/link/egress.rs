@@ -143,10 +143,12 @@ impl Egress {
     }
 
     /// Clears the air for a rollback that is news, where symbols could drown it.
-    pub fn clear_the_way_for(&mut self, now: Time, rollback: Message) {
+    pub fn clear_the_way_for(&mut self, now: Time, neighbours: &Neighbours, rollback: Message) {
         self.paced.allow_haste();
         if self.radio.kind == RadioKind::Channel {
-            self.rollback = Some(Rollback::new(now, &mut self.rng, &self.radio, rollback));
+            let rivals = self.rivals(neighbours);
+            self.rollback =
+                Some(Rollback::new(now, &mut self.rng, &self.radio, rollback, rivals, self.crowd));
         }
     }
 
@@ -176,8 +178,7 @@ impl Egress {
     pub(super) fn poll(&mut self, now: Time, neighbours: &Neighbours) {
         if let Some(mut rollback) = self.rollback.take_if(|rollback| now >= rollback.deadline()) {
             let next_slot = self.next_slot(now, true);
-            // A crowd cannot speak for its only relay, which is nearer to shore or further out.
-            let rivals = self.crowd.saturating_sub(neighbours.known_not_abreast());
+            let rivals = self.rivals(neighbours);
             if rollback.poll(now, &mut self.rng, rivals, next_slot) {
                 self.send(now, Class::Rollback, None, std::slice::from_ref(&rollback.message));
             }
@@ -188,6 +189,11 @@ impl Egress {
         {
             self.transmit(now, Class::Background, Some(to), datagram);
         }
+    }
+
+    /// A crowd cannot speak for its only relay, which is nearer to shore or further out.
+    fn rivals(&self, neighbours: &Neighbours) -> usize {
+        self.crowd.saturating_sub(neighbours.known_not_abreast())
     }
 
     /// On links a station alone fills its radio, so under a cap it counts all that it sends.

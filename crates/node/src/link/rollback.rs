@@ -18,6 +18,8 @@ const SPEAKERS: f64 = 5.0;
 const PERIOD: Duration = millis(50);
 /// On a slow radio the period is longer, so that its repeats take no more of the air than this.
 const MOST_AIR: f64 = 0.5;
+/// Boats that are nearer to shore or further out draw lots of their own. Under a cap, up to so many hops share that air.
+const HOPS_HEARD: f64 = 3.0;
 /// After so many periods, a crowd that has not been heard to repeat it once for each may be made up. A boat then believes
 /// in only a few rivals, and speaks in every control slot.
 const PERIODS_TO_PROVE: f64 = 10.0;
@@ -35,14 +37,24 @@ pub(super) struct Rollback {
 }
 
 impl Rollback {
-    pub fn new(now: Time, rng: &mut Rng, radio: &Radio, message: Message) -> Self {
+    /// `rivals` of the `crowd` draw lots with this boat.
+    pub fn new(
+        now: Time,
+        rng: &mut Rng,
+        radio: &Radio,
+        message: Message,
+        rivals: usize,
+        crowd: usize,
+    ) -> Self {
+        let hops =
+            ((crowd + 1) as f64 / (rivals + 1) as f64).min(if radio.is_capped() { HOPS_HEARD } else { 1.0 });
         let airtime = radio.airtime(wire::size(std::slice::from_ref(&message)));
         let repeat_at = now.between(rng, Duration::ZERO, PERIOD / 2);
         Self {
             message,
             quiet_until: now + QUIET_PERIOD,
             ends_at: now + REPEATED_FOR,
-            period: PERIOD.mul_f64(radio.slowdown()).max(airtime.mul_f64(SPEAKERS / MOST_AIR)),
+            period: PERIOD.mul_f64(radio.slowdown()).max(airtime.mul_f64(hops * SPEAKERS / MOST_AIR)),
             repeat_at,
             slot_at: now,
             began_at: now,

@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftnet_base::{Time, TokenBucket, crowd, seconds};
+use driftnet_base::{MAX_DATAGRAM, Time, TokenBucket, crowd, seconds};
 use driftnet_release::{BoatId, Epoch, MissingList, Stamp, Trust, Verified};
 
 use super::{
@@ -29,6 +29,12 @@ const PROMPT: f64 = 4.0;
 /// A hurried alarm waits no longer than this for the share. The largest crowd then takes a quarter of the air, until
 /// shore's next list shows that it has heard, or the savings are gone.
 const HURRIED_WITHIN: Duration = seconds(10);
+/// Under a cap it waits for twice that at most. But on a slow channel there must be time for so many full frames from each
+/// neighbour at the cap's pace, since the rollback that they bring about takes the rest. Made-up names count up to the second
+/// figure, and the wait is never over the third.
+const ROOM_FOR_EACH: u32 = 3;
+const MOST_COUNTED: usize = 48;
+const LONGEST_HURRY: Duration = seconds(120);
 /// Room for the longest flooded report, or two short ones.
 const ROUTINE_ROOM: usize = 400;
 /// In the long run, each lane's frames take under 2% of that crowd's air.
@@ -203,7 +209,7 @@ impl Hurry {
     fn plan(&mut self, link: &mut Link, reports: &FloodedReports) {
         if self.at.is_none() && reports.has_hurried(self.lane) {
             let within = link.radio.patience(HURRIED_WITHIN);
-            let within = if self.lane == Lane::Alarm { within.min(HURRIED_WITHIN * 2) } else { within };
+            let within = if self.lane == Lane::Alarm { within.min(alarms_within(link)) } else { within };
             let from = self.savings.ready_at().max(link.now);
             self.at = Some(from.between(&mut link.rng, within / 5, within));
         }
@@ -227,6 +233,12 @@ impl Hurry {
         }
         self.plan(link, reports);
     }
+}
+
+/// The longest that a cap makes a hurried alarm wait.
+fn alarms_within(link: &Link) -> Duration {
+    let frames = ROOM_FOR_EACH * link.egress.listeners().min(MOST_COUNTED) as u32;
+    (link.radio.airtime(MAX_DATAGRAM) * frames).clamp(HURRIED_WITHIN * 2, LONGEST_HURRY)
 }
 
 /// A crowd that all went `soon` would collide, and frames that nobody hears are charged to no pool. So only a few of

@@ -178,7 +178,7 @@ impl Gossip {
             let until = self.patient_until(link, rollback.epoch) + BEHIND_FOR;
             self.behind_until.retain(|_, until| *until > link.now);
             self.behind_until.insert(rollback.epoch, until.min(link.now + LONGEST_BEHIND));
-            link.egress.clear_the_way_for(link.now, replies::piece(ledger, record, 0));
+            link.egress.clear_the_way_for(link.now, &link.neighbours, replies::piece(ledger, record, 0));
         }
         self.trickle.disagree(link.now, &mut link.rng);
     }

@@ -144,6 +144,7 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("want licences", Message::WantLicences(vec![BoatId(7), BoatId(300)])),
         ("am I late", tdma::Message::AmILate { slot: 400 }.into()),
         ("on time", tdma::Message::OnTime { sender: TO, slot: 400 }.into()),
+        ("pause", tdma::Message::Pause.into()),
         (
             "guests",
             tdma::Message::Guests(vec![GuestNeeds { stream: STREAM, can_wait: true, needs: beacon().needs }])

@@ -87,14 +87,24 @@ impl Clock {
         true
     }
 
+    /// How far ahead enough of this round's beacons agree that it should be, if they do.
+    pub fn agreed_lead(&mut self, delay: u64) -> Option<u64> {
+        self.leads.sort_unstable();
+        let agreed = self.leads.windows(AGREEING).find(|leads| leads[AGREEING - 1].0 - leads[0].0 <= delay);
+        agreed.map(|leads| leads[0].0)
+    }
+
+    /// It earns no more slew in this round, or a liar could move it for nothing between small leaps.
+    pub fn leap(&mut self, lead: u64, delay: u64) {
+        *self = Self { slew_left: self.slew_left, ..Self::with_slew(self.offset.wrapping_add(lead), delay) };
+    }
+
     /// Leaps if the neighbours have outvoted it, as when an island comes back with a clock that ran faster.
     /// Rests make a round longer, and the clocks drift further apart in it.
     pub fn end_round(&mut self, delay: u64, duty: Fraction) {
         let settled = (SETTLED_SLEW as f64 / duty.get()) as u64;
-        self.leads.sort_unstable();
-        let agreed = self.leads.windows(AGREEING).find(|leads| leads[AGREEING - 1].0 - leads[0].0 <= delay);
-        *self = match agreed.filter(|_| duty < Fraction::ONE || self.refused * OUTVOTED > self.heard) {
-            Some(leads) => Self::with_slew(self.offset.wrapping_add(leads[0].0), delay),
+        *self = match self.agreed_lead(delay).filter(|_| self.refused * OUTVOTED > self.heard) {
+            Some(lead) => Self::with_slew(self.offset.wrapping_add(lead), delay),
             None if self.settles_in > 1 => {
                 Self { settles_in: self.settles_in - 1, ..Self::with_slew(self.offset, self.slew) }
             }

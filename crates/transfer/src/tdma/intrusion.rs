@@ -1,10 +1,12 @@
 //! Two schedules that begin apart rest at different times. A boat between them is busy in the spells of both, and hears
-//! the beacons of neither, so they would be slow to become one. But it does hear symbols in its rests. It then tells its
-//! own sender that it is late, which stops that, and clears the air for the beacons.
+//! the beacons of neither, so they would be slow to become one. But it does hear symbols in its rests. It then asks for
+//! a pause, which the senders of both make. That spares its radio, and clears the air for the beacons.
 
 use std::time::Duration;
 
 use driftnet_base::{Time, TokenBucket, seconds};
+
+use crate::Context;
 
 /// Pulled symbols may take this share of the time. It is about what the spells leave of a cap.
 const TOLERATED: f64 = 0.02;
@@ -14,17 +16,33 @@ const FELT_FOR: Duration = seconds(1);
 /// Anyone can send symbols in a rest. So they are felt for a tenth of the time at most, after the first half minute.
 const FELT_EVERY: Duration = seconds(10);
 const FELT_SAVED: Duration = seconds(300);
+/// A boat cannot tell how many others feel it. So the lot is drawn for this many more askers with each symbol, until one has asked.
+const MORE_ASKERS: f64 = 0.5;
+/// Anyone can ask for a pause, too. So a sender makes them for a tenth of the time at most, after the first minute.
+const PAUSE: Duration = seconds(2);
+const PAUSE_EVERY: Duration = seconds(20);
+const PAUSES_SAVED: Duration = seconds(600);
 
 pub(super) struct Intrusion {
     air: TokenBucket,
     patience: TokenBucket,
     felt_until: Time,
+    askers: f64,
+    pauses: TokenBucket,
+    paused_until: Time,
 }
 
 impl Intrusion {
     pub fn new() -> Self {
-        let [air, patience] = [TOLERATED_FOR, FELT_SAVED].map(TokenBucket::new);
-        Self { air, patience, felt_until: Time::default() }
+        let [air, patience, pauses] = [TOLERATED_FOR, FELT_SAVED, PAUSES_SAVED].map(TokenBucket::new);
+        Self {
+            air,
+            patience,
+            felt_until: Time::default(),
+            askers: 0.0,
+            pauses,
+            paused_until: Time::default(),
+        }
     }
 
     /// A symbol took so much of a rest.
@@ -35,8 +53,33 @@ impl Intrusion {
         }
     }
 
-    pub fn is_felt(&self, now: Time) -> bool {
+    fn is_felt(&self, now: Time) -> bool {
         now < self.felt_until
+    }
+
+    /// For each symbol in a rest: whether this boat is to ask for a pause.
+    pub fn asks(&mut self, cx: &mut Context) -> bool {
+        let is_felt = self.is_felt(cx.now);
+        self.askers = if is_felt { self.askers + MORE_ASKERS } else { 0.0 };
+        let asks = is_felt && cx.speaks(self.askers);
+        if asks {
+            self.hear_asked();
+        }
+        asks
+    }
+
+    pub fn hear_asked(&mut self) {
+        self.askers = 0.0;
+    }
+
+    pub fn pause(&mut self, now: Time) {
+        if !self.is_paused(now) && self.pauses.take(now, PAUSE_EVERY) {
+            self.paused_until = now + PAUSE;
+        }
+    }
+
+    pub fn is_paused(&self, now: Time) -> bool {
+        now < self.paused_until
     }
 }
 
@@ -55,6 +98,17 @@ mod tests {
         };
         let times = (0..1_000_000 / apart_ms).map(|count| Time(0) + FELT_SAVED + millis(count * apart_ms));
         times.filter(is_felt).count() as u64 * apart_ms / 1000
+    }
+
+    #[test]
+    fn a_liar_that_keeps_asking_for_pauses_gets_few() {
+        let mut intrusion = Intrusion::new();
+        let is_paused = |&now: &Time| {
+            intrusion.pause(now);
+            intrusion.is_paused(now)
+        };
+        let paused = (0..1000).map(|count| Time(0) + PAUSES_SAVED + seconds(count)).filter(is_paused);
+        assert!((150..170).contains(&paused.count()));
     }
 
     #[test]

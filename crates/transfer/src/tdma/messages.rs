@@ -51,6 +51,8 @@ pub enum Message {
     },
     /// After a beacon: what I expect to lack of the streams that ride in the schedule as guests, most urgent first.
     Guests(Vec<GuestNeeds>),
+    /// Under a cap: I hear symbols in my rests. Whoever has a turn, in any schedule, pause it.
+    Pause,
 }
 
 impl Protocol for Message {

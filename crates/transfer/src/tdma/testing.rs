@@ -62,7 +62,7 @@ pub(super) fn topology(peers: impl IntoIterator<Item = Peer>) -> Topology {
 }
 
 /// All that a [`Context`] is made of, for a boat that lacks the whole delta.
-pub(super) struct World {
+pub(crate) struct World {
     pub now: Time,
     pub id: BoatId,
     pub radio: Radio,
@@ -134,7 +134,7 @@ impl Chunks for Stream {
 
 /// Air that is always free, and keeps the messages that it is given.
 #[derive(Default)]
-pub(super) struct Sent(pub Vec<Payload>);
+pub(crate) struct Sent(pub Vec<Payload>);
 
 impl Air for Sent {
     fn send(&mut self, _: Class, _: Option<BoatId>, messages: Vec<Payload>) {

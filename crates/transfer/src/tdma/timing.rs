@@ -5,11 +5,11 @@
 
 use std::ops::Range;
 
-use driftnet_base::{BoatId, Time};
+use driftnet_base::{BoatId, Fraction, Time};
 
 use super::{
     Beacon, Config, Params, Schedule, clock::Clock, coordinator::Coordinator, intrusion::Intrusion,
-    limits::Limits, round::Round, slow_start,
+    limits::Limits, round::Round,
 };
 use crate::ControlSlots;
 
@@ -28,10 +28,13 @@ const FIRST_CHANGE: u64 = 3;
 const URGENT: f64 = 1.04;
 /// A beacon this much later than usual, in microseconds, is taken for a replay.
 const STALE: u64 = 100_000;
-/// A leap of the clock moves the rests, and spreads by a hop a round. If it moves them by more than this many microseconds,
+/// A leap of the clock moves the rests, and may take a round for each hop. If it moves them by more than this many microseconds,
 /// a boat sends nothing for so many rounds: until it has reached the far side of every station that senses this one.
 const LEAP_IN_STEP: u64 = 15_000;
 const LEAP_SPREADS: u8 = 4;
+/// A boat joins on one beacon, which may have waited for seconds while its computer was paused. So under a cap, one that is
+/// further ahead is believed as readily, for this many rounds.
+const NEW_FOR: u8 = 4;
 
 pub(super) struct Timing {
     config: Config,
@@ -46,6 +49,10 @@ pub(super) struct Timing {
     news: u8,
     /// Rounds for which boats nearby may still rest when this one did, before its clock leapt.
     out_of_step: u8,
+    /// Rounds for which one beacon can make the clock leap.
+    new_for: u8,
+    /// This round's small leaps so far, in microseconds. They count as one.
+    leapt: u64,
 }
 
 /// What a beacon turned out to be.
@@ -54,7 +61,7 @@ pub(super) enum Heard {
     /// It is from another schedule, or from another time.
     Foreign,
     InStep,
-    /// We had missed a change of parameters, and are now in a different round.
+    /// We had missed a change of parameters, or our clock has leapt. We may now be in a different round.
     Realigned,
 }
 
@@ -73,7 +80,7 @@ impl Timing {
         let limits = coordinator.limits.clone();
         let timing =
             Self::new(now, config, Schedule { expires: limits.expiry(reads), ..schedule }, limits, reads)?;
-        Some(Self { coordinator: Some(coordinator), ..timing })
+        Some(Self { coordinator: Some(coordinator), new_for: 0, ..timing })
     }
 
     pub fn join(
@@ -99,6 +106,8 @@ impl Timing {
             limits,
             news: NEWS_FOR,
             out_of_step: 0,
+            new_for: NEW_FOR,
+            leapt: 0,
         })
     }
 
@@ -117,7 +126,7 @@ impl Timing {
         let is_behind = arrival > self.clock.read(now) + self.config.guard_us;
         if !(is_ours && self.clock.sync(now, witness, arrival)) {
             self.news = self.news.max(1);
-            return Heard::Foreign;
+            return if is_ours { self.leap_under_a_cap(now, witness, arrival) } else { Heard::Foreign };
         }
         // Our other neighbours are probably as far behind, and would otherwise hear it only in the next round.
         self.news = self.news.max(2 * u8::from(is_behind));
@@ -137,6 +146,29 @@ impl Timing {
             return Heard::InStep;
         }
         self.round = round;
+        Heard::Realigned
+    }
+
+    /// A boat that is behind rests at the wrong time. So it waits for no vote, nor for the end of a round.
+    fn leap_under_a_cap(&mut self, now: Time, witness: Option<BoatId>, arrival: u64) -> Heard {
+        let (Params { duty, .. }, delay) = (self.schedule.params, self.schedule.params.delay.into());
+        let one_will_do = self.new_for > 0 && witness.is_none();
+        let lead = if one_will_do {
+            arrival.checked_sub(self.clock.read(now))
+        } else {
+            self.clock.agreed_lead(delay)
+        };
+        let Some(leap) = lead.filter(|_| duty < Fraction::ONE) else { return Heard::Foreign };
+        self.clock.leap(leap, delay);
+        self.news = NEWS_FOR;
+        self.leapt = self.leapt.saturating_add(leap);
+        if self.leapt <= LEAP_IN_STEP {
+            return Heard::InStep;
+        }
+        if self.round.rests.shift(std::mem::take(&mut self.leapt)) > LEAP_IN_STEP {
+            self.out_of_step = LEAP_SPREADS;
+        }
+        self.catch_up(now);
         Heard::Realigned
     }
 
@@ -161,11 +193,10 @@ impl Timing {
 
     /// Moves on to the round that the clock is now in. Returns whether the schedule goes on.
     pub fn advance(&mut self, now: Time) -> bool {
-        let before = self.clock.read(now);
         self.clock.end_round(self.schedule.params.delay.into(), self.schedule.params.duty);
         let reads = self.clock.read(now);
-        let has_leapt = self.round.rests.shift(reads.wrapping_sub(before)) > LEAP_IN_STEP;
-        self.out_of_step = if has_leapt { LEAP_SPREADS } else { self.out_of_step.saturating_sub(1) };
+        self.out_of_step = self.out_of_step.saturating_sub(1);
+        (self.new_for, self.leapt) = (self.new_for.saturating_sub(1), 0);
         if let Some(next) = self.schedule.next.take_if(|next| reads >= next.from) {
             self.schedule.params = next;
         }
@@ -228,11 +259,11 @@ impl Timing {
         self.round.rests.is_resting(self.clock.read(now).saturating_sub(self.round.params.delay.into()))
     }
 
-    /// Whether a symbol that arrives now was sent in a rest, and not merely late.
+    /// Whether a symbol that arrives now was sent in a rest, by more than jitter or a frame that runs on could explain.
     pub fn was_deep_in_a_rest(&self, now: Time) -> bool {
         let Round { rests, params, .. } = &self.round;
-        let latest = self.clock.read(now);
-        let slack = params.delay + (slow_start::late_slots(params) + 2) * params.frame_time;
+        let latest = self.clock.read(now).saturating_sub(self.schedule.latency.into());
+        let slack = params.delay.saturating_sub(self.schedule.latency) + 2 * params.frame_time;
         let earliest = latest.saturating_sub(slack.into());
         rests.is_resting(earliest) && rests.resumed(earliest) == rests.resumed(latest)
     }

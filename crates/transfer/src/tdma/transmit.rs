@@ -121,7 +121,7 @@ impl Turn {
     }
 
     /// Sends what is due `now`. Returns whether the turn goes on.
-    pub fn poll(&mut self, cx: &mut Context, round: &Round, now: u64) -> bool {
+    pub fn poll(&mut self, cx: &mut Context, round: &Round, now: u64, is_paused: bool) -> bool {
         let frame = u64::from(round.params.frame_time);
         self.skip_to(round.slot_at(now));
         while self.slot < self.parts.last().map_or(0, |part| part.ends).min(round.slots) {
@@ -139,7 +139,7 @@ impl Turn {
                 note!(cx, "collision", "no_clear_air", slot = self.slot);
                 return false;
             }
-            if self.slow_start.as_mut().is_some_and(|start| !start.allows(round, self.slot)) {
+            if is_paused || self.slow_start.as_mut().is_some_and(|start| !start.allows(round, self.slot)) {
                 self.skip_to(self.slot + 1);
                 continue;
             }
@@ -215,9 +215,7 @@ pub(super) fn lateness(cx: &Context, timing: &Timing, slot: u32) -> (u32, Option
     let (late, tolerated) = if round.params.duty < Fraction::ONE {
         // Slots stand still in a rest, so a frame that spills into one is judged by the time.
         let late = left_the_air.saturating_sub(round.slot(slot).0) / u64::from(round.params.frame_time);
-        let tolerated = slow_start::late_slots(&round.params);
-        let least = if timing.intrusion.is_felt(cx.now) { tolerated + 1 } else { 0 };
-        (least.max(late as u32), tolerated)
+        (late as u32, slow_start::late_slots(&round.params))
     } else {
         (due.saturating_sub(slot), BACKLOG)
     };

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, ChunkId, Promises, Recent, StreamId, Time, millis};
+use driftnet_base::{BoatId, ChunkId, Promises, Recent, StreamId, Time, TokenBucket, millis};
 
 use super::{
     Config, Message, Offer, Receipt, latest_end, needs::Needs, round_trip::RoundTrip, send, to_read,
@@ -16,6 +16,12 @@ use crate::Context;
 const MAX_DOWNLOADS: usize = 12;
 /// Offers taken from one provider that have yet to bring a symbol.
 const ON_TRUST: usize = 3;
+/// Under a cap, a provider cannot know how much else this boat is sent, as by a second crowd. So receipts wait while all that
+/// comes is this many times the cap's pace, which is within its headroom, once that has gone on for the second figure.
+const BUSIEST: f64 = 1.1;
+const BUSY_FOR: Duration = millis(500);
+/// Anyone can send frames. So a receipt waits no longer than this, which is too short for either end to give up.
+const LONGEST_HELD: Duration = millis(900);
 
 #[derive(Default)]
 pub(super) struct Downloads {
@@ -30,6 +36,8 @@ pub(super) struct Downloads {
     given_up: Recent<(BoatId, ChunkId, Time), MAX_DOWNLOADS>,
     /// A download has failed, and the neighbours still believe that its chunk is on the way.
     let_down: bool,
+    /// Under a cap, it is charged for every frame that comes.
+    air: TokenBucket,
 }
 
 struct Download {
@@ -41,6 +49,7 @@ struct Download {
     /// Symbols still to come before the provider has done its part, whether or not they turn out to be of use.
     owed: u16,
     receipt_at: Time,
+    told_at: Time,
     /// The offer that we took, until its first symbol comes.
     offer: Option<u8>,
     heard_at: Time,
@@ -49,7 +58,13 @@ struct Download {
 
 impl Downloads {
     pub fn new(config: Config) -> Self {
-        Self { config, ..Self::default() }
+        Self { config, air: TokenBucket::new(BUSY_FOR), ..Self::default() }
+    }
+
+    pub fn count_frame(&mut self, cx: &Context, len: usize) {
+        if cx.radio.is_capped() && self.air.ready_at() < cx.now + 2 * LONGEST_HELD {
+            self.air.overdraw(cx.now, cx.radio.airtime(len).div_f64(BUSIEST));
+        }
     }
 
     pub fn needs(&self, cx: &Context, stream: StreamId) -> Message {
@@ -91,6 +106,7 @@ impl Downloads {
             untold: 0,
             owed: missing,
             receipt_at: cx.now + millis(self.config.repeat_ms),
+            told_at: cx.now,
             offer: Some(offer.serial),
             heard_at: cx.now,
             ends_at: latest_end(cx, missing, &self.round_trip),
@@ -155,6 +171,12 @@ impl Downloads {
                 + 2 * self.round_trip.excess();
             let (silent, slow) = (cx.now - heard_at >= patience, cx.now >= ends_at);
             let missing = if silent || slow { 0 } else { cx.chunks.missing(chunk) };
+            let held_until = self.air.ready_at().min(download.told_at + LONGEST_HELD);
+            if missing > 0 && offer.is_none() && cx.now < held_until {
+                download.receipt_at = held_until;
+                continue;
+            }
+            download.told_at = cx.now;
             let receipt = Receipt { chunk, next, missing };
             let answer = |offer| Message::Answer { offer, receipt: Some(receipt) };
             send(cx, provider, &[offer.map_or(Message::Receipt(receipt), answer)]);
@@ -211,5 +233,34 @@ impl Downloads {
     fn trusts(&self, now: Time, provider: BoatId) -> bool {
         self.active.iter().filter(|d| d.provider == provider && d.offer.is_some()).count() < ON_TRUST
             && self.promises.is_clean(now, provider)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftnet_base::{MAX_DATAGRAM, Radio, RadioKind};
+
+    use super::*;
+    use crate::tdma::testing::{SCHEDULE, World};
+
+    /// How many receipts go in ten seconds, while symbols come at the cap's pace, each with so many bytes of talk.
+    fn receipts(talk: usize) -> usize {
+        let (mut downloads, mut world) = (Downloads::new(Config::default()), World::new(1));
+        world.radio = Radio { kind: RadioKind::Links, share: 0.2, ..world.radio };
+        let offer = Offer { serial: 0, stream: SCHEDULE.stream, chunks: vec![0] };
+        let chunk = downloads.consider(&mut world.cx(), &Needs::default(), BoatId(2), &offer).unwrap().chunk;
+        for number in 0..(10.0 / world.radio.airtime(MAX_DATAGRAM).as_secs_f64()) as u16 {
+            world.now += world.radio.airtime(MAX_DATAGRAM);
+            [MAX_DATAGRAM, talk].into_iter().for_each(|len| downloads.count_frame(&world.cx(), len));
+            downloads.handle_symbol(&mut world.cx(), BoatId(2), chunk, number);
+            downloads.poll(&mut world.cx());
+        }
+        world.air.0.len()
+    }
+
+    #[test]
+    fn receipts_wait_while_a_capped_radio_is_sent_too_much_but_not_for_long() {
+        let [quiet, busy] = [0, 700].map(receipts);
+        assert!(quiet > 50 && (10..25).contains(&busy), "{quiet}, {busy}");
     }
 }

@@ -74,7 +74,7 @@ struct Unicast {
 impl Strategy for Unicast {
     fn handle(&mut self, cx: &mut Context, input: Input) {
         match input {
-            Input::Frame { .. } => {}
+            Input::Frame { len, .. } => self.downloads.count_frame(cx, len),
             Input::Message { from, payload } => {
                 payload.decode().into_iter().for_each(|it| self.hear(cx, from, it))
             }

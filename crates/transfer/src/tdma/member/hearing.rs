@@ -68,6 +68,10 @@ impl Member {
                 let is_late = topology.answers.hear_question(cx, &self.timing, from, slot);
                 self.slow_sender = self.slow_sender.or(is_late.then_some(from));
             }
+            Message::Pause if cx.radio.is_capped() => {
+                self.timing.intrusion.hear_asked();
+                self.turn.iter().for_each(|_| self.timing.intrusion.pause(cx.now));
+            }
             Message::OnTime { sender, slot } if sender == cx.id => {
                 self.turn.iter_mut().for_each(|turn| turn.speed_up(slot.into()));
             }
@@ -76,10 +80,13 @@ impl Member {
     }
 
     /// Any frame that was in the way of our turn took its air. So does much talk in the rests, since a cap counts both.
-    pub fn overhear(&mut self, cx: &Context, len: usize, is_symbol: bool) {
+    pub fn overhear(&mut self, cx: &mut Context, len: usize, is_symbol: bool) {
         let airtime = cx.radio.bare_airtime(len);
         if is_symbol && self.timing.was_deep_in_a_rest(cx.now) {
             self.timing.intrusion.hear(cx.now, airtime);
+            if self.timing.intrusion.asks(cx) {
+                cx.broadcast(&Message::Pause);
+            }
         }
         let Some(turn) = &mut self.turn else { return };
         if !self.timing.was_out_of_the_way(cx.now, is_symbol)
@@ -237,10 +244,37 @@ mod tests {
             let mut world = World::new(5);
             let mut member = winner(&mut world);
             world.now = Time(micros);
-            (0..500).for_each(|_| member.overhear(&world.cx(), MAX_DATAGRAM, true));
+            (0..500).for_each(|_| member.overhear(&mut world.cx(), MAX_DATAGRAM, true));
             member.turn.unwrap().contention().is_some()
         };
         assert!(!is_in_the_way(0) && is_in_the_way(PARAMS.delay.into()));
+    }
+
+    #[test]
+    fn a_sender_pauses_for_a_boat_that_hears_symbols_in_its_rests() {
+        let capped = |id| {
+            let mut world = World::new(id);
+            world.radio.share = 0.5;
+            let mut member = winner(&mut World::new(id));
+            member.timing.schedule.params.duty = Fraction::floor(0.45);
+            member.timing.catch_up(world.now);
+            (world, member)
+        };
+        let (mut world, mut between) = capped(4);
+        for millis in (600..900).step_by(6) {
+            world.now = Time(millis * 1000);
+            between.overhear(&mut world.cx(), MAX_DATAGRAM, true);
+        }
+        let request: &Message = world.air.0.first().and_then(|it| it.decode()).expect("it asks");
+        let sends_at = |micros| {
+            let (mut world, mut sender) = capped(5);
+            world.hold_a_delta();
+            sender.hear(&mut world.cx(), &mut Topology::default(), BoatId(4), true, request);
+            world.now = Time(micros);
+            sender.poll(&mut world.cx(), &Topology::default(), &Default::default());
+            sender.turn.unwrap().tally.sent > 0
+        };
+        assert!(!sends_at(1_100_000) && sends_at(2_100_000));
     }
 
     #[test]

@@ -212,7 +212,7 @@ impl Member {
             self.prepare_next_turn(cx);
         }
         if let Some(turn) = &mut self.turn {
-            let goes_on = turn.poll(cx, &self.timing.round, now);
+            let goes_on = turn.poll(cx, &self.timing.round, now, self.timing.intrusion.is_paused(cx.now));
             if let Some((coordinator, share)) = self.timing.coordinator.as_mut().zip(turn.contention()) {
                 coordinator.contention = share;
             }
