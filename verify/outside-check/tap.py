@@ -5,7 +5,8 @@ import collections
 import wire
 from thieves import TAINT
 
-SIGNERS = {wire.MANIFEST: "release", wire.STAGE: "rollout", wire.ROLLBACK: "rollout", wire.AMENDMENT: "root"}
+SIGNERS = {wire.MANIFEST: "release", wire.AMENDMENT: "root"}
+SIGNERS |= dict.fromkeys([wire.STAGE, wire.ROLLBACK, wire.SUMMING_UP], "rollout")
 
 
 class Tap:
@@ -37,9 +38,9 @@ class Tap:
         self.note(sender, "sent", stream=wire.place_of(body)[0])
 
     def messages(self, sender, messages):
-        if any(message[0] not in wire.GOSSIP for message in messages):
-            self.note(sender, "sent", stream=None)
-        for record in wire.records_in(messages):
+        if others := {message[0] for message in messages} - wire.GOSSIP:
+            self.note(sender, "sent", stream=None, kind=min(others))
+        for record in wire.records_in(messages) + wire.summaries_in(messages):
             self.counts["records"] += 1
             if not self.is_signed(record):
                 self.note(sender, "sent_wrong", thing=f"a record that the fleet did not sign: {record.hex()}")
