@@ -308,3 +308,52 @@ The faults that were staged by hand in the fourth look were played too. Seed 730
 | both | 7301, 7302, 7303 | Far boats restart three times in a good rollout | It completed each time, and no detector was stopped |
 | 5680302 | 7301, 7302 | Four rollbacks, while far boats are killed or lose power | Kept in 7302. In 7301 each of the first three was off in 3 s, and the restarts then recalled the fallback: L3 |
 | 5680302 | 7301 | The five stories of old and blank disks | No rolled-back version was loaded |
+
+## A fifth look
+
+A seventh independent check, which wrote no fix, began at 75fef84. The load was 45 to 160 on 32 cores. No run was played again to make it pass.
+
+| Commit | Checker | Seed | Radio | Options | Result |
+|---|---|--:|---|---|---|
+| 75fef84 | recorder | 7501, 7503, 7507 | links | the last two with `--starts`, and 7503 with `--deltas 2` | All kept |
+| 75fef84 | recorder | 7502, 7506 | channel | `--starts`; `--deltas 2` | All kept |
+| 75fef84 | recorder | 7504 | channel | | Broken: **Z29**, new |
+| 75fef84 | recorder, as first written | 7505 | links | | Broken: K4 six times. False alarms: six exits with 6 and seven with 8, each on a failing disk; one with 7, as its station died |
+| 75fef84 | outside | 7511, 7513, 7515, 7517, 7519 | links | `capped`, `captured`, `rollouts`, `keys`, `capped-light` | All kept |
+| 75fef84 | outside | 7512, 7514, 7518, 7520 | channel | `captured-rollouts`, `forgetting`, `keys` twice | All kept |
+| 75fef84 | outside | 7516 | channel | `by-hand` | Broken: **Z30**, new |
+| 75fef84 | recorder, with any file that was just written scribbled on, cut short or removed | 7531, 7534 | both | `--deltas 2`, and 7534 with `--starts` | All kept |
+| 75fef84 | the same | 7532, 7533 | both | 7533 with `--starts` | Three boats did not catch up, and a rollout waited for them. Each had a corrupt note of a hold, and so held for 12 hours, as the documents say |
+| b950c7c | recorder | 7542, 7543 | both | the first with `--starts` | All kept |
+| b950c7c | outside | 7544, 7545, 7546, 7548 | both | `captured`, `forgetting`, `capped-light`, `keys` | All kept |
+| b950c7c | outside | 7541 | links | `keys` | False alarm, 290 times: the tap did not know the new summary of the rollbacks, which is gossip. It noted no kinds, so this is inferred: 7547 and 7548, whose tap knew it, had none |
+| b950c7c | outside | 7547 | links | `keys` | False alarm: a stopped detector was stopped again at a start, 20 s after a rollback that came before any load |
+
+The outside check was corrected three times.
+
+- **Its tap** dates a frame by the kernel's stamp, which on loopback is the time of sending. That is the false alarm of 7218, and the 5 s stand. It holds from 7518 on.
+- **A summary** counts as gossip, and its signature is checked as a record's is.
+- **The wait for `stop`** runs on through a restart for a rollback that came after a `stop` and before a load, as the documents say. The record of 7547 was judged again, and passed.
+
+It also staged stories on three to nine real boats of 75fef84, aimed at the promises that random runs reach least. In most, stations were killed, paused or switched off meanwhile.
+
+| Promises | Seed | Story | Result |
+|---|--:|---|---|
+| 21, 88, 89 | 7521, 7522 | Gates at 3% and 25%, while shore fails every few seconds; then a sick release at a gate | Kept |
+| 34, 35 | 7521, 7522 | Three retries for a boat that is away and loses power; a rollback beats a fourth | Kept |
+| 48, 49, 54 | 7521, 7522 | A boat misses 106 releases and 36 rollbacks | Kept |
+| 71 to 73 | 7521, 7522 | Releases that were signed offline, and imports that are cut short | Kept |
+| 81 | 7521, 7522 | A new shore in the middle of a sick rollout, and of a good one | Kept |
+| 110, 113 | 7521, 7522 | A boat misses five rotations and a revocation, and two are enrolled at sea | Kept |
+| 110 | 7521 | Three commands at once on the fleet's folder, 30 times, and half of them killed | Kept |
+| 63, 79, 89 | 7521, 7523 | Publishes, backups and promotions at once | Kept. The story raised two false alarms. `publish --out` reserves no number, but a station refuses the second bundle. And a `promote` before the first stage signs that one |
+| 57, 79 | 7523 | Eight commands write to a stick that loses power, 14 times each | Kept |
+| 74, 113 | 7523, 7524 | Every canary is revoked in its soak, and two boats are enrolled | Kept |
+| 84, 101 | 7522, 7525 | Two shores, and the leader dies in a sick rollout | Kept. The other recalled it after 145 and 140 s |
+| 84, 101 | 7523, 7524 | Two shores that are out of touch stage one version, and then meet | Kept |
+| 51, 102, 104, 106, 123 | 7522, 7525 | Old tokens, foreign hosts, a silent gpsd, and both routes down while shore keeps dying | Kept |
+| 34, 43, 119 | 7523 | Eight daemons of nine run out of file descriptors | Broken: **Z31**, new. None crashed, or called a model corrupt. Those that could run no command kept a rolled-back model, and shore was told: K2 |
+| 7, 101 | 7524, 7525 | A cloned boat, with both places empty | Broken: **Z32**, new. It never started |
+| 101 | 7526, 7527 | A cloned boat, as it was enrolled | Kept. The alert took 12 and 23 s |
+
+Four plays were spoilt by slips in their stories. On 7521, two gave a command to a shore that was still starting. On 7521 and 7522, the clone had no data folder.

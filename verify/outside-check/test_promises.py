@@ -90,6 +90,13 @@ class FirstLoad(unittest.TestCase):
         self.flags(f"{stopped}; {again}; 50 start; 51 halted 3", [51])
         self.flags(f"{stopped}; 32 activated 2; {again}; 60 start; 61 halted 3", [61])
 
+    def test_but_it_runs_on_for_a_rollback_that_came_after_the_stop(self):
+        stopped = f"{self.STARTED}; 11 heard_rollback 3; 31 halted 3"
+        self.flags(f"{stopped}; 32 heard_rollback 4; 33 kill; 52 start; 53 halted 4", [])
+        self.flags(f"{stopped}; 32 heard_rollback 4; 33 kill; 42 start; 43 halted 4", [43])
+        self.flags(f"{stopped}; 32 heard_rollback 4; 33 activated 2; 34 kill; 52 start; 53 halted 4", [53])
+        self.flags(f"{stopped}; 32 activated 2; 32 heard_rollback 4; 33 kill; 52 start; 53 halted 4", [53])
+
     def test_the_second_place_keeps_that_time_if_a_disk_is_put_back(self):
         def flagged(story, places):
             lines = [{**it, "station": "b", "number": 0} for it in parse(story)]

@@ -226,17 +226,20 @@ def overdue_suspects(lines):
     disk may be old, so from a start until a command succeeds those are the rolled-back ones that are newer than the
     last-known-good, and 0 for whatever a rotation has withdrawn. But only once the first load has failed or is late.
     For a record that was new to the disk before a first load, that time runs on through restarts. After a `stop` it
-    begins again at the next start, until a load succeeds. The second place keeps that time if a disk is put back."""
+    begins again at the next start, until a load succeeds, but not for a record that came after that `stop`. The second
+    place keeps that time if a disk is put back."""
     banned, good, rotated, started, failed = {}, {1}, None, None, False
     heard, unsettled, noted = set(), {}, math.inf
+    is_unloaded, after_a_stop = False, {}
     for line in lines:
         if sees_rollback(line) or line["what"] == "heard_amendment":
             version = line["version"] if sees_rollback(line) else 0
-            if started and (version, line.get("number")) not in heard:
-                unsettled.setdefault(version, line["t"])
+            if is_unloaded and (version, line.get("number")) not in heard:
+                (unsettled if started else after_a_stop).setdefault(version, line["t"])
             heard.add((version, line.get("number")))
         if line["what"] == "start":
-            unsettled = unsettled if started else dict.fromkeys(unsettled, line["t"])
+            unsettled = unsettled if started else dict.fromkeys(unsettled, line["t"]) | after_a_stop
+            is_unloaded, after_a_stop = True, {}
             banned, started, failed = dict(unsettled), True, False
             rotated = banned.pop(0, None)
         elif sees_rollback(line):
@@ -245,7 +248,7 @@ def overdue_suspects(lines):
             rotated = rotated or line["t"]
         elif line["what"] == "activated":
             good.add(line["version"])
-            unsettled = {}
+            unsettled, is_unloaded, after_a_stop = {}, False, {}
         elif line["what"] == "second_note":
             noted = line["since"]
         failed |= is_hook(line, "load_failed", "activate")
