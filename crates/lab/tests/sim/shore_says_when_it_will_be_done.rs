@@ -60,7 +60,7 @@ fn mostly_for_the_last_boat_after_nine_in_ten_hold_the_release() {
     Figures::over_seeds(13, too_early_for_the_last_boat).assert_under(Figures::median, 0.1, 3.0);
 }
 
-/// With reports only at the marks, two of these are over a quarter too early.
+/// With reports only at the marks, one of these is 29% too early.
 #[test]
 fn and_never_far_too_early_while_that_boat_is_between_two_marks() {
     assert!(Figures::over_seeds(30, too_early_for_the_last_boat).worst() < 0.25);
