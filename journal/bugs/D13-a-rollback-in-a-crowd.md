@@ -17,7 +17,15 @@
 **Second fix.** A crowd must go on being heard: one repeat for each period, which is a fifth of what a true one makes. `nor_a_made_up_crowd_at_the_same_distance_whose_liar_repeats_it` now passes.
 The liar's first case takes 1.6 s at worst on twelve seeds. The first fix also caused [X1](X1-a-whole-crowd-repeats-a-rollback.md).
 
-**What is left.** A liar that repeats the rollback twenty times a second is still believed, and the [short reminders](D2-a-rollback-put-off.md) bound that at about 10 s. `nor_one_whose_liar_repeats_it_twenty_times_a_second` is expected to fail.
-No rule about unsigned frames can end it: a liar can send all that a true crowd would, and 900 boats that each repeated it eight times would fill the air.
+**Still seen.** A liar that repeated the rollback twenty times a second was believed, and only the [short reminders](D2-a-rollback-put-off.md) bounded that, at about 10 s. No lot can end it, since a liar can send all that a true crowd would.
 
 **A second independent check** considered counting only signed repeats. They are three times as long, and a liar that hears a true crowd can pass its repeats on. It was not built.
+
+**Third fix.** A boat with over 25 rivals sends it eight times whatever it hears, in the [volleys](U2-a-capped-crowd-keeps-a-rollback.md) that a cap already had. A true crowd's frames collide, and a made-up one has none.
+In a schedule each goes at the end of an open slot, so that a boat beside a hidden sender hears it, and the repeats in that slot are not drowned.
+
+**Tests.** `nor_one_whose_liar_repeats_it_twenty_times_a_second_or_a_hundred` and `nor_while_a_schedule_fills_the_air`. The lab's `hops` lie now also repeats a rollback fifty times a second, agrees, and names its version.
+With that in the first case, one seed of 300 took 13.9 s before the fix. After it, the worst of the first 100, which include that one, took 4.2 s. With a false clock, phase or claims as well, the worst of 120 runs took 3.3 s.
+
+**Its cost.** A true crowd cannot be told from the liar, so it pays too: eight volleys for each rollback, each as long as 48 small frames at most. No format changed, and nothing changes under a cap or among 25 rivals or fewer.
+Amid a release, the crowd of 240 took 5.3 s at worst on ten seeds, for 4.6. A relay as far from shore as its crowd of 300 gains: 1.1 s at worst on 15 seeds, for 5.6.

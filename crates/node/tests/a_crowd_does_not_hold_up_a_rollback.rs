@@ -3,10 +3,11 @@
 mod bench;
 
 use bench::{Bench, FLEET, publish};
-use driftnet_node::{RadioKind, wire::*};
+use driftnet_node::{RadioKind, Time, wire::*};
 use driftnet_release::BoatId;
+use driftnet_transfer::tdma::Round;
 
-/// How often a boat repeats it in six seconds, two hops from shore and with 900 neighbours at so many `hops`. It hears
+/// How often the lot has a boat repeat it in six seconds, two hops from shore and with 900 neighbours at so many `hops`. It hears
 /// so many repeats by others, of which a true crowd makes 600.
 fn repeats(hops: u8, by_others: usize) -> usize {
     let mut bench = Bench::on(RadioKind::Channel);
@@ -53,11 +54,51 @@ fn nor_a_made_up_crowd_at_the_same_distance_whose_liar_repeats_it() {
     assert!(repeats(2, 10) >= 8, "it was held up");
 }
 
-/// A known bug: names and distances are not signed, so this is all that a boat hears of a true crowd.
+/// When a boat sends a new rollback in the next `span_s`, in any frame. It counts 900 neighbours. One repeats it
+/// `every_ms`, and agrees with the boat, which silences Trickle's pushes.
+fn sent_at(bench: &mut Bench, span_s: u64, every_ms: u64) -> Vec<Time> {
+    for name in 10..910 {
+        bench.receive(BoatId(name), Body::Messages(vec![Message::Hello(Digest::default())]));
+    }
+    let (rollback, mut times) = (FLEET.rollback(&publish(2, &FLEET.factory).release), Vec::new());
+    let repeat = Message::Piece(Piece::of(&rollback, FLEET.trust.fleet(), 0));
+    for ms in 0..span_s * 1000 {
+        if ms % every_ms == 0 {
+            let hello = Message::Hello(bench.node.ledger().digest());
+            bench.receive(
+                BoatId(10),
+                Body::Messages(vec![hello, repeat.clone(), Message::Inventory(Vec::new())]),
+            );
+        }
+        bench.wait(0.001);
+        times.extend(bench.take_said().iter().filter(|&it| *it == repeat).map(|_| bench.now));
+    }
+    times
+}
+
+/// Names and distances are not signed, so this is all that a boat hears of a true crowd.
 #[test]
-#[should_panic(expected = "held up")]
-fn nor_one_whose_liar_repeats_it_twenty_times_a_second() {
-    assert!(repeats(2, 120) >= 8, "it was held up");
+fn nor_one_whose_liar_repeats_it_twenty_times_a_second_or_a_hundred() {
+    for every_ms in [50, 10] {
+        assert!(sent_at(&mut Bench::on(RadioKind::Channel), 6, every_ms).len() >= 8, "it was held up");
+    }
+}
+
+/// A boat beside a hidden sender hears only what comes in a control slot.
+#[test]
+fn nor_while_a_schedule_fills_the_air() {
+    let (mut bench, third) = (Bench::on(RadioKind::Channel), publish(3, &FLEET.factory));
+    bench.hear(&third.records[0]);
+    bench.pass(30);
+    bench.hear_beacons(&third, Fraction::ZERO);
+    let schedule = bench.schedule(&third);
+    let is_in_a_slot = |at: &&Time| {
+        let round = Round::at(&Default::default(), &schedule, at.0 - 2000).unwrap();
+        // The bench's clock moves a millisecond at a time.
+        round.control_slots().any(|slot| (slot.start..slot.end + 2000).contains(&at.0))
+    };
+    let times = sent_at(&mut bench, 8, 10);
+    assert!(times.iter().filter(is_in_a_slot).count() >= 5, "it was held up: {times:?}");
 }
 
 /// All that a true crowd would say puts none of them off.

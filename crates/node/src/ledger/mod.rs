@@ -195,7 +195,7 @@ impl Ledger {
         self.record(self.rollbacks.get(&version)?.1)
     }
 
-    pub(crate) fn newest_rollback(&self) -> Option<&Verified<Record>> {
+    pub fn newest_rollback(&self) -> Option<&Verified<Record>> {
         self.rollback_of(self.rolled_back_versions().next()?)
     }
 

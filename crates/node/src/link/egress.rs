@@ -15,7 +15,7 @@ use super::{
     census::Census,
     paced::Paced,
     prover::{self, Prover},
-    rollback::Rollback,
+    rollback::{Rollback, UNPROVEN_RIVALS},
     shares::{ANY, CLASSES, Class},
     signer::{self, Signer},
 };
@@ -189,6 +189,11 @@ impl Egress {
         {
             self.transmit(now, Class::Background, Some(to), datagram);
         }
+    }
+
+    /// Whether so many could repeat a rollback in this boat's place that the lot may never fall on it.
+    pub fn leaves_a_rollback_to_others(&self, neighbours: &Neighbours) -> bool {
+        self.rivals(neighbours) > UNPROVEN_RIVALS
     }
 
     /// A crowd cannot speak for its only relay, which is nearer to shore or further out.
@@ -386,6 +391,16 @@ impl Egress {
 
     pub fn has_control_slots(&self) -> bool {
         self.slots.is_some()
+    }
+
+    /// The last safe moment of the first control slot that ends after `after`, and is not reserved.
+    pub fn end_of_open_slot(&self, after: Time) -> Option<Time> {
+        let ControlSlots { slots, reserved } = self.slots.as_ref()?;
+        slots
+            .iter()
+            .filter(|slot| !reserved.contains(&slot.start))
+            .map(|slot| slot.end)
+            .find(|&end| end > after)
     }
 
     /// A moment in the next control slot, or `now` if there is none.

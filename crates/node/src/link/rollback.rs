@@ -23,7 +23,7 @@ const HOPS_HEARD: f64 = 3.0;
 /// After so many periods, a crowd that has not been heard to repeat it once for each may be made up. A boat then believes
 /// in only a few rivals, and speaks in every control slot.
 const PERIODS_TO_PROVE: f64 = 10.0;
-const UNPROVEN_RIVALS: usize = 25;
+pub(super) const UNPROVEN_RIVALS: usize = 25;
 
 pub(super) struct Rollback {
     pub message: Message,

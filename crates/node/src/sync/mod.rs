@@ -170,8 +170,11 @@ impl Gossip {
         }
         self.urgent_until = link.now + URGENT_FOR;
         if let Some(volleys) = self.volleys.as_mut().filter(|_| is_rollback(record)) {
-            volleys.add(link.now, record.id.into());
-        } else if record.bytes.len() <= PIECE_SIZE {
+            volleys.add(link, record.id.into());
+        }
+        // A cap has no room for both.
+        let has_only_volleys = self.volleys.is_some() && is_rollback(record) && link.radio.is_capped();
+        if record.bytes.len() <= PIECE_SIZE && !has_only_volleys {
             self.news.push((record.id.into(), link.now + NEWS_FOR));
         }
         if let Content::Rollback(rollback) = &record.content {

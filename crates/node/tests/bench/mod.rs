@@ -170,20 +170,7 @@ impl Bench {
 
     /// Three neighbours keep a schedule for the delta, in rounds of 2.7 s, and say that so much of this one has arrived.
     pub fn hear_beacons(&mut self, version: &Published, delivery: Fraction) {
-        let stream = stream_id(version.release.id(), Part::Delta);
-        let params = Params {
-            from: 0,
-            frame_time: 6000,
-            delay: 30_000,
-            delivery: Fraction(204),
-            frames: 400,
-            overhead: 0,
-            duty: Fraction::ONE,
-            has_long_steps: false,
-        };
-        let expires = self.now.0 + 60_000_000;
-        let schedule =
-            Schedule { stream, coordinator: BoatId::SHORE, latency: 0, expires, params, next: None };
+        let schedule = self.schedule(version);
         let beacon = Beacon {
             tag: schedule.tag(),
             clock: self.now.0 / Beacon::TICK,
@@ -205,6 +192,22 @@ impl Bench {
                 Body::Messages(vec![tdma::Message::Beacon(Box::new(beacon.clone())).into()]),
             );
         }
+    }
+
+    pub fn schedule(&self, version: &Published) -> Schedule {
+        let stream = stream_id(version.release.id(), Part::Delta);
+        let params = Params {
+            from: 0,
+            frame_time: 6000,
+            delay: 30_000,
+            delivery: Fraction(204),
+            frames: 400,
+            overhead: 0,
+            duty: Fraction::ONE,
+            has_long_steps: false,
+        };
+        let expires = self.now.0 + 60_000_000;
+        Schedule { stream, coordinator: BoatId::SHORE, latency: 0, expires, params, next: None }
     }
 
     /// Symbols enough for the whole part. The boat takes them only if it wants them.
