@@ -1,4 +1,4 @@
-# L8: a liar holds back a backlog of records (open)
+# L8: a liar holds back a backlog of records (open in part)
 
 **Seen.** The swarm's story 4004892 settles in one or two minutes, but in 35 to 82 with its `spoil` attacker. In a smaller story two boats have missed twelve releases, under a cap of 0.2 on a channel. In peace they have every record in 90 s.
 Beside the liar they run the newest version after 5 to 13 minutes, and have the last record after one or two hours (six seeds). With no cap that is about a minute, and up to 30. On links it is three minutes at most.
@@ -9,4 +9,11 @@ Rollbacks and amendments have ways of their own.
 **Tried.** When a reminder brought a new record, the rest of its list was fetched as records are that are known to exist, one for each that arrived. The last record then took 10 to 74 minutes, but the newest version 5 to 19 (eight seeds).
 That is one more mechanism, and no cure, so it was not kept.
 
-**Test.** `a_liar_delays_a_backlog::and_beside_a_liar` is expected to fail.
+**Fix.** Once a difference has lasted for three reminders, each also carries a frame of records in turn. They are sent unasked, so made-up records are not in their way.
+
+**Test.** `a_liar_delays_a_backlog::and_beside_a_liar`. Under the cap, that story now settles in 6 to 19 minutes (60 seeds), where it took from 69 to over 170 (12 seeds). With no cap it takes 2 minutes at worst, for 30 (12 seeds).
+
+**Cost.** Such reminders are longer, and so rarer in a crowd, since they keep to the same share. A difference that ends within half a minute, or two under a cap, costs what it did. No format changed.
+
+**Still open.** A liar can also use up the reminders' pool, by repeating a true record, and make up a crowd. A boat then sends one in a quarter of an hour or more under that cap. The story takes 1.5 to 4 hours, where it had not settled
+after 8 (eight seeds). `and_beside_one_that_also_makes_up_a_crowd_and_repeats_a_record` is expected to fail. To send more would cost a true crowd as much, as in [S1](S1-full-short-reminders.md).

@@ -4,8 +4,9 @@ use driftnet_lab::{scenario::Scenario, sim};
 
 use crate::common;
 
-/// Whether the fleet settles in 20 minutes, under a cap of 0.2, once this has been done to the third boat.
-fn settles(third_boat: &str) -> bool {
+/// Whether the fleet settles in 20 minutes, under a cap of 0.2, once this has been done to the third boat. Shore also
+/// does that before they meet.
+fn settles(third_boat: &str, also: &str) -> bool {
     let release = |version| {
         format!(
             "{{ after = '1s', do = 'publish', version = {version}, delta = '10kB' }},
@@ -22,6 +23,7 @@ fn settles(third_boat: &str) -> bool {
             {{ at = '0s', boats = 'boat3', {third_boat} }},
             {{ at = '0s', do = 'cut', boats = 'shore' }},
             {releases}
+            {also}
             {{ at = '5m', do = 'heal' }},
         ]"
     );
@@ -31,12 +33,19 @@ fn settles(third_boat: &str) -> bool {
 
 #[test]
 fn it_is_soon_made_up_in_peace() {
-    assert!(settles("do = 'kill'"));
+    assert!(settles("do = 'kill'", ""));
 }
 
-/// L8.
+#[test]
+fn and_beside_a_liar() {
+    assert!(settles("do = 'hostile', tactic = 'spoil'", ""), "the liar held records back");
+}
+
+/// What is left of L8. Its repeats of a true record use up the air for reminders, and its names stretch each boat's own part.
 #[test]
 #[should_panic(expected = "the liar held records back")]
-fn and_beside_a_liar() {
-    assert!(settles("do = 'hostile', tactic = 'spoil'"), "the liar held records back");
+fn and_beside_one_that_also_makes_up_a_crowd_and_repeats_a_record() {
+    let liar =
+        "do = 'hostile', tactic = { scheme = { names = 'aliases', lies = { hops = 1, records = 9 } } }";
+    assert!(settles(liar, "{ after = '1s', do = 'rollback', version = 2 },"), "the liar held records back");
 }

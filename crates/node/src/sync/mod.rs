@@ -370,7 +370,7 @@ impl Gossip {
     /// In as few frames as it fits.
     fn remind(&mut self, link: &mut Link, ledger: &Ledger, installed: &Installed) {
         let mut frame = self.lists(link, ledger, installed);
-        for piece in reminders::samples(link, ledger) {
+        for piece in [reminders::samples(link, ledger), self.reminders.in_turn(link, ledger)].concat() {
             if !frame.contains(&piece) {
                 frame.push(piece);
             }

@@ -2,7 +2,8 @@
 //!
 //! A liar can silence this boat's inventories, or use up the neighbour's wants on records that do not exist. So now
 //! and then the boat lists its records regardless, and sends a piece of some unasked. That piece proves itself, and
-//! the neighbour then asks for the rest where no made-up record can get in the way.
+//! the neighbour then asks for the rest where no made-up record can get in the way. If that does not end it, the records also
+//! go in turn, so that a backlog is not left to chance.
 
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use super::{is_rollback, newest_first, replies};
 use crate::{
     ledger::Ledger,
     link::{Class, Link, Turn, Wait},
-    wire::{Message, Piece},
+    wire::{self, Message, Piece},
 };
 
 /// A difference must last this long before the first reminder, and between two. In a crowd the egress allows fewer.
@@ -27,6 +28,8 @@ const PUT_OFF_EVERY: Duration = seconds(60);
 const PUT_OFFS_SAVED: Duration = seconds(180);
 /// After so many in a row have had no air, short reminders go in their place.
 const MOST_MISSED: u32 = 3;
+/// Once a difference has lasted for more than so many, each has a frame of records in turn as well.
+const YOUNG_FOR: u32 = 2;
 
 pub(super) struct Reminders {
     /// `None` while no difference has been heard of since the last new record.
@@ -36,11 +39,15 @@ pub(super) struct Reminders {
     /// How many have been due since one last went.
     due: u32,
     put_offs: TokenBucket,
+    /// How many have been due for this difference, and the place of the next record to go in turn.
+    age: u32,
+    next_in_turn: usize,
 }
 
 impl Reminders {
     pub fn new() -> Self {
-        Self { next_at: None, turn: None, due: 0, put_offs: TokenBucket::new(PUT_OFFS_SAVED) }
+        let put_offs = TokenBucket::new(PUT_OFFS_SAVED);
+        Self { next_at: None, turn: None, due: 0, put_offs, age: 0, next_in_turn: 0 }
     }
 
     pub fn learnt(&mut self, now: Time) {
@@ -54,7 +61,7 @@ impl Reminders {
         let next_at = self.next_at.filter(|&at| link.now - at < PASSED_AFTER);
         if next_at.is_none_or(|at| link.now >= at) {
             self.next_at = Some(link.between(period(link), period(link) * 3 / 2));
-            self.due = if next_at.is_some() { self.due + 1 } else { 0 };
+            (self.due, self.age) = if next_at.is_some() { (self.due + 1, self.age + 1) } else { (0, 0) };
             if next_at.is_some() && link.egress.is_ready(link.now, Class::Reminder) {
                 self.turn.get_or_insert_with(|| Turn::after(link.egress.spread(link.now, Class::Reminder)));
             }
@@ -72,6 +79,24 @@ impl Reminders {
             self.turn.take_if(|turn| turn.has_come(link, Class::Reminder, Wait::ForSlot)).is_some();
         self.due = if has_come { 0 } else { self.due };
         has_come
+    }
+
+    /// A piece each of the next records in turn, as many as fit in a frame. There are none while the difference is young.
+    pub fn in_turn(&mut self, link: &mut Link, ledger: &Ledger) -> Vec<Message> {
+        let mut frame = Vec::new();
+        if self.age <= YOUNG_FOR {
+            return frame;
+        }
+        let records = newest_first(ledger);
+        for record in records.iter().cycle().skip(self.next_in_turn).take(records.len()) {
+            frame.push(replies::piece(ledger, record, link.rng.u16(..Piece::count(record))));
+            if !wire::fits(&frame) {
+                frame.pop();
+                break;
+            }
+        }
+        self.next_in_turn = (self.next_in_turn + frame.len()) % records.len().max(1);
+        frame
     }
 }
 
