@@ -10,8 +10,16 @@
 
 **Cost.** Up to 256 bytes for each station that has been heard to plead, offer or search.
 
-**Still open (H2).** Starts have no order. So a holder that did not hear a boat's earlier start believes a recording of it, each frame once, and each puts the floor off by 15 s or more. That needs no key, but the boat must have starved in both starts.
-It ends with the recording, unless that spans over 32 starts. `nor_does_a_whole_recording_of_an_earlier_start` is expected to fail.
+**Cause (H2).** Starts have no order. So a holder that did not hear a boat's earlier start believed a recording of it, each frame once, and each put the floor off by 15 s or more. That needs no key, but the boat must have starved in both starts.
+
+**Fix.** A serial number ends in the tag of its signer's missing-report list, which shore renews every ten minutes at the least. A start that shows the holder's own list ends all the others that the holder has heard, until one of those does the same.
+So a recorded start costs one wait, and a liar still has one provider.
+
+**Tests.** `nor_does_a_recording_of_an_earlier_start_once_shore_has_signed_another_list` and `a_boats_proofs_show_its_list`.
+
+**Cost.** None on the air, and older programs read such a number as before.
+
+**Still open.** Where no list has come since the recording, as on an island, it is believed as before. It ends with the recording, unless that spans over 32 starts. `nor_does_a_whole_recording_of_an_earlier_start` is expected to fail.
 
 **Not chosen.** Keeping to the start that was heard first: the recording would come first, and one frame a minute would shut the boat out. Serving every start: a liar could then draw every holder at once.
 

@@ -52,7 +52,7 @@ impl TalkLicence {
 /// Shows which station made those of a frame's messages that [need a proof](Message::needs_a_proof), and in what order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Proof {
-    /// Drawn at each start, and one more in each frame.
+    /// Drawn at each start, and greater in each frame. Its low 16 bits are the tag of the signer's missing-report list.
     pub serial: u64,
     licence: TalkLicence,
     signature: Checked<Public<role::Boat>, bool>,
