@@ -10,6 +10,11 @@
 
 **Cost.** Such a symbol may end in a rest. The floor's own pace keeps it within the cap.
 
-**What is left** is [D5](D5-one-liar-stops-a-release.md)'s slowdown, which is worst here. The floor's waits grow with the cap and the slowness of the radio together, so the first plea comes after 77 minutes, and those releases take two and a half to four hours.
+**Second fix.** The first plea came after 77 minutes, since a cap stretched that wait, and the holder's first, as it does a pull. But what they wait for is a schedule, which a cap slows about half as much. They now grow only by that.
+On six seeds, the test's story takes 1.7 to 2.3 hours, for 2.6 to 3.1. At 250 kbps under 0.2 it takes 1.8 to 2.2, for 2.6 to 3.7. The test is `under_a_cap_on_a_slow_radio_it_asks_within_the_hour`.
+
+**Its cost.** None that showed. Ten drawn fleets of 60 under a cap of 0.3 took the same seconds as before, each of them. Of 60 fresh attacks under caps of 0.3 and 0.5 (seed 931), none stopped 4 MB, and the worst took ten times as long as peace.
+
+**What is left** is [D5](D5-one-liar-stops-a-release.md)'s slowdown, which is worst here. The floor's waits still grow with the cap and the slowness of the radio together.
 
 **An independent check** took the fix out, and the test failed on both dice that were tried. It found no way round the fix by reading.

@@ -106,7 +106,7 @@ impl Pleading {
                 (stream.want.len(), radio.airtime(MAX_DATAGRAM) * stream.layout.usual.needed.into());
             let (is_delta, slower) = (stream.is_delta, if stream.is_delta { 1 } else { MODELS_WAIT });
             let feeds = (airtime * CHUNK_FEEDS).max(radio.patience(LEAST_FED)) * slower;
-            let starves_at = now + (radio.patience(FIRST_CHUNK) * slower).max(feeds);
+            let starves_at = now + (radio.patience_for_a_release(FIRST_CHUNK) * slower).max(feeds);
             let hunger = self.hungers.entry(id).or_insert(Hunger {
                 is_delta,
                 lacking,

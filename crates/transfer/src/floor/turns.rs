@@ -189,7 +189,7 @@ pub(super) fn period(cx: &Context, chunk: ChunkId) -> Duration {
 
 /// How long a boat must have named a holder, to be served by it.
 pub(super) fn first_wait(cx: &Context, period: Duration) -> Duration {
-    period.max(cx.radio.patience(STRATEGY_FIRST))
+    period.max(cx.radio.patience_for_a_release(STRATEGY_FIRST))
 }
 
 /// In one turn.

@@ -129,6 +129,18 @@ fn a_boat_that_the_schedule_sends_nothing_asks_its_neighbours_in_the_end() {
     assert_eq!(asks, [false, true]);
 }
 
+/// A release comes by a schedule, which a cap slows far less than it does a pull.
+#[test]
+fn under_a_cap_on_a_slow_radio_it_asks_within_the_hour() {
+    let mut boat = Boat::new();
+    boat.world.radio = Radio { bits_per_second: 100_000, share: 0.5, ..boat.world.radio };
+    let asks = [seconds(1800), seconds(1800)].map(|span| {
+        boat.wait(span);
+        boat.count("plea", "") > 0
+    });
+    assert_eq!(asks, [false, true]);
+}
+
 /// An open bug: see journal/bugs/U1-a-replayed-schedule.md.
 #[test]
 #[should_panic(expected = "it joined a replay")]
