@@ -19,6 +19,9 @@ Such a frame has 400 bytes, and waits while the boat is downloading. The tests a
 **What is left.** The savings carry about a dozen reports. If dozens must be flooded at once, the rest wait for the stretched share. `nor_are_dozens_of_reports_held_back` is expected to fail.
 A boat cannot tell made-up names from a true crowd, and 900 boats that each sent a full frame every 6 s would take 85% of the air.
 
+**Tried.** Four times the savings for routine reports. All of 40 then left the relay within two minutes, where 30 did, and the test passes. But of 80, only 41 had. And 900 boats that each sent as that one did would take 27% of the air
+for three minutes, for 13%. That moves the number at every true crowd's expense, so it was dropped.
+
 **Not chosen.** Charging the pool only for what verifies: a liar can replay a true list.
 
 **An independent check** played the first case on real daemons with both relays restarted under the attack. It held, in one run: shore heard after 67 s.

@@ -8,4 +8,7 @@
 
 **Test.** `with_signed_talk_a_recording_of_shores_beacon_is_not_believed` is expected to fail.
 
-**Not tried.** A boat could have the teller sign a fresh number before it joins. That is a round trip for each boat in control slots that are full already. To distrust shore would not help, since two boats' beacons can be recorded as well.
+**Tried.** Shore's word on a schedule counted only once it had been heard to send, as a relay's does. That passes the test, and cost under 1% in peace (two fleets, ten seeds each).
+But the same beacon, recorded from two boats, still made the boat join, and whoever can record one can record two. So it was dropped.
+
+**Not tried.** A boat could have the teller sign a fresh number before it joins. That is a round trip for each boat in control slots that are full already.
