@@ -29,3 +29,6 @@ With that in the first case, one seed of 300 took 13.9 s before the fix. After i
 
 **Its cost.** A true crowd cannot be told from the liar, so it pays too: eight volleys for each rollback, each as long as 48 small frames at most. No format changed, and nothing changes under a cap or among 25 rivals or fewer.
 Amid a release, the crowd of 240 took 5.3 s at worst on ten seeds, for 4.6. A relay as far from shore as its crowd of 300 gains: 1.1 s at worst on 15 seeds, for 5.6.
+
+With `interference = 1.3` that relay at first lost: 8 seeds of 80 took over 10 s, for 3, since the volleys spoil its frames. So it also sends [between them](U2-a-capped-crowd-keeps-a-rollback.md#where-the-crowd-spoils-the-relays-frames),
+as under a cap. The worst of those 80 then took 5.3 s, for 14.1. The other figures are from before that.
