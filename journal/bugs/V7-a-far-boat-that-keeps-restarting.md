@@ -9,6 +9,9 @@ came up on `current` by itself. Before that fix, real daemons recalled it after 
 
 **Tests.** `silence_and_restarts_hide_no_sickness::even_where_they_cannot_hear_shore_and_never_last_until_their_first_load`. The stories of `a_good_release_is_not_recalled_because_boats_lose_power` now also play beyond a relay.
 
+The first of those once cut the canaries 5 s after their stage, whether or not they had switched. Under other dice two of the three had not, and so never ran the release. Shore was right to recall nothing on one boat's word.
+The first cut now waits for the last canary's switch. The limits are as they were.
+
 **Cost.** One more report for each such start, and shore shows no version for that boat until the next.
 
 **An independent check** saw the test fail without the fix. A sick release whose boats restarted three times, 25 to 200 s apart, was recalled in all ten stories beyond a relay, at most 87 s later than beside shore.

@@ -1,4 +1,4 @@
-# V9: shore did not hear of quick restarts (fixed, except for far boats that last only seconds)
+# V9: shore did not hear of quick restarts (fixed, except for far boats that last a second or two)
 
 **Seen.** By an independent check of [V7's fix](V7-a-far-boat-that-keeps-restarting.md), in the lab, with twelve boats.
 
@@ -30,14 +30,6 @@ When version 2 was recalled, in seconds, before the fix and after. Each is one r
 When 1,000 boats all restarted during a 20 MB release, the last held it after 435 s, against 439 s before (one seed).
 Quick restarts before a release now excuse as many after it, as slow ones already did. If the release does cause those, shore [cannot tell](L3-the-same-evidence.md).
 
-**Still open.**
-
-- Far boats that last 5 s or less get the older version recalled late. Most likely they restart before they can send the notice. `an_older_version_is_recalled_though_far_boats_last_only_three_seconds` is expected to fail.
-- A fleet with no live release but the factory's sends no notices. Quick restarts from before a first release is published go unheard.
-
-A count of starts in each report would help with both, but changes a format, and needs a write to the disk at each start. It was not tried.
-The second has `a_first_release_is_not_blamed_for_quick_restarts_that_began_before_it_was_published`, which is expected to fail.
-
 **An independent check** played the same stories before the fix and after. With shore alone, a notice replaced no fall, and counted once whether it came early, late or again: `a_start_notice_is_only_a_restart`.
 Relays do not read reports, and send alarms first. It found three things.
 
@@ -46,5 +38,46 @@ Relays do not read reports, and send alarms first. It found three things.
   Now a notice does that only for the version that it names, and older ones. In that story version 2 alone is recalled.
   `a_release_that_no_boat_has_run_is_not_blamed_for_restarts_on_the_one_before` failed before.
 - The excuse is wider than the cost above says. Three power cuts 8 s apart, the last 30 s before a release, excused sixty restarts that were 25 s apart. Shore only alerted, where before it recalled at 267 s.
-  Cuts 15 s apart already did so. `quick_power_cuts_just_before_a_release_do_not_excuse_the_restarts_that_it_causes` is expected to fail.
+  Cuts 15 s apart already did so.
 - Boats outside a stage that restart each 8 s now look like a storm. Beside shore, a sick release was recalled at 306 s for 188. A good one that was recalled in such restarts no longer is.
+
+## The second fix
+
+**What was left.** Far boats that last 5 s or less seldom get a notice out: it takes a hello from shore, a list and a hello from the relay, all in one life. A fleet with no release sent none. And three cuts excused any number of restarts.
+
+**Fix.**
+
+- A boat keeps a count, in the file `starts`, of the starts in a row that ended before it had reported what it ran. Its notice carries the count, so one notice that gets through tells of all. Shore spreads them over the time since it last heard the boat.
+- Every start sends a notice, ahead of any report, and without waiting for its records to agree. Before any release, only a start that follows a short one does. Shore counts notices from a boat that it has no report of, too.
+- A boat whose last word is a notice is seldom heard. Its restarts are taken to go on for eight times as long as they are known to have, and 15 minutes at most.
+- Restarts that were over when the version came excuse only four times as many. They are over once the boat has run for as long as they took, and for twice as long as between them.
+
+Sending the notice sooner was tried alone first, and was not enough. When the older version was recalled beyond a relay, in seconds, under four sets of dice:
+
+| Each boat lasts | With sooner notices alone | With the count |
+|---|---|---|
+| 1 s | never | never |
+| 2 s | 879, never, 870, 1,427 | 582, 513, 495, never |
+| 3 s | 1,320, 584, never, 820 | 376, 359, 363, 338 |
+| 5 s | 579, 356, 410, 735 | 338, 345, 338, 344 |
+| 8 s | 388, 359, 378, 376 | 363, 369, 359, 359 |
+
+Two drafts of the count recalled good releases.
+
+- One ended the count at the first load. A boat on the factory's version loads at once, so its restarts were counted only after a release, and seemed new.
+- One took the spread times for true, and believed a notice for 15 minutes. An independent check had it recall a release for ten seconds of flickering power (V21): in 29 of 40 such stories, against 9 without the count.
+  Shore now judges the rate by the spread times, and how long the restarts go on by the least that they can have taken. `ten_seconds_of_flickering_power_recall_no_good_release` failed on that draft.
+
+In the table's story the newer version was often recalled too, after 15 minutes. Its only canary kept restarting, and the other boats had not reported for that long. At 8 s that happened in four runs of eight before the count.
+Where the operator signs the stages, restarts alone now recall only if half of the other boats are heard. In three of those sixteen runs it is still recalled as the restarts end, when the others are heard to be well first.
+A stage of one boat rests on that boat's word.
+
+**Tests.** These three were expected to fail, and pass: `an_older_version_is_recalled_though_far_boats_last_only_three_seconds`, `a_first_release_is_not_blamed_for_quick_restarts_that_began_before_it_was_published` and
+`quick_power_cuts_just_before_a_release_do_not_excuse_the_restarts_that_it_causes`. `cuts_that_were_over_excuse_a_few_more_and_those_that_were_not_excuse_any_number` and `nor_is_one_blamed_where_far_boats_lasted_three_seconds_before_it_and_after` guard the other side.
+`a_start_notice_is_only_a_restart` has the counting.
+
+**Cost.** Two small synced writes at each start, which nothing urgent waits for. If they fail, shore counts the starts that it hears. One more report for a start on the version on trial.
+No layout changes: the count has the notice's `download_ms`, which an older shore ignores.
+A few cuts, a pause, and then over four times as many from the moment that a good release comes now recall it, if no boat is left to add. Those are the reports of a release that restarts its boats ([L3](L3-the-same-evidence.md)).
+
+**Still open.** A far boat that lasts one second, behind a relay that does too, gets no report out at all. Shore cannot tell that from an outage. At two seconds it is luck. `or_only_one` is expected to fail.

@@ -19,5 +19,11 @@ On real daemons, the trial's two forms were then recalled after 12 and 420 s.
 Where the operator signs a stage of four, two liars now recall it beside one boat that keeps restarting, as they already did beside a dead one.
 `what_shore_cannot_tell_apart::two_liars_in_a_stage_of_four_recall_nothing_though_a_third_boat_keeps_restarting` is expected to fail.
 
-**Still open.** With Z26's wait, that recall is late. On real daemons two forms of the trial missed its limit of 480 s, with ten boats of twelve on the sick release. Copies with a longer watch recalled it after 511 and 537 s:
-[the runs](../checks.md#after-the-last-fix). `and_that_release_is_recalled_within_eight_minutes` is expected to fail.
+**The recall was then late.** On real daemons two forms of the trial missed its limit of 480 s. Copies with a longer watch recalled it after 511 and 537 s: [the runs](../checks.md#after-the-last-fix).
+Shore waited twice. The first two boats that it added fell within 15 s, but a recall takes three. It waited four minutes before it added more, though no boat was left to speak. Then came Z26's four minutes.
+
+**Fix.** If some staged boats restart too often to score, and all the others accuse the version, shore adds boats at once. Z26's wait is as it was.
+
+**Test.** `and_that_release_is_recalled_within_eight_minutes` failed before. The recall comes at 392 s, for 631. The same story on twelve real daemons, with kills, also gave 392 s, which is 332 s after the stage.
+
+**Cost.** The added boats get the release four minutes sooner, so a good one with cold detectors may reach a few more boats early. Ten boats of twelve still run the sick one.

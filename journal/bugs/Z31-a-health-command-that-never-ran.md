@@ -4,4 +4,8 @@
 
 **Cause.** The rest of [A8](A8-blamed-for-the-computer.md). A command that cannot be run should blame no version, but for `health` it counts as one that failed.
 
-**Open.** Test: `a_health_command_that_cannot_be_run_blames_no_version`.
+**Fix.** A `health` command that cannot be run is no sample. It is no failure, and covers no soak. It is tried again at the next period.
+
+**Test.** `a_health_command_that_cannot_be_run_blames_no_version` failed before.
+
+**Cost.** A release that keeps the command from starting, say by exhausting the computer, is no longer recalled for that. Its boats never soak, so the rollout is held, and alerts.

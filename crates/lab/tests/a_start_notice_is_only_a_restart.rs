@@ -1,4 +1,4 @@
-//! A start notice counts as one restart, and as nothing else. See journal/bugs/V9-restarts-that-shore-does-not-hear-of.md.
+//! A start notice counts for restarts, and for nothing else. See journal/bugs/V9-restarts-that-shore-does-not-hear-of.md.
 
 mod shore_alone;
 
@@ -61,6 +61,42 @@ fn a_start_counts_once_however_its_notice_and_its_report_arrive() {
         (0..=boot).for_each(|earlier| notify(&mut shore, 1, earlier, Version::FACTORY));
     }
     assert!(first_boat(&shore).unhealthy);
+}
+
+/// The first boat's notice, with a count of starts.
+fn counted(shore: &mut ShoreAlone, boot: u16, starts: u32) -> Report {
+    let Report { state, stamp, .. } = shore.report(1);
+    Report { boot, stamp, ..Report::start_notice(BoatId(1), state, starts) }
+}
+
+/// Whether the first boat keeps restarting, after notices with these counts.
+fn is_restarting_after(counts: &[u32]) -> bool {
+    let mut shore = heard();
+    shore.reports.clear();
+    for (&starts, boot) in counts.iter().zip(1..) {
+        shore.wait(10);
+        let notice = counted(&mut shore, boot, starts);
+        shore.deliver(notice.sign(&key(1), &FLEET.trust));
+    }
+    first_boat(&shore).unhealthy
+}
+
+#[test]
+fn the_starts_that_shore_missed_count_once_each() {
+    assert!(is_restarting_after(&[4]) && is_restarting_after(&[1, 4]) && is_restarting_after(&[u32::MAX]));
+    assert!(!is_restarting_after(&[3]) && !is_restarting_after(&[1, 2, 3]) && !is_restarting_after(&[2, 3]));
+    // A disk that cannot be written gives the same count each time.
+    assert!(!is_restarting_after(&[2, 2]));
+}
+
+#[test]
+fn a_notice_that_was_held_up_counts_as_one_restart() {
+    let mut shore = heard();
+    let notice = counted(&mut shore, 1, 9);
+    shore.wait(120);
+    shore.hear([1], |it| it.boot = 2);
+    shore.deliver(notice.sign(&key(1), &FLEET.trust));
+    assert!(!first_boat(&shore).unhealthy);
 }
 
 #[test]

@@ -31,6 +31,7 @@ static LIFE: LazyLock<Vec<Job>> = LazyLock::new(|| {
     let forgotten = vec![THIRD.records[0].clone(), FLEET.stage(third, 100.0)];
     let baseline = driftnet_release::Score::new(0.9);
     let rest = vec![
+        Job::SaveStarts(3),
         Job::SaveCheckpoint(second.clone(), driftnet_store::Checkpoint::new(300, baseline, 30)),
         Job::SaveRecords(forgotten.clone()),
         Job::SaveDelta(third.clone(), THIRD.chunks.clone()),
@@ -156,6 +157,7 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
         Job::SaveDelta(release, chunks) => dropping(release) || held(release).len() == chunks.len(),
         Job::Build { release, .. } => removing(release) || contents.built.contains(release),
         Job::SaveSummary(it) => contents.summary.as_ref() == Some(it),
+        Job::SaveStarts(count) => contents.short_starts == *count,
         Job::SaveCheckpoint(release, it) => contents.checkpoints.get(&release.id()) == Some(it),
         Job::Mark(release, mark) => removing(release) || contents.marks.contains(&(release.clone(), *mark)),
         Job::RemoveVersion(release) => !contents.built.contains(release),

@@ -127,6 +127,7 @@ pub enum Output<E = Event> {
     /// Stop the running command before handling any further output, and give no answer for it.
     AbortDetector,
     /// Run the `health` command, beside any other, then call [`Node::handle_sample`](crate::Node::handle_sample).
+    /// If it cannot be run, call [`Node::handle_no_sample`](crate::Node::handle_no_sample).
     /// One at a time.
     Sample(DetectorCall),
     /// `Ok` means synced. Shore's own records have tickets too, which nobody waits for.

@@ -172,6 +172,17 @@ impl Report {
     /// The serial number of a start notice. It only says that this boot has begun, and what the boat last ran.
     pub const START_NOTICE: u32 = 0;
 
+    /// `starts` is this one and those just before it that ended before they had reported what they ran. A notice
+    /// tells of no download, so the count has that field.
+    pub fn start_notice(boat: BoatId, last_ran: State, starts: u32) -> Self {
+        Self { serial: Self::START_NOTICE, download_ms: starts, ..Self::new(boat, last_ran) }
+    }
+
+    /// Of a start notice. Earlier programs give none, which reads as zero.
+    pub fn starts(&self) -> u32 {
+        self.download_ms
+    }
+
     /// The first report of a boat next to shore, with nothing to say beyond its state.
     pub fn new(boat: BoatId, state: State) -> Self {
         Self {

@@ -39,6 +39,8 @@ pub struct ReportTable {
     /// Of the latest missing-report list that shore has signed, or without the rollout key its latest question.
     stamp: Stamp,
     rows: BTreeMap<BoatId, Row>,
+    /// What will be in the rows of boats that have sent only start notices.
+    unreported: BTreeMap<BoatId, (Recent<u16, KEPT>, Restarts)>,
 }
 
 struct Row {
@@ -62,12 +64,14 @@ struct Row {
 }
 
 impl Row {
-    /// A boat that has just started shows no fall. So its notice counts as a restart, and changes nothing else.
+    /// A boat that has just started shows no fall. So its notice counts only for restarts, and changes nothing else.
     fn note_start(&mut self, now: Time, notice: &Report) {
         let is_new = self.boots.is_successor(notice.boot) && !self.has_announced(notice.boot);
         if is_new && notice.state.running >= self.restarts.version() {
             self.announced.push(notice.boot);
-            self.restarts.note(now, &notice.state, &notice.health, true);
+            // One that was held up on its way tells of starts from before the report.
+            let starts = if notice.stamp < self.report.stamp { 0 } else { notice.starts() };
+            self.restarts.note_start(now, &notice.state, starts);
         }
     }
 
@@ -106,7 +110,12 @@ impl Row {
 
 impl ReportTable {
     pub fn new(boot: u32) -> Self {
-        Self { boot, stamp: Stamp { number: 0, shore_boot: boot }, rows: BTreeMap::new() }
+        Self {
+            boot,
+            stamp: Stamp { number: 0, shore_boot: boot },
+            rows: BTreeMap::new(),
+            unreported: BTreeMap::new(),
+        }
     }
 
     pub fn boot(&self) -> u32 {
@@ -129,18 +138,25 @@ impl ReportTable {
         if report.serial == Report::START_NOTICE {
             if let Some(row) = self.rows.get_mut(&report.boat) {
                 row.note_start(now, &report);
+            } else if report.stamp.shore_boot == self.boot {
+                let (announced, restarts) = self.unreported.entry(report.boat).or_default();
+                if !announced.contains(&report.boot) && report.state.running >= restarts.version() {
+                    announced.push(report.boot);
+                    restarts.note_start(now, &report.state, report.starts());
+                }
             }
             return;
         }
+        let (announced, restarts) = self.unreported.remove(&report.boat).unwrap_or_default();
         let new = || Row {
             report: report.clone(),
             heard_at: now,
             heard_under: self.stamp,
             boots: Boots::default(),
-            announced: Recent::default(),
+            announced,
             is_contested: false,
             unhealthy_already: false,
-            restarts: Restarts::default(),
+            restarts,
             before: None,
             unconfirmed_since: None,
             was_away: false,

@@ -188,7 +188,10 @@ pub(crate) fn observations(
         let last_ran = reports.last_ran(boat);
         // A start notice may have shown that it has moved on since its report, though perhaps not as far as this version.
         let is_outdated = |running| Some(running) < last_ran && last_ran >= Some(release.version);
-        let known = |state: State| State { running: state.running.filter(|&it| !is_outdated(it)), ..state };
+        // A staged boat that has just started is on an older version until it is heard to have run this one.
+        let older = last_ran.filter(|&it| it < release.version && joined_at(boat).is_some());
+        let known =
+            |state: State| State { running: state.running.filter(|&it| !is_outdated(it)).or(older), ..state };
         let report = reports.current(boat).map(|report| (known(report.state), report.health));
         let is_mute = |state: &State| joined_at(boat).is_none() && state.running.is_some_and(is_rolled_back);
         let before = reports.score_before(boat, release.version).filter(|&(_, on)| !is_rolled_back(on));

@@ -184,9 +184,11 @@ impl Judge {
         let is_due = evidence.soaked > 0 || looked >= watch.soak();
 
         let restarters = Restarters::count(observations);
+        // Other boats that are not heard may be restarting too.
+        let hears_others = evidence.others.boats * 2 >= evidence.outside;
         let none_to_add = evidence.outside == 0
             || widening == Widening::NoRoom
-            || widening == Widening::Manual && has_lasted;
+            || widening == Widening::Manual && has_lasted && hears_others;
         let left =
             observations.iter().filter(|it| it.has_left && it.membership != Membership::Outside).count();
         let fell_late = fell_in_a_late_soak(version, watch, observations);
@@ -233,9 +235,10 @@ impl Judge {
         };
         let sagging = Sagging::count(version, watch, observations);
         let (verdict, overdue) = self.allow_for_waiting(now, is_due, strict, sagging, weigh);
-        // Waiting settles neither restarts that may be the version's, nor a stage whose boats are all revoked.
-        let needs_boats = evidence.included == 0
-            || verdict == Unsure(Suspect) && restarters.need_company() && strict.is_sick();
+        // Waiting settles neither restarts that may be the version's, nor a stage with no boat left to speak.
+        let lacks_witnesses = restarters.need_company() || strict.all_but_the_mute_accuse();
+        let needs_boats =
+            evidence.included == 0 || verdict == Unsure(Suspect) && lacks_witnesses && strict.is_sick();
         // After a restart, the boats that have not been heard again may be just the sick ones, or those whose scores
         // would show the sickness.
         let gathering = evidence.staged.boats + left < evidence.included && evidence.outside > 0
@@ -358,6 +361,9 @@ impl Judge {
         if matches!(verdict, Unsure(Weather | FleetWideDrop)) {
             self.clear_at = Some(now + CLEARING);
         }
+        // A storm that every boat is still in has not begun to clear.
+        let is_clearing =
+            Some(now) < self.clear_at && [firm.staged, firm.others].iter().any(|it| it.unhealthy < it.boats);
         if verdict != Verdict::Sick {
             self.accusation = None;
             return verdict;
@@ -371,7 +377,7 @@ impl Judge {
         } else {
             FLOODED
         };
-        if now - accusation.since < wait || Some(now) < self.clear_at { Unsure(Confirming) } else { verdict }
+        if now - accusation.since < wait || is_clearing { Unsure(Confirming) } else { verdict }
     }
 }
 

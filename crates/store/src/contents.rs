@@ -32,6 +32,8 @@ pub struct Contents {
     pub checkpoints: BTreeMap<ReleaseId, Checkpoint>,
     /// The latest summary of the rollbacks that the key in force has signed.
     pub summary: Option<Bytes>,
+    /// How many starts in a row ended before the boat had reported what it ran, or had switched. Zero if that cannot be read.
+    pub short_starts: u32,
     /// Every note that was saved and not archived, in no particular order.
     pub notes: Vec<Bytes>,
     /// Those of `records` that only the second place held. `None` if the store has no second place.

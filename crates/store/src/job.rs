@@ -71,6 +71,8 @@ pub enum Job {
     SaveCheckpoint(Release, Checkpoint),
     /// A signed summary of the rollbacks, in place of any earlier one. Needs no new space.
     SaveSummary(Bytes),
+    /// See [`Contents::short_starts`](crate::Contents::short_starts). No record or revert waits for it.
+    SaveStarts(u32),
     /// Removes the version's folder with its `Loaded` mark, its index and any blocks fetched for it. Never
     /// the factory version. Needs no new space.
     RemoveVersion(Release),
@@ -151,7 +153,7 @@ impl Job {
             Self::SaveDelta(..) | Self::Assemble(..) | Self::Encode(..) | Self::RemoveDelta(_) => {
                 Lane::Chunks
             }
-            Self::Build { .. } | Self::Scrub(_) => Lane::Builds,
+            Self::Build { .. } | Self::Scrub(_) | Self::SaveStarts(_) => Lane::Builds,
             Self::SaveSecond(_) => Lane::Second,
             Self::SpareDelta(_) | Self::SpareAudit(_) => Lane::Spares,
         }
@@ -181,6 +183,7 @@ pub enum Done {
     Mark(Release, Mark, Result<(), JobError>),
     SaveCheckpoint(Result<(), JobError>),
     SaveSummary(Result<(), JobError>),
+    SaveStarts(Result<(), JobError>),
     RemoveVersion(Release, Result<(), JobError>),
     RemoveDelta(Release, Result<(), JobError>),
     Forget(Result<(), JobError>),

@@ -14,6 +14,7 @@ pub const VERSIONS: &str = "versions";
 pub const AUDIT: &str = "audit";
 
 pub(crate) const CHARTERS: [&str; 2] = ["charter.a", "charter.b"];
+pub(crate) const STARTS: &str = "starts";
 pub(crate) const FACTORY_INDEX: &str = "factory.index";
 pub(crate) const FACTORY_PARITY: &str = "factory.parity";
 

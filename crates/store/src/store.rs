@@ -88,6 +88,7 @@ impl Store {
             is_unsettled: log.is_unsettled() || !from_second.is_empty(),
             checkpoints,
             summary: log.summary.clone(),
+            short_starts: read_starts(&*disk).unwrap_or(0),
             records,
             notes,
             from_second: second.is_some().then_some(from_second),
@@ -204,6 +205,12 @@ impl Store {
             Job::SaveSummary(summary) => {
                 Done::SaveSummary(self.records().save_summary(summary).map_err(Into::into))
             }
+            Job::SaveStarts(count) => {
+                let bytes = Bytes::copy_from_slice(&count.to_le_bytes());
+                Done::SaveStarts(
+                    self.drafts.save(&*self.disk, Path::new(paths::STARTS), &bytes).map_err(Into::into),
+                )
+            }
             Job::RemoveVersion(release) => {
                 Done::RemoveVersion(release.clone(), self.remove_version(&release))
             }
@@ -251,6 +258,10 @@ pub(crate) fn repair_charter(disk: &dyn Disk, drafts: &Drafts, charter: &Bytes) 
         .into_iter()
         .filter(|path| !is_sound(*path))
         .try_for_each(|path| drafts.save(disk, Path::new(path), charter))
+}
+
+fn read_starts(disk: &dyn Disk) -> Option<u32> {
+    Some(u32::from_le_bytes(read_all(disk, paths::STARTS).ok()??[..].try_into().ok()?))
 }
 
 fn read_all(disk: &dyn Disk, path: &str) -> io::Result<Option<Bytes>> {

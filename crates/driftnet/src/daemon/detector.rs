@@ -103,14 +103,15 @@ impl Detector {
         complain(&exit.call, &failure.to_string());
         Some(if failure.ran { Answer::Failed } else { Answer::DidNotRun })
     }
+}
 
+impl Exit {
     /// The last word that `health` printed, if it succeeded and that is a score.
-    pub fn score(&mut self, exit: &Exit) -> Option<f64> {
-        self.finish(exit)?;
-        let word = exit.result.as_ref().ok()?.split_whitespace().next_back();
+    pub fn score(&self) -> Option<f64> {
+        let word = self.result.as_ref().ok()?.split_whitespace().next_back();
         let score = word.and_then(|word| word.parse().ok()).filter(|score| (0.0..=1.0).contains(score));
         if score.is_none() {
-            complain(&exit.call, "it did not end by printing a number from 0 to 1");
+            complain(&self.call, "it did not end by printing a number from 0 to 1");
         }
         score
     }

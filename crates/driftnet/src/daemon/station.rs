@@ -126,7 +126,10 @@ impl Station {
     fn finish_command(&mut self, exit: Exit) {
         let (hook, now) = (exit.call.hook, self.clock.now());
         if hook == Hook::Health {
-            self.node.handle_sample(now, self.sampler.score(&exit));
+            match self.sampler.finish(&exit) {
+                Some(Answer::DidNotRun) => self.node.handle_no_sample(now),
+                answer => self.node.handle_sample(now, answer.and_then(|_| exit.score())),
+            }
         } else if let Some(answer) = self.detector.finish(&exit) {
             self.node.handle_detector(now, hook, answer);
         } else {
@@ -165,7 +168,7 @@ impl Station {
                 }
                 Output::Sample(call) => {
                     if self.sampler.start(call).is_some() {
-                        self.node.handle_sample(self.clock.now(), None);
+                        self.node.handle_no_sample(self.clock.now());
                     }
                 }
                 Output::AbortDetector => self.detector.abort(),

@@ -47,9 +47,7 @@ fn a_rollout_says_so_if_a_signed_stage_keeps_another_soak() {
     assert!(said.contains("keeps its soak of 1h"), "{said}");
 }
 
-/// Z31.
 #[test]
-#[should_panic(expected = "a good release was recalled")]
 fn a_health_command_that_cannot_be_run_blames_no_version() {
     let mut harbour = Harbour::new(&["auk"]);
     let health = harbour.path("auk/health");

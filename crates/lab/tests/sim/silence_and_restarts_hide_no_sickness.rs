@@ -114,8 +114,15 @@ fn a_release_that_keeps_restarting_its_boats_is_recalled() {
 #[test]
 fn even_where_they_cannot_hear_shore_and_never_last_until_their_first_load() {
     for (stages, seconds) in [(25, 5), (25, 15), (25, 25), (25, 60), (100, 15)] {
-        let events =
-            rollout(&format!("[{stages}]")) + &restarts("canaries", seconds, 1200 / seconds as usize);
+        let rollout = rollout(&format!("[{stages}]"));
+        // The release restarts only boats that run it. One that is cut before it has switched never does.
+        let switched = beyond_a_relay("", &rollout, "").history.into_iter().filter_map(|line| {
+            matches!(line.event, Happening::Activated { version: 2, .. }).then_some(line.t - 60.0)
+        });
+        let first = seconds.max(switched.fold(0.0, f64::max).ceil() as u64);
+        let events = rollout
+            + &restarts("canaries", first, 1)
+            + &restarts("canaries", seconds, 1200 / seconds as usize - 1);
         let recalled_at = recalled_at(&beyond_a_relay("", &events, RECALLED));
         assert!(recalled_at < 180.0 + 5.0 * seconds as f64, "every {seconds} s: {recalled_at}");
     }
@@ -129,9 +136,7 @@ fn canaries_that_restart_too_often_to_score_do_not_outvote_the_boats_that_fall()
     beyond_a_relay("", &events, "rolled_back = []");
 }
 
-/// A known issue. See journal/bugs/Z25-restarting-canaries-outvote-the-sick.md.
 #[test]
-#[should_panic(expected = "Z25")]
 fn and_that_release_is_recalled_within_eight_minutes() {
     let events = rollout("[40, 100]") + &restarts("canaries", 12, 1) + &restarts("same", 12, 100);
     let recalled_at = recalled_at(&beyond_a_relay("health = 0.5", &events, RECALLED));
@@ -306,6 +311,17 @@ fn an_older_version_that_keeps_restarting_far_boats_is_recalled_though_a_newer_o
 }
 
 #[test]
+fn and_the_newer_is_not_blamed_though_the_other_boats_restart_too_often_to_report() {
+    let events = event("after = '0s'", "stage", "version = 2\npercent = 100")
+        + &publish_3("after = '10s'", "")
+        + &event("after = '0s'", "stage", "version = 3\npercent = 3")
+        + &restarts("all", 5, 200);
+    let history = beyond_a_relay("", &events, "").history;
+    let recalls = history.iter().filter(|it| matches!(it.event, Happening::Rollback { .. }) && it.t < 1260.0);
+    assert_eq!(recalls.count(), 1, "V9: the newer was recalled too while they restarted");
+}
+
+#[test]
 fn a_good_release_is_not_blamed_for_restarts_every_few_seconds_that_began_before_it_came() {
     let events = restarts("all", 40, 1)
         + &restarts("all", 8, 10)
@@ -315,17 +331,35 @@ fn a_good_release_is_not_blamed_for_restarts_every_few_seconds_that_began_before
     assert!(harbour(12, "", &events, "").report.rollbacks.is_empty(), "V9: a good release was recalled");
 }
 
-/// A known issue: journal/bugs/V9-restarts-that-shore-does-not-hear-of.md.
+#[test]
+fn an_older_version_is_recalled_though_far_boats_last_only_three_seconds() {
+    an_older_version_is_recalled_though_far_boats_last(3, 300);
+}
+
+/// A known issue: no report can leave them. See journal/bugs/V9-restarts-that-shore-does-not-hear-of.md.
 #[test]
 #[should_panic(expected = "V9: it was not recalled while they restarted")]
-fn an_older_version_is_recalled_though_far_boats_last_only_three_seconds() {
+fn or_only_one() {
+    an_older_version_is_recalled_though_far_boats_last(1, 600);
+}
+
+fn an_older_version_is_recalled_though_far_boats_last(seconds: u64, times: usize) {
     let events = event("after = '0s'", "stage", "version = 2\npercent = 100")
         + &publish_3("after = '10s'", "")
         + &event("after = '0s'", "stage", "version = 3\npercent = 3")
-        + &restarts("all", 3, 300);
+        + &restarts("all", seconds, times);
     let history = beyond_a_relay("", &events, "").history;
     let is_recalled = history.iter().any(|it| matches!(it.event, Happening::Rollback { .. }) && it.t < 600.0);
     assert!(is_recalled, "V9: it was not recalled while they restarted");
+}
+
+#[test]
+fn nor_is_one_blamed_where_far_boats_lasted_three_seconds_before_it_and_after() {
+    let events =
+        restarts("all", 3, 60) + &rollout("[100]") + &restarts("all", 45, 1) + &restarts("all", 3, 200);
+    beyond_a_relay("", &events, "rolled_back = []");
+    // A shore that restarts among them has had no report from those boats.
+    beyond_a_relay("", &(restarts("all", 3, 1) + &restarts("shore", 0, 1) + &events), "rolled_back = []");
 }
 
 #[test]
@@ -340,9 +374,7 @@ fn a_power_cut_just_before_a_release_does_not_excuse_the_restarts_that_it_causes
     }
 }
 
-/// A known issue: journal/bugs/V9-restarts-that-shore-does-not-hear-of.md.
 #[test]
-#[should_panic(expected = "V9: a good release was recalled")]
 fn a_first_release_is_not_blamed_for_quick_restarts_that_began_before_it_was_published() {
     let events = restarts("all", 40, 1)
         + &restarts("all", 8, 10)
@@ -361,15 +393,91 @@ fn a_first_release_is_not_blamed_for_quick_restarts_that_began_before_it_was_pub
     assert!(outcome.report.rollbacks.is_empty(), "V9: a good release was recalled");
 }
 
-/// The same known issue.
 #[test]
-#[should_panic(expected = "V9: it was not recalled")]
 fn quick_power_cuts_just_before_a_release_do_not_excuse_the_restarts_that_it_causes() {
     let events = restarts("all", 30, 1)
         + &restarts("all", 8, 2)
         + &event("after = '30s'", "rollout", "version = 2\nstages = [100]")
         + &restarts("canaries", 25, 60);
     let outcome = harbour(12, "", &events, "");
-    assert!(has_alerted(&outcome));
     assert!(!outcome.report.rollbacks.is_empty(), "V9: it was not recalled");
+    assert!(recalled_at(&outcome) < 600.0, "{}", recalled_at(&outcome));
+}
+
+#[test]
+fn cuts_that_were_over_excuse_a_few_more_and_those_that_were_not_excuse_any_number() {
+    let release = |after| event(after, "rollout", "version = 2\nstages = [100]");
+    let over = restarts("all", 30, 1) + &restarts("all", 8, 2) + &release("after = '30s'");
+    let going_on = restarts("all", 40, 3) + &release("after = '0s'");
+    for events in [over + &restarts("all", 25, 10), going_on + &restarts("all", 40, 25)] {
+        harbour(12, "", &events, "rolled_back = []");
+    }
+}
+
+/// A known issue: these are the reports of that second story. See journal/bugs/L3-the-same-evidence.md.
+#[test]
+#[should_panic(expected = "rolled_back: [], not [2]")]
+fn a_release_that_restarts_its_boats_is_recalled_though_power_cuts_did_until_it_came() {
+    harbour(12, "", &(restarts("all", 40, 3) + &rollout("[100]") + &restarts("all", 40, 25)), RECALLED);
+}
+
+/// Each boat's fall looks like weather beside the other's, until the doubt has lasted.
+#[test]
+fn two_boats_on_two_sick_versions_do_not_wait_for_a_storm_to_clear() {
+    let events = event("after = '0s'", "stage", "version = 2\npercent = 100")
+        + &publish_3("after = '0s'", "health = 0.5")
+        + &event("after = '0s'", "stage", "version = 3\npercent = 50")
+        // Or the fleet would count as settled before the doubt has lasted.
+        + &event("at = '14m'", "heal", "");
+    let history = harbour(2, "health = 0.5", &events, "rolled_back = [2, 3]").history;
+    let last = history.iter().rfind(|line| matches!(line.event, Happening::Rollback { .. })).unwrap().t;
+    // A quarter of an hour of doubt, and five minutes in which the boat that reverted may be slow to recover.
+    assert!(last < 60.0 + 900.0 + 300.0 + 120.0, "E15: {last}");
+}
+
+/// Version 2 keeps restarting far boats, from so long after its stage. After so many restarts version 3 is staged for
+/// all, and is too large to reach any. Returns the versions that are recalled.
+fn recalled_as_a_large_release_follows(from_s: u64, restarts_before: usize) -> Vec<u32> {
+    let events = event("at = '1m'", "publish", "version = 2\ndelta = '50kB'")
+        + &event("after = '0s'", "stage", "version = 2\npercent = 100")
+        + &restarts("all", from_s + 15, 1)
+        + &restarts("all", 15, restarts_before - 1)
+        + &event("after = '0s'", "publish", "version = 3\ndelta = '50MB'")
+        + &event("after = '0s'", "stage", "version = 3\npercent = 100")
+        + &restarts("all", 15, 45);
+    let text = format!(
+        "warm_up = '20s'\nlimit = '15m'\nfleet = {{ positions = '', model = '51MB' }}\n\
+         radio = {{ kind = 'links', rate = '500kbps' }}\n{events}"
+    );
+    let far = (0..11).map(|at| [1.2 + f64::from(at / 4) * 0.2, f64::from(at % 4) * 0.1]);
+    let chart = common::chart(&Vec::from_iter([[0.8, 0.0]].into_iter().chain(far)));
+    let report = sim::run(&Scenario::parse(&text, chart).unwrap(), sim::Options::default()).unwrap().report;
+    assert_eq!(report.releases[1].ever_ran, 0);
+    report.rollbacks.iter().map(|it| it.version).collect()
+}
+
+#[test]
+fn a_release_that_no_boat_has_run_is_not_blamed_for_restarts_that_began_just_before_its_stage() {
+    for restarts_before in 1..=3 {
+        let recalled = recalled_as_a_large_release_follows(60, restarts_before);
+        assert!(!recalled.contains(&3), "V16: a good release was recalled");
+    }
+}
+
+#[test]
+fn and_the_version_that_causes_them_is_recalled_though_no_boat_had_said_that_it_ran_it() {
+    for restarts_before in 2..=4 {
+        let recalled = recalled_as_a_large_release_follows(10, restarts_before);
+        assert!(recalled.contains(&2), "V17: it was not recalled");
+    }
+}
+
+#[test]
+fn ten_seconds_of_flickering_power_recall_no_good_release() {
+    for (stages, at) in [("[100]", "5m"), ("[25, 100]", "450s")] {
+        let events = rollout(stages) + &event(&format!("at = '{at}'"), "heal", "") + &restarts("all", 1, 5);
+        for outcome in [harbour(12, "", &events, ""), beyond_a_relay("", &events, "")] {
+            assert!(outcome.report.rollbacks.is_empty(), "V21: a good release was recalled");
+        }
+    }
 }

@@ -110,12 +110,14 @@ impl Node {
         let boot = if at_shore { link.rng.u32(1..) } else { 0 };
         let (key, licence) = (settings.key.clone(), settings.licence.clone());
         let (sample_every, checkpoints) = (settings.sample_every, contents.checkpoints.clone());
-        let reporter = (!at_shore)
+        let mut reporter = (!at_shore)
             .then(|| Reporter::new(now, link.rng.u16(..), key, licence, sample_every, checkpoints));
         let installed = Installed::new(&contents, settings.retention.versions);
         let second = Second::new(&contents, at_shore);
         let mut ledger = Ledger::with_records(contents.trust, contents.records.iter().cloned());
         contents.summary.iter().for_each(|summary| ledger.take_summary(summary));
+        let last_ran = installed.last_known_good(&ledger).map(|release| release.version);
+        reporter.iter_mut().for_each(|it| it.count_start(&mut out, contents.short_starts, last_ran));
         // A kill may have come between the save and the saying so.
         contents.records.iter().for_each(|record| announce(&mut out, settings.id, record));
         let mut table = ChunkTable::new(settings.strategy.moves_one_stream_at_a_time());
@@ -333,6 +335,8 @@ impl Node {
             Done::Forget(result) | Done::SaveSummary(result) => {
                 result.unwrap_or_else(|error| out.disk_error(&error))
             }
+            // Without the count, shore knows of the starts that it hears.
+            Done::SaveStarts(_) => return,
             Done::SaveCheckpoint(result) => {
                 self.reporter.iter_mut().for_each(Reporter::handle_checkpoint_saved);
                 result.unwrap_or_else(|error| out.disk_error(&error));
@@ -366,6 +370,13 @@ impl Node {
         if let Some(reporter) = &mut self.reporter {
             reporter.handle_sample(now, &self.activator, score);
         }
+        self.review();
+    }
+
+    /// The `health` command could not be run. That says nothing of the version: it is no score, and no failure.
+    pub fn handle_no_sample(&mut self, now: Time) {
+        self.link.now = now;
+        self.reporter.iter_mut().for_each(|reporter| _ = reporter.end_sample());
         self.review();
     }
 
@@ -543,6 +554,13 @@ impl Node {
             return out.notice(Notice::Reviewed { has_neighbours, in_doubt });
         };
         reporter.sample(link.now, out, ledger, activator);
+        // Ahead of any report, since an early one does not say which version the restart was on.
+        if reporter.owes_start_notice(link, router) {
+            let last_ran = installed.last_known_good(ledger).map(|release| release.version);
+            let state = reports::state(link.now, link.id, ledger, installed, table, activator);
+            let state = State { running: last_ran, ..state };
+            reporter.tell_of_start(link, ledger, state, router);
+        }
         // The version on trial may restart the boat before the wait for its first load is over, time after time.
         let is_on_trial = || {
             ledger.on_trial().is_some_and(|(release, _)| installed.last_known_good(ledger) == Some(release))
@@ -551,14 +569,6 @@ impl Node {
         if is_early || activator.may_load() && !activator.is_at_first_load(link.now) {
             let state = reports::state(link.now, link.id, ledger, installed, table, activator);
             reporter.report(link, ledger, state, router, is_early);
-        }
-        if gossip.awake() && reporter.owes_start_notice(link, router) {
-            // A boat on the version on trial reports at once anyway. Before any release there is none to blame.
-            let is_of_use = !is_on_trial() && ledger.newest_live().version > Version::FACTORY;
-            let last_ran = installed.last_known_good(ledger).map(|release| release.version);
-            let state = || reports::state(link.now, link.id, ledger, installed, table, activator);
-            let state = is_of_use.then(|| State { running: last_ran, ..state() });
-            reporter.tell_of_start(link, ledger, state, router);
         }
     }
 }

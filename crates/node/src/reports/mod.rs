@@ -78,6 +78,11 @@ pub(crate) struct Reporter {
     has_sampled: bool,
     boot: u16,
     serial: u32,
+    /// This start and the short ones just before it, all on this version. Zero once this one is not short.
+    starts: u32,
+    started_on: Option<Version>,
+    /// Whether a report that shore can use has named the version that runs.
+    has_named_version: bool,
     /// Whether a report that shore can use has been written since the start, other than an early one.
     has_reported: bool,
     /// Whether shore has been told of this start, by any report or by a start notice, or need not be.
@@ -130,6 +135,9 @@ impl Reporter {
             has_sampled: false,
             boot,
             serial: 0,
+            starts: 0,
+            started_on: None,
+            has_named_version: false,
             has_reported: false,
             has_told_of_start: false,
             news: None,
@@ -142,6 +150,12 @@ impl Reporter {
         }
     }
 
+    /// Shore may never hear of this start, so the next must tell of it.
+    pub fn count_start(&mut self, out: &mut Outputs, before: u32, last_ran: Option<Version>) {
+        (self.starts, self.started_on) = (before.saturating_add(1), last_ran);
+        out.job(Job::SaveStarts(self.starts));
+    }
+
     /// A start forgets the score that the next version is to be held against, so that version waits for one.
     pub fn awaits_first_sample(&self, activator: &Activator) -> bool {
         self.sample_every.is_some() && !self.has_sampled && activator.running().is_some()
@@ -151,6 +165,10 @@ impl Reporter {
     pub fn sample(&mut self, now: Time, out: &mut Outputs, ledger: &Ledger, activator: &Activator) {
         self.follow_trials(out, ledger, activator);
         let Some(release) = activator.running() else { return };
+        let has_lasted = self.has_named_version || Some(release.version) != self.started_on;
+        if has_lasted && std::mem::take(&mut self.starts) > 0 {
+            out.job(Job::SaveStarts(0));
+        }
         if self.cusum.set_running(release.version) {
             self.covered_until = now;
         }
@@ -205,11 +223,16 @@ impl Reporter {
         self.is_saving_checkpoint = false;
     }
 
+    /// Returns the version that `health` was asked about.
+    pub fn end_sample(&mut self) -> Option<Version> {
+        self.has_sampled = true;
+        self.sampling.take()
+    }
+
     /// A sample that a change of version overtook says nothing about either.
     pub fn handle_sample(&mut self, now: Time, activator: &Activator, score: Option<f64>) {
-        self.has_sampled = true;
         let running = activator.running().filter(|_| !activator.is_changing());
-        if let (Some(asked), Some(period)) = (self.sampling.take(), self.sample_every)
+        if let (Some(asked), Some(period)) = (self.end_sample(), self.sample_every)
             && running.is_some_and(|running| running.version == asked)
         {
             // The first may come just after the switch, and a soak must not end early.
@@ -302,21 +325,16 @@ impl Reporter {
             && router.relay.has_way(link, Priority::Urgent)
     }
 
-    /// Sends a start notice, if there is a `state` for it. The boat may restart again before its first report leaves.
-    pub fn tell_of_start(
-        &mut self,
-        link: &mut Link,
-        ledger: &Ledger,
-        state: Option<State>,
-        router: &mut Router,
-    ) {
+    /// Sends a start notice, since the boat may restart again before its first report leaves.
+    pub fn tell_of_start(&mut self, link: &mut Link, ledger: &Ledger, state: State, router: &mut Router) {
         self.has_told_of_start = true;
-        let Some((state, list)) = state.zip(router.flood.list()) else { return };
+        // A new fleet is spared a round of them. If this start is short, the next tells of it.
+        let is_of_use = state.newest > Version::FACTORY || self.starts > 1;
+        let Some(list) = router.flood.list().filter(|_| is_of_use) else { return };
         let notice = Report {
             boot: self.boot,
-            serial: Report::START_NOTICE,
             stamp: list.stamp,
-            ..Report::new(link.id, state)
+            ..Report::start_notice(link.id, state, self.starts)
         };
         let report = notice.sign(&self.key, ledger.trust());
         router.relay.post(link, Envelope { priority: Priority::Urgent, report });
@@ -339,6 +357,7 @@ impl Reporter {
     ) -> Bytes {
         self.has_reported |= router.flood.list().is_some();
         self.has_told_of_start |= self.has_reported;
+        self.has_named_version |= self.has_reported && state.running.is_some();
         self.draft(link, state, diagnosis, router).sign(&self.key, ledger.trust())
     }
 

@@ -70,6 +70,7 @@ pub fn outcome(done: Done) -> Result<(), JobError> {
         Done::SaveOrders(result)
         | Done::SaveCheckpoint(result)
         | Done::SaveSummary(result)
+        | Done::SaveStarts(result)
         | Done::SaveRecords(_, result)
         | Done::Assemble(_, result)
         | Done::Mark(_, _, result) => result,
