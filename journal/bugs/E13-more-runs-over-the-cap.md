@@ -29,6 +29,8 @@
 | The long release, shift 3 | 1 of 1, 20.5% | 0 of 6, 18.8% |
 | 93003852 | 1 of 1, 20.2% | 0 of 3, 19.8% |
 
+Of 405 fresh capped stories of under 60 boats, from seed 94230000, none broke its cap. Three were late, as they are without these fixes: 94231285, 94231656 and 94231838.
+
 The restart under shift 2 could not be had again. That test passed on the last build before these fixes, and 150 more seeds of its story reached 26.3% at most. So it was not traced.
 
 **Tests.** `a_cap_holds_when_boats_join_on_a_stale_beacon`, `a_sender_pauses_for_a_boat_that_hears_symbols_in_its_rests`, `found/92000185`, and on links `receipts_wait_while_a_capped_radio_is_sent_too_much_but_not_for_long`.
