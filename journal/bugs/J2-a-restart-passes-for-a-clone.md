@@ -10,6 +10,6 @@ Then 1 has reported since 2 began, and 2 since 1 began, which was the proof of a
 **Tests.** `a_start_that_draws_an_earlier_ones_number_is_no_clone` failed before.
 `a_new_boot_is_polled_so_that_a_clone_shows_at_once` was replaced: its one round of answers is just what such a restart sends. It now plays two, and checks the poll of each.
 
-**Cost.** A clone is named one list later: 10 s and a round trip. No format changed. Two such draws among a boat's last 16 starts can still raise the alert.
+**Cost.** A clone is named one list later: 10 s and a round trip. No format changed. Two such draws among a boat's last 16 starts can still raise the alert: `nor_are_two_such_starts_in_a_row` is expected to fail.
 
 **Not chosen.** A longer number, which older programs could not read.

@@ -6,6 +6,6 @@
 
 **Fix.** Shore numbers on from its own last list. It begins again only if a thief has driven the numbers past half of their range, which leaves the old fault for that case.
 
-**Test.** `a_late_report_from_before_a_rotation_does_not_pass_for_a_new_one` failed before.
+**Test.** `a_late_report_from_before_a_rotation_does_not_pass_for_a_new_one` failed before. `nor_if_a_thief_had_used_the_numbers_up` is expected to fail.
 
 **Cost.** None.

@@ -163,15 +163,26 @@ fn a_new_boot_is_polled_so_that_a_clone_shows_at_once() {
     assert_eq!(MissingList::claimed(&shore.signed_missing_list).unwrap().polled, []);
 }
 
-/// J2. The first start wrote one report, so the serial numbers of the last do not give it away.
-#[test]
-fn a_start_that_draws_an_earlier_ones_number_is_no_clone() {
+/// Each start writes so few reports that the serial numbers of a later one do not give that away.
+fn assert_no_clone(boots: &[u16]) {
     let mut shore = ShoreAlone::new();
-    for boot in [1, 2, 3, 1, 4, 5, 4] {
+    for &boot in boots {
         shore.hear([7], |report| report.boot = boot);
         shore.wait(30);
         assert_eq!(shore.view().alerts, [], "J2");
     }
+}
+
+#[test]
+fn a_start_that_draws_an_earlier_ones_number_is_no_clone() {
+    assert_no_clone(&[1, 2, 3, 1, 4, 5, 4]);
+}
+
+/// A known issue: a clone would send the same.
+#[test]
+#[should_panic(expected = "J2")]
+fn nor_are_two_such_starts_in_a_row() {
+    assert_no_clone(&[1, 2, 1, 2]);
 }
 
 #[test]

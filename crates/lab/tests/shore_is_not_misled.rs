@@ -295,13 +295,20 @@ fn a_shore_that_signs_no_lists_does_not_keep_to_a_wrong_guess() {
 }
 
 /// J3. A relay holds the report until the lists under the new key have reached the number that it names.
-#[test]
-fn a_late_report_from_before_a_rotation_does_not_pass_for_a_new_one() {
+fn assert_a_rotation_dates_nothing_anew(is_used_up: bool) {
     let (mut shore, next) = (ShoreAlone::new(), Secret::from_seed([9; 32]));
     shore.restart_with_the_next_key(next.clone());
     shore.hear([7], |report| report.boot = 1);
     shore.wait(3600);
     let (late, number) = (written(&mut shore, 1, NEW), shore.missing_list.stamp.number);
+    if is_used_up {
+        let thiefs =
+            MissingList { stamp: Stamp { number: u32::MAX - 9, shore_boot: 1 }, ..Default::default() };
+        shore.receive(driftnet_node::wire::Message::MissingList(
+            thiefs.sign(&FLEET.rollout_key, &FLEET.trust),
+        ));
+        shore.wait(11);
+    }
     let keys = Keys { rollout: next.public(), ..FLEET.trust.keys() };
     let rotation = Rotation { keys, releases: [(NEW, RELEASE.release.id())].into(), stages: [].into() };
     let rotation = Change::Rotate(rotation).sign(&FLEET.root, &FLEET.trust).unwrap();
@@ -310,9 +317,22 @@ fn a_late_report_from_before_a_rotation_does_not_pass_for_a_new_one() {
         shore.wait(20);
         shore.hear([7], |report| report.boot = 2);
     }
+    assert!(shore.missing_list.stamp.number < 1000);
     while shore.missing_list.stamp.number < number {
         shore.wait(10);
     }
     shore.deliver(late);
     assert_eq!((shown(&shore, 7), shore.view().alerts), (Some(Version::FACTORY), vec![]), "J3");
+}
+
+#[test]
+fn a_late_report_from_before_a_rotation_does_not_pass_for_a_new_one() {
+    assert_a_rotation_dates_nothing_anew(false);
+}
+
+/// A known issue.
+#[test]
+#[should_panic(expected = "J3")]
+fn nor_if_a_thief_had_used_the_numbers_up() {
+    assert_a_rotation_dates_nothing_anew(true);
 }
