@@ -13,8 +13,8 @@
 **What no start can know.** A data folder that has taken no write since the medium came back still names the folder underneath. Both are then just as an earlier run left them, as in
 [K1](K1-shore-loses-both-places.md). So a pause that had exited 0 was undone.
 
-**Second fix.** The shore that takes the order can know. `pause`, and the order that begins a rollout, are confirmed only if the data folder has synced them, or names the second place that has.
-Otherwise they are in force, and exit 6: a restart may undo them. Shore looks at the place as it answers, so a medium that was mounted a moment ago counts as another.
+**Second fix.** The shore that takes the order can know. An order or a bundle is confirmed only if the data folder has synced it, or names the second place that has.
+Otherwise it is in force, and exits 6: a restart may undo it. Shore looks at the place as it answers, so a medium that was mounted a moment ago counts as another.
 
 **Tests.** `even_if_the_data_folder_took_no_write_…` demanded both exit 0 and a lasting pause, which nothing can give. It now demands a lasting pause of any exit but 6. So does the next, for a medium that is mounted while shore runs.
 Both stories exited 0 before. `a_place_that_was_noted_confirms_a_pause_…` guards the other side.
@@ -25,3 +25,5 @@ The pause is still lost if shore starts without the medium, as any order that ex
 **Not chosen.** To pause whenever the place lacks an entry of the data folder's: so does one that is read-only, or was a moment behind at a crash.
 
 **An independent check** found that an error or an early death hid the change: [V4](V4-the-note-of-the-second-place.md). By reading, only a new charter changes the time, so no start after the first pauses for it.
+
+**An independent check** found that the second fix at first covered only a pause and a new rollout. A rollback that no boat had heard exited 0, and was lost (V24). `nor_is_a_confirmed_rollback_undone` failed before.

@@ -70,10 +70,14 @@ impl Note {
         Self { last, data: config.data.clone(), second: config.second.clone() }
     }
 
-    /// Whether it names the place in use, so that a start without that place would miss it.
-    pub fn is_up_to_date(&self) -> bool {
+    /// Whether a place may be in use that it does not name, so that a start without that place would not miss it.
+    pub fn may_be_of_another(&self) -> bool {
         let second = self.second.clone();
-        timed::briefly(move || Ok(founded(&second)?)).is_ok_and(|at| *self.last() == Last::Founded(at))
+        match timed::briefly(move || Ok(founded(&second))) {
+            Ok(Ok(at)) => *self.last() != Last::Founded(at),
+            Ok(Err(error)) => error.kind() != io::ErrorKind::NotFound,
+            Err(_) => true,
+        }
     }
 
     /// On a thread of its own, since either disk may hang. It begins when it is told to: until shore has saved the pause

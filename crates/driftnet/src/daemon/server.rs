@@ -145,11 +145,10 @@ impl Server {
             Request::Status => self.ask(stream, VerifiedRequest::Status),
             Request::Records => self.ask(stream, VerifiedRequest::Records),
             Request::Outline => self.ask(stream, VerifiedRequest::Outline),
-            Request::Order(order @ (Order::Pause(_) | Order::Begin(..)), who) => {
-                self.restrain(stream, order, who)
+            Request::Order(order, who) => {
+                self.confirm(stream, self.ask(stream, VerifiedRequest::Order(order, who))?)
             }
-            Request::Order(order, who) => self.ask(stream, VerifiedRequest::Order(order, who)),
-            Request::Submit(who) => self.submit(stream, &who),
+            Request::Submit(who) => self.confirm(stream, self.submit(stream, &who)?),
             Request::Hold(length) => self.hold(stream, length),
             Request::Doubt(version) => self.ask(stream, VerifiedRequest::Doubt(version)),
             Request::Summary(summary) => self.ask(stream, VerifiedRequest::Summary(summary)),
@@ -161,15 +160,14 @@ impl Server {
         }
     }
 
-    /// For an order that may hold a rollout back, and that no boat will hear of. The next start must find it, or else know
-    /// that it lacks a place. So the second place alone confirms it only if the data folder names that place.
-    fn restrain(&self, stream: &UnixStream, order: Order, who: Who) -> Result<Reply> {
-        let reply = self.ask(stream, VerifiedRequest::Order(order, who))?;
-        let (Reply::Obeyed(_), Some(note), since) = (&reply, &self.note, Instant::now()) else {
+    /// Shore's next start must find what it confirms, or else know that it lacks a place. So the second place alone confirms
+    /// nothing unless the data folder names it.
+    fn confirm(&self, stream: &UnixStream, reply: Reply) -> Result<Reply> {
+        let (Reply::Obeyed(_) | Reply::Done, Some(note), since) = (&reply, &self.note, Instant::now()) else {
             return Ok(reply);
         };
         while let Reply::Unsynced(reason) = self.ask(stream, VerifiedRequest::IsSaved)?
-            && !note.is_up_to_date()
+            && note.may_be_of_another()
         {
             if since.elapsed() >= NOTED_WITHIN {
                 return Ok(Reply::Unsynced(format!("{UNNOTED}: {reason}")));

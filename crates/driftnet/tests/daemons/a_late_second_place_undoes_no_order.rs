@@ -422,3 +422,25 @@ fn or_the_date_of_the_charter_can_never_be_told() {
     let _failing = disk.fault(Calls::STAT, "shore/second/charter", EIO);
     assert_it_stages_nothing(harbour, &disk);
 }
+
+/// V24. No boat is in range to hear the rollback.
+#[test]
+fn nor_is_a_confirmed_rollback_undone() {
+    for order in ["rollout 2 abort", "rollback 2"] {
+        let disk = FaultyDisk::new();
+        let mut harbour = about_to_roll_out(&disk);
+        kill_once_its_log_has(&mut harbour, 2);
+        fs::rename(harbour.path(SECOND), harbour.path("underneath")).unwrap();
+        let _failing = disk.fault(Calls::CHANGE, "shore/data", EIO);
+        harbour.start_with("shore", disk.driftnet());
+        let ending = harbour.run(&format!("{order} --config shore/driftnet.toml")).status;
+        assert_eq!(harbour.status("shore")["releases"][0]["rolled_back"], true);
+        harbour.stop("shore", Signal::KILL);
+
+        fs::rename(harbour.path(SECOND), harbour.path("card")).unwrap();
+        fs::rename(harbour.path("underneath"), harbour.path(SECOND)).unwrap();
+        if ending.code() != Some(6) {
+            assert_it_stages_nothing(harbour, &FaultyDisk::new());
+        }
+    }
+}

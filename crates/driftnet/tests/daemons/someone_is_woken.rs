@@ -235,6 +235,7 @@ fn when_shores_disk_fails_or_hangs() {
         harbour.configure("shore", &format!("[notify]\n{COMMAND}"));
         harbour.start_with("shore", disk.driftnet());
         harbour.publish(2);
+        harbour.wait_until("its second place is noted", || harbour.path("shore/data/last-second").exists());
         let fault = disk.fault(Calls::CHANGE, "shore/data/", effect);
         harbour.at_shore("rollback 2");
         wait_woken(&harbour, "cannot_go_on ALERT: shore cannot save");
