@@ -56,6 +56,9 @@ Hellos keep to their share, so they are rarer in a crowd. A release after three 
 
 A thief of the rollout key can now hold boats back with no rollback in the audit log, until that key is rotated.
 
+**An independent check** found two gaps. A revert could end on a version that the summary names (V19). It now passes over those: `nor_does_it_fall_back_to_a_version_that_the_summary_names`.
+And `driftnet rollback` aboard counted only the rollbacks of releases that the boat still knew, so its summary could be taken for an earlier one (V20). It now counts all: `a_rollback_by_hand_outranks_the_summary_that_an_old_fleet_holds`.
+
 **What no design can avoid.** Take a boat that has heard a station, but no frame of it with a proof that the boat can check. A captured boat could have sent just those frames, with no rollback anywhere.
 The boat cannot tell the two apart, and beside the captured boat it must go ahead in time. So it does here too. To demand an answer does not help, since a liar gives none either.
 That covers a boat that loses every hello with the summary, and one that has missed the rotation to the key which signed it.
@@ -65,4 +68,4 @@ That covers a boat that loses every hello with the summary, and one that has mis
 - A rollback that came by `import` has no summary, until a shore with the rollout key hears it or `driftnet rollback` is given again. `and_with_no_summary` is expected to fail.
 - Under a cap, a crowd whose hellos can slow down no further puts it only in every third.
 - It leaves out what lies behind some 160 runs, or fewer if the numbers are far apart.
-- A boat that already runs the version, or falls back to it, goes on until it hears the rollback itself.
+- A boat that already runs the version goes on, and starts into it, until it hears the rollback itself.

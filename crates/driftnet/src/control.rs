@@ -44,6 +44,8 @@ pub enum Request {
     Doubt(Version),
     /// A signed summary of the rollbacks. The station checks it.
     Summary(Bytes),
+    /// Of the records, only [`Ledger::to_sum_up`].
+    ToSumUp,
 }
 
 impl Request {
@@ -213,7 +215,7 @@ impl Client {
     /// A shore with no rollout key signs no summary, and an island hears none. So a rollback by hand brings its own.
     pub fn sum_up_rollbacks(&self, key: &Secret<role::Rollout>) -> Result<()> {
         let station = self.with_patience(SHARING_TIME);
-        let ledger = station.outline()?;
+        let ledger = ledger_from(station.ask(&Request::ToSumUp)?)?;
         let summary = ledger.summary_due().context("the station has no rollback")?;
         station.ask(&Request::Summary(summary.sign(key, ledger.trust()))).map(drop)
     }

@@ -195,3 +195,38 @@ fn a_summary_names_its_versions_and_no_others_and_drops_the_oldest_for_room() {
     assert!(Summary::verify(&long.sign(&FLEET.rollout_key, &FLEET.trust), &FLEET.trust).is_ok());
     assert!(long.names(&release(Version(2000 - 2 * 160))) && !long.names(&releases[0]));
 }
+
+#[test]
+fn nor_does_it_fall_back_to_a_version_that_the_summary_names() {
+    let (mut boat, second) = ready();
+    assert!(ever_runs(&mut boat, &second));
+    let third = publish(3, &second);
+    boat.deliver(&third);
+    assert!(ever_runs(&mut boat, &third));
+    // Only a thief would name the factory version.
+    tell(&mut boat, summary(2, &[1, 2, 3], &FLEET.rollout_key));
+    boat.pass(2);
+    boat.hear(&FLEET.rollback(&third.release));
+    assert!(!ever_runs(&mut boat, &second), "V19: it fell back to a version that it knew to be rolled back");
+    assert!(boat.runs(&FLEET.factory) && !ever_runs(&mut boat.restart(), &second));
+}
+
+/// `driftnet rollback` signs from what the station gives it. A boat forgets the manifests of old versions.
+#[test]
+fn a_rollback_by_hand_outranks_the_summary_that_an_old_fleet_holds() {
+    let (mut boat, mut office) = (Bench::new(), Office::new());
+    for version in 2..=80 {
+        let release = office.publish(version);
+        boat.hear(&release.records[0]);
+        (version < 5).then(|| boat.hear(&office.rollback(&release)));
+        boat.pass(1);
+    }
+    boat.pass(600);
+    let shores = office.ledger().summary_due().unwrap().sign(&FLEET.rollout_key, &FLEET.trust);
+    tell(&mut boat, shores.clone());
+    boat.hear(&FLEET.rollback(boat.node.ledger().newest_live()));
+    let given =
+        driftnet_node::Ledger::with_records(FLEET.trust.clone(), boat.node.ledger().to_sum_up().cloned());
+    tell(&mut boat, given.summary_due().unwrap().sign(&FLEET.rollout_key, &FLEET.trust));
+    assert!(boat.node.ledger().summary().unwrap().1 != &shores, "V20: the new summary was ignored");
+}

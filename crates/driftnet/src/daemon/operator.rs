@@ -32,6 +32,7 @@ impl Operator {
             }
             VerifiedRequest::Records => return caller.reply(records(ledger, ledger.records())),
             VerifiedRequest::Outline => return caller.reply(records(ledger, ledger.outline())),
+            VerifiedRequest::ToSumUp => return caller.reply(records(ledger, ledger.to_sum_up())),
             VerifiedRequest::Amendments => return caller.reply(records(ledger, ledger.amendments())),
             VerifiedRequest::Hold(lease) => return caller.reply(hold(node, now, lease)),
             VerifiedRequest::Doubt(version) => {

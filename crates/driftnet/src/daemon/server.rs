@@ -58,6 +58,7 @@ pub enum VerifiedRequest {
     Records,
     /// Of the records, only these.
     Outline,
+    ToSumUp,
     Amendments,
     Order(Order, Who),
     Submit(BundlePart, Who),
@@ -149,6 +150,7 @@ impl Server {
                 self.confirm(stream, self.ask(stream, VerifiedRequest::Order(order, who))?)
             }
             Request::Submit(who) => self.confirm(stream, self.submit(stream, &who)?),
+            Request::ToSumUp => self.ask(stream, VerifiedRequest::ToSumUp),
             Request::Hold(length) => self.hold(stream, length),
             Request::Doubt(version) => self.ask(stream, VerifiedRequest::Doubt(version)),
             Request::Summary(summary) => self.ask(stream, VerifiedRequest::Summary(summary)),

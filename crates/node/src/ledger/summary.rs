@@ -1,12 +1,12 @@
 //! The latest summary of the rollbacks, for boats that cannot ask for those themselves.
 //!
-//! It is no record: no digest counts it, and a later one replaces it. So it only keeps a boat from moving forward, and a
-//! revert still needs the rollback.
+//! It is no record: no digest counts it, and a later one replaces it. So it only keeps a boat from moving to a version.
+//! To leave one still needs the rollback.
 
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use driftnet_release::{Edition, Release, Summary, Verified};
+use driftnet_release::{Content, Edition, Record, Release, Summary, Verified, Version};
 
 use super::Ledger;
 
@@ -29,13 +29,19 @@ impl Ledger {
         self.summary.as_ref().map(|held| (held.summary.edition, &held.bytes))
     }
 
-    pub(super) fn is_in_summary(&self, release: &Release) -> bool {
-        self.summary.as_ref().is_some_and(|held| held.summary.names(release))
+    pub(crate) fn is_in_summary(&self, release: &Release) -> bool {
+        release.version != Version::FACTORY
+            && self.summary.as_ref().is_some_and(|held| held.summary.names(release))
     }
 
     /// That of a summary of these records.
     pub(crate) fn edition(&self) -> Edition {
         Edition { epoch: self.trust.epoch(), rollbacks: self.rollbacks.len() as u32 }
+    }
+
+    /// The records that [`summary_due`](Self::summary_due) rests on.
+    pub fn to_sum_up(&self) -> impl Iterator<Item = &Verified<Record>> {
+        self.records().filter(|record| !matches!(record.content, Content::Stage(_)))
     }
 
     /// The summary to sign, if the one that is held is out of date.
