@@ -12,3 +12,5 @@ Three boats were fetching the model of 7. They took its delta for one that could
 The story now settles in 1,737 s. On five other dice it takes 1,460 to 1,861 s, and no chunk waits over 106 s. It took up to 2,872 s on those, with a stall of 811. Two of the five are still just late, which is [E7](E7-late-fleets.md).
 
 **Cost.** Where shore has the delta, a boat may fetch a few blocks before its first chunk comes. Where nobody has it, stations still ask for it until a newer release is live.
+
+**The fix at first made a boat panic** if it repaired the factory version after every release was rolled back. That version has no delta to ask for. The swarm's seeds 30, 82, 92 and 291 showed it, in `the_swarm_finds_nothing`.

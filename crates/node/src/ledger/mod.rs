@@ -254,6 +254,7 @@ impl Ledger {
     /// The newest live release, if only rollbacks have put it in demand again. Its delta may have been cleared away everywhere.
     pub fn back_in_demand(&self, newest: usize) -> Option<&Release> {
         let live = self.newest_live();
-        self.by_version.values().rev().take(newest).all(|it| it != live).then_some(live)
+        let was_out = self.by_version.values().rev().take(newest).all(|it| it != live);
+        (was_out && live.delta.is_some()).then_some(live)
     }
 }
