@@ -328,6 +328,10 @@ A seventh independent check, which wrote no fix, began at 75fef84. The load was 
 | b950c7c | outside | 7544, 7545, 7546, 7548 | both | `captured`, `forgetting`, `capped-light`, `keys` | All kept |
 | b950c7c | outside | 7541 | links | `keys` | False alarm, 290 times: the tap did not know the new summary of the rollbacks, which is gossip. It noted no kinds, so this is inferred: 7547 and 7548, whose tap knew it, had none |
 | b950c7c | outside | 7547 | links | `keys` | False alarm: a stopped detector was stopped again at a start, 20 s after a rollback that came before any load |
+| 97a0831 | recorder | 7552, 7553, 7560 | both | the first two with `--starts` | All kept |
+| 97a0831 | outside | 7551, 7555, 7557 | links | `keys`, `rollouts`, `capped-light` | All kept |
+| 97a0831 | outside | 7554, 7556, 7558, 7562 | channel | `capped`, `forgetting`, `captured-rollouts`, `keys` | All kept |
+| 97a0831 | Z32's case | 7563 | links | three boats with both places empty, after a rotation and a revocation | Kept |
 
 The outside check was corrected three times.
 
