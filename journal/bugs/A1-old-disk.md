@@ -61,3 +61,6 @@ All that Driftnet could do is to make it wait, which is the fix, and that lies i
 
 **An independent check** read the two units, and found no boot that leaves a boat without its detector for good: a start that the guard refuses is tried again, and the guard also covers a start at 30 s that follows a `stop`.
 Those 30 s do not wait for the daemon. If it takes over ten to start, the detector may start on `current` before the asking has ended.
+
+**A later check** booted those units under a real systemd, with both places put back. Beside shore the detector never had the version, nor with both places read-only. A daemon that was killed every three seconds, or could not start, left it to start at 30 s.
+A slow network broke the fix: [V18](V18-a-slow-network-at-boot.md).

@@ -69,3 +69,5 @@ That covers a boat that loses every hello with the summary, and one that has mis
 - Under a cap, a crowd whose hellos can slow down no further puts it only in every third.
 - It leaves out what lies behind some 160 runs, or fewer if the numbers are far apart.
 - A boat that already runs the version goes on, and starts into it, until it hears the rollback itself.
+
+**The mend of V19 was attacked** on the bench. The revert passes the version over whether the summary comes with the rollback, before it or just after, and after a restart or `recover`.

@@ -41,3 +41,5 @@ A liar can pause its neighbours' turns for a minute, and then for a tenth of the
 **Tried first.** The quicker leap alone, with three beacons, left 10 of 100 over the cap. The far boats hear one relay, at 40% loss.
 
 **An independent check** played 150 honest capped stories with pauses, kills and cuts. None was over the cap or slower. A false clock under 0.4 stopped no release. Of three such attacks, one now costs 4.4 times for 2.1, one 11.1 for 10.2, and one 2.8 for 4.4.
+
+**A later check** played 270 fresh capped stories with pauses, kills and cuts, and none was over the cap. Nor were the 150 of them that it played before the fix. Under a cap of 0.4, one false clock now slows a fleet 4.4 times, for 2.1 before, and another 2.8 times, for 4.4 (medians of 12 fleets).

@@ -51,12 +51,22 @@ But that share is also all that gets a true record past a liar: a spoiler then h
 **An honest boat was banned for 45 s,** where `a_polluter_is_banned_and_the_boats_whose_names_it_uses_are_not_for_long` allows 3, on 3 seeds of 150. A spoilt chunk had symbols from two
 strangers, and the one that had sent more got the long ban. That is now only for a chunk's sole stranger. None of 150 is over, and the release takes as long. The test is `of_two_strangers_neither_is_banned_for_long`.
 
-**An independent check** found several of the new tests weaker than the old, and tightened them. Those changes have not been checked by anyone else.
+**An independent check** found several of the new tests weaker than the old, and tightened them.
 - A mean or a median bounded no single run. `Figures::assert_under` now bounds the worst too, for the two tests of a lone link, the crowd's reports and the bad weather. Each fails with its mechanism out. The two forecasts have a wide bound, beyond the worst that their open bugs have shown.
 - The ratio of two worst runs passed a cache that was made 8% slow, at 1.18, where the old mean gives 1.07. The cached pace must now also be within 2% of the truth on every seed, and that catches it.
 - No passing test played the attack with false records any more. One does again, with the old limit on the mean of seven seeds, and a bound on the worst.
 
 With the limit on one boat's push taken out of `Clock::sync`, both tests of that attack still pass. `one_witness_pushes_it_by_half_of_a_rounds_slew_at_most` does not.
+
+**A later check** ran those tests, and compared each with the one that it replaced. All keep the old limit, but most only for the mean or the median, so they are looser for a single run.
+Where a bug is open, its expected failure holds the old limit. For these, nothing does:
+
+| Test | Single runs over the old limit | The worst may be |
+|---|---|---|
+| A lone link | 6 of 96 | 1.15 times the limit |
+| A radio that is faster than it says | 1 of 16 | 1.15 times |
+| A crowd's reports | 2 of 5 | 1.5 times |
+| The bytes of a rolled-back version, on a channel | At least 4 of 108, by up to 7 s | Whatever lets the fleet settle in 30 s |
 
 ## After the other fixes
 

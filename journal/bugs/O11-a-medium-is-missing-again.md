@@ -27,3 +27,5 @@ The pause is still lost if shore starts without the medium, as any order that ex
 **An independent check** found that an error or an early death hid the change: [V4](V4-the-note-of-the-second-place.md). By reading, only a new charter changes the time, so no start after the first pauses for it.
 
 **An independent check** found that the second fix at first covered only a pause and a new rollout. A rollback that no boat had heard exited 0, and was lost (V24). `nor_is_a_confirmed_rollback_undone` failed before.
+
+**It then attacked that mend.** `rollback` and `pause` exit 6 on real daemons whether the data folder fails or hangs, on all writes or only on syncs.

@@ -12,3 +12,5 @@
 **Tests.** `even_with_rollbacks_that_come_just_before_its_manifest` and `a_later_release_under_new_keys_takes_none_of_that_patience`. **Cost.** None.
 
 **An independent check** read the fix and found no fault.
+
+**A later check** played 320 stories in the lab. A boat held a delta, and came back to its stage and 25 rollbacks, in fades, at 30% or 70% loss. The keys were rotated before that release, after it, while the boat was away, or never. It never ran the version. No thief took part.

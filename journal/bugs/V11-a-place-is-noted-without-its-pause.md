@@ -14,3 +14,5 @@
 **Cost.** A rollout needs `resume` after a start that could not look at that charter.
 
 **An independent check** read the fix and found no fault.
+
+**A later check** ran O11's story on real daemons under 40 pairs of faults. The data folder's log failed or hung on writes or syncs, and the second place on those, on reads or on looks. After the next start shore never staged.

@@ -12,3 +12,5 @@ Both logs refused every write, but other files could be written. The daemon was 
 **Tests.** `restarts_do_not_put_off_that_stop_if_the_rollback_cannot_be_saved` and `a_load_takes_away_the_notes_of_an_earlier_run`.
 
 **An independent check** read the fix, with Z18's, and found no way to put off `stop`. On sound disks it comes early only after a suspicion of this boot that no load or `stop` has ended, or if neither place takes a small write in two seconds.
+
+**A later check** ran 16 mixes of faults on real daemons, with a restart every eight seconds. Twelve ran `stop`. The other four were [V14](V14-an-unsaved-rollback-of-a-known-version.md) and [V15](V15-a-note-that-cannot-be-read.md).

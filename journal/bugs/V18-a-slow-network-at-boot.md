@@ -9,3 +9,5 @@
 **Test.** The second boot of `packaging/test/run` now has such a unit.
 
 **Cost.** The detector waits for the network too at boot, for up to 150 s. After that it starts unasked, as before. A boat that is set up already must take the new unit.
+
+**An independent check** booted the last form of the unit. With the network 70 s late, the detector never had the rolled-back version. With no network at all it started on `current` at 150 s, and at 30 s if the daemon could not start.

@@ -12,3 +12,5 @@ In fades of 2 s, 22 starts of 200 fetched the rolled-back version from the neigh
 **Cost.** Out of shore's range, a boat on the factory version that has just started moves forward up to 18 s later. What is left is [A1](A1-old-disk.md): no station that knows is heard in those 20 s.
 
 **An independent check** read the fix and found no fault. The wait ends by the boat's own clock, so no neighbour can prolong it.
+
+**A later check** played seven stories in the lab, 180 starts each, in fades and without. A blank or old boat never ran the version, even after a rotation or amid another release. But a neighbour that knew one record more brought the load forward: [V13](V13-a-pressed-boat-does-not-ask-shore.md).

@@ -81,3 +81,6 @@ No layout changes: the count has the notice's `download_ms`, which an older shor
 A few cuts, a pause, and then over four times as many from the moment that a good release comes now recall it, if no boat is left to add. Those are the reports of a release that restarts its boats ([L3](L3-the-same-evidence.md)).
 
 **Still open.** A far boat that lasts one second, behind a relay that does too, gets no report out at all. Shore cannot tell that from an outage. At two seconds it is luck. `or_only_one` is expected to fail.
+
+**A later check** played 36 stories in which version 2 restarted boats and version 3 reached none. They showed [V16 and V17](V16-restarts-on-the-wrong-version.md). It then attacked the count of starts, before that was merged.
+Ten seconds of flickering power recalled a good release (V21): of 40 stories with a few quick cuts, 29 ended in a recall, for 9 before. Since the mend it is 9 again. Four cuts 7 s apart on every boat are still enough ([L3](L3-the-same-evidence.md)).

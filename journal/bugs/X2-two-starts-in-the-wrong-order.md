@@ -55,3 +55,5 @@ Such a shore had two more faults, which were found by reading. If a rotation too
 - Shore's station key can now make boats report. It could not before. Revoking shore ends that.
 
 **Not chosen.** To let the station key sign the lists themselves. If such a list could outrank the rollout key's, a rotation would no longer stop a thief. If it could not, one old list at sea would silence it for good.
+
+**A later check** played 150 random stories with shore alone, and as many at a shore with the key. The boat restarted, its reports were lost, repeated or up to 150 s late, and shore restarted too. A running shore never went back to an older start, each story ended on the right one, and none saw a clone.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **An independent check** read the fix and found no fault. Only a command that has already failed changes its words.
+
+**A later check** held a real `publish` up at 18 of its reads of the base, from the 1st to the 80th, and rolled the base back meanwhile. Each time it said so, exited 1 and published nothing.

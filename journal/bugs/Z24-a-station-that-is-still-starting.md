@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **An independent check** read the fix and found no fault.
+
+**A later check** hung the first read of the records, at a real shore and aboard. Each of seven commands that need the station was refused in those words. `recover` was refused too, and `guard` still answered.

@@ -13,3 +13,5 @@ The release was recalled after 60 s. It had not been before that fix, and was no
 
 **An independent check** read the fix and found no fault. It only lengthens a confirmation, so it can delay a recall but cause none.
 It does not stop liars who keep on: two in a stage of four still recall a release beside a boat that restarts ([L3](L3-the-same-evidence.md)).
+
+**A later check** played 120 stories with shore alone. Up to six canaries of nine restarted every 12, 24 or 48 s, and two or three were low. A spell of two minutes or 200 s recalled nothing. Three that stayed low beside four or more that restarted did, after 288 to 432 s.

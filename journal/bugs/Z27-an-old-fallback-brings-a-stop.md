@@ -16,3 +16,5 @@ A start takes any rolled-back version that is still installed for a revert that 
 The test after that one shows it, and is expected to fail.
 
 **Not chosen.** N4's rule at a start. A boat that fell back to that older version on a disk that took no marks leaves the same disk, and its detector does have the rolled-back model. Each start would give that model its time again, as in [Z18](Z18-a-restart-begins-the-wait-again.md).
+
+**An independent check** rolled back the fallback, the running version or the next, at 30 moments each while a swap waited, and restarted the boat on the bench. It never stopped the detector at that start, and always ended on the right version.

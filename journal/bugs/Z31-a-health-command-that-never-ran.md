@@ -9,3 +9,5 @@
 **Test.** `a_health_command_that_cannot_be_run_blames_no_version` failed before.
 
 **Cost.** A release that keeps the command from starting, say by exhausting the computer, is no longer recalled for that. Its boats never soak, so the rollout is held, and alerts.
+
+**An independent check** ran two real boats whose `health` could never be run. The canary switched, and for 90 s shore neither promoted nor recalled a stage with a soak of 5 s. Its status named the command.

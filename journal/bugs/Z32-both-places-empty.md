@@ -12,3 +12,5 @@
 
 **An independent check** found that a boat which was enrolled after a rotation of the root still did not start (V22): its licence had to bear the charter out, and that needs the amendments. The identity's own charter now needs no such proof.
 Test: `a_boat_enrolled_after_a_rotation_starts_with_both_places_empty`.
+
+**A later check** emptied both places of two real boats, after a rotation and a revocation. One had been enrolled since. Both caught up, and neither ran the version that had been rolled back meanwhile.
