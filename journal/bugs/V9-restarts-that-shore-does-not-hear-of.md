@@ -69,8 +69,7 @@ Two drafts of the count recalled good releases.
   Shore now judges the rate by the spread times, and how long the restarts go on by the least that they can have taken. `ten_seconds_of_flickering_power_recall_no_good_release` failed on that draft.
 
 In the table's story the newer version was often recalled too, after 15 minutes. Its only canary kept restarting, and the other boats had not reported for that long. At 8 s that happened in four runs of eight before the count.
-Where the operator signs the stages, restarts alone now recall only if half of the other boats are heard. In three of those sixteen runs it is still recalled as the restarts end, when the others are heard to be well first.
-A stage of one boat rests on that boat's word.
+Where the operator signs the stages, restarts alone now recall only if half of the other boats are heard. In three of those sixteen runs it was still recalled as the restarts ended. That is [V30](V30-a-sole-canary-as-power-cuts-end.md).
 
 **Tests.** These three were expected to fail, and pass: `an_older_version_is_recalled_though_far_boats_last_only_three_seconds`, `a_first_release_is_not_blamed_for_quick_restarts_that_began_before_it_was_published` and
 `quick_power_cuts_just_before_a_release_do_not_excuse_the_restarts_that_it_causes`. `cuts_that_were_over_excuse_a_few_more_and_those_that_were_not_excuse_any_number` and `nor_is_one_blamed_where_far_boats_lasted_three_seconds_before_it_and_after` guard the other side.

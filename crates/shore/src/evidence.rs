@@ -32,6 +32,8 @@ pub struct Observation {
     pub restarting: Restarting,
     /// How often it has restarted on the version, up to a few, unless it did so as often before.
     pub restarts: usize,
+    /// How long ago shore heard of the latest.
+    pub since_restart: Option<Duration>,
     /// Shore has asked it for a report, and had none.
     pub silent: bool,
     /// It runs a newer version, and so has nothing to say of this one.

@@ -271,6 +271,10 @@ impl ReportTable {
         self.rows.get(&boat)?.restarts.version()
     }
 
+    pub fn last_restart(&self, boat: BoatId) -> Option<Time> {
+        self.rows.get(&boat)?.restarts.latest()
+    }
+
     pub fn restarts_on(&self, boat: BoatId, version: Version) -> usize {
         self.rows.get(&boat).map_or(0, |row| row.restarts.on(version))
     }

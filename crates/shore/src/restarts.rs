@@ -111,6 +111,10 @@ impl Restarts {
         self.version
     }
 
+    pub fn latest(&self) -> Option<Time> {
+        self.seen.front().copied()
+    }
+
     /// How many restarts it has had on this version, up to the few that are remembered. They count for nothing if it
     /// has also run steadily, or restarted about as often before.
     pub fn on(&self, version: Version) -> usize {

@@ -214,6 +214,7 @@ pub(crate) fn observations(
             unhealthy_already: newer.is_empty() && reports.was_unhealthy_already(boat),
             restarting: if is_on_newer { Restarting::No } else { reports.restarting(boat, now) },
             restarts: reports.restarts_on(boat, release.version),
+            since_restart: reports.last_restart(boat).map(|at| now - at),
             silent: false,
             has_left,
         }

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use self::{Doubt::*, Verdict::NotEnoughEvidence as Unsure};
 use crate::{
-    Evidence, Membership, Observation,
+    Evidence, Heard, Membership, Observation, Restarting,
     accusers::{Accusation, Lookout, Restarters, sift},
     evidence::{NAMED, Sagging, fell_in_a_late_soak},
     other_boats::OtherBoats,
@@ -116,6 +116,8 @@ pub struct Judge {
     /// The other boats are in a storm. At first, the staged boats' scores may still be from before it.
     storm: Since,
     others: OtherBoats,
+    /// At least half of them are heard.
+    others_heard: Since,
     /// Enough boats are unhealthy that the verdict may turn on which of the rest are silent.
     accused: bool,
     /// The staged boats have scored less than the others, here or at the stage that this one widens.
@@ -184,11 +186,10 @@ impl Judge {
         let is_due = evidence.soaked > 0 || looked >= watch.soak();
 
         let restarters = Restarters::count(observations);
-        // Other boats that are not heard may be restarting too.
-        let hears_others = evidence.others.boats * 2 >= evidence.outside;
+        let restart_alone = self.do_staged_boats_restart_alone(now, evidence.outside, observations);
         let none_to_add = evidence.outside == 0
             || widening == Widening::NoRoom
-            || widening == Widening::Manual && has_lasted && hears_others;
+            || widening == Widening::Manual && has_lasted && restart_alone;
         let left =
             observations.iter().filter(|it| it.has_left && it.membership != Membership::Outside).count();
         let fell_late = fell_in_a_late_soak(version, watch, observations);
@@ -276,6 +277,22 @@ impl Judge {
         }
         self.called = [&self.lookout.asking[..], &roll.asking, &self.others.asking].concat();
         Finding { verdict, alert, p_value, evidence }
+    }
+
+    /// Other boats that are not heard may be restarting too, or have no power at all. So it takes a restart of a staged
+    /// boat after half of them have been heard for long enough to count theirs.
+    fn do_staged_boats_restart_alone(
+        &mut self,
+        now: Time,
+        outside: usize,
+        observations: &[Observation],
+    ) -> bool {
+        let is_heard = |it: &&Observation| it.heard == Heard::Lately && it.report.is_some();
+        let heard = observations.iter().filter(|it| it.membership == Membership::Outside).filter(is_heard);
+        let heard_for = self.others_heard.lasted(heard.count() * 2 >= outside, now);
+        let restarters =
+            observations.iter().filter(|it| it.is_staged() && it.restarting == Restarting::FromTheStart);
+        restarters.filter_map(|it| it.since_restart).any(|ago| ago + FLOODED <= heard_for)
     }
 
     /// With all the other boats, and after a change in the weather also with those whose scores are fresh.

@@ -146,6 +146,7 @@ impl Rollout {
             restarting: Restarting::No,
             restarts: 0,
             silent: false,
+            since_restart: None,
             has_left: false,
         };
         let storm_at = dice.random_range(kind.storm_begins.clone());
@@ -258,6 +259,7 @@ impl Rollout {
             }
             observation.restarting = boat.restarts.at(Time(now * SECOND));
             observation.restarts = boat.restarts.on(NEW);
+            observation.since_restart = boat.restarts.latest().map(|at| Time(now * SECOND) - at);
             observation.quiet = Duration::from_secs(now - boat.heard_at);
             observation.silent = asked_at.is_some_and(|at| now - at.max(boat.heard_at) >= FOUND_SILENT);
             observation.heard = if observation.quiet < LATELY { Heard::Lately } else { Heard::AWhileAgo };

@@ -52,6 +52,7 @@ fn observation(boat: usize, membership: Membership, report: Word) -> Observation
         restarting: Restarting::No,
         restarts: 0,
         silent: report.is_none(),
+        since_restart: Some(Duration::ZERO),
         has_left: false,
     }
 }

@@ -321,6 +321,29 @@ fn and_the_newer_is_not_blamed_though_the_other_boats_restart_too_often_to_repor
     assert_eq!(recalls.count(), 1, "V9: the newer was recalled too while they restarted");
 }
 
+/// The only canary keeps losing power for 20 minutes, and the other boats have none. Then it is back for all.
+fn power_comes_back_after_a_stage_by_hand(seconds: u64) -> String {
+    event("after = '0s'", "stage", "version = 2\npercent = 3")
+        + &event("after = '30s'", "power-cut", "boats = 'all'")
+        + &event("after = '1s'", "start", "boats = 'canaries'")
+        + &restarts("canaries", seconds, 1200 / (seconds as usize + 1))
+        + &restarts("all", seconds, 1)
+}
+
+#[test]
+fn a_sole_canary_is_not_blamed_for_power_cuts_as_the_other_boats_are_heard_again() {
+    for seconds in [15, 25, 60, 120] {
+        let outcome = harbour(12, "", &power_comes_back_after_a_stage_by_hand(seconds), "");
+        assert!(outcome.report.rollbacks.is_empty(), "V30: a good release was recalled ({seconds} s)");
+    }
+}
+
+#[test]
+fn but_its_version_is_recalled_if_it_alone_goes_on_restarting() {
+    let events = power_comes_back_after_a_stage_by_hand(25) + &restarts("canaries", 25, 16);
+    harbour(12, "", &events, RECALLED);
+}
+
 #[test]
 fn a_good_release_is_not_blamed_for_restarts_every_few_seconds_that_began_before_it_came() {
     let events = restarts("all", 40, 1)
