@@ -1,6 +1,6 @@
 use driftnet_lab::{
     director::Outcome,
-    history::Happening,
+    history::{Happening, Line},
     scenario::{Point, Scenario},
     sim,
 };
@@ -502,5 +502,15 @@ fn ten_seconds_of_flickering_power_recall_no_good_release() {
         for outcome in [harbour(12, "", &events, ""), beyond_a_relay("", &events, "")] {
             assert!(outcome.report.rollbacks.is_empty(), "V21: a good release was recalled");
         }
+    }
+}
+
+/// Some of their starts last long enough to report a model, and some are missed.
+#[test]
+fn a_release_that_restarts_boats_beside_shore_every_three_seconds_is_recalled() {
+    for first in 20..28 {
+        let events = rollout("[100]") + &restarts("all", first, 1) + &restarts("all", 3, 200);
+        let is_soon = |it: &Line| matches!(it.event, Happening::Rollback { .. }) && it.t < 300.0;
+        assert!(harbour(12, "", &events, "").history.iter().any(is_soon), "V25: it was recalled late");
     }
 }
