@@ -52,6 +52,7 @@ impl Station {
     pub fn capped(id: BoatId, kind: RadioKind, share: f64) -> Self {
         let (release, record) = MOVING.clone();
         let contents = Contents {
+            short_starts: 0,
             trust: FLEET.trust.clone(),
             records: vec![record],
             deltas: vec![(release, BitSet::full(4))],
