@@ -18,6 +18,8 @@ const BRIEFLY: Duration = seconds(120);
 const FASTER: u32 = 4;
 /// A start that shore missed is taken to have lasted this long at least. A guess.
 const QUICKEST: Duration = seconds(2);
+/// If there was no more time than this for each, or for three in all, their times cannot be so far out as to confirm an accusation.
+const NO_GUESS: Duration = seconds(5);
 /// A boat that lasts too briefly to report is seldom heard. Its restarts are taken to go on this many times as long.
 const SELDOM_HEARD: u32 = 8;
 /// How many of the starts that one notice tells of are counted.
@@ -94,7 +96,9 @@ impl Restarts {
             self.note(since + (now - since) / missed * (missed - left), state, &Health::default(), true);
         }
         (self.told, self.starting_since, self.is_unreported) = (starts, Some(began), true);
-        self.guessed = if missed > 1 { IN_A_ROW - 1 } else { self.guessed };
+        if missed > 1 && now - since > NO_GUESS.saturating_mul(missed.max(IN_A_ROW as u32 - 1)) {
+            self.guessed = IN_A_ROW - 1;
+        }
     }
 
     /// How many restarts on the next version these excuse. That is any number, unless they are over: the boat has since

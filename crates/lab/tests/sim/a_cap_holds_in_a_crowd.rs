@@ -81,6 +81,19 @@ fn even_if_it_spoils_them_on_the_slowest_channel() {
     assert_soon_past_a_spoilt_relay("100kbps");
 }
 
+/// An open bug, on about one seed in two: see journal/bugs/U5-a-jammed-crowd-misses-a-rollback.md.
+#[test]
+#[should_panic(expected = "a rollback was held up")]
+fn and_with_no_cap_a_rollback_soon_reaches_hundreds_on_the_slowest_channel() {
+    let is_late = |seed| {
+        let mut scenario = Scenario { seed, ..harbour(300, "channel", "100kbps", "90s", &a_rollback()) };
+        scenario.radio.share = None;
+        let report = sim::run(&scenario, Default::default()).unwrap().report;
+        report.rollbacks[0].last_heard_s.is_none_or(|after| after > 30.0)
+    };
+    assert!(!any_fails(24, is_late), "a rollback was held up");
+}
+
 #[test]
 fn as_it_asks_for_many_records_on_links() {
     assert_kept(120, "links", "200kbps", "80s", &a_return_to_five_releases());

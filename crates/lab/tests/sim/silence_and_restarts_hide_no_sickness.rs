@@ -511,6 +511,6 @@ fn a_release_that_restarts_boats_beside_shore_every_three_seconds_is_recalled() 
     for first in 20..28 {
         let events = rollout("[100]") + &restarts("all", first, 1) + &restarts("all", 3, 200);
         let is_soon = |it: &Line| matches!(it.event, Happening::Rollback { .. }) && it.t < 300.0;
-        assert!(harbour(12, "", &events, "").history.iter().any(is_soon), "V25: it was recalled late");
+        assert!(harbour(12, "", &events, "").history.iter().any(is_soon), "it was recalled late");
     }
 }

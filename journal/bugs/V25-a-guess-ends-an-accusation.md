@@ -1,0 +1,13 @@
+# V25: one missed start ends a boat's accusation
+
+**Seen.** By an independent check of [V9's count of starts](V9-restarts-that-shore-does-not-hear-of.md), which brought it. A release restarted twelve boats beside shore every 3 s. It was recalled after up to 914 s, and on one seed of eight never. Before the count, that took 122 to 202 s.
+
+**Cause.** The times of missed starts are a guess, so they kept up no accusation once the boat had reported a model. Such boats miss some starts and report in others, so the verdict never stood for its 20 s.
+
+**Fix.** Those times count as known if there was no more than 5 s for each, or 15 s in all. They cannot then be far enough out to confirm a verdict by themselves.
+
+**Test.** `a_release_that_restarts_boats_beside_shore_every_three_seconds_is_recalled`.
+
+**Cost.** The recall now takes 117 to 263 s. Of 40 stories of flickering power, nine recall a good release, as many as before the count ([L3](L3-the-same-evidence.md)). All nine have four cuts in 21 s.
+
+**Tried.** Each half of the rule alone. The 15 s left two seeds of eight at 287 and 347 s. The 5 s left boats that last 4 s at up to 259 s.
