@@ -4,7 +4,7 @@ mod shore_alone;
 
 use driftnet_release::Part;
 use driftnet_shore::{Alert, Order, Staging};
-use driftnet_store::{chunk_file, version_folder};
+use driftnet_store::{chunk_file, parity_file, version_folder};
 use shore_alone::{
     FLEET, RELEASE, ShoreAlone,
     fleet::{noise, one_file},
@@ -39,6 +39,26 @@ fn so_does_a_corrupt_one_that_was_never_staged() {
     shore.publish(&RELEASE).unwrap().unwrap();
     shore.wait(10);
     assert!(shore.node.status().releases[0].built && shore.view().alerts.is_empty());
+}
+
+#[test]
+fn once_shore_has_had_a_model_for_a_minute_its_parity_repairs_that() {
+    let mut shore = ShoreAlone::new();
+    for _ in 0..2 {
+        shore.wait(70);
+        shore.restart();
+        shore.disk.flip(&version_folder(&RELEASE.release).join("model.bin"), 0).unwrap();
+        // The second time, it is gone.
+        let _ = shore.disk.flip(&chunk_file(&RELEASE.release, Part::Delta, 0), 0);
+        shore.hear(1..=1, |_| {});
+        shore.wait(3600);
+        let status = &shore.node.status().releases[0];
+        assert!(status.built && !status.damaged, "Z19: the model is lost");
+        assert!(!shore.view().alerts.contains(&Alert::BytesLost(RELEASE.release.version)));
+        // Shore makes it again.
+        shore.disk.flip(&parity_file(&RELEASE.release), 0).unwrap();
+        shore.disk.flip(&parity_file(&RELEASE.release), 2100).unwrap();
+    }
 }
 
 /// A known issue. See journal/bugs/Z19-a-model-that-nothing-can-repair.md.

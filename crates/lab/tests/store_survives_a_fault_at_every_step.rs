@@ -171,6 +171,7 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
         | Job::Encode(..)
         | Job::Verify(_)
         | Job::VerifyFactory
+        | Job::KeepParity(_)
         | Job::Scrub(_) => true,
     }
 }

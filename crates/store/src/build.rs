@@ -63,7 +63,7 @@ impl Store {
         };
         let mut sources = Sources::new(self, release, &index, delta);
         let mut lacking = sources.lacking(&release.layout(Part::Model).all());
-        if !lacking.is_empty() && *release == self.factory {
+        if !lacking.is_empty() {
             sources.restore_from_parity();
             lacking = sources.lacking(&lacking);
         }

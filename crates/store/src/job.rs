@@ -80,6 +80,8 @@ pub enum Job {
     /// Shortens the log. The marks and checkpoints of a release go with its manifest.
     Forget(Past),
     Scrub(Scrub),
+    /// Checks the parity of a built version, and makes it if need be.
+    KeepParity(Release),
     /// Brings the second place up to date. Needs no new space, within a reserve.
     SaveSecond(SecondChange),
     /// Makes a delta whole in both places. [`JobError::Damaged`] means that neither has some chunk.
@@ -148,6 +150,8 @@ impl Job {
             | Self::Forget(_)
             | Self::Scrub(Scrub::Records) => Lane::Records,
             Self::Verify(_) | Self::VerifyFactory => Lane::Verifies,
+            // Only shore asks for it, and shore has no other use for this lane.
+            Self::KeepParity(_) => Lane::Verifies,
             Self::Swap(_) | Self::Unlink(_) => Lane::Swaps,
             Self::Offer(_) | Self::Mark(..) | Self::RemoveVersion(_) => Lane::Marks,
             Self::SaveDelta(..) | Self::Assemble(..) | Self::Encode(..) | Self::RemoveDelta(_) => {
@@ -188,6 +192,7 @@ pub enum Done {
     RemoveDelta(Release, Result<(), JobError>),
     Forget(Result<(), JobError>),
     Scrub(Scrub, Result<Repairs, JobError>),
+    KeepParity(Release, Result<(), JobError>),
     /// With what the place holds that was never added by this process, nor told of before. `None` if it could not be read.
     SaveSecond(Option<Vec<Kept>>, Result<(), JobError>),
     SpareDelta(Release, Spared, Result<(), JobError>),

@@ -1,4 +1,5 @@
-//! Local parity for the factory version, which must survive corruption with no neighbour to ask.
+//! Local parity for the factory version, which must survive corruption with no neighbour to ask. Shore has it for
+//! every model, since each may become the only copy.
 //!
 //! One Reed-Solomon code spans all of the model's blocks, so it does not matter where the corruption falls. The
 //! parity file is the parity blocks end to end, each after its own hash.
@@ -6,10 +7,10 @@
 use std::{collections::BTreeMap, io, ops::Range, path::Path};
 
 use bytes::Bytes;
-use driftnet_release::{BLOCK_SIZE, BitSet, Hash, Math, ModelSource, block_range};
+use driftnet_release::{BLOCK_SIZE, BitSet, Hash, Math, ModelSource, Release, block_range};
 use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
 
-use crate::{Disk, paths::FACTORY_PARITY};
+use crate::{Disk, paths::parity_file};
 
 /// About 3% of the model: 18 blocks of a 600 MB model can be corrupt at once. A guess at what is worth its space.
 const BLOCKS_PER_PARITY: usize = 32;
@@ -78,11 +79,13 @@ pub(crate) fn make(model: &dyn ModelSource) -> io::Result<Bytes> {
 pub(crate) fn restore(
     disk: &dyn Disk,
     math: &dyn Math,
+    release: &Release,
     model: &dyn ModelSource,
     corrupt: &BitSet,
 ) -> Option<BTreeMap<u16, Bytes>> {
-    let shape = Shape::of(model);
-    let sound = (0..shape.parity).filter_map(|number| Some((number, read(disk, math, &shape, number)?)));
+    let (shape, file) = (Shape::of(model), parity_file(release));
+    let sound =
+        (0..shape.parity).filter_map(|number| Some((number, read(disk, math, &file, &shape, number)?)));
     let parity: Vec<_> = sound.take(corrupt.len()).collect();
     if parity.len() < corrupt.len() {
         return None;
@@ -109,13 +112,13 @@ pub(crate) fn restore(
     Some(unpadded.collect())
 }
 
-pub(crate) fn is_sound(disk: &dyn Disk, math: &dyn Math, model: &dyn ModelSource) -> bool {
+pub(crate) fn is_sound(disk: &dyn Disk, math: &dyn Math, file: &Path, model: &dyn ModelSource) -> bool {
     let shape = Shape::of(model);
-    (0..shape.parity).all(|number| read(disk, math, &shape, number).is_some())
+    (0..shape.parity).all(|number| read(disk, math, file, &shape, number).is_some())
 }
 
-fn read(disk: &dyn Disk, math: &dyn Math, shape: &Shape, number: usize) -> Option<Bytes> {
+fn read(disk: &dyn Disk, math: &dyn Math, file: &Path, shape: &Shape, number: usize) -> Option<Bytes> {
     let [start, end] = [number, number + 1].map(|number| (number * (HASH_SIZE + shape.width)) as u64);
-    let mut block = disk.read(Path::new(FACTORY_PARITY), start..end).ok()?;
+    let mut block = disk.read(file, start..end).ok()?;
     (block.split_to(HASH_SIZE)[..] == math.hash(&block).0).then_some(block)
 }

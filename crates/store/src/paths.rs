@@ -28,6 +28,13 @@ pub(crate) fn spare_link(release: &Release) -> PathBuf {
     version_folder(release).with_extension("link")
 }
 
+pub fn parity_file(release: &Release) -> PathBuf {
+    match release.version {
+        Version::FACTORY => FACTORY_PARITY.into(),
+        _ => [CHUNKS, &format!("{}.parity", name(release))].iter().collect(),
+    }
+}
+
 pub fn chunk_file(release: &Release, part: Part, number: u16) -> PathBuf {
     [CHUNKS, &format!("{}{number}", chunk_prefix(release, part))].iter().collect()
 }

@@ -30,9 +30,9 @@ impl Store {
             }
         }
         // Last, since it reads the whole model again.
-        if !corrupt.is_empty() && *release == self.factory {
+        if !corrupt.is_empty() {
             for (number, block) in
-                parity::restore(&*self.disk, &*self.math, &files, &corrupt).unwrap_or_default()
+                parity::restore(&*self.disk, &*self.math, release, &files, &corrupt).unwrap_or_default()
             {
                 self.replace(&files, &index, number, block)?;
                 repairs.blocks += 1;

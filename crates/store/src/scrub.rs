@@ -2,11 +2,11 @@
 //!
 //! It reads the disk itself. The page cache could go on giving sound bytes until the next boot.
 
-use driftnet_release::Part;
+use driftnet_release::{Part, Release};
 
 use crate::{
     JobError, Lacks, Repairs, Scrub, Store, parity,
-    paths::{FACTORY_INDEX, FACTORY_PARITY, chunk_file},
+    paths::{FACTORY_INDEX, chunk_file, parity_file},
     store::repair_charter,
 };
 
@@ -42,9 +42,14 @@ impl Store {
         }
     }
 
+    pub(crate) fn keep_parity(&self, release: &Release) -> Result<(), JobError> {
+        let made = self.mend_parity(release);
+        // The version may have been removed meanwhile.
+        if self.built().contains(release) { made } else { Ok(self.disk.remove(&parity_file(release))?) }
+    }
+
     fn scrub_parity(&self) -> Result<(), JobError> {
-        [FACTORY_INDEX, FACTORY_PARITY].iter().for_each(|file| self.disk.evict(file.as_ref()));
-        let factory = self.model(&self.factory)?;
+        self.disk.evict(FACTORY_INDEX.as_ref());
         // The parity is of no use without the index, which says what is corrupt.
         let index = self.index_or_rescan(&self.factory)?;
         for copy in [FACTORY_INDEX.into(), chunk_file(&self.factory, Part::Index, 0)] {
@@ -52,11 +57,17 @@ impl Store {
                 self.drafts.save(&*self.disk, &copy, index.bytes())?;
             }
         }
-        if parity::is_sound(&*self.disk, &*self.math, &factory) {
+        self.mend_parity(&self.factory)
+    }
+
+    fn mend_parity(&self, release: &Release) -> Result<(), JobError> {
+        let (model, file) = (self.model(release)?, parity_file(release));
+        self.disk.evict(&file);
+        if parity::is_sound(&*self.disk, &*self.math, &file, &model) {
             return Ok(());
         }
         // What is left of the old parity is worth more than new parity made from corrupt blocks.
-        self.verify(&self.factory)?;
-        Ok(self.drafts.save(&*self.disk, FACTORY_PARITY.as_ref(), &parity::make(&factory)?)?)
+        self.verify(release)?;
+        Ok(self.drafts.save(&*self.disk, &file, &parity::make(&model)?)?)
     }
 }

@@ -83,7 +83,8 @@ impl<'a> Sources<'a> {
     }
 
     pub fn restore_from_parity(&mut self) {
-        self.restored = parity::restore(&*self.store.disk, &*self.store.math, &self.folder, &self.corrupt)
-            .unwrap_or_default();
+        self.restored =
+            parity::restore(&*self.store.disk, &*self.store.math, self.release, &self.folder, &self.corrupt)
+                .unwrap_or_default();
     }
 }

@@ -191,6 +191,7 @@ impl Store {
             Job::Encode(chunk, xor, wanted) => Done::Encode(chunk.clone(), self.encode(&chunk, xor, wanted)),
             Job::Build { release, base } => Done::Build(release.clone(), self.build(&release, base.as_ref())),
             Job::Verify(release) => Done::Verify(release.clone(), self.verify(&release)),
+            Job::KeepParity(release) => Done::KeepParity(release.clone(), self.keep_parity(&release)),
             Job::VerifyFactory => Done::VerifyFactory(self.repair(&self.factory, None)),
             Job::Offer(release) => Done::Offer(release.clone(), self.offer(&release).map_err(Into::into)),
             Job::Swap(release) => Done::Swap(release.clone(), self.swap(&release)),

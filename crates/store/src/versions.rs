@@ -11,7 +11,7 @@ use driftnet_release::{Chunk, Hash, Index, ModelSource, Part, Release, Verified}
 use crate::{
     Contents, Done, Entry, Job, JobError, Lacks, ModelFiles, Repairs, Store,
     durable::{or_later, parent},
-    paths::{CURRENT, FACTORY_INDEX, VERSIONS, spare_link, version_folder},
+    paths::{CURRENT, FACTORY_INDEX, VERSIONS, parity_file, spare_link, version_folder},
     watched::is_absence,
 };
 
@@ -182,7 +182,9 @@ impl Store {
             drop(built);
             disk.remove(draft)
         });
-        let swept = self.remove_chunks(release, &[Part::Index, Part::Model]);
+        let swept = disk
+            .remove(&parity_file(release))
+            .and_then(|()| self.remove_chunks(release, &[Part::Index, Part::Model]));
         Ok(removed.and(unmarked).and(swept)?)
     }
 

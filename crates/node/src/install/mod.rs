@@ -7,6 +7,7 @@ mod detector;
 mod goals;
 mod holdings;
 mod installed;
+mod parities;
 mod read_errors;
 mod relay_set;
 mod retries;
@@ -20,6 +21,7 @@ pub(crate) use self::{
     builder::{Builder, Damage, Stock},
     goals::Goals,
     installed::Installed,
+    parities::Parities,
     read_errors::{LASTING, ReadErrors},
     retries::Retries,
     scrubber::{BUSY_FOR, Scrubber},

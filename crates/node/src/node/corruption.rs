@@ -10,7 +10,10 @@ use driftnet_release::{Part, Release, Version};
 use driftnet_store::{ChunkRef, JobError, Lacks, Repairs, Scrub};
 
 use super::Node;
-use crate::{install::LASTING, output::Event};
+use crate::{
+    install::{LASTING, Parities},
+    output::Event,
+};
 
 /// A revert cannot wait long for a fallback that will not be read. The boat returns to it once it can be.
 const LASTING_IN_A_REVERT: Duration = seconds(5);
@@ -89,6 +92,16 @@ impl Node {
             (Scrub::Current(release), Err(JobError::Damaged)) => self.activator.handle_stray_link(release),
             (_, Err(error)) => out.disk_error(&error),
             (_, Ok(_)) => {}
+        }
+    }
+
+    pub(super) fn handle_parity_kept(&mut self, release: Release, result: Result<(), JobError>) {
+        self.parities.iter_mut().for_each(Parities::handle_done);
+        match result {
+            Ok(()) => {}
+            Err(error @ JobError::Disk(_)) => self.out.disk_error(&error),
+            // A repair may have run beside it, so the scrub is the judge.
+            Err(_) => self.doubt(release.version),
         }
     }
 

@@ -24,8 +24,8 @@ use self::{records::announce, second::Second, spares::Spares};
 use crate::{
     chunks::{ChunkTable, Transfer, Vouching},
     install::{
-        Activator, BUSY_FOR, Builder, Damage, Goals, Installed, Outlook, ReadErrors, Retries, Scrubber,
-        Search, Stock, is_at_hand,
+        Activator, BUSY_FOR, Builder, Damage, Goals, Installed, Outlook, Parities, ReadErrors, Retries,
+        Scrubber, Search, Stock, is_at_hand,
     },
     ledger::Ledger,
     link::{Link, Prover, Signer},
@@ -79,6 +79,8 @@ pub struct Node {
     activator: Activator,
     retries: Retries,
     scrubber: Scrubber,
+    /// Only at shore.
+    parities: Option<Parities>,
     /// Errors that the disk gave while the activator verified a version.
     read_errors: ReadErrors,
     retention: Retention,
@@ -143,6 +145,7 @@ impl Node {
             search: Search::default(),
             retries: Retries::default(),
             scrubber: Scrubber::new(now, settings.retention.scrub_bytes_per_second),
+            parities: at_shore.then(|| Parities::new(now)),
             read_errors: ReadErrors::default(),
             retention: settings.retention,
             submissions: Submissions::default(),
@@ -328,6 +331,8 @@ impl Node {
                 self.handle_removed(release, Part::Delta, result);
             }
             Done::Scrub(scrub, result) => self.handle_scrubbed(scrub, result),
+            // Nothing waits for it, so it brings no review forward.
+            Done::KeepParity(release, result) => return self.handle_parity_kept(release, result),
             Done::Mark(.., result) => {
                 installed.handle_marked();
                 result.unwrap_or_else(|error| out.disk_error(&error));
@@ -544,6 +549,7 @@ impl Node {
         self.transfer.handle(link, out, table, Input::Changed);
         let busy = link.symbols_within(BUSY_FOR);
         self.scrubber.poll(link.now, out, installed, table, activator.running(), busy);
+        self.parities.iter_mut().for_each(|it| it.poll(link.now, out, installed));
     }
 
     fn review_health(&mut self) {

@@ -83,6 +83,7 @@ pub fn outcome(done: Done) -> Result<(), JobError> {
         | Done::RemoveVersion(_, result)
         | Done::SpareDelta(.., result)
         | Done::SpareAudit(result)
+        | Done::KeepParity(_, result)
         | Done::RemoveDelta(_, result) => result,
     }
 }
