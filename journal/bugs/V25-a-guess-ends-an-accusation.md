@@ -11,3 +11,5 @@
 **Cost.** The recall now takes 117 to 263 s. Of 40 stories of flickering power, nine recall a good release, as many as before the count ([L3](L3-the-same-evidence.md)). All nine have four cuts in 21 s.
 
 **Tried.** Each half of the rule alone. The 15 s left two seeds of eight at 287 and 347 s. The 5 s left boats that last 4 s at up to 259 s.
+
+**The mend of V25 was attacked** in the lab. Boats beside shore that restarted every 3 s had their release recalled at 117 to 263 s on eight seeds, and every 2 s at about 350. Of 90 stories with a few quick cuts, as many recalled a good release as before the count of starts: nine.

@@ -26,3 +26,5 @@ In the first story version 3 is now recalled on none of the 24 seeds. Version 2 
 **Cost.** Only in stages that the operator signs. A version that restarts its boats is recalled at least four minutes after the other boats are back. While over half of them are out of contact, shore only alerts.
 
 **What is left.** A canary that alone keeps losing power, while the others are heard to be well, still has its version recalled. Those are the reports of a version that restarts it ([L3](L3-the-same-evidence.md)).
+
+**The mend of V30 was attacked** with 36 stages signed by hand, beside shore and beyond a relay. Power cuts on every boat recalled none of 24 good releases, for 16 before the count of starts. All 12 that restarted their canaries were still recalled, one of them eight minutes later.
