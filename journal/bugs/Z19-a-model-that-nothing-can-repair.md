@@ -32,3 +32,6 @@ The file is new. An older program ignores it, and leaves it behind when it remov
 **Still open.** Any spare copy can be corrupted too. A model is lost if more of its blocks are corrupt than it has sound parity blocks, and its delta is gone from both places and from every boat.
 So is one that is corrupted before its parity is made, a minute or so after the build or after shore starts, if its delta goes before the repair. `and_is_repaired_with_no_bundle` strikes after 10 s, and is expected to fail.
 To make the parity as the build ends would narrow that, but would use the disk just as the release goes out. It has not been tried.
+
+**The parity was attacked** at a real shore. With one block corrupt and the delta gone from both places, `publish` was refused once, and built on the repaired model five seconds later. A parity file that hung or failed held up no build.
+In one run the model's index was removed too, and no boat had the model two minutes later.
