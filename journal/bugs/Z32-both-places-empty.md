@@ -14,3 +14,5 @@
 Test: `a_boat_enrolled_after_a_rotation_starts_with_both_places_empty`.
 
 **A later check** emptied both places of two real boats, after a rotation and a revocation. One had been enrolled since. Both caught up, and neither ran the version that had been rolled back meanwhile.
+
+**Still open.** A boat that an older program enrolled, and shore. `even_if_an_older_program_enrolled_it` and `so_does_shore_with_an_empty_data_folder` are expected to fail. No fix was tried for shore.

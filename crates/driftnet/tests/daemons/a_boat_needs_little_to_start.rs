@@ -94,6 +94,36 @@ fn and_with_both_places_empty() {
     harbour.wait_running("auk", 2);
 }
 
+/// Z32. An older program put no charter in `identity/`.
+#[test]
+#[should_panic(expected = "it cannot start")]
+fn even_if_an_older_program_enrolled_it() {
+    let harbour = Harbour::new(&["auk"]);
+    fs::remove_file(harbour.path("auk/identity/charter")).unwrap();
+    fs::remove_dir_all(harbour.path("auk/data")).unwrap();
+    fs::create_dir(harbour.path("auk/data")).unwrap();
+    assert_it_starts(&harbour, "boat --config auk/driftnet.toml");
+}
+
+/// Z32.
+#[test]
+#[should_panic(expected = "it cannot start")]
+fn so_does_shore_with_an_empty_data_folder() {
+    let mut harbour = after_a_power_cut();
+    harbour.stop("shore", Signal::KILL);
+    fs::remove_dir_all(harbour.path("shore/data")).unwrap();
+    fs::create_dir(harbour.path("shore/data")).unwrap();
+    assert_it_starts(&harbour, "shore --config shore/driftnet.toml");
+}
+
+fn assert_it_starts(harbour: &Harbour, line: &str) {
+    let mut briefly = std::process::Command::new("timeout");
+    briefly.args(["30", env!("CARGO_BIN_EXE_driftnet")]);
+    let said = harbour.run_with(briefly, line).stderr;
+    let said = String::from_utf8_lossy(&said);
+    assert!(!said.contains("no readable charter"), "it cannot start: {said}");
+}
+
 #[test]
 fn but_not_with_another_fleets_charter() {
     let (other, harbour) = (after_a_power_cut(), Harbour::new(&["auk"]));
