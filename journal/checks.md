@@ -361,3 +361,25 @@ It also staged stories on three to nine real boats of 75fef84, aimed at the prom
 | 101 | 7526, 7527 | A cloned boat, as it was enrolled | Kept. The alert took 12 and 23 s |
 
 Four plays were spoilt by slips in their stories. On 7521, two gave a command to a shore that was still starting. On 7521 and 7522, the clone had no data folder.
+
+## The frozen program
+
+The same check then ran the whole set on the release build of fa4ac07. The load was 20 to 110 on 32 cores. No run was played again, and no checker was changed.
+
+| Checker | Seed | Radio | Options | Result |
+|---|--:|---|---|---|
+| recorder | 7601, 7603, 7605, 7607 | links | 7603 and 7607 with `--starts`, 7605 with `--deltas 2` | All kept |
+| recorder | 7602, 7604, 7606, 7608 | channel | 7604 and 7608 with `--starts`, 7606 with `--deltas 2` | All kept |
+| trials | 7609 | links | all 23, with boats of 75fef84 as the older build | All kept |
+| outside | 7611, 7613, 7615, 7617, 7619, 7621, 7623, 7625 | links | `capped`, `captured`, `forgetting`, `rollouts`, `by-hand`, `captured-rollouts`, `keys`, `capped-light` | All kept |
+| outside | 7612, 7614, 7616, 7618, 7620, 7622, 7624 | channel | `capped`, `captured-rollouts`, `keys`, `capped-light`, `captured`, `forgetting`, `rollouts` | All kept |
+| outside | 7626 | channel | `by-hand` | **Failed** once: a detector was stopped though its boat had a sound fallback. See below |
+| recorder, as first written | 7629 | links | | Broken: K4 six times. False alarms: nine exits with 6 and five with 8, each on a failing disk; one with 7, as its station died; 19 stations with two amendments for one rotation of the root |
+| recorder, as first written | 7630 | channel | | Broken: K4 seven times, and K2 once, on a hung disk. False alarms: six exits with 6, four with 8 and two with 7, likewise; 19 stations with three amendments for two rotations, one of the root |
+| seven of the stories | 7631 | links | both places empty, no file descriptors, missed keys, 106 missed releases, two shores, a new shore, a clone | All kept. Z31 and Z32 did not come back. Daemons that could run no command still kept a rolled-back model until they could: K2 |
+
+Each run of the recorder also met what no design can avoid, and counted it: a shore that lost both places in five runs, and a boat that lost both and was alone in four.
+
+In 7626 a boat heard the rollback of its running version 14 s after a start, and just after its first load. It was not yet sure of its records, so its fallback waited.
+`stop` came after 3.4 s, and the fallback ran after 7 s. That is [the cost of V13's fix](bugs/V13-a-pressed-boat-does-not-ask-shore.md), as [the promises](../docs/promises.md) now give it, and it breaks none on the list.
+The outside check allows such a `stop` only before a first load. It was left so, since allowing more would make it less strict.
