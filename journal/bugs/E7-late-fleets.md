@@ -62,3 +62,17 @@ Two fresh stories were late in the same way, and symbols flowed throughout in bo
 **A second independent check** played 27010612 and 27020747 on five dice, and 27021096, 27011482 and 27020441 on one. All settled in time. The first is now `found/27010612`.
 
 **In the last 5,000 stories,** two more were late in this way, with no pause of a minute. Both have 40% loss, a cap of 0.2, and nine or more large deltas. 93000514 took 1,847 s, and 93003368, which is twelve boats in a line, 6,379 s.
+
+**Two mended stories are still late on some dice.** 27020133 was late on 2 of 24, and [E14](E14-a-stall-under-a-cap.md)'s 92000369 on 2 of 5. Each now holds on its own seed, which is partly luck, and neither is in `verify/known-bugs` any more.
+
+**In 5,000 stories from 95000000,** on `fa4ac07`, four more were late in this way, as they are on `175651d`. All are under a cap, with four or more deltas of over 1 MB. Only their pauses were measured.
+Three have a liar for some or all of the time, whose part in the delay ([D5](D5-one-liar-stops-a-release.md)) was not told apart.
+
+| Story | Radio | Liar | Settled after | Allowed | Longest time with no chunk |
+|---|---|---|--:|--:|--:|
+| 95000244 | Links, 1 Mbps, 30% loss, cap 0.4 | `forge` | 1,926 s | 1,800 s | 19 s |
+| 95000304 | Channel, 1 Mbps, 40% loss, cap 0.4 | `usurp` | 5,090 s | 2,700 s | 79 s |
+| 95002859 | Channel, 2 Mbps, 20% loss, cap 0.2 | `flatter` | 3,199 s | 1,800 s | 96 s |
+| 95003022 | Channel, 1 Mbps, 20% loss, cap 0.5 | None | 2,613 s | 1,800 s | 38 s |
+
+A fifth, 95001113, also stands still for minutes. That is [E16](E16-a-model-stalls-on-idle-air.md).
