@@ -13,4 +13,4 @@ A radio at the gap senses the spells of both, and the spells leave about 30 ms o
 Clocks that also matched each other's rate might end it. That was not built.
 
 **Test.** `verify/known-bugs/cases/transfer/L7-a_sense_of_two.toml`.
-Its seed is one that shows it, and any change to the protocol may call for another. Seed 22 showed it last, at 31.1%.
+Its seed is one that shows it, and any change to the protocol may call for another. Seed 32 showed it last, at 30.8%, and at least five more of the first 40 were over.
