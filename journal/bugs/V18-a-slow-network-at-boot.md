@@ -11,3 +11,5 @@
 **Cost.** The detector waits for the network too at boot, for up to 150 s. After that it starts unasked, as before. A boat that is set up already must take the new unit.
 
 **An independent check** booted the last form of the unit. With the network 70 s late, the detector never had the rolled-back version. With no network at all it started on `current` at 150 s, and at 30 s if the daemon could not start.
+
+**An independent check** booted it with no network. Alone, the detector started at 150 s. Of three that were booted side by side, one had none after 165 s, which was not traced.
