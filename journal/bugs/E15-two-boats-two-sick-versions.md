@@ -13,3 +13,6 @@ After each of those waits, shore waited two minutes more for the storm to clear.
 Its recalls come at 1,249 and 1,617 s. Under six sets of dice it was late four times before, and never after.
 
 **Cost.** Where one boat is outside the stage, a storm now recalls a good version if it lasts 15 minutes and 20 s. Before, it took 17 minutes. Two sick versions in a fleet of two still take 24 minutes, with an alert.
+
+**An independent check** played 120 drawn storms at shore alone, in which the other boats went silent, restarted, or lost their model or their score. Eleven recalled a good release with or without the fix, two of them now 80 s sooner.
+One more does only with it: the only boat outside the stage gave no score for 92 s of a storm of 274 s. So the 15 minutes above hold only while that boat has a score.

@@ -87,6 +87,7 @@ None of these tests was changed.
 The nearly deaf boat held 3% after 200 s, and its first report was due at 5%. So shore thought that all were done. On links, a boat now also reports a gain when its download has gone on half as long again since its last report, and 20 s at least.
 The worst of 130 runs is now 15% too early, and three are over a tenth. `and_never_far_too_early_while_that_boat_is_between_two_marks` bounds 30 seeds at a quarter, and fails at 29% without the fix.
 It costs a few more reports from about one boat in each neighbourhood. With no least wait, a lone link took 1.3% longer and broke its limit.
+An independent check ran that test under shifts 21 to 23, and it passed. The worst of those 90 runs was 22% too early, and four more were a tenth or over.
 
 ### The lone link of shift 4 was the test's fault
 

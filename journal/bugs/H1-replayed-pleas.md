@@ -24,3 +24,5 @@ So a recorded start costs one wait, and a liar still has one provider.
 **Not chosen.** Keeping to the start that was heard first: the recording would come first, and one frame a minute would shut the boat out. Serving every start: a liar could then draw every holder at once.
 
 **An independent check** put the stations back in one list, and the test failed. It found no way round the fix by reading.
+
+**H2's fix was attacked** on the bench, for two minutes each time. The boat was served beside recordings of up to six starts, and not of twelve, since each costs a wait. Nor was it served if it was always one list behind the holder.

@@ -13,3 +13,5 @@ Then 1 has reported since 2 began, and 2 since 1 began, which was the proof of a
 **Cost.** A clone is named one list later: 10 s and a round trip. No format changed. Two such draws among a boat's last 16 starts can still raise the alert: `nor_are_two_such_starts_in_a_row` is expected to fail.
 
 **Not chosen.** A longer number, which older programs could not read.
+
+**An independent check** drew 600 stories of ten minutes, in which a boat restarts and its reports are delayed and replayed. In 400 a start could draw an earlier number once, and none raised the alert. In 200 there was a clone, and all did.

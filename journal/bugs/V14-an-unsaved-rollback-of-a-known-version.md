@@ -12,3 +12,6 @@
 
 **An independent check** saw `stop` in time under all of 16 mixes of faults, for 12 before. It found that a run which had already loaded noted nothing, so one kill still began the time again (V23).
 Every revert is now noted. If that note cannot be written, the next start most likely cannot write its own either, and then runs `stop` at once. The test after that one shows it.
+
+**V23's fix was attacked** on real daemons in 28 stories, with both logs refusing writes and `activate` hung. The daemon was killed after 1, 19 or 25 s, or every 6 s. The rollback came in a load or after another revert, or a note was junk, removed or refused.
+`stop` ran within 26 s in all. In three of four more, shore died too, and the restarted boat never ran `stop`: it had saved the rollback nowhere and was alone. The note names no version, so it starts no revert.

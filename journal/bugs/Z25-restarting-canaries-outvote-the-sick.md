@@ -27,3 +27,6 @@ Shore waited twice. The first two boats that it added fell within 15 s, but a re
 **Test.** `and_that_release_is_recalled_within_eight_minutes` failed before. The recall comes at 392 s, for 631. The same story on twelve real daemons, with kills, also gave 392 s, which is 332 s after the stage.
 
 **Cost.** The added boats get the release four minutes sooner, so a good one with cold detectors may reach a few more boats early. Ten boats of twelve still run the sick one.
+
+**The second fix was attacked** at shore alone, with 80 drawn stories of a good release: restarting canaries, up to two liars, and detectors that score low for up to 280 s. Liars alone recalled it in none of 16.
+The fix changed the outcome of two. There the added boats scored low for 200 s, and now did so together with the one canary that could score, which recalled the release.

@@ -12,3 +12,6 @@ Each start begins that wait again. So a boat whose records do not agree in time,
 **Tests.** `a_boat_that_has_just_started_asks_first::even_if_the_daemon_restarts_in_them`, and the one after it, which shows that it still asks.
 
 **Cost.** Such a boat listens for 3 to 11 s and not for 20, so it may load a version whose rollback it would have heard in the rest. It reverts when it hears that. A daemon that never lasts so long still loads nothing.
+
+**An independent check** restarted such a boat every 2 to 19 s on the bench, in 56 stories, with and without shore, and with its own version rolled back in 42 of them. It never had a version whose rollback it had heard.
+It stayed off where each run lasted 2 s, and out of shore's range where each lasted 6 s or less. Otherwise it had a model within 10 s.

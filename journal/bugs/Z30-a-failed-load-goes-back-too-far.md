@@ -9,3 +9,5 @@
 **Test.** `a_boat_steps_only_where_it_may::a_failed_load_goes_back_to_a_version_that_was_repaired_meanwhile`.
 
 **Cost.** If the detector then refuses that version too, the boat keeps trying it, as it does any last-known-good.
+
+**An independent check** found that this fix could load a repaired version that [the summary](A13-doubt-without-its-cause.md) names as rolled back (V31). With the fix out, that boat stayed where it was.
