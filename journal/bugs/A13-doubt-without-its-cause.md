@@ -37,13 +37,12 @@ A liar with no key gains nothing by repeats. A thief with a retired key did gain
 Every station keeps the latest in its log, and puts it in every regular hello. A boat does not move forward to a version that it names, and gives up such a move.
 So the hello that raises a doubt also brings the proof, and no wait has grown. A captured boat cannot sign one, and a replay is an earlier edition.
 
-It is no record, and starts no revert. A new kind of rollback would do that too, but an older program would drop it, and go on running the version.
+It is no record, and at first it started no revert. A new kind of rollback would do that too, but an older program would drop it, and go on running the version.
 
 **Its tests.** `one_hello_proves_every_rollback`, where seven of ten failed with the rule taken out, as did `and_of_older_ones_even_then`. Also `shore_sums_up_its_rollbacks` and `a_rollback_by_hand_is_summed_up`.
 Three real daemons on `links` had seven rollbacks and then a complete rollout, and one boat's frames were all dropped. Before the fix it activated version 2. After it, it stayed on version 1.
 
 **Its cost.** A new statement, message and entry of the log, which older programs skip. Once a fleet has had a rollback, each hello is 74 bytes longer, and 2 more for each further run, up to about 400.
-For two boats that agree, that is by arithmetic 22 kB more in ten minutes, and 40 kB with 31 runs. `comparing_costs_what_is_lacking_of_the_window` has no summary, so its 40 kB do not count that.
 Hellos keep to their share, so they are rarer in a crowd. A release after three rollbacks is about 2% slower on a channel. These are seconds to the last boat, from seed 1 on:
 
 | Fleet | Before | After |
@@ -68,6 +67,24 @@ That covers a boat that loses every hello with the summary, and one that has mis
 - A rollback that came by `import` has no summary, until a shore with the rollout key hears it or `driftnet rollback` is given again. `and_with_no_summary` is expected to fail.
 - Under a cap, a crowd whose hellos can slow down no further puts it only in every third.
 - It leaves out what lies behind some 160 runs, or fewer if the numbers are far apart.
-- A boat that already runs the version goes on, and starts into it, until it hears the rollback itself.
+- A rotation ends the summary. A boat that hears it may go back to the version until the new key's summary comes.
 
 **The mend of V19 was attacked** on the bench. The revert passes the version over whether the summary comes with the rollback, before it or just after, and after a restart or `recover`.
+
+**Fifth fix.** A boat that already ran the version went on running it. A boat's ledger now takes the summary for the rollback of each release in it, so it reverts as for any other, and V19's own rule is gone.
+
+- The key that signs a summary can sign those rollbacks, so nobody gains a power. A retired key's counts for nothing once the rotation is heard.
+- A replay is an earlier edition. A later one that lacks the version is refused until the boat has the rollback itself.
+- One that is the only proof against an installed version is saved at once, in both places, and the boat logs `heard_rollback`. `recover` and `guard` heed it. A thief can cause one such save for each release.
+- The delta stays on the disk, so after a thief's summary and the rotation the boat builds the version again with no download.
+- A thief could now revert a fleet with nothing in the audit log. So shore, which goes only by records, raises `unrecorded_rollback` after two minutes.
+
+**Its tests.** `a_boat_that_already_runs_the_version_reverts` and the three after it, `nor_one_that_only_a_summary_names` with real daemons, and `one_whose_rollback_does_not_follow_raises_an_alert`.
+
+**Its cost.** A new kind of entry in the second place, which older programs keep and skip, and a new alert. Nothing changed on the air.
+
+**The summary's bytes (open).** `comparing_costs_what_is_lacking_of_the_window` allows two boats that agree 40 kB in ten minutes, and has no summary. They spend 37 kB there, and 78 kB with one of 31 runs: `even_with_a_summary_in_the_hellos` is expected to fail.
+A pair cannot send it only when it is needed, since the boat that needs it is never heard. And in every hello its signature alone is 19 kB.
+
+Two ways to spend less were built, and dropped. With the summary in place of the rollbacks, in every hello, the pair spent 62 kB. With it in only every third they kept to the 40 kB, but four hellos of six then misled
+a boat that is not heard, and `from_a_lone_station_a_pair_or_a_crowd` failed. That would run a rolled-back model to save 0.03% of the air.

@@ -104,7 +104,7 @@ fn lost_charter(config: &Config, remembered: &Remembered) -> Option<Trust> {
     let mut amended = charter.clone();
     let records = remembered.entries.iter().filter_map(|entry| match entry {
         Kept::Record(bytes) => Some(bytes.clone()),
-        Kept::Note(_) => None,
+        Kept::Note(_) | Kept::Summary(_) => None,
     });
     amended.replay(records.collect());
     let licence = identity::read_licence(&config.identity).ok()?;

@@ -2,7 +2,9 @@
 
 mod shore_alone;
 
-use driftnet_release::{Epoch, Rollback, Summary, Version};
+use driftnet_node::wire::Message;
+use driftnet_release::{Edition, Epoch, Rollback, Summary, Version};
+use driftnet_shore::Alert;
 use shore_alone::{FLEET, RELEASE, ShoreAlone};
 
 #[test]
@@ -23,4 +25,19 @@ fn after_each_rollback_and_it_outlasts_the_key() {
     }
     shore.restart_without_its_key();
     assert_eq!(held(&shore), Some((2, true)));
+}
+
+/// Boats revert for it, and a thief of the rollout key could sign one and no record.
+#[test]
+fn one_whose_rollback_does_not_follow_raises_an_alert() {
+    let (mut shore, version) = (ShoreAlone::new(), RELEASE.release.version);
+    let summary = Summary::new(Edition { epoch: Epoch::FIRST, rollbacks: 1 }, &[version].into());
+    shore.receive(Message::Summary(summary.sign(&FLEET.rollout_key, &FLEET.trust)));
+    let alerts = |shore: &ShoreAlone| shore.view().alerts.contains(&Alert::UnrecordedRollback(version));
+    shore.wait(100);
+    assert!(!alerts(&shore));
+    shore.wait(30);
+    assert!(alerts(&shore) && !shore.is_rolled_back());
+    shore.submit(&FLEET.rollback(&RELEASE.release)).unwrap().unwrap();
+    assert!(!alerts(&shore));
 }

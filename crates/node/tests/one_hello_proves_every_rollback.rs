@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, fs, time::Duration};
 
 use bench::{Bench, FLEET, fleet::Published, publish};
 use bytes::Bytes;
-use driftnet_node::{Hook, RadioKind, transfer::tdma, wire::*};
+use driftnet_node::{Event, Hook, RadioKind, transfer::tdma, wire::*};
 use driftnet_release::*;
 use driftnet_store::{Lane, RECORDS};
 use office::Office;
@@ -229,4 +229,67 @@ fn a_rollback_by_hand_outranks_the_summary_that_an_old_fleet_holds() {
         driftnet_node::Ledger::with_records(FLEET.trust.clone(), boat.node.ledger().to_sum_up().cloned());
     tell(&mut boat, given.summary_due().unwrap().sign(&FLEET.rollout_key, &FLEET.trust));
     assert!(boat.node.ledger().summary().unwrap().1 != &shores, "V20: the new summary was ignored");
+}
+
+fn running() -> (Bench, Published) {
+    let (mut boat, second) = ready();
+    assert!(ever_runs(&mut boat, &second));
+    (boat, second)
+}
+
+#[test]
+fn a_boat_that_already_runs_the_version_reverts() {
+    for hello in hellos(knowing(Bench::new()), 1, |_| {}) {
+        let (mut boat, second) = running();
+        boat.receive(BoatId(3), Body::Messages(hello));
+        boat.pass(2);
+        assert!(boat.runs(&FLEET.factory), "A13: it runs a version that it knows to be rolled back");
+        assert!(boat.events.contains(&Event::HeardRollback { version: Version(2) }));
+        assert!(!ever_runs(&mut boat.restart(), &second));
+    }
+}
+
+#[test]
+fn though_it_is_killed_at_once_and_its_records_never_caught_up_with_the_summary_before() {
+    let (mut boat, second) = running();
+    tell(&mut boat, summary(5, &[7], &FLEET.rollout_key));
+    boat.pass(2);
+    tell(&mut boat, summary(6, &[2, 7], &FLEET.rollout_key));
+    boat.wait(0.0);
+    boat.work(&[Lane::Records]);
+    assert_eq!(boat.recover().unwrap(), Version::FACTORY);
+    let mut boat = boat.restart_alone();
+    assert!(boat.events.contains(&Event::HeardRollback { version: Version(2) }));
+    assert!(!ever_runs(&mut boat, &second) && boat.runs(&FLEET.factory));
+}
+
+#[test]
+fn and_a_later_summary_that_lacks_the_version_counts_only_once_it_has_the_rollback() {
+    let ((mut boat, second), later) = (running(), summary(2, &[8, 9], &FLEET.rollout_key));
+    tell(&mut boat, summary(1, &[2], &FLEET.rollout_key));
+    boat.pass(2);
+    tell(&mut boat, later.clone());
+    assert!(!ever_runs(&mut boat, &second));
+    boat.hear(&FLEET.rollback(&second.release));
+    tell(&mut boat, later.clone());
+    assert_eq!(boat.node.ledger().summary().unwrap().1, &later);
+}
+
+#[test]
+fn no_key_but_the_one_in_force_starts_a_revert_and_a_rotation_undoes_a_thiefs() {
+    let (mut boat, second) = running();
+    tell(&mut boat, summary(9, &[2], &Secret::from_seed([77; 32])));
+    boat.pass(30);
+    assert!(boat.runs(&second));
+    tell(&mut boat, summary(9, &[2], &FLEET.rollout_key));
+    boat.pass(30);
+    assert!(boat.runs(&FLEET.factory));
+
+    let mut office = Office { records: second.records.clone(), ..Office::new() };
+    office.stage(&second);
+    boat.hear(&office.rotate());
+    assert!(ever_runs(&mut boat, &second));
+    (9..11).for_each(|edition| tell(&mut boat, summary(edition, &[2], &FLEET.rollout_key)));
+    boat.pass(30);
+    assert!(boat.runs(&second) && ever_runs(&mut boat.restart(), &second));
 }

@@ -60,13 +60,16 @@ impl Summary {
     }
 
     /// As a rollback does, it speaks of every release with such a number, but for those of a later epoch.
+    /// It never names the factory version.
     pub fn names(&self, release: &Release) -> bool {
         let mut oldest = None;
         let has_it = |run: &Run| {
             let newest = oldest.map_or(run.step, |oldest: u32| oldest.saturating_sub(run.step));
             (*oldest.insert(newest.saturating_sub(run.more))..=newest).contains(&release.version.0)
         };
-        release.epoch <= self.edition.epoch && self.runs.iter().any(has_it)
+        release.version != Version::FACTORY
+            && release.epoch <= self.edition.epoch
+            && self.runs.iter().any(has_it)
     }
 
     pub fn sign(&self, key: &Secret<role::Rollout>, trust: &Trust) -> Bytes {

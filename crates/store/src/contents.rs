@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use driftnet_release::{
-    BitSet, Content, Record, Release, ReleaseId, RetryOrder, Score, Trust, Verified, Version,
+    BitSet, Content, Record, Release, ReleaseId, RetryOrder, Score, Summary, Trust, Verified, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -51,6 +51,12 @@ impl Contents {
         self.records.iter().any(forbids) || !self.trust.upholds_release(release)
     }
 
+    /// For a boat, which takes the summary's word too.
+    pub fn must_not_run(&self, release: &Release) -> bool {
+        let summary = self.summary.as_ref().and_then(|bytes| Summary::verify(bytes, &self.trust).ok());
+        self.is_rolled_back(release) || summary.is_some_and(|summary| summary.names(release))
+    }
+
     /// The built versions that have loaded on this boat and are not rolled back, newest first. One that was passed
     /// over counts only once a newer one has loaded.
     pub fn fallbacks(&self) -> impl Iterator<Item = &Release> {
@@ -59,7 +65,7 @@ impl Contents {
             *mark == Mark::LeftDamaged || mark.has_loaded() && Some(release.version) <= newest
         };
         let loaded = self.marks.iter().rev().filter(counts).map(|(release, _)| release);
-        loaded.filter(|release| self.built.contains(release) && !self.is_rolled_back(release))
+        loaded.filter(|release| self.built.contains(release) && !self.must_not_run(release))
     }
 }
 

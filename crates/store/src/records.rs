@@ -119,6 +119,11 @@ impl Records {
         }
         notes.sort();
         notes.dedup();
+        let in_log = summaries.clone();
+        summaries.extend(remembered.iter().filter_map(|entry| match entry {
+            Kept::Summary(summary) => Some(summary.clone()),
+            _ => None,
+        }));
         let (only_there, lost_notes) = lacking(remembered, &signed, &notes);
         signed.extend(only_there.iter().cloned());
         let mut unlisted: BTreeSet<_> = signed.iter().cloned().collect();
@@ -138,6 +143,9 @@ impl Records {
         log.list_offers();
         if !lost_notes.is_empty() {
             or_later(log.append(lost_notes.iter().cloned().map(Entry::Note)));
+        }
+        if let Some(lost) = log.summary.clone().filter(|summary| !in_log.contains(summary)) {
+            or_later(log.save_summary(lost));
         }
         notes.extend(lost_notes);
         Ok((log, Found { records, withdrawn, notes, checkpoints, from_second }))
@@ -293,6 +301,7 @@ fn lacking(remembered: Vec<Kept>, records: &[Bytes], notes: &[Bytes]) -> (BTreeS
         match entry {
             Kept::Record(bytes) => other_records.insert(bytes),
             Kept::Note(note) => other_notes.insert(note),
+            Kept::Summary(_) => continue,
         };
     }
     records.iter().for_each(|bytes| _ = other_records.remove(bytes));

@@ -40,6 +40,8 @@ pub enum Kept {
     Record(Bytes),
     /// An entry of shore's audit log.
     Note(Bytes),
+    /// A summary that was a boat's only proof of a rollback. It is not verified.
+    Summary(Bytes),
 }
 
 impl Kept {

@@ -77,7 +77,7 @@ impl Store {
     /// The version that `current` leads to, if that is not rolled back and still verifies.
     pub fn verify_current<'a>(&self, contents: &'a Contents) -> Option<&'a Release> {
         let current = contents.built.iter().find(|release| self.is_current(release).unwrap_or(false))?;
-        (!contents.is_rolled_back(current) && self.verify(current).is_ok()).then_some(current)
+        (!contents.must_not_run(current) && self.verify(current).is_ok()).then_some(current)
     }
 
     /// The shape is looked at last, so that nothing can be added to the folder during the long reading.

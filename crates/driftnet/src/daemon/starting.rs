@@ -76,8 +76,7 @@ fn needs_no_stop(config: &Config, data: &Result<Data>) -> bool {
 }
 
 fn is_clear(contents: &Contents) -> bool {
-    !contents.is_unsettled
-        && !contents.detector_may_have.iter().any(|release| contents.is_rolled_back(release))
+    !contents.is_unsettled && !contents.detector_may_have.iter().any(|release| contents.must_not_run(release))
 }
 
 /// It changes nothing, and needs no lock.

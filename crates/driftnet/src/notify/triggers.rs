@@ -117,6 +117,7 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
         AuditAction::Alerted(
             Alert::NoRolloutKey | Alert::CannotSave | Alert::Stuck(_) | Alert::HearsNoBoat,
         ) => Kind::CannotGoOn,
+        AuditAction::Alerted(Alert::UnrecordedRollback(_)) => Kind::Recalled,
         AuditAction::Alerted(Alert::Twins(_)) => Kind::Twins,
         AuditAction::Alerted(Alert::Cloned { .. }) => Kind::Cloned,
         _ => return None,

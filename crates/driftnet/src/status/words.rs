@@ -76,6 +76,9 @@ pub fn alert(alert: &Alert) -> String {
         Alert::CannotSave => "See to the disk of its data folder",
         Alert::Stuck(_) => "The audit log says why. Resume it, or begin it again with other picks",
         Alert::HearsNoBoat => "See to shore's radio. If that works, find out whether the boats still run",
+        Alert::UnrecordedRollback(_) => {
+            "If one of yours gave it, roll it back here too. If not, rotate the rollout key"
+        }
         Alert::Twins(_) => "Roll it back, and publish the right one under a higher number",
         Alert::SecondShore { .. } => "Stop one of them. If the other is not yours, rotate the rollout key",
         Alert::Cloned { .. } => "Enrol one under a name of its own, or revoke the boat",
@@ -97,6 +100,9 @@ fn trouble(alert: &Alert) -> String {
             format!("shore has paused the rollout of version {version}, since it cannot go on")
         }
         Alert::HearsNoBoat => "shore has heard no boat for 15 minutes, so it can judge no version".into(),
+        Alert::UnrecordedRollback(version) => {
+            format!("boats are told that version {version} is rolled back, and shore has no such order")
+        }
         Alert::Twins(version) => format!("two releases are numbered {version}"),
         Alert::SecondShore { standing_by: false } => "a second shore is running".into(),
         Alert::SecondShore { standing_by: true } => {

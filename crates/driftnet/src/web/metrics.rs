@@ -101,6 +101,7 @@ fn alerts(out: &mut Metrics, alerts: &[Alert]) {
         ("no_rollout_key", count(|alert| *alert == Alert::NoRolloutKey)),
         ("cannot_save", count(|alert| *alert == Alert::CannotSave)),
         ("stuck", count(|alert| matches!(alert, Alert::Stuck(_)))),
+        ("unrecorded_rollback", count(|alert| matches!(alert, Alert::UnrecordedRollback(_)))),
         ("hears_no_boat", count(|alert| *alert == Alert::HearsNoBoat)),
         ("twins", count(|alert| matches!(alert, Alert::Twins(_)))),
         ("second_shore", count(|alert| matches!(alert, Alert::SecondShore { .. }))),

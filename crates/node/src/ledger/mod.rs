@@ -39,6 +39,8 @@ pub struct Ledger {
     /// For each version, that of the latest epoch, which forbids all that the others do.
     rollbacks: BTreeMap<Version, (Rollback, RecordTag)>,
     summary: Option<summary::Held>,
+    /// Whether that counts as the rollback of each version in it.
+    heeds_summary: bool,
 }
 
 impl Ledger {
@@ -55,6 +57,7 @@ impl Ledger {
             stages: BTreeMap::new(),
             rollbacks: BTreeMap::new(),
             summary: None,
+            heeds_summary: false,
         }
     }
 
@@ -69,7 +72,8 @@ impl Ledger {
     /// The summary stays, if its key is still in force.
     fn rebuild(&mut self, records: impl IntoIterator<Item = Verified<Record>>) {
         let before = mem::replace(self, Self::with_records(self.trust.clone(), records));
-        before.summary().into_iter().for_each(|(_, bytes)| self.take_summary(bytes));
+        self.heeds_summary = before.heeds_summary;
+        before.summary().into_iter().for_each(|(_, bytes)| _ = self.take_summary(bytes));
     }
 
     /// Returns whether the record is new, and stands.
@@ -187,6 +191,10 @@ impl Ledger {
 
     /// By the rollout key, or by a rotation that did not keep it.
     pub fn is_rolled_back(&self, release: &Release) -> bool {
+        self.is_rolled_back_by_a_record(release) || self.heeds_summary && self.is_in_summary(release)
+    }
+
+    pub(crate) fn is_rolled_back_by_a_record(&self, release: &Release) -> bool {
         self.rollbacks.get(&release.version).is_some_and(|(rollback, _)| rollback.forbids(release))
             || !self.trust.upholds_release(release)
     }
@@ -226,23 +234,33 @@ impl Ledger {
         self.staged().next()
     }
 
-    /// Whether the records, and the summary, let `boat` activate the release.
+    /// Whether the records let `boat` activate the release.
     pub fn allows(&self, release: &Release, boat: BoatId) -> bool {
-        !self.is_rolled_back(release)
-            && !self.is_in_summary(release)
-            && self.stages(release).iter().any(|stage| stage.includes(boat))
+        !self.is_rolled_back(release) && self.stages(release).iter().any(|stage| stage.includes(boat))
     }
 
     /// The releases whose deltas should move, newest first: the live ones and their ingredients, among the
     /// `newest` releases of all. The newest live one is never left out.
     pub fn in_demand(&self, newest: usize) -> Vec<&Release> {
+        self.with_ingredients(newest, |release, _| self.is_rolled_back(release))
+    }
+
+    /// The same, for the disk. A summary alone clears no recent delta away, since a rotation may show it to be a thief's.
+    pub(crate) fn worth_keeping(&self, newest: usize) -> Vec<&Release> {
+        self.with_ingredients(newest, |release, is_recent| match is_recent {
+            true => self.is_rolled_back_by_a_record(release),
+            false => self.is_rolled_back(release),
+        })
+    }
+
+    fn with_ingredients(&self, newest: usize, is_out: impl Fn(&Release, bool) -> bool) -> Vec<&Release> {
         let (mut ingredients, mut wanted) = (BTreeSet::new(), Vec::new());
         for (place, release) in self.by_version.values().rev().enumerate() {
-            if place >= newest && !wanted.is_empty() {
+            if place >= newest && wanted.iter().any(|&it| !self.is_rolled_back(it)) {
                 break;
             }
             if release.delta.is_some()
-                && (ingredients.contains(&release.id()) || !self.is_rolled_back(release))
+                && (ingredients.contains(&release.id()) || !is_out(release, place < newest))
             {
                 ingredients.extend(release.base());
                 wanted.push(release);

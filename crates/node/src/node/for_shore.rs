@@ -115,7 +115,7 @@ impl Node {
 
     /// Puts a signed summary of the rollbacks in the hellos, by which it spreads. A boat may be given one too.
     pub fn spread_summary(&mut self, signed: &Bytes) {
-        self.ledger.take_summary(signed);
+        self.hear_summary(signed);
     }
 
     /// The stamp of the latest question that this node has heard, which the next must exceed.

@@ -8,19 +8,20 @@ mod saving;
 mod second;
 mod spares;
 mod status;
+mod summary;
 
 use std::time::Duration;
 
 use bytes::Bytes;
 use driftnet_base::{Position, Radio, Time, seconds};
 use driftnet_release::{
-    BoatId, Diagnosis, Edition, FrameKey, Part, Record, Release, Secret, State, Verified, Version, role,
+    BoatId, Diagnosis, FrameKey, Part, Record, Release, Secret, State, Verified, Version, role,
 };
 use driftnet_store::{Contents, Done, JobError, Lacks, Mark, Scrub};
 use driftnet_transfer::{Input, Strategy, SymbolId};
 
 pub use self::status::{ReleaseStatus, Status};
-use self::{records::announce, second::Second, spares::Spares};
+use self::{records::announce, second::Second, spares::Spares, summary::Summaries};
 use crate::{
     chunks::{ChunkTable, Transfer, Vouching},
     install::{
@@ -92,8 +93,7 @@ pub struct Node {
     /// At shore, a random number that tells this start from every other.
     boot: u32,
     saves: Saves,
-    /// The edition of the last summary that went to the log.
-    summary_saved: Option<Edition>,
+    summaries: Summaries,
     /// Models and deltas that the disk would not remove, and when to try again.
     unremoved: Vec<(Release, Part)>,
     disk_retry_at: Time,
@@ -117,7 +117,10 @@ impl Node {
         let installed = Installed::new(&contents, settings.retention.versions);
         let second = Second::new(&contents, at_shore);
         let mut ledger = Ledger::with_records(contents.trust, contents.records.iter().cloned());
-        contents.summary.iter().for_each(|summary| ledger.take_summary(summary));
+        if !at_shore {
+            ledger.heed_summaries();
+        }
+        contents.summary.iter().for_each(|summary| _ = ledger.take_summary(summary));
         let last_ran = installed.last_known_good(&ledger).map(|release| release.version);
         reporter.iter_mut().for_each(|it| it.count_start(&mut out, contents.short_starts, last_ran));
         // A kill may have come between the save and the saying so.
@@ -153,7 +156,7 @@ impl Node {
             reporter,
             boot,
             saves: Saves::default(),
-            summary_saved: ledger.summary().map(|(edition, _)| edition),
+            summaries: Summaries::default(),
             unremoved: Vec::new(),
             disk_retry_at: now,
             lapsed: Vec::new(),
@@ -169,6 +172,7 @@ impl Node {
             table,
         };
         contents.records.iter().for_each(|record| node.note_order(record));
+        node.resume_summary();
         if contents.is_unsettled {
             node.activator.suspect(now, &node.ledger);
         }
@@ -230,7 +234,7 @@ impl Node {
             Message::Transfer(payload) => self.tell_strategy(Input::Message { from, payload }),
             Message::WantVouchers => self.transfer.vouching.asked(link.now),
             Message::Voucher(voucher) => self.table.handle_voucher(link.now, out, ledger.trust(), voucher),
-            Message::Summary(summary) => ledger.take_summary(summary),
+            Message::Summary(summary) => self.hear_summary(summary),
             Message::Search(adverts) => self.search.handle(link, ledger, from, adverts, is_proven),
             _ => {
                 self.router.handle(link, out, ledger.trust(), from, message);
@@ -337,9 +341,8 @@ impl Node {
                 installed.handle_marked();
                 result.unwrap_or_else(|error| out.disk_error(&error));
             }
-            Done::Forget(result) | Done::SaveSummary(result) => {
-                result.unwrap_or_else(|error| out.disk_error(&error))
-            }
+            Done::Forget(result) => result.unwrap_or_else(|error| out.disk_error(&error)),
+            Done::SaveSummary(result) => self.handle_summary_saved(result),
             // Without the count, shore knows of the starts that it hears.
             Done::SaveStarts(_) => return,
             Done::SaveCheckpoint(result) => {
@@ -516,7 +519,7 @@ impl Node {
             model_cost: self.transfer.strategy.model_cost(),
             doubted: &self.scrubber.doubted(),
         };
-        let on_disk = ledger.in_demand(retention.deltas_on_disk());
+        let on_disk = ledger.worth_keeping(retention.deltas_on_disk());
         let goals = if link.id == BoatId::SHORE {
             Goals::of_shore(ledger, installed, table, retention.versions, &on_disk)
         } else {

@@ -103,7 +103,7 @@ impl Node {
             self.keep_in_second(record, &before);
             self.lapsed.extend(before);
             if may_close && self.ledger.summary().is_none() {
-                self.summary_saved = None;
+                self.summaries.saved = None;
             }
             self.rekey();
             if let (Content::Amendment(_), Some(signer)) = (&record.content, &mut self.link.egress.signer) {
@@ -121,18 +121,6 @@ impl Node {
             }
         }
         new
-    }
-
-    /// A thief can sign any number of summaries. So the next is saved only once the records have caught up with the last.
-    pub(super) fn save_summary(&mut self) {
-        if let Some((edition, bytes)) = self.ledger.summary()
-            && self.summary_saved < Some(edition)
-            && self.summary_saved <= Some(self.ledger.edition())
-            && !self.activator.is_reverting()
-        {
-            self.summary_saved = Some(edition);
-            self.out.job(Job::SaveSummary(bytes.clone()));
-        }
     }
 
     pub(super) fn note_order(&mut self, record: &Record) {

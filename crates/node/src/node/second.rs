@@ -86,6 +86,13 @@ impl Node {
         }
     }
 
+    /// The next review saves it.
+    pub(super) fn keep_summary_in_second(&mut self) {
+        let summary = self.ledger.summary().map(|(_, bytes)| Kept::Summary(bytes.clone()));
+        let is_new = |it: &Kept| !self.second.waiting.add.contains(it) && !self.second.unsynced.contains(it);
+        summary.filter(is_new).into_iter().for_each(|entry| self.second.add(entry));
+    }
+
     pub(super) fn drop_from_second(&mut self, notes: Vec<Bytes>) {
         self.second.remove(notes.into_iter().map(Kept::Note));
     }
@@ -158,16 +165,18 @@ impl Node {
 
     /// Takes in the records that stand, has those that a rotation put out removed, and returns the notes.
     fn merge(&mut self, found: Vec<Kept>) -> Vec<Bytes> {
-        let (mut records, mut notes) = (Vec::new(), Vec::new());
+        let (mut records, mut notes, mut summaries) = (Vec::new(), Vec::new(), Vec::new());
         for entry in found {
             match entry {
                 Kept::Record(bytes) => records.push(bytes),
                 Kept::Note(note) => notes.push(note),
+                Kept::Summary(summary) => summaries.push(summary),
             }
         }
         for record in self.ledger.trust().clone().replay(records.clone()) {
             self.take_in(record, false);
         }
+        summaries.iter().for_each(|summary| self.hear_summary(summary));
         records
             .retain(|bytes| matches!(self.ledger.trust().verify(bytes.clone()), Err(VerifyError::Outdated)));
         self.second.remove(records.into_iter().map(Kept::Record));

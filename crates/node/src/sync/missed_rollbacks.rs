@@ -42,7 +42,7 @@ pub(super) fn among<'a>(
 pub(super) fn listing(ledger: &Ledger, installed: &Installed) -> Option<Message> {
     let live = installed
         .all()
-        .filter(|release| release.version != Version::FACTORY && !ledger.is_rolled_back(release));
+        .filter(|release| release.version != Version::FACTORY && !ledger.is_rolled_back_by_a_record(release));
     let versions: Vec<_> = live.rev().take(LISTED).map(|release| release.version).collect();
     (!versions.is_empty()).then_some(Message::Installed(versions))
 }

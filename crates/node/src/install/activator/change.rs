@@ -20,7 +20,6 @@ use driftnet_store::{Job, JobError, Mark};
 
 use super::{Activator, Installed, Standing};
 use crate::{
-    install::installed::Passed,
     ledger::Ledger,
     output::{Event, Hook, Outputs},
 };
@@ -157,7 +156,6 @@ impl Activator {
         if self.detector.notice(now, ledger, installed) {
             self.waits.fall_back_at = now;
         }
-        self.pass_over_the_summed_up(out, ledger, installed);
         if self.detector.is_owed_a_stop() {
             self.owed_at = now;
         }
@@ -175,20 +173,6 @@ impl Activator {
             && let Some(hook) = change.step.hook()
         {
             self.detector.call_if_idle(out, hook, &change.release);
-        }
-    }
-
-    /// A revert does not end on a version that the summary names, though its rollback may never come.
-    fn pass_over_the_summed_up(&self, out: &mut Outputs, ledger: &Ledger, installed: &mut Installed) {
-        let is_taken = |release: &Release| {
-            self.chosen.iter().chain(self.change.as_ref().map(|it| &it.release)).any(|it| it == release)
-        };
-        while self.detector.is_reverting()
-            && let Some(good) = installed.last_known_good(ledger).cloned()
-            && ledger.is_in_summary(&good)
-            && !is_taken(&good)
-        {
-            installed.pass_over(out, &good, Passed::Refused);
         }
     }
 
