@@ -14,3 +14,7 @@
 It accuses the version for ten minutes all the same, so it takes an outage or a restart too. Short of 100% the comparison of scores holds the stage. `nor_does_one_that_has_only_just_ended` is expected to fail.
 
 **An independent check** tried the other side: fair spells of 4 to 30 minutes before the stage, which ended seven minutes after it. No good release was recalled, and the staged rollouts were held, as in T1.
+
+**Five minutes for ten were tried.** A baseline stood at once if the oldest two minutes of its five were as high. That would leave only the part that no rule can tell apart.
+But every good rollout after a lucky spell of five or seven minutes was then held: 4,800 of 4,800 among 12 and 30 boats, where none had been. After four and a half minutes, 3 of 2,400 were recalled. It was not kept.
+Wherever the limit lies, the two stories give the same scores, and this one also needs an outage or a restart, and no stages. Those runs found [I11](I11-a-spell-that-stands-on-some-boats.md).

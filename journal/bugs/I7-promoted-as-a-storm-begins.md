@@ -16,5 +16,11 @@ The test is `nor_in_the_moment_before_that`. It costs up to 11 s in the mean amo
 The table's rows of 3, 12, 30 and 100 boats were played again in full, and no other changed. Of the rest, the first 100 rollouts of each were played. One differed: with six liars, 22 were held for 20.
 The same rule without the alarm left 2, but held 3 and 4 good releases in 1,000 among boats that differ, and was not kept.
 
-**Still open.** If the scores meet for a moment and no storm has just begun by the others' alarms, the stage still passes: 2 sick releases in 12,000 in that weather, both with an alert afterwards. Waiting two minutes after any look at which the staged boats scored less stopped both.
-But it held 4 to 7 good releases in 1,000 for good among 12 boats that differ, where none had been, and so was not kept. `nor_after_one_minute_of_scores_as_good_as_the_others` is expected to fail.
+**Scores that meet for a moment.** If no storm had just begun by the others' alarms, the stage still passed: 2 sick releases in 12,000 in that weather, both with an alert afterwards. Waiting two minutes after any look at which the staged boats scored less stopped both.
+But it held 4 to 7 good releases in 1,000 for good among 12 boats that differ, where none had been, and so was not kept.
+
+Those good releases were lower only because their boats differ. So the two minutes now follow only a look at which the staged boats both scored less and had gained less. `nor_after_one_minute_of_scores_as_good_as_the_others` was expected to fail, and passes.
+The table's rows with boats that differ did not change. The random weather was not played again. It costs those two minutes, and at 100% nothing.
+
+**What cannot be fixed.** Scores that meet for longer than the wait still pass. They are those of a good release whose canaries had a squall, so a rule that never passed them would hold that one for good. A longer wait only moves the limit.
+`nor_after_four_minutes_of_them` is expected to fail.

@@ -20,3 +20,27 @@
 
 **Tests.** `what_shore_cannot_tell_apart.rs` has seven of the rows as expected failures, each beside a test that asks for the opposite on the same reports.
 Both rows of restarts are in `silence_and_restarts_hide_no_sickness.rs`, in the same way. An independent check met them on real daemons.
+
+## A storm while the other boats are cut off
+
+It recalled 170 good releases of 6,000 in [random weather with outages](I6-promoted-as-a-storm-clears.md#the-other-boats-go-unheard). The table now has it in rows of its own, in which every rollout has both the storm and the outage.
+
+**One part was not the same evidence.** A canary that fell before it switched says so, and no version can have done that. Shore counted it as an accuser all the same.
+
+**Fix.** If over a quarter of the staged boats fell before they switched, and more than may be lying, that is a storm. It is the last word on the weather until three of the other boats, or half, say that they are well. Shore goes on asking them, and alerts after 15 minutes.
+
+| Good releases recalled, of 1,000 | Before | After |
+|---|--:|--:|
+| The storm comes before the canaries switch | 1,000 | 0 |
+| It comes at any time in the first 400 s | 1,000 | 678 |
+
+The 6,000 were not played again: that weather was drawn for the occasion, and is not in the lab.
+
+**Tests**, in `weather_before_a_rollout`. `canaries_that_fell_before_they_switched_recall_nothing_while_the_other_boats_are_cut_off` failed before. The next two guard the other side.
+
+**Cost.** A sick release whose canaries fell before they switched stays on them until other boats are heard, and two minutes more. That can be longer than the four minutes that silence may otherwise cost.
+Shore already waits so when the other boats' own last word was of a storm ([B12](B12-storm-then-outage.md)). All 1,000 such releases in the table are still recalled at the first stage.
+
+**No fix is possible for the rest.** Let the other boats be cut off, and every canary fall by the same amount at some time after its switch. Let the cause be a storm in one story, and in the other a release that sickens its boats at just those times.
+No boat on the old version is heard, so shore gets the same bytes in both. It cannot make one: a boat goes back only for a rollback, which is the recall itself, and the boats that it could add are cut off.
+Silence may delay the recall of the sick release by four minutes at most. So by then shore has recalled it, and the good one too. A longer wait only moves the limit, and would let a relay that drops the other boats' reports keep a sick model on the canaries for that long.

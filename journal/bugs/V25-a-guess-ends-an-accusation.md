@@ -13,3 +13,6 @@
 **Tried.** Each half of the rule alone. The 15 s left two seeds of eight at 287 and 347 s. The 5 s left boats that last 4 s at up to 259 s.
 
 **The mend of V25 was attacked** in the lab. Boats beside shore that restarted every 3 s had their release recalled at 117 to 263 s on eight seeds, and every 2 s at about 350. Of 90 stories with a few quick cuts, as many recalled a good release as before the count of starts: nine.
+
+**A rule with no threshold was tried.** It guessed no times for this: restarts went on for as long as the last four that shore had really heard of took. Boats that last 3 s then had their release recalled at 120 to 165 s on eight seeds, for 120 to 199.
+But of 48 stories with four to eight quick cuts, 12 recalled a good release, where 9 had. A recall cannot be undone, so the threshold stays.

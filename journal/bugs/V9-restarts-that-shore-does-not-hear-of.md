@@ -1,4 +1,4 @@
-# V9: shore did not hear of quick restarts (fixed, except for far boats that last a second or two)
+# V9: shore did not hear of quick restarts (fixed, except for boats that last too briefly to be heard)
 
 **Seen.** By an independent check of [V7's fix](V7-a-far-boat-that-keeps-restarting.md), in the lab, with twelve boats.
 
@@ -79,7 +79,30 @@ Where the operator signs the stages, restarts alone now recall only if half of t
 No layout changes: the count has the notice's `download_ms`, which an older shore ignores.
 A few cuts, a pause, and then over four times as many from the moment that a good release comes now recall it, if no boat is left to add. Those are the reports of a release that restarts its boats ([L3](L3-the-same-evidence.md)).
 
-**Still open.** A far boat that lasts one second, behind a relay that does too, gets no report out at all. Shore cannot tell that from an outage. At two seconds it is luck. `or_only_one` is expected to fail.
+**What was left.** A far boat that lasted one second, behind a relay that did too, got no report out at all. At two seconds it was luck. See [the third fix](#the-third-fix).
 
 **A later check** played 36 stories in which version 2 restarted boats and version 3 reached none. They showed [V16 and V17](V16-restarts-on-the-wrong-version.md). It then attacked the count of starts, before that was merged.
 Ten seconds of flickering power recalled a good release (V21): of 40 stories with a few quick cuts, 29 ended in a recall, for 9 before. Since the mend it is 9 again. Four cuts 7 s apart on every boat are still enough ([L3](L3-the-same-evidence.md)).
+
+## The third fix
+
+**Cause.** A notice needs shore's list and a way to shore. Both come by hellos, which are 4 s apart, and then the notice waited up to a second for the boat's next review.
+
+**Fix.** After 16 short starts in a row, a boat hurries. It says hello within 200 ms of its start, and a neighbour answers with the list. Once it also has a way to shore, it sends its notice at once, and says hello again for the boats behind it.
+
+When the older version was recalled beyond a relay, in seconds, under four sets of dice:
+
+| Each boat lasts | Before | After |
+|---|---|---|
+| 1 s | never | 413, 367, 347, 435 |
+| 2 s | 581, 512, 494, never | 380, 375, 371, 363 |
+| 3 s | 376, 359, 363, 337 | the same |
+
+Hurrying after three short starts was tried first. It recalled sooner, at 325 to 415 s. But of 48 stories with four to eight quick cuts, 12 then recalled a good release, where 9 had. With 16 it is the same 9.
+
+**Test.** `or_only_one` was expected to fail, and passes.
+
+**Cost.** Up to two more hellos in each such start. Under a cap none is brought forward: a start forgets what the boat has spent, so a crowd of them could break it.
+
+**Still open.** A boat must last until four or five frames have crossed the air, one after another. One that does not is silent, and shore cannot tell that from an outage ([L3](L3-the-same-evidence.md)). `or_a_tenth_of_one` is expected to fail.
+Under a cap, boats that last a second or two still wait for the usual hellos.

@@ -224,14 +224,24 @@ fn nor_in_the_moment_before_that() {
     assert!(sea.shore.percent() < 100.0, "I7");
 }
 
-/// What is left of I7.
 #[test]
-#[should_panic(expected = "I7")]
 fn nor_after_one_minute_of_scores_as_good_as_the_others() {
     let mut sea = Sea::after(&[(STORM, 90)], &[4.5, 100.0]);
     sea.sail(2, STORM, STORM);
     sea.sail(5, FAIR, 0.88);
     sea.sail(1, FAIR, FAIR);
+    sea.sail(5, FAIR, 0.88);
+    assert!(sea.shore.percent() < 100.0, "I7");
+}
+
+/// What is left of I7. They are the scores of a good release whose canaries had a squall.
+#[test]
+#[should_panic(expected = "I7")]
+fn nor_after_four_minutes_of_them() {
+    let mut sea = Sea::after(&[(STORM, 90)], &[4.5, 100.0]);
+    sea.sail(2, STORM, STORM);
+    sea.sail(5, FAIR, 0.88);
+    sea.sail(4, FAIR, FAIR);
     sea.sail(5, FAIR, 0.88);
     assert!(sea.shore.percent() < 100.0, "I7");
 }
@@ -339,4 +349,63 @@ fn unheard_weather_that_improves_by_just_the_drop_hides_no_sick_release() {
     sea.hear_only_the_canaries();
     sea.sail(5, FAIR, LULL);
     assert!(sea.shore.percent() < 100.0, "I10");
+}
+
+/// The canaries fall in a storm and then switch. Shore hears nothing of the other boats after the stage.
+fn switched_in_an_unheard_storm() -> Sea {
+    let mut sea = Sea::after(&[(FAIR, 90)], &[4.5, 100.0]);
+    sea.hear_only_the_canaries();
+    for boat in &mut sea.boats {
+        (0..3).for_each(|_| boat.sample(Some(STORM), Duration::from_secs(10)));
+    }
+    sea
+}
+
+#[test]
+fn canaries_that_fell_before_they_switched_recall_nothing_while_the_other_boats_are_cut_off() {
+    let mut sea = switched_in_an_unheard_storm();
+    sea.sail(18, STORM, STORM);
+    assert!(!sea.shore.is_rolled_back() && sea.has_alerted(), "L3");
+    sea.unheard.clear();
+    sea.sail(3, STORM, STORM);
+    sea.sail(10, FAIR, FAIR);
+    assert!(!sea.shore.is_rolled_back() && sea.shore.percent() == 100.0);
+}
+
+#[test]
+fn but_they_do_once_three_of_those_are_heard_to_be_well() {
+    let mut sea = switched_in_an_unheard_storm();
+    sea.sail(6, STORM, STORM);
+    sea.unheard.drain(..3);
+    sea.sail(4, FAIR, STORM);
+    assert!(sea.shore.is_rolled_back());
+}
+
+#[test]
+fn and_those_that_fell_after_it_wait_four_minutes_for_them() {
+    let mut sea = Sea::after(&[(FAIR, 90)], &[4.5, 100.0]);
+    sea.hear_only_the_canaries();
+    sea.sail(5, FAIR, STORM);
+    assert!(sea.shore.is_rolled_back());
+}
+
+/// A spell of high scores ends just after the stage. The other boats have given it up, and the canaries' baselines keep it.
+fn recalls_after_a_spell(on_new: f64) -> bool {
+    let mut sea = Sea::after(&[(FAIR, 30)], &[4.5, 100.0]);
+    for _ in 0..20 {
+        sea.shore.hear(1..=BOATS, |report| {
+            let is_staged = report.state.running == Some(NEW);
+            report.health.score = Some(Score::new(if is_staged { on_new } else { LULL }));
+            report.health.baseline = Some(Score::new(if is_staged { FAIR } else { LULL }));
+            report.health.fell_at_s = is_staged.then_some(20);
+        });
+        sea.shore.wait(24);
+    }
+    sea.shore.is_rolled_back()
+}
+
+#[test]
+fn canaries_that_have_lost_no_more_than_the_other_boats_recall_nothing() {
+    assert!(!recalls_after_a_spell(LULL), "I11");
+    assert!(recalls_after_a_spell(LULL - 0.05));
 }

@@ -1,4 +1,5 @@
-//! The part of a report that says why a boat is stuck. It is for people: no verdict rests on it.
+//! The part of a report that says why a boat is stuck. It is for people. A verdict takes only one thing from it:
+//! that a boat has no score because its `health` command cannot be run.
 
 use serde::{Deserialize, Serialize};
 

@@ -12,6 +12,8 @@ use crate::{
     Evidence, Heard, Membership, Observation, Restarting,
     evidence::median,
     promotion::spread,
+    rules::{LIARS, STAGED_IN_STORM, liars},
+    tally::Tally,
     verdict::{FLOODED, Since},
 };
 
@@ -58,6 +60,22 @@ impl Accusation {
         still.count() * 2 >= self.boats.len()
     }
 
+    /// Some staged boats had fallen before they switched, and so tell of a storm. That is the last word on the weather
+    /// until a few of the other boats have said since the accusation that they are well.
+    pub fn began_in_a_storm(&self, now: Time, observations: &[Observation]) -> bool {
+        let fell_first = |it: &&Observation| {
+            let is_early = |(_, it): (State, Health)| it.fell_at_s == Some(0) && !it.is_carried_over();
+            it.report.is_some_and(is_early) && !it.unhealthy_already
+        };
+        let staged = || observations.iter().filter(|it| it.is_staged());
+        let early = Tally::new(staged().filter(fell_first).count(), staged().count());
+        let others = || observations.iter().filter(|it| it.membership == Membership::Outside && !it.has_left);
+        let well = others().filter(|it| it.quiet < now - self.since && !it.is_unhealthy());
+        early.unhealthy > liars(early.boats).max(1)
+            && early.exceeds_one_in(STAGED_IN_STORM)
+            && well.count() < others().count().div_ceil(2).min(LIARS + 1)
+    }
+
     /// At least half of those that are asked have reported since, and have scored low for most of the time to `confirm`.
     pub fn is_repeated(
         &mut self,
@@ -81,6 +99,22 @@ impl Accusation {
         self.unconfirmed = unconfirmed.map(|it| it.boat).collect();
         self.unconfirmed.len() * 2 <= asked.len()
     }
+}
+
+/// The other boats score a drop less than before the first stage, and the accusers have not lost a drop more than they.
+/// So it is the weather, though only the accusers' baselines were high enough to show it.
+pub(crate) fn have_all_lost_alike(watch: Watch, observations: &[Observation]) -> bool {
+    let loss = |it: &Observation| Some(Score::new(it.score_before?.value() - it.report?.1.score?.value()));
+    let heard = || observations.iter().filter(|it| it.heard == Heard::Lately);
+    let others = || heard().filter(|it| it.membership == Membership::Outside).filter_map(loss);
+    // Scores do not explain a refusal or restarts.
+    let has_only_fallen = |it: &Observation| {
+        it.restarting == Restarting::No && it.report.is_some_and(|(it, _)| it.refused.is_none())
+    };
+    let accusers = heard().filter(|it| it.is_staged() && it.is_unhealthy());
+    let own = median(accusers.map(|it| loss(it).filter(|_| has_only_fallen(it)).unwrap_or(Score::new(1.0))));
+    let are_alike = |(own, theirs)| theirs > watch.drop && !watch.is_drop(own, theirs);
+    others().count() > LIARS && own.zip(median(others())).is_some_and(are_alike)
 }
 
 /// The staged boats that have kept restarting since the version came to them.

@@ -34,6 +34,8 @@ pub struct Observation {
     pub restarts: usize,
     /// How long ago shore heard of the latest.
     pub since_restart: Option<Duration>,
+    /// Its `health` command cannot be run.
+    pub cannot_score: bool,
     /// Shore has asked it for a report, and had none.
     pub silent: bool,
     /// It runs a newer version, and so has nothing to say of this one.

@@ -51,6 +51,7 @@ mod steering;
 mod stranded;
 mod tally;
 mod trial;
+mod unscored;
 mod verdict;
 mod view;
 mod watch;

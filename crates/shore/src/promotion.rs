@@ -138,6 +138,11 @@ impl Comparisons {
         self.show(|it| it.is_lower(were, has_lasted))
     }
 
+    /// They are lower by both measures, so it is not that boats differ.
+    pub fn have_lost(&self) -> bool {
+        [&self.scores, &self.gains].iter().all(|it| it.as_ref().is_some_and(|it| it.is_lower(false, true)))
+    }
+
     /// Either is enough to hold a stage. At 100% it takes both: the earlier stages may be few or pinned, and so always
     /// have scored more.
     fn show(&self, is_so: impl Fn(&Comparison) -> bool) -> bool {

@@ -21,8 +21,8 @@ const MISSING: usize = 6;
 /// One boat in this many may be unhealthy on any version: the 5% that may be captured.
 const USUALLY_UNHEALTHY: usize = 20;
 /// It is weather if more than one in so many are unhealthy, of the staged boats and of the others.
-const STAGED_IN_STORM: usize = 4;
-const OTHERS_IN_STORM: usize = 8;
+pub(crate) const STAGED_IN_STORM: usize = 4;
+pub(crate) const OTHERS_IN_STORM: usize = 8;
 /// A stage of a fifth of the fleet is the last word before 100%. In a small fleet it has too few of an island's
 /// boats for any test, so there it is enough that one staged boat in 25 is unhealthy, and no other at all.
 const LAST_WORD: usize = 5;
@@ -264,7 +264,7 @@ impl Rules<'_> {
 }
 
 /// How many of so many boats are not believed if they say that they are unhealthy.
-fn liars(boats: usize) -> usize {
+pub(crate) fn liars(boats: usize) -> usize {
     LIARS.min(boats.saturating_sub(1) / FORGIVEN)
 }
 

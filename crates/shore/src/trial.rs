@@ -12,6 +12,7 @@ use crate::{
     audit_writer::REST,
     poll::{ASKED, Poll},
     silence::Silence,
+    unscored::cannot_score,
     verdict::{FLOODED, Since},
 };
 
@@ -215,6 +216,7 @@ pub(crate) fn observations(
             restarting: if is_on_newer { Restarting::No } else { reports.restarting(boat, now) },
             restarts: reports.restarts_on(boat, release.version),
             since_restart: reports.last_restart(boat).map(|at| now - at),
+            cannot_score: reports.current(boat).is_some_and(cannot_score),
             silent: false,
             has_left,
         }

@@ -12,11 +12,12 @@ use serde::{Deserialize, Serialize};
 use self::{Doubt::*, Verdict::NotEnoughEvidence as Unsure};
 use crate::{
     Evidence, Heard, Membership, Observation, Restarting,
-    accusers::{Accusation, Lookout, Restarters, sift},
+    accusers::{Accusation, Lookout, Restarters, have_all_lost_alike, sift},
     evidence::{NAMED, Sagging, fell_in_a_late_soak},
     other_boats::OtherBoats,
     promotion::{Comparisons, RollCall, more_may_fall, most_are_low, most_have_risen, reports_get_through},
     rules::{FEWEST_CANARIES, Rules},
+    unscored::Unscored,
 };
 
 /// A sick verdict must stand for two samples, so that a storm's first victims are not taken for the version's.
@@ -105,6 +106,7 @@ pub struct Judge {
     /// While the version looks sick.
     accusation: Option<Accusation>,
     lookout: Lookout,
+    unscored: Unscored,
     /// The stage's own boats should have settled it by now, and have not.
     stalled: Spell,
     /// It has had no verdict though one was due, here or at the stage that this one widens.
@@ -138,7 +140,7 @@ impl Judge {
     pub fn widened(&self) -> Self {
         let Self { undecided, were_lower, alerted_before, .. } = *self;
         let mut judge = Self { undecided, were_lower, alerted_before, ..Self::default() };
-        judge.others.are_needed = self.others.are_needed;
+        (judge.others.are_needed, judge.unscored) = (self.others.are_needed, self.unscored.widened());
         judge
     }
 
@@ -180,6 +182,8 @@ impl Judge {
         circumstances: Circumstances,
     ) -> Finding {
         let Circumstances { checked, widening, may_promote } = circumstances;
+        let with_the_unscored = self.unscored.look(now, version, watch, observations);
+        let observations = with_the_unscored.as_deref().unwrap_or(observations);
         let looked = self.began.lasted(true, now);
         let has_lasted = self.undecided.since.is_some_and(|since| now - since >= LASTING);
         let mut evidence = Evidence::gather(version, watch, observations);
@@ -238,8 +242,9 @@ impl Judge {
         let (verdict, overdue) = self.allow_for_waiting(now, is_due, strict, sagging, weigh);
         // Waiting settles neither restarts that may be the version's, nor a stage with no boat left to speak.
         let lacks_witnesses = restarters.need_company() || strict.all_but_the_mute_accuse();
-        let needs_boats =
-            evidence.included == 0 || verdict == Unsure(Suspect) && lacks_witnesses && strict.is_sick();
+        let needs_boats = evidence.included == 0
+            || self.unscored.need_company()
+            || verdict == Unsure(Suspect) && lacks_witnesses && strict.is_sick();
         // After a restart, the boats that have not been heard again may be just the sick ones, or those whose scores
         // would show the sickness.
         let gathering = evidence.staged.boats + left < evidence.included && evidence.outside > 0
@@ -247,7 +252,8 @@ impl Judge {
         let second_look =
             if may_promote && is_close { watch.soak().min(SECOND_LOOK) } else { Duration::ZERO };
         let is_too_close = self.close.lasted(is_close && verdict == Verdict::Healthy, now) < second_look;
-        let is_held = are_low || verdict == Unsure(Weather);
+        let have_lost = scores.iter().any(Comparisons::have_lost);
+        let is_held = are_low || have_lost || verdict == Unsure(Weather);
         let is_turning = self.may_weather_be_turning(now, watch, strict, is_held);
         self.others.are_needed |= is_turning || is_lower;
         let accusers = sifted.as_deref().unwrap_or(observations);
@@ -314,8 +320,8 @@ impl Judge {
             .collect()
     }
 
-    /// Whether the two groups' scores may be of different weather: a storm has just begun, or has only just ceased to
-    /// hold the stage.
+    /// Whether the two groups' scores may be of different weather: a storm has just begun, or it or lower scores have
+    /// only just ceased to hold the stage.
     fn may_weather_be_turning(&mut self, now: Time, watch: Watch, rules: Rules, is_held: bool) -> bool {
         let (wait, is_storm) = (watch.soak().min(CLEARING), rules.others_are_in_a_storm());
         if is_held {
@@ -378,9 +384,6 @@ impl Judge {
         if matches!(verdict, Unsure(Weather | FleetWideDrop)) {
             self.clear_at = Some(now + CLEARING);
         }
-        // A storm that every boat is still in has not begun to clear.
-        let is_clearing =
-            Some(now) < self.clear_at && [firm.staged, firm.others].iter().any(|it| it.unhealthy < it.boats);
         if verdict != Verdict::Sick {
             self.accusation = None;
             return verdict;
@@ -388,6 +391,14 @@ impl Judge {
         let standing = self.accusation.take().filter(|accusation| accusation.stands(observations));
         let accusation = standing.unwrap_or_else(|| Accusation::new(now, firm, observations));
         let accusation = self.accusation.insert(accusation);
+        let is_unheard_storm =
+            now - accusation.since >= FLOODED && accusation.began_in_a_storm(now, observations);
+        if is_unheard_storm || have_all_lost_alike(watch, observations) {
+            self.clear_at = Some(now + CLEARING);
+        }
+        // A storm that every boat is still in has not begun to clear.
+        let is_clearing =
+            Some(now) < self.clear_at && [firm.staged, firm.others].iter().any(|it| it.unhealthy < it.boats);
         let confirm = CONFIRM.min(watch.soak() / 2);
         let wait = if accusation.is_repeated(now, watch, confirm, observations) && checked {
             confirm

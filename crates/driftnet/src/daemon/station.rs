@@ -167,8 +167,10 @@ impl Station {
                     }
                 }
                 Output::Sample(call) => {
-                    if self.sampler.start(call).is_some() {
+                    if self.sampler.start(call.clone()).is_some() {
                         self.node.handle_no_sample(self.clock.now());
+                        let failure = "it could not be started".to_owned().into();
+                        self.symptoms.note(Symptom::Ended(call, Some(failure)));
                     }
                 }
                 Output::AbortDetector => self.detector.abort(),

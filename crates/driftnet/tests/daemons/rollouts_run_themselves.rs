@@ -67,6 +67,32 @@ fn a_health_command_that_cannot_be_run_blames_no_version() {
     assert!(!is_recalled(), "a good release was recalled");
 }
 
+/// Loading version 2 takes the command away.
+#[test]
+fn unless_that_happens_again_on_a_boat_that_is_staged_to_find_out() {
+    let boats = ["auk", "brant", "coot", "dunlin"];
+    let mut harbour = Harbour::new(&boats);
+    for boat in boats {
+        std::os::unix::fs::symlink("/bin/echo", harbour.path(format!("{boat}/health"))).unwrap();
+        let activate = "activate = '[ $DRIFTNET_VERSION != 2 ] || rm -f health'\nstop = 'true'";
+        harbour.configure(
+            boat,
+            &format!("[detector]\n{activate}\nhealth = ['./health', '0.95']\nhealth_every = '1s'"),
+        );
+    }
+    harbour.start_all();
+    harbour.wait_until("they score", || harbour.at_shore("status --boats").matches("0.950").count() == 4);
+    harbour.publish(2);
+    harbour.at_shore("rollout 2 --stages 25,100 --soak 6s --pin auk --exclude dunlin");
+    let tries = || harbour.read("auk/log").matches("cannot run ./health").count();
+    let is_recalled = || harbour.count("auk", "heard_rollback", 2) > 0;
+    for enough in 1..=300 {
+        harbour.wait_until("it is tried again", || is_recalled() || tries() >= enough);
+    }
+    assert!(is_recalled(), "Z31: {}", harbour.at_shore("status --audit"));
+    assert_eq!(harbour.count("dunlin", "activated", 2), 0);
+}
+
 #[test]
 fn a_health_command_that_hangs_or_prints_no_score_counts_against_the_release() {
     for sick in ["sleep 600", "echo fine"] {

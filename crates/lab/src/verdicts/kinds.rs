@@ -149,6 +149,12 @@ const STORM_DEEPENS: Kind = Kind {
     storm_begins: 0..1,
     ..bad("Drop of 0.05; a storm at signing deepens, and then clears", Story::BeginsInAStorm(600))
 };
+const UNHEARD_STORM: Kind = Kind {
+    name: "Good; the other boats are cut off, and a storm comes before the canaries switch",
+    storm_begins: 0..1,
+    story: Story::OthersAway(9),
+    ..of_30(STORMY)
+};
 
 pub const KINDS: &[Kind] = &[
     GOOD,
@@ -338,6 +344,20 @@ pub const KINDS: &[Kind] = &[
     Kind { boats: 100, ..DARK_STORM },
     of_12(STORM_DEEPENS),
     of_30(STORM_DEEPENS),
+    of_30(good("Good; scores were higher for ten minutes before the stage", Story::LuckBefore(600))),
+    of_30(bad("Drop of 0.05; scores were higher for ten minutes before the stage", Story::LuckBefore(600))),
+    UNHEARD_STORM,
+    Kind {
+        name: "Good; the other boats are cut off, and a storm comes in the first soak",
+        storm_begins: 0..400,
+        ..UNHEARD_STORM
+    },
+    of_30(bad("Drop of 0.05; the other boats are cut off", Story::OthersAway(9))),
+    Kind {
+        name: "Drop of 0.05; the other boats are cut off, and a storm comes before the canaries switch",
+        drop: (0.05, ALL),
+        ..UNHEARD_STORM
+    },
 ];
 
 impl Kind {

@@ -145,6 +145,7 @@ impl Rollout {
             unhealthy_already: false,
             restarting: Restarting::No,
             restarts: 0,
+            cannot_score: false,
             silent: false,
             since_restart: None,
             has_left: false,
@@ -178,7 +179,7 @@ impl Rollout {
                 None => Widening::NoRoom,
             };
             let may_promote = !story.is_overtaken(now) && !is_complete;
-            let circumstances = Circumstances { checked: self.others_confirm(), widening, may_promote };
+            let circumstances = Circumstances { checked: self.others_confirm(now), widening, may_promote };
             let finding = judge.look(Time(now * SECOND), NEW, watch, &self.observations, circumstances);
             is_complete |= next.is_none() && finding.verdict == Verdict::Healthy;
             alert = finding.alert;
@@ -203,14 +204,15 @@ impl Rollout {
     }
 
     /// Whether three in four of the other boats that shore takes for well would say so now.
-    fn others_confirm(&self) -> bool {
+    fn others_confirm(&self, now: u64) -> bool {
         let is_well = |(state, health): (State, Health)| !health.is_unhealthy(&state);
         let seems_well =
             |it: &Observation| it.membership == Membership::Outside && it.report.is_some_and(is_well);
         let asked =
             self.boats.iter().zip(&self.observations).filter(|(_, observation)| seems_well(observation));
         let answers = asked.take(POLLED).map(|(boat, observation)| {
-            observation.heard == Heard::Lately && boat.reports.back().is_none_or(|sent| is_well(sent.report))
+            let is_heard = observation.heard == Heard::Lately && !self.kind.story.away(boat).contains(&now);
+            is_heard && boat.reports.back().is_none_or(|sent| is_well(sent.report))
         });
         let answers: Vec<_> = answers.collect();
         answers.iter().filter(|&&well| well).count() * 4 >= answers.len() * 3

@@ -32,6 +32,8 @@ pub(super) enum Story {
     BeginsInAYoungStorm(u64),
     /// Every boat's scores are higher from one time until another.
     LuckySpell(u64, u64),
+    /// After two hours of usual scores, they were higher for this long until the first stage.
+    LuckBefore(u64),
     /// Every boat still runs a sick version, which has just been rolled back.
     FollowsARollback,
     /// The boats have had time for one score.
@@ -48,6 +50,8 @@ pub(super) enum Story {
     Overtaken,
     /// These boats, by number, are out of contact until long after the rollout.
     Away(usize),
+    /// All but so many boats, by rank, are out of contact from the first stage until long after its soak.
+    OthersAway(usize),
     /// `health` runs every two minutes.
     SeldomSampled,
     /// The first stage's boats are revoked before they have soaked.
@@ -103,6 +107,11 @@ impl Story {
             sample(boat, OLD, (3600 / SAMPLE_EVERY) as usize, 0.0);
             sample(boat, OLD, (300 / SAMPLE_EVERY) as usize, STORM);
         }
+        if let Self::LuckBefore(lasted) = self {
+            // Boats start at different times, and so do not note their means together.
+            sample(boat, OLD, 690 + boat.number * 7 % 30, LUCK);
+            sample(boat, OLD, (lasted / SAMPLE_EVERY) as usize, 0.0);
+        }
         if self == Self::FollowsARollback {
             boat.cusum.set_trial(OLDER, Watch::default(), None);
             sample(boat, OLDER, 3 * WARM_UP, SICKNESS);
@@ -115,6 +124,7 @@ impl Story {
         match self {
             Self::Kills(after) => boat.switch_at.saturating_add(after)..u64::MAX,
             Self::Away(boats) if boat.number < boats => 0..LATER,
+            Self::OthersAway(heard) if boat.rank >= heard => 0..LATER,
             Self::StormThenOutage(boats) if boat.number < boats => 720..u64::MAX,
             _ => 0..0,
         }
@@ -149,6 +159,7 @@ impl Story {
         Some(match self {
             Self::BeginsInAStorm(until) | Self::BeginsInAYoungStorm(until) if now < until => STORM,
             Self::LuckySpell(from, until) if !(from..until).contains(&now) => LUCK,
+            Self::LuckBefore(_) if now >= SAMPLE_EVERY => LUCK,
             Self::Cold(scores) if now >= boat.switch_at && now - boat.switch_at < scores * SAMPLE_EVERY => {
                 STORM
             }

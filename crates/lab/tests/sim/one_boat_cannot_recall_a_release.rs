@@ -51,6 +51,7 @@ fn observation(boat: usize, membership: Membership, report: Word) -> Observation
         unhealthy_already: false,
         restarting: Restarting::No,
         restarts: 0,
+        cannot_score: false,
         silent: report.is_none(),
         since_restart: Some(Duration::ZERO),
         has_left: false,

@@ -356,21 +356,29 @@ fn a_good_release_is_not_blamed_for_restarts_every_few_seconds_that_began_before
 
 #[test]
 fn an_older_version_is_recalled_though_far_boats_last_only_three_seconds() {
-    an_older_version_is_recalled_though_far_boats_last(3, 300);
+    an_older_version_is_recalled_despite(&restarts("all", 3, 300));
+}
+
+#[test]
+fn or_only_one() {
+    an_older_version_is_recalled_despite(&restarts("all", 1, 600));
 }
 
 /// A known issue: no report can leave them. See journal/bugs/V9-restarts-that-shore-does-not-hear-of.md.
 #[test]
 #[should_panic(expected = "V9: it was not recalled while they restarted")]
-fn or_only_one() {
-    an_older_version_is_recalled_though_far_boats_last(1, 600);
+fn or_a_tenth_of_one() {
+    let cut = event("after = '100ms'", "power-cut", "boats = 'all'");
+    an_older_version_is_recalled_despite(
+        &(cut + &event("after = '1s'", "start", "boats = 'same'")).repeat(600),
+    );
 }
 
-fn an_older_version_is_recalled_though_far_boats_last(seconds: u64, times: usize) {
+fn an_older_version_is_recalled_despite(restarts: &str) {
     let events = event("after = '0s'", "stage", "version = 2\npercent = 100")
         + &publish_3("after = '10s'", "")
         + &event("after = '0s'", "stage", "version = 3\npercent = 3")
-        + &restarts("all", seconds, times);
+        + restarts;
     let history = beyond_a_relay("", &events, "").history;
     let is_recalled = history.iter().any(|it| matches!(it.event, Happening::Rollback { .. }) && it.t < 600.0);
     assert!(is_recalled, "V9: it was not recalled while they restarted");

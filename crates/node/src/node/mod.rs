@@ -179,6 +179,10 @@ impl Node {
         if let Some(records) = contents.from_second.filter(|records| !records.is_empty()) {
             node.saves.push(Save::new(now, Urgency::Routine, records.into_iter().map(Into::into).collect()));
         }
+        if node.reporter.as_ref().is_some_and(Reporter::is_in_a_hurry) {
+            // A neighbour answers a hello with shore's list.
+            node.gossip.greet_soon(&mut node.link);
+        }
         node.rekey();
         node.review();
         node
@@ -217,6 +221,13 @@ impl Node {
                 self.keyring()
                     .heeded(frame, messages)
                     .for_each(|message| self.handle_message(from, is_believed, is_proven, message));
+                let is_due =
+                    |it: &Reporter| it.is_in_a_hurry() && it.owes_start_notice(&self.link, &self.router);
+                if self.reporter.as_ref().is_some_and(is_due) {
+                    // The boats behind it may be as short of time, and need its way to shore.
+                    self.gossip.greet_soon(&mut self.link);
+                    self.review_at = now;
+                }
             }
             _ => {}
         }

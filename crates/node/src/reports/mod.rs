@@ -51,6 +51,8 @@ pub const HEARTBEAT: Duration = seconds(600);
 const SCORE_LIFE: Duration = seconds(30);
 /// A change in the diagnosis alone brings a report forward at most this often, since a command may fail by turns.
 const DIAGNOSE_EVERY: Duration = seconds(300);
+/// So many short starts in a row make a boat hurry to tell of the next. Fewer may be a flicker of power.
+const HURRIED_AFTER: u32 = 16;
 /// The boats of a stage this small may report while a release is moving.
 pub const MOST_CANARIES: usize = 64;
 /// Neighbours named in a report. They are drawn from this many of the nearest to shore.
@@ -317,6 +319,11 @@ impl Reporter {
             router.relay.post(link, Envelope { priority: Priority::Soon, report });
         }
         self.has_reported &= !is_early;
+    }
+
+    /// Its last few starts were short, so this one may end before the usual hellos have shown it a way to shore.
+    pub fn is_in_a_hurry(&self) -> bool {
+        self.starts > HURRIED_AFTER && !self.has_told_of_start
     }
 
     pub fn owes_start_notice(&self, link: &Link, router: &Router) -> bool {

@@ -136,6 +136,13 @@ impl Gossip {
         }
     }
 
+    /// Brings the next hello forward, except under a cap, which has no room for a crowd of them.
+    pub fn greet_soon(&mut self, link: &mut Link) {
+        if !link.radio.is_capped() {
+            self.hello_at = self.hello_at.min(link.between(Duration::ZERO, SHORTEST));
+        }
+    }
+
     /// A boat cannot tell that its disk is old, so until this holds it serves nothing, and loads a model only in a revert.
     pub fn awake(&self) -> bool {
         self.waking.is_awake()
