@@ -29,9 +29,23 @@ The recorder's run 7202 was played again, and lost no model. But it corrupted no
 **Its cost.** 3% more disk for each of shore's models, and two blocks at least. Each is read twice more, once, and one parity file is read each minute. That shares the disk with whatever shore is sending.
 The file is new. An older program ignores it, and leaves it behind when it removes the version. So may a kill during a removal.
 
-**Still open.** Any spare copy can be corrupted too. A model is lost if more of its blocks are corrupt than it has sound parity blocks, and its delta is gone from both places and from every boat.
-So is one that is corrupted before its parity is made, a minute or so after the build or after shore starts, if its delta goes before the repair. `and_is_repaired_with_no_bundle` strikes after 10 s, and is expected to fail.
-To make the parity as the build ends would narrow that, but would use the disk just as the release goes out. It has not been tried.
-
 **The parity was attacked** at a real shore. With one block corrupt and the delta gone from both places, `publish` was refused once, and built on the repaired model five seconds later. A parity file that hung or failed held up no build.
 In one run the model's index was removed too, and no boat had the model two minutes later.
+
+**Third fix.** That left four gaps. Each test was seen to fail without its fix.
+
+| Gap | Fix | Test |
+|---|---|---|
+| The parity came up to a minute after a build or a start | It is due as soon as a model is built or repaired, and at a start, newest first | `and_is_repaired_with_no_bundle`, which was expected to fail |
+| Only the index says which blocks are corrupt, and only a sound model could make it again | Shore keeps a spare index beside the parity, as every station does for the factory's | `even_if_its_index_is_gone_or_corrupt_too` |
+| A block that was corrupted after the model was verified went into the parity, which then passed every check | The model is verified after the parity is computed, and before it is saved | `no_parity_is_kept_of_a_model_that_is_corrupted_as_it_is_read` |
+| Hung parity files stopped every build. The scrub read the factory's in the lane for builds, and a removal, which builds wait for, took the version's parity too | At shore only the parity's own job touches those files. It also clears away those of versions that have gone | `no_build_waits_for_parity`, one for each cause, on a real daemon |
+
+`so_does_a_corrupt_one_that_was_never_staged` now removes the parity too. Otherwise its model is repaired, and there is nothing to alert for.
+
+**Its cost.** Shore reads a new model twice just as the release goes out, and each model's parity at every start. The spare index is one more small file, which an older program ignores.
+A version's parity stays for up to a minute after the version. `publish` does not wait for the parity, and nor does the clearing of a delta, 64 releases later.
+
+**What no design can avoid.** A model is lost if more of its blocks are corrupt than it has sound parity blocks, and its delta is gone from both places and from every boat. While the parity is being computed there are no such blocks.
+Then fewer sound bytes are left than the model has, and many models fit them. The manifest's hash can tell which is right, but cannot find it. One more copy would only move the limit.
+`and_its_parity` is expected to fail.

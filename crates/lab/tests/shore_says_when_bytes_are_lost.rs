@@ -4,7 +4,7 @@ mod shore_alone;
 
 use driftnet_release::Part;
 use driftnet_shore::{Alert, Order, Staging};
-use driftnet_store::{chunk_file, parity_file, version_folder};
+use driftnet_store::{Disk, chunk_file, parity_file, version_folder};
 use shore_alone::{
     FLEET, RELEASE, ShoreAlone,
     fleet::{noise, one_file},
@@ -33,6 +33,7 @@ fn so_does_a_corrupt_one_that_was_never_staged() {
     shore.wait(10);
     shore.disk.flip(&version_folder(&RELEASE.release).join("model.bin"), 0).unwrap();
     shore.disk.flip(&chunk_file(&RELEASE.release, Part::Delta, 0), 0).unwrap();
+    shore.disk.remove(&parity_file(&RELEASE.release)).unwrap();
     shore.hear(1..=1, |_| {});
     shore.wait(3600);
     assert_eq!(shore.view().alerts, [Alert::BytesLost(RELEASE.release.version)]);
@@ -61,9 +62,7 @@ fn once_shore_has_had_a_model_for_a_minute_its_parity_repairs_that() {
     }
 }
 
-/// A known issue. See journal/bugs/Z19-a-model-that-nothing-can-repair.md.
 #[test]
-#[should_panic(expected = "Z19")]
 fn and_is_repaired_with_no_bundle() {
     let mut shore = ShoreAlone::new();
     shore.wait(10);
@@ -72,4 +71,31 @@ fn and_is_repaired_with_no_bundle() {
     shore.hear(1..=1, |_| {});
     shore.wait(3600);
     assert!(shore.node.status().releases[0].built, "Z19: the model is lost");
+}
+
+/// The model and its delta are corrupted as soon as the release is confirmed, and then `also`.
+fn assert_it_is_repaired(also: impl Fn(&ShoreAlone)) {
+    let mut shore = ShoreAlone::new();
+    assert!(shore.node.status().releases[0].built);
+    shore.disk.flip(&version_folder(&RELEASE.release).join("model.bin"), 0).unwrap();
+    shore.disk.flip(&chunk_file(&RELEASE.release, Part::Delta, 0), 0).unwrap();
+    also(&shore);
+    shore.hear(1..=1, |_| {});
+    shore.wait(3600);
+    let status = &shore.node.status().releases[0];
+    assert!(status.built && !status.damaged, "Z19: the model is lost");
+}
+
+#[test]
+fn even_if_its_index_is_gone_or_corrupt_too() {
+    let index = chunk_file(&RELEASE.release, Part::Index, 0);
+    assert_it_is_repaired(|shore| shore.disk.remove(&index).unwrap());
+    assert_it_is_repaired(|shore| shore.disk.flip(&index, 5).unwrap());
+}
+
+/// A known issue. See journal/bugs/Z19-a-model-that-nothing-can-repair.md.
+#[test]
+#[should_panic(expected = "Z19")]
+fn and_its_parity() {
+    assert_it_is_repaired(|shore| shore.disk.remove(&parity_file(&RELEASE.release)).unwrap());
 }

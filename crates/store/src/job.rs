@@ -80,7 +80,8 @@ pub enum Job {
     /// Shortens the log. The marks and checkpoints of a release go with its manifest.
     Forget(Past),
     Scrub(Scrub),
-    /// Checks the parity of a built version, and makes it if need be.
+    /// Checks the parity of a built version and its spare index, and makes them if need be. Removes those of versions
+    /// that have gone.
     KeepParity(Release),
     /// Brings the second place up to date. Needs no new space, within a reserve.
     SaveSecond(SecondChange),

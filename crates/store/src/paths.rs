@@ -35,6 +35,16 @@ pub fn parity_file(release: &Release) -> PathBuf {
     }
 }
 
+/// A second copy of the index. The parity is of no use without one, since the index says what is corrupt.
+pub(crate) fn spare_index(release: &Release) -> PathBuf {
+    parity_file(release).with_extension("index")
+}
+
+/// The name of the release, if this file among the chunks is its parity or its spare index.
+pub(crate) fn spared_by(file: &str) -> Option<&str> {
+    file.strip_suffix(".parity").or(file.strip_suffix(".index"))
+}
+
 pub fn chunk_file(release: &Release, part: Part, number: u16) -> PathBuf {
     [CHUNKS, &format!("{}{number}", chunk_prefix(release, part))].iter().collect()
 }

@@ -2,11 +2,15 @@
 //!
 //! It reads the disk itself. The page cache could go on giving sound bytes until the next boot.
 
-use driftnet_release::{Part, Release};
+use std::{io, path::Path};
+
+use driftnet_release::{Index, Part, Release};
 
 use crate::{
-    JobError, Lacks, Repairs, Scrub, Store, parity,
-    paths::{FACTORY_INDEX, chunk_file, parity_file},
+    JobError, Lacks, Repairs, Scrub, Store,
+    durable::or_later,
+    parity,
+    paths::{CHUNKS, FACTORY_INDEX, VERSIONS, chunk_file, parity_file, spare_index, spared_by},
     store::repair_charter,
 };
 
@@ -43,21 +47,37 @@ impl Store {
     }
 
     pub(crate) fn keep_parity(&self, release: &Release) -> Result<(), JobError> {
-        let made = self.mend_parity(release);
-        // The version may have been removed meanwhile.
-        if self.built().contains(release) { made } else { Ok(self.disk.remove(&parity_file(release))?) }
+        or_later(self.sweep_parity());
+        if *release == self.factory {
+            return self.scrub_parity();
+        }
+        let index = self.index_or_rescan(release)?;
+        self.disk.evict(&spare_index(release));
+        self.mend_index(&spare_index(release), &index)?;
+        self.mend_parity(release)
+    }
+
+    /// It outlives its version until here, so that no removal, and so no build, waits for it.
+    fn sweep_parity(&self) -> io::Result<()> {
+        let (folders, chunks) = (self.disk.list(Path::new(VERSIONS))?, Path::new(CHUNKS));
+        let is_spent = |file: &&String| spared_by(file).is_some_and(|of| folders.iter().all(|it| it != of));
+        self.disk.list(chunks)?.iter().filter(is_spent).try_for_each(|it| self.disk.remove(&chunks.join(it)))
     }
 
     fn scrub_parity(&self) -> Result<(), JobError> {
         self.disk.evict(FACTORY_INDEX.as_ref());
-        // The parity is of no use without the index, which says what is corrupt.
         let index = self.index_or_rescan(&self.factory)?;
         for copy in [FACTORY_INDEX.into(), chunk_file(&self.factory, Part::Index, 0)] {
-            if !self.disk.read(&copy, 0..index.bytes().len() as u64).is_ok_and(|it| it == index.bytes()) {
-                self.drafts.save(&*self.disk, &copy, index.bytes())?;
-            }
+            self.mend_index(&copy, &index)?;
         }
         self.mend_parity(&self.factory)
+    }
+
+    fn mend_index(&self, copy: &Path, index: &Index) -> io::Result<()> {
+        if self.disk.read(copy, 0..index.bytes().len() as u64).is_ok_and(|it| it == index.bytes()) {
+            return Ok(());
+        }
+        self.drafts.save(&*self.disk, copy, index.bytes())
     }
 
     fn mend_parity(&self, release: &Release) -> Result<(), JobError> {
@@ -66,8 +86,10 @@ impl Store {
         if parity::is_sound(&*self.disk, &*self.math, &file, &model) {
             return Ok(());
         }
-        // What is left of the old parity is worth more than new parity made from corrupt blocks.
+        let made = parity::make(&model);
+        // What is left of the old parity is worth more than new parity made from corrupt blocks. This comes second,
+        // since a block may be corrupted at any moment.
         self.verify(release)?;
-        Ok(self.drafts.save(&*self.disk, &file, &parity::make(&model)?)?)
+        Ok(self.drafts.save(&*self.disk, &file, &made?)?)
     }
 }

@@ -11,7 +11,7 @@ use driftnet_release::{Chunk, Hash, Index, ModelSource, Part, Release, Verified}
 use crate::{
     Contents, Done, Entry, Job, JobError, Lacks, ModelFiles, Repairs, Store,
     durable::{or_later, parent},
-    paths::{CURRENT, FACTORY_INDEX, VERSIONS, parity_file, spare_link, version_folder},
+    paths::{CURRENT, FACTORY_INDEX, VERSIONS, spare_index, spare_link, version_folder},
     watched::is_absence,
 };
 
@@ -182,9 +182,7 @@ impl Store {
             drop(built);
             disk.remove(draft)
         });
-        let swept = disk
-            .remove(&parity_file(release))
-            .and_then(|()| self.remove_chunks(release, &[Part::Index, Part::Model]));
+        let swept = self.remove_chunks(release, &[Part::Index, Part::Model]);
         Ok(removed.and(unmarked).and(swept)?)
     }
 
@@ -208,7 +206,17 @@ impl Store {
 
     /// A corrupt index is no reason to give up a sound folder, which can make it again.
     pub(crate) fn index_or_rescan(&self, release: &Release) -> Result<Index, JobError> {
-        self.index(release).or_else(|error| self.rescan(release).ok_or(error))
+        self.index(release)
+            .or_else(|error| self.rescan(release).or_else(|| self.take_spare(release)).ok_or(error))
+    }
+
+    /// Only shore has any. The factory version's is read as its index.
+    fn take_spare(&self, release: &Release) -> Option<Index> {
+        let model = release.model;
+        let chunk = self.check(self.disk.read(&spare_index(release), 0..model.index_len.into()), model.index);
+        let index = Index::parse(&chunk.ok()?, &model)?;
+        or_later(self.save_index(release, &index));
+        Some(index)
     }
 
     fn rescan(&self, release: &Release) -> Option<Index> {

@@ -1,5 +1,10 @@
 mod common;
 
+use std::sync::{
+    Arc,
+    atomic::{AtomicUsize, Ordering},
+};
+
 use std::fs;
 
 use common::*;
@@ -177,5 +182,29 @@ fn the_scrub_repairs_either_copy_of_the_factorys_index() {
         boat.corrupt(&file, 5);
         boat.run_all([Job::Scrub(Scrub::Parity)]);
         assert!(fs::read(boat.path(&file)).is_ok_and(|now| now == sound), "{file:?}");
+    }
+}
+
+/// Parity of a corrupt block would have sound hashes, so nothing would ever make it again.
+#[test]
+fn no_parity_is_kept_of_a_model_that_is_corrupted_as_it_is_read() {
+    for step in 0.. {
+        let boat = Arc::new(Boat::new());
+        boat.run_all(upgrade(&SECOND, &FLEET.factory));
+        boat.run_all([Job::RemoveDelta(SECOND.release.clone())]);
+        let steps = Arc::new(AtomicUsize::new(0));
+        let (victim, counted) = (boat.clone(), steps.clone());
+        let pace = move || {
+            if counted.fetch_add(1, Ordering::Relaxed) == step {
+                victim.corrupt_block(&SECOND, 1);
+            }
+            Ok(())
+        };
+        if outcome(boat.store.run_paced(Job::KeepParity(SECOND.release.clone()), pace)).is_ok() {
+            assert!(boat.run(build(&SECOND, None)).is_ok(), "step {step}");
+        }
+        if steps.load(Ordering::Relaxed) <= step {
+            return;
+        }
     }
 }

@@ -5,44 +5,41 @@
 use std::{collections::VecDeque, time::Duration};
 
 use driftnet_base::{Time, seconds};
-use driftnet_release::{Release, Version};
+use driftnet_release::Release;
 use driftnet_store::Job;
 
 use super::Installed;
 use crate::output::Outputs;
 
-/// The time between looks. Each takes every new model, and one of the others in turn.
+/// A model is looked at as soon as it is built or repaired, and at a start. After that they take turns, this far apart.
 const LOOK_EVERY: Duration = seconds(60);
 
 pub(crate) struct Parities {
     look_at: Time,
-    /// The models of the last look, in the order of their next turns.
-    known: VecDeque<Release>,
-    due: Vec<Release>,
+    /// The models that have been looked at, in the order of their next turns, and when each had then been made.
+    known: VecDeque<(Release, Option<Time>)>,
     working: bool,
 }
 
 impl Parities {
     pub fn new(now: Time) -> Self {
-        Self { look_at: now + LOOK_EVERY, known: VecDeque::new(), due: Vec::new(), working: false }
+        Self { look_at: now + LOOK_EVERY, known: VecDeque::new(), working: false }
     }
 
     pub fn poll(&mut self, now: Time, out: &mut Outputs, installed: &Installed) {
         if self.working {
             return;
         }
-        let models = || installed.sound().filter(|it| it.version != Version::FACTORY);
-        let is_sound = |release: &Release| models().any(|it| it == release);
-        if self.due.is_empty() && now >= self.look_at {
+        self.known.retain(|(model, made_at)| installed.has(model) && installed.made_at(model) == *made_at);
+        if now >= self.look_at {
             self.look_at = now + LOOK_EVERY;
-            self.known.retain(is_sound);
-            let new: Vec<_> = models().filter(|it| !self.known.contains(it)).cloned().collect();
-            self.due = self.known.pop_front().into_iter().chain(new).collect();
-            self.known.extend(self.due.iter().cloned());
+            self.known.pop_front();
         }
-        if let Some(release) = std::iter::from_fn(|| self.due.pop()).find(is_sound) {
+        let due = installed.sound().filter(|model| self.known.iter().all(|(known, _)| known != *model));
+        if let Some(model) = due.max_by_key(|model| model.version) {
+            self.known.push_back((model.clone(), installed.made_at(model)));
             self.working = true;
-            out.job(Job::KeepParity(release));
+            out.job(Job::KeepParity(model.clone()));
         }
     }
 

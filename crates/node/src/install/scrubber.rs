@@ -31,6 +31,8 @@ const MOST_DOUBTS: usize = 8;
 #[derive(Default)]
 pub(crate) struct Scrubber {
     bytes_per_second: u64,
+    /// Shore's is checked with that of its other models.
+    checks_parity: bool,
     /// What there is cause to look at now. These go first, and as fast as the disk can.
     doubts: VecDeque<Scrub>,
     doubts_at: Time,
@@ -46,8 +48,9 @@ pub(crate) struct Scrubber {
 }
 
 impl Scrubber {
-    pub fn new(now: Time, bytes_per_second: NonZero<u64>) -> Self {
-        Self { bytes_per_second: bytes_per_second.get(), round_at: now + SHORTEST_ROUND, ..Self::default() }
+    pub fn new(now: Time, bytes_per_second: NonZero<u64>, checks_parity: bool) -> Self {
+        let (bytes_per_second, round_at) = (bytes_per_second.get(), now + SHORTEST_ROUND);
+        Self { bytes_per_second, checks_parity, round_at, ..Self::default() }
     }
 
     pub fn doubt(&mut self, scrub: Scrub) {
@@ -128,7 +131,7 @@ impl Scrubber {
             let others = installed.sound().filter(|&release| Some(release) != running);
             self.rest.extend(others.flat_map(|release| pieces(release, Part::Model)));
             self.rest.extend(deltas.into_iter().flat_map(|release| pieces(release, Part::Delta)));
-            self.rest.push_back(Scrub::Parity);
+            self.rest.extend(self.checks_parity.then_some(Scrub::Parity));
         }
         self.round.push_back(Scrub::Records);
         self.round.extend(running.cloned().map(Scrub::Current));

@@ -147,7 +147,7 @@ impl Node {
             builder: Builder::new(now, &settings.radio),
             search: Search::default(),
             retries: Retries::default(),
-            scrubber: Scrubber::new(now, settings.retention.scrub_bytes_per_second),
+            scrubber: Scrubber::new(now, settings.retention.scrub_bytes_per_second, !at_shore),
             parities: at_shore.then(|| Parities::new(now)),
             read_errors: ReadErrors::default(),
             retention: settings.retention,
