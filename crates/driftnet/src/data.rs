@@ -2,22 +2,28 @@
 
 use std::{
     fs::File,
+    io,
     path::Path,
     sync::{Arc, Mutex, mpsc::Receiver},
+    thread,
     time::Duration,
 };
 
 use anyhow::{Context, Result};
-use driftnet_release::{BoatId, Direct, Licence, Trust};
+use driftnet_release::{Direct, Licence, Trust};
 use driftnet_store::{
     Contents, Disk, Done, Job, Kept, RECORDS, RealDisk, Remembered, SecondChange, Store, StoreError,
 };
 
-use crate::{config::Config, identity, impatient::Impatient, last_second::Last, lock::Lock, owner, timed};
+use crate::{
+    config::Config, identity, impatient::Impatient, last_second::Last, lock::Lock, notify, owner, timed,
+};
 
 const ADVICE: &str = "`data` must name a folder made by `driftnet enrol` or `driftnet new-shore`";
 /// For all the writes and syncs of opening a station's folder. It leaves a boat half of the time that it has to start.
 const WRITES: Duration = Duration::from_secs(10);
+/// For the second place of a shore that has lost its data folder.
+const ALL_THAT_IS_LEFT: Duration = Duration::from_secs(5);
 
 pub struct Data {
     /// Keep it for as long as the store is in use.
@@ -42,12 +48,15 @@ impl Data {
             Remembered { is_another, ..read }
         };
         let reading = timed::begin(read).ok();
+        let is_lost = has_lost_its_charter(&config.data);
+        let is_shore = is_lost && identity::roster_path(&config.identity).exists();
+        let patience = if is_shore { patience.max(ALL_THAT_IS_LEFT) } else { patience };
         let in_time = reading.as_ref().and_then(|reading| reading.recv_timeout(patience).ok());
         let late = reading.filter(|_| in_time.is_none()).map(Mutex::new);
         let remembered = in_time.unwrap_or_else(Remembered::unread);
-        if let Some(trust) = lost_charter(config, &remembered) {
+        if is_lost && let Some(trust) = lost_charter(config, &remembered) {
             let _lock = Lock::take(&config.data)?;
-            Store::found_again(&RealDisk::new(&config.data), &trust)
+            found_again(&config.data, &trust, is_shore.then_some(&remembered))
                 .context("cannot write in the data folder")?;
         }
         let disk = Arc::new(Impatient::new(RealDisk::new(&config.data), WRITES));
@@ -93,14 +102,28 @@ impl Data {
     }
 }
 
-/// The charter for a boat's data folder that has none: the second place's, if the boat's licence shows it to be its fleet's,
-/// and the identity's if that place has none either. Shore could fetch no past release from its boats, so it needs a backup.
-fn lost_charter(config: &Config, remembered: &Remembered) -> Option<Trust> {
-    let is_lost = matches!(Store::charter(&RealDisk::new(&config.data)), Err(StoreError::NotProvisioned));
-    if !is_lost || !config.data.is_dir() {
-        return None;
+fn has_lost_its_charter(data: &Path) -> bool {
+    matches!(Store::charter(&RealDisk::new(data)), Err(StoreError::NotProvisioned)) && data.is_dir()
+}
+
+/// Shore comes with what its second place remembers. That may be behind, so shore counts as restored. It notes that
+/// first, since nothing shows it once the charter is back.
+fn found_again(data: &Path, trust: &Trust, shore: Option<&Remembered>) -> Result<()> {
+    let disk = Arc::new(RealDisk::new(data));
+    if let Some(remembered) = shore {
+        let name = getrandom::u32()?;
+        let write = |notes: &[_]| driftnet_shore::notes_of_restore(notes, notify::unix_s(), name).0;
+        Store::note_before_founding(disk.clone(), trust.clone(), remembered.clone(), write)?;
     }
-    let Some(charter) = remembered.charter.clone() else { return identity::read_charter(&config.identity) };
+    Ok(Store::found_again(&*disk, trust)?)
+}
+
+/// The charter for a data folder that has none: the second place's, if the station's licence shows it to be its fleet's,
+/// and the station's own copy if that place has none either.
+fn lost_charter(config: &Config, remembered: &Remembered) -> Option<Trust> {
+    let Some(charter) = remembered.charter.clone() else {
+        return identity::read_charter(&config.identity).or_else(|| identity::read_charter(&config.folder));
+    };
     let mut amended = charter.clone();
     let records = remembered.entries.iter().filter_map(|entry| match entry {
         Kept::Record(bytes) => Some(bytes.clone()),
@@ -108,9 +131,25 @@ fn lost_charter(config: &Config, remembered: &Remembered) -> Option<Trust> {
     });
     amended.replay(records.collect());
     let licence = identity::read_licence(&config.identity).ok()?;
-    let licence =
-        Licence::verify(&licence, &amended).or_else(|_| Licence::verify(&licence, &charter)).ok()?;
-    (licence.station != BoatId::SHORE).then_some(charter)
+    Licence::verify(&licence, &amended).or_else(|_| Licence::verify(&licence, &charter)).ok()?;
+    Some(charter)
+}
+
+/// An older program put no charter in `identity/`, where the daemon may not write. So it keeps one beside the config.
+/// That disk may hang, so this has a thread of its own.
+pub fn keep_charter(config: &Config, trust: Trust) -> io::Result<()> {
+    let (own, beside) = (config.identity.clone(), config.folder.clone());
+    let keep = move || {
+        if identity::read_charter(&own).or_else(|| identity::read_charter(&beside)).is_none()
+            && let Err(error) = identity::write_charter(&beside, &trust)
+        {
+            tracing::warn!(
+                error = format!("{error:#}"),
+                "copy `charter` from the second place to `identity/`"
+            );
+        }
+    };
+    thread::Builder::new().name("charter".into()).spawn(keep).map(drop)
 }
 
 /// Changes nothing there, and needs no lock.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use driftnet_release::{Math, ModelError, Part, Record, Release, Trust, Verified};
 
 use crate::{
-    Contents, Disk, Done, Job, Mark, Remembered, Spared,
+    Contents, Disk, Done, Job, JobError, Mark, Noted, Remembered, Spared,
     chunks::{Served, numbers},
     durable::{Drafts, file_len, or_later, tidy, tidy_leaving},
     forget::sweep_unclaimed,
@@ -138,7 +138,20 @@ impl Store {
     /// Makes a data folder that has lost its charter one that can be opened. Its models are then repaired as any that
     /// are corrupt.
     pub fn found_again(disk: &dyn Disk, trust: &Trust) -> io::Result<()> {
+        tidy(disk, Path::new(""))?;
         repair_charter(disk, &Drafts::default(), trust.bytes())
+    }
+
+    /// Adds notes to the log of a folder that has no charter yet. `write` is given those of both places.
+    pub fn note_before_founding(
+        disk: Arc<dyn Disk>,
+        mut trust: Trust,
+        remembered: Remembered,
+        write: impl FnOnce(&[Bytes]) -> Vec<Bytes>,
+    ) -> Result<(), JobError> {
+        let (mut log, found) = Records::open(disk, &mut trust, remembered.entries)?;
+        let notes = write(&found.notes).into_iter().map(|note| Noted { record: None, note: Some(note) });
+        log.save(&notes.collect::<Vec<_>>(), &[])
     }
 
     /// Blocks until the job has ended.

@@ -28,11 +28,14 @@ mod watchdog;
 mod workers;
 
 use std::{
-    mem, panic,
+    fs, mem,
+    os::unix::fs::MetadataExt,
+    panic,
     path::{Path, PathBuf},
     process,
     sync::{Mutex, mpsc::Receiver},
     thread,
+    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -60,7 +63,7 @@ use self::{
 };
 use crate::{
     config::{self, Config},
-    data::Data,
+    data::{self, Data},
     identity::{self, Nameplate},
     last_config::{self, NoData},
     last_second::Note,
@@ -80,7 +83,7 @@ pub fn run(config_file: &Path, role: Role) -> Result<()> {
     // Shore has someone at hand to read the error, and to mend the file.
     let (config, spoilt) = &match role {
         Role::Boat => last_config::load(config_file)?,
-        Role::Shore => (Config::load(config_file)?, None),
+        Role::Shore => (last_config::load_as_written(config_file)?, None),
     };
     memory::give_back_large_buffers();
     let _log = log::start(&config.log)?;
@@ -124,8 +127,10 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
     config.position.map(|source| position::start(source, post.clone())).transpose()?;
     if role == Role::Shore {
         notify::start(config)?;
+        end_if_replaced(config.data.clone())?;
     }
     last_config::keep(config, contents.trust.bytes().to_vec())?;
+    data::keep_charter(config, contents.trust.clone())?;
 
     let held_for = lease::remaining(&config.data, Some(config.second.clone()));
     let clock = Clock::start();
@@ -218,6 +223,22 @@ fn end_once_mounted(no_data: NoData, last: PathBuf) -> Result<()> {
             tracing::warn!(error = format!("{error:#}"), "any hold ends now");
         }
         tracing::warn!("the data folder that the config names is there now; ending, to be started on it");
+        raise(SIGTERM).expect("it is a valid signal");
+    };
+    thread::Builder::new().name("data-folder".into()).spawn(watch)?;
+    Ok(())
+}
+
+/// Shore may have started on an empty mount point. It must not go on writing its log over that of the disk that then comes.
+fn end_if_replaced(data: PathBuf) -> Result<()> {
+    const LOOK_EVERY: Duration = Duration::from_millis(100);
+    let look = move || fs::metadata(&data).map(|folder| (folder.dev(), folder.ino()));
+    let watch = move || {
+        let mut first = None;
+        while look().ok().is_none_or(|folder| *first.get_or_insert(folder) == folder) {
+            thread::sleep(LOOK_EVERY);
+        }
+        tracing::warn!("another data folder has taken the place of this one; ending, to be started on it");
         raise(SIGTERM).expect("it is a valid signal");
     };
     thread::Builder::new().name("data-folder".into()).spawn(watch)?;

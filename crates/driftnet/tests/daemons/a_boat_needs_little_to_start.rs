@@ -94,7 +94,30 @@ fn and_with_both_places_empty() {
     harbour.wait_running("auk", 2);
 }
 
-/// Z32. An older program put no charter in `identity/`.
+fn empty(harbour: &Harbour, places: &[&str]) {
+    for place in places {
+        fs::remove_dir_all(harbour.path(place)).unwrap();
+        fs::create_dir(harbour.path(place)).unwrap();
+    }
+}
+
+/// An older program put no charter in `identity/`, which the daemon may not write to.
+#[test]
+fn so_does_one_that_was_enrolled_earlier_and_has_run_since() {
+    let mut harbour = Harbour::new(&["auk"]);
+    fs::remove_file(harbour.path("auk/identity/charter")).unwrap();
+    harbour.start_all();
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    harbour.stop("auk", Signal::KILL);
+    empty(&harbour, &["auk/data", "auk/second"]);
+    let said = harbour.run("recover --config auk/driftnet.toml").stderr;
+    assert!(!String::from_utf8_lossy(&said).contains("no readable charter"), "it cannot start");
+    harbour.start("auk");
+    harbour.wait_running("auk", 2);
+}
+
+/// Z32. It has lost its charter before this program ever ran there.
 #[test]
 #[should_panic(expected = "it cannot start")]
 fn even_if_an_older_program_enrolled_it() {
@@ -105,15 +128,102 @@ fn even_if_an_older_program_enrolled_it() {
     assert_it_starts(&harbour, "boat --config auk/driftnet.toml");
 }
 
-/// Z32.
 #[test]
-#[should_panic(expected = "it cannot start")]
 fn so_does_shore_with_an_empty_data_folder() {
     let mut harbour = after_a_power_cut();
     harbour.stop("shore", Signal::KILL);
     fs::remove_dir_all(harbour.path("shore/data")).unwrap();
     fs::create_dir(harbour.path("shore/data")).unwrap();
     assert_it_starts(&harbour, "shore --config shore/driftnet.toml");
+}
+
+#[test]
+fn it_then_rolls_back_alone_and_publishes_once_it_has_met_a_boat() {
+    let mut harbour = after_a_power_cut();
+    harbour.publish(3);
+    harbour.publish(4);
+    harbour.at_shore("rollout 3");
+    harbour.stop("shore", Signal::KILL);
+    empty(&harbour, &["shore/data"]);
+    let (disk, slow) = (FaultyDisk::new(), Effect::Slow(Duration::from_secs(1)));
+    let slow = disk.fault(Calls::READ, "shore/second/charter", slow);
+    fs::remove_file(harbour.path("shore/identity/charter")).ok();
+    harbour.start_with("shore", disk.driftnet());
+    drop(slow);
+    assert_eq!(harbour.status("shore")["fleet"]["restored"], true);
+    harbour.at_shore("rollback 4");
+    assert_eq!(harbour.status("shore")["fleet"]["rollout"]["paused"], true);
+
+    harbour.start("auk");
+    harbour.wait_for("auk", "heard_rollback", 4);
+    // No boat had this one.
+    harbour.at_shore("stage 3 --percent 100");
+    harbour.wait_running("auk", 3);
+    harbour.wait_for("shore", "built", 3);
+    harbour.release(5);
+    harbour.wait_running("auk", 5);
+    harbour.at_shore("backup copy");
+}
+
+#[test]
+fn with_both_places_empty_shore_learns_all_from_a_boat() {
+    let mut harbour = after_a_power_cut();
+    harbour.stop("shore", Signal::KILL);
+    empty(&harbour, &["shore/data", "shore/second"]);
+    harbour.start("shore");
+    assert_eq!(harbour.status("shore")["fleet"]["restored"], true);
+    harbour.start("auk");
+    harbour.wait_for("shore", "built", 2);
+    harbour.at_shore("rollback 2");
+    wait_loaded(&harbour, "1");
+}
+
+#[test]
+fn wherever_that_start_is_killed_shore_knows_that_it_may_be_behind() {
+    let (mut harbour, disk) = (after_a_power_cut(), FaultyDisk::new());
+    for step in 1.. {
+        harbour.stop("shore", Signal::KILL);
+        empty(&harbour, &["shore/data"]);
+        let kill = disk.fault_at(step..=step, Calls::CHANGE, "shore/data", Effect::Kill);
+        harbour.run_with(disk.driftnet(), "recover --config shore/driftnet.toml");
+        harbour.start("shore");
+        assert_eq!(harbour.status("shore")["fleet"]["restored"], true, "step {step}");
+        if kill.struck() == 0 {
+            return;
+        }
+        // Or the next would find that in the second place.
+        harbour.start("auk");
+        harbour.wait_until("it catches up", || harbour.status("shore")["fleet"]["restored"] == false);
+        harbour.stop("auk", Signal::KILL);
+    }
+}
+
+#[test]
+fn shore_makes_no_data_folder_of_a_mount_point_while_its_last_is_there() {
+    let mut harbour = after_a_power_cut();
+    harbour.wait_until("it keeps its config", || harbour.path("shore/second/driftnet.toml").exists());
+    harbour.stop("shore", Signal::KILL);
+    let config = harbour.read("shore/driftnet.toml");
+    fs::write(harbour.path("shore/driftnet.toml"), format!("data = 'card'\n{config}")).unwrap();
+    fs::create_dir(harbour.path("shore/card")).unwrap();
+    harbour.refused("shore --config shore/driftnet.toml", &["card"]);
+    assert!(!harbour.path("shore/card/charter.a").exists());
+}
+
+#[test]
+fn and_leaves_one_that_it_has_made_once_its_disk_is_mounted() {
+    let mut harbour = after_a_power_cut();
+    harbour.stop("shore", Signal::KILL);
+    fs::rename(harbour.path("shore/data"), harbour.path("unmounted")).unwrap();
+    fs::create_dir(harbour.path("shore/data")).unwrap();
+    harbour.start("shore");
+    harbour.at_shore("rollback 2");
+    fs::rename(harbour.path("shore/data"), harbour.path("underneath")).unwrap();
+    fs::rename(harbour.path("unmounted"), harbour.path("shore/data")).unwrap();
+    harbour.wait_until("it ends", || !harbour.events("shore", "stopped").is_empty());
+    harbour.stop("shore", Signal::KILL);
+    harbour.start("shore");
+    assert_eq!(harbour.status("shore")["releases"][0]["rolled_back"], true);
 }
 
 fn assert_it_starts(harbour: &Harbour, line: &str) {
