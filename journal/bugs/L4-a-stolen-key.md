@@ -25,3 +25,11 @@ and a crowd would spend its air on reminders as in [S1](S1-full-short-reminders.
 
 **An independent check** saw `rotate`'s test fail without the refusal. A thief of the release key who signs 64 versions from a far higher number brings the refusal on, even with shore's own export, and the runbook's command for that key did not say so.
 It does now. With `--withdraw-forgotten` the rotation keeps what it should (`nor_by_filling_the_window_from_a_far_higher_number`).
+
+**Which of these are proved.**
+
+- *A retired root.* One key signs two amendments for one place. Take two fleets, where the owner signed the first in one and the second in the other. A boat hears the same bytes in both, so it follows the thief in one.
+- *A retired rollout key.* A crew signs a rollback on an island, before the rotation and unknown to it. A thief signs the same one afterwards. The bytes are the same, and the first must stand.
+- *Forgotten releases.* Two fleets that differ only in a release which the boat has forgotten give the same export.
+- *Standing by* is not proved, and no fix was built. Lists could bear shore's own signature too, which this thief lacks. Boats would have to check it, or their reports would still name the thief's lists. That is a new kind of list for every station.
+- *The digest* is not proved either, and its fix was not built, for the reason above. It only delays.

@@ -178,11 +178,21 @@ fn a_start_that_draws_an_earlier_ones_number_is_no_clone() {
     assert_no_clone(&[1, 2, 3, 1, 4, 5, 4]);
 }
 
-/// A known issue: a clone would send the same.
 #[test]
-#[should_panic(expected = "J2")]
 fn nor_are_two_such_starts_in_a_row() {
     assert_no_clone(&[1, 2, 1, 2]);
+}
+
+/// Each start lasts longer than the one before, and reports as it ends. So its serial number gives nothing away.
+#[test]
+fn nor_any_number_of_them() {
+    let mut shore = ShoreAlone::new();
+    for (lasts, boot) in (8..40).zip([1, 2].into_iter().cycle()) {
+        shore.wait(lasts.into());
+        let report = Report { boot, serial: lasts + 2, ..shore.report(7) };
+        shore.deliver(report.sign(&key(7), &FLEET.trust));
+        assert_eq!(shore.view().alerts, [], "J2");
+    }
 }
 
 #[test]

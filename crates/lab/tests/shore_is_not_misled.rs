@@ -309,10 +309,7 @@ fn assert_a_rotation_dates_nothing_anew(is_used_up: bool) {
         ));
         shore.wait(11);
     }
-    let keys = Keys { rollout: next.public(), ..FLEET.trust.keys() };
-    let rotation = Rotation { keys, releases: [(NEW, RELEASE.release.id())].into(), stages: [].into() };
-    let rotation = Change::Rotate(rotation).sign(&FLEET.root, &FLEET.trust).unwrap();
-    assert_eq!(shore.submit(&rotation), Some(Ok(())));
+    rotate_to(&mut shore, &next);
     for _ in 0..2 {
         shore.wait(20);
         shore.hear([7], |report| report.boot = 2);
@@ -330,9 +327,37 @@ fn a_late_report_from_before_a_rotation_does_not_pass_for_a_new_one() {
     assert_a_rotation_dates_nothing_anew(false);
 }
 
-/// A known issue.
 #[test]
-#[should_panic(expected = "J3")]
 fn nor_if_a_thief_had_used_the_numbers_up() {
     assert_a_rotation_dates_nothing_anew(true);
+}
+
+/// The thief shows one boat a list in shore's name, with a number that shore has yet to reach.
+#[test]
+fn nor_if_it_names_a_list_that_the_thief_made_up() {
+    let (mut shore, next) = (ShoreAlone::new(), Secret::from_seed([9; 32]));
+    shore.restart_with_the_next_key(next.clone());
+    shore.hear([7, 8], |report| report.boot = 1);
+    let stamp = Stamp { number: shore.missing_list.stamp.number + 8, ..shore.missing_list.stamp };
+    let mut late = Report { boot: 1, stamp, ..shore.report(7) };
+    late.state.running = Some(NEW);
+    rotate_to(&mut shore, &next);
+    for _ in 0..2 {
+        shore.wait(20);
+        shore.hear([7], |report| report.boot = 2);
+    }
+    // What shore had heard still counts, so it need not ask again.
+    assert!(!shore.missing_list.awaited.contains(8));
+    while shore.missing_list.stamp.number < stamp.number {
+        shore.wait(10);
+    }
+    shore.deliver(late.sign(&key(7), &FLEET.trust));
+    assert_eq!(shown(&shore, 7), Some(Version::FACTORY), "J3");
+}
+
+fn rotate_to(shore: &mut ShoreAlone, next: &Secret<role::Rollout>) {
+    let keys = Keys { rollout: next.public(), ..FLEET.trust.keys() };
+    let rotation = Rotation { keys, releases: [(NEW, RELEASE.release.id())].into(), stages: [].into() };
+    let rotation = Change::Rotate(rotation).sign(&FLEET.root, &FLEET.trust).unwrap();
+    assert_eq!(shore.submit(&rotation), Some(Ok(())));
 }

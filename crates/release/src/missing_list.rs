@@ -17,7 +17,7 @@ pub const MAX_LISTED: BoatId = BoatId(5000);
 pub struct Stamp {
     /// One more than the highest that shore has signed or heard of. It is never saved: the boats remind it.
     pub number: u32,
-    /// Drawn at each start of shore, which has then forgotten every report.
+    /// Drawn at each start of shore, which has then forgotten every report, and again when the rollout key is replaced.
     #[serde(with = "postcard::fixint::le")]
     pub shore_boot: u32,
 }
@@ -37,7 +37,8 @@ pub struct MissingList {
 /// The shore that signed a missing-report list. Boats ignore it: it is how two shores that run at once find each other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Signer {
-    /// The same as the stamp's, unless it only repeats the missing-report list of a shore that it stands by for.
+    /// Drawn at its start. The stamp has another if it only repeats the list of a shore that it stands by for, or if the
+    /// rollout key has been replaced since.
     #[serde(with = "postcard::fixint::le")]
     pub boot: u32,
     /// The boot of the last other shore whose missing-report list it heard, or zero.

@@ -19,7 +19,7 @@ pub struct Report {
     pub boat: BoatId,
     /// Drawn at each start of the daemon. No counter on a disk could be trusted never to go back.
     pub boot: u16,
-    /// Rises within one boot.
+    /// Rises within one boot, and keeps up with the seconds since that began. An older program only counts its reports.
     pub serial: u32,
     pub state: State,
     /// From when it heard of the newest release until it held as much as it does. Zero if it has gained none since it started.

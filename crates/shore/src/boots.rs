@@ -3,7 +3,8 @@
 //! After a restart, the boot before writes no more reports. So there are two boats of one name if each of two boots has
 //! written a report since shore first heard the other. A report proves its age by the missing-report list that it
 //! names, under the boat's own signature: neither delay, replay nor a false name can make one boat look like two.
-//! Chance can, when a start draws the number of an earlier one. So the two must then do it again: a start that has ended cannot.
+//! Chance can, when a start draws the number of an earlier one. So the two must then do it again, and one report of each
+//! must show by itself that they ran at the same time: its serial number says how long its start has lasted.
 //!
 //! At a shore that lacks the rollout key, its questions take the place of those lists.
 
@@ -18,6 +19,27 @@ use crate::LATELY;
 pub(crate) const KEPT: usize = 16;
 /// Long enough for a few missing-report lists. After that, the boat's routine reports settle it.
 const POLL_FOR: Duration = seconds(60);
+/// Reports that are written together can take a serial number this far past the seconds since the start.
+const AHEAD: Duration = seconds(5);
+
+/// What one report shows of the start that wrote it, whatever other starts have had its number.
+#[derive(Clone, Copy)]
+pub(crate) struct Span {
+    began_by: Time,
+    ran_until: Time,
+}
+
+impl Span {
+    /// For a report that has just come, and names a list that was signed at `signed_at`.
+    pub fn of(now: Time, report: &Report, signed_at: Time) -> Self {
+        let lasted = seconds(report.serial.into()).as_micros() as u64;
+        Self { began_by: Time((now + AHEAD).0.saturating_sub(lasted)), ran_until: signed_at }
+    }
+
+    fn meets(self, other: Self) -> bool {
+        self.began_by < other.ran_until && other.began_by < self.ran_until
+    }
+}
 
 /// The one that was heard last comes first.
 #[derive(Default)]
@@ -36,6 +58,9 @@ struct Boot {
     highest_list: u32,
     /// The latest list when it first seemed to have run beside another.
     suspected_by: Option<u32>,
+    /// The latest that is known, and whether any has met another boot's.
+    span: Option<Span>,
+    has_met: bool,
 }
 
 impl Boot {
@@ -52,11 +77,23 @@ impl Boots {
 
     /// Returns whether the report is new. `missing_list` is the number of shore's latest missing-report list, and
     /// `named` is the number of the one that the report names.
-    pub fn enter(&mut self, now: Time, report: &Report, named: u32, missing_list: u32) -> bool {
+    pub fn enter(
+        &mut self,
+        now: Time,
+        report: &Report,
+        named: u32,
+        missing_list: u32,
+        span: Option<Span>,
+    ) -> bool {
         if self.0.iter().any(|boot| boot.has_passed(report)) {
             return false;
         }
         let known = self.0.take(|boot| boot.id == report.boot);
+        let (last_span, mut has_met) = known.as_ref().map_or((None, false), |it| (it.span, it.has_met));
+        for other in self.0.iter_mut().filter(|it| it.span.zip(span).is_some_and(|(its, own)| its.meets(own)))
+        {
+            (other.has_met, has_met) = (true, true);
+        }
         let (began_by, highest_list, mut suspected_by) =
             known.map_or((missing_list, 0, None), |it| (it.began_by, it.highest_list, it.suspected_by));
         for other in self.0.iter_mut().filter(|other| named > other.began_by && other.ran_until > began_by) {
@@ -71,6 +108,8 @@ impl Boots {
             ran_until: named,
             highest_list: highest_list.max(report.stamp.number),
             suspected_by,
+            span: span.or(last_span),
+            has_met,
         });
         true
     }
@@ -123,7 +162,8 @@ impl Boots {
 
     /// Whether two that ran at the same time have both been heard lately.
     pub fn overlap(&self, now: Time) -> bool {
-        let lately = || self.0.iter().take_while(|boot| now - boot.heard_at < LATELY);
+        let lately =
+            || self.0.iter().take_while(|boot| now - boot.heard_at < LATELY).filter(|boot| boot.has_met);
         let outlived = |one: &Boot, other: &Boot| other.suspected_by.is_some_and(|by| one.ran_until > by);
         lately().enumerate().any(|(place, one)| {
             lately().take(place).any(|other| outlived(one, other) && outlived(other, one))

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use driftnet_base::{backoff, seconds};
-use driftnet_release::{BoatId, MAX_LISTED, MissingList, Report, Roster, Stage, Stamp};
+use driftnet_release::{BoatId, MAX_LISTED, MissingList, Public, Report, Roster, Stage, Stamp, role};
 
 use crate::{Heard, ReportTable, Shore, second_shore::REMIND_EVERY, trial::Trial};
 use driftnet_node::{HEARTBEAT, Time};
@@ -16,19 +16,21 @@ const FIRST_REPEAT: Duration = seconds(60);
 /// Boats that are polled at once, and of them those that may have a clone. A missing-report list must fit in one frame.
 const MOST_POLLED: usize = 20;
 const MOST_RESTARTED: usize = 8;
-/// Only a thief drives the numbers this high. They then begin again with the next rotation.
+/// Only a thief drives the numbers this high. They then begin again with the next rotation, under another boot.
 const USED_UP: u32 = u32::MAX / 2;
 
 pub(crate) struct MissingLists {
     /// The last that was signed since the start.
     last: Option<MissingList>,
+    /// The key that signed it.
+    key: Option<Public<role::Rollout>>,
     called_at: Time,
     repeat: Duration,
 }
 
 impl MissingLists {
     pub fn new(now: Time) -> Self {
-        Self { last: None, called_at: now, repeat: FIRST_REPEAT }
+        Self { last: None, key: None, called_at: now, repeat: FIRST_REPEAT }
     }
 
     pub fn stamp(&self) -> Stamp {
@@ -87,9 +89,14 @@ impl Shore {
         // After a rotation any number would do. But a late report that names an old list must not pass for a new one.
         let own = Some(lists.stamp().number).filter(|&number| number < USED_UP).unwrap_or(0);
         let number = at_sea.number.max(own).saturating_add(1);
+        // Nor one that names a list which a thief of the last key made up, with any number.
+        let is_new_key = lists.key.replace(key.public()).is_some_and(|last| last != key.public());
+        if is_new_key || number < lists.stamp().number {
+            self.reports.set_boot(self.node.rng().u32(1..));
+        }
         list.stamp = Stamp { number, shore_boot: self.reports.boot() };
-        self.node.flood_list(&list.sign(key, ledger.trust()));
-        self.reports.note_stamp(list.stamp);
+        self.node.flood_list(&list.sign(key, self.node.ledger().trust()));
+        self.reports.note_stamp(self.now, list.stamp);
         (lists.last, lists.called_at) = (Some(list), self.now);
     }
 }

@@ -29,7 +29,7 @@ impl Shore {
     /// Signs a question if one is due.
     pub(crate) fn ask_which_starts_run(&mut self) {
         let (questions, at_sea) = (&mut self.questions, self.node.latest_question());
-        self.reports.note_stamp(questions.stamp);
+        self.reports.note_stamp(self.now, questions.stamp);
         let asked: BitSet = self.reports.unproven().map(Question::place).collect();
         let is_news = self.reports.has_news_to_prove();
         if asked.is_empty() || self.now < questions.ask_from || !is_news && self.now < questions.repeat.0 {
@@ -39,6 +39,6 @@ impl Shore {
         let wait = backoff(if is_news { SOONEST } else { questions.repeat.1 }, 1, HEARTBEAT);
         (questions.ask_from, questions.repeat) = (self.now + SOONEST, (self.now + wait, wait));
         self.node.ask(questions.stamp, asked);
-        self.reports.note_stamp(questions.stamp);
+        self.reports.note_stamp(self.now, questions.stamp);
     }
 }

@@ -11,7 +11,7 @@ use driftnet_release::{BoatId, Report, Score, Stamp, Verified, Version};
 
 use crate::{
     Restarting, Restarts,
-    boots::{Boots, KEPT},
+    boots::{Boots, KEPT, Span},
 };
 use driftnet_node::{HEARTBEAT, Time};
 
@@ -23,6 +23,8 @@ const A_WHILE: Duration = seconds(3600);
 const UNCONFIRMED_FOR: Duration = seconds(300);
 /// A report that is this much later than that is no answer to a poll: the boat has been away.
 const AWAY: Duration = seconds(90);
+/// At least ten minutes of them.
+const LISTS_KEPT: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Heard {
@@ -38,6 +40,8 @@ pub struct ReportTable {
     boot: u32,
     /// Of the latest missing-report list that shore has signed, or without the rollout key its latest question.
     stamp: Stamp,
+    /// When each of the latest was signed.
+    signed: Recent<(Stamp, Time), LISTS_KEPT>,
     rows: BTreeMap<BoatId, Row>,
     /// What will be in the rows of boats that have sent only start notices.
     unreported: BTreeMap<BoatId, (Recent<u16, KEPT>, Restarts)>,
@@ -45,6 +49,8 @@ pub struct ReportTable {
 
 struct Row {
     report: Verified<Report>,
+    /// It named the boot that shore's lists then had.
+    is_current: bool,
     heard_at: Time,
     /// Shore's stamp when a new report last came, of any boot.
     heard_under: Stamp,
@@ -113,6 +119,7 @@ impl ReportTable {
         Self {
             boot,
             stamp: Stamp { number: 0, shore_boot: boot },
+            signed: Recent::default(),
             rows: BTreeMap::new(),
             unreported: BTreeMap::new(),
         }
@@ -122,9 +129,17 @@ impl ReportTable {
         self.boot
     }
 
-    pub(crate) fn note_stamp(&mut self, stamp: Stamp) {
+    /// From now on, no report that names an earlier list is evidence. Those that have come remain so.
+    pub(crate) fn set_boot(&mut self, boot: u32) {
+        self.boot = boot;
+    }
+
+    pub(crate) fn note_stamp(&mut self, now: Time, stamp: Stamp) {
         if stamp.shore_boot != self.stamp.shore_boot || stamp.number < self.stamp.number {
             self.rows.values_mut().for_each(|row| row.boots.renumber(stamp.number));
+        }
+        if stamp != self.stamp {
+            self.signed.push((stamp, now));
         }
         self.stamp = stamp;
     }
@@ -132,13 +147,14 @@ impl ReportTable {
     /// Ignores a report that is a repeat, or was overtaken on its way.
     pub fn enter(&mut self, now: Time, report: Verified<Report>, staged: bool) {
         let signs_lists = self.stamp.shore_boot == self.boot;
-        if signs_lists && report.stamp.shore_boot != self.boot && self.current(report.boat).is_some() {
+        let is_current = report.stamp.shore_boot == self.boot;
+        if signs_lists && !is_current && self.current(report.boat).is_some() {
             return;
         }
         if report.serial == Report::START_NOTICE {
             if let Some(row) = self.rows.get_mut(&report.boat) {
                 row.note_start(now, &report);
-            } else if report.stamp.shore_boot == self.boot {
+            } else if is_current {
                 let (announced, restarts) = self.unreported.entry(report.boat).or_default();
                 if !announced.contains(&report.boot) && report.state.running >= restarts.version() {
                     announced.push(report.boot);
@@ -150,6 +166,7 @@ impl ReportTable {
         let (announced, restarts) = self.unreported.remove(&report.boat).unwrap_or_default();
         let new = || Row {
             report: report.clone(),
+            is_current,
             heard_at: now,
             heard_under: self.stamp,
             boots: Boots::default(),
@@ -172,7 +189,9 @@ impl ReportTable {
         if signs_lists {
             row.boots.forget_namesake(&report, named);
         }
-        if !row.boots.enter(now, &report, named, self.stamp.number) {
+        let signed = self.signed.iter().find(|(stamp, _)| *stamp == report.stamp);
+        let span = signed.map(|&(_, at)| Span::of(now, &report, at));
+        if !row.boots.enter(now, &report, named, self.stamp.number, span) {
             return;
         }
         // Whichever of two boots came first, there was a restart between them.
@@ -188,7 +207,7 @@ impl ReportTable {
         row.unhealthy_already = report.is_unhealthy() && (row.unhealthy_already || !staged);
         row.note_model(now, &report);
         row.note_trial(&report);
-        (row.report, row.heard_at) = (report, now);
+        (row.report, row.is_current, row.heard_at) = (report, is_current, now);
     }
 
     pub fn report(&self, boat: BoatId) -> Option<&Report> {
@@ -197,7 +216,7 @@ impl ReportTable {
 
     /// Its report, if that was written since shore started.
     pub fn current(&self, boat: BoatId) -> Option<&Report> {
-        self.report(boat).filter(|report| report.stamp.shore_boot == self.boot)
+        self.rows.get(&boat).filter(|row| row.is_current).map(|row| &*row.report)
     }
 
     /// The same, or its report from a boot that has answered a question.

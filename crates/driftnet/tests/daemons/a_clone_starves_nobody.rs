@@ -1,7 +1,6 @@
 use crate::harbour::Harbour;
 
-#[test]
-fn two_boats_of_one_name_both_get_a_release_from_the_neighbour_that_they_share() {
+fn with_a_clone() -> Harbour {
     let mut harbour = Harbour::new(&["auk", "clone"]);
     std::fs::remove_dir_all(harbour.path("clone")).unwrap();
     harbour.copy("auk", "clone");
@@ -11,6 +10,19 @@ fn two_boats_of_one_name_both_get_a_release_from_the_neighbour_that_they_share()
     }
     harbour.configure_radio("auk", &format!("kind = 'links'\nbind = '{auk}'\nneighbours = [{shore:?}]"));
     harbour.start_all();
+    harbour
+}
+
+#[test]
+fn shore_names_them_though_both_have_just_started() {
+    let harbour = with_a_clone();
+    let alerts = || harbour.status("shore")["fleet"]["alerts"].to_string();
+    harbour.wait_until("shore alerts", || alerts().contains("cloned"));
+}
+
+#[test]
+fn two_boats_of_one_name_both_get_a_release_from_the_neighbour_that_they_share() {
+    let harbour = with_a_clone();
     harbour.release(2);
     harbour.wait_running("auk", 2);
     harbour.wait_running("clone", 2);

@@ -79,6 +79,7 @@ pub(crate) struct Reporter {
     /// Whether `health` has ended since the start, with a score or without.
     has_sampled: bool,
     boot: u16,
+    booted_at: Time,
     serial: u32,
     /// This start and the short ones just before it, all on this version. Zero once this one is not short.
     starts: u32,
@@ -136,6 +137,7 @@ impl Reporter {
             scored: None,
             has_sampled: false,
             boot,
+            booted_at: now,
             serial: 0,
             starts: 0,
             started_on: None,
@@ -369,7 +371,7 @@ impl Reporter {
     }
 
     fn draft(&mut self, link: &mut Link, state: State, diagnosis: Diagnosis, router: &Router) -> Report {
-        self.serial += 1;
+        self.serial = (self.serial + 1).max((link.now - self.booted_at).as_secs() as u32);
         Report {
             boat: link.id,
             boot: self.boot,
