@@ -85,6 +85,12 @@ impl Radio {
         }
     }
 
+    /// How much longer a datagram holds the air than it would on the usual radio.
+    pub fn extra_airtime(&self, len: usize) -> Duration {
+        let usual = Self { bits_per_second: USUAL_BITS_PER_SECOND as u64, ..*self };
+        self.bare_airtime(len).saturating_sub(usual.bare_airtime(len))
+    }
+
     pub fn bare_airtime(&self, len: usize) -> Duration {
         let bits = (len as u64 + DATAGRAM_OVERHEAD) * 8;
         let backoff = if self.kind == RadioKind::Channel { MEAN_BACKOFF } else { Duration::ZERO };

@@ -7,9 +7,9 @@ use driftnet_node::{RadioKind, Time, wire::*};
 use driftnet_release::BoatId;
 use driftnet_transfer::tdma::Round;
 
-/// How often the lot has a boat repeat it in six seconds, two hops from shore and with 900 neighbours at so many `hops`. It hears
-/// so many repeats by others, of which a true crowd makes 600.
-fn repeats(hops: u8, by_others: usize) -> usize {
+/// The frames that have the rollback, of those that a boat sends in six seconds, two hops from shore and with 900 neighbours at
+/// so many `hops`. It hears so many repeats by others, of which a true crowd makes 600.
+fn frames(hops: u8, by_others: usize) -> Vec<Vec<Message>> {
     let mut bench = Bench::on(RadioKind::Channel);
     for (name, hops) in (10..910).map(|name| (name, hops)).chain([(2, 1)]) {
         let advert = Message::GradientAdvert(GradientAdvert { hops, missing_list: 0 });
@@ -21,16 +21,30 @@ fn repeats(hops: u8, by_others: usize) -> usize {
         (step < by_others).then(|| bench.hear(&rollback));
         bench.wait(0.01);
     }
-    let is_repeat = |datagram: &&bytes::Bytes| {
-        let body = Frame::open(bench.node.keyring(), datagram).unwrap().body;
-        matches!(body, Body::Messages(all) if matches!(all[..], [Message::Piece(_)]))
+    let with_it = |datagram: &bytes::Bytes| match Frame::open(bench.node.keyring(), datagram).unwrap().body {
+        Body::Messages(all) if all.iter().any(|it| matches!(it, Message::Piece(_))) => Some(all),
+        _ => None,
     };
-    bench.sent.iter().filter(is_repeat).count()
+    bench.sent.iter().filter_map(with_it).collect()
+}
+
+/// How many of them the lot has it send.
+fn repeats(hops: u8, by_others: usize) -> usize {
+    frames(hops, by_others).iter().filter(|frame| frame.len() == 1).count()
 }
 
 #[test]
 fn one_of_a_true_crowd_hardly_repeats_it() {
     assert!(repeats(2, 600) <= 5);
+}
+
+/// No neighbour agrees here, so Trickle fires five times at most, each with a push and an inventory.
+#[test]
+fn beside_its_eight_volleys_and_what_trickle_sends() {
+    let mut frames = frames(2, 600);
+    let volleys = frames.extract_if(.., |frame| matches!(frame[..], [Message::Hello(_), Message::Piece(_)]));
+    assert_eq!(volleys.count(), 8);
+    assert!(frames.iter().filter(|frame| frame.len() > 1).count() <= 10, "{frames:?}");
 }
 
 /// In a schedule a crowd's hellos are rare, so most may last have said that they knew no way to shore.

@@ -81,9 +81,8 @@ fn even_if_it_spoils_them_on_the_slowest_channel() {
     assert_soon_past_a_spoilt_relay("100kbps");
 }
 
-/// An open bug, on about one seed in two: see journal/bugs/U5-a-jammed-crowd-misses-a-rollback.md.
+/// Their asks and adverts for the release once jammed it for minutes.
 #[test]
-#[should_panic(expected = "a rollback was held up")]
 fn and_with_no_cap_a_rollback_soon_reaches_hundreds_on_the_slowest_channel() {
     let is_late = |seed| {
         let mut scenario = Scenario { seed, ..harbour(300, "channel", "100kbps", "90s", &a_rollback()) };

@@ -53,7 +53,7 @@ pub(crate) struct Egress {
     radio: Radio,
     rng: Rng,
     /// How many neighbours there are.
-    pub(super) crowd: usize,
+    crowd: usize,
     pub census: Option<Census>,
     budgets: [Budget; CLASSES],
     /// Ready for the radio, most urgent first.
@@ -170,6 +170,12 @@ impl Egress {
         self.frames.pop_front().map(|(_, to, datagram)| (to, datagram))
     }
 
+    pub(super) fn set_crowd(&mut self, now: Time, crowd: usize) {
+        if crowd > std::mem::replace(&mut self.crowd, crowd) {
+            self.paced.met_a_neighbour(now);
+        }
+    }
+
     pub(super) fn deadline(&self) -> Time {
         let paced = self.paced.deadline().max(self.has_room_at());
         paced.min(self.rollback.as_ref().map_or(Time::NEVER, Rollback::deadline))
@@ -215,7 +221,7 @@ impl Egress {
     /// Only a broadcast that is not paced reaches a station that this one has not heard.
     fn goes_at_once(&mut self, now: Time, class: Class, len: usize) -> bool {
         let airtime = self.radio.airtime(len) * self.copies(None);
-        class == Class::Hello || class.is_urgent() && self.paced.hastens(now, airtime)
+        class == Class::Hello || class.is_urgent() && self.paced.hastens(now, class, airtime)
     }
 
     fn transmit(&mut self, now: Time, class: Class, to: Option<BoatId>, datagram: Unsealed) {

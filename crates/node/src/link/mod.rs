@@ -78,7 +78,7 @@ impl Link {
         if self.now >= self.sweep_at {
             self.sweep_at = self.now + SWEEP;
             self.neighbours.forget_the_silent(self.now, self.hellos_apart(), self.egress.has_control_slots());
-            self.egress.crowd = self.neighbours.crowd();
+            self.egress.set_crowd(self.now, self.neighbours.crowd());
         }
         self.egress.poll(self.now, &self.neighbours);
     }
@@ -105,7 +105,7 @@ impl Link {
             (None, true) => self.neighbours.heard(self.now, frame.sender),
             (None, false) => {}
         }
-        self.egress.crowd = self.neighbours.crowd();
+        self.egress.set_crowd(self.now, self.neighbours.crowd());
     }
 
     pub fn send(&mut self, class: Class, to: Option<BoatId>, messages: &[Message]) {

@@ -1,5 +1,6 @@
 //! Paced broadcasts. On links a broadcast is one frame for each neighbour, and in a crowd that alone can break a cap.
-//! So under a cap, a broadcast goes to one neighbour at a time. An urgent one is spared that, but not its repeats.
+//! So under a cap, a broadcast goes to one neighbour at a time. A new rollback is spared that, and other urgent ones are
+//! while the cap has room.
 
 use std::time::Duration;
 
@@ -15,6 +16,12 @@ const PARTS: u32 = 2;
 const HASTY_PARTS: u32 = 4;
 /// In a small crowd, that lets all the repeats of a rollback go at once.
 const HASTE_SAVED: Duration = seconds(2);
+/// At the cap's pace. Its headroom has no room for an alarm whose copies take longer.
+const LONGEST_HASTY_ALARM: Duration = seconds(3);
+/// A boat that has just come may have counted ten neighbours of hundreds. So for this long after its count has grown, a
+/// broadcast that is spared is reckoned to take the second figure at least.
+const COUNTING_FOR: Duration = seconds(3);
+const LEAST_WHILE_COUNTING: Duration = seconds(2);
 /// As many new records as are pushed together.
 const MOST_OWED: u8 = 4;
 
@@ -25,6 +32,7 @@ pub(super) struct Paced {
     haste: TokenBucket,
     /// So many go at once whatever has gone before.
     owed: u8,
+    counting_until: Time,
 }
 
 struct Waiting {
@@ -36,14 +44,24 @@ struct Waiting {
 
 impl Paced {
     pub fn new() -> Self {
-        Self { waiting: Vec::new(), next_at: Time::default(), haste: TokenBucket::new(HASTE_SAVED), owed: 0 }
+        let (waiting, next_at, owed, counting_until) = Default::default();
+        Self { waiting, next_at, haste: TokenBucket::new(HASTE_SAVED), owed, counting_until }
     }
 
     /// Whether an urgent broadcast, whose copies take so long, may go to all at once.
-    pub fn hastens(&mut self, now: Time, airtime: Duration) -> bool {
+    pub fn hastens(&mut self, now: Time, class: Class, airtime: Duration) -> bool {
+        let airtime = if now < self.counting_until { airtime.max(LEAST_WHILE_COUNTING) } else { airtime };
+        if class == Class::Alarm {
+            return airtime <= LONGEST_HASTY_ALARM && self.haste.take(now, airtime * HASTY_PARTS);
+        }
         let is_owed = self.owed > 0;
         self.owed -= u8::from(is_owed);
         self.haste.take(now, airtime * HASTY_PARTS) || is_owed
+    }
+
+    /// Call when the count of neighbours has grown.
+    pub fn met_a_neighbour(&mut self, now: Time) {
+        self.counting_until = now + COUNTING_FOR;
     }
 
     /// One more may. Call it only for a reason that a liar cannot fake.
@@ -64,7 +82,8 @@ impl Paced {
         if self.waiting.is_empty() { Time::NEVER } else { self.next_at }
     }
 
-    /// A copy that is due, if there is one. The broadcast and the neighbour are both drawn at random.
+    /// A copy that is due, if there is one. The broadcast and the neighbour are both drawn at random, and urgent ones have at
+    /// least half of the turns.
     pub fn poll(
         &mut self,
         now: Time,
@@ -73,7 +92,9 @@ impl Paced {
         neighbours: &Neighbours,
     ) -> Option<(BoatId, Unsealed)> {
         let count = Some(self.waiting.len()).filter(|_| now >= self.deadline())?;
-        let Waiting { datagram, left, .. } = &mut self.waiting[rng.usize(..count)];
+        let urgent = Vec::from_iter((0..count).filter(|&at| self.waiting[at].class.is_urgent()));
+        let at = rng.choice(urgent).filter(|_| rng.bool()).unwrap_or_else(|| rng.usize(..count));
+        let Waiting { datagram, left, .. } = &mut self.waiting[at];
         let left = left.get_or_insert_with(|| neighbours.iter().map(|(boat, _)| boat).collect());
         // Made-up names must not hold up a broadcast once they are forgotten.
         let mut draws = std::iter::from_fn(|| rng.choice(0..left.len()).map(|at| left.swap_remove(at)));
@@ -92,6 +113,16 @@ mod tests {
     fn each_new_rollback_is_spared_once_however_large_the_crowd() {
         let mut paced = Paced::new();
         (0..2).for_each(|_| paced.allow_haste());
-        assert_eq!([(); 3].map(|()| paced.hastens(Time(0) + HASTE_SAVED, seconds(5))), [true, true, false]);
+        let hastens = |()| paced.hastens(Time(0) + HASTE_SAVED, Class::Rollback, seconds(5));
+        assert_eq!([(); 3].map(hastens), [true, true, false]);
+    }
+
+    #[test]
+    fn and_neither_alarms_nor_new_names_take_that_from_it() {
+        let (mut paced, now) = (Paced::new(), Time(0) + HASTE_SAVED);
+        paced.allow_haste();
+        paced.met_a_neighbour(now);
+        let classes = [Class::Alarm, Class::Alarm, Class::Rollback];
+        assert_eq!(classes.map(|class| paced.hastens(now, class, seconds(2))), [true, false, true]);
     }
 }

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_base::{BoatId, StreamId, Time, TokenBucket, Trickle, millis, seconds};
 
-use super::{Advert, Config, Message, Shared};
+use super::{Advert, Config, Message, Shared, time_for_all};
 use crate::{Class, Context, Payload};
 
 /// Longer than the gap between a wanting neighbour's adverts, with a few lost.
@@ -86,7 +86,7 @@ impl Adverts {
         if self.withheld.take_if(|stream| !shared.rests(cx, *stream)).is_some() {
             self.hasten(cx);
         }
-        let period = cx.air.period(Class::Advert, USUAL_SIZE);
+        let period = time_for_all(cx, USUAL_SIZE);
         if !(self.trickle.poll(cx.now, cx.rng) && !is_answering && self.pace.take(cx.now, period)) {
             return;
         }

@@ -30,6 +30,8 @@ const BUSIEST: f64 = 0.75;
 const PAUSE: Duration = seconds(4);
 const MAX_ASKERS: usize = 64;
 const ASK_SIZE: usize = 40;
+/// On a slow radio, a crowd's asks have one part of the air in about so many, and so have its adverts.
+const ROOM_FOR_EACH: u32 = 3;
 
 pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
     crate::floor::under(Pull::new(config.pull))
@@ -347,7 +349,13 @@ impl Pull {
     }
 }
 
-/// Asks that collide silence nobody, so under a cap there is time for every neighbour's.
 fn ask_spread(cx: &Context, config: &Config) -> Duration {
-    millis(config.ask_spread_ms).max(cx.air.period(Class::Advert, ASK_SIZE))
+    millis(config.ask_spread_ms).max(time_for_all(cx, ASK_SIZE))
+}
+
+/// Asks and adverts that collide silence nobody, so a crowd that once jams the air keeps it jammed. The tuning leaves time
+/// for every neighbour's on the usual radio. This is the time that they need under a cap, or on a slower one.
+fn time_for_all(cx: &Context, len: usize) -> Duration {
+    let slower = cx.radio.extra_airtime(len) * cx.neighbours.crowd() as u32 * ROOM_FOR_EACH;
+    cx.air.period(Class::Advert, len).max(slower)
 }
