@@ -28,6 +28,7 @@ In a schedule each goes at the end of an open slot, so that a boat beside a hidd
 With that in the first case, one seed of 300 took 13.9 s before the fix. After it, the worst of the first 100, which include that one, took 4.2 s. With a false clock, phase or claims as well, the worst of 120 runs took 3.3 s.
 
 **Its cost.** A true crowd cannot be told from the liar, so it pays too: eight volleys for each rollback, each as long as 48 small frames at most. No format changed, and nothing changes under a cap or among 25 rivals or fewer.
+`one_of_a_true_crowd_hardly_repeats_it` counts only the repeats by lot, so `beside_its_eight_volleys_and_what_trickle_sends` bounds every other frame that has the rollback.
 Amid a release, the crowd of 240 took 5.3 s at worst on ten seeds, for 4.6. A relay as far from shore as its crowd of 300 gains: 1.1 s at worst on 15 seeds, for 5.6.
 
 With `interference = 1.3` that relay at first lost: 8 seeds of 80 took over 10 s, for 3, since the volleys spoil its frames. So it also sends [between them](U2-a-capped-crowd-keeps-a-rollback.md#where-the-crowd-spoils-the-relays-frames),

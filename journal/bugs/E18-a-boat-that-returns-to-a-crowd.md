@@ -1,22 +1,15 @@
-# E18: a boat that returns to a crowd on links breaks the cap
+# E18: a boat that returned to a crowd on links broke the cap
 
-**Open.** It is narrowed down, but the frames of the worst ten seconds were not listed. No fix has been tried.
+**Seen.** In the swarm's story 95001112: 326 boats in one crowd, on links of 2 Mbps under a cap of 0.2. One radio reached 23.1%. All that it takes is a boat that has missed three rollbacks, and starts.
 
-**Seen.** In the swarm's story 95001112: 326 boats in one crowd, on links of 2 Mbps under a cap of 0.2. One radio reached 23.1%.
-On eight other seeds the story kept the cap, and on `175651d` it broke it on three.
+**Cause,** found by listing the frames. It was not the crowd's answers, as we had guessed. The boat itself pushed the rollbacks that it had just learnt to all 325 neighbours, eleven times in three seconds.
+It had counted 7 to 70 of them by then, and so took each broadcast for cheap.
 
-**Traced,** by cutting the story down. It takes one event: a boat's disk is put back to before a rollback, a release and its stages. Without that, the busiest radio has 7.4%.
+**Fix.** For 3 s after a boat's count of neighbours has grown, a broadcast that goes at once is reckoned to take 2 s at least (`link/paced.rs`). So the repeats go to one neighbour at a time.
+The first frame of each rollback still goes to all at once.
 
-| Three releases are rolled back, and one boat | Busiest radio |
-|---|--:|
-| hears them, and restarts later | 10.4% |
-| has its disk put back to before them | 27.8% |
-| is switched off meanwhile, and then starts | 25.6%, and 23.4 to 26.5% on three other seeds. 27.7% on `175651d` |
+**Test.** `found/95001112` is the story cut down. It reached 25.6%, and now 12.8%. Three other seeds reach 11 to 15%. At 1 Mbps it is 19.1%, for 46.3%.
 
-So no fault of the disk is needed, only a boat that has missed some records. With one rollback missed it was 13.9%.
+**Cost.** Under a cap on links, a boat that has just met a neighbour sends most of a rollback's repeats only to those that it knows. A liar that keeps making up names can keep it so, and then has one urgent broadcast in 8 s go at once, beside those first frames.
 
-**Likely cause.** On links a boat's neighbours cannot overhear each other's answers. So hundreds may send it the same records, each within its own pace, and fill its radio. That the busiest radio is this boat's is inferred.
-
-**A fix might be** for a neighbour on links to answer a boat that is behind by lot, with odds by the size of the crowd. A rollback must still reach that boat at once.
-
-**Test.** `E18-95001112` in `verify/known-bugs` is the table's last row.
+**What is left** is [E8's](E8-the-cap-is-broken.md): the first frames alone can be too much. After eight missed rollbacks that radio reaches 25.7%, for 37.4%.

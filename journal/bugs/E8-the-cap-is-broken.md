@@ -24,4 +24,7 @@ A boat that is alone in lacking records, in a crowd of 300 under the least cap, 
 `even_on_links_so_slow_that_one_frame_for_each_neighbour_is_too_much` is expected to fail. No pace keeps both promises there: within the cap, the last neighbour would wait 27 s for each try,
 and made-up names could make it so on any radio. The rollback comes first.
 
+So it is when a boat [returns to a crowd](E18-a-boat-that-returns-to-a-crowd.md), and learns of many rollbacks in a few seconds. It cannot tell an old one from a new one, and has yet to hear most of the neighbours that may lack it.
+Among 326 boats at 2 Mbps each takes 2.2% of ten seconds. `E8-a_return_after_eight_rollbacks` in `verify/known-bugs` reaches 25.7% under 0.2.
+
 **An independent check** played 27020415, 27023441 and 27021900 once more. They kept the cap.
