@@ -41,3 +41,14 @@ A liar that says hello often has its neighbours send eleven volleys for six.
 
 **Still open.** At 100 kbps even the outlier's hellos are about a minute apart, and the crowd's are never over three minutes, so the relay often cannot tell. Its extra frames are 4 s later there too.
 `even_if_it_spoils_them_on_the_slowest_channel` is expected to fail.
+
+**Tried.** A boat also took itself for a relay if under an eighth of its neighbours had said that they were further out. Then it sent three frames between two volleys, for one.
+These are 40 seeds each, with 120 boats at 100 kbps under a cap of 0.2:
+
+| | 70 s after the fleet's start: over 10 s | Over the cap | After 15 minutes: over 10 s | Over the cap |
+|---|--:|--:|--:|--:|
+| As it is | 28 | 8, at up to 24.1% | 10 | 0 |
+| By hops too | 30 | 24, at up to 24.8% | 6 | 1, at 21.6% |
+| And three frames between | 27 | 39, at up to 29.9% | 4 | 7, at up to 25.3% |
+
+Neither helps a young fleet, and the cap has no room for them. Both were dropped. As it is, the worst of those runs took 91 s.
