@@ -1,26 +1,31 @@
-# E16: a whole model stalls under a cap, on idle air
+# E16: a whole model stalled under a cap, on idle air
 
-**Open.** The stall is traced. Its cause is not proved, and no fix has been tried.
+**Seen.** In the swarm's story 95001113: 14 boats on a channel of 1 Mbps, with 40% loss and a cap of 0.4. No boat lies. On seed 4 one boat lacked a model of five blocks, three hops from shore, and had not got it after 79 minutes.
+No station sent a symbol for up to 392 s, and nine boats fetched some of the model, one after another.
 
-**Seen.** In the swarm's story 95001113: 14 boats on a channel of 1 Mbps, with 40% loss and a cap of 0.4. No boat lies. It settled after 3,179 s of the 1,800 allowed.
-It was late on seven of eight other seeds, on `fa4ac07` and on `175651d` alike. On one seed of each it had not settled when the run ended, after 79 minutes. No wrong model ran.
+A plainer story was worse. In a line of 15 under a cap of 0.2, with the same loss, a model of 2 MB had not come after five hours on four seeds of four.
 
-**Traced,** on seed 4. Most of the story is [E7](E7-late-fleets.md): the air is in use until 1,650 s. From then on only boat7 lacks what it is to run. That is the model of version 5, five blocks, and shore is three hops away.
+**Cause.** It was first put down to broken promises, but a trace of the routes shows none. The routes lapsed.
 
-- No chunk moves for 252 s, and later for 414, 288, 277 and 318 s. In the longest of those, no station sends a symbol for over 200 s. That is not E7, in which chunks move all the time.
-- A block takes 40 to 90 s a hop, when it is sent.
-- Nine other boats fetch some of the model, one after another. One route needs two.
-- After 3,000 s, boat7 has one block of the five.
+- During a schedule, a route advert waited for the boat's first beacon of a round. Under that cap a round takes 20 to 28 s, and under a lower one far longer. Every boat's beacon then went in the same slot, and many were not heard.
+- An advert was believed for 110 s, whatever the radio. So a proxy often forgot its asker, or an asker its next hop, before a block had crossed. The next proxy began again at the first block.
 
-The story's own seed has one such pause, of 397 s. Two of the other seeds have pauses of over 200 s.
+**Fix.**
 
-**Likely cause.** A block needs longer to come three hops than a boat waits for its next hop. So honest next hops break their promise, and are avoided for 15 minutes.
-The routes then wander or go in a circle, and each new proxy begins again at the first block. That would be E7's routes in a circle, beyond what their fix allows for. The trace has no route adverts, so this is inferred from who fetched what.
+- Under a cap, route adverts go in the rests, at their own pace and within their share.
+- An advert stands until its sender says otherwise or is no longer a neighbour, and for 110 s at least. In a crowd even the share puts adverts minutes apart.
 
-It needs more than this fleet and radio. A plain story, in which one boat is staged for a whole model, settled in time on twelve seeds of twelve.
+| Story | Before | The first rule alone | Both |
+|---|---|---|---|
+| 95001113, the longest time with no symbol, ten seeds | 392 s | | 35 s |
+| The line of 15 | Not in five hours | 2,000 to 3,200 s, five seeds | 3,200 s at most, twelve seeds |
+| Three hops of 30 boats at 250 kbps under 0.2, five seeds | | Not in five hours | 5,700 to 15,900 s |
 
-**A fix might be** to excuse a next hop for as long as the count of blocks that it holds grows, and to keep to a proxy that has begun. Both are a liar's word too, so they need a bound. First add routes and broken promises to the trace.
+With the second rule alone, a model of 5 MB did not cross the line in eight hours on three seeds of five.
 
-**Meanwhile,** `import` the release aboard.
+**Tests.** `under_a_cap_when_a_whole_model_must_cross_many_lossy_hops` and `an_advert_stands_for_as_long_as_its_sender_is_heard`.
 
-**Test.** `E16-95001113` in `verify/known-bugs` is the story on seed 4.
+**Cost.** During a search under a cap, adverts take up to 1.5% of the air in the rests, and the beacons are shorter by as many bytes as an advert has. A next hop that is barely heard is now left only when it breaks its promise. No format changed.
+
+**What is left** is [E7](E7-late-fleets.md). Story 95001113 needs several whole models, and settles after 1,550 to 2,730 s, where 1,800 are allowed. It is late on seven seeds of ten, with symbols flowing throughout.
+Seed 4 is now in time, at 1,722 s, so its case has left `verify/known-bugs`.

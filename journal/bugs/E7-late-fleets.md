@@ -75,4 +75,4 @@ Three have a liar for some or all of the time, whose part in the delay ([D5](D5-
 | 95002859 | Channel, 2 Mbps, 20% loss, cap 0.2 | `flatter` | 3,199 s | 1,800 s | 96 s |
 | 95003022 | Channel, 1 Mbps, 20% loss, cap 0.5 | None | 2,613 s | 1,800 s | 38 s |
 
-A fifth, 95001113, also stands still for minutes. That is [E16](E16-a-model-stalls-on-idle-air.md).
+A fifth, 95001113, also stood still for minutes. That was [E16](E16-a-model-stalls-on-idle-air.md), which is mended. It is still late in this way on seven seeds of ten.

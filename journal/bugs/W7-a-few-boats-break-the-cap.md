@@ -25,3 +25,24 @@ But 64 boats in four hops were over on all six, at 20.3 to 22.8%, with no alarm.
 **Cost.** Those rollbacks still reach every boat in 0.3 s. The story with the recall settles after 224 s on average, for 191. Under a cap on a slow channel, made-up names can make a hurried alarm wait two minutes a hop, for 20 s.
 
 **Tried first.** A third of the repeats for every boat. A crowd's only relay then took 10.5 s to pass a rollback on, on one seed of 40.
+
+## W8's rest: a crowd answers all at once
+
+**Seen.** Under `DRIFTNET_SHIFT=2`, two tests of a cap of 0.2 at 100 kbps failed. The 64 boats reached 20.5%. So did 33 boats that return to five releases, at 21.1%, and they were over on 5 shifts of 100.
+L8's records in turn were suspected, but no reminder is among the chief frames of those ten seconds.
+
+**Cause.** A boat's equal part of a share is ready at once if it has been quiet. When one frame gives a whole crowd something to say, all of it speaks.
+
+- Each of the 65 stations sent an inventory as it learnt of the rollback. They queued behind the volleys, so none was overheard in time to silence another.
+- The 33 learnt of a release before its base, and so began a search. Each sent a route advert with its proof within four seconds, which is 6.5% of the air.
+
+**Fix.** On a channel under a cap, a new rollback sets off no inventory. Its volleys carry a hello, which does so if the records still differ. And under a cap a boat's first route advert comes at random within its equal part.
+
+| Story | Before | Now |
+|---|---|---|
+| 64 boats, the same 30 shifts and seeds | 16.8% on average, 20.1% at worst | 14.8% and 18.4%. Sixty more reached 18.8% |
+| 33 boats | 16.3% and 21.4%, on 100 shifts | 13.9% and 19.2%, on 400 |
+
+**Tests.** The two in `a_capped_crowd_does_not_all_speak_at_once`. The two that failed are unchanged.
+
+**Cost.** Under a cap a search begins later at each hop: by a second or so among a dozen boats at 2 Mbps, and by two minutes at most.

@@ -7,7 +7,7 @@ use bench::{
     fleet::{Published, noise, one_file},
     publish,
 };
-use driftnet_base::ChunkId;
+use driftnet_base::{ChunkId, RadioKind};
 use driftnet_node::wire::*;
 use driftnet_release::{BoatId, Part};
 use driftnet_store::{Lane, version_folder};
@@ -366,4 +366,26 @@ fn a_damaged_model_that_nobody_asks_for_is_cleared_away() {
     }
     assert!(bench.events.contains(&driftnet_node::Event::Damaged { version: second.release.version }));
     assert!(damaged_for <= 2, "{damaged_for} s");
+}
+
+/// In a crowd under a cap, a boat's adverts are minutes apart.
+#[test]
+fn an_advert_stands_for_as_long_as_its_sender_is_heard() {
+    let mut bench = Bench::capped(RadioKind::Channel, 0.2);
+    let second = publish(2, &FLEET.factory);
+    bench.hear(&second.records[0]);
+    bench.pass(30);
+    tell(&mut bench, SEEKER, vec![ask(&second)]);
+    offer(&mut bench, NEAR, 2, std::slice::from_ref(&second));
+    let mut hear_only = |boats: &[BoatId], seconds: u64| {
+        for _ in 0..seconds / 10 {
+            let hello = Body::Messages(vec![Message::Hello(bench.node.ledger().digest())]);
+            boats.iter().for_each(|&boat| bench.receive(boat, hello.clone()));
+            bench.pass(10);
+        }
+        last_said(&mut bench).map(|advert| (advert.next_hop, advert.is_asked))
+    };
+    assert_eq!(hear_only(&[SEEKER, NEAR], 300), Some((Some(NEAR), true)));
+    assert_eq!(hear_only(&[NEAR], 110), Some((Some(NEAR), false)));
+    assert_eq!(hear_only(&[], 110), Some((None, false)));
 }

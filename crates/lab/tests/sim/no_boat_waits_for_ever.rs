@@ -204,6 +204,30 @@ fn under_a_cap_when_a_crowd_was_made_up() {
     assert_delivered_within(700.0, &[[0.8, 0.0], [1.6, 0.0], [0.4, 0.3]], &rest);
 }
 
+/// Only shore has version 2, and only a boat or two are to run it: the others have gone on to 3.
+#[test]
+fn under_a_cap_when_a_whole_model_must_cross_many_lossy_hops() {
+    let story = "
+        limit = '5h'
+        fleet = { positions = '', model = '2MB', keep.deltas = 1 }
+        radio = { kind = 'channel', rate = '1Mbps', loss = 0.4, share = 0.2 }
+        event = [
+            { at = '0s', do = 'cut', boats = 'shore' },
+            { at = '0s', do = 'publish', version = 2, delta = '2MB' },
+            { at = '10s', do = 'publish', version = 3, delta = '20kB', base = 1 },
+            { at = '20s', do = 'heal' },
+            { at = '1m', do = 'stage', version = 3, percent = 90 },
+            { at = '2m', do = 'stage', version = 2, percent = 100 },
+        ]
+        expect = { settled_within = '90m' }";
+    let boats = Vec::from_iter((1..=15).map(|hop| [0.9 * f64::from(hop), 0.0]));
+    let is_late = |seed| {
+        let scenario = Scenario { seed, ..Scenario::parse(story, common::chart(&boats)).unwrap() };
+        !sim::run(&scenario, sim::Options::default()).unwrap().report.passed()
+    };
+    assert!(!any_fails(4, is_late), "a model stood still");
+}
+
 /// An open bug: see docs/results.md. Nothing stalls, but three hops in a row must take turns.
 #[test]
 #[should_panic(expected = "45 MB took over 15 minutes")]

@@ -191,10 +191,10 @@ impl Builder {
     /// neighbour may have nearly all of it.
     fn fetch_by_proxy(&mut self, installed: &mut Installed, stock: &Stock, plan: &mut Plan) {
         // Nothing repairs a model that nobody asks for any more.
-        let is_asked_for = |model: &Release| stock.search.proxy_fetches(stock.now).any(|it| it == model);
+        let is_asked_for = |model: &Release| stock.search.proxy_fetches().any(|it| it == model);
         let kept = stock.search.kept(stock.now);
         plan.ingredients.extend(kept.filter(|it| !installed.is_damaged(it) || is_asked_for(it)).cloned());
-        let Some(model) = stock.search.proxy_fetches(stock.now).find(|model| !installed.has(model)) else {
+        let Some(model) = stock.search.proxy_fetches().find(|model| !installed.has(model)) else {
             return;
         };
         let upgrade = Upgrade::to(model, installed, stock);

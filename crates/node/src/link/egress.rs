@@ -100,7 +100,7 @@ impl Egress {
         let is_in_step = class == Class::Hello && budget.last.is_none() && self.census.is_some();
         let jitter = if is_in_step { self.rng.f64() } else { 0.75 + self.rng.f64() / 2.0 };
         budget.last = Some(Sent { at: now, len, jitter });
-        if class.is_piggybacked() && self.slots.is_some() {
+        if class.is_piggybacked(self.radio.is_capped()) && self.slots.is_some() {
             self.piggybacked.retain(|old| messages.iter().all(|new| !old.is_same_kind(new)));
             return self.piggybacked.extend_from_slice(messages);
         }

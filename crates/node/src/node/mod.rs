@@ -275,6 +275,7 @@ impl Node {
         if now >= self.router.deadline() {
             self.router.poll(&mut self.link);
         }
+        self.search.poll(&mut self.link);
         if now >= self.review_at {
             self.review();
         }
@@ -460,6 +461,7 @@ impl Node {
             .min(self.link.deadline())
             .min(self.gossip.deadline())
             .min(self.router.deadline())
+            .min(self.search.deadline())
             .min(self.transfer.strategy.deadline())
             .max(self.link.now)
     }

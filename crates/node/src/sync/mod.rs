@@ -179,7 +179,7 @@ impl Gossip {
         if let Some(volleys) = self.volleys.as_mut().filter(|_| is_rollback(record)) {
             volleys.add(link, record.id.into());
         }
-        // A cap has no room for both.
+        // A cap has no room for news or a crowd's inventories beside them. Their hellos bring out any other difference.
         let has_only_volleys = self.volleys.is_some() && is_rollback(record) && link.radio.is_capped();
         if record.bytes.len() <= PIECE_SIZE && !has_only_volleys {
             self.news.push((record.id.into(), link.now + NEWS_FOR));
@@ -190,7 +190,9 @@ impl Gossip {
             self.behind_until.insert(rollback.epoch, until.min(link.now + LONGEST_BEHIND));
             link.egress.clear_the_way_for(link.now, &link.neighbours, replies::piece(ledger, record, 0));
         }
-        self.trickle.disagree(link.now, &mut link.rng);
+        if !has_only_volleys {
+            self.trickle.disagree(link.now, &mut link.rng);
+        }
     }
 
     /// Returns a record if this message completes one.

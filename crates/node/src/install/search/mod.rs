@@ -20,7 +20,7 @@ use self::route::{ADVERT_LASTS, AtHand, Route};
 use super::{Installed, builder::Plan};
 use crate::{
     ledger::Ledger,
-    link::{Class, Link},
+    link::{Class, Link, Turn, Wait},
     wire::{Message, RouteAdvert, StreamId, stream_id},
 };
 
@@ -32,6 +32,10 @@ const LONGEST_GAP: Duration = seconds(16);
 const LASTS: Duration = seconds(600);
 /// When every model has been asked for in vain, each is tried again for this long in turn.
 const TURN: Duration = seconds(180);
+/// Bytes in a usual frame of route adverts, most of them its proof.
+const USUAL_FRAME: usize = 220;
+/// Made-up names can put off the first advert no longer than this.
+const LONGEST_SPREAD: Duration = seconds(120);
 /// Each takes a model's room on the disk.
 const MAX_PROXY_FETCHES: usize = 2;
 /// This many route adverts take under 1,000 bytes.
@@ -44,6 +48,8 @@ pub(crate) struct Search {
     /// A neighbour that brought nothing of one model is avoided for all.
     promises: Promises,
     trickle: Trickle,
+    /// `Some` while adverts wait for their turn.
+    turn: Option<Turn>,
     /// Adverts with no proof, as from an earlier program, count only while no neighbour's have one.
     proven_until: Time,
 }
@@ -54,6 +60,7 @@ impl Default for Search {
             routes: BTreeMap::new(),
             promises: Promises::default(),
             trickle: Trickle::new(SHORTEST_GAP, LONGEST_GAP, u32::MAX),
+            turn: None,
             proven_until: Time::default(),
         }
     }
@@ -90,17 +97,17 @@ impl Search {
     }
 
     /// The models to fetch for neighbours, newest first. All boats use that order, so no two wait for each other.
-    pub fn proxy_fetches(&self, now: Time) -> impl Iterator<Item = &Release> {
-        let asked = self.routes.values().rev().filter(move |route| route.is_asked(now));
+    pub fn proxy_fetches(&self) -> impl Iterator<Item = &Release> {
+        let asked = self.routes.values().rev().filter(|route| route.is_asked());
         asked.take(MAX_PROXY_FETCHES).map(|route| &route.release)
     }
 
     /// The models to keep for neighbours: those that they ask for, and if there is room those that they last asked for.
     pub fn kept(&self, now: Time) -> impl Iterator<Item = &Release> {
         let mut lapsed: Vec<_> =
-            self.routes.values().filter(|it| now < it.kept_until && !it.is_asked(now)).collect();
+            self.routes.values().filter(|it| now < it.kept_until && !it.is_asked()).collect();
         lapsed.sort_by_key(|route| route.asked_at);
-        self.proxy_fetches(now)
+        self.proxy_fetches()
             .chain(lapsed.into_iter().rev().map(|route| &route.release))
             .take(MAX_PROXY_FETCHES)
     }
@@ -173,6 +180,22 @@ impl Search {
             && !self.routes.is_empty()
             && link.egress.is_ready(link.now, Class::Search)
         {
+            self.turn.get_or_insert_default();
+            self.poll(link);
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.turn.as_ref().map_or(Time::NEVER, Turn::deadline)
+    }
+
+    /// Sends the adverts, if their turn has come.
+    pub fn poll(&mut self, link: &mut Link) {
+        // With no cap they are piggybacked instead.
+        let wait = if link.radio.is_capped() { Wait::ForSlot } else { Wait::No };
+        if self.turn.take_if(|turn| turn.has_come(link, Class::Search, wait)).is_some()
+            && !self.routes.is_empty()
+        {
             let adverts = self.routes.values().rev().take(MAX_ADVERTS).map(|route| route.advert(link.now));
             link.send(Class::Search, None, &[Message::Search(adverts.collect())]);
         }
@@ -182,6 +205,11 @@ impl Search {
         if let Some(route) = self.routes.get_mut(&key(release)) {
             route.ends_at = route.ends_at.max(link.now + lasts);
         } else if !lasts.is_zero() {
+            // A crowd hears of a search in one frame, so its first adverts must be as far apart as its later ones.
+            if self.routes.is_empty() && link.radio.is_capped() {
+                let spread = link.egress.period(link.now, Class::Search, USUAL_FRAME).min(LONGEST_SPREAD);
+                self.turn = Some(Turn::after(link.between(Duration::ZERO, spread)));
+            }
             self.routes.insert(key(release), Route::new(release, link.now + lasts));
             self.trickle.disagree(link.now, &mut link.rng);
         }

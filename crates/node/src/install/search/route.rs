@@ -15,7 +15,7 @@ use crate::{
     wire::{RouteAdvert, stream_id},
 };
 
-/// A route advert is believed for this long, in which about nine should come.
+/// A route advert is believed for at least this long, in which about nine should come.
 pub(super) const ADVERT_LASTS: Duration = seconds(110);
 /// A next hop breaks its promise if no chunk comes for this long. Blocks may only be slow here, so each time doubles it.
 const FIRST_PATIENCE: Duration = seconds(40);
@@ -188,7 +188,8 @@ impl Route {
     ) -> bool {
         let (now, before) = (link.now, self.news());
         self.at_hand = at_hand;
-        self.next_hop.take_if(|next| now - next.heard_at > ADVERT_LASTS);
+        self.next_hop.take_if(|next| !still_stands(link, next.boat, next.heard_at));
+        self.askers.retain(|&(asker, asked_at)| still_stands(link, asker, asked_at));
         // Boats that avoid their only route to a model point at each other in a circle, and their counts rise.
         if self.next_hop.is_some_and(|next| next.hops > UNREACHABLE / 2) {
             *promises = Promises::default();
@@ -216,7 +217,7 @@ impl Route {
         let patience = link.radio.patience(if is_refused { REFUSED_AFTER } else { IN_VAIN_AFTER });
         self.in_vain |= !at_break.is_zero() && length > patience;
         // The blocks themselves drown most frames, and a proxy fetch that lapsed would lose those that it has.
-        self.news() != before || self.asking.is_some() || self.is_asked(now)
+        self.news() != before || self.asking.is_some() || self.is_asked()
     }
 
     /// The wait so far is not held against the next hop, unless it would then have more than is `allowed`.
@@ -242,11 +243,11 @@ impl Route {
         self.wait = Wait::default();
     }
 
-    pub fn is_asked(&self, now: Time) -> bool {
-        self.askers.iter().any(|&(_, asked_at)| now - asked_at < ADVERT_LASTS)
+    pub fn is_asked(&self) -> bool {
+        !self.askers.is_empty()
     }
 
-    /// This boat's advert, without the parts that depend on the time.
+    /// This boat's advert, without the part that depends on the time.
     fn news(&self) -> RouteAdvert {
         self.advert(Time::NEVER)
     }
@@ -267,7 +268,13 @@ impl Route {
             hops,
             next_hop,
             asks: self.asking.is_some(),
-            is_asked: self.is_asked(now),
+            is_asked: self.is_asked(),
         }
     }
+}
+
+/// Whether a neighbour's last advert is still believed. In a crowd or on a slow radio the next can be minutes away, and each
+/// new proxy begins again at the first block. So it stands while its sender is heard at all.
+fn still_stands(link: &Link, boat: BoatId, heard_at: Time) -> bool {
+    link.now - heard_at < ADVERT_LASTS || link.neighbours.contains(boat)
 }
