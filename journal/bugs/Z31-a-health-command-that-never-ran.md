@@ -23,5 +23,8 @@ If most of those then cannot either, all such boats count as fallen, on any vers
 **Cost.** A few more boats get the release. A good one is recalled if most of the canaries run short, and then most of the added boats, while the other boats do not. Where the operator signs the stages, shore alerts after that minute and adds none.
 A shore that restarts between the two steps adds boats once more.
 
+**An independent check** broke it (V34). The whole fleet ran short, and the other boats said so only when they were polled. Twelve of 200 were too few for a storm, and the good release was recalled at 150 s.
+Shore now also counts among just the boats that it has heard since the stage. `nor_if_the_other_boats_say_so_only_when_they_are_polled` failed before. That mend has not been checked by anyone else.
+
 **What cannot be fixed.** With no boat left to add, shore only alerts. A release that stops the command on every boat gives the reports of the first story above, in which the release was good.
 `one_that_went_straight_to_every_boat_is_recalled_too` is expected to fail.

@@ -14,15 +14,18 @@ fn rolling_out(stages: &[f64]) -> ShoreAlone {
     shore
 }
 
+fn run_short(report: &mut Report) {
+    let (version, line) = (report.state.running.unwrap(), Line::new("too many open files"));
+    (report.health.score, report.health.watched_s) = (None, 0);
+    report.diagnosis.failure = Some(HookFailure { hook: Hook::Health, version, exit_status: None, line });
+}
+
 /// Every boat reports twice a minute. Those that pass the test cannot run their `health` command.
 fn sail(shore: &mut ShoreAlone, minutes: u32, cannot_run: impl Fn(&Report) -> bool) {
     for _ in 0..2 * minutes {
         shore.hear(1..=BOATS, |report| {
             if cannot_run(report) {
-                let (version, line) = (report.state.running.unwrap(), Line::new("too many open files"));
-                let failure = HookFailure { hook: Hook::Health, version, exit_status: None, line };
-                (report.health.score, report.health.watched_s) = (None, 0);
-                report.diagnosis.failure = Some(failure);
+                run_short(report);
             }
         });
         shore.wait(24);
@@ -61,6 +64,20 @@ fn nor_does_a_whole_fleet_that_does() {
         sail(&mut shore, 20, |_| true);
         assert!(!shore.is_rolled_back(), "{canaries_first}");
     }
+}
+
+#[test]
+fn nor_if_the_other_boats_say_so_only_when_they_are_polled() {
+    let mut shore = rolling_out(&[4.5, 100.0]);
+    for boat in 1..=BOATS {
+        run_short(shore.reports.get_mut(&BoatId(boat)).unwrap());
+    }
+    for _ in 0..20 {
+        let staged: Vec<_> = shore.cohorts.last().unwrap().1.iter().map(|boat| boat.0).collect();
+        shore.hear(staged, run_short);
+        shore.wait(24);
+    }
+    assert!(!shore.is_rolled_back(), "V34");
 }
 
 /// A known issue: no boat is left to add, so these are the reports of a fleet that ran short just then.

@@ -3,6 +3,8 @@
 //! A command that could not be run blames no version by itself, since a computer can run short on any. So shore stages a
 //! few more boats, and it counts only if most of those then cannot run theirs either.
 
+use std::time::Duration;
+
 use driftnet_base::Time;
 use driftnet_release::{Health, Hook, Report, Version, Watch};
 
@@ -24,6 +26,7 @@ pub(crate) fn cannot_score(report: &Report) -> bool {
 
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Unscored {
+    began: Since,
     /// Most of the newest boats cannot score, and the other boats can.
     since: Since,
     /// That has lasted.
@@ -45,13 +48,18 @@ impl Unscored {
         watch: Watch,
         fleet: &[Observation],
     ) -> Option<Vec<Observation>> {
-        let tally = |membership, counts: &dyn Fn(&Observation) -> bool| {
-            let boats = || fleet.iter().filter(|it| it.membership == membership && !it.has_left);
-            Tally::new(boats().filter(|it| it.cannot_score && counts(it)).count(), boats().count())
-        };
-        let newest = tally(Membership::Newcomer, &|it| it.runs(version) && it.heard == Heard::Lately);
-        let others = tally(Membership::Outside, &|_| true);
-        let is_so = newest.exceeds_one_in(2) && others.boats > 0 && !others.exceeds_one_in(OTHERS_IN_STORM);
+        let looked = self.began.lasted(true, now);
+        let of = |membership| fleet.iter().filter(move |it| it.membership == membership && !it.has_left);
+        let is_hit = |it: &&Observation| it.cannot_score && it.runs(version) && it.heard == Heard::Lately;
+        let (newest, others) = (of(Membership::Newcomer), of(Membership::Outside));
+        let are_most = newest.clone().filter(is_hit).count() * 2 > newest.count();
+        // A boat that cannot score raises no alarm. So the few that answer shore's poll must stand for the rest.
+        let are_hit_too = [Duration::MAX, looked].into_iter().any(|within| {
+            let heard = others.clone().filter(|it| it.quiet <= within);
+            Tally::new(heard.clone().filter(|it| it.cannot_score).count(), heard.count())
+                .exceeds_one_in(OTHERS_IN_STORM)
+        });
+        let is_so = are_most && others.count() > 0 && !are_hit_too;
         self.has_lasted = self.since.lasted(is_so, now) >= watch.soak().min(SECOND_LOOK) && is_so;
         let fallen = |it: &Observation| {
             let fell_at_s = |health: Health| if it.cannot_score { Some(1) } else { health.fell_at_s };
