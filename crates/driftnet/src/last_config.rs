@@ -104,14 +104,19 @@ pub fn keep(config: &Config, charter: Vec<u8>) -> io::Result<()> {
     if config.second != usual {
         // Only the config names that place, so one that is lost can be looked for only here.
         let (folder, charter) = (usual.clone(), charter.clone());
-        keep_in(config, &usual, move || {
+        keep_file(copy_in(&usual, &config.file), config.text.clone(), move || {
             fs::create_dir_all(&folder).is_ok()
                 && fs::read(folder.join(SECOND_CHARTER)).ok().is_none_or(|theirs| theirs == charter)
         })?;
     }
+    keep_in_second(&config.second, copy_in(&config.second, &config.file), config.text.clone(), charter)
+}
+
+/// Keeps a `file` in the second place from now on, whenever that has the fleet's `charter`.
+pub fn keep_in_second(second: &Path, file: PathBuf, text: String, charter: Vec<u8>) -> io::Result<()> {
     // The store makes the place, and tells of its troubles.
-    let theirs = config.second.join(SECOND_CHARTER);
-    keep_in(config, &config.second, move || holds(&theirs, &charter))
+    let theirs = second.join(SECOND_CHARTER);
+    keep_file(file, text, move || holds(&theirs, &charter))
 }
 
 fn holds(path: &Path, bytes: &[u8]) -> bool {
@@ -119,8 +124,7 @@ fn holds(path: &Path, bytes: &[u8]) -> bool {
 }
 
 /// The place may hang, so this has a thread of its own.
-fn keep_in(config: &Config, place: &Path, is_ours: impl Fn() -> bool + Send + 'static) -> io::Result<()> {
-    let (text, copy) = (config.text.clone(), copy_in(place, &config.file));
+fn keep_file(copy: PathBuf, text: String, is_ours: impl Fn() -> bool + Send + 'static) -> io::Result<()> {
     let keep = move || {
         loop {
             let is_kept = is_ours()

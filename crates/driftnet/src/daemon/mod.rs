@@ -126,7 +126,7 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
     server::open(config, dashboard, note.clone(), &post).context("cannot make the control socket")?;
     config.position.map(|source| position::start(source, post.clone())).transpose()?;
     if role == Role::Shore {
-        notify::start(config)?;
+        notify::start(config, contents.trust.bytes())?;
         end_if_replaced(config.data.clone())?;
     }
     last_config::keep(config, contents.trust.bytes().to_vec())?;

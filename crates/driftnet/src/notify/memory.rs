@@ -49,13 +49,13 @@ impl Keeper {
         Ok(Self { file, latest, writer })
     }
 
-    /// To a new route, all before `started_s` is history. One whose file is lost cannot know what it has told, so it tells
-    /// all of the recent audit log again.
-    pub fn read(&self, started_s: u64) -> Memory {
+    /// With no file, all before `since_s` is history. A route whose file cannot be read does not know what it has told, so
+    /// it tells all of the recent audit log again.
+    pub fn read(&self, since_s: u64) -> Memory {
         let since = |unix_s| Memory { triggers: Triggers::since(unix_s), queue: Queue::default() };
         for _ in 0..READS {
             match self.read_once() {
-                Ok(memory) => return memory.unwrap_or_else(|| since(started_s)),
+                Ok(memory) => return memory.unwrap_or_else(|| since(since_s)),
                 Err(error) => tracing::warn!(%error, "cannot read {}", self.file.display()),
             }
             thread::sleep(PAUSE);

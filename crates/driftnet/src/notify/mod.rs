@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::route::{Route, Settings};
 use self::{memory::Keeper, triggers::Triggers};
-use crate::{config::Config, control::Client, status::StationStatus};
+use crate::{config::Config, control::Client, last_config, status::StationStatus, timed};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
@@ -60,13 +60,22 @@ impl Notification {
     }
 }
 
-pub fn start(config: &Config) -> io::Result<()> {
+pub fn start(config: &Config, charter: &[u8]) -> io::Result<()> {
     for route in Route::all(config) {
         let file = config.data.join(format!("notify-{}.json", route.name));
         let (shore, keeper, started_s) = (Client::new(config), Keeper::start(file)?, unix_s());
-        thread::Builder::new()
-            .name("notify".into())
-            .spawn(move || serve(&route, &shore, &keeper, started_s))?;
+        let (second, charter) = (config.second.clone(), charter.to_vec());
+        let run = move || {
+            // Only this tells a new route from one whose file is gone.
+            let mark = second.join(format!("notify-{}", route.name));
+            let sought = mark.clone();
+            let is_new = timed::briefly(move || Ok(!sought.try_exists()?)).unwrap_or(false);
+            if let Err(error) = last_config::keep_in_second(&second, mark, String::new(), charter) {
+                tracing::warn!(%error, "cannot note the route in the second place");
+            }
+            serve(&route, &shore, &keeper, if is_new { started_s } else { 0 })
+        };
+        thread::Builder::new().name("notify".into()).spawn(run)?;
     }
     Ok(())
 }
@@ -89,14 +98,14 @@ pub fn unix_s() -> u64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_secs()
 }
 
-fn serve(route: &Route, shore: &Client, keeper: &Keeper, started_s: u64) {
+fn serve(route: &Route, shore: &Client, keeper: &Keeper, since_s: u64) {
     let look = |triggers: &mut Triggers| match shore.status() {
         Ok(StationStatus { status, fleet: Some(fleet), .. }) => {
             triggers.look(&fleet, &status.releases, Instant::now(), unix_s())
         }
         _ => Vec::new(),
     };
-    let mut memory = keeper.read(started_s);
+    let mut memory = keeper.read(since_s);
     loop {
         memory.queue.extend(look(&mut memory.triggers));
         keeper.save(&memory);

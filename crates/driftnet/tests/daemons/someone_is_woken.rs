@@ -319,3 +319,54 @@ fn trouble_that_comes_and_goes_while_a_try_hangs_is_told() {
     fs::remove_file(harbour.path("shore/hangs")).unwrap();
     wait_woken(&harbour, "no_model");
 }
+
+#[test]
+fn a_route_whose_file_is_gone_is_not_taken_for_a_new_one() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.configure("shore", &format!("[notify]\n{COMMAND}"));
+    harbour.start_all();
+    harbour.release(2);
+    harbour.publish(3);
+    recall_while_the_link_is_down(&mut harbour);
+    fs::remove_file(harbour.path("shore/data/notify-command.json")).unwrap();
+    // So that the recall is from an earlier second than the start.
+    thread::sleep(Duration::from_secs(2));
+    harbour.start("shore");
+    assert_the_first_recall_is_told(&harbour);
+}
+
+#[test]
+fn one_that_is_new_tells_nothing_of_the_past() {
+    let mut harbour = Harbour::running(&["auk"]);
+    harbour.release(2);
+    harbour.publish(3);
+    recall_at_sea(&harbour, 2);
+    harbour.wait_for("shore", "heard_rollback", 2);
+    harbour.stop("shore", Signal::TERM);
+    harbour.configure("shore", &format!("[notify]\n{COMMAND}"));
+    thread::sleep(Duration::from_secs(2));
+    harbour.start("shore");
+    harbour.at_shore("stage 3 --percent 100");
+    recall_at_sea(&harbour, 3);
+    wait_woken(&harbour, "recalled Version 3");
+    assert!(!harbour.read("shore/woken").contains("Version 2"));
+}
+
+#[test]
+fn a_recall_that_is_signed_again_after_a_rotation_is_told_once() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.configure("shore", &format!("[notify]\n{COMMAND}"));
+    harbour.start_all();
+    harbour.release(2);
+    recall_at_sea(&harbour, 2);
+    wait_woken(&harbour, "recalled Version 2");
+    harbour.publish(3);
+    harbour.at_shore("export records --records-only");
+    harbour.ok("rotate --fleet fleet --records records release");
+    harbour.at_shore("import fleet/amendments");
+    harbour.ok("import fleet/amendments --config auk/driftnet.toml");
+    harbour.ok("rollback 2 --key fleet/rollout.key --config auk/driftnet.toml");
+    harbour.wait_until("shore has both", || harbour.count("shore", "heard_rollback", 2) == 2);
+    assert_the_first_recall_is_told(&harbour);
+    assert_eq!(harbour.read("shore/woken").matches("recalled Version 2").count(), 1, "Z36");
+}

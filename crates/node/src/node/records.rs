@@ -81,6 +81,7 @@ impl Node {
     /// One from the second place needs no note, since its own is there too.
     pub(super) fn take_in(&mut self, record: Verified<Record>, needs_note: bool) {
         let urgency = if is_urgent(&record) { Urgency::Urgent } else { Urgency::Routine };
+        let needs_note = needs_note && !self.is_a_repeat(&record);
         if (urgency == Urgency::Urgent || !self.saves.is_full()) && self.admit(&record) {
             if needs_note && !self.saves.will_bring(&record) {
                 self.out.notice(Notice::Saving(vec![record.clone()], None));
@@ -89,6 +90,16 @@ impl Node {
             save.news.push(record);
             self.saves.push(save);
         }
+    }
+
+    /// Whether it rolls back only what an earlier record did. After a rotation, the same order makes another record.
+    fn is_a_repeat(&self, record: &Record) -> bool {
+        let Content::Rollback(rollback) = &record.content else { return false };
+        let is_spared =
+            |it: &&Release| it.version == rollback.version && !self.ledger.is_rolled_back_by_a_record(it);
+        self.ledger.rollback_of(rollback.version).is_some()
+            && self.ledger.release(rollback.version).is_some()
+            && !self.ledger.releases().iter().any(is_spared)
     }
 
     /// A verified record counts, and spreads, at once. Returns whether it is new.
