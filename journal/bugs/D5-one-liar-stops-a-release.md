@@ -31,3 +31,20 @@ None of 640 fresh ones stopped 4 MB. Each row is `driftnet-lab attack --no-climb
 
 **An independent check** broke it three times: [H1 and H2](H1-replayed-pleas.md), [H3](H3-offers-break-the-cap.md) and [H4](H4-no-floor-under-a-slow-cap.md). With no cap the floor held, in one run each, at 45% loss with two liars,
 with 300 ms of latency, from 100 kbps to 20 Mbps, on disks that read 100 kB/s, and beside a false schedule. Up to four pleaders kept a cap of 0.2 at 2 Mbps.
+
+## An attempt at the slowdown
+
+The floor was given half of the air, for a quarter. It was also made to begin sooner: the first plea after 20 s, the holder's wait 5 s, odds of an offer that grow fourfold, and an offer from shore every time.
+These are the median and the worst of six fleets of 40 with 4 MB (`attack --seed 77`), over the time in peace.
+
+| | False claims under made-up names | A false schedule and clock |
+|---|---|---|
+| As it is | 3.2, 4.4 | 2.3, 2.6 |
+| Half of the air | 2.7, 3.7 | 2.3, 2.6 |
+| Sooner | 3.3, 4.1 | 2.3, 3.2 |
+| Both | 2.6, 3.3 | 2.3, 3.0 |
+
+Every run was still over the limit of 1.3. Neither change helped against a false schedule, and with half of the air a liar that pleads could take twice as much. So it was dropped.
+
+**Endless pings.** Neighbours' probes were to have half of a boat's time at most. But a cap stretched the pause, and not its price, so under one a liar's pings kept a holder from answering for good. The floor still fed its neighbours.
+The price is now stretched too. The test is `endless_pings_get_half_of_the_time_even_under_a_cap`. Honest probes are far within the savings, which a cap stretches as before.

@@ -17,6 +17,11 @@ The tests are `nor_does_one_that_keeps_changing_its_name` and `nor_one_that_spea
 **A neighbour that claimed every model** was left only after 200 s. The three minutes are for fades, and a next hop that is heard to say that it has the model is in none, so two are now enough.
 The test is `a_neighbour_that_says_it_has_every_model_and_sends_none_is_soon_left_for_all_of_them`.
 
+**One run took 1,830 s** (seed 28, with `route = 2`). A trace showed why. Only an advert of 16 hops that names the liar warns its other neighbours. But a boat that doubted the liar at once took another neighbour's route through it,
+and so never sent one. Each neighbour then spent its own 330 s on the liar, and the boats behind it blamed it and went back to the liar.
+A boat that has just come to doubt its next hop now takes no other route through that hop for 16 s. On the 63 seeds of 100 in which a boat needs the model, the mean fell from 599 s to 441, and the worst from 1,830 s to 809.
+One took over 700 s, where 26 had. The test is `its_neighbours_seldom_find_it_out_one_after_another`. It costs up to 16 s where a fade broke the promise, and the only other route leads through the same boat.
+
 **Not chosen.** Having every station fetch the model once a route has failed: any captured boat could then make the whole fleet fetch 600 MB.
 
 **An independent check** restarted the boat beside the liar five minutes in, on five new seeds for each of the two lies. It held: every run settled within the test's 30 minutes. On one of those seeds no boat needed the model.

@@ -43,7 +43,7 @@ Their counts had to rise past 32 before the boats forgave it.
 
 On 24 fresh dice the story was late on 2, and had been on 12. No pause was over 90 s, and there had been six. With only the first two rules, or only the last, about a fifth of some 30 dice were still late.
 
-**Cost.** Where the only honest way is 18 hops or more, a liar must break two promises or more before it is left. On 60 dice of `a_false_way_to_a_model_is_passed_by`, with `route = 2`, every time is as it was. One of them is 1,830 s.
+**Cost.** Where the only honest way is 18 hops or more, a liar must break two promises or more before it is left. On 60 dice of `a_false_way_to_a_model_is_passed_by`, with `route = 2`, every time is as it was. One of them was 1,830 s, which is [since mended](D9-a-false-route.md).
 
 **Tried first.** The last rule began at 16 hops. A neighbour of the same liar says 16 too, so that test took 1,997 s for 783.
 

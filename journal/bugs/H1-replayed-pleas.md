@@ -21,7 +21,14 @@ So a recorded start costs one wait, and a liar still has one provider.
 
 **Still open.** Where no list has come since the recording, as on an island, it is believed as before. It ends with the recording, unless that spans over 32 starts. `nor_does_a_whole_recording_of_an_earlier_start` is expected to fail.
 
-**Not chosen.** Keeping to the start that was heard first: the recording would come first, and one frame a minute would shut the boat out. Serving every start: a liar could then draw every holder at once.
+**Not chosen.** Keeping to the start that was heard first: the recording would come first, and one frame a minute would shut the boat out.
+
+**Tried.** Serving every start. It was built in its plainest form: a plea that names another holder, or none, does not cancel one that named this holder. A recording then has nothing to cancel.
+But a liar that names each holder in turn keeps them all. In a crowd of 100 it drew 35 and 41 turns of the floor in five minutes, where it drew none. Beside false claims, 4 MB in six fleets of 40 took 4.2 times as long as peace, for 3.3, and 7.0 at worst, for 4.2.
+That harm needs no recording and no island, so the change was dropped.
+
+**Why a holder cannot have both.** Without a list, it hears the same bytes from a boat beside a recording of its earlier start as from a liar that signs as two starts. A challenge of its own does not help, since the liar answers each holder's under another start.
+Only an order of starts that all holders agree on would, and a boat that has lost its disk cannot keep one.
 
 **An independent check** put the stations back in one list, and the test failed. It found no way round the fix by reading.
 

@@ -15,6 +15,13 @@ On six seeds, the test's story takes 1.7 to 2.3 hours, for 2.6 to 3.1. At 250 kb
 
 **Its cost.** None that showed. Ten drawn fleets of 60 under a cap of 0.3 took the same seconds as before, each of them. Of 60 fresh attacks under caps of 0.3 and 0.5 (seed 931), none stopped 4 MB, and the worst took ten times as long as peace.
 
-**What is left** is [D5](D5-one-liar-stops-a-release.md)'s slowdown, which is worst here. The floor's waits still grow with the cap and the slowness of the radio together.
+**What is left** is [D5](D5-one-liar-stops-a-release.md)'s slowdown, which is worst here. Pleas, and the floor's own pace, still slow down with the cap and the radio together.
 
 **An independent check** took the fix out, and the test failed on both dice that were tried. It found no way round the fix by reading.
+
+**Third fix.** A trace of that story showed 45 minutes until the first plea, and an hour more until the first symbol. The holder's wait is 16 minutes of that. Before it comes an offer, which is drawn by lot with each plea, in a crowd that made-up names have swollen.
+Now a cap stretches the pleader's first wait and the holder's by 16 times at most, though each is still as long as some chunks take. And under a cap shore always offers, since there is only one. On six seeds the story takes 48 to 56 minutes, for 100 to 125.
+Either change alone gave about 85. Odds that grow fourfold with each plea gave 105, and nothing beside the other two, so they were dropped. The test is `nor_is_that_one_held_up_for_much_over_an_hour`.
+
+**Its cost.** None that showed. Four drawn fleets of 40, at 100 kbps under 0.3 and at 250 kbps under 0.2, took the same seconds as before, with no plea.
+It is still over ten times as long as peace. Further out than shore's range, the lot is as slow as it was.

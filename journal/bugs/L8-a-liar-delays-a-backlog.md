@@ -17,3 +17,6 @@ That is one more mechanism, and no cure, so it was not kept.
 
 **Still open.** A liar can also use up the reminders' pool, by repeating a true record, and make up a crowd. A boat then sends one in a quarter of an hour or more under that cap. The story takes 1.5 to 4 hours, where it had not settled
 after 8 (eight seeds). `and_beside_one_that_also_makes_up_a_crowd_and_repeats_a_record` is expected to fail. To send more would cost a true crowd as much, as in [S1](S1-full-short-reminders.md).
+
+**Tried for that.** A piece that was among the last four heard was not charged to the pool. The story then took 33 to 61 minutes, for 139 to 219 (four seeds), so the test still failed.
+By reading, a liar that repeats five records in turn has it all back, and a true crowd's repeats of the newest rollback would go uncharged. It was dropped.

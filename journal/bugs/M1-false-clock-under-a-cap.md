@@ -11,8 +11,17 @@ At a lone relay it did not spread at all: the beacons from behind outvoted those
 
 **Cost.** None without a cap. Under one, a liar that keeps the clock leaping leaves the whole fleet to the floor: under 0.3, 4 MB takes nine times as long, where it took twice as long. With signed talk that takes two boats, or a proven one.
 
-**Still open.** An independent check played the first story on 450 seeds. Six were over the cap, at up to 38%, and none of the first 200 is with no liar. On seed 12 the liar makes three schedules begin apart, as in [E3](E3-two-schedules.md),
-and a true clock is no better. Seeds 152 and 189 have one schedule, and keep the cap if the clock is true; they were not traced. `nor_does_a_false_clock_break_the_cap` is expected to fail.
-That left no test to notice if this story got worse, so `so_does_one_at_the_first_step` allows nine runs in 240.
+**What was left.** An independent check played the first story on 450 seeds. Six were over the cap, at up to 38%, and none of the first 200 is with no liar. On seed 12 the liar makes three schedules begin apart, as in [E3](E3-two-schedules.md),
+and a true clock is no better. Seeds 152 and 189 have one schedule, and keep the cap if the clock is true; they were not traced.
+
+**Its cause.** On a later program, 3 seeds of 600 were over, at 33, 35 and 40%, and all were traced. The clock was not to blame. Shore's probe had failed, so every boat in its range held the probe's chunk, and was asked for it.
+Several then probed at once, hidden from each other. Each probe takes 12% of the air. Twice, three of them met at one boat before any schedule had begun, and once, two met a schedule.
+
+**Second fix.** Under a cap, a station that has lately heard another's probe leaves twice as long between its own batches. None of 2,000 seeds is now over, and the highest is 29.6%.
+The tests are `nor_does_a_false_clock_break_the_cap`, which was expected to fail, and `so_under_a_cap_does_one_that_follows_a_neighbours`.
+
+**Its cost.** A probe that follows another's takes twice as long: 30 s under a cap of 0.3. The first is as quick as it was.
+
+**Tried first.** Each boat kept quiet after a probe for up to nine times as long, by lot. Two seeds of 600 were still over.
 
 **Another independent check** paused a boat, restarted shore and cut a fleet of 24 in two amid a capped release. With no liar, six seeds took as long as before the fix. A false clock stopped none of six, which took two to six times as long.

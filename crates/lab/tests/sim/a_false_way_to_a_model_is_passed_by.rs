@@ -22,14 +22,25 @@ event = [
 expect = { settled_within = '30m' }
 ";
 
-fn play(scheme: &str) {
+/// Returns the seconds in which the fleet settled.
+fn play_once(scheme: &str, seed: u64) -> f64 {
     let boats = [[0.9, 0.0], [1.8, 0.0], [2.7, 0.0], [3.6, 0.0], [4.5, 0.0], [3.6, 0.4]];
-    for seed in 1..=3 {
-        let text = format!("seed = {seed}{}", STORY.replace("SCHEME", scheme));
-        let scenario = Scenario::parse(&text, common::chart(&boats)).unwrap();
-        let report = sim::run(&scenario, sim::Options::default()).unwrap().report;
-        assert!(report.passed(), "{scheme}, seed {seed}: {:?}", report.unmet);
-    }
+    let text = format!("seed = {seed}{}", STORY.replace("SCHEME", scheme));
+    let scenario = Scenario::parse(&text, common::chart(&boats)).unwrap();
+    let report = sim::run(&scenario, sim::Options::default()).unwrap().report;
+    assert!(report.passed(), "{scheme}, seed {seed}: {:?}", report.unmet);
+    report.settled_s.unwrap()
+}
+
+fn play(scheme: &str) {
+    (1..=3).for_each(|seed| _ = play_once(scheme, seed));
+}
+
+/// It takes about 330 s to find the liar out. If the first boat does not tell the others, one run in four takes that twice or more.
+#[test]
+fn its_neighbours_seldom_find_it_out_one_after_another() {
+    let times = Vec::from_iter((1..=40).map(|seed| play_once("lies.route = 2", seed)));
+    assert!(times.iter().filter(|&&seconds| seconds > 700.0).count() <= 4, "{times:?}");
 }
 
 #[test]

@@ -74,6 +74,17 @@ fn not_by_pleading_and_offering_too() {
 /// No spell is then long enough for a symbol and its margins.
 #[test]
 fn not_under_a_cap_on_a_slow_radio() {
+    play_under_a_cap_on_a_slow_radio();
+}
+
+/// With waits that grow as the cap and the radio do, it takes 100 minutes or more.
+#[test]
+fn nor_is_that_one_held_up_for_much_over_an_hour() {
+    let report = play_under_a_cap_on_a_slow_radio();
+    assert!(report.settled_s.unwrap() < 75.0 * 60.0, "{report}");
+}
+
+fn play_under_a_cap_on_a_slow_radio() -> Report {
     let lies = "tactic = { scheme = { names = 'aliases', lies = { claim = 9, bid = 9 } } }";
     let liar = event("at = '0s'", "hostile", &format!("boats = 'boat1'\n{lies}"));
     let publish = event("at = '0s'", "publish", "version = 2\ndelta = '200kB'");
@@ -84,6 +95,7 @@ fn not_under_a_cap_on_a_slow_radio() {
     let scenario = Scenario::parse(&text, common::chart(&crowd()[..4])).unwrap();
     let report = sim::run(&scenario, Default::default()).unwrap().report;
     assert!(report.passed() && report.releases[0].delivered == 3, "{report}");
+    report
 }
 
 /// A hundred boats in range of shore and of each other.
@@ -155,7 +167,6 @@ fn a_false_clock_in_every_slot_seldom_breaks_the_cap() {
     assert!(!any_fails(240, is_too_many), "a liar often broke the cap");
 }
 
-/// About three of these runs are over the cap. The next test shows that, and so cannot tell if it gets worse.
 #[test]
 fn so_does_one_at_the_first_step() {
     let over = AtomicU32::new(0);
@@ -164,9 +175,8 @@ fn so_does_one_at_the_first_step() {
     assert!(!any_fails(240, is_too_many), "a liar often broke the cap");
 }
 
-/// What is left of journal/bugs/M1-false-clock-under-a-cap.md, on about one seed in eighty.
+/// On about one seed in two hundred the liar spoils shore's probe, and three boats then probe at once.
 #[test]
-#[should_panic(expected = "a liar broke the cap")]
 fn nor_does_a_false_clock_break_the_cap() {
     assert!(
         !any_fails(1000, |seed| a_false_clock_breaks_the_cap("first-step", seed)),

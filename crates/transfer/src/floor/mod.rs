@@ -14,7 +14,9 @@ mod pleading;
 mod turns;
 mod wear;
 
-use driftnet_base::{BitSet, BoatId, ChunkId, Neighbours, StreamId, Time};
+use std::time::Duration;
+
+use driftnet_base::{BitSet, BoatId, ChunkId, Neighbours, Radio, StreamId, Time};
 use serde::{Deserialize, Serialize};
 
 use self::{
@@ -27,6 +29,8 @@ use crate::{Chunks, Context, Input, Payload, Protocol, Strategy};
 
 /// The most streams that one plea names.
 const MAX_STREAMS: usize = 4;
+/// About what the least cap does to a wait for a release at 1 Mbps.
+const MOST_STRETCH: u32 = 16;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
@@ -68,6 +72,11 @@ pub(crate) fn is_shown_by(input: Input) -> bool {
         Input::Symbol { symbol, .. } => symbol.is_floor,
         Input::Frame { .. } | Input::Changed => false,
     }
+}
+
+/// A wait for the strategy, as a cap stretches it. Each is also as long as some chunks take, which allows for a slow radio.
+fn stretched(radio: &Radio, wait: Duration) -> Duration {
+    radio.patience_for_a_release(wait).min(wait * MOST_STRETCH)
 }
 
 pub(crate) fn under(strategy: impl Strategy + 'static) -> Box<dyn Strategy> {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_base::{BitSet, BoatId, MAX_DATAGRAM, Recent, StreamId, Time, seconds};
 
-use super::{MAX_STREAMS, Message, Plea, turns};
+use super::{MAX_STREAMS, Message, Plea, stretched, turns};
 use crate::{Context, SymbolId};
 
 /// A stream's first chunk may take this long.
@@ -106,7 +106,7 @@ impl Pleading {
                 (stream.want.len(), radio.airtime(MAX_DATAGRAM) * stream.layout.usual.needed.into());
             let (is_delta, slower) = (stream.is_delta, if stream.is_delta { 1 } else { MODELS_WAIT });
             let feeds = (airtime * CHUNK_FEEDS).max(radio.patience(LEAST_FED)) * slower;
-            let starves_at = now + (radio.patience_for_a_release(FIRST_CHUNK) * slower).max(feeds);
+            let starves_at = now + (stretched(&radio, FIRST_CHUNK) * slower).max(feeds);
             let hunger = self.hungers.entry(id).or_insert(Hunger {
                 is_delta,
                 lacking,

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use driftnet_base::{BoatId, ChunkId, MAX_DATAGRAM, Radio, Time, TokenBucket, millis, seconds};
 
+use super::stretched;
 use crate::{Context, SymbolId};
 
 /// The strategy has at least this long to meet a plea, once it has found a holder.
@@ -189,7 +190,7 @@ pub(super) fn period(cx: &Context, chunk: ChunkId) -> Duration {
 
 /// How long a boat must have named a holder, to be served by it.
 pub(super) fn first_wait(cx: &Context, period: Duration) -> Duration {
-    period.max(cx.radio.patience_for_a_release(STRATEGY_FIRST))
+    period.max(stretched(&cx.radio, STRATEGY_FIRST))
 }
 
 /// In one turn.

@@ -81,8 +81,11 @@ use crate::{
 const FEWEST_CHUNKS: u16 = 3;
 /// How long to leave the air to a neighbour's probe after each sign of it: two of its batches.
 const PROBE_LASTS: Duration = millis(600);
-/// Neighbours' probes get at most half of the time, once they have used up this much.
+/// Neighbours' probes get at most half of the time, once they have used up this much. A cap stretches both.
 const PROBES_SAVED: Duration = seconds(60);
+/// If a neighbour's probe starts no schedule, all who heard it hold its chunk and may probe at once, hidden from each other.
+/// Three would break a cap. So for this long, as a cap stretches it, they go at half the pace.
+const OTHERS_MAY_PROBE: Duration = seconds(15);
 /// After a probe fails. Holders that probe at once fill each other's queues, and so would all fail for ever.
 const PROBE_AGAIN: Range<Duration> = seconds(10)..seconds(60);
 /// About the longest round under a cap, in symbols at the pace of a pull. A schedule crosses a hop in that time.
@@ -112,10 +115,11 @@ pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
         probe_at: Time::default(),
         last_pace: None,
         quiet_until: Time::default(),
+        others_probe_until: Time::default(),
         floor_until: Time::default(),
         cached: CachedEstimate::default(),
         witnesses: Witnesses::new(&config.tdma),
-        air_for_probes: TokenBucket::new(PROBES_SAVED),
+        air_for_probes: None,
         air_for_answers: TokenBucket::new(probe::ANSWERS_SAVED),
         air_for_pulls: TokenBucket::default(),
         hailed: Recent::default(),
@@ -139,11 +143,13 @@ struct Tdma {
     last_pace: Option<Duration>,
     /// Until when the air is left to a neighbour's probe.
     quiet_until: Time,
+    /// Until when boats that this one cannot hear may be probing.
+    others_probe_until: Time,
     /// Until when the floor may be taking some of the air here.
     floor_until: Time,
     cached: CachedEstimate,
     witnesses: Witnesses,
-    air_for_probes: TokenBucket,
+    air_for_probes: Option<TokenBucket>,
     air_for_answers: TokenBucket,
     air_for_pulls: TokenBucket,
     hailed: Recent<(BoatId, Time), TELLERS_KEPT>,
@@ -435,7 +441,10 @@ impl Tdma {
     fn give_way_to_probe(&mut self, cx: &Context, prober: BoatId) {
         let lasts = cx.radio.patience(PROBE_LASTS);
         let more = cx.now + lasts - self.quiet_until.max(cx.now);
-        if self.air_for_probes.take(cx.now, PROBE_LASTS.mul_f64(2.0 * more.div_duration_f64(lasts))) {
+        self.others_probe_until = cx.now + cx.radio.patience(OTHERS_MAY_PROBE);
+        let air =
+            self.air_for_probes.get_or_insert_with(|| TokenBucket::new(cx.radio.patience(PROBES_SAVED)));
+        if air.take(cx.now, 2 * more) {
             self.quiet_until = cx.now + lasts;
             // Two probes would measure each other.
             self.probe.take_if(|_| prober < cx.id);
@@ -485,6 +494,8 @@ impl Tdma {
             let cached = self.cached.get(cx.now).filter(|_| self.config.cached_estimate);
             self.probe =
                 Probe::new(cx, self.config, asker, ask.chunk, cached.map(|schedule| schedule.params));
+            let is_one_of_many = cx.radio.is_capped() && cx.now < self.others_probe_until;
+            self.probe.iter_mut().for_each(|probe| probe.shares_the_air = is_one_of_many);
         } else {
             self.pull.answer(cx, ask);
         }

@@ -111,6 +111,8 @@ pub(super) struct Probe {
     began: Time,
     sent: u16,
     pub wake_at: Time,
+    /// Whether others may be probing too. Its batches are then twice as far apart.
+    pub shares_the_air: bool,
 }
 
 impl Probe {
@@ -148,6 +150,7 @@ impl Probe {
             began,
             sent: 0,
             wake_at: began,
+            shares_the_air: false,
         })
     }
 
@@ -224,7 +227,7 @@ impl Probe {
         let frame_time = self.coordinator.frame_time().max(self.coordinator.limits.nominal);
         // If no timing comes, others may be taking so much air that the queue is full, and drops our requests for one.
         let is_unanswered = !self.coordinator.is_timed() && batch.end > 2 * u16::from(BATCH);
-        let frame_time = frame_time * if is_unanswered { 2 } else { 1 };
+        let frame_time = frame_time * if is_unanswered || self.shares_the_air { 2 } else { 1 };
         let time_for = |frames: usize| frame_time.mul_f64(frames as f64 * 1.01 * cx.radio.slowdown());
         self.wake_at = (cx.now + time_for(batch.len())).max(self.began + time_for(batch.end.into()));
         self.sent = batch.end;

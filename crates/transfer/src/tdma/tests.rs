@@ -192,6 +192,45 @@ fn a_probe_that_gets_no_timing_slows_down() {
 }
 
 #[test]
+fn so_under_a_cap_does_one_that_follows_a_neighbours() {
+    let slower = |share| {
+        let [alone, after] = [false, true].map(|follows| {
+            let mut boat = Boat::holder(Radio { share, ..RADIO });
+            if follows {
+                boat.hear(Payload::new(&Message::TimeBatch { last: 39 }));
+            }
+            boat.world.now += seconds(10);
+            let batches: Vec<_> = boat.probe(Some(6250)).into_iter().filter(is_batch).collect();
+            batches[3].0 - batches[0].0
+        });
+        after.div_duration_f64(alone)
+    };
+    assert!(slower(0.3) > 1.9 && slower(1.0) < 1.1);
+}
+
+#[test]
+fn endless_pings_get_half_of_the_time_even_under_a_cap() {
+    for share in [1.0, 0.3] {
+        let mut boat = Boat::holder(Radio { share, ..RADIO });
+        // It is for too little to start a probe. One asker would soon be passed over.
+        let ask = Ask { provider: boat.world.id, chunk: SCHEDULE.stream.chunk(0), missing: 1, lacking: 0 };
+        let refusals_in_an_hour = |boat: &mut Boat| {
+            let before = boat.count("not_sent", "no_air_for_a_pull");
+            for asker in 10..36_010 {
+                boat.hear(Payload::new(&Message::Ping { to: BoatId(9), sent: 0 }));
+                boat.world.now += millis(100);
+                let (from, payload) = (BoatId(asker), &Payload::new(&pull::Message::Ask(ask)));
+                boat.tdma.handle(&mut boat.world.cx(), Input::Message { from, payload });
+            }
+            boat.count("not_sent", "no_air_for_a_pull") - before
+        };
+        refusals_in_an_hour(&mut boat);
+        let refusals = refusals_in_an_hour(&mut boat);
+        assert!((15_000..18_500).contains(&refusals), "{refusals} of 36,000 under {share}");
+    }
+}
+
+#[test]
 fn no_batch_of_a_probe_goes_among_its_pings() {
     let said = Boat::holder(RADIO).probe(Some(6250));
     let pings: Vec<_> = (0..said.len()).filter(|&at| matches!(said[at].1, Message::Ping { .. })).collect();

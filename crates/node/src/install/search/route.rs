@@ -42,6 +42,9 @@ const AVOIDED_HOPS: u8 = 16;
 /// What such an advert counts for against this boat's own next hop. Each of a liar's neighbours would otherwise take
 /// minutes to find it out, one after another. It may be a lie too, so it counts for less than a broken promise.
 const HEARSAY: f64 = 0.5;
+/// Only that advert names the culprit. So a boat that has just come to doubt its next hop takes no other route through it
+/// for this long, in which a few adverts go.
+const ACCUSES_FOR: Duration = LONGEST_GAP;
 /// A route this long may be this boat's own such advert, come back round a circle, whose counts then keep rising. So it counts
 /// as one broken promise, and as another for each so many hops more.
 const CIRCLE_HOPS: u8 = AVOIDED_HOPS + 2;
@@ -56,6 +59,7 @@ pub(super) struct Route {
     next_hop: Option<NextHop>,
     /// Whether the next hop is used only for want of another.
     is_doubted: bool,
+    accuses_until: Time,
     broken_promises: u32,
     /// Whether asking has brought nothing for long, since a block last came.
     pub in_vain: bool,
@@ -112,6 +116,7 @@ impl Route {
             at_hand: None,
             next_hop: None,
             is_doubted: false,
+            accuses_until: Time::default(),
             broken_promises: 0,
             in_vain: false,
             asking: None,
@@ -153,9 +158,12 @@ impl Route {
         {
             promises.broken(now, next.boat, HEARSAY, AVOIDED_FOR);
         }
-        let offer = advert.hops.filter(|&hops| hops < UNREACHABLE && !through_us);
-        let offer = offer.map(|hops| NextHop { boat: sender, hops, via: advert.next_hop, heard_at: now });
+        self.doubt(now, promises);
         let present = self.next_hop.filter(|next| next.boat != sender);
+        let through_the_accused =
+            now < self.accuses_until && present.is_some_and(|next| advert.next_hop == Some(next.boat));
+        let offer = advert.hops.filter(|&hops| hops < UNREACHABLE && !through_us && !through_the_accused);
+        let offer = offer.map(|hops| NextHop { boat: sender, hops, via: advert.next_hop, heard_at: now });
         // The boats on the way to a liar break promises too, so it is the count that tells them from it.
         let strikes = |boat| (promises.strikes(now, boat) / HEARSAY) as u32;
         // Every count changes as each relay finishes. So a next hop that is at work gives way only to one twice as near.
@@ -231,6 +239,9 @@ impl Route {
 
     fn doubt(&mut self, now: Time, promises: &Promises) {
         let is_avoided = |boat| !promises.is_clean(now, boat);
+        if !self.is_doubted && self.next_hop.is_some_and(|next| is_avoided(next.boat)) {
+            self.accuses_until = now + ACCUSES_FOR;
+        }
         self.is_doubted =
             self.next_hop.is_some_and(|next| is_avoided(next.boat) || next.via.is_some_and(is_avoided));
     }
