@@ -2,12 +2,13 @@
 
 mod bench;
 
-use std::time::Duration;
+use std::{fs, time::Duration};
 
 use bench::{Bench, FLEET, fleet::Published, publish};
-use driftnet_node::{BundlePart, wire::*};
-use driftnet_release::BoatId;
-use driftnet_store::{CURRENT, Lane};
+use driftnet_base::UNREACHABLE;
+use driftnet_node::{BundlePart, Hook, wire::*};
+use driftnet_release::{BoatId, Part};
+use driftnet_store::{CURRENT, Lane, chunk_file, version_folder};
 
 /// Just restarted, with version 2 built and staged but never loaded.
 fn with_a_version_ready() -> (Bench, Published) {
@@ -167,9 +168,105 @@ fn nor_one_whose_rollback_only_shore_has() {
 }
 
 #[test]
+fn even_in_a_fade_that_takes_most_of_its_twenty_seconds() {
+    assert!(!loads_its_fallback_in_a_fade_of(12) && !loads_its_fallback_in_a_fade_of(16));
+}
+
+/// No wait that fits in a revert's 30 s outlasts every fade.
+#[test]
 #[should_panic(expected = "V13")]
 fn however_long_shore_is_in_a_fade() {
-    assert!(!loads_its_fallback_in_a_fade_of(12), "V13: a rolled-back version was loaded");
+    assert!(!loads_its_fallback_in_a_fade_of(25), "V13: a rolled-back version was loaded");
+}
+
+/// Seconds from the rollback until it runs its fallback, beside a boat that agrees and is so many hops from shore.
+fn reverts_in(load_s: u32, hops: u8) -> u32 {
+    let (bench, second, third) = catching_up();
+    let mut bench = bench.restart_alone().woken_by(BoatId::SHORE);
+    let load = |bench: &mut Bench| {
+        bench.wait(load_s.into());
+        bench.answer(true);
+        bench.work(&Lane::ALL);
+    };
+    bench.work(&Lane::ALL);
+    load(&mut bench);
+    let mut bench = bench.restart_alone();
+    let advert = Message::GradientAdvert(GradientAdvert { hops, missing_list: Default::default() });
+    bench.receive(BoatId(2), Body::Messages(vec![Message::Hello(bench.node.ledger().digest()), advert]));
+    bench.hear(&FLEET.rollback(&third.release));
+    for waited in 0..30 {
+        bench.work(&Lane::ALL);
+        if bench.call.as_ref().is_some_and(|call| call.hook == Hook::Stop) {
+            bench.answer(true);
+        }
+        if bench.call.is_some() {
+            load(&mut bench);
+            assert!(bench.runs(&second));
+            return waited + load_s;
+        }
+        assert!(waited < 4 || was_stopped(&bench));
+        bench.wait(1.0);
+    }
+    panic!("it never loaded");
+}
+
+#[test]
+fn that_wait_leaves_a_slow_detector_the_time_that_it_needs() {
+    for load_s in [0, 6, 10, 15, 18] {
+        assert!(reverts_in(load_s, UNREACHABLE) <= 26, "with a load of {load_s} s");
+    }
+}
+
+#[test]
+fn and_is_not_made_beside_a_boat_with_a_way_to_shore() {
+    assert!(reverts_in(0, 3) <= 9);
+}
+
+#[test]
+fn nor_again_by_the_next_start() {
+    let (bench, second, third) = catching_up();
+    let mut bench = bench.restart_alone().woken();
+    bench.hear(&FLEET.rollback(&third.release));
+    bench.pass(12);
+    let mut bench = bench.restart_alone().woken();
+    bench.pass(10);
+    assert!(bench.runs(&second));
+}
+
+/// Both places may be from a copy that was taken in a revert.
+#[test]
+fn a_start_into_a_revert_listens_for_a_moment_before_it_takes_itself_for_alone() {
+    for is_alone in [false, true] {
+        let (mut bench, second) = reverting_before_it_has_caught_up();
+        bench.work(&[Lane::Records]);
+        let mut bench = bench.restart_alone();
+        bench.pass(2);
+        assert!(was_stopped(&bench) && !bench.runs(&second), "Z33: it loaded before it had listened");
+        if !is_alone {
+            bench.hear(&FLEET.rollback(&second.release));
+        }
+        bench.pass(2);
+        assert!(bench.runs(if is_alone { &second } else { &FLEET.factory }));
+    }
+}
+
+#[test]
+fn a_version_that_is_repaired_while_its_fallback_waits_is_loaded_in_its_place() {
+    let (bench, second, third) = catching_up();
+    fs::remove_file(bench.path(version_folder(&third.release)).join("model.bin")).unwrap();
+    fs::remove_file(bench.path(chunk_file(&third.release, Part::Delta, 0))).unwrap();
+    let mut bench = bench.restart_alone().woken();
+    bench.node.doubt(third.release.version);
+    while !bench.holds(CURRENT, &second) {
+        bench.pass(1);
+    }
+    assert_eq!(bench.node.status().running, None);
+    bench.hear_part(&third, Part::Delta);
+    for _ in 0..25 {
+        bench.pass(1);
+        assert!(!bench.runs(&second), "Z35: it stepped back from a sound version");
+    }
+    assert!(bench.runs(&third));
 }
 
 #[test]

@@ -34,6 +34,8 @@ pub struct Contents {
     pub summary: Option<Bytes>,
     /// How many starts in a row ended before the boat had reported what it ran, or had switched. Zero if that cannot be read.
     pub short_starts: u32,
+    /// The most seconds that the detector has taken to load a model. Zero if it has never been slow, or that cannot be read.
+    pub slowest_load_s: u32,
     /// Every note that was saved and not archived, in no particular order.
     pub notes: Vec<Bytes>,
     /// Those of `records` that only the second place held. `None` if the store has no second place.

@@ -73,6 +73,8 @@ pub enum Job {
     SaveSummary(Bytes),
     /// See [`Contents::short_starts`](crate::Contents::short_starts). No record or revert waits for it.
     SaveStarts(u32),
+    /// The same for [`Contents::slowest_load_s`](crate::Contents::slowest_load_s).
+    SaveSlowestLoad(u32),
     /// Removes the version's folder with its `Loaded` mark, its index and any blocks fetched for it. Never
     /// the factory version. Needs no new space.
     RemoveVersion(Release),
@@ -158,7 +160,9 @@ impl Job {
             Self::SaveDelta(..) | Self::Assemble(..) | Self::Encode(..) | Self::RemoveDelta(_) => {
                 Lane::Chunks
             }
-            Self::Build { .. } | Self::Scrub(_) | Self::SaveStarts(_) => Lane::Builds,
+            Self::Build { .. } | Self::Scrub(_) | Self::SaveStarts(_) | Self::SaveSlowestLoad(_) => {
+                Lane::Builds
+            }
             Self::SaveSecond(_) => Lane::Second,
             Self::SpareDelta(_) | Self::SpareAudit(_) => Lane::Spares,
         }
@@ -189,6 +193,7 @@ pub enum Done {
     SaveCheckpoint(Result<(), JobError>),
     SaveSummary(Result<(), JobError>),
     SaveStarts(Result<(), JobError>),
+    SaveSlowestLoad(Result<(), JobError>),
     RemoveVersion(Release, Result<(), JobError>),
     RemoveDelta(Release, Result<(), JobError>),
     Forget(Result<(), JobError>),

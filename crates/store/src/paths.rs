@@ -15,6 +15,7 @@ pub const AUDIT: &str = "audit";
 
 pub(crate) const CHARTERS: [&str; 2] = ["charter.a", "charter.b"];
 pub(crate) const STARTS: &str = "starts";
+pub(crate) const SLOWEST_LOAD: &str = "slowest-load";
 pub(crate) const FACTORY_INDEX: &str = "factory.index";
 pub(crate) const FACTORY_PARITY: &str = "factory.parity";
 

@@ -88,7 +88,8 @@ impl Store {
             is_unsettled: log.is_unsettled() || !from_second.is_empty(),
             checkpoints,
             summary: log.summary.clone(),
-            short_starts: read_starts(&*disk).unwrap_or(0),
+            short_starts: read_number(&*disk, paths::STARTS).unwrap_or(0),
+            slowest_load_s: read_number(&*disk, paths::SLOWEST_LOAD).unwrap_or(0),
             records,
             notes,
             from_second: second.is_some().then_some(from_second),
@@ -219,11 +220,9 @@ impl Store {
             Job::SaveSummary(summary) => {
                 Done::SaveSummary(self.records().save_summary(summary).map_err(Into::into))
             }
-            Job::SaveStarts(count) => {
-                let bytes = Bytes::copy_from_slice(&count.to_le_bytes());
-                Done::SaveStarts(
-                    self.drafts.save(&*self.disk, Path::new(paths::STARTS), &bytes).map_err(Into::into),
-                )
+            Job::SaveStarts(count) => Done::SaveStarts(self.save_number(paths::STARTS, count)),
+            Job::SaveSlowestLoad(seconds) => {
+                Done::SaveSlowestLoad(self.save_number(paths::SLOWEST_LOAD, seconds))
             }
             Job::RemoveVersion(release) => {
                 Done::RemoveVersion(release.clone(), self.remove_version(&release))
@@ -246,6 +245,10 @@ impl Store {
                 Done::SaveSecond(found, result.map_err(Into::into))
             }
         }
+    }
+
+    fn save_number(&self, path: &str, number: u32) -> Result<(), JobError> {
+        Ok(self.drafts.save(&*self.disk, Path::new(path), &Bytes::copy_from_slice(&number.to_le_bytes()))?)
     }
 
     pub(crate) fn records(&self) -> MutexGuard<'_, Records> {
@@ -274,8 +277,8 @@ pub(crate) fn repair_charter(disk: &dyn Disk, drafts: &Drafts, charter: &Bytes) 
         .try_for_each(|path| drafts.save(disk, Path::new(path), charter))
 }
 
-fn read_starts(disk: &dyn Disk) -> Option<u32> {
-    Some(u32::from_le_bytes(read_all(disk, paths::STARTS).ok()??[..].try_into().ok()?))
+fn read_number(disk: &dyn Disk, path: &str) -> Option<u32> {
+    Some(u32::from_le_bytes(read_all(disk, path).ok()??[..].try_into().ok()?))
 }
 
 fn read_all(disk: &dyn Disk, path: &str) -> io::Result<Option<Bytes>> {

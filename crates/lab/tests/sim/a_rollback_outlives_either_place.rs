@@ -1,7 +1,7 @@
 //! A boat that has heard a rollback keeps it, whichever of its two places is lost, old or read-only. If both are, any
 //! station in range tells it again before it loads. Only a boat that is alone as well cannot know.
 
-use driftnet_lab::{checker::Violation, history::Happening, scenario::Scenario, sim};
+use driftnet_lab::{history::Happening, scenario::Scenario, sim};
 
 use crate::simulated::{RADIOS, event, release, scenario};
 
@@ -148,9 +148,7 @@ fn beside_a_boat_that_knows_a_little_more(before: &str, between: &str) {
     for seed in 1..=150 {
         let scenario = Scenario { seed, ..crate::common::scenario(&[[0.7, 0.0], [1.4, 0.0]], &text) };
         let report = sim::run(&scenario, sim::Options::default()).unwrap().report;
-        // After the 8 s that a fallback waits, it is the known issue.
-        let is_known = |it: &Violation| it.t >= 248.0 && it.what.contains("before it had asked any station");
-        assert!(report.violations.iter().all(is_known), "seed {seed}: {:?}", report.violations);
+        assert!(report.violations.is_empty(), "seed {seed}: {:?}", report.violations);
     }
 }
 

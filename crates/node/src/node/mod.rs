@@ -172,6 +172,7 @@ impl Node {
             table,
         };
         contents.records.iter().for_each(|record| node.note_order(record));
+        node.activator.resume_slowest_load(seconds(contents.slowest_load_s.into()));
         node.resume_summary();
         if contents.is_unsettled {
             node.activator.suspect(now, &node.ledger);
@@ -357,6 +358,7 @@ impl Node {
             Done::SaveSummary(result) => self.handle_summary_saved(result),
             // Without the count, shore knows of the starts that it hears.
             Done::SaveStarts(_) => return,
+            Done::SaveSlowestLoad(result) => return result.unwrap_or_else(|error| out.disk_error(&error)),
             Done::SaveCheckpoint(result) => {
                 self.reporter.iter_mut().for_each(Reporter::handle_checkpoint_saved);
                 result.unwrap_or_else(|error| out.disk_error(&error));
@@ -496,6 +498,9 @@ impl Node {
         self.tend_second();
         self.tend_spares();
         self.gossip.try_to_wake(&self.link);
+        if !self.activator.may_load() {
+            self.activator.note_fade(self.gossip.may_be_in_a_fade(&self.link));
+        }
         self.activator.command(self.link.now, &mut self.out, &self.ledger, &mut self.installed);
         self.review_at = self.review_at.min(self.activator.wake_at(self.link.now));
         // A release on its way in may need as an ingredient what would now be cleared away.

@@ -22,7 +22,7 @@ mod waking;
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
-use driftnet_base::{Recent, Time, Trickle, millis, seconds};
+use driftnet_base::{Recent, Time, Trickle, UNREACHABLE, millis, seconds};
 use driftnet_release::{BoatId, Content, Epoch, Generation, Record, Release, Verified};
 
 use self::{
@@ -62,6 +62,8 @@ const URGENT_FOR: Duration = seconds(10);
 
 /// A digest unlike ours that is not heard again stops counting after this long.
 const DOUBT_FOR: Duration = seconds(15);
+/// A neighbour whose digest is older than this may be in a fade itself.
+const JUST_NOW: Duration = seconds(2);
 const DIGESTS_KEPT: usize = 16;
 /// A rollback that is new to a boat proves that it was behind, and more may be on their way. So each is worth this much
 /// more patience with a neighbour that still differs, up to the second figure.
@@ -408,6 +410,16 @@ impl Gossip {
     pub fn is_sure(&self, link: &Link, ledger: &Ledger, installed: &Installed) -> bool {
         let is_safe = installed.sound().all(|release| release == ledger.trust().factory());
         link.id == BoatId::SHORE || is_safe || self.waking.is_sure()
+    }
+
+    /// Whether only shore could tell it more, and may be in range. No boat that it hears has a way to shore of its own,
+    /// and none is withholding its agreement.
+    pub fn may_be_in_a_fade(&self, link: &Link) -> bool {
+        link.neighbours.iter().filter(|&(boat, _)| boat != BoatId::SHORE).all(|(_, it)| {
+            let has_a_way = it.hops < UNREACHABLE && it.hops <= link.neighbours.hops();
+            let differs = link.now - it.greeted_at < JUST_NOW && !self.digests.contains(&Digest(it.digest));
+            !has_a_way && !differs
+        })
     }
 
     pub fn try_to_wake(&mut self, link: &Link) {

@@ -71,6 +71,7 @@ pub fn outcome(done: Done) -> Result<(), JobError> {
         | Done::SaveCheckpoint(result)
         | Done::SaveSummary(result)
         | Done::SaveStarts(result)
+        | Done::SaveSlowestLoad(result)
         | Done::SaveRecords(_, result)
         | Done::Assemble(_, result)
         | Done::Mark(_, _, result) => result,

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use driftnet_base::{Time, seconds};
 use driftnet_release::Version;
+use driftnet_store::Job;
 
 use super::{Activator, Change, Installed, Standing, Step};
 use crate::{
@@ -66,6 +67,9 @@ impl Activator {
         self.owes_a_try = self.detector.is_reverting() || self.owes_a_try && !change.forward;
         self.detector.handle_loaded(now, &change.release);
         self.silence.note_loaded();
+        if let Some(seconds) = self.waits.note_load(now - change.step_began) {
+            out.job(Job::SaveSlowestLoad(seconds));
+        }
         (self.refuses, self.waits.failures) = (None, 0);
         if change.forward {
             self.waits.unanswered = 0;

@@ -158,6 +158,7 @@ impl Activator {
         }
         if self.detector.is_owed_a_stop() {
             self.owed_at = now;
+            self.waits.is_resumed |= !self.waits.has_company;
         }
         self.leave_overdue_write(now, out, installed);
         let unwanted = |change: &Change| {
@@ -245,8 +246,13 @@ impl Activator {
         else {
             return;
         };
+        self.waits.last_verification = now - change.step_began;
         if !installed.has(release) {
             return self.handle_damaged(now, out, installed, change);
+        }
+        if let Some(repaired) = self.overtaker(now, ledger, installed, &change) {
+            let change = Change { began: change.began, ..Change::new(now, repaired, false, Step::Verify) };
+            return self.go_on(now, out, change, Step::Verify);
         }
         match change.step {
             Step::VerifyAgain { passed: false } => self.refuse(now, out, installed, change, Hook::Check),
@@ -264,11 +270,24 @@ impl Activator {
         }
     }
 
+    /// A newer version that has been repaired while the first load waited. A revert has no time to begin again.
+    fn overtaker<'a>(
+        &self,
+        now: Time,
+        ledger: &Ledger,
+        installed: &'a Installed,
+        change: &Change,
+    ) -> Option<&'a Release> {
+        let is_first = self.chosen.is_none() && (!self.may_load() || self.waits.has_just_woken(now));
+        let good = installed.last_known_good(ledger).filter(|good| good.version > change.release.version);
+        good.filter(|_| is_first && !change.forward && !self.detector.is_reverting())
+    }
+
     fn may_be_rolled_back_too(&self, now: Time, change: &Change) -> bool {
         let reverting_for = self.detector.time_gone(now).unwrap_or(now - change.began);
         change.release.version != Version::FACTORY
             && self.ending.is_none()
-            && self.waits.is_catching_up(reverting_for)
+            && self.waits.is_catching_up(now, reverting_for)
     }
 
     /// A neighbour may withhold its agreement, so the rolled-back model does not wait for that to be stopped. One that

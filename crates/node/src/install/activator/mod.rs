@@ -159,6 +159,15 @@ impl Activator {
 
     pub fn resume_suspicion(&mut self, spent: Duration) {
         self.detector.resume_suspicion(spent);
+        self.waits.is_resumed |= !spent.is_zero();
+    }
+
+    pub fn resume_slowest_load(&mut self, took: Duration) {
+        self.waits.slowest_load = took;
+    }
+
+    pub fn note_fade(&mut self, is_possible: bool) {
+        self.waits.may_be_in_a_fade = is_possible;
     }
 
     pub fn note_company(&mut self) {

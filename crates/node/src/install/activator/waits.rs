@@ -5,6 +5,9 @@ use std::time::Duration;
 
 use driftnet_base::{Time, backoff, seconds};
 
+use super::change::USUAL_AGREEMENT;
+use crate::install::deadline::{LOADED_BY, STOP_AFTER};
+
 /// The longest that neighbours who claim to know more can delay an activation.
 const DOUBT_LIMIT: Duration = seconds(20);
 /// Time to verify and load 600 MB on a slow disk.
@@ -18,9 +21,13 @@ const LONGEST_RETRY: Duration = seconds(120);
 pub(crate) const SUSPICIOUS_TRIES: u8 = 3;
 const PUT_OFF: Duration = seconds(30);
 const LONGEST_PUT_OFF: Duration = seconds(24 * 3600);
-/// The longest that a fallback waits for the boat to be sure of its records after a start. Verifying it once more then
-/// still leaves time to load it.
+/// How long a fallback waits for the boat to be sure of its records after a start. Verifying it once more then still
+/// leaves time to load it.
 const CATCH_UP: Duration = seconds(8);
+/// The most that passes between two of its verifications meanwhile.
+const PAUSE: Duration = seconds(2);
+/// A load no longer than this is in time, if it begins before `stop` is due.
+const QUICK_LOAD: Duration = LOADED_BY.saturating_sub(STOP_AFTER);
 /// A little short of the promised 30 seconds.
 const FALL_BACK_BY: Duration = seconds(27);
 /// The least is what the slowest disk that keeps the promise can spare. The most leaves room for a disk that is slower
@@ -37,6 +44,13 @@ pub(super) struct Waits {
     pub woke_at: Option<Time>,
     /// Whether it has heard another station since the start.
     pub has_company: bool,
+    /// Whether shore may be about to tell it what no boat in range knows.
+    pub may_be_in_a_fade: bool,
+    /// Whether an earlier run may have spent some of this revert's time.
+    pub is_resumed: bool,
+    /// How long the last verification took, and the slowest load of any run.
+    pub last_verification: Duration,
+    pub slowest_load: Duration,
     /// The earliest times for another try at falling back, and at moving forward.
     pub fall_back_at: Time,
     pub advance_at: Time,
@@ -75,9 +89,25 @@ impl Waits {
     }
 
     /// A boat whose disks were old is being told of one rollback after another, and its fallback's may be next. A
-    /// neighbour that agrees may have lost as much.
-    pub fn is_catching_up(&self, reverting_for: Duration) -> bool {
-        self.woke_at.is_none() && self.has_company && reverting_for < CATCH_UP
+    /// neighbour that agrees may have lost as much, and a boat that has heard none yet need not be alone.
+    pub fn is_catching_up(&self, now: Time, reverting_for: Duration) -> bool {
+        let waits_on = self.may_be_in_a_fade && self.has_time_to_spare(now);
+        let may_have_company = self.has_company || !self.has_run_for(now, USUAL_AGREEMENT);
+        self.woke_at.is_none() && may_have_company && (reverting_for < CATCH_UP || waits_on)
+    }
+
+    /// Whether a load that follows one more verification is in time, for a rollback that came as the run began.
+    fn has_time_to_spare(&self, now: Time) -> bool {
+        let load_at = now - self.started + PAUSE + self.last_verification;
+        !self.is_resumed && load_at + self.slowest_load.max(QUICK_LOAD) <= LOADED_BY
+    }
+
+    /// Returns the seconds to save, if no load has been so slow.
+    pub fn note_load(&mut self, took: Duration) -> Option<u32> {
+        (took > self.slowest_load.max(QUICK_LOAD)).then(|| {
+            self.slowest_load = seconds(took.as_secs() + 1);
+            self.slowest_load.as_secs() as u32
+        })
     }
 
     pub fn is_repair_overdue(&self, now: Time) -> bool {
