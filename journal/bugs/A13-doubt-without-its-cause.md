@@ -67,21 +67,21 @@ That covers a boat that loses every hello with the summary, and one that has mis
 - A rollback that came by `import` has no summary, until a shore with the rollout key hears it or `driftnet rollback` is given again. `and_with_no_summary` is expected to fail.
 - Under a cap, a crowd whose hellos can slow down no further puts it only in every third.
 - It leaves out what lies behind some 160 runs, or fewer if the numbers are far apart.
-- A rotation ends the summary. A boat that hears it may go back to the version until the new key's summary comes.
+- A rotation ends the summary. A boat that hears it may go back to the version until the new key's summary comes: `nor_does_it_go_back_between_a_rotation_and_the_new_keys_summary` is expected to fail. It cannot tell the old one from a thief's.
 
 **The mend of V19 was attacked** on the bench. The revert passes the version over whether the summary comes with the rollback, before it or just after, and after a restart or `recover`.
 
 **Fifth fix.** A boat that already ran the version went on running it. A boat's ledger now takes the summary for the rollback of each release in it, so it reverts as for any other, and V19's own rule is gone.
 
 - The key that signs a summary can sign those rollbacks, so nobody gains a power. A retired key's counts for nothing once the rotation is heard.
-- A replay is an earlier edition. A later one that lacks the version is refused until the boat has the rollback itself.
-- One that is the only proof against an installed version is saved at once, in both places, and the boat logs `heard_rollback`. `recover` and `guard` heed it. A thief can cause one such save for each release.
+- A replay names only what was rolled back, and that stays so.
+- One that is the only proof against a release is kept whatever its edition ([V32](V31-a-summary-is-not-heeded.md)). It is saved at once, in both places, and the boat logs `heard_rollback`. `recover` and `guard` heed it. A thief can cause one such save for each release.
 - The delta stays on the disk, so after a thief's summary and the rotation the boat builds the version again with no download.
 - A thief could now revert a fleet with nothing in the audit log. So shore, which goes only by records, raises `unrecorded_rollback` after two minutes.
 
 **Its tests.** `a_boat_that_already_runs_the_version_reverts` and the three after it, `nor_one_that_only_a_summary_names` with real daemons, and `one_whose_rollback_does_not_follow_raises_an_alert`.
 
-**Its cost.** A new kind of entry in the second place, which older programs keep and skip, and a new alert. Nothing changed on the air.
+**Its cost.** A new kind of entry in each place, which older programs keep and skip, and a new alert. Nothing changed on the air.
 
 **The summary's bytes (open).** `comparing_costs_what_is_lacking_of_the_window` allows two boats that agree 40 kB in ten minutes, and has no summary. They spend 37 kB there, and 78 kB with one of 31 runs: `even_with_a_summary_in_the_hellos` is expected to fail.
 A pair cannot send it only when it is needed, since the boat that needs it is never heard. And in every hello its signature alone is 19 kB.

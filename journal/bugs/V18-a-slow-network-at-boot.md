@@ -12,4 +12,11 @@
 
 **An independent check** booted the last form of the unit. With the network 70 s late, the detector never had the rolled-back version. With no network at all it started on `current` at 150 s, and at 30 s if the daemon could not start.
 
-**An independent check** booted it with no network. Alone, the detector started at 150 s. Of three that were booted side by side, one had none after 165 s, which was not traced.
+**An independent check** booted it with no network. Alone, the detector started at 150 s. Of three that were booted side by side, one had none after 165 s.
+
+**Traced.** Containers that are booted side by side with `--keep-unit` share their control groups, and one removes a group as another is about to use it. The unit's last command then failed to start (219/CGROUP), and that was ignored.
+With the waits cut to 4 s, 9 such boots of 75 had no detector, each for that reason. A boat has no such neighbour, but any failure to run one of the unit's commands left it with no detector for as long as the daemon did not start.
+
+**Second fix.** The unit no longer ignores that, and has `OnFailure=detector.service`. The fourth boot of `packaging/test/run` makes it fail. That fails on the earlier unit. Of 75 more boots side by side, all had a detector, though the same fault struck.
+
+**The second boot's test** was run on the unit from before the first fix, and failed: the detector had the rolled-back version for 12 s.

@@ -18,3 +18,8 @@ The test after that one shows it, and is expected to fail.
 **Not chosen.** N4's rule at a start. A boat that fell back to that older version on a disk that took no marks leaves the same disk, and its detector does have the rolled-back model. Each start would give that model its time again, as in [Z18](Z18-a-restart-begins-the-wait-again.md).
 
 **An independent check** rolled back the fallback, the running version or the next, at 30 moments each while a swap waited, and restarted the boat on the bench. It never stopped the detector at that start, and always ended on the right version.
+
+**Why the rest stays.** Take two boats that have run versions 2 and 3, and are killed just after the rollback of 2 has reached the second place.
+One runs 3. The other fell back to 2 when 3 could not be read, on a data disk that took no writes. Both now have the same bytes in the data folder, and the same rollback in the second place.
+The second has a rolled-back model with an unknown time left, so it must stop it, and the first cannot tell that it is not the second. A note that the detector lacks the version could tell them apart only if it were saved in the same write as
+the rollback, in both places. That is a new format of each, to save one reload after a kill at that moment. It was not built.

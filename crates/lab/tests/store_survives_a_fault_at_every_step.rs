@@ -158,6 +158,8 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
         Job::Build { release, .. } => removing(release) || contents.built.contains(release),
         Job::SaveSummary(it) => contents.summary.as_ref() == Some(it),
         Job::SaveStarts(count) => contents.short_starts == *count,
+        Job::SaveSlowestLoad(seconds) => contents.slowest_load_s == *seconds,
+        Job::SaveProof(it) => contents.proofs.contains(it),
         Job::SaveCheckpoint(release, it) => contents.checkpoints.get(&release.id()) == Some(it),
         Job::Mark(release, mark) => removing(release) || contents.marks.contains(&(release.clone(), *mark)),
         Job::RemoveVersion(release) => !contents.built.contains(release),

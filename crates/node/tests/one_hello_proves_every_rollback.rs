@@ -263,16 +263,23 @@ fn though_it_is_killed_at_once_and_its_records_never_caught_up_with_the_summary_
     assert!(!ever_runs(&mut boat, &second) && boat.runs(&FLEET.factory));
 }
 
+/// Shore and an island each have rollbacks that the other has not heard of.
 #[test]
-fn and_a_later_summary_that_lacks_the_version_counts_only_once_it_has_the_rollback() {
-    let ((mut boat, second), later) = (running(), summary(2, &[8, 9], &FLEET.rollout_key));
-    tell(&mut boat, summary(1, &[2], &FLEET.rollout_key));
-    boat.pass(2);
-    tell(&mut boat, later.clone());
-    assert!(!ever_runs(&mut boat, &second));
-    boat.hear(&FLEET.rollback(&second.release));
-    tell(&mut boat, later.clone());
-    assert_eq!(boat.node.ledger().summary().unwrap().1, &later);
+fn it_heeds_two_summaries_of_which_neither_has_the_others_versions() {
+    for is_reversed in [false, true] {
+        let ((mut boat, second), third) = (running(), publish(3, &FLEET.factory));
+        boat.deliver(&third);
+        let mut both = [summary(1, &[2], &FLEET.rollout_key), summary(2, &[3, 4], &FLEET.rollout_key)];
+        both.rotate_left(is_reversed.into());
+        for summary in both {
+            tell(&mut boat, summary);
+            boat.pass(5);
+        }
+        for _ in 0..2 {
+            assert!(!ever_runs(&mut boat, &second) && boat.runs(&FLEET.factory), "V32");
+            boat = boat.restart();
+        }
+    }
 }
 
 #[test]
@@ -292,4 +299,17 @@ fn no_key_but_the_one_in_force_starts_a_revert_and_a_rotation_undoes_a_thiefs() 
     (9..11).for_each(|edition| tell(&mut boat, summary(edition, &[2], &FLEET.rollout_key)));
     boat.pass(30);
     assert!(boat.runs(&second) && ever_runs(&mut boat.restart(), &second));
+}
+
+/// A known bug. The boat cannot tell that summary from a thief's, which the rotation must end.
+#[test]
+#[should_panic(expected = "A13")]
+fn nor_does_it_go_back_between_a_rotation_and_the_new_keys_summary() {
+    let (mut boat, second) = running();
+    tell(&mut boat, summary(1, &[2], &FLEET.rollout_key));
+    boat.pass(30);
+    let mut office = Office { records: second.records.clone(), ..Office::new() };
+    office.stage(&second);
+    boat.hear(&office.rotate());
+    assert!(!ever_runs(&mut boat, &second), "A13: it ran a rolled-back version");
 }

@@ -72,13 +72,17 @@ impl Summary {
             && self.runs.iter().any(has_it)
     }
 
+    pub fn newest(&self) -> Option<Version> {
+        self.runs.first().map(|run| Version(run.step))
+    }
+
     pub fn sign(&self, key: &Secret<role::Rollout>, trust: &Trust) -> Bytes {
         signed::sign(self, key, trust.fleet())
     }
 
-    /// Which edition the bytes say that they are, true or not. It spares checking the signature in every hello.
-    pub fn claimed(bytes: &[u8]) -> Option<Edition> {
-        signed::peek(bytes).ok().map(|summary: Self| summary.edition)
+    /// What the bytes say, true or not. It spares checking the signature in every hello.
+    pub fn claimed(bytes: &[u8]) -> Option<Self> {
+        signed::peek(bytes).ok().filter(|_| bytes.len() <= MAX_SUMMARY_SIZE)
     }
 
     /// Only the key in force will do.

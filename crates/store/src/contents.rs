@@ -32,6 +32,8 @@ pub struct Contents {
     pub checkpoints: BTreeMap<ReleaseId, Checkpoint>,
     /// The latest summary of the rollbacks that the key in force has signed.
     pub summary: Option<Bytes>,
+    /// Summaries under that key which were once a boat's only proof of a rollback. No later one replaces them.
+    pub proofs: Vec<Bytes>,
     /// How many starts in a row ended before the boat had reported what it ran, or had switched. Zero if that cannot be read.
     pub short_starts: u32,
     /// The most seconds that the detector has taken to load a model. Zero if it has never been slow, or that cannot be read.
@@ -55,8 +57,8 @@ impl Contents {
 
     /// For a boat, which takes the summary's word too.
     pub fn must_not_run(&self, release: &Release) -> bool {
-        let summary = self.summary.as_ref().and_then(|bytes| Summary::verify(bytes, &self.trust).ok());
-        self.is_rolled_back(release) || summary.is_some_and(|summary| summary.names(release))
+        let mut summaries = self.proofs.iter().chain(&self.summary).filter_map(|it| Summary::claimed(it));
+        self.is_rolled_back(release) || summaries.any(|summary| summary.names(release))
     }
 
     /// The built versions that have loaded on this boat and are not rolled back, newest first. One that was passed

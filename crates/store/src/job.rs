@@ -71,6 +71,8 @@ pub enum Job {
     SaveCheckpoint(Release, Checkpoint),
     /// A signed summary of the rollbacks, in place of any earlier one. Needs no new space.
     SaveSummary(Bytes),
+    /// One of [`Contents::proofs`](crate::Contents::proofs). Needs no new space either.
+    SaveProof(Bytes),
     /// See [`Contents::short_starts`](crate::Contents::short_starts). No record or revert waits for it.
     SaveStarts(u32),
     /// The same for [`Contents::slowest_load_s`](crate::Contents::slowest_load_s).
@@ -149,6 +151,7 @@ impl Job {
             | Self::SaveOrders { .. }
             | Self::SaveCheckpoint(..)
             | Self::SaveSummary(_)
+            | Self::SaveProof(_)
             | Self::Archive(_)
             | Self::Forget(_)
             | Self::Scrub(Scrub::Records) => Lane::Records,
@@ -192,6 +195,7 @@ pub enum Done {
     Mark(Release, Mark, Result<(), JobError>),
     SaveCheckpoint(Result<(), JobError>),
     SaveSummary(Result<(), JobError>),
+    SaveProof(Bytes, Result<(), JobError>),
     SaveStarts(Result<(), JobError>),
     SaveSlowestLoad(Result<(), JobError>),
     RemoveVersion(Release, Result<(), JobError>),

@@ -44,6 +44,7 @@ enum Entry {
     },
     /// The latest edition under the key in force wins.
     Summary(Bytes),
+    Proof(Bytes),
 }
 
 /// The versions that the detector may have, besides those that are marked `Loaded`. A mark could not tell: it is the same
@@ -89,6 +90,7 @@ pub(crate) struct Found {
     pub checkpoints: BTreeMap<ReleaseId, Checkpoint>,
     /// Those of `records` that only the second place held.
     pub from_second: Vec<Verified<Record>>,
+    pub proofs: Vec<Bytes>,
 }
 
 impl Records {
@@ -97,11 +99,13 @@ impl Records {
         let (log, entries) = Log::open(disk)?;
         let (mut signed, mut marks, mut notes) = (Vec::new(), BTreeMap::new(), Vec::new());
         let (mut checkpoints, mut offered, mut summaries) = (Vec::new(), Offered::default(), Vec::new());
+        let mut proofs = BTreeSet::new();
         for entry in entries.iter().flat_map(parts).filter_map(|part| postcard::from_bytes(&part).ok()) {
             match entry {
                 Entry::Record(bytes) => signed.push(bytes),
                 Entry::Note(note) => notes.push(note),
                 Entry::Summary(summary) => summaries.push(summary),
+                Entry::Proof(proof) => _ = proofs.insert(proof),
                 Entry::OldCheckpoint(release, (soaked_s, baseline, samples)) => {
                     checkpoints.push((0, release, Checkpoint::new(soaked_s, baseline, samples)));
                 }
@@ -119,9 +123,8 @@ impl Records {
         }
         notes.sort();
         notes.dedup();
-        let in_log = summaries.clone();
-        summaries.extend(remembered.iter().filter_map(|entry| match entry {
-            Kept::Summary(summary) => Some(summary.clone()),
+        let lost_proofs = Vec::from_iter(remembered.iter().filter_map(|entry| match entry {
+            Kept::Summary(proof) => proofs.insert(proof.clone()).then(|| proof.clone()),
             _ => None,
         }));
         let (only_there, lost_notes) = lacking(remembered, &signed, &notes);
@@ -135,7 +138,8 @@ impl Records {
         checkpoints.sort_by_key(|&(serial, _, it)| (serial, it.soaked_s, it.baseline, it.samples));
         let serial = checkpoints.last().map_or(0, |&(serial, ..)| serial);
         let checkpoints = checkpoints.into_iter().map(|(_, release, it)| (release, it)).collect();
-        summaries.sort_by_cached_key(|it| Summary::claimed(it));
+        summaries.sort_by_cached_key(|it| Summary::claimed(it).map(|it| it.edition));
+        let proofs = proofs.into_iter().filter(|it| Summary::verify(it, trust).is_ok()).collect();
         let summary = summaries.into_iter().rfind(|it| Summary::verify(it, trust).is_ok());
         let offers = Offers::default();
         let mut log =
@@ -144,11 +148,9 @@ impl Records {
         if !lost_notes.is_empty() {
             or_later(log.append(lost_notes.iter().cloned().map(Entry::Note)));
         }
-        if let Some(lost) = log.summary.clone().filter(|summary| !in_log.contains(summary)) {
-            or_later(log.save_summary(lost));
-        }
+        lost_proofs.into_iter().for_each(|proof| or_later(log.save_proof(proof)));
         notes.extend(lost_notes);
-        Ok((log, Found { records, withdrawn, notes, checkpoints, from_second }))
+        Ok((log, Found { records, withdrawn, notes, checkpoints, from_second, proofs }))
     }
 
     pub fn is_unsettled(&self) -> bool {
@@ -185,6 +187,10 @@ impl Records {
         self.append([Entry::Summary(summary)].into_iter())
     }
 
+    pub fn save_proof(&mut self, proof: Bytes) -> io::Result<()> {
+        self.append([Entry::Proof(proof)].into_iter())
+    }
+
     pub fn drop_notes(&mut self, notes: &[Bytes], drafts: &Drafts) -> io::Result<()> {
         let spent: BTreeSet<_> = notes.iter().collect();
         retain(&mut self.log, drafts, |entry| match entry {
@@ -209,7 +215,7 @@ impl Records {
             }
             Ok(Entry::Offered(offered)) => offered.serial == self.offered.serial,
             Ok(Entry::Summary(summary)) => self.summary == Some(summary),
-            Ok(Entry::Note(_)) | Err(_) => true,
+            Ok(Entry::Note(_) | Entry::Proof(_)) | Err(_) => true,
         })?;
         // Not before, or a copy that still has the old marks could outrank a new one.
         self.marks.retain(|release, _| !gone.contains(release));

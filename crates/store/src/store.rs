@@ -74,7 +74,7 @@ impl Store {
         let second_is_unread = remembered.is_unread;
         let second_is_blank = second.is_some() && remembered.is_blank();
         let remembered = if remembered.is_foreign(&trust) { Vec::new() } else { remembered.entries };
-        let (log, Found { records, withdrawn, notes, checkpoints, from_second }) =
+        let (log, Found { records, withdrawn, notes, checkpoints, from_second, proofs }) =
             Records::open(disk.clone(), &mut trust, remembered)?;
 
         let factory = trust.factory().clone();
@@ -88,6 +88,7 @@ impl Store {
             is_unsettled: log.is_unsettled() || !from_second.is_empty(),
             checkpoints,
             summary: log.summary.clone(),
+            proofs,
             short_starts: read_number(&*disk, paths::STARTS).unwrap_or(0),
             slowest_load_s: read_number(&*disk, paths::SLOWEST_LOAD).unwrap_or(0),
             records,
@@ -219,6 +220,9 @@ impl Store {
             ),
             Job::SaveSummary(summary) => {
                 Done::SaveSummary(self.records().save_summary(summary).map_err(Into::into))
+            }
+            Job::SaveProof(proof) => {
+                Done::SaveProof(proof.clone(), self.records().save_proof(proof).map_err(Into::into))
             }
             Job::SaveStarts(count) => Done::SaveStarts(self.save_number(paths::STARTS, count)),
             Job::SaveSlowestLoad(seconds) => {

@@ -53,6 +53,8 @@ impl Station {
         let (release, record) = MOVING.clone();
         let contents = Contents {
             short_starts: 0,
+            slowest_load_s: 0,
+            proofs: Vec::new(),
             trust: FLEET.trust.clone(),
             records: vec![record],
             deltas: vec![(release, BitSet::full(4))],

@@ -39,7 +39,8 @@ pub struct Ledger {
     /// For each version, that of the latest epoch, which forbids all that the others do.
     rollbacks: BTreeMap<Version, (Rollback, RecordTag)>,
     summary: Option<summary::Held>,
-    /// Whether that counts as the rollback of each version in it.
+    proofs: Vec<summary::Held>,
+    /// Whether those count as the rollback of each version in them.
     heeds_summary: bool,
 }
 
@@ -57,6 +58,7 @@ impl Ledger {
             stages: BTreeMap::new(),
             rollbacks: BTreeMap::new(),
             summary: None,
+            proofs: Vec::new(),
             heeds_summary: false,
         }
     }
@@ -69,11 +71,9 @@ impl Ledger {
         ledger
     }
 
-    /// The summary stays, if its key is still in force.
     fn rebuild(&mut self, records: impl IntoIterator<Item = Verified<Record>>) {
         let before = mem::replace(self, Self::with_records(self.trust.clone(), records));
-        self.heeds_summary = before.heeds_summary;
-        before.summary().into_iter().for_each(|(_, bytes)| _ = self.take_summary(bytes));
+        self.inherit_summaries(before);
     }
 
     /// Returns whether the record is new, and stands.

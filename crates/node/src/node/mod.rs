@@ -120,7 +120,7 @@ impl Node {
         if !at_shore {
             ledger.heed_summaries();
         }
-        contents.summary.iter().for_each(|summary| _ = ledger.take_summary(summary));
+        contents.proofs.iter().chain(&contents.summary).for_each(|summary| _ = ledger.take_summary(summary));
         let last_ran = installed.last_known_good(&ledger).map(|release| release.version);
         reporter.iter_mut().for_each(|it| it.count_start(&mut out, contents.short_starts, last_ran));
         // A kill may have come between the save and the saying so.
@@ -173,7 +173,7 @@ impl Node {
         };
         contents.records.iter().for_each(|record| node.note_order(record));
         node.activator.resume_slowest_load(seconds(contents.slowest_load_s.into()));
-        node.resume_summary();
+        node.resume_summaries(contents.proofs);
         if contents.is_unsettled {
             node.activator.suspect(now, &node.ledger);
         }
@@ -354,8 +354,10 @@ impl Node {
                 installed.handle_marked();
                 result.unwrap_or_else(|error| out.disk_error(&error));
             }
-            Done::Forget(result) => result.unwrap_or_else(|error| out.disk_error(&error)),
-            Done::SaveSummary(result) => self.handle_summary_saved(result),
+            Done::Forget(result) | Done::SaveSummary(result) => {
+                result.unwrap_or_else(|error| out.disk_error(&error))
+            }
+            Done::SaveProof(proof, result) => self.handle_proof_saved(proof, result),
             // Without the count, shore knows of the starts that it hears.
             Done::SaveStarts(_) => return,
             Done::SaveSlowestLoad(result) => return result.unwrap_or_else(|error| out.disk_error(&error)),
@@ -494,7 +496,10 @@ impl Node {
         self.try_the_disk_again();
         self.clear_leftovers();
         self.review_saves();
-        self.save_summary();
+        self.save_summaries();
+        if self.ledger.newest_only_in_summary().is_some() {
+            self.activator.suspect(self.link.now, &self.ledger);
+        }
         self.tend_second();
         self.tend_spares();
         self.gossip.try_to_wake(&self.link);

@@ -87,10 +87,8 @@ impl Node {
     }
 
     /// The next review saves it.
-    pub(super) fn keep_summary_in_second(&mut self) {
-        let summary = self.ledger.summary().map(|(_, bytes)| Kept::Summary(bytes.clone()));
-        let is_new = |it: &Kept| !self.second.waiting.add.contains(it) && !self.second.unsynced.contains(it);
-        summary.filter(is_new).into_iter().for_each(|entry| self.second.add(entry));
+    pub(super) fn keep_proof_in_second(&mut self, proof: Bytes) {
+        self.second.add(Kept::Summary(proof));
     }
 
     pub(super) fn drop_from_second(&mut self, notes: Vec<Bytes>) {

@@ -1,0 +1,12 @@
+# Z33: a start into a revert took itself for alone
+
+**Seen.** By an independent check, with real daemons. Both places were put back to a copy from the middle of a revert. With shore in range and no fade, the daemon loaded a fallback that was rolled back too,
+a quarter of a second after it started: in 10 starts of 12 on links, and 7 of 12 on a channel.
+
+**Cause.** [N1's wait](N1-revert-at-a-start.md) was only for a boat that had heard a station, and nothing gave it time to hear one.
+
+**Fix.** In its first 3 s a boat counts as having company. `stop` has run by then, as at any such start.
+
+**Test.** `a_start_into_a_revert_listens_for_a_moment_before_it_takes_itself_for_alone`. The case on links then loaded it in no start of 12.
+
+**Cost.** A boat that restarts in a revert has its fallback up to 4 s and one verification later if it is alone. Far from shore it now waits the 8 s, as if it had just heard the rollback.
