@@ -38,7 +38,7 @@ In one run the model's index was removed too, and no boat had the model two minu
 |---|---|---|
 | The parity came up to a minute after a build or a start | It is due as soon as a model is built or repaired, and at a start, newest first | `and_is_repaired_with_no_bundle`, which was expected to fail |
 | Only the index says which blocks are corrupt, and only a sound model could make it again | Shore keeps a spare index beside the parity, as every station does for the factory's | `even_if_its_index_is_gone_or_corrupt_too` |
-| A block that was corrupted after the model was verified went into the parity, which then passed every check | The model is verified after the parity is computed, and before it is saved | `no_parity_is_kept_of_a_model_that_is_corrupted_as_it_is_read` |
+| A block that was corrupted after the model was verified went into the parity, which then passed every check | The very bytes that go into the parity are hashed. To verify afterwards was tried first, and an independent check beat that with a repair in between (V36) | `no_parity_is_kept_of_a_model_that_is_corrupted_as_it_is_read`, `nor_of_one_that_is_repaired_as_it_is_read` |
 | Hung parity files stopped every build. The scrub read the factory's in the lane for builds, and a removal, which builds wait for, took the version's parity too | At shore only the parity's own job touches those files. It also clears away those of versions that have gone | `no_build_waits_for_parity`, one for each cause, on a real daemon |
 
 `so_does_a_corrupt_one_that_was_never_staged` now removes the parity too. Otherwise its model is repaired, and there is nothing to alert for.
@@ -46,6 +46,11 @@ In one run the model's index was removed too, and no boat had the model two minu
 **Its cost.** Shore reads a new model twice just as the release goes out, and each model's parity at every start. The spare index is one more small file, which an older program ignores.
 A version's parity stays for up to a minute after the version. `publish` does not wait for the parity, and nor does the clearing of a delta, 64 releases later.
 
+The recorder's run 7702 had lost a model that was corrupted 32 s after its build. It was played again with this fix, and broke no promise. Its timing differs at each run.
+
 **What no design can avoid.** A model is lost if more of its blocks are corrupt than it has sound parity blocks, and its delta is gone from both places and from every boat. While the parity is being computed there are no such blocks.
 Then fewer sound bytes are left than the model has, and many models fit them. The manifest's hash can tell which is right, but cannot find it. One more copy would only move the limit.
 `and_its_parity` is expected to fail.
+
+A model is also lost with `data/` alone, if no boat built it and its delta has been cleared away everywhere (Z37, in the recorder's run 7762, which kept two deltas). The second place holds no models, and no alert came.
+To keep them there too would take 600 MB each, and was not tried.

@@ -15,19 +15,23 @@ Test: `a_boat_enrolled_after_a_rotation_starts_with_both_places_empty`.
 
 **A later check** emptied both places of two real boats, after a rotation and a revocation. One had been enrolled since. Both caught up, and neither ran the version that had been rolled back meanwhile.
 
-**Shore.** It now starts as a boat does, from the charter in its second place or the one that `new-shore` puts in `identity/`. The second place may be behind, so shore counts as [restored](C9-restored-shore-answers.md).
+**Shore.** It now starts as a boat does, from the charter in its second place. The second place may be behind, so shore counts as [restored](C9-restored-shore-answers.md).
 It notes that before it writes the charter, so no kill can lose the note. It can roll back at once. It takes its deltas from the second place, and the factory model from a boat.
 
 An empty folder may be a mount point. So shore refuses it while its last data folder is still there, as in [G4](G4-a-mount-point-becomes-the-data-folder.md). If a disk is mounted over its folder, it ends, and is started on that disk.
 
 **A boat that an older program enrolled.** The units do not let the daemon write in `identity/`. So if that has no charter, the daemon keeps one beside the config.
 
-**Tests.** In `a_boat_needs_little_to_start`, these failed before: `so_does_shore_with_an_empty_data_folder`, `it_then_rolls_back_alone_and_publishes_once_it_has_met_a_boat`, `with_both_places_empty_shore_learns_all_from_a_boat`,
+**Tests.** In `a_boat_needs_little_to_start`, these failed before: `so_does_shore_with_an_empty_data_folder`, `it_then_rolls_back_alone_and_publishes_once_it_has_met_a_boat`,
 `wherever_that_start_is_killed_shore_knows_that_it_may_be_behind` and `so_does_one_that_was_enrolled_earlier_and_has_run_since`. Two more cover the mount point.
 The kills found one more fault, which boats had too: a draft of the charter that was left behind failed the next start. Drafts are now cleared first.
 
 **Cost.** A shore that starts before its disk is mounted used to fail until it was. Now it counts as restored, which pauses its rollout. For a tenth of a second after the mount, and while it ends, a save can overwrite entries in
 that disk's log, which must then come from the second place. Shore fetches 600 MB by air before it can build, so a backup is still faster.
 
-**What is left.** A boat that an older program enrolled, and that lost both places before this program ever ran there. Nothing on it then has the root's key, and no message carries a charter.
+**An attempt that failed (V35).** Shore at first also started with both places empty, from a charter in `identity/`. An independent check started it before either disk was mounted. It confirmed a rollback, the disks came, and the version was live again.
+Two empty places and two mount points look the same, so that was undone: a lost rollback is worse than no start. `shore_waits_while_neither_of_its_disks_is_mounted` holds that, and `with_both_places_empty_shore_learns_all_from_a_boat` is expected to fail.
+If an earlier run filled the folder under the second place's mount point, shore does start on that. An order that no boat hears is then hidden once both disks come, as in [K1](K1-shore-loses-both-places.md). That was not staged.
+
+**What is also left.** A boat that an older program enrolled, and that lost both places before this program ever ran there. Nothing on it then has the root's key, and no message carries a charter.
 A new message could, with the licence as its proof. That was not built, since one copied file does the same. `even_if_an_older_program_enrolled_it` is expected to fail.

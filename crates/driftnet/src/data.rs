@@ -54,7 +54,7 @@ impl Data {
         let in_time = reading.as_ref().and_then(|reading| reading.recv_timeout(patience).ok());
         let late = reading.filter(|_| in_time.is_none()).map(Mutex::new);
         let remembered = in_time.unwrap_or_else(Remembered::unread);
-        if is_lost && let Some(trust) = lost_charter(config, &remembered) {
+        if is_lost && let Some(trust) = lost_charter(config, &remembered, is_shore) {
             let _lock = Lock::take(&config.data)?;
             found_again(&config.data, &trust, is_shore.then_some(&remembered))
                 .context("cannot write in the data folder")?;
@@ -119,10 +119,12 @@ fn found_again(data: &Path, trust: &Trust, shore: Option<&Remembered>) -> Result
 }
 
 /// The charter for a data folder that has none: the second place's, if the station's licence shows it to be its fleet's,
-/// and the station's own copy if that place has none either.
-fn lost_charter(config: &Config, remembered: &Remembered) -> Option<Trust> {
+/// and a boat's own copy if that place has none either. Shore takes none then: both may be disks that are not yet mounted,
+/// and would hide every order that it had confirmed.
+fn lost_charter(config: &Config, remembered: &Remembered, is_shore: bool) -> Option<Trust> {
     let Some(charter) = remembered.charter.clone() else {
-        return identity::read_charter(&config.identity).or_else(|| identity::read_charter(&config.folder));
+        let own = identity::read_charter(&config.identity).or_else(|| identity::read_charter(&config.folder));
+        return own.filter(|_| !is_shore);
     };
     let mut amended = charter.clone();
     let records = remembered.entries.iter().filter_map(|entry| match entry {

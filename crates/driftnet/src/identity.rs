@@ -108,7 +108,7 @@ pub fn read_licence(folder: &Path) -> Result<Bytes> {
     Ok(fs::read(&path).with_context(advice)?.into())
 }
 
-/// For the day that a station's `data/` and `second/` are both empty.
+/// For the day that a boat's `data/` and `second/` are both empty.
 pub fn write_charter(folder: &Path, trust: &Trust) -> Result<()> {
     files::create(&folder.join(CHARTER), trust.bytes(), files::PUBLIC)
 }

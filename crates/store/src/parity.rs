@@ -56,12 +56,30 @@ impl Shape {
 
 /// The bytes of the parity file.
 pub(crate) fn make(model: &dyn ModelSource) -> io::Result<Bytes> {
+    encode(model, |_, _| {})
+}
+
+/// The same, or `None` unless the very bytes that went into it have these `hashes`. A block may be corrupted, or
+/// repaired, at any moment.
+pub(crate) fn make_checked(model: &dyn ModelSource, hashes: &[Hash]) -> io::Result<Option<Bytes>> {
+    let mut hashers = vec![blake3::Hasher::new(); hashes.len()];
+    let file = encode(model, |block, bytes| _ = hashers[block].update(bytes))?;
+    let found = hashers.iter().map(|hasher| Hash(hasher.finalize().into()));
+    Ok(found.eq(hashes.iter().copied()).then_some(file))
+}
+
+/// `seen` is given each block's bytes in order, a piece at a time.
+fn encode(model: &dyn ModelSource, mut seen: impl FnMut(usize, &[u8])) -> io::Result<Bytes> {
     let shape = Shape::of(model);
     let mut file = vec![0; shape.parity * (HASH_SIZE + shape.width)];
     for stripe in shape.stripes() {
         let mut encoder = ReedSolomonEncoder::new(shape.blocks, shape.parity, stripe.len()).expect(FITS);
         for block in 0..shape.blocks {
-            encoder.add_original_shard(shape.column(model, block, &stripe)?).expect(FITS);
+            let (column, range) =
+                (shape.column(model, block, &stripe)?, block_range(block as u16, shape.size));
+            let left = ((range.end - range.start) as usize).saturating_sub(stripe.start);
+            seen(block, &column[..left.min(column.len())]);
+            encoder.add_original_shard(column).expect(FITS);
         }
         let encoded = encoder.encode().expect(FITS);
         for (slot, column) in file.chunks_mut(HASH_SIZE + shape.width).zip(encoded.recovery_iter()) {

@@ -54,7 +54,7 @@ impl Store {
         let index = self.index_or_rescan(release)?;
         self.disk.evict(&spare_index(release));
         self.mend_index(&spare_index(release), &index)?;
-        self.mend_parity(release)
+        self.mend_parity(release, &index)
     }
 
     /// It outlives its version until here, so that no removal, and so no build, waits for it.
@@ -70,7 +70,7 @@ impl Store {
         for copy in [FACTORY_INDEX.into(), chunk_file(&self.factory, Part::Index, 0)] {
             self.mend_index(&copy, &index)?;
         }
-        self.mend_parity(&self.factory)
+        self.mend_parity(&self.factory, &index)
     }
 
     fn mend_index(&self, copy: &Path, index: &Index) -> io::Result<()> {
@@ -80,16 +80,15 @@ impl Store {
         self.drafts.save(&*self.disk, copy, index.bytes())
     }
 
-    fn mend_parity(&self, release: &Release) -> Result<(), JobError> {
+    fn mend_parity(&self, release: &Release, index: &Index) -> Result<(), JobError> {
         let (model, file) = (self.model(release)?, parity_file(release));
         self.disk.evict(&file);
         if parity::is_sound(&*self.disk, &*self.math, &file, &model) {
             return Ok(());
         }
-        let made = parity::make(&model);
-        // What is left of the old parity is worth more than new parity made from corrupt blocks. This comes second,
-        // since a block may be corrupted at any moment.
+        // What is left of the old parity is worth more than new parity made from corrupt blocks.
         self.verify(release)?;
-        Ok(self.drafts.save(&*self.disk, &file, &made?)?)
+        let made = parity::make_checked(&model, index.blocks())?.ok_or(JobError::Damaged)?;
+        Ok(self.drafts.save(&*self.disk, &file, &made)?)
     }
 }

@@ -208,3 +208,28 @@ fn no_parity_is_kept_of_a_model_that_is_corrupted_as_it_is_read() {
         }
     }
 }
+
+/// The model is corrupt as its parity is computed, and a build in another lane repairs it meanwhile.
+#[test]
+fn nor_of_one_that_is_repaired_as_it_is_read() {
+    for step in 0.. {
+        let boat = Arc::new(Boat::new());
+        boat.run_all(upgrade(&SECOND, &FLEET.factory));
+        boat.corrupt_block(&SECOND, 1);
+        let steps = Arc::new(AtomicUsize::new(0));
+        let (victim, counted) = (boat.clone(), steps.clone());
+        let pace = move || {
+            if counted.fetch_add(1, Ordering::Relaxed) == step {
+                victim.run(build(&SECOND, Some(&FLEET.factory))).unwrap();
+            }
+            Ok(())
+        };
+        let _ = outcome(boat.store.run_paced(Job::KeepParity(SECOND.release.clone()), pace));
+        if steps.load(Ordering::Relaxed) <= step {
+            return;
+        }
+        boat.run_all([Job::KeepParity(SECOND.release.clone()), Job::RemoveDelta(SECOND.release.clone())]);
+        boat.corrupt_block(&SECOND, 1);
+        assert!(boat.run(build(&SECOND, None)).is_ok(), "V36: step {step}");
+    }
+}

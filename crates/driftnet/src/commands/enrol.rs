@@ -175,6 +175,7 @@ impl Enrol {
                 self.fleet.link,
                 |folder| {
                     identity::write_station_key(folder, plate.number, key, root, fleet.trust())?;
+                    identity::write_charter(folder, fleet.trust())?;
                     progress.inc(1);
                     plate.write(folder)
                 },

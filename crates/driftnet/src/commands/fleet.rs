@@ -248,7 +248,6 @@ impl Fleet {
         let identity = station.path().join(config::IDENTITY);
         fs::create_dir(&identity)?;
         identity::write_frame_key(&identity, &self.frame_key)?;
-        identity::write_charter(&identity, self.trust())?;
         own(&identity)?;
         files::create(&station.path().join(config::FILE_NAME), config::STARTER.as_bytes(), files::PUBLIC)?;
         Ok(station)

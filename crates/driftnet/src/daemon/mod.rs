@@ -128,9 +128,10 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
     if role == Role::Shore {
         notify::start(config, contents.trust.bytes())?;
         end_if_replaced(config.data.clone())?;
+    } else {
+        data::keep_charter(config, contents.trust.clone())?;
     }
     last_config::keep(config, contents.trust.bytes().to_vec())?;
-    data::keep_charter(config, contents.trust.clone())?;
 
     let held_for = lease::remaining(&config.data, Some(config.second.clone()));
     let clock = Clock::start();

@@ -147,7 +147,6 @@ fn it_then_rolls_back_alone_and_publishes_once_it_has_met_a_boat() {
     empty(&harbour, &["shore/data"]);
     let (disk, slow) = (FaultyDisk::new(), Effect::Slow(Duration::from_secs(1)));
     let slow = disk.fault(Calls::READ, "shore/second/charter", slow);
-    fs::remove_file(harbour.path("shore/identity/charter")).ok();
     harbour.start_with("shore", disk.driftnet());
     drop(slow);
     assert_eq!(harbour.status("shore")["fleet"]["restored"], true);
@@ -165,11 +164,26 @@ fn it_then_rolls_back_alone_and_publishes_once_it_has_met_a_boat() {
     harbour.at_shore("backup copy");
 }
 
+/// V35. It could confirm a rollback that the disks then hide.
 #[test]
+fn shore_waits_while_neither_of_its_disks_is_mounted() {
+    let mut harbour = after_a_power_cut();
+    harbour.stop("shore", Signal::KILL);
+    harbour.copy("auk/identity/charter", "shore/identity/charter");
+    empty(&harbour, &["shore/data", "shore/second"]);
+    let said = harbour.run("recover --config shore/driftnet.toml").stderr;
+    assert!(String::from_utf8_lossy(&said).contains("no readable charter"), "V35");
+    harbour.refused("shore --config shore/driftnet.toml", &["no readable charter"]);
+}
+
+/// Z32. To shore, this is the same as the last.
+#[test]
+#[should_panic(expected = "it cannot start")]
 fn with_both_places_empty_shore_learns_all_from_a_boat() {
     let mut harbour = after_a_power_cut();
     harbour.stop("shore", Signal::KILL);
     empty(&harbour, &["shore/data", "shore/second"]);
+    assert_it_starts(&harbour, "shore --config shore/driftnet.toml");
     harbour.start("shore");
     assert_eq!(harbour.status("shore")["fleet"]["restored"], true);
     harbour.start("auk");
