@@ -36,9 +36,11 @@ It recalled 170 good releases of 6,000 in [random weather with outages](I6-promo
 
 The 6,000 were not played again: that weather was drawn for the occasion, and is not in the lab.
 
-**Tests**, in `weather_before_a_rollout`. `canaries_that_fell_before_they_switched_recall_nothing_while_the_other_boats_are_cut_off` failed before. The next two guard the other side.
+**Tests**, in `weather_before_a_rollout`. `canaries_that_fell_before_they_switched_recall_nothing_while_the_other_boats_are_cut_off` failed before. Those after it guard the other side.
 
-**Cost.** A sick release whose canaries fell before they switched stays on them until other boats are heard, and two minutes more. That can be longer than the four minutes that silence may otherwise cost.
+**Cost.** This is an exception to the rule that silence delays a recall by four minutes at most. A sick release whose canaries fell before they switched stays on them for as long as the other boats are unheard, with no limit, and two minutes more.
+It goes no further, and shore alerts 15 minutes after the doubt began: `a_sick_release_is_then_held_with_an_alert_until_they_are`. `their_silence_delays_its_recall_by_four_minutes_at_most` is expected to fail.
+With that limit kept, the proof below covers this story too, and all 1,000 good releases are recalled.
 Shore already waits so when the other boats' own last word was of a storm ([B12](B12-storm-then-outage.md)). All 1,000 such releases in the table are still recalled at the first stage.
 
 **No fix is possible for the rest.** Let the other boats be cut off, and every canary fall by the same amount at some time after its switch. Let the cause be a storm in one story, and in the other a release that sickens its boats at just those times.

@@ -30,3 +30,6 @@ Shore waited twice. The first two boats that it added fell within 15 s, but a re
 
 **The second fix was attacked** at shore alone, with 80 drawn stories of a good release: restarting canaries, up to two liars, and detectors that score low for up to 280 s. Liars alone recalled it in none of 16.
 The fix changed the outcome of two. There the added boats scored low for 200 s, and now did so together with the one canary that could score, which recalled the release.
+
+**That test failed under one set of dice in 40,** at 631 s. One canary lost power before it had switched, and never lasted long enough again. Shore took it for a boat that might yet speak, and waited the four minutes.
+A staged boat that is unhealthy and has not switched is now no reason to wait. `also_if_one_of_those_canaries_never_lasts_until_it_has_switched` failed before.

@@ -381,6 +381,27 @@ fn but_they_do_once_three_of_those_are_heard_to_be_well() {
     assert!(sea.shore.is_rolled_back());
 }
 
+/// What that costs: the storm ends unheard, and the canaries stay low because the release is sick.
+#[test]
+fn a_sick_release_is_then_held_with_an_alert_until_they_are() {
+    let mut sea = switched_in_an_unheard_storm();
+    sea.sail(16, FAIR, STORM);
+    assert!(sea.has_alerted());
+    sea.sail(30, FAIR, STORM);
+    assert!(!sea.shore.is_rolled_back() && sea.shore.cohorts.len() == 1);
+    sea.unheard.clear();
+    sea.sail(3, FAIR, STORM);
+    assert!(sea.shore.is_rolled_back());
+}
+
+#[test]
+#[should_panic(expected = "L3")]
+fn their_silence_delays_its_recall_by_four_minutes_at_most() {
+    let mut sea = switched_in_an_unheard_storm();
+    sea.sail(5, FAIR, STORM);
+    assert!(sea.shore.is_rolled_back(), "L3");
+}
+
 #[test]
 fn and_those_that_fell_after_it_wait_four_minutes_for_them() {
     let mut sea = Sea::after(&[(FAIR, 90)], &[4.5, 100.0]);

@@ -99,10 +99,13 @@ impl Rules<'_> {
             && !Rules { evidence: &Evidence { silent, ..self.firm.clone() }, ..*self }.is_sick()
     }
 
-    /// Some staged boats restart too often to score, and all the others accuse the version.
+    /// Some staged boats restart too often to score, and all the others accuse the version, or are unhealthy and have not
+    /// switched.
     pub fn all_but_the_mute_accuse(&self) -> bool {
         let firm = Rules { evidence: self.firm, ..*self }.staged();
-        self.firm.silent > self.evidence.silent && firm.unhealthy > 0 && firm.unhealthy >= firm.boats
+        self.firm.silent > self.evidence.silent
+            && firm.unhealthy > 0
+            && firm.unhealthy + self.evidence.unhealthy_before >= firm.boats
     }
 
     /// The version is sick on one island alone, which has too few staged boats for the test. See [`LAST_WORD`].

@@ -145,6 +145,20 @@ fn and_that_release_is_recalled_within_eight_minutes() {
 }
 
 #[test]
+fn also_if_one_of_those_canaries_never_lasts_until_it_has_switched() {
+    let staged = |line: Line| match line.event {
+        Happening::Stage { includes, .. } => includes.into_iter().find(|boat| boat != "boat1"),
+        _ => None,
+    };
+    let far_canary = beyond_a_relay("", &rollout("[40, 100]"), "").history.into_iter().find_map(staged);
+    let events = rollout("[40, 100]")
+        + &event("after = '0s'", "power-cut", &format!("boats = '{}'", far_canary.unwrap()))
+        + &restarts("canaries", 12, 101);
+    let recalled_at = recalled_at(&beyond_a_relay("health = 0.5", &events, RECALLED));
+    assert!(recalled_at < 60.0 + 480.0, "Z25: it was recalled at {recalled_at} s");
+}
+
+#[test]
 fn a_good_release_is_not_recalled_because_boats_lose_power() {
     let now_and_then = rollout("[25, 100]") + &restarts("canaries", 40, 3);
     let on_every_version = rollout("[25, 100]") + &restarts("all", 40, 10);
