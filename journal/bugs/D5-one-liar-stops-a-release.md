@@ -48,3 +48,19 @@ Every run was still over the limit of 1.3. Neither change helped against a false
 
 **Endless pings.** Neighbours' probes were to have half of a boat's time at most. But a cap stretched the pause, and not its price, so under one a liar's pings kept a holder from answering for good. The floor still fed its neighbours.
 The price is now stretched too. The test is `endless_pings_get_half_of_the_time_even_under_a_cap`. Honest probes are far within the savings, which a cap stretches as before.
+
+## 500 fresh attacks
+
+On d7884d41 with the fixes of 5e7e340a, and with the same command as above. Each row has all ten kinds of fleet to draw from, the crowd among them. Every boat with an honest path finished.
+So it did under the 19 kept attacks, which took 1.8 times as long as peace at the median, and 3.4 at worst.
+
+| Seed | Boats | Liars | Cap | Attacks | Median | Worst |
+|---|---|---|---|---|---|---|
+| 4101 | 40 | 1 | none | 140 | 1.2 | 4.7 |
+| 4102 | 40 | 2 | none | 100 | 1.5 | 6.6 |
+| 4105 | 200 | 1 | none | 30 | 1.3 | 3.9 |
+| 4108 | 200 | 2 | none | 20 | 2.0 | 5.2 |
+| 4103 | 40 | 1 | 0.5 | 80 | 1.1 | 6.4 |
+| 4106 | 200 | 2 | 0.5 | 20 | 1.1 | 6.9 |
+| 4104 | 40 | 2 | 0.3 | 70 | 1.4 | **8.2** |
+| 4107 | 40 | 1 | 0.2 | 40 | 1.1 | 5.5 |

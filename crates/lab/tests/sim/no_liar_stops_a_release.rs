@@ -183,3 +183,15 @@ fn nor_does_a_false_clock_break_the_cap() {
         "a liar broke the cap"
     );
 }
+
+/// What is left of journal/bugs/M1-false-clock-under-a-cap.md, on about one seed in two hundred.
+#[test]
+#[should_panic(expected = "a liar broke the least cap")]
+fn nor_the_least_cap() {
+    let changes = ["radio.share=0.2", "limit=8m"].map(|change| change.parse().unwrap());
+    let is_over = |seed| {
+        let scenario = Scenario { seed, ..story("a_false_clock_breaks_the_cap", &changes) };
+        sim::run(&scenario, Default::default()).unwrap().report.air.busiest_share.unwrap() > 0.2
+    };
+    assert!(!any_fails(3000, is_over), "a liar broke the least cap");
+}
