@@ -1,4 +1,4 @@
-# E16: a whole model stalled under a cap, on idle air
+# E16: a whole model stalled under a cap, on idle air (open in part)
 
 **Seen.** In the swarm's story 95001113: 14 boats on a channel of 1 Mbps, with 40% loss and a cap of 0.4. No boat lies. On seed 4 one boat lacked a model of five blocks, three hops from shore, and had not got it after 79 minutes.
 No station sent a symbol for up to 392 s, and nine boats fetched some of the model, one after another.
@@ -25,7 +25,33 @@ With the second rule alone, a model of 5 MB did not cross the line in eight hour
 
 **Tests.** `under_a_cap_when_a_whole_model_must_cross_many_lossy_hops` and `an_advert_stands_for_as_long_as_its_sender_is_heard`.
 
-**Cost.** During a search under a cap, adverts take up to 1.5% of the air in the rests, and the beacons are shorter by as many bytes as an advert has. A next hop that is barely heard is now left only when it breaks its promise. No format changed.
+**Cost.** During a search under a cap, adverts take about 1.5% of a neighbourhood's air in the rests, and 2.2% was seen at a sense of 2. The beacons are shorter for it. A next hop that is barely heard is now left only when it breaks its promise. No format changed.
 
-**What is left** is [E7](E7-late-fleets.md). Story 95001113 needs several whole models, and settles after 1,550 to 2,730 s, where 1,800 are allowed. It is late on seven seeds of ten, with symbols flowing throughout.
+## On the slowest channel
+
+**Seen.** With those fixes, a model of 100 kB did not cross four hops of 16 boats in five hours, on four seeds of six. That is at 100 kbps under a cap of 0.2, where a round takes eleven minutes.
+
+**Causes.**
+
+- Hellos are so rare there that an asker is often no neighbour, so its advert still lapsed.
+- In one round, honest clocks drift apart by more than 15 ms. That counted as a leap, after which a boat [sits out four rounds](E13-more-runs-over-the-cap.md). Shore leapt in round after round, and kept back five symbols for five hours.
+
+**Fix.** An advert stands for as long as nine take in that crowd, up to ten minutes. A leap of under one part in 5,000 of a round costs no round. That changes nothing where a round takes under 75 s.
+
+| Rules | Settled after, on six seeds |
+|---|---|
+| The first two | 3,981 s, 15,379 s, and four not in five hours |
+| With longer adverts, and [E21](E21-canaries-on-the-slowest-channel.md)'s fix | 5,792 to 15,347 s, and one after 49,026 s |
+| With the drift allowed for too | 1,997 to 5,792 s, and one after 15,347 s |
+
+**Tests.** `so_an_advert_is_believed_for_longer` and `a_boat_does_not_sit_out_rounds_for_the_drift_of_one`.
+
+**Cost.** On such a radio a boat may send while its rests are up to 130 ms from a neighbour's, which is about one frame. The busiest share on those six seeds did not move.
+
+## Still open
+
+That model still takes from half an hour to over four, though its symbols need a minute a hop. A hop takes a round at least. The slowest seed was not traced. `and_a_small_model_soon_crosses_such_a_fleet` is expected to fail.
+Shorter rounds on such a radio were not tried.
+
+The rest is [E7](E7-late-fleets.md). Story 95001113 needs several whole models, and settles after 1,550 to 2,730 s, where 1,800 are allowed. It is late on seven seeds of ten, with symbols flowing throughout.
 Seed 4 is now in time, at 1,722 s, so its case has left `verify/known-bugs`.

@@ -12,8 +12,8 @@ const LONGEST_WAIT: Duration = seconds(30);
 pub struct ControlSlots {
     /// The next few, in order.
     pub slots: Vec<Range<Time>>,
-    /// The transfer needs the slots in this span for itself. Only alarms and rollbacks may use them.
-    pub reserved: Range<Time>,
+    /// The starts of those that the transfer needs for itself. Only alarms and rollbacks may use them.
+    pub reserved: Vec<Time>,
 }
 
 impl ControlSlots {

@@ -57,3 +57,17 @@ fn when_a_rollback_comes() {
     }
     assert!(listed < 5, "{listed} rollbacks of 10 had an inventory beside their volleys");
 }
+
+/// Its hellos are so rare that the asker is not even counted as a neighbour.
+#[test]
+fn so_an_advert_is_believed_for_longer() {
+    let (mut bench, second) = (on_the_slowest_channel(), publish(2, &FLEET.factory));
+    bench.hear(&second.records[0]);
+    pass_in_a_crowd(&mut bench, 60);
+    let (model, next_hop) = (stream_id(second.release.id(), Part::Model), Some(BoatId(1)));
+    let ask = RouteAdvert { model, lasts_s: 600, hops: Some(9), next_hop, asks: true, is_asked: false };
+    bench.receive(BoatId(99), Body::Messages(vec![Message::Search(vec![ask])]));
+    pass_in_a_crowd(&mut bench, 200);
+    let is_asked = |message: &Message| matches!(message, Message::Search(adverts) if adverts[0].is_asked);
+    assert!(pass_in_a_crowd(&mut bench, 200).iter().any(is_asked));
+}

@@ -166,3 +166,37 @@ fn even_with_sixteen_boats_in_each_of_four_hops() {
     };
     assert!(!any_fails(12, is_over), "a rollback was over the cap");
 }
+
+/// Four hops of sixteen are nearly all canaries of version 3. The other three are to run 2, which only shore has.
+fn canaries_and_a_search(seed: u64, limit: &str) -> Report {
+    let story = "
+        fleet = { positions = '', model = '100kB', keep.deltas = 1 }
+        radio = { kind = 'channel', rate = '100kbps', loss = 0.2, share = 0.2 }
+        event = [
+            { at = '0s', do = 'cut', boats = 'shore' },
+            { at = '0s', do = 'publish', version = 2, delta = '100kB' },
+            { at = '10s', do = 'publish', version = 3, delta = '20kB', base = 1 },
+            { at = '20s', do = 'heal' },
+            { at = '1m', do = 'stage', version = 3, percent = 95 },
+            { at = '2m', do = 'stage', version = 2, percent = 100 },
+        ]";
+    let boats = Vec::from_iter((0..64).map(|n| [0.9 * f64::from(1 + n / 16), 0.05 * f64::from(n % 16)]));
+    let text = format!("seed = {seed}\nlimit = '{limit}'{story}");
+    sim::run(&Scenario::parse(&text, common::chart(&boats)).unwrap(), Default::default()).unwrap().report
+}
+
+/// An open bug, on about one seed in two: see journal/bugs/E21-canaries-on-the-slowest-channel.md.
+#[test]
+#[should_panic(expected = "a crowd was over the cap")]
+fn even_as_sixty_canaries_report_beside_a_pull_on_the_slowest_channel() {
+    let is_over = |seed| canaries_and_a_search(seed, "10m").air.busiest_share.unwrap() > 0.2;
+    assert!(!any_fails(24, is_over), "a crowd was over the cap");
+}
+
+/// An open bug, on about one seed in two: see journal/bugs/E16-a-model-stalls-on-idle-air.md.
+#[test]
+#[should_panic(expected = "a small model took over an hour")]
+fn and_a_small_model_soon_crosses_such_a_fleet() {
+    let is_late = |seed| canaries_and_a_search(seed, "1h").settled_s.is_none();
+    assert!(!any_fails(8, is_late), "a small model took over an hour");
+}

@@ -32,6 +32,9 @@ const STALE: u64 = 100_000;
 /// a boat sends nothing for so many rounds: until it has reached the far side of every station that senses this one.
 const LEAP_IN_STEP: u64 = 15_000;
 const LEAP_SPREADS: u8 = 4;
+/// Two clocks may drift apart by one part in this many. On a slow radio that is a leap in every round, and a boat that sat out each
+/// would never send.
+const DRIFT_PARTS: u64 = 5000;
 /// A boat joins on one beacon, which may have waited for seconds while its computer was paused. So under a cap, one that is
 /// further ahead is believed as readily, for this many rounds.
 const NEW_FOR: u8 = 4;
@@ -165,7 +168,8 @@ impl Timing {
         if self.leapt <= LEAP_IN_STEP {
             return Heard::InStep;
         }
-        if self.round.rests.shift(std::mem::take(&mut self.leapt)) > LEAP_IN_STEP {
+        let drift = self.round.length() / DRIFT_PARTS;
+        if self.round.rests.shift(std::mem::take(&mut self.leapt)) > LEAP_IN_STEP.max(drift) {
             self.out_of_step = LEAP_SPREADS;
         }
         self.catch_up(now);
@@ -272,12 +276,16 @@ impl Timing {
     pub fn control_slots(&self, now: Time) -> ControlSlots {
         let (next, local) = (self.next_round(), |at| self.clock.local(now, at));
         let all = self.round.control_slots().chain(next.iter().flat_map(|next| next.control_slots().take(1)));
-        let to_come = all.filter(|slot| slot.end > self.clock.read(now));
+        let to_come: Vec<_> = all.filter(|slot| slot.end > self.clock.read(now)).collect();
         // The last step is left open. It is the least missed, and a short round has no other open slot.
-        let start = |step: Option<Range<u64>>| step.map_or(now, |step| local(step.start));
+        let mut steps: Vec<_> = self.round.steps().collect();
+        steps.pop();
+        // So are the rests between steps. An election can take half a minute, and all that waited for it would go at once.
+        let is_reserved =
+            |slot: &&Range<u64>| steps.iter().any(|step| step.start <= slot.end && slot.start <= step.end);
         ControlSlots {
-            slots: to_come.map(|slot| local(slot.start)..local(slot.end)).collect(),
-            reserved: start(self.round.steps().next())..start(self.round.steps().last()),
+            slots: to_come.iter().map(|slot| local(slot.start)..local(slot.end)).collect(),
+            reserved: to_come.iter().filter(is_reserved).map(|slot| local(slot.start)).collect(),
         }
     }
 }
@@ -285,4 +293,52 @@ impl Timing {
 /// The least that the schedule's clock can read as this beacon arrives.
 fn earliest_arrival(beacon: &Beacon, schedule: &Schedule) -> u64 {
     beacon.sent_at() + u64::from(schedule.latency)
+}
+
+#[cfg(test)]
+mod tests {
+    use driftnet_base::Fraction;
+
+    use super::*;
+    use crate::{
+        Context,
+        tdma::testing::{PARAMS, SCHEDULE, World},
+    };
+
+    /// As at 100 kbps under the least cap, where a round takes minutes.
+    fn slowest(cx: &Context) -> Timing {
+        let config = Config::default();
+        let limits = Limits::of_stream(cx, &config, SCHEDULE.stream).unwrap();
+        let mut timing = Timing::join(cx.now, config, SCHEDULE, limits, &Beacon::default()).unwrap();
+        let params = Params { duty: Fraction::floor(0.16), frame_time: 120_000, ..PARAMS };
+        timing.schedule.params = params;
+        timing.round = Round::at(&config, &timing.schedule, 0).unwrap();
+        timing
+    }
+
+    #[test]
+    fn a_boat_does_not_sit_out_rounds_for_the_drift_of_one() {
+        let mut world = World::new(1);
+        world.hold_a_delta();
+        let cx = &world.cx();
+        for (lead, sits_out) in [(30_000, false), (300_000, true)] {
+            let mut timing = slowest(cx);
+            timing.leap_under_a_cap(cx.now, None, timing.clock.read(cx.now) + lead);
+            assert_eq!(timing.is_out_of_step(1), sits_out);
+        }
+    }
+
+    #[test]
+    fn under_a_cap_talk_does_not_wait_for_a_whole_election() {
+        let mut world = World::new(1);
+        world.hold_a_delta();
+        let cx = &mut world.cx();
+        let timing = slowest(cx);
+        let (slots, steps) = (timing.control_slots(cx.now), Vec::from_iter(timing.round.steps()));
+        let local = |at| timing.clock.local(cx.now, at);
+        for pair in steps.windows(2) {
+            let at = slots.next(local(pair[0].start), cx.rng, false).unwrap();
+            assert!(local(pair[0].end) < at && at < local(pair[1].start));
+        }
+    }
 }

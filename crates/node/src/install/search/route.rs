@@ -9,9 +9,9 @@ use std::time::Duration;
 use driftnet_base::{Promises, Recent, Time, UNREACHABLE, backoff, seconds};
 use driftnet_release::{BoatId, Part, Release};
 
-use super::LONGEST_GAP;
+use super::{LASTS, LONGEST_GAP, USUAL_FRAME};
 use crate::{
-    link::Link,
+    link::{Class, Link},
     wire::{RouteAdvert, stream_id},
 };
 
@@ -285,7 +285,8 @@ impl Route {
 }
 
 /// Whether a neighbour's last advert is still believed. In a crowd or on a slow radio the next can be minutes away, and each
-/// new proxy begins again at the first block. So it stands while its sender is heard at all.
+/// new proxy begins again at the first block. So it stands while its sender is a neighbour, or until nine should have come.
 fn still_stands(link: &Link, boat: BoatId, heard_at: Time) -> bool {
-    link.now - heard_at < ADVERT_LASTS || link.neighbours.contains(boat)
+    let nine_come_in = link.egress.period(link.now, Class::Search, USUAL_FRAME) * 9;
+    link.now - heard_at < nine_come_in.clamp(ADVERT_LASTS, LASTS) || link.neighbours.contains(boat)
 }
