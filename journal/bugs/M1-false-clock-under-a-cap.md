@@ -25,7 +25,10 @@ The tests are `nor_does_a_false_clock_break_the_cap`, which was expected to fail
 **Tried first.** Each boat kept quiet after a probe for up to nine times as long, by lot. Two seeds of 600 were still over.
 
 **Still open.** Under a cap of 0.2 the same story is over on 4 seeds of 800, at up to 22%. Before the second fix it was on 5 of 300, at up to 24%. In two that were traced there is one schedule, and no probe.
-A lone relay's clock was 90 to 190 ms behind its neighbours', and it sent while one of them did, in other spells. It had not leapt, and so was not silent. No fix for that was built. `nor_the_least_cap` is expected to fail.
+A lone relay's clock was 90 to 190 ms behind its neighbours', and it sent while one of them did, in other spells. It had not leapt, and so was not silent. `nor_the_least_cap` is expected to fail.
 Under 0.5, or with a false schedule or phase besides, none of 100 seeds was over.
+
+**Tried for that.** A boat that heard one beacon from over 15 ms ahead kept silent for two rounds, whether or not it leapt. One seed of 1,800 was then over, at 20.5%, and two false clocks slowed six fleets about as much as before.
+That is no cure, and one false beacon could then silence a sender, where it takes three. It was not kept.
 
 **Another independent check** paused a boat, restarted shore and cut a fleet of 24 in two amid a capped release. With no liar, six seeds took as long as before the fix. A false clock stopped none of six, which took two to six times as long.
