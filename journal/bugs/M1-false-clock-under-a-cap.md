@@ -18,14 +18,15 @@ and a true clock is no better. Seeds 152 and 189 have one schedule, and keep the
 Several then probed at once, hidden from each other. Each probe takes 12% of the air. Twice, three of them met at one boat before any schedule had begun, and once, two met a schedule.
 
 **Second fix.** Under a cap, a station that has lately heard another's probe leaves twice as long between its own batches. None of 2,000 seeds is now over, and the highest is 29.6%.
-The tests are `nor_does_a_false_clock_break_the_cap`, which was expected to fail, and `so_under_a_cap_does_one_that_follows_a_neighbours`.
+The test is `so_under_a_cap_does_one_that_follows_a_neighbours`.
 
 **Its cost.** A probe that follows another's takes twice as long: 30 s under a cap of 0.3. The first is as quick as it was.
 
 **Tried first.** Each boat kept quiet after a probe for up to nine times as long, by lot. Two seeds of 600 were still over.
 
 **Still open.** Under a cap of 0.2 the same story is over on 4 seeds of 800, at up to 22%. Before the second fix it was on 5 of 300, at up to 24%. In two that were traced there is one schedule, and no probe.
-A lone relay's clock was 90 to 190 ms behind its neighbours', and it sent while one of them did, in other spells. It had not leapt, and so was not silent. `nor_the_least_cap` is expected to fail.
+A lone relay's clock was 90 to 190 ms behind its neighbours', and it sent while one of them did, in other spells. It had not leapt, and so was not silent. `nor_does_a_false_clock_break_the_cap` is expected to fail, and now plays that cap.
+Under 0.3, an independent check found one seed over in 1,500 fresh ones: 6235, at 30.7%. It too has one schedule, and no failed probe.
 Under 0.5, or with a false schedule or phase besides, none of 100 seeds was over.
 
 **Tried for that.** A boat that heard one beacon from over 15 ms ahead kept silent for two rounds, whether or not it leapt. One seed of 1,800 was then over, at 20.5%, and two false clocks slowed six fleets about as much as before.
