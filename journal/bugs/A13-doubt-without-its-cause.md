@@ -88,3 +88,6 @@ A pair cannot send it only when it is needed, since the boat that needs it is ne
 
 Two ways to spend less were built, and dropped. With the summary in place of the rollbacks, in every hello, the pair spent 62 kB. With it in only every third they kept to the 40 kB, but four hellos of six then misled
 a boat that is not heard, and `from_a_lone_station_a_pair_or_a_crowd` failed. That would run a rolled-back model to save 0.03% of the air.
+
+**The fifth fix was attacked.** A summary alone had the version off within 30 s in 32 mixes of a hung disk, a stuck `current` and a hung `activate`. A number that was rolled back before it was published still ran after a rotation.
+The older program started on such a second place, obeyed a rollback, and kept the entry. What was found is in [V31](V31-a-summary-is-not-heeded.md).

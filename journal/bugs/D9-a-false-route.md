@@ -25,3 +25,5 @@ One took over 700 s, where 26 had. The test is `its_neighbours_seldom_find_it_ou
 **Not chosen.** Having every station fetch the model once a route has failed: any captured boat could then make the whole fleet fetch 600 MB.
 
 **An independent check** restarted the boat beside the liar five minutes in, on five new seeds for each of the two lies. It held: every run settled within the test's 30 minutes. On one of those seeds no boat needed the model.
+
+**An independent check** of the 16 s played 120 fresh seeds. None took over 500 s, where 31 had taken over 700.

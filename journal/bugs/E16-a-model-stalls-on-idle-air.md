@@ -55,3 +55,6 @@ Shorter rounds on such a radio were not tried.
 
 The rest is [E7](E7-late-fleets.md). Story 95001113 needs several whole models, and settles after 1,550 to 2,730 s, where 1,800 are allowed. It is late on seven seeds of ten, with symbols flowing throughout.
 Seed 4 is now in time, at 1,722 s, so its case has left `verify/known-bugs`.
+
+**An independent check** played 48 fetches of a whole model with restarts, wipes, a liar or a deaf relay, and 120 drawn fleets on a capped channel. None of the 120 broke the cap or took twice as long and a minute more, and the 48 were no slower on the whole.
+One ask now holds a proxy's fetch for 600 s where it was 110, or for as long as another boat keeps that search alive. Any later advert of the asker's ends that.

@@ -23,3 +23,5 @@ This allows for a serial number that is five ahead of the seconds. A boat would 
 **Its tests.** `nor_are_two_such_starts_in_a_row`, which was expected to fail, and `nor_any_number_of_them`. `shore_names_them_though_both_have_just_started` shows on real daemons that a clone is still named.
 
 **Its cost.** No format changed, but a report is up to two bytes longer. If a clone's answers take longer to arrive than it had run, or it has an older program, it is named only after some more reports.
+
+**That fix was attacked** with the same 600 stories, but with any number of such draws. There was no false alert, and all 200 clones were named.

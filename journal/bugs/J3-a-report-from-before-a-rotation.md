@@ -18,3 +18,5 @@ is replaced, or its numbers begin again. No report from before then dates anythi
 **Its tests.** `nor_if_a_thief_had_used_the_numbers_up` and `nor_if_it_names_a_list_that_the_thief_made_up` failed before.
 
 **Its cost.** Every boat reports once more after such a rotation. A report that is then on its way is dropped, and the boat writes another when it hears the new list.
+
+The independent check's 36 mixes were played again after it, with the same result.

@@ -46,3 +46,5 @@ Shore already waits so when the other boats' own last word was of a storm ([B12]
 **No fix is possible for the rest.** Let the other boats be cut off, and every canary fall by the same amount at some time after its switch. Let the cause be a storm in one story, and in the other a release that sickens its boats at just those times.
 No boat on the old version is heard, so shore gets the same bytes in both. It cannot make one: a boat goes back only for a rollback, which is the recall itself, and the boats that it could add are cut off.
 Silence may delay the recall of the sick release by four minutes at most. So by then shore has recalled it, and the good one too. A longer wait only moves the limit, and would let a relay that drops the other boats' reports keep a sick model on the canaries for that long.
+
+**An independent check** saw that fix hold for an hour, and through a restart of shore. Its test failed without it, as did those of I7, I11 and Z31.

@@ -32,3 +32,6 @@ A load that is over 10 s slower than any before then misses the 30 s, with the b
 
 **What is left.** A longer fade, or one of over 8 s where one of those does not hold. `however_long_shore_is_in_a_fade` is expected to fail. To the boat, a fade is the same as having no shore in range,
 and there it must load in time. So no wait that keeps the 30 s outlasts every fade.
+
+**The second fix was attacked** in the lab, with 400 drawn stories of a rollback just after a start: slow disks, islands, misbehaving detectors, a second rollback and kills. No boat loaded a version that it should not have.
+In 67 a fallback came late, with the bad model off, and in 62 before the fix. Seven of the newly late had repeated kills, which is [Z33's](Z33-a-start-into-a-revert-does-not-listen.md) cost.

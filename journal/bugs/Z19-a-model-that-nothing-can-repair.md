@@ -54,3 +54,5 @@ Then fewer sound bytes are left than the model has, and many models fit them. Th
 
 A model is also lost with `data/` alone, if no boat built it and its delta has been cleared away everywhere (Z37, in the recorder's run 7762, which kept two deltas). The second place holds no models, and no alert came.
 To keep them there too would take 600 MB each, and was not tried.
+
+**An independent check** had a real shore make parity for five models of up to 70 MB, with odd sizes, and none was taken for corrupt.

@@ -35,3 +35,5 @@ If an earlier run filled the folder under the second place's mount point, shore 
 
 **What is also left.** A boat that an older program enrolled, and that lost both places before this program ever ran there. Nothing on it then has the root's key, and no message carries a charter.
 A new message could, with the licence as its proof. That was not built, since one copied file does the same. `even_if_an_older_program_enrolled_it` is expected to fail.
+
+**An independent check** emptied a real shore's `data/`. It refused to publish until it had met a boat, refused a used number, and then brought a new release to that boat. Six rollbacks that raced the mounting of its disk were all kept.

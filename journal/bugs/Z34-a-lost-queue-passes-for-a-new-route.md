@@ -11,3 +11,5 @@
 **Cost.** One more file in shore's second place. After such a loss, old notifications come again, under their old ids. A new route tells them too, if that place takes over two seconds to answer.
 
 **The case** was played again on seed 7743, and the recall was told after each of four harms to the file.
+
+**An independent check** saw the recall told after `data/` was emptied, and after a second kill. It was not told where the file was gone and the second place was an empty mount point too. That looks just as a new route does.
