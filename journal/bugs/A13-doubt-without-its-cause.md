@@ -67,7 +67,7 @@ That covers a boat that loses every hello with the summary, and one that has mis
 - A rollback that came by `import` has no summary, until a shore with the rollout key hears it or `driftnet rollback` is given again. `and_with_no_summary` is expected to fail.
 - Under a cap, a crowd whose hellos can slow down no further puts it only in every third.
 - It leaves out what lies behind some 160 runs, or fewer if the numbers are far apart.
-- A rotation ends the summary. A boat that hears it may go back to the version until the new key's summary comes: `nor_does_it_go_back_between_a_rotation_and_the_new_keys_summary` is expected to fail. It cannot tell the old one from a thief's.
+- A rotation ends the summary. The sixth fix, below, says when a boat may then go back to the version.
 
 **The mend of V19 was attacked** on the bench. The revert passes the version over whether the summary comes with the rollback, before it or just after, and after a restart or `recover`.
 
@@ -82,6 +82,21 @@ That covers a boat that loses every hello with the summary, and one that has mis
 **Its tests.** `a_boat_that_already_runs_the_version_reverts` and the three after it, `nor_one_that_only_a_summary_names` with real daemons, and `one_whose_rollback_does_not_follow_raises_an_alert`.
 
 **Its cost.** A new kind of entry in each place, which older programs keep and skip, and a new alert. Nothing changed on the air.
+
+**Sixth fix.** A rotation ends the summary, so a boat that had no other proof went back to the version until the new key's summary came. A rotation now keeps no stage of a release that is rolled back.
+So the record that takes the proof away also takes away the leave to run the version. A thief's summary is in no export, so the stages that it held back are kept.
+
+**Its test.** `nor_does_it_go_back_between_a_rotation_and_the_new_keys_summary`. As an expected failure, its rotation was made by someone who had no rollback. That story is now `even_if_the_rotation_was_made_without_the_rollback`, and is still expected to fail.
+
+**Its cost.** After a rotation, `status` and the metrics show such a release as staged to 0%. The audit log still has its stages, and the dashboard's recall has a new field, `was_staged`. No format changed on the air or the disk.
+
+**What it leaves.** All of these need a boat that is not heard, and end when it hears the new key's summary.
+
+- The export lacked the rollback, as with one from an island. No design can mend that. The boat then hears the very bytes that it would if a thief had signed the summary, and there it must run the version: `no_key_but_the_one_in_force_starts_a_revert_and_a_rotation_undoes_a_thiefs`.
+- An earlier rotation kept the stage, and the rollback came between the two. A rotation speaks only of the epoch that it closes.
+- The rotation comes before the revert has cleared the version away. It is then a fallback again, which needs no stage.
+
+The last two could be mended by a rotation that lists the rollbacks. That is a new format of the one record which older programs cannot skip, and it was not built.
 
 **The summary's bytes (open).** `comparing_costs_what_is_lacking_of_the_window` allows two boats that agree 40 kB in ten minutes, and has no summary. They spend 37 kB there, and 78 kB with one of 31 runs: `even_with_a_summary_in_the_hellos` is expected to fail.
 A pair cannot send it only when it is needed, since the boat that needs it is never heard. And in every hello its signature alone is 19 kB.

@@ -1,4 +1,4 @@
-# Z27: a start that finds an old, rolled-back fallback stops a sound detector (narrowed)
+# Z27: a start that finds an old, rolled-back fallback stops a sound detector
 
 **Seen.** By an independent check, in run 7209 of the outside check. A boat had run version 8 for 20 s when its old fallback, version 4, was rolled back. Its daemon was killed 7 s later.
 The next start ran `stop`, and loaded version 8 again 0.6 s after. That disk was then put back three times, and each start did the same, for up to 3 s.
@@ -12,14 +12,18 @@ A start takes any rolled-back version that is still installed for a revert that 
 
 **Cost.** None that we found.
 
-**What is left.** A daemon that is killed after it has saved the rollback, and before the folder has gone. That is a moment, or as long as a verification and a load if one is under way. No wrong model runs.
-The test after that one shows it, and is expected to fail.
-
-**Not chosen.** N4's rule at a start. A boat that fell back to that older version on a disk that took no marks leaves the same disk, and its detector does have the rolled-back model. Each start would give that model its time again, as in [Z18](Z18-a-restart-begins-the-wait-again.md).
-
 **An independent check** rolled back the fallback, the running version or the next, at 30 moments each while a swap waited, and restarted the boat on the bench. It never stopped the detector at that start, and always ended on the right version.
 
-**Why the rest stays.** Take two boats that have run versions 2 and 3, and are killed just after the rollback of 2 has reached the second place.
-One runs 3. The other fell back to 2 when 3 could not be read, on a data disk that took no writes. Both now have the same bytes in the data folder, and the same rollback in the second place.
-The second has a rolled-back model with an unknown time left, so it must stop it, and the first cannot tell that it is not the second. A note that the detector lacks the version could tell them apart only if it were saved in the same write as
-the rollback, in both places. That is a new format of each, to save one reload after a kill at that moment. It was not built.
+**Still seen.** A daemon that was killed after it had saved the rollback, and before the folder had gone. A boat that fell back to that version on a data disk that took no writes leaves the same records,
+and its detector does have the model. But that boat has also noted since when ([Z18](Z18-a-restart-begins-the-wait-again.md)).
+
+**Second fix.** If `current` leads to the fallback, and every rolled-back version is older, a start does not run `stop` at once. It loads the fallback, and `stop` is due 20 s after the earliest note.
+If neither place takes a note, it comes at once, as before.
+
+**Its tests.** `or_if_the_daemon_ended_before_the_fallback_was_cleared_away`, which was expected to fail. On real daemons, `an_old_fallback_that_is_rolled_back_stops_no_detector_at_a_start`, and the next for a detector that loads nothing.
+
+**Its cost.** A detector that does have the older version keeps it until the load or the deadline, where it lost it at the start. If both places refused the earlier run's note and take this one's, the deadline counts from this start, as for Z18.
+No format changed.
+
+**What no design can avoid.** A daemon may be killed just after `activate` or `stop` has succeeded, and before it has noted that. The next start finds what it would if the command had hung, so it must run `stop` when the time is up.
+The detector may have the model for all that it can know, which is what the promise asks.

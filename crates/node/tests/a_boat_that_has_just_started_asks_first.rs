@@ -326,7 +326,6 @@ fn even_if_it_came_while_a_swap_waited() {
 }
 
 #[test]
-#[should_panic(expected = "Z27")]
 fn or_if_the_daemon_ended_before_the_fallback_was_cleared_away() {
     let (bench, second, _) = catching_up();
     let mut bench = bench.woken_by(BoatId::SHORE);

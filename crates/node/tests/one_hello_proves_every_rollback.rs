@@ -301,15 +301,26 @@ fn no_key_but_the_one_in_force_starts_a_revert_and_a_rotation_undoes_a_thiefs() 
     assert!(boat.runs(&second) && ever_runs(&mut boat.restart(), &second));
 }
 
-/// A known bug. The boat cannot tell that summary from a thief's, which the rotation must end.
-#[test]
-#[should_panic(expected = "A13")]
-fn nor_does_it_go_back_between_a_rotation_and_the_new_keys_summary() {
+/// The boat knows of the rollback only by the summary, and then hears a rotation. Returns whether it runs the version again.
+fn goes_back_after_a_rotation(export_has_the_rollback: bool) -> bool {
     let (mut boat, second) = running();
     tell(&mut boat, summary(1, &[2], &FLEET.rollout_key));
     boat.pass(30);
     let mut office = Office { records: second.records.clone(), ..Office::new() };
     office.stage(&second);
+    export_has_the_rollback.then(|| office.rollback(&second));
     boat.hear(&office.rotate());
-    assert!(!ever_runs(&mut boat, &second), "A13: it ran a rolled-back version");
+    ever_runs(&mut boat, &second) || ever_runs(&mut boat.restart(), &second)
+}
+
+#[test]
+fn nor_does_it_go_back_between_a_rotation_and_the_new_keys_summary() {
+    assert!(!goes_back_after_a_rotation(true), "A13: it ran a rolled-back version");
+}
+
+/// A known bug. The boat hears just what it would of a thief's summary, which the rotation must end.
+#[test]
+#[should_panic(expected = "A13")]
+fn even_if_the_rotation_was_made_without_the_rollback() {
+    assert!(!goes_back_after_a_rotation(false), "A13: it ran a rolled-back version");
 }

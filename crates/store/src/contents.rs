@@ -26,6 +26,8 @@ pub struct Contents {
     /// The versions that an earlier run of the daemon may have left the detector with, oldest first: those that have
     /// loaded, and those that `current` has pointed at since the last did. Each counts until it is removed.
     pub detector_may_have: Vec<Release>,
+    /// If one of those must not run: the newest fallback, if `current` leads to that.
+    pub current_fallback: Option<Release>,
     /// This folder may be older than the detector's model, and that model may be forbidden: a rollback or an amendment came
     /// before the first load of an earlier run, and none has loaded since, or only the second place has it.
     pub is_unsettled: bool,

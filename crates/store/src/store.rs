@@ -85,6 +85,7 @@ impl Store {
             unfinished: Vec::new(),
             marks: vec![(factory.clone(), Mark::Loaded)],
             detector_may_have: vec![factory.clone()],
+            current_fallback: None,
             is_unsettled: log.is_unsettled() || !from_second.is_empty(),
             checkpoints,
             summary: log.summary.clone(),
@@ -128,6 +129,10 @@ impl Store {
             if *mark == Mark::LeftDamaged && store.is_current(release).unwrap_or(false) {
                 *mark = Mark::Loaded;
             }
+        }
+        if contents.detector_may_have.iter().any(|release| contents.must_not_run(release)) {
+            let fallback = contents.fallbacks().next().cloned();
+            contents.current_fallback = fallback.filter(|it| store.is_current(it).unwrap_or(false));
         }
         Ok((store, contents))
     }

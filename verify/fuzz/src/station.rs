@@ -65,6 +65,7 @@ impl Station {
             checkpoints: Default::default(),
             summary: None,
             notes: Vec::new(),
+            current_fallback: None,
             is_unsettled: false,
             from_second: None,
             second_is_unread: false,

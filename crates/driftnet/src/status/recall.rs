@@ -22,6 +22,8 @@ pub struct Recall<'a> {
     scores: &'a [Sample],
     /// Boats whose latest report has it running, or has no model at all: they may have failed to stop it.
     not_reverted: Vec<BoatId>,
+    /// A rotation drops the stages of a version that is rolled back, so the records may no longer say.
+    was_staged: bool,
     /// Boats go forward to these, and not back.
     staged_since: Vec<Version>,
 }
@@ -64,6 +66,10 @@ impl<'a> Recall<'a> {
             finding: judged.map(|(_, finding)| finding),
             scores: &rollback.scores,
             not_reverted: fleet.boats.iter().filter(may_run).map(|boat| boat.id).collect(),
+            was_staged: entries()
+                .rev()
+                .take_while(|entry| !matches!(entry.action, AuditAction::Withdrawn { .. }))
+                .any(|entry| matches!(entry.action, AuditAction::Staged { .. })),
             staged_since: fleet.audit.iter().filter(is_later_stage).map(|entry| entry.version).collect(),
         })
     }

@@ -208,6 +208,42 @@ fn in_either_place() {
     assert!(is_stopped_despite_restarts(&["a/data", "a/second"]), "the 30 s began again");
 }
 
+/// Boat `a` runs version 3, and is killed. Its disk has the rollback of version 2, and that version too.
+fn with_an_old_fallback_left(activate: &str) -> Harbour {
+    let mut harbour = Harbour::running(&["a"]);
+    for version in [2, 3] {
+        harbour.release(version);
+        harbour.wait_running("a", version);
+    }
+    set_aside(&mut harbour, "a");
+    harbour.at_shore("rollback 2");
+    wait_for_a_record_in_second(&harbour, "a");
+    harbour.stop("a", Signal::KILL);
+    bring_back(&harbour, "a");
+    harbour.configure("a", &format!("[detector]\nactivate = '{activate}'\nstop = 'touch off'"));
+    harbour
+}
+
+#[test]
+fn an_old_fallback_that_is_rolled_back_stops_no_detector_at_a_start() {
+    let mut harbour = with_an_old_fallback_left("touch on");
+    harbour.start("a");
+    harbour.wait_until("it loads its model", || harbour.path("a/on").exists());
+    assert!(!harbour.path("a/off").exists(), "Z27: a sound detector was stopped");
+}
+
+/// It may have fallen back to that version on a disk that took no writes.
+#[test]
+fn unless_no_load_succeeds_in_time_over_all_starts() {
+    let mut harbour = with_an_old_fallback_left("sleep 100");
+    for _ in 0..3 {
+        harbour.start("a");
+        thread::sleep(Duration::from_secs(10));
+        harbour.stop("a", Signal::KILL);
+    }
+    assert!(harbour.path("a/off").exists(), "the 30 s began again");
+}
+
 /// Whether a detector whose first load takes five seconds is stopped, after its data folder was put back.
 fn is_a_sound_detector_stopped(notes: &str, effect: Effect) -> bool {
     let (mut harbour, disk) = (Harbour::running(&["a"]), FaultyDisk::new());

@@ -44,6 +44,8 @@ pub(super) struct Detector {
     /// Until a command succeeds: the last-known-good at the start, and a newer version that is rolled back.
     unknown_after: Option<Release>,
     suspect: Option<Version>,
+    /// Whether the disk had the rollback of something in `may_have` at the start.
+    began_reverting: bool,
     /// The command that is running, and when it is given up if it is `stop`.
     call: Option<DetectorCall>,
     call_ends_at: Time,
@@ -57,15 +59,26 @@ pub(super) struct Detector {
 
 impl Detector {
     /// The detector outlives the daemon, so at a start it may have whatever an earlier run gave it.
-    pub fn new(now: Time, ledger: &Ledger, installed: &Installed, may_have: Vec<Release>) -> Self {
+    pub fn new(
+        now: Time,
+        ledger: &Ledger,
+        installed: &Installed,
+        may_have: Vec<Release>,
+        current: Option<Release>,
+    ) -> Self {
         let may_have = Holdings::of(may_have);
         let good = installed.last_known_good(ledger).unwrap_or(ledger.trust().factory()).clone();
+        let on_fallback = current.filter(|it| *it == good).map(|it| it.version);
         let mut detector =
             Self { current: may_have.clone(), may_have, unknown_after: Some(good), ..Self::default() };
         // A rolled-back version stays installed until the detector is rid of it. So if there is one, a revert was
-        // cut short, and nobody knows how much of its time is left.
+        // cut short, and nobody knows how much of its time is left. But one that is older than a fallback in
+        // `current` was most likely only about to be cleared away. If it was more, the time has been noted.
         detector.notice(now, ledger, installed);
-        detector.stop_now(now);
+        detector.began_reverting = detector.is_reverting();
+        if detector.reverts_from >= on_fallback {
+            detector.stop_now(now);
+        }
         detector
     }
 
@@ -169,10 +182,12 @@ impl Detector {
     }
 
     /// Whether it may have had a rolled-back version since before this run of the daemon: a [`suspect`](Self::suspect),
-    /// or the one that this run began with. An earlier run may have heard that rollback too, and failed to save it.
+    /// one whose rollback was on the disk, or the one that this run began with. An earlier run may have heard that rollback
+    /// too, and failed to save it.
     fn is_under_suspicion(&self) -> bool {
         let began_with = self.unknown_after.as_ref().map(|known| known.version);
-        self.suspect.is_some() || began_with.is_some() && self.reverts_from >= began_with
+        self.suspect.is_some()
+            || began_with.is_some() && (self.began_reverting || self.reverts_from >= began_with)
     }
 
     /// How long it has been owed a `stop` for a rolled-back version, over all runs of the daemon.

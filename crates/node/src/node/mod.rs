@@ -140,7 +140,14 @@ impl Node {
             table.add(&mut out, release, chunks.iter());
         }
         let mut node = Self {
-            activator: Activator::new(link.now, link.id, &ledger, &installed, contents.detector_may_have),
+            activator: Activator::new(
+                link.now,
+                link.id,
+                &ledger,
+                &installed,
+                contents.detector_may_have,
+                contents.current_fallback,
+            ),
             gossip: Gossip::new(&mut link, &ledger),
             transfer: Transfer::new(settings.strategy, vouching, link.rng.fork()),
             installed,

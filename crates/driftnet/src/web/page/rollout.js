@@ -59,7 +59,7 @@ function stage(percent, fleet, { release, finding }) {
 /** Whether boats have gone back to it from the recalled version. One in a rollout, or staged since, is on its way forward. */
 export function isFallback({ recall, releases, rollout }, { version }) {
   // One that a rotation withdrew is no longer listed, and is a recall only if it was staged.
-  const wasStaged = recall && releases.every((it) => it.version !== recall.version || it.staged_percent > 0);
+  const wasStaged = recall && (recall.was_staged || releases.every((it) => it.version !== recall.version || it.staged_percent > 0));
   return wasStaged && version < recall.version && version !== rollout?.version && !recall.staged_since.includes(version);
 }
 

@@ -104,10 +104,11 @@ impl Activator {
         ledger: &Ledger,
         installed: &Installed,
         may_have: Vec<Release>,
+        current: Option<Release>,
     ) -> Self {
         Self {
             boat,
-            detector: Detector::new(now, ledger, installed, may_have),
+            detector: Detector::new(now, ledger, installed, may_have, current),
             chosen: None,
             standing: Standing::Unloaded,
             change: None,
