@@ -13,6 +13,6 @@ A radio at the gap senses the spells of both, and the spells leave about 30 ms o
 Clocks that also matched each other's rate might end it. That was not built.
 
 **Test.** `verify/known-bugs/cases/transfer/L7-a_sense_of_two.toml`.
-Its seed is one that shows it, and any change to the protocol may call for another. Seed 32 showed it last, at 30.8%, and at least five more of the first 40 were over.
+Its seed is one that shows it, and any change to the protocol may call for another. Seed 33 showed it last, at 30.5%, and so did seeds 2, 11 and 14 of the first 40.
 
 An independent check of that move saw seed 22 hold, at 29.9%, and seed 32 fail. Nothing else in the case had changed.
