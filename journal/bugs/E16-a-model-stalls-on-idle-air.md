@@ -58,3 +58,6 @@ Seed 4 is now in time, at 1,722 s, so its case has left `verify/known-bugs`.
 
 **An independent check** played 48 fetches of a whole model with restarts, wipes, a liar or a deaf relay, and 120 drawn fleets on a capped channel. None of the 120 broke the cap or took twice as long and a minute more, and the 48 were no slower on the whole.
 One ask now holds a proxy's fetch for 600 s where it was 110, or for as long as another boat keeps that search alive. Any later advert of the asker's ends that.
+
+**An independent check** of the first two rules played whole models beside made-up names, over links with up to 79% loss one way, and in crowds under a cap of 0.2. No cap was broken, and no story that used to settle stalled.
+Beside three liars on capped links, the median of 48 seeds was 742 s, for 863, and the worst 5,624 s, for 3,442. A model of 1 MB did not cross eight hops at 100 kbps in four hours, before or after. Each of those rules' tests fails without it.

@@ -13,3 +13,6 @@ An alarm also cannot take the place that is kept for a new rollback's first fram
 
 **Cost.** Those three recalls came 1 s later, and 18 and 27 s sooner. But made-up names now have an alarm paced. Under a cap of 0.2, with one captured boat that swallowed reports and one that made up names,
 a recall came 696 s after the release, for 593, on average over six seeds.
+
+**An independent check** played a sick release beside made-up names, with and without boats that swallow reports, under a cap of 0.2. The median recall came from 22% sooner to 32% later than before, on 16 or 32 seeds of seven stories, and always came.
+The names delay it by minutes with or without this fix ([V50](V50-made-up-names-delay-a-recall.md)). Both tests fail without the limit on alarms. `found/95000476` passes without the half of the turns.

@@ -13,3 +13,6 @@ The first frame of each rollback still goes to all at once.
 **Cost.** Under a cap on links, a boat that has just met a neighbour sends most of a rollback's repeats only to those that it knows. A liar that keeps making up names can keep it so, and then has one urgent broadcast in 8 s go at once, beside those first frames.
 
 **What is left** is [E8's](E8-the-cap-is-broken.md): the first frames alone can be too much. After eight missed rollbacks that radio reaches 25.7%, for 37.4%.
+
+**An independent check** kept the count growing beside a line of five boats under a cap of 0.2. With a new name every few seconds, 3 rollbacks of 300 took over 10 s, for 9 before. With five a second at 250 kbps, 78 of 200 did, for 84,
+and the worst took 244 s, for 254 ([D2](D2-a-rollback-put-off.md)). The story breaks the cap with the fix taken out.

@@ -19,3 +19,5 @@ Reports took 4 to 6%, and route adverts 2 to 3%. Each keeps to its own share, bu
 
 **On a faster channel,** the swarm's story 96200249 is over too: 139 boats at 1 Mbps under 0.5, with a sense of 2. It reached 50.7% before these fixes, and 53.9% after. On twelve other seeds, five were over before, at up to 55.8%, and three are now, at up to 53.3%. There a schedule's spells had flooded reports,
 beacons and route adverts beside them.
+
+**An independent check** played a transfer, 29 canaries and a rollback among 32 boats, on four capped channels of 250 kbps to 2 Mbps and eight seeds each. No cap was broken. Delivery was within 4% of what it had been, and the rollback took 0.4 s at most.

@@ -25,3 +25,5 @@ Either change alone gave about 85. Odds that grow fourfold with each plea gave 1
 
 **Its cost.** None that showed. Four drawn fleets of 40, at 100 kbps under 0.3 and at 250 kbps under 0.2, took the same seconds as before, with no plea.
 It is still over ten times as long as peace. Further out than shore's range, the lot is as slow as it was.
+
+**An independent check** played pleas, false claims and a false schedule beside eight boats under a cap of 0.2, at 250 kbps to 2 Mbps. The cap held, and no median was over 3% later. The test fails with either change taken out.

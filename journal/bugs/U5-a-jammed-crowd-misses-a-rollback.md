@@ -13,3 +13,6 @@ One run with 900 boats took 6.8 s. With the rollback 2 s after the release, or w
 
 **Cost.** None was measured: 50 kB reaches 33 boats at 100 kbps in 34 s, for 41, and 11 boats beside a liar that makes up names in 60 s, for 66 (six seeds each).
 By reckoning, a boat that counts a thousand neighbours at that rate can wait 16 s to ask for a chunk, and 21 s to advertise one.
+
+**An independent check** found a cost. With two boats that make up names beside a line of five, 50 kB took 112 s on that channel, for 61 (medians of six seeds). On a channel of 1 Mbps, 200 kB reached 153 honest boats in 37 s, for 31 (three seeds).
+A delta of 1 MB beside those liars, and links, were at most 7% slower. The test fails with the fix taken out.

@@ -106,3 +106,5 @@ Hurrying after three short starts was tried first. It recalled sooner, at 325 to
 
 **Still open.** A boat must last until four or five frames have crossed the air, one after another. One that does not is silent, and shore cannot tell that from an outage ([L3](L3-the-same-evidence.md)). `or_a_tenth_of_one` is expected to fail.
 Under a cap, boats that last a second or two still wait for the usual hellos.
+
+**An independent check** restarted 60 or 100 boats together every two or three seconds, 45 times, on radios of 100 and 250 kbps. A rollback in the midst of it reached every boat within 1.2 s, as before (18 runs). `or_only_one` fails with the hurry taken out.

@@ -46,3 +46,6 @@ L8's records in turn were suspected, but no reminder is among the chief frames o
 **Tests.** The two in `a_capped_crowd_does_not_all_speak_at_once`. The two that failed are unchanged.
 
 **Cost.** Under a cap a search begins later at each hop: by a second or so among a dozen boats at 2 Mbps, and by two minutes at most.
+
+**An independent check** looked for a rollback that needed those inventories: with 40 or 50% loss, fades of 5 s, a crowd's only relay, made-up names, a release under way, and twelve rollbacks at once.
+On 15 stories of 30 to 100 seeds, 43 runs took over 10 s, for 48 before, all of them in fades. A lossy line of six at 250 kbps took 1.0 s, for 0.5. Both tests fail with their rules taken out.
