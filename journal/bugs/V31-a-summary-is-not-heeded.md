@@ -13,3 +13,5 @@ It passes on only the greatest, as before.
 A summary now raises it too. Test: `a_suspected_version_that_only_the_summary_names_is_stopped_in_time`.
 
 **Cost.** At most one more entry in each place for each release that is rolled back. A boat that has only the summary is under that suspicion at every start, until its first load.
+
+Those entries are never pruned, and nor are the rollbacks that they stand in for. Each has a summary of 400 bytes at most, so a thousand rollbacks add up to about 400 kB to each place. That is reckoned, not measured.

@@ -10,3 +10,8 @@ a quarter of a second after it started: in 10 starts of 12 on links, and 7 of 12
 **Test.** `a_start_into_a_revert_listens_for_a_moment_before_it_takes_itself_for_alone`. The case on links then loaded it in no start of 12.
 
 **Cost.** A boat that restarts in a revert has its fallback up to 4 s and one verification later if it is alone. Far from shore it now waits the 8 s, as if it had just heard the rollback.
+
+**An independent check** found that each start began that wait again (V37). Far from shore, a daemon that never lasted 9 s never loaded its fallback. After three short runs, a start into a revert now does not wait.
+Test: `a_revert_ends_though_the_daemon_keeps_restarting`.
+
+**Its cost.** The three waits can still make such a revert late, with the detector stopped. And a copy that was taken in a revert after three short runs is not protected: if it is put back, the boat loads its fallback without listening.

@@ -386,3 +386,21 @@ fn but_it_is_given_no_fallback_whose_rollback_is_a_moment_behind() {
     bench.pass(2);
     assert!(bench.runs(&FLEET.factory));
 }
+
+/// The daemon is killed every five seconds, beside a boat that agrees and out of shore's range.
+#[test]
+fn a_revert_ends_though_the_daemon_keeps_restarting() {
+    let (mut bench, second, third) = catching_up();
+    bench.hear(&FLEET.rollback(&third.release));
+    bench.work(&[Lane::Records]);
+    for _ in 0..60 {
+        bench = bench.restart_alone();
+        bench.pass(1);
+        bench.receive(BoatId(2), Body::Messages(vec![Message::Hello(bench.node.ledger().digest())]));
+        bench.pass(4);
+        if bench.runs(&second) {
+            return;
+        }
+    }
+    panic!("V37: it had no model for five minutes");
+}

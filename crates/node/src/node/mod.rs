@@ -180,6 +180,7 @@ impl Node {
         };
         contents.records.iter().for_each(|record| node.note_order(record));
         node.activator.resume_slowest_load(seconds(contents.slowest_load_s.into()));
+        node.activator.resume_starts(contents.short_starts);
         node.resume_summaries(contents.proofs);
         if contents.is_unsettled {
             node.activator.suspect(now, &node.ledger);

@@ -163,6 +163,11 @@ impl Activator {
         self.waits.is_resumed |= !spent.is_zero();
     }
 
+    /// For the short runs that came before this one.
+    pub fn resume_starts(&mut self, short: u32) {
+        self.waits.keeps_restarting = short >= SUSPICIOUS_TRIES.into() && self.detector.is_reverting();
+    }
+
     pub fn resume_slowest_load(&mut self, took: Duration) {
         self.waits.slowest_load = took;
     }

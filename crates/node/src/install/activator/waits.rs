@@ -48,6 +48,8 @@ pub(super) struct Waits {
     pub may_be_in_a_fade: bool,
     /// Whether an earlier run may have spent some of this revert's time.
     pub is_resumed: bool,
+    /// Whether it has started into a revert, after several runs that may each have ended in the wait for its fallback.
+    pub keeps_restarting: bool,
     /// How long the last verification took, and the slowest load of any run.
     pub last_verification: Duration,
     pub slowest_load: Duration,
@@ -93,7 +95,10 @@ impl Waits {
     pub fn is_catching_up(&self, now: Time, reverting_for: Duration) -> bool {
         let waits_on = self.may_be_in_a_fade && self.has_time_to_spare(now);
         let may_have_company = self.has_company || !self.has_run_for(now, USUAL_AGREEMENT);
-        self.woke_at.is_none() && may_have_company && (reverting_for < CATCH_UP || waits_on)
+        self.woke_at.is_none()
+            && !self.keeps_restarting
+            && may_have_company
+            && (reverting_for < CATCH_UP || waits_on)
     }
 
     /// Whether a load that follows one more verification is in time, for a rollback that came as the run began.
