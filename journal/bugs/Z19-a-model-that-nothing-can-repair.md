@@ -52,7 +52,6 @@ The recorder's run 7702 had lost a model that was corrupted 32 s after its build
 Then fewer sound bytes are left than the model has, and many models fit them. The manifest's hash can tell which is right, but cannot find it. One more copy would only move the limit.
 `and_its_parity` is expected to fail.
 
-A model is also lost with `data/` alone, if no boat built it and its delta has been cleared away everywhere (Z37, in the recorder's run 7762, which kept two deltas). The second place holds no models, and no alert came.
-To keep them there too would take 600 MB each, and was not tried.
-
 **An independent check** had a real shore make parity for five models of up to 70 MB, with odd sizes, and none was taken for corrupt.
+
+For a model that is lost with `data/` alone, see [Z37](Z37-a-version-that-only-shores-data-folder-had.md).

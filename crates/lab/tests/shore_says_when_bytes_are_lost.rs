@@ -99,3 +99,17 @@ fn even_if_its_index_is_gone_or_corrupt_too() {
 fn and_its_parity() {
     assert_it_is_repaired(|shore| shore.disk.remove(&parity_file(&RELEASE.release)).unwrap());
 }
+
+/// Z37. It is what the rest of the fleet is to run, and the canaries too if theirs is recalled.
+#[test]
+fn a_lost_version_that_is_staged_for_all_raises_the_alert_while_a_later_one_is_on_trial() {
+    let (mut shore, lost) = (ShoreAlone::new(), FLEET.publish(&RELEASE, one_file(&noise(2, 2000))));
+    shore.submit(&lost.records[0]).unwrap().unwrap();
+    shore.submit(&FLEET.stage(&lost.release, 100.0)).unwrap().unwrap();
+    let later = FLEET.publish(&lost, one_file(&noise(3, 2000)));
+    shore.submit(&later.records[0]).unwrap().unwrap();
+    shore.submit(&FLEET.stage(&later.release, 3.0)).unwrap().unwrap();
+    shore.hear(1..=1, |_| {});
+    shore.wait(310);
+    assert!(shore.view().alerts.contains(&Alert::BytesLost(lost.release.version)));
+}

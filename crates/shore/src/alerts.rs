@@ -27,7 +27,7 @@ pub enum Alert {
     Cloned { boat: BoatId, name: String },
     /// A rotation has voided a stage of this version that was signed here.
     StageVoided(Version),
-    /// The version on trial, or one that shore found corrupt, has long been neither at shore nor running on any boat.
+    /// A version that boats are to run, or one that shore found corrupt, has long been neither at shore nor running on any boat.
     BytesLost(Version),
     /// Boats still run this version, though a newer one is staged, and shore's doubt about it needs the operator.
     OlderInDoubt(Version),

@@ -35,9 +35,12 @@ impl Shore {
     pub(crate) fn watch_for_lost_bytes(&mut self) {
         let ledger = self.node.ledger();
         let on_trial = ledger.on_trial().map(|(release, _)| release);
+        // The boats outside that stage are to run this one.
+        let for_all = ledger.live().find(|release| ledger.staged_percent(release) == 100.0);
         // Every boat has the factory version.
         let damaged = ledger.live().filter(|it| it.version != Version::FACTORY && self.node.is_damaged(it));
-        let lacking = on_trial.into_iter().chain(damaged).filter(|release| !self.is_known_to_exist(release));
+        let needed = on_trial.into_iter().chain(for_all).chain(damaged);
+        let lacking = needed.filter(|release| !self.is_known_to_exist(release));
         let since = |version| self.lacking.get(&version).copied().unwrap_or(self.now);
         self.lacking = lacking.map(|release| (release.version, since(release.version))).collect();
     }

@@ -1,11 +1,11 @@
 //! Which versions a boat should have built, and which of them it should move forward to.
 
-use std::{collections::BTreeSet, iter::successors};
+use std::{cmp::Reverse, collections::BTreeSet, iter::successors};
 
 use driftnet_release::Release;
 
 use super::{Installed, Stock, upgrade};
-use crate::{chunks::ChunkTable, ledger::Ledger};
+use crate::{chunks::ChunkTable, ledger::Ledger, retention::Retention};
 
 /// More older versions than a window of the usual length holds. A thief can stage thousands.
 const MOST_OLDER: usize = 128;
@@ -33,11 +33,10 @@ impl Goals {
     ) -> Self {
         let mut to_build = installed.damaged(ledger);
         to_build.extend(ledger.live().take(kept).cloned());
-        let for_all = ledger.live().find(|release| ledger.staged_percent(release) == 100.0);
         let with_deltas: BTreeSet<_> = on_disk.iter().map(|release| release.id()).collect();
         let bases = on_disk.iter().filter_map(|release| ledger.base_of(release));
         let anchors = bases.filter(|base| base.delta.is_some() && !with_deltas.contains(&base.id()));
-        for goal in ledger.on_trial().map(|(release, _)| release).into_iter().chain(for_all).chain(anchors) {
+        for goal in to_be_run(ledger).chain(anchors) {
             if !to_build.contains(goal) && upgrade::is_at_hand(goal, ledger, installed, table) {
                 to_build.push(goal.clone());
             }
@@ -71,6 +70,45 @@ impl Goals {
         let next = choices.find(|release| installed.has(release)).cloned();
         Self { next, to_build, to_find: older.into_iter().cloned().collect() }
     }
+}
+
+/// The deltas whose copies stay in shore's second place while there is room, whatever limit is set: the recent ones,
+/// and as many on the way to each version that boats are to run. They may be all that is left of it. Newest first.
+pub(crate) fn in_reserve<'a>(ledger: &'a Ledger, retention: &Retention) -> Vec<&'a Release> {
+    let most = retention.deltas_on_disk().max(Retention::SHORE.shelved);
+    let mut reserve = ledger.in_demand(most);
+    for goal in to_be_run(ledger) {
+        let lineage = successors(Some(goal), |release| ledger.base_of(release));
+        reserve.extend(lineage.take(most).filter(|release| release.delta.is_some()));
+    }
+    reserve.sort_by_key(|release| Reverse((release.version, release.id())));
+    reserve.dedup();
+    reserve
+}
+
+/// The deltas that shore's data folder does not keep, but that lead to a version which shore should have built and
+/// lacks. Its second place may still have them. Newest first.
+pub(crate) fn needed_again<'a>(
+    ledger: &'a Ledger,
+    installed: &Installed,
+    retention: &Retention,
+) -> Vec<&'a Release> {
+    let on_disk = ledger.in_demand(retention.deltas_on_disk());
+    let goals = ledger.live().take(retention.versions).chain(to_be_run(ledger));
+    let mut lacking: BTreeSet<_> = goals.map(Release::id).collect();
+    let mut reserve = in_reserve(ledger, retention);
+    reserve.retain(|release| {
+        let is_needed = lacking.contains(&release.id()) && !installed.has(release);
+        lacking.extend(release.base().filter(|_| is_needed));
+        is_needed && !on_disk.contains(release)
+    });
+    reserve
+}
+
+/// The version on trial, and the newest that is staged for all.
+fn to_be_run(ledger: &Ledger) -> impl Iterator<Item = &Release> {
+    let for_all = ledger.live().find(|release| ledger.staged_percent(release) == 100.0);
+    ledger.on_trial().map(|(release, _)| release).into_iter().chain(for_all)
 }
 
 /// The version on the way to `head` that the oldest delta still in use applies to, unless a fallback lies on that way.

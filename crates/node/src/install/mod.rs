@@ -19,7 +19,7 @@ mod upgrade;
 pub(crate) use self::{
     activator::{Activator, Outlook, SUSPICIOUS_TRIES},
     builder::{Builder, Damage, Stock},
-    goals::Goals,
+    goals::{Goals, in_reserve, needed_again},
     installed::Installed,
     parities::Parities,
     read_errors::{LASTING, ReadErrors},

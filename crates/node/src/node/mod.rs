@@ -26,7 +26,7 @@ use crate::{
     chunks::{ChunkTable, Transfer, Vouching},
     install::{
         Activator, BUSY_FOR, Builder, Damage, Goals, Installed, Outlook, Parities, ReadErrors, Retries,
-        Scrubber, Search, Stock, is_at_hand,
+        Scrubber, Search, Stock, is_at_hand, needed_again,
     },
     ledger::Ledger,
     link::{Link, Prover, Signer},
@@ -550,8 +550,9 @@ impl Node {
             model_cost: self.transfer.strategy.model_cost(),
             doubted: &self.scrubber.doubted(),
         };
-        let on_disk = ledger.worth_keeping(retention.deltas_on_disk());
+        let mut on_disk = ledger.worth_keeping(retention.deltas_on_disk());
         let goals = if link.id == BoatId::SHORE {
+            on_disk.extend(needed_again(ledger, installed, retention));
             Goals::of_shore(ledger, installed, table, retention.versions, &on_disk)
         } else {
             if builder.is_starving() {

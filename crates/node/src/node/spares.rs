@@ -11,6 +11,7 @@ use driftnet_release::{Part, Release, ReleaseId};
 use driftnet_store::{Job, JobError, Lacks, SpareDelta, Spared};
 
 use super::Node;
+use crate::install::{in_reserve, needed_again};
 
 /// Between two looks at what is cheap to look at, or shows first that the place was emptied: the newest delta, one that
 /// is lacking, and the audit log's files.
@@ -84,7 +85,9 @@ impl Node {
 
     /// Newest first.
     fn spared(&self) -> Vec<&Release> {
-        self.ledger.in_demand(self.retention.deltas_on_disk())
+        let mut spared = self.ledger.in_demand(self.retention.deltas_on_disk());
+        spared.extend(needed_again(&self.ledger, &self.installed, &self.retention));
+        spared
     }
 
     fn is_whole(&self, release: &Release) -> bool {
@@ -113,12 +116,12 @@ impl Node {
 
     /// What the data folder lacks goes first, and then the newest.
     fn next_delta(&self) -> Option<SpareDelta> {
-        let kept = self.spared();
+        let (spared, kept) = (self.spared(), in_reserve(&self.ledger, &self.retention));
         let is_due = |release: &&&Release| {
             let look = self.spares.looks.get(&release.id());
             look.is_none_or(|it| it.was_whole != self.is_whole(release) || self.link.now >= it.again_at)
         };
-        let release = *kept.iter().filter(is_due).min_by_key(|release| self.is_whole(release))?;
+        let release = *spared.iter().filter(is_due).min_by_key(|release| self.is_whole(release))?;
         // Only what boats no longer fetch makes room, so that a copy which `publish` has confirmed does not.
         let in_demand = self.ledger.in_demand(self.retention.deltas);
         let may_go = kept.iter().rev().filter(|it| in_demand.contains(&release) && !in_demand.contains(it));
