@@ -20,8 +20,26 @@ A boat that is given those while it is away then seems to agree with the fleet, 
 Stations that agree also list their versions, amendments and records every minute or two. Between two boats at 20% loss an old rollback came within 115 s, on 20 dice
 (`but_they_keep_it_from_a_boat_that_runs_the_version_for_minutes_only`). In a crowd each boat lists less often; that was not measured.
 
-A digest that is not linear would end the delay. It was not built, since it would bring a worse bug: in a fleet that is being upgraded, with no thief, every station would disagree with every older one,
-and a crowd would spend its air on reminders as in [S1](S1-full-short-reminders.md).
+Shore's summary, which every hello now carries, shortens that unless the thief signs one too. In that test's story, begun at ten different moments, the boat knew the rollback after 2 to 15 s with no summary, and 1 to 5 s with shore's.
+With a thief's of a higher edition, at that boat or at both, it was 2 to 15 s again. A summary is in no digest, so the expected failure stands.
+
+**An attempt at the digest** made it a hash of the records' names. The test then passed, and a crowd of 100 that all had it gave the same figures as before.
+But in a fleet that is being upgraded, with no thief, every station disagrees with every older one. Here half the boats of a crowd on a channel had it, with two releases of 200 kB and a rollback, one run each:
+
+| Boats | Control's share of what was sent | The last boat had each release after |
+|---|---|---|
+| 100 | 18%, then 29% | 4.4 and 3.1 s, then 6.5 and 6.1 s |
+| 450 | 38%, then 39% | 4.8 and 3.2 s, then 6.1 and 7.0 s |
+| 100, under a cap of 0.2 | 12%, then 25% | 31 and 45 s, then 52 and 21 s |
+
+The rollback was as fast, and the cap held. That is less harm than was feared. It was still dropped: it changes every hello, and slows each fleet that upgrades, to spare one boat a delay that takes a stolen key.
+It was not tried on links or across many hops.
+
+**Two attempts at standing by.**
+
+- A shore that stands by went on taking reports and judging them. It still recalled nothing, and the test failed as before. The boats' reports bear the stamp of the thief's lists, and shore takes only those under its own for current.
+- A shore that has been told to stage anything never stood by. The test passed, but two honest shores then both steered: a rollout that was paused at one went on from 3% to 25% at the other.
+  `a_rollout_that_was_paused_does_not_go_on_when_the_other_shore_takes_over` and `a_shore_that_stands_by_refuses_what_it_cannot_do` failed. That takes no thief, so it is the worse bug.
 
 **An independent check** saw `rotate`'s test fail without the refusal. A thief of the release key who signs 64 versions from a far higher number brings the refusal on, even with shore's own export, and the runbook's command for that key did not say so.
 It does now. With `--withdraw-forgotten` the rotation keeps what it should (`nor_by_filling_the_window_from_a_far_higher_number`).
@@ -31,5 +49,5 @@ It does now. With `--withdraw-forgotten` the rotation keeps what it should (`nor
 - *A retired root.* One key signs two amendments for one place. Take two fleets, where the owner signed the first in one and the second in the other. A boat hears the same bytes in both, so it follows the thief in one.
 - *A retired rollout key.* A crew signs a rollback on an island, before the rotation and unknown to it. A thief signs the same one afterwards. The bytes are the same, and the first must stand.
 - *Forgotten releases.* Two fleets that differ only in a release which the boat has forgotten give the same export.
-- *Standing by* is not proved, and no fix was built. Lists could bear shore's own signature too, which this thief lacks. Boats would have to check it, or their reports would still name the thief's lists. That is a new kind of list for every station.
-- *The digest* is not proved either, and its fix was not built, for the reason above. It only delays.
+- *Standing by* is not proved, and both attempts failed. One more was not built: lists could bear shore's own signature too, which this thief lacks. Boats would have to check it, or their reports would still name the thief's lists. That is a new kind of list for every station.
+- *The digest* is not proved either, and its fix was dropped, for the reason above. It only delays.
