@@ -46,8 +46,10 @@ These are the median and the worst of six fleets of 40 with 4 MB (`attack --seed
 
 Every run was still over the limit of 1.3. Neither change helped against a false schedule, and with half of the air a liar that pleads could take twice as much. So it was dropped.
 
-**Endless pings.** Neighbours' probes were to have half of a boat's time at most. But a cap stretched the pause, and not its price, so under one a liar's pings kept a holder from answering for good. The floor still fed its neighbours.
-The price is now stretched too. The test is `endless_pings_get_half_of_the_time_even_under_a_cap`. Honest probes are far within the savings, which a cap stretches as before.
+**Endless pings.** Neighbours' probes were to have half of a boat's time at most. But a cap stretched the pause, and not its price, so under one a liar's pings keep a holder from answering for good. The floor still feeds its neighbours.
+With eight boats, 3 MB and a cap of 0.2, that takes about 1,570 s. Stretching the price halved it, but an attack on that fix broke the cap on 11 seeds of 60, at up to 24% (V51): once the liar had used up the savings, five or six holders probed at once.
+Ending a probe for a lower prober's even then left 4 of 600 over, against none before. A broken cap is worse than a slow release, so both were undone.
+`so_they_do_under_a_cap` is expected to fail, and `nor_do_endless_pings_make_holders_probe_together` fails with the first of those fixes.
 
 ## 500 fresh attacks
 

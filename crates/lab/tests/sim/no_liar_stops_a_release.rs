@@ -153,6 +153,25 @@ fn nor_do_the_offers_that_its_pleas_draw_break_the_cap_of_a_slow_radio() {
     assert!(report.passed() && report.releases[0].delivered == 99, "{report}");
 }
 
+/// They would, if the pings could use up the time that holders leave to probes.
+#[test]
+fn nor_do_endless_pings_make_holders_probe_together() {
+    let mut boats = Vec::from_iter((0..6).map(|n| [0.5 + 0.03 * f64::from(n), 0.1]));
+    boats.extend([[1.3, 0.0], [1.35, 0.1], [0.9, 0.3]]);
+    let lies = "tactic = { scheme = { names = 'own', lies = { ping = 9 } } }";
+    let liar = event("at = '0s'", "hostile", &format!("boats = 'boat9'\n{lies}"));
+    let publish = event("at = '0s'", "publish", "version = 2\ndelta = '3MB'");
+    let text = format!(
+        "warm_up = '70s'\nlimit = '3h'\nsettled_for = '1s'\n[fleet]\npositions = ''\nmodel = '6MB'\n\
+         [radio]\nkind = 'channel'\nshare = 0.2\n{liar}\n{publish}"
+    );
+    let is_over = |seed| {
+        let scenario = Scenario { seed, ..Scenario::parse(&text, common::chart(&boats)).unwrap() };
+        sim::run(&scenario, Default::default()).unwrap().report.air.busiest_share.unwrap() > 0.2
+    };
+    assert!(!any_fails(30, is_over), "a liar broke the cap");
+}
+
 fn a_false_clock_breaks_the_cap(moment: &str, seed: u64) -> bool {
     let changes = [format!("event.1.tactic.scheme.moment={moment}").parse().unwrap()];
     let scenario = Scenario { seed, ..story("a_false_clock_breaks_the_cap", &changes) };

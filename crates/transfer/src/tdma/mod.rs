@@ -81,7 +81,8 @@ use crate::{
 const FEWEST_CHUNKS: u16 = 3;
 /// How long to leave the air to a neighbour's probe after each sign of it: two of its batches.
 const PROBE_LASTS: Duration = millis(600);
-/// Neighbours' probes get at most half of the time, once they have used up this much. A cap stretches both.
+/// Neighbours' probes get at most half of the time, once they have used up this much. A cap does not stretch the price,
+/// since holders that stop giving way probe together and break it.
 const PROBES_SAVED: Duration = seconds(60);
 /// If a neighbour's probe starts no schedule, all who heard it hold its chunk and may probe at once, hidden from each other.
 /// Three would break a cap. So for this long, as a cap stretches it, they go at half the pace.
@@ -119,7 +120,7 @@ pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
         floor_until: Time::default(),
         cached: CachedEstimate::default(),
         witnesses: Witnesses::new(&config.tdma),
-        air_for_probes: None,
+        air_for_probes: TokenBucket::new(PROBES_SAVED),
         air_for_answers: TokenBucket::new(probe::ANSWERS_SAVED),
         air_for_pulls: TokenBucket::default(),
         hailed: Recent::default(),
@@ -149,7 +150,7 @@ struct Tdma {
     floor_until: Time,
     cached: CachedEstimate,
     witnesses: Witnesses,
-    air_for_probes: Option<TokenBucket>,
+    air_for_probes: TokenBucket,
     air_for_answers: TokenBucket,
     air_for_pulls: TokenBucket,
     hailed: Recent<(BoatId, Time), TELLERS_KEPT>,
@@ -442,9 +443,7 @@ impl Tdma {
         let lasts = cx.radio.patience(PROBE_LASTS);
         let more = cx.now + lasts - self.quiet_until.max(cx.now);
         self.others_probe_until = cx.now + cx.radio.patience(OTHERS_MAY_PROBE);
-        let air =
-            self.air_for_probes.get_or_insert_with(|| TokenBucket::new(cx.radio.patience(PROBES_SAVED)));
-        if air.take(cx.now, 2 * more) {
+        if self.air_for_probes.take(cx.now, PROBE_LASTS.mul_f64(2.0 * more.div_duration_f64(lasts))) {
             self.quiet_until = cx.now + lasts;
             // Two probes would measure each other.
             self.probe.take_if(|_| prober < cx.id);
