@@ -27,3 +27,6 @@ No format changed.
 
 **What no design can avoid.** A daemon may be killed just after `activate` or `stop` has succeeded, and before it has noted that. The next start finds what it would if the command had hung, so it must run `stop` when the time is up.
 The detector may have the model for all that it can know, which is what the promise asks.
+
+**An independent check** (V39) had a boat fall back on a read-only data folder, hear the rollback of that fallback, and be killed every 5 to 14 s. On the bench, 336 such stories had the model off within 26 s.
+The simulator keeps no note over a kill, so there 5 stories of 400 stayed on it for 31 to 75 s. That gap in the lab is still there.
