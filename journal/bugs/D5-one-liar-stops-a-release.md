@@ -50,6 +50,7 @@ Every run was still over the limit of 1.3. Neither change helped against a false
 With eight boats, 3 MB and a cap of 0.2, that takes about 1,570 s. Stretching the price halved it, but an attack on that fix broke the cap on 11 seeds of 60, at up to 24% (V51): once the liar had used up the savings, five or six holders probed at once.
 Ending a probe for a lower prober's even then left 4 of 600 over, against none before. A broken cap is worse than a slow release, so both were undone.
 `so_they_do_under_a_cap` is expected to fail, and `nor_do_endless_pings_make_holders_probe_together` fails with the first of those fixes.
+An independent check played that story again once they were undone. None of 120 seeds was over 15%, and 90 runs under other names or a cap of 0.3 kept the cap too.
 
 ## 500 fresh attacks
 
