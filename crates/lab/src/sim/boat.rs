@@ -26,6 +26,7 @@ use super::{
     notes::Notebook,
     packet::{Incoming, Outgoing, Packet},
     stand_in::StandIn,
+    suspicion::Suspicion,
     world::World,
 };
 use crate::{
@@ -79,6 +80,7 @@ pub(super) struct Boat {
     inspector: Inspector,
     pub stand_in: StandIn,
     daemon: Option<Box<Daemon>>,
+    suspicion: Suspicion,
     attacker: Option<Box<Attacker>>,
     /// The node's deadline, and the true time at which its timer will fire.
     timer: Option<(Time, Micros)>,
@@ -115,6 +117,7 @@ impl Boat {
             snapshot: None,
             corruption_due: Vec::new(),
             daemon: None,
+            suspicion: Suspicion::default(),
             attacker: None,
             timer: None,
             paused_at: None,
@@ -152,6 +155,9 @@ impl Boat {
         let now = Duration::from_micros(self.paused_at.unwrap_or(now) - self.paused_for);
         if tamper.replaces_data() || matches!(tamper, Tamper::Corrupt(Rot::Records, _)) {
             self.inspector.forget();
+        }
+        if matches!(tamper, Tamper::CutPower | Tamper::Strike(Mishap::Wipe | Mishap::Restore, None)) {
+            self.suspicion.remove();
         }
         let disks = [&self.disk, &self.second];
         match tamper {
@@ -337,6 +343,7 @@ impl Boat {
         self.disk.kill(self.disk_time());
         self.second.kill(self.disk_time());
         self.corrupt_what_waited();
+        self.suspicion.outlive_the_daemon();
         self.timer = None;
         if let Some(daemon) = self.daemon.take() {
             self.note(self.inspector.fallbacks(self.disk_time(), daemon.node.ledger()));
@@ -397,6 +404,7 @@ impl Boat {
     /// Does what the node asks for, and sets its timer.
     fn react(&mut self, daemon: &mut Daemon, world: &World) {
         self.submit(daemon);
+        self.suspicion.follow(self.now, &mut daemon.node);
         while let Some(output) = daemon.node.poll_output() {
             match output {
                 Output::Send { to, datagram } => self.send(to, datagram, daemon, world),
@@ -478,6 +486,9 @@ impl Boat {
     }
 
     fn witness(&mut self, event: &Event, daemon: &Daemon, world: &World) {
+        if matches!(event, Event::Node(driftnet_node::Event::Activated { .. })) {
+            self.suspicion.remove();
+        }
         let lines = self.inspector.event(self.disk_time(), daemon.node.ledger(), event, world);
         self.note(lines.into_iter().flatten());
     }

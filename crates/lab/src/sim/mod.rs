@@ -19,6 +19,7 @@ mod notes;
 mod packet;
 mod processor;
 mod stand_in;
+mod suspicion;
 mod world;
 
 use std::num::NonZero;

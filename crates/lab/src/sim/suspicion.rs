@@ -1,0 +1,39 @@
+//! The daemon's note of since when the detector may have had a rolled-back version. Here it can always be written.
+
+use std::{mem, time::Duration};
+
+use driftnet_node::Node;
+
+use crate::units::Micros;
+
+#[derive(Default)]
+pub(super) struct Suspicion {
+    since: Option<Micros>,
+    /// Whether this run of the daemon has a suspicion, and whether it has had any.
+    is_noted: bool,
+    has_had_one: bool,
+}
+
+impl Suspicion {
+    pub fn outlive_the_daemon(&mut self) {
+        (self.is_noted, self.has_had_one) = (false, false);
+    }
+
+    pub fn remove(&mut self) {
+        self.since = None;
+    }
+
+    /// Only a run's first suspicion can be an earlier run's.
+    pub fn follow(&mut self, now: Micros, node: &mut Node) {
+        let spent = node.suspicion();
+        if mem::replace(&mut self.is_noted, spent.is_some()) == spent.is_some() {
+            return;
+        }
+        let Some(spent) = spent else { return self.remove() };
+        let since = now.saturating_sub(spent.as_micros() as Micros);
+        let noted = *self.since.get_or_insert(since);
+        if !mem::replace(&mut self.has_had_one, true) && noted < since {
+            node.resume_suspicion(Duration::from_micros(since - noted));
+        }
+    }
+}
