@@ -163,11 +163,11 @@ impl Job {
             Self::SaveDelta(..) | Self::Assemble(..) | Self::Encode(..) | Self::RemoveDelta(_) => {
                 Lane::Chunks
             }
-            Self::Build { .. } | Self::Scrub(_) | Self::SaveStarts(_) | Self::SaveSlowestLoad(_) => {
-                Lane::Builds
-            }
+            Self::Build { .. } | Self::Scrub(_) | Self::SaveSlowestLoad(_) => Lane::Builds,
             Self::SaveSecond(_) => Lane::Second,
             Self::SpareDelta(_) | Self::SpareAudit(_) => Lane::Spares,
+            // Only a boat asks for it, which has no other use for this lane. A start must count even in a revert.
+            Self::SaveStarts(_) => Lane::Spares,
         }
     }
 

@@ -425,3 +425,28 @@ fn nor_does_one_restart_put_it_off_if_the_rollback_came_to_a_daemon_that_was_run
     thread::sleep(Duration::from_secs(14));
     assert!(harbour.path("a/off").exists(), "the 30 s began again");
 }
+
+/// The daemon is killed every two seconds, and hears no station.
+#[test]
+fn a_revert_ends_though_the_daemon_keeps_restarting() {
+    let mut harbour = Harbour::running(&["a"]);
+    for version in [2, 3] {
+        harbour.release(version);
+        harbour.wait_running("a", version);
+    }
+    harbour.stop("a", Signal::KILL);
+    harbour.configure("a", "[detector]\nactivate = 'test ! -e hangs || sleep 100; touch on'\nstop = 'true'");
+    fs::write(harbour.path("a/hangs"), "").unwrap();
+    harbour.at_shore("rollback 3");
+    harbour.start("a");
+    harbour.wait_for("a", "heard_rollback", 3);
+    harbour.stop("a", Signal::KILL);
+    harbour.stop("shore", Signal::KILL);
+    harbour.configure("a", "[detector]\nactivate = 'touch loaded'\nstop = 'true'");
+    for _ in 0..6 {
+        harbour.start("a");
+        thread::sleep(Duration::from_secs(2));
+        harbour.stop("a", Signal::KILL);
+    }
+    assert!(harbour.path("a/loaded").exists(), "V37: it never loaded its fallback");
+}
