@@ -16,3 +16,5 @@ At first that held only on the bench, since the count was saved in a lane that w
 Test: `a_revert_ends_though_the_daemon_keeps_restarting`, on the bench and on real daemons.
 
 **Its cost.** The three waits can still make such a revert late, with the detector stopped. And a copy that was taken in a revert after three short runs is not protected: if it is put back, the boat loads its fallback without listening.
+
+**That mend was attacked** in the lab. At first it changed nothing, since a revert held back the saving of the count. With that mended, 54 of 400 drawn stories have a late fallback, where 62 had before Z33's fix. Two are newly late, at 31 and 34 s, with the bad model off.

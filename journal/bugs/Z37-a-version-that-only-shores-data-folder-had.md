@@ -27,3 +27,5 @@ And the deltas need a model to begin from. If no boat has any of the 64 versions
 **An attempt at that** kept every delta on the way, back to the factory's. With 69 releases, each staged for all, and a boat that was away throughout, the boat then ran the last; with the bound it did not.
 The expected failure still failed, since it stages nothing until its oldest copies have gone. The attempt was dropped: nearly every release is on that way, so the second place would grow for ever,
 by 2.3 GB a year with weekly ones. It shares the data folder's disk unless it is given another. A backup has the models.
+
+**An independent check** drew 200 stories with random bases, stages, rollbacks and power cuts, in which shore lost `data/` before the boat came. The boat ended on the right version in all, where 129 had failed before.
