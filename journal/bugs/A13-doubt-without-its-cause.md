@@ -87,14 +87,15 @@ That covers a boat that loses every hello with the summary, and one that has mis
 So the record that takes the proof away also takes away the leave to run the version. A thief's summary is in no export, so the stages that it held back are kept.
 
 **Its test.** `nor_does_it_go_back_between_a_rotation_and_the_new_keys_summary`. As an expected failure, its rotation was made by someone who had no rollback. That story is now `even_if_the_rotation_was_made_without_the_rollback`, and is still expected to fail.
+`a_recall_says_whether_it_was_staged_though_a_rotation_drops_the_stages` is for the dashboard.
 
 **Its cost.** After a rotation, `status` and the metrics show such a release as staged to 0%. The audit log still has its stages, and the dashboard's recall has a new field, `was_staged`. No format changed on the air or the disk.
 
 **What it leaves.** All of these need a boat that is not heard, and end when it hears the new key's summary.
 
 - The export lacked the rollback, as with one from an island. No design can mend that. The boat then hears the very bytes that it would if a thief had signed the summary, and there it must run the version: `no_key_but_the_one_in_force_starts_a_revert_and_a_rotation_undoes_a_thiefs`.
-- An earlier rotation kept the stage, and the rollback came between the two. A rotation speaks only of the epoch that it closes.
-- The rotation comes before the revert has cleared the version away. It is then a fallback again, which needs no stage.
+- An earlier rotation kept the stage, and the rollback came between the two. A rotation speaks only of the epoch that it closes. `or_the_version_was_staged_before_an_earlier_rotation` is expected to fail.
+- The rotation comes before the revert has cleared the version away. It is then a fallback again, which needs no stage. A revert that is under way mostly ends, and the boat goes back at its next start. `or_the_rotation_comes_during_the_revert` is expected to fail.
 
 The last two could be mended by a rotation that lists the rollbacks. That is a new format of the one record which older programs cannot skip, and it was not built.
 

@@ -16,3 +16,4 @@ a recall came 696 s after the release, for 593, on average over six seeds.
 
 **An independent check** played a sick release beside made-up names, with and without boats that swallow reports, under a cap of 0.2. The median recall came from 22% sooner to 32% later than before, on 16 or 32 seeds of seven stories, and always came.
 The names delay it by minutes with or without this fix ([V50](V50-made-up-names-delay-a-recall.md)). Both tests fail without the limit on alarms. `found/95000476` passes without the half of the turns.
+`an_urgent_broadcast_has_half_of_the_turns_however_many_others_wait` does not: a rollback then has 132 turns of 1,000.

@@ -29,6 +29,6 @@ No format changed.
 The detector may have the model for all that it can know, which is what the promise asks.
 
 **An independent check** (V39) had a boat fall back on a read-only data folder, hear the rollback of that fallback, and be killed every 5 to 14 s. On the bench, 336 such stories had the model off within 26 s.
-The simulator kept no note over a kill, so there 5 stories of 400 stayed on it for 31 to 75 s. It now keeps one.
+The simulator kept no note over a kill, so there 5 stories of 400 stayed on it for 31 to 75 s. It now keeps one, and `nor_its_stop_if_the_version_looks_like_an_old_fallback` fails without it.
 
 **The second fix was attacked** on the bench, with a detector that really had the older version: 336 mixes of restarts, a stuck `current`, hung writes and failing commands. It was off within 26 s in all.

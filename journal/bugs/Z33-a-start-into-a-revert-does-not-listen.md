@@ -13,7 +13,8 @@ a quarter of a second after it started: in 10 starts of 12 on links, and 7 of 12
 
 **An independent check** found that each start began that wait again (V37). Far from shore, a daemon that never lasted 9 s never loaded its fallback. After three short runs, a start into a revert now does not wait.
 At first that held only on the bench, since the count was saved in a lane that waits during a revert. It now has a lane of its own.
-Test: `a_revert_ends_though_the_daemon_keeps_restarting`, on the bench and on real daemons.
+Test: `a_revert_ends_though_the_daemon_keeps_restarting`, on the bench and on real daemons. Both pass with the count in its old lane.
+`restarts_do_not_put_off_a_revert` does not: a simulated boat then takes 68.8 s.
 
 **Its cost.** The three waits can still make such a revert late, with the detector stopped. And a copy that was taken in a revert after three short runs is not protected: if it is put back, the boat loads its fallback without listening.
 

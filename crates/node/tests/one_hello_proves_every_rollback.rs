@@ -9,7 +9,7 @@ use bench::{Bench, FLEET, fleet::Published, publish};
 use bytes::Bytes;
 use driftnet_node::{Event, Hook, RadioKind, transfer::tdma, wire::*};
 use driftnet_release::*;
-use driftnet_store::{Lane, RECORDS};
+use driftnet_store::{CURRENT, Lane, RECORDS};
 use office::Office;
 
 /// It has built version 2, which is staged, and waits for a hold to end.
@@ -323,4 +323,41 @@ fn nor_does_it_go_back_between_a_rotation_and_the_new_keys_summary() {
 #[should_panic(expected = "A13")]
 fn even_if_the_rotation_was_made_without_the_rollback() {
     assert!(!goes_back_after_a_rotation(false), "A13: it ran a rolled-back version");
+}
+
+/// A known bug. A rotation speaks only of the epoch that it closes, so the stage that the one before it kept still stands.
+#[test]
+#[should_panic(expected = "A13")]
+fn or_the_version_was_staged_before_an_earlier_rotation() {
+    let (mut boat, second) = running();
+    let mut office = Office { records: second.records.clone(), ..Office::new() };
+    office.stage(&second);
+    boat.hear(&office.rotate());
+    boat.pass(30);
+    assert!(boat.runs(&second));
+    office.rollback(&second);
+    tell(
+        &mut boat,
+        office.ledger().summary_due().unwrap().sign(&office.keys.rollout_key, &office.keys.trust),
+    );
+    boat.pass(30);
+    assert!(boat.runs(&FLEET.factory));
+    boat.hear(&office.rotate());
+    assert!(!ever_runs(&mut boat, &second), "A13: it ran a rolled-back version");
+}
+
+/// A known bug. The version has not been cleared away, so the next start takes it for a fallback, which needs no stage.
+#[test]
+#[should_panic(expected = "A13")]
+fn or_the_rotation_comes_during_the_revert() {
+    let (mut boat, second) = running();
+    let mut office = Office { records: second.records.clone(), ..Office::new() };
+    office.stage(&second);
+    office.rollback(&second);
+    tell(&mut boat, summary(1, &[2], &FLEET.rollout_key));
+    boat.work(&Lane::ALL);
+    assert!(boat.call.is_some() && boat.holds(CURRENT, &FLEET.factory), "it is loading its fallback");
+    boat.hear(&office.rotate());
+    boat.pass(30);
+    assert!(!ever_runs(&mut boat.restart(), &second), "A13: it ran a rolled-back version");
 }

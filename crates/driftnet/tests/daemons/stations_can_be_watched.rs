@@ -242,3 +242,29 @@ fn a_watch_outlasts_a_restart() {
     drop(lines);
     assert!(watch.wait().unwrap().success());
 }
+
+/// The page says that boats are back on an older version only if the recalled one was staged.
+#[test]
+fn a_recall_says_whether_it_was_staged_though_a_rotation_drops_the_stages() {
+    let harbour = Harbour::running(&["auk"]);
+    let fleet = || http(&harbour, "shore", "GET /fleet", "", "");
+    let was_staged = |version: u32| {
+        let recall = format!(r#""recall":{{"version":{version},"#);
+        harbour.wait_until("the recall is shown", || fleet().contains(&recall));
+        fleet().contains(r#""was_staged":true"#)
+    };
+    harbour.publish(2);
+    harbour.at_shore("rollback 2");
+    assert!(!was_staged(2));
+
+    harbour.release(3);
+    harbour.at_shore("rollback 3");
+    harbour.at_shore("export records --records-only");
+    harbour.ok("rotate --fleet fleet --records records release");
+    harbour.at_shore("import fleet/amendments");
+    harbour.wait_until("the stage is dropped", || {
+        let fleet = fleet();
+        fleet.contains(r#""recall":{"version":3,"#) && !fleet.contains(r#""staged_percent":100"#)
+    });
+    assert!(was_staged(3), "A13: the rotation hid that it was staged");
+}

@@ -107,7 +107,11 @@ impl Paced {
 
 #[cfg(test)]
 mod tests {
+    use driftnet_base::RadioKind;
+    use driftnet_release::FrameKey;
+
     use super::*;
+    use crate::wire::{Keyring, Sealer};
 
     #[test]
     fn each_new_rollback_is_spared_once_however_large_the_crowd() {
@@ -124,5 +128,23 @@ mod tests {
         paced.met_a_neighbour(now);
         let classes = [Class::Alarm, Class::Alarm, Class::Rollback];
         assert_eq!(classes.map(|class| paced.hastens(now, class, seconds(2))), [true, false, true]);
+    }
+
+    /// By lot alone, one of eight would have 125 turns of the 1,000. It should have about 560.
+    #[test]
+    fn an_urgent_broadcast_has_half_of_the_turns_however_many_others_wait() {
+        let radio = Radio { kind: RadioKind::Links, bits_per_second: 1_000_000, share: 0.5 };
+        let mut sealer = Sealer::new(Keyring::new(&FrameKey([0; 32])), BoatId(1), 0);
+        let mut neighbours = Neighbours::new(BoatId(1));
+        (2..1002).for_each(|boat| neighbours.greeted(Time(0), BoatId(boat), 0));
+        for class in [Class::Rollback, Class::MissedRollback, Class::Alarm] {
+            let (mut paced, mut rng, urgent) = (Paced::new(), Rng::with_seed(1), sealer.messages(&[]));
+            (1..MOST_WAITING).for_each(|_| paced.add(Class::Hello, sealer.messages(&[])));
+            paced.add(class, urgent.clone());
+            let copies =
+                (0..1000).map(|_| paced.poll(paced.deadline(), &radio, &mut rng, &neighbours).unwrap());
+            let turns = copies.filter(|(_, copy)| copy.seal() == urgent.seal()).count();
+            assert!((500..700).contains(&turns), "E17: {class:?} had {turns} turns of 1,000");
+        }
     }
 }
