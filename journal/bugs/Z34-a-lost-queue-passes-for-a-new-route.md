@@ -13,3 +13,5 @@
 **The case** was played again on seed 7743, and the recall was told after each of four harms to the file.
 
 **An independent check** saw the recall told after `data/` was emptied, and after a second kill. It was not told where the file was gone and the second place was an empty mount point too. That looks just as a new route does.
+
+**That stays open.** `a_recall_is_told_even_if_the_queue_and_the_second_place_are_both_gone` is expected to fail. No mend was built. The recall is still in the audit log.

@@ -370,3 +370,27 @@ fn a_recall_that_is_signed_again_after_a_rotation_is_told_once() {
     assert_the_first_recall_is_told(&harbour);
     assert_eq!(harbour.read("shore/woken").matches("recalled Version 2").count(), 1, "Z36");
 }
+
+/// A known bug. With its queue gone and an empty mount point for a second place, a route looks just as a new one does.
+#[test]
+#[should_panic(expected = "nobody was told")]
+fn a_recall_is_told_even_if_the_queue_and_the_second_place_are_both_gone() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.configure("shore", &format!("[notify]\n{COMMAND}"));
+    fs::write(harbour.path("shore/down"), "").unwrap();
+    harbour.start_all();
+    harbour.release(2);
+    recall_at_sea(&harbour, 2);
+    harbour
+        .wait_until("it is queued", || harbour.read("shore/data/notify-command.json").contains("recalled"));
+    harbour.publish(3);
+    harbour.stop("shore", Signal::TERM);
+    fs::remove_file(harbour.path("shore/down")).unwrap();
+    fs::remove_file(harbour.path("shore/data/notify-command.json")).unwrap();
+    fs::rename(harbour.path("shore/second"), harbour.path("unmounted")).unwrap();
+    fs::create_dir(harbour.path("shore/second")).unwrap();
+    // So that the recall is from an earlier second than the start.
+    thread::sleep(Duration::from_secs(2));
+    harbour.start("shore");
+    assert_the_first_recall_is_told(&harbour);
+}
