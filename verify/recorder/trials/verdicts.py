@@ -86,3 +86,23 @@ def a_shore_that_restarts_alone_signs_only_rollbacks(sea):
         answer = sea.must(sea.shore, "rollback", 2)
         expect(answer["err"], "it did not say that no other station has the rollback")
     sea.await_version(1, 30)
+
+
+@trial(8, 57, 60)
+def a_confirmed_rollback_outlasts_a_medium_that_is_missing_again(sea):
+    """Random faults always leave shore the time to note its second place. Here its data folder fails first."""
+    shore = sea.shore
+    sea.release(2)
+    with sea.faults.cut_off(["shore"]):
+        sea.faults.kill(shore, lambda: sea.faults.unmount(shore, shore.second))
+        sea.status(shore)
+        sleep(5)
+        shore.data.make_read_only()
+        sea.faults.kill(shore, shore.second.mount)
+        sea.status(shore)
+        code = sea.run(shore, "rollback", 2)["rc"]
+        expect(code in (0, 6) and not sea.is_live(2), f"the rollback exited {code}, and is not in force")
+        sea.faults.switch_off(shore)
+        shore.data.mount()
+        sea.faults.boot(shore)
+        expect(code == 6 or not sea.is_live(2), "a rollback that exited 0 was lost")
