@@ -383,3 +383,67 @@ Each run of the recorder also met what no design can avoid, and counted it: a sh
 In 7626 a boat heard the rollback of its running version 14 s after a start, and just after its first load. It was not yet sure of its records, so its fallback waited.
 `stop` came after 3.4 s, and the fallback ran after 7 s. That is [the cost of V13's fix](bugs/V13-a-pressed-boat-does-not-ask-shore.md), as [the promises](../docs/promises.md) now give it, and it breaks none on the list.
 The outside check allows such a `stop` only before a first load. It was left so, since allowing more would make it less strict.
+
+Three original seeds were then played again on that program. Trial 7103 (Z25) was recalled after 305 s, against a limit of 480. Seed 7209 (Z27) kept all. Seed 7411 (Z28) had its model in 4 s, but
+**failed** on a `stop` that was repeated after a kill.
+
+## A sixth look
+
+An eighth independent check, which wrote no fix, began at 1e99b45, whose program is that of fa4ac07. The load was 45 to 100 on 32 cores. No run was played again to make it pass, and no checker was changed.
+The letters are [the outside check's false alarms](#the-outside-checks-false-alarms).
+
+| Checker | Seed | Radio | Options | Result |
+|---|--:|---|---|---|
+| recorder | 7504 | channel | Z29's seed | All kept |
+| outside | 7516 | channel | `by-hand`, Z30's seed | Z30 did not come back. **Failed** twice: a and b |
+| outside | 7411 | links | `keys`, for a record of b | Broken: **Z33**, new |
+| recorder | 7701, 7703, 7704 | both | the last two with `--starts` | All kept |
+| recorder | 7702 | channel | | Broken: the rest of Z19. A model was corrupted at shore before it had parity |
+| recorder, as first written | 7705 | links | | Broken: K4 twice, and K2 twice. False alarms: 18 exits with 6, 7 or 8, each on a failing disk; 19 stations' counts of amendments |
+| recorder, as first written | 7706 | channel | | Broken: K4 once. False alarms: 11 such exits, and those counts |
+| trials | 7707 | links | all 23, with no older build | All kept |
+| outside | 7709, 7711, 7713, 7715, 7719, 7721, 7723 | links | `keys`, `forgetting`, `rollouts`, `captured`, `captured-rollouts`, `capped-light`, `by-hand` | All kept |
+| outside | 7710, 7712, 7714, 7716, 7722, 7724 | channel | `capped`, `captured-rollouts`, `capped-light`, `by-hand`, `rollouts`, `captured` | All kept |
+| outside | 7717 | links | `capped` | **Failed**: d |
+| outside | 7718 | channel | `keys` | **Failed**: c |
+| outside | 7720 | channel | `forgetting` | Broken: **Z35**, new |
+| outside | 7751, 7752, 7754, 7757 | both | `forgetting` for 7752, and otherwise `keys` | All kept |
+| outside | 7753 | links | `by-hand` | **Failed**: e, on a case of K4 |
+| outside | 7755, 7756 | both | `forgetting`, `by-hand` | **Failed**: b, and a |
+| outside | 7758, 7759 | both | `forgetting`, `captured` | **Failed**: one daemon in each ended by SIGHUP, at the second when the shell that had begun both closed |
+| recorder, on nine boats | 7733 to 7737, 7761 | both | with some of: late and repeated datagrams; each place failing in its own way; more faults at shore; more rollbacks | All kept |
+| the same | 7738 | channel | | Broken: **Z36**, new |
+| the same | 7762 | channel | `--deltas 2` | Broken: **Z37**, new |
+
+It also staged stories on three to nine real boats. Seed 7742 is on a channel, and the others are on links.
+
+| Promises | Seed | Story | Result |
+|---|--:|---|---|
+| 65, 89 | 7731 | Sixteen rollbacks, by all four ways, at a start with nobody in range. Most on a full, hung or blank disk, and each with a power cut to follow | Kept |
+| 42, 50 | 7731 | Each small file of a boat is removed, emptied or overwritten, under a hold | No hold or rollback was lost. The story failed, since its 68 restarts recalled the version that had hardly run: L3 |
+| 42, 58, 100 | 7731 | The same at shore, in a paused rollout | Kept. The story failed by a slip: it awaited word of a rollback that was given at shore |
+| 43 | 7731 | Reads fail on one kind of file at a time, at shore and on boats in a revert | Kept |
+| 60, 72, 79 | 7731 | `publish`, `backup` and `export` are killed or frozen | Kept |
+| 36, 41, 106 | 7731 | Detectors can neither load nor stop, while their daemons are killed | Kept |
+| 5, 12 | 7742, 7743 | Both places go back to a copy that was taken in a revert, with shore in range | Broken: **Z33**. Of 12 starts, 7 and 10 loaded a rolled-back version |
+| 5, 12 | 7745 | The same, with copies that were taken in a `check`, a load or a hold | Kept |
+| 103, 104 | 7743 | Shore's queue is harmed while the webhook is down | Broken if it is gone: **Z34**, new |
+| 58, 88, 99, 106 | 7745 | One of shore's places is put back; a boat is stopped, and shore's data folder is blank | Kept |
+| 13 | 7745 | A daemon starts into a revert without its identity, config, records, charter or models | Kept |
+| 15, 26 | 7747, 7749 | A model is corrupted before `recover`. In 7749 its delta is gone too | Kept. Neither staged Z35 |
+| 104 | 7749 | A rollback is given again after a rotation | Broken: Z36 |
+
+### The recorder, and exit 6
+
+Since V24's fix a rollback exits 6 if only a second place has it, and the data folder has not noted that place. The recorder would flag that, but its random faults always leave shore the time for the note. So its demand is right for all that it stages, and stands.
+A new trial stages the rest: `a_confirmed_rollback_outlasts_a_medium_that_is_missing_again`. On seed 7741 it is broken by fde6fbc, and kept by 1e99b45, which exits 6.
+
+### The outside check's false alarms
+
+In five cases it demands more than [the list](../verify/promises.md) does. The system is right in each. The check was left as it is, since to allow them would make it less strict.
+
+- **a.** A rollback comes in a boat's first 20 s, but after its first load. `stop` comes after 3 s, and the fallback within 8 s more. The detector had the rolled-back version, and the revert is in time. That is V13's cost.
+- **b.** A daemon is killed some 10 ms after its detector has stopped, and before it learns that. The next start runs `stop` again, as it must. The check takes the first for finished.
+- **c.** Both places go back to a copy that was taken just after a kill in a revert. By that copy the detector may still have the rolled-back version, and the time for `stop` is long past. The check does not follow that note.
+- **d.** A model is corrupted while the daemon is down, and two starts in a row wait for their records to agree. The first reading finds it after 32 s, and it is repaired before it is loaded. The check counts 30 s from the corruption, and the promise from its finding.
+- **e.** A chunk of a delta is corrupted, and then its model. A start logs `delivered` without reading the chunk, and the check takes that for a repair. So it expects `recover` to rebuild a model that needs the air.
