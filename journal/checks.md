@@ -433,6 +433,19 @@ It also staged stories on three to nine real boats. Seed 7742 is on a channel, a
 | 15, 26 | 7747, 7749 | A model is corrupted before `recover`. In 7749 its delta is gone too | Kept. Neither staged Z35 |
 | 104 | 7749 | A rollback is given again after a rotation | Broken: Z36 |
 
+It went on while the fixes landed.
+
+| Commit | Checker | Seed | Radio | Options | Result |
+|---|---|--:|---|---|---|
+| d7884d4 | recorder | 7771 | links | `--starts` | Broken: Z36 and K1. A second rollback of one version exited 6 on two read-only disks, was lost, and came back from the boats with no name |
+| d7884d4 | recorder | 7772, 7779, 7782 | both | `--starts`; `--deltas 2`; none | All kept |
+| d7884d4 | outside | 7773 to 7778, 7781 | both | `keys`, `capped`, `forgetting`, `by-hand`, `captured-rollouts`, `rollouts`, `capped-light` | All kept |
+| d7884d4 | outside | 7780 | channel | `keys` | **Failed**: c |
+| 1c29ab3 | the stories of Z33, Z34 and Z36 | 7742, 7743, 7749 | both | | Kept. None of 24 starts loaded a rolled-back version |
+| 1c29ab3 | recorder | 7786 | channel | `--starts` | All kept |
+| 1c29ab3 | outside | 7785 | links | `by-hand` | All kept |
+| 1c29ab3 | outside | 7783, 7784, 7787, 7788 | both | `keys` twice, `forgetting`, `by-hand` | **Failed** once each: f, c, c and a |
+
 ### The recorder, and exit 6
 
 Since V24's fix a rollback exits 6 if only a second place has it, and the data folder has not noted that place. The recorder would flag that, but its random faults always leave shore the time for the note. So its demand is right for all that it stages, and stands.
@@ -440,10 +453,11 @@ A new trial stages the rest: `a_confirmed_rollback_outlasts_a_medium_that_is_mis
 
 ### The outside check's false alarms
 
-In five cases it demands more than [the list](../verify/promises.md) does. The system is right in each. The check was left as it is, since to allow them would make it less strict.
+In six cases it demands more than [the list](../verify/promises.md) does. The system is right in each. The check was left as it is, since to allow them would make it less strict.
 
 - **a.** A rollback comes in a boat's first 20 s, but after its first load. `stop` comes after 3 s, and the fallback within 8 s more. The detector had the rolled-back version, and the revert is in time. That is V13's cost.
 - **b.** A daemon is killed some 10 ms after its detector has stopped, and before it learns that. The next start runs `stop` again, as it must. The check takes the first for finished.
-- **c.** Both places go back to a copy that was taken just after a kill in a revert. By that copy the detector may still have the rolled-back version, and the time for `stop` is long past. The check does not follow that note.
+- **c.** A daemon is killed in a revert, and a place is put back then or later. By the note that is left, the detector may still have a rolled-back version, and the time for `stop` is past. The check does not follow a revert's note from one disk to another.
 - **d.** A model is corrupted while the daemon is down, and two starts in a row wait for their records to agree. The first reading finds it after 32 s, and it is repaired before it is loaded. The check counts 30 s from the corruption, and the promise from its finding.
 - **e.** A chunk of a delta is corrupted, and then its model. A start logs `delivered` without reading the chunk, and the check takes that for a repair. So it expects `recover` to rebuild a model that needs the air.
+- **f.** A rotation comes before a first load, and `stop` follows 20 s later, as it should. It names a version whose rollback the boat has not logged, and the check expects none. That it knew of it from a summary is inferred.
