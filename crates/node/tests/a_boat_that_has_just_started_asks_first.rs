@@ -1,6 +1,7 @@
 //! A boat cannot tell that its disks are old. So after a start it asks before it loads, and before it moves forward.
 
 mod bench;
+mod office;
 
 use std::{fs, time::Duration};
 
@@ -403,4 +404,33 @@ fn a_revert_ends_though_the_daemon_keeps_restarting() {
         }
     }
     panic!("V37: it had no model for five minutes");
+}
+
+/// It has loaded a model since it heard of a rollback and a rotation. Returns whether it runs `stop` at a start whose time is spent.
+fn stops_at_a_later_start(is_ordered_again: bool) -> bool {
+    let (bench, second) = running_second();
+    let (mut bench, third) = (bench.woken_by(BoatId::SHORE), publish(3, &second));
+    let mut office = office::Office::new();
+    office.records = [second.records.clone(), third.records.clone()].concat();
+    bench.pass(60);
+    bench.hear(&office.rollback(&third));
+    bench.hear(&office.rotate());
+    bench.pass(60);
+    let mut bench = bench.restart_alone();
+    if is_ordered_again {
+        bench.hear(&office.rollback(&third));
+    }
+    bench.work(&Lane::ALL);
+    let mut bench = bench.restart_alone();
+    bench.resume_suspicion(Duration::from_secs(20));
+    bench.pass(1);
+    was_stopped(&bench)
+}
+
+/// A known bug. After a rotation the same order makes another record, which passes for news.
+#[test]
+#[should_panic(expected = "Z39")]
+fn a_rollback_that_is_given_again_stops_no_detector() {
+    assert!(!stops_at_a_later_start(false));
+    assert!(!stops_at_a_later_start(true), "Z39: a sound detector was stopped");
 }
