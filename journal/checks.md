@@ -453,7 +453,7 @@ A new trial stages the rest: `a_confirmed_rollback_outlasts_a_medium_that_is_mis
 
 ### The outside check's false alarms
 
-In six cases it demands more than [the list](../verify/promises.md) does. The system is right in each. The check was left as it is, since to allow them would make it less strict.
+In eight cases it demands more than [the list](../verify/promises.md) does. The system is right in each. The check was left as it is, since to allow them would make it less strict.
 
 - **a.** A rollback comes in a boat's first 20 s, but after its first load. `stop` comes after 3 s, and the fallback within 8 s more. The detector had the rolled-back version, and the revert is in time. That is V13's cost.
 - **b.** A daemon is killed some 10 ms after its detector has stopped, and before it learns that. The next start runs `stop` again, as it must. The check takes the first for finished.
@@ -461,3 +461,29 @@ In six cases it demands more than [the list](../verify/promises.md) does. The sy
 - **d.** A model is corrupted while the daemon is down, and two starts in a row wait for their records to agree. The first reading finds it after 32 s, and it is repaired before it is loaded. The check counts 30 s from the corruption, and the promise from its finding.
 - **e.** A chunk of a delta is corrupted, and then its model. A start logs `delivered` without reading the chunk, and the check takes that for a repair. So it expects `recover` to rebuild a model that needs the air.
 - **f.** A rotation comes before a first load, and `stop` follows 20 s later, as it should. It names a version whose rollback the boat has not logged, and the check expects none. That it knew of it from a summary is inferred.
+- **g.** No sound model is left, and the one that the detector had is corrupt. `stop` is repeated after 20 s. The check allows that only for a version that is rolled back.
+- **h.** Since [A13's last fix](bugs/A13-doubt-without-its-cause.md), a rotation keeps no stage of a rolled-back release. The check still looks for that stage, which can have no effect.
+
+## The last fixes
+
+The same check then ran the whole set on the release build of 2d141fc. The load was 40 to 130 on 32 cores. No run was played again, and no checker was changed.
+
+| Checker | Seed | Radio | Options | Result |
+|---|--:|---|---|---|
+| recorder | 7801, 7803, 7805, 7807 | links | 7803 and 7807 with `--starts`, 7805 with `--deltas 2` | All kept |
+| recorder | 7802, 7808 | channel | 7808 with `--starts` | All kept |
+| recorder | 7804 | channel | `--starts` | Broken: **Z39**, new |
+| recorder | 7806 | channel | `--deltas 2` | **Failed** by a false alarm. Shore lost its power 30 ms into a `rollout --wait`, which it had saved and not yet confirmed. That exited 7, as the reference says, and the recorder took it for a wait that had given up |
+| trials | 7809 | links | all 24, with boats of 1e99b45 as the older build | All kept |
+| outside | 7811, 7817, 7819, 7821, 7825 | links | `capped`, `rollouts`, `by-hand`, `captured-rollouts`, `capped-light` | All kept |
+| outside | 7812, 7814, 7820, 7822, 7824, 7826 | channel | `capped`, `captured-rollouts`, `captured`, `forgetting`, `rollouts`, `by-hand` | All kept |
+| outside | 7815 | links | `forgetting` | Broken: **Z38**, new. A false `disk_error` in shore's log |
+| outside | 7813, 7816 | both | `captured`, `keys` | **Failed** once each: c |
+| outside | 7818 | channel | `capped-light` | **Failed** once: g |
+| outside | 7823 | links | `keys` | **Failed**: h, for one version on every station |
+| recorder, as first written | 7829 | links | | Broken: K4 six times, and K2 once. False alarms: 12 exits with 6, 7 or 8, each on a failing disk; 19 stations' counts of amendments |
+| recorder, as first written | 7830 | channel | | Broken: K4 three times. False alarms: 13 such exits |
+| the stories of Z33, Z34 and Z36 | 7831 | links | | Kept |
+| Z39's story | 7831, 7833 | links | the second on 1e99b45 | Broken on both |
+
+Each run of the recorder also met what no design can avoid, and counted it: a shore that lost both places in six runs, and a boat that lost both and was alone in seven.
