@@ -51,6 +51,12 @@ impl Store {
         if *release == self.factory {
             return self.scrub_parity();
         }
+        // The version may be removed meanwhile.
+        self.mend_spares(release)
+            .or_else(|error| if self.built().contains(release) { Err(error) } else { Ok(()) })
+    }
+
+    fn mend_spares(&self, release: &Release) -> Result<(), JobError> {
         let index = self.index_or_rescan(release)?;
         self.disk.evict(&spare_index(release));
         self.mend_index(&spare_index(release), &index)?;

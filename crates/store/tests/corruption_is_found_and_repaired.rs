@@ -233,3 +233,24 @@ fn nor_of_one_that_is_repaired_as_it_is_read() {
         assert!(boat.run(build(&SECOND, None)).is_ok(), "V36: step {step}");
     }
 }
+
+#[test]
+fn a_version_that_is_removed_as_its_parity_is_made_is_no_disk_error() {
+    for step in 0.. {
+        let boat = Arc::new(Boat::new());
+        boat.run_all([download(&SECOND), vec![build(&SECOND, Some(&FLEET.factory))]].concat());
+        let steps = Arc::new(AtomicUsize::new(0));
+        let (victim, counted) = (boat.clone(), steps.clone());
+        let pace = move || {
+            if counted.fetch_add(1, Ordering::Relaxed) == step {
+                victim.run_all([Job::RemoveVersion(SECOND.release.clone())]);
+            }
+            Ok(())
+        };
+        let kept = outcome(boat.store.run_paced(Job::KeepParity(SECOND.release.clone()), pace));
+        assert!(kept.is_ok(), "step {step}: {kept:?}");
+        if steps.load(Ordering::Relaxed) <= step {
+            return;
+        }
+    }
+}

@@ -156,7 +156,7 @@ impl ChunkTable {
             self.reassembly.purge(guilty);
         }
         match result {
-            Ok(()) if self.removing.contains(&chunk.release.id()) => {}
+            Ok(()) if self.is_removing(&chunk.release) => {}
             Ok(()) if chunk.part == Part::Delta && self.streams.contains_key(&id.stream) => {
                 self.add(out, &chunk.release, [chunk.number]);
             }

@@ -195,6 +195,10 @@ impl ChunkTable {
         }
     }
 
+    pub fn is_removing(&self, release: &Release) -> bool {
+        self.removing.contains(&release.id())
+    }
+
     pub fn handle_removed(&mut self, release: &Release) {
         if let Some(at) = self.removing.iter().position(|&id| id == release.id()) {
             self.removing.swap_remove(at);

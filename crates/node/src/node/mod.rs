@@ -579,6 +579,7 @@ impl Node {
             let in_use: Vec<_> = activator.in_use(ledger).collect();
             installed.clear_out(out, ledger, &in_use, &plan.ingredients);
         }
+        on_disk.extend(&self.spares.at_work_on);
         table.arrange(link, out, plan.wants, &on_disk, &installed.servable(ledger), gossip.awake());
         self.transfer.cache.keep_only(|stream| table.is_owned(stream));
         self.transfer.handle(link, out, table, Input::Changed);

@@ -28,6 +28,8 @@ const MOST_ARCHIVED: usize = 2000;
 pub(super) struct Spares {
     started: Time,
     is_busy: bool,
+    /// The delta that the job under way is about. It is not cleared away meanwhile, since that runs in another lane.
+    pub at_work_on: Option<Release>,
     looks: BTreeMap<ReleaseId, Look>,
     /// How many chunks the data folder lacked when the job under way began.
     was_lacking: usize,
@@ -106,6 +108,7 @@ impl Node {
         } else if let Some(delta) = self.next_delta() {
             self.spares.looks.retain(|id, _| delta.kept.iter().any(|kept| kept.id() == *id));
             self.spares.was_lacking = delta.lacking.len();
+            self.spares.at_work_on = Some(delta.release.clone());
             Job::SpareDelta(delta)
         } else {
             return;
@@ -121,7 +124,8 @@ impl Node {
             let look = self.spares.looks.get(&release.id());
             look.is_none_or(|it| it.was_whole != self.is_whole(release) || self.link.now >= it.again_at)
         };
-        let release = *spared.iter().filter(is_due).min_by_key(|release| self.is_whole(release))?;
+        let due = spared.iter().filter(is_due).filter(|release| !self.table.is_removing(release));
+        let release = *due.min_by_key(|release| self.is_whole(release))?;
         // Only what boats no longer fetch makes room, so that a copy which `publish` has confirmed does not.
         let in_demand = self.ledger.in_demand(self.retention.deltas);
         let may_go = kept.iter().rev().filter(|it| in_demand.contains(&release) && !in_demand.contains(it));
@@ -174,7 +178,7 @@ impl Node {
         }
         let trouble = result.err().map(|error| error.to_string());
         spares.looks.insert(release.id(), Look { was_whole, trouble, wait, again_at: link.now + wait });
-        spares.is_busy = false;
+        (spares.is_busy, spares.at_work_on) = (false, None);
         self.tend_spares();
     }
 }
