@@ -487,3 +487,24 @@ The same check then ran the whole set on the release build of 2d141fc. The load 
 | Z39's story | 7831, 7833 | links | the second on 1e99b45 | Broken on both |
 
 Each run of the recorder also met what no design can avoid, and counted it: a shore that lost both places in six runs, and a boat that lost both and was alone in seven.
+
+## The last program
+
+V52 and Z38 were then fixed, and the whole set ran again on the release build of 83743a9. The load was 25 to 190 on 32 cores. No run was played again, and no checker was changed.
+
+| Checker | Seed | Radio | Options | Result |
+|---|--:|---|---|---|
+| recorder | 7901, 7903, 7905, 7907 | links | 7903 and 7907 with `--starts`, 7905 with `--deltas 2` | All kept |
+| recorder | 7902, 7904, 7906, 7908 | channel | 7904 and 7908 with `--starts`, 7906 with `--deltas 2` | All kept |
+| trials | 7909 | links | all 24, with boats of 1e99b45 as the older build | All kept |
+| outside | 7911, 7913, 7915, 7917, 7919, 7921, 7925 | links | `capped`, `captured`, `forgetting`, `rollouts`, `by-hand`, `captured-rollouts`, `capped-light` | All kept |
+| outside | 7912, 7914, 7918, 7920, 7922, 7924, 7926 | channel | `capped`, `captured-rollouts`, `capped-light`, `captured`, `forgetting`, `rollouts`, `by-hand` | All kept |
+| outside | 7916, 7923 | both | `keys` | **Failed**: [h](#the-outside-checks-false-alarms), and nothing else. Each missing stage was of a version that all 31 stations had as rolled back. So `keys` now fails on most seeds |
+| outside | 7720 | channel | `forgetting`, Z35's seed | All kept |
+| recorder, as first written | 7929 | links | | Broken: K4 twice, and K2 once. False alarms: 20 exits with 6, 7 or 8, each on a failing disk |
+| recorder, as first written | 7930 | channel | | Broken: K4 seven times. False alarms: 15 such exits; 19 stations' counts of amendments; and one `stop`, see below |
+
+In 7930 a boat lost its power some 40 ms after a version had passed `check`. That model was corrupted just after the next start, and the boat stopped its sound detector for 5 s.
+The documents allow `stop` for a corrupt model that the detector may have, and that recorder does not. That the swap had begun is inferred from the times.
+
+Each run of the recorder also met what no design can avoid, and counted it: a shore that lost both places in seven runs, and a boat that lost both and was alone in five.
