@@ -76,3 +76,5 @@ Three have a liar for some or all of the time, whose part in the delay ([D5](D5-
 | 95003022 | Channel, 1 Mbps, 20% loss, cap 0.5 | None | 2,613 s | 1,800 s | 38 s |
 
 A fifth, 95001113, also stood still for minutes. That was [E16](E16-a-model-stalls-on-idle-air.md), which is mended. It is still late in this way on seven seeds of ten.
+
+Later runs of the swarm found eight more, which are in [the results](../../docs/results.md#the-checks): 96000273, 96003166, 96004001, 97000079, 97000368, 97000478, 97000655 and 97001998. They were compared with the older program, and not traced.

@@ -318,6 +318,20 @@ fn nor_does_it_go_back_between_a_rotation_and_the_new_keys_summary() {
     assert!(!goes_back_after_a_rotation(true), "A13: it ran a rolled-back version");
 }
 
+/// A known bug, and the price of that.
+#[test]
+#[should_panic(expected = "Z40")]
+fn the_rotation_keeps_the_stage_that_was_in_its_export_all_the_same() {
+    let second = publish(2, &FLEET.factory);
+    let mut office = Office { records: second.records.clone(), ..Office::new() };
+    office.stage(&second);
+    office.rollback(&second);
+    let staged = office.ledger().staged_percent(&second.release);
+    assert!(staged > 0.0);
+    office.rotate();
+    assert_eq!(office.ledger().staged_percent(&second.release), staged, "Z40: a confirmed stage is gone");
+}
+
 /// A known bug. The boat hears just what it would of a thief's summary, which the rotation must end.
 #[test]
 #[should_panic(expected = "A13")]
