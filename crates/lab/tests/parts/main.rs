@@ -1,0 +1,30 @@
+//! Shore, the store and the lab itself, each without a simulated fleet around it.
+
+#[path = "../../../store/tests/common/mod.rs"]
+mod common;
+mod faulty;
+mod shore_alone;
+
+mod a_race_shows_every_run;
+mod a_start_notice_is_only_a_restart;
+mod a_version_that_keeps_health_from_starting;
+mod checker_catches_broken_promises;
+mod doubt_is_not_forgotten;
+mod drawn_fleets_fit_the_brief;
+mod old_evidence_is_no_evidence;
+mod runs_are_drawn;
+mod shore_alerts_and_audits;
+mod shore_is_not_misled;
+mod shore_says_when_bytes_are_lost;
+mod shore_signs_only_what_it_should;
+mod shore_stays_bounded;
+mod shore_sums_up_its_rollbacks;
+mod simulated_disk_and_math_are_faithful;
+mod store_survives_a_fault_at_every_step;
+mod the_log_outlasts_its_disk;
+mod the_scrub_reads_the_disk_itself;
+mod the_yardstick_is_steady;
+mod weather_before_a_rollout;
+mod what_shore_cannot_know;
+mod what_shore_cannot_tell_apart;
+mod witness_sees_wrong_symbols;

@@ -1,0 +1,339 @@
+//! The shore station on a disk whose power can be cut. The test plays the boats: 200, on four islands.
+
+#![allow(dead_code, reason = "each test file uses its own share")]
+
+pub use crate::common::fleet;
+
+use std::{
+    collections::{BTreeMap, BTreeSet, VecDeque},
+    sync::{Arc, LazyLock},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use driftnet_lab::sim::disk::MemoryDisk;
+use driftnet_node::{wire::*, *};
+use driftnet_release::*;
+use driftnet_shore::{Event, *};
+use driftnet_store::{Job, Noted, Store};
+use fleet::{Fleet, Published, noise, one_file};
+
+pub const BOATS: u16 = 200;
+pub const ISLAND: u16 = 50;
+pub const MOST_RELEASES: usize = 4;
+pub const VOLUMES_KEPT: u32 = 2;
+pub const NEW: Version = Version(2);
+
+pub static FLEET: LazyLock<Fleet> = LazyLock::new(|| Fleet::new(one_file(&noise(0, 2000))));
+pub static RELEASE: LazyLock<Published> =
+    LazyLock::new(|| FLEET.publish(&FLEET.factory, one_file(&noise(1, 2000))));
+static SHORE: LazyLock<Credentials> = LazyLock::new(|| credentials(vec![FLEET.rollout_key.clone()]));
+
+fn credentials(keys: Vec<Secret<role::Rollout>>) -> Credentials {
+    let member = |boat| Member { id: BoatId(boat), name: format!("boat{boat}"), key: key(boat).public() };
+    let roster = Roster { boats: (1..=BOATS).map(member).collect() }.sign(&FLEET.root, &FLEET.trust);
+    Credentials::new(keys, Roster::verify(&roster, &FLEET.trust).unwrap())
+}
+
+pub fn key(boat: u16) -> Secret<role::Boat> {
+    Secret::from_seed(Hash::of(&boat.to_le_bytes()).0)
+}
+
+/// The name under which every order is given.
+pub const OPERATOR: &str = "ada";
+
+pub struct ShoreAlone {
+    pub node: Station,
+    pub disk: Arc<MemoryDisk>,
+    /// Every cohort that was ever let out to sea, with its percent.
+    pub cohorts: Vec<(f64, BTreeSet<BoatId>)>,
+    /// The power is cut in the middle of the job after this many more.
+    pub jobs_until_cut: usize,
+    /// While this is set, no job ends.
+    pub disk_hangs: bool,
+    /// It begins to when it is next given a stage.
+    pub disk_hangs_from_a_stage: bool,
+    /// The records that shore has sent a piece of.
+    pub sent: BTreeSet<RecordTag>,
+    /// The latest that shore has sent.
+    pub missing_list: MissingList,
+    pub signed_missing_list: Bytes,
+    /// All that it has sent.
+    pub questions: Vec<Question>,
+    /// What each boat last said. If it is polled, it says so again.
+    pub reports: BTreeMap<BoatId, Report>,
+    store: Store,
+    jobs: VecDeque<Job>,
+    pub answers: Vec<(Ticket, Result<(), String>)>,
+    now: Duration,
+    serial: u32,
+}
+
+impl ShoreAlone {
+    /// It holds the release, and has heard nobody.
+    pub fn new() -> Self {
+        let disk = Arc::new(MemoryDisk::new(Arc::default(), 100_000_000));
+        Store::provision(&*disk, &FLEET.trust, &FLEET.factory.model).unwrap();
+        let (node, store) = start(&disk, Duration::ZERO, SHORE.clone());
+        let (cohorts, missing_list, reports, answers, now, serial) = Default::default();
+        let mut station = Self {
+            node,
+            disk,
+            cohorts,
+            jobs_until_cut: usize::MAX,
+            disk_hangs: false,
+            disk_hangs_from_a_stage: false,
+            sent: BTreeSet::new(),
+            jobs: VecDeque::new(),
+            missing_list,
+            signed_missing_list: Bytes::new(),
+            questions: Vec::new(),
+            reports,
+            store,
+            answers,
+            now,
+            serial,
+        };
+        station.publish(&RELEASE);
+        station.tick();
+        station
+    }
+
+    pub fn restart(&mut self) {
+        self.restart_as(SHORE.clone());
+    }
+
+    pub fn restart_without_its_key(&mut self) {
+        self.restart_as(credentials(Vec::new()));
+    }
+
+    pub fn restart_with_the_next_key(&mut self, next: Secret<role::Rollout>) {
+        self.restart_as(credentials(vec![FLEET.rollout_key.clone(), next]));
+    }
+
+    fn restart_as(&mut self, credentials: Credentials) {
+        (self.node, self.store) = start(&self.disk, self.now, credentials);
+        self.answers.clear();
+        self.jobs.clear();
+        self.tick();
+    }
+
+    /// Those of the audit log, as a second place would hold them.
+    pub fn notes(&self) -> Vec<Bytes> {
+        Store::open(Arc::new(self.disk.fork()), Arc::new(Direct)).unwrap().1.notes
+    }
+
+    /// Starts again, with these notes from a second place.
+    pub fn restart_with(&mut self, notes: Vec<Bytes>) {
+        let sure = notes.into_iter().map(|note| Noted { record: None, note: Some(note) }).collect();
+        self.store.run(Job::SaveOrders { sure, refusable: Vec::new() });
+        self.restart();
+    }
+
+    /// `None` if the power was cut before the answer.
+    pub fn order(&mut self, order: Order) -> Option<Result<(), String>> {
+        self.answers.clear();
+        let ticket = self.node.order_as(self.time(), order, Some(OPERATOR.into()));
+        self.answer(ticket)
+    }
+
+    pub fn publish(&mut self, version: &Published) -> Option<Result<(), String>> {
+        let bundle = BundlePart { records: version.records.clone(), chunks: version.chunks.clone() };
+        self.hand_in(bundle)
+    }
+
+    fn hand_in(&mut self, bundle: BundlePart) -> Option<Result<(), String>> {
+        let now = self.time();
+        let ticket = self.node.submit(now, bundle);
+        self.answer(ticket)
+    }
+
+    pub fn submit(&mut self, record: &Verified<Record>) -> Option<Result<(), String>> {
+        self.hand_in(BundlePart { records: vec![record.clone()], chunks: vec![] })
+    }
+
+    fn answer(&mut self, ticket: Ticket) -> Option<Result<(), String>> {
+        self.carry_out();
+        for _ in 0..60 {
+            if let Some((_, result)) = self.answers.iter().find(|(answered, _)| *answered == ticket) {
+                return Some(result.clone());
+            }
+            self.wait(1);
+        }
+        None
+    }
+
+    pub fn wait(&mut self, seconds: u64) {
+        for _ in 0..seconds {
+            self.now += Duration::from_secs(1);
+            self.tick();
+            for boat in std::mem::take(&mut self.missing_list.polled) {
+                if let Some(last) = self.reports.get(&boat).cloned() {
+                    let Report { serial, stamp, .. } = self.report(boat.0);
+                    self.deliver(Report { serial, stamp, ..last }.sign(&key(boat.0), &FLEET.trust));
+                }
+            }
+        }
+    }
+
+    pub fn view(&self) -> FleetView {
+        self.node.fleet(self.time()).unwrap()
+    }
+
+    pub fn percent(&self) -> f64 {
+        self.node.ledger().staged_percent(&RELEASE.release)
+    }
+
+    pub fn is_rolled_back(&self) -> bool {
+        self.node.ledger().is_rolled_back(&RELEASE.release)
+    }
+
+    /// A boat in range has the same records. These boats report, each as `amend` has it, and shore has a look.
+    pub fn hear(&mut self, boats: impl IntoIterator<Item = u16>, amend: impl Fn(&mut Report)) {
+        self.receive(Message::Hello(self.node.ledger().digest()));
+        for boat in boats {
+            let mut report = self.report(boat);
+            amend(&mut report);
+            self.deliver(report.sign(&key(boat), &FLEET.trust));
+            self.reports.insert(report.boat, report);
+        }
+        self.wait(6);
+    }
+
+    /// It is well, and has soaked on whatever the stages let it run. An island's first boat is its strait.
+    pub fn report(&mut self, boat: u16) -> Report {
+        self.serial += 1;
+        let staged = self.node.ledger().allows(&RELEASE.release, BoatId(boat));
+        let running = Some(if staged { NEW } else { Version::FACTORY });
+        let (score, strait) = (Some(Score::new(0.95)), (boat - 1) / ISLAND * ISLAND + 1);
+        Report {
+            download_ms: 0,
+            position: None,
+            boat: BoatId(boat),
+            boot: 0,
+            serial: self.serial,
+            state: State { running, newest: NEW, held_percent: 100, waiting: None, refused: None },
+            health: Health { score, trial: Some(NEW), baseline: score, watched_s: 300, fell_at_s: None },
+            hops: 2,
+            neighbours: vec![BoatId(if boat == strait { 0 } else { strait })],
+            stamp: self.missing_list.stamp,
+            diagnosis: Default::default(),
+        }
+    }
+
+    pub fn deliver(&mut self, report: Bytes) {
+        self.serial += 1;
+        let envelopes = vec![Envelope { priority: Priority::Soon, report }];
+        self.receive(Message::Reports(Batch {
+            to: BoatId::SHORE,
+            number: self.serial as u16,
+            hops: 1,
+            envelopes,
+        }));
+    }
+
+    pub fn receive(&mut self, message: Message) {
+        let (now, body) = (self.time(), Body::Messages(vec![message]));
+        self.node.handle_frame(
+            now,
+            &Frame { sender: BoatId(1), generation: Generation::FOUNDING, body, is_floor: false },
+        );
+        self.carry_out();
+    }
+
+    fn time(&self) -> Time {
+        Time(0) + self.now
+    }
+
+    fn tick(&mut self) {
+        let now = self.time();
+        self.node.handle_timeout(now);
+        self.carry_out();
+    }
+
+    fn overhear(&mut self, datagram: &[u8]) {
+        let Body::Messages(messages) = Frame::open(self.node.keyring(), datagram).unwrap().body else {
+            return;
+        };
+        match &messages[..] {
+            [Message::MissingList(bytes)] => {
+                (self.missing_list, self.signed_missing_list) =
+                    (MissingList::claimed(bytes).unwrap(), bytes.clone());
+            }
+            [Message::Question(bytes)] => {
+                self.questions.push(Question::claimed(bytes).unwrap());
+                self.questions.dedup();
+            }
+            [Message::Piece(piece), ..] => _ = self.sent.insert(piece.record),
+            _ => {}
+        }
+    }
+
+    fn carry_out(&mut self) {
+        loop {
+            while let Some(output) = self.node.poll_output() {
+                match output {
+                    Output::Job(job) => {
+                        self.disk_hangs |= self.disk_hangs_from_a_stage && saves_a_stage(&job);
+                        self.jobs.push_back(job)
+                    }
+                    Output::Send { datagram, .. } => self.overhear(&datagram.seal()),
+                    Output::Submitted { ticket, result } => {
+                        self.answers.push((ticket, result.map_err(|it| it.to_string())))
+                    }
+                    Output::Event(Event::Cohort { percent, boats, .. }) => {
+                        self.cohorts.push((percent, boats.into_iter().collect()));
+                    }
+                    _ => {}
+                }
+            }
+            if self.disk_hangs || !self.jobs.pop_front().is_some_and(|job| self.run(job)) {
+                return;
+            }
+        }
+    }
+
+    /// Returns whether the power stayed on.
+    fn run(&mut self, job: Job) -> bool {
+        let (done, usage) = self.disk.timed(self.now, || self.store.run(job));
+        self.jobs_until_cut = self.jobs_until_cut.wrapping_sub(1);
+        let cut = self.jobs_until_cut == usize::MAX;
+        if cut {
+            self.disk.power_cut(self.now + usage.took * (self.serial % 5) / 4, self.serial.into());
+        }
+        self.now += usage.took;
+        if cut {
+            self.restart()
+        } else {
+            let now = self.time();
+            self.node.handle_done(now, done)
+        }
+        !cut
+    }
+}
+
+fn saves_a_stage(job: &Job) -> bool {
+    let Job::SaveOrders { refusable, .. } = job else { return false };
+    let mut entries = refusable.iter().flat_map(|it| postcard::from_bytes::<Entry>(it.note.as_ref()?).ok());
+    entries.any(|entry| matches!(entry.action, AuditAction::Staged { .. }))
+}
+
+fn start(disk: &Arc<MemoryDisk>, now: Duration, credentials: Credentials) -> (Station, Store) {
+    let (store, contents) = Store::open(disk.clone(), Arc::new(Direct)).unwrap();
+    let settings = Settings {
+        strategy: driftnet_node::transfer::Config::default().build(driftnet_node::RadioKind::Links).unwrap(),
+        id: BoatId::SHORE,
+        key: key(0),
+        licence: Licence { station: BoatId::SHORE, key: key(0).public() }.sign(&FLEET.root, &FLEET.trust),
+        frame_key: FrameKey([0; 32]),
+        radio: Radio { kind: RadioKind::Links, bits_per_second: 2_000_000, share: 1.0 },
+        sample_every: None,
+        retention: Retention {
+            releases: MOST_RELEASES,
+            audit_volumes: VOLUMES_KEPT.try_into().unwrap(),
+            ..Retention::SHORE
+        },
+        seed: now.as_secs() + 1000 * driftnet_lab::seed::shift(),
+    };
+    (Station::new(settings, Some(credentials), contents, Time(0) + now, 0), store)
+}

@@ -1,0 +1,84 @@
+//! Alone in its file, so that the process's memory is this one boat's.
+
+use crate::bench::{Bench, FLEET, fleet::peak_kb, publish};
+use driftnet_node::{RadioKind, wire::*};
+use driftnet_release::{BitSet, BoatId, Part, SYMBOL_SIZE, Symbol, XorSet};
+use driftnet_store::Lane;
+use driftnet_transfer::{pull, tdma, unicast};
+use fastrand::Rng;
+
+/// An hour of a 2 Mbps radio.
+const FRAMES: usize = 600_000;
+/// Half of what the daemon is allowed.
+const LIMIT_KB: u64 = 16_000;
+
+#[test]
+fn the_largest_of_everything_under_every_name_fills_no_memory() {
+    let before = peak_kb();
+    for kind in [RadioKind::Links, RadioKind::Channel] {
+        let (mut bench, mut dice) = (Bench::on(kind), Rng::with_seed(1));
+        let wanted = publish(2, &FLEET.factory);
+        bench.hear(&wanted.records[0]);
+        bench.pass(30);
+        for frame in 0..FRAMES {
+            let body = largest(&mut dice, stream_id(wanted.release.id(), Part::Delta));
+            bench.receive(BoatId(dice.u16(..)), body);
+            if frame % 100 == 0 {
+                bench.wait(0.6);
+                bench.work(&Lane::ALL);
+                (bench.sent, bench.addressed, bench.events) = Default::default();
+            }
+        }
+    }
+    let grown = peak_kb() - before;
+    println!("{grown} kB");
+    assert!(grown < LIMIT_KB);
+}
+
+fn largest(dice: &mut Rng, stream: StreamId) -> Body {
+    let (chunk, bytes) = (ChunkId { stream, number: 0 }, vec![7; SYMBOL_SIZE].into());
+    let envelope = || Envelope { priority: Priority::Urgent, report: vec![7; 200].into() };
+    let message = match dice.u8(..20) {
+        10.. => any_kind(dice, stream),
+        0 => return Body::Symbol(chunk, Symbol { number: dice.u16(..32), xor: XorSet::NONE, bytes }),
+        1 => Message::Hello(Digest(dice.u64(..))),
+        2 => Message::Inventory((0..170).map(|_| RecordTag(dice.u64(..))).collect()),
+        3 => Message::Piece(Piece {
+            record: RecordTag(dice.u64(..8)),
+            number: dice.u16(..214),
+            count: 215,
+            bytes,
+        }),
+        4 => unicast::Message::Needs { stream, chunks: BitSet::full(11_000) }.into(),
+        5 => tdma::Message::Neighbours(vec![u16::MAX]).into(),
+        6 => pull::Message::Ask(pull::Ask {
+            provider: BoatId(1),
+            chunk,
+            missing: dice.u16(..),
+            lacking: dice.u16(..),
+        })
+        .into(),
+        7 => unicast::Message::Offer(unicast::Offer { serial: dice.u8(..), stream, chunks: vec![0; 1400] })
+            .into(),
+        8 => Message::Voucher(bytes),
+        _ => {
+            let envelopes = std::iter::repeat_with(envelope).take(7).collect();
+            Message::Reports(Batch { to: BoatId(1), number: dice.u16(..), hops: u8::MAX, envelopes })
+        }
+    };
+    Body::Messages(vec![message])
+}
+
+/// One of the protocol's test vectors, so that no kind of message is left out, with some bytes changed.
+fn any_kind(dice: &mut Rng, stream: StreamId) -> Message {
+    let vectors = include_str!("../../../../verify/vectors/messages.txt")
+        .lines()
+        .filter_map(|line| line.split_once(" = "));
+    let (_, vector) = dice.choice(vectors.collect::<Vec<_>>()).unwrap();
+    let mut bytes = hex::decode(vector.replace("000c0b0a", &hex::encode(stream.0.to_le_bytes()))).unwrap();
+    for _ in 0..dice.u8(..4) {
+        let at = dice.usize(..bytes.len());
+        bytes[at] = dice.u8(..);
+    }
+    postcard::from_bytes(&bytes).unwrap_or_else(|_| any_kind(dice, stream))
+}

@@ -1,0 +1,145 @@
+//! Known issues of a boat's, each as an expected failure. journal/bugs tells of each under its number.
+
+use std::time::Duration;
+
+use crate::aboard::{Aboard, CORRUPT, obeys};
+use crate::bench::{Bench, FLEET};
+use driftnet_node::{Answer, Hook, wire::*};
+use driftnet_release::{BoatId, Report, Score, Version};
+
+/// What the detector has 30 s after a rollback, when nothing on the disk can make the only other version whole.
+fn with_no_sound_model() -> Option<u32> {
+    let mut boat = Aboard::on(2);
+    boat.ruin(1);
+    boat.roll_back(2);
+    boat.pass(30, obeys);
+    boat.has
+}
+
+#[test]
+fn a_rolled_back_model_is_off_in_time_though_no_sound_one_is_left() {
+    assert_eq!(with_no_sound_model(), None);
+}
+
+/// K2.
+#[test]
+#[should_panic(expected = "no revert in 30 s")]
+fn it_reverts_in_time_with_no_sound_model_left() {
+    assert!(with_no_sound_model() == Some(1), "no revert in 30 s");
+}
+
+/// K2. The 30 s leave no time for a second try, and nothing says that one would do better.
+#[test]
+#[should_panic(expected = "it fell past its last-known-good")]
+fn one_failed_activate_in_a_revert_costs_no_further_step_back() {
+    let (mut boat, mut has_failed) = (Aboard::on(3), false);
+    boat.roll_back(3);
+    boat.pass(120, |hook, _| Some(Answer::of(!hook.loads() || std::mem::replace(&mut has_failed, true))));
+    assert_eq!(boat.has, Some(2));
+    assert!(!boat.loads().contains(&1), "it fell past its last-known-good");
+}
+
+/// The boat, once its detector has opened a version 2 that was corrupted after its last verification.
+fn corrupted_as_it_is_opened() -> Aboard {
+    let mut boat = Aboard::on(1);
+    boat.deliver(2);
+    let slow_to_open = |hook, _| (hook != Hook::Activate).then_some(Answer::Passed);
+    boat.pass_until(slow_to_open, |boat| boat.is_calling(Hook::Activate, 2));
+    boat.corrupt(2);
+    boat.restart_detector();
+    boat.bench.answer(true);
+    boat
+}
+
+#[test]
+fn a_model_that_is_corrupted_as_it_is_opened_is_repaired_and_loaded_again_by_the_next_scrub() {
+    assert!(corrupted_as_it_is_opened().pass_until(obeys, |boat| boat.has == Some(2)) <= 90);
+}
+
+/// L5.
+#[test]
+#[should_panic(expected = "the detector has corrupt bytes")]
+fn a_model_that_is_corrupted_as_it_is_opened_is_never_loaded() {
+    assert!(corrupted_as_it_is_opened().has != Some(CORRUPT), "the detector has corrupt bytes");
+}
+
+/// L6. The detector comes back just as a `check` of five minutes begins.
+#[test]
+#[should_panic(expected = "it went without a model")]
+fn a_long_check_does_not_keep_a_boat_from_its_fallback() {
+    let mut boat = Aboard { has: None, ..Aboard::on(2).restart() };
+    let is_down = |hook: Hook, _| (hook != Hook::Check).then_some(Answer::of(!hook.loads()));
+    boat.pass(30, is_down);
+    boat.deliver(3);
+    boat.pass_until(is_down, |boat| boat.is_calling(Hook::Check, 3));
+    boat.pass(130, |hook, _| (hook != Hook::Check).then_some(Answer::Passed));
+    assert!(boat.has == Some(2), "it went without a model");
+}
+
+/// K2.
+#[test]
+#[should_panic(expected = "it runs the rolled-back model")]
+fn a_rolled_back_model_is_off_though_the_detector_obeys_nothing() {
+    let mut boat = Aboard::on(2);
+    boat.roll_back(2);
+    boat.pass(30, |_, _| Some(Answer::Failed));
+    assert!(boat.has != Some(2), "it runs the rolled-back model");
+}
+
+/// K2.
+#[test]
+#[should_panic(expected = "it runs the rolled-back model")]
+fn or_restarts_with_no_guard_on_a_current_that_cannot_move() {
+    let mut boat = Aboard { current_is_stuck: true, ..Aboard::on(2) };
+    boat.roll_back(2);
+    boat.pass_until(obeys, |boat| boat.has == Some(1));
+    boat.restart_detector();
+    assert!(boat.has != Some(2), "it runs the rolled-back model");
+}
+
+/// K2: see G5. It would otherwise have no model for as long as the repair takes.
+#[test]
+#[should_panic(expected = "it fell past its last-known-good")]
+fn a_slow_repair_of_its_fallback_sends_a_revert_no_further_back() {
+    let mut boat = Aboard { hung: Some(driftnet_store::Lane::Builds), ..Aboard::on(3) };
+    boat.corrupt(2);
+    boat.roll_back(3);
+    boat.pass(40, obeys);
+    assert!(boat.has != Some(1), "it fell past its last-known-good");
+}
+
+/// The last report of the next 40 s, in which shore is in range and the detector gives this score.
+fn report_while_scoring(bench: &mut Bench, score: f64) -> Option<Report> {
+    let mut last = None;
+    for _ in 0..40 {
+        let hello = Message::Hello(bench.node.ledger().digest());
+        let advert = Message::GradientAdvert(GradientAdvert { hops: 0, missing_list: Default::default() });
+        bench.receive(BoatId::SHORE, Body::Messages(vec![hello, advert]));
+        bench.pass(1);
+        bench.node.handle_sample(bench.now, Some(score));
+        for message in bench.take_said() {
+            let Message::Reports(Batch { number, envelopes, .. }) = message else { continue };
+            let taken = Message::Taken { from: BoatId(1), number, count: envelopes.len() as u8 };
+            bench.receive(BoatId::SHORE, Body::Messages(vec![taken]));
+            last = Report::claimed(&envelopes[0].report).ok();
+        }
+    }
+    last
+}
+
+#[test]
+fn a_baseline_that_was_measured_on_a_rolled_back_version_stays_dropped_after_a_restart() {
+    let (boat, every) = (Aboard::on(2), Duration::from_secs(10));
+    let (second, third) = (boat.version(2), boat.version(3));
+    let mut bench = boat.bench.restart_sampling(every);
+    report_while_scoring(&mut bench, 0.5);
+    bench.hear(&third.records[0]);
+    bench.hear(&FLEET.stage(&third.release, 100.0));
+    report_while_scoring(&mut bench, 0.5);
+    bench.hear(&FLEET.rollback(&second.release));
+    let Report { state, health, .. } = report_while_scoring(&mut bench, 0.55).unwrap();
+    assert_eq!((state.running, health.trial, health.baseline), (Some(Version(1)), Some(Version(3)), None));
+
+    let baseline = report_while_scoring(&mut bench.restart_sampling(every), 0.55).unwrap().health.baseline;
+    assert!(baseline.is_none_or(|it| it >= Score::new(0.55)), "the dropped baseline is back: {baseline:?}");
+}
