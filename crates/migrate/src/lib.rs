@@ -1,0 +1,1 @@
+//! Reads what earlier releases of Driftnet stored. No other crate knows an old format.
