@@ -66,6 +66,10 @@ pub enum Happening {
     Radio {
         loss: f64,
     },
+    Weather {
+        by: f64,
+        over: Span,
+    },
     Kill,
     Start,
     Pause,

@@ -422,3 +422,19 @@ fn daemons_are_told_where_they_are_as_they_sail() {
         (shore.distance_to(&far) / shore.distance_to(&near) - 2.0).abs() < 0.05
     });
 }
+
+/// No shore can tell such weather from a sick release, so the recall shows that the daemons' scores really fell.
+#[test]
+fn weather_on_the_only_staged_boat_gets_a_good_release_recalled() {
+    let events = r#"
+        event = [
+            { at = "0s", do = "publish", version = 2, delta = "50kB" },
+            { at = "30s", do = "stage", version = 2, percent = 30 },
+            { after = "5s", do = "weather", boats = "canaries", by = -0.5, over = "5s" },
+        ]
+        expect = { rolled_back = [2], sick_for_at_most = "0s" }
+    "#;
+    let options = ["--set=fleet.sample_every=1s", "--set=fleet.score_spread=0.01", "--set=settled_for=3m"];
+    let report = Rig::start_with("links", "1MB", events, &options).report();
+    assert!(only_lag(&report) && report.violations.is_empty(), "{report:#?}");
+}

@@ -130,6 +130,11 @@ impl Director<'_> {
                 chosen.iter().try_for_each(|&at| fleet.misbehave(at, misbehaviour))?;
                 Happening::Detector { misbehaviour }
             }
+            Action::Weather { by, over, .. } => {
+                let over = over.unwrap_or(Span(0));
+                chosen.iter().try_for_each(|&at| fleet.set_weather(at, by, over.0))?;
+                Happening::Weather { by, over }
+            }
             Action::FailDisk { what, over, .. } => {
                 return on_disks((Tamper::Fail(what, over), Happening::FailDisk { what, over }));
             }
@@ -202,7 +207,9 @@ impl Director<'_> {
     ) -> Result<()> {
         let Publish { version, delta, base, starts, ref sick, ref refused_by, .. } = *release;
         let sick = self.select(index, sick.as_ref().unwrap_or(&Boats(vec![Selector::All])), fleet);
-        fleet.sicken(version, Sickness::of(release, sick))?;
+        let sickness = Sickness::of(release, sick);
+        fleet.sicken(version, sickness.clone())?;
+        self.sicknesses.insert(version, sickness);
         let starts = starts.unwrap_or(true);
         let refused_by = match refused_by {
             _ if !starts => self.scenario.chart.boats().collect(),

@@ -62,6 +62,9 @@ pub trait Fleet {
     /// Says what a version that is about to be published does to the boats' health.
     fn sicken(&mut self, version: Version, sickness: Sickness) -> Result<()>;
 
+    /// Replaces what the weather adds to the boat's scores, by a ramp that begins now.
+    fn set_weather(&mut self, boat: Station, by: f64, over: Micros) -> Result<()>;
+
     /// Sets how the boat's detector takes the commands that begin from now on.
     fn misbehave(&mut self, _boat: Station, _misbehaviour: Misbehaviour) -> Result<()> {
         bail!("no host can reach another's detectors")
@@ -115,6 +118,7 @@ pub trait Fleet {
 pub struct Director<'a> {
     scenario: &'a Scenario,
     models: BTreeMap<Version, Model>,
+    sicknesses: BTreeMap<Version, Sickness>,
     history: Vec<Line>,
     knowledge: Knowledge,
     company: Company,
@@ -143,6 +147,7 @@ impl<'a> Director<'a> {
         let mut director = Self {
             scenario,
             models: BTreeMap::from([(FACTORY, factory)]),
+            sicknesses: BTreeMap::new(),
             history: Vec::new(),
             knowledge: Knowledge::new(&scenario.chart, scenario.fleet.keep.deltas()),
             company: Company::default(),
@@ -245,6 +250,7 @@ impl<'a> Director<'a> {
                 .settled_since
                 .map(|since| since.saturating_sub(last_event.unwrap_or(self.scenario.warm_up.0))),
             unmet: self.unfired().chain(self.refusals.iter().cloned()).collect(),
+            sicknesses: self.sicknesses,
         };
         Outcome { report: Report::new(self.scenario, &self.history, ending), history: self.history }
     }

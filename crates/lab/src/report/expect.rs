@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use super::{Report, Survivors, first_ran, shown};
+use super::{Report, Survivors, first_ran, shown, sick_time::SickTime};
 use crate::{
     scenario::{Deadline, Expect, Exposure},
     units::{Span, seconds},
@@ -34,6 +34,13 @@ pub(super) fn unmet(expect: &Expect, report: &Report, up: &Survivors) -> Vec<Str
     unmet
 }
 
+pub(super) fn sick_for_too_long(expect: &Expect, longest: Option<SickTime>) -> Option<String> {
+    let (limit, SickTime { boat, version, seconds: took }) = expect.sick_for_at_most.zip(longest)?;
+    (took > seconds(limit.0)).then(|| {
+        format!("sick_for_at_most: {boat} was sick on version {version} for {took:.1} s, against {limit}")
+    })
+}
+
 fn missed_deadlines(expect: &Expect, report: &Report) -> impl Iterator<Item = String> {
     let mut deadlines: Vec<(&str, Option<f64>, Span)> = Vec::new();
     if let Some(Deadline { version, time }) = expect.delivered_within {
@@ -41,6 +48,9 @@ fn missed_deadlines(expect: &Expect, report: &Report) -> impl Iterator<Item = St
     }
     if let Some(Deadline { version, time }) = expect.running_within {
         deadlines.push(("running_within", report.release(version).and_then(|r| r.last_running_s), time));
+    }
+    if let Some(Deadline { version, time }) = expect.rollout_within {
+        deadlines.push(("rollout_within", report.release(version).and_then(|r| r.rollout_s), time));
     }
     if let Some(time) = expect.rollback_heard_within {
         deadlines.extend(report.rollbacks.iter().map(|r| ("rollback_heard_within", r.last_heard_s, time)));

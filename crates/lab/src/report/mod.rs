@@ -1,9 +1,11 @@
 //! The figures of a run, worked out from its history. Boats that are down at the end are left out.
 
 mod expect;
+mod sick_time;
 
 use std::{collections::BTreeMap, fmt};
 
+use driftnet_shore::AuditAction;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -12,6 +14,7 @@ use crate::{
     radio::AirUse,
     rig::RigFigures,
     scenario::{Scenario, Version},
+    sickness::Sickness,
     units::{Micros, seconds},
 };
 
@@ -27,6 +30,9 @@ pub struct Report {
     pub running: BTreeMap<Version, usize>,
     pub releases: Vec<ReleaseFigures>,
     pub rollbacks: Vec<RollbackFigures>,
+    /// The longest that an honest boat ran one version on which it was sick.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub longest_sick_s: Option<f64>,
     pub air: AirUse,
     /// The boats that have no honest path along which captured boats spoil under half of the symbols.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
@@ -47,6 +53,9 @@ pub struct ReleaseFigures {
     pub p99_s: Option<f64>,
     pub last_s: Option<f64>,
     pub last_running_s: Option<f64>,
+    /// From the `rollout` event, not from `publish`, until shore called the rollout complete.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub rollout_s: Option<f64>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,6 +72,7 @@ pub(crate) struct Ending {
     pub drowned: Vec<String>,
     pub settled_after: Option<Micros>,
     pub unmet: Vec<String>,
+    pub sicknesses: BTreeMap<Version, Sickness>,
 }
 
 /// The boats that are up at the end, each with its log.
@@ -79,6 +89,7 @@ impl Report {
         for version in up.values().filter_map(|log| running_at_end(log)) {
             *running.entry(version).or_default() += 1;
         }
+        let sickest = sick_time::longest(&logs, &scenario.chart, &ending.sicknesses);
         let mut report = Self {
             boats: scenario.chart.boats().len(),
             hops: ending.hops,
@@ -87,18 +98,20 @@ impl Report {
             violations: checker::check(history),
             unmet: ending.unmet,
             running,
-            releases: history.iter().filter_map(|line| release(line, &logs, &up)).collect(),
+            releases: history.iter().filter_map(|line| release(line, history, &logs, &up)).collect(),
             rollbacks: logs
                 .signed
                 .rollbacks
                 .iter()
                 .map(|(&version, &at)| rollback(version, at, &up))
                 .collect(),
+            longest_sick_s: sickest.as_ref().map(|it| it.seconds),
             air: ending.air,
             drowned: ending.drowned,
             rig: None,
         };
         report.unmet.extend(expect::unmet(&scenario.expect, &report, &up));
+        report.unmet.extend(expect::sick_for_too_long(&scenario.expect, sickest));
         if let (Some(cap), Some(used)) = (scenario.radio.share, report.air.busiest_share)
             && used > cap.0
         {
@@ -128,7 +141,7 @@ fn first_ran(log: &Log, wanted: Version) -> Option<f64> {
     log.first(|event| matches!(*event, Happening::Running { version, .. } if version == wanted))
 }
 
-fn release(line: &Line, logs: &Logs, up: &Survivors) -> Option<ReleaseFigures> {
+fn release(line: &Line, history: &[Line], logs: &Logs, up: &Survivors) -> Option<ReleaseFigures> {
     let Happening::Publish { version, delta, .. } = line.event else { return None };
     let delivered = up.values().map(|log| log.first(|event| *event == Happening::Delivered { version }));
     let delivered = Times::new(line.t, delivered);
@@ -145,7 +158,17 @@ fn release(line: &Line, logs: &Logs, up: &Survivors) -> Option<ReleaseFigures> {
         p99_s: delivered.percentile(99),
         last_s: delivered.percentile(100),
         last_running_s: running.percentile(100),
+        rollout_s: rollout_time(history, version),
     })
+}
+
+fn rollout_time(history: &[Line], wanted: Version) -> Option<f64> {
+    let complete =
+        Happening::Audit { version: wanted, action: AuditAction::Ended(driftnet_shore::Ending::Complete) };
+    let mut lines = history.iter();
+    let began =
+        lines.find(|line| matches!(line.event, Happening::Rollout { version, .. } if version == wanted))?;
+    Some(lines.find(|line| line.event == complete)?.t - began.t)
 }
 
 fn rollback(version: Version, signed: f64, up: &Survivors) -> RollbackFigures {

@@ -188,6 +188,10 @@ impl Fleet for Processes<'_> {
         self.operator.sicken(version, &sickness)
     }
 
+    fn set_weather(&mut self, boat: Station, by: f64, over: Micros) -> Result<()> {
+        super::health::set_weather(&self.operator.folder(boat), by, over)
+    }
+
     fn misbehave(&mut self, boat: Station, misbehaviour: Misbehaviour) -> Result<()> {
         self.operator.misbehave(boat, misbehaviour)
     }

@@ -22,7 +22,7 @@ use crate::{
     misbehaviour::Misbehaviour,
     model::{MODEL_FILE, Model},
     scenario::{Chart, RadioKind, SHORE, Scenario, Station, Version},
-    sickness::Sickness,
+    sickness::{self, Sickness},
 };
 
 const FLEET: &str = "fleet";
@@ -129,7 +129,8 @@ impl<'a> Operator<'a> {
                 config.insert("web".into(), toml::toml! { listen = "127.0.0.1:0" }.into());
             } else {
                 let (lab, root) = (activate[0].clone(), self.root.display().to_string());
-                let health = vec![lab, "health".into(), root, station.to_string()];
+                let offset = format!("--offset={}", sickness::offset(scenario, station));
+                let health = vec![lab, "health".into(), root, station.to_string(), offset];
                 let stop = [&activate[..], &["--stop".into()]].concat();
                 let every = format!("{}us", scenario.fleet.sample_every.0);
                 let detector = toml::toml! {

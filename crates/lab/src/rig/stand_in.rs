@@ -5,7 +5,7 @@
 
 use std::{
     env,
-    fs::{self, File},
+    fs::File,
     io,
     os::unix::process::CommandExt,
     path::{Path, PathBuf},
@@ -63,8 +63,7 @@ impl StandIn {
             say(Said::Stopped)?;
             return Ok(true);
         }
-        let told: Option<Misbehaviour> =
-            fs::read(MISBEHAVIOUR_FILE).ok().map(|json| serde_json::from_slice(&json)).transpose()?;
+        let told: Option<Misbehaviour> = health::read_note(Path::new(MISBEHAVIOUR_FILE))?;
         let (version, misbehaviour) = (self.version, told.unwrap_or_default());
         if misbehaviour == Misbehaviour::Escapes && !self.escaped {
             let mut again = Command::new(env::current_exe()?);
@@ -93,9 +92,7 @@ pub(super) fn misbehave(folder: &Path, misbehaviour: Misbehaviour) -> Result<()>
     ensure!(misbehaviour != Misbehaviour::Spoils, "only in `sim` has the detector a `check`");
     let is_only_simulated = matches!(misbehaviour, Misbehaviour::Unstartable | Misbehaviour::Deaf);
     ensure!(!is_only_simulated, "only in `sim` can a detector be `unstartable` or `deaf`");
-    let draft = folder.join("misbehaviour.draft");
-    fs::write(&draft, serde_json::to_vec(&misbehaviour)?)?;
-    Ok(fs::rename(draft, folder.join(MISBEHAVIOUR_FILE))?)
+    health::write_note(&folder.join(MISBEHAVIOUR_FILE), &misbehaviour)
 }
 
 pub fn hash_file(path: &Path) -> io::Result<String> {

@@ -50,6 +50,7 @@ pub enum Action {
     Heal { boats: Option<Boats> },
     Move { boats: Boats, by: Point, over: Span },
     Radio { loss: Share, boats: Option<Boats> },
+    Weather { boats: Option<Boats>, by: f64, over: Option<Span> },
     Kill { boats: Boats },
     Start { boats: Boats },
     Pause { boats: Boats },
@@ -128,7 +129,7 @@ impl Action {
             | Self::Stage { .. }
             | Self::Rollback { .. }
             | Self::Rotate {} => None,
-            Self::Heal { boats } | Self::Radio { boats, .. } => boats.as_ref(),
+            Self::Heal { boats } | Self::Radio { boats, .. } | Self::Weather { boats, .. } => boats.as_ref(),
             Self::Cut { boats }
             | Self::Revoke { boats }
             | Self::Move { boats, .. }

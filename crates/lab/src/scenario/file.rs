@@ -48,6 +48,7 @@ impl Scenario {
         for (key, value) in [
             ("fleet.clock_ppm", fleet.clock_ppm),
             ("fleet.drift", fleet.drift),
+            ("fleet.score_spread", fleet.score_spread),
             ("radio.sense", radio.sense),
             ("radio.interference", radio.interference),
         ] {
@@ -96,6 +97,10 @@ impl Scenario {
                 ensure!(stages.as_ref().is_none_or(sound), "stages must rise, from above 0 to at most 100");
                 ensure!(soak.is_none_or(|soak| soak.0 >= SECOND), "soak must be a second or more");
                 self.check_version(*version)
+            }
+            Action::Weather { boats, by, .. } => {
+                ensure!((-1.0..=1.0).contains(by), "by must be from -1 to 1, since scores are from 0 to 1");
+                boats.iter().try_for_each(|boats| self.check_boats(boats, earlier))
             }
             Action::Rollback { version, via } => {
                 self.check_version(*version)?;

@@ -111,6 +111,9 @@ pub struct FleetSettings {
     /// How often each boat runs its `health` command.
     #[serde(default = "default_sample_every")]
     pub sample_every: Span,
+    /// The standard deviation of the fixed offsets in the boats' scores.
+    #[serde(default)]
+    pub score_spread: f64,
     #[serde(default)]
     pub keep: Keep,
 }
@@ -250,6 +253,8 @@ pub struct Expect {
     pub running: Option<Version>,
     pub delivered_within: Option<Deadline>,
     pub running_within: Option<Deadline>,
+    pub rollout_within: Option<Deadline>,
+    pub sick_for_at_most: Option<Span>,
     pub ever_ran_at_most: Option<Exposure>,
     pub rolled_back: Option<Vec<Version>>,
     pub rollback_heard_within: Option<Span>,

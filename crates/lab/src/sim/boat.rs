@@ -36,7 +36,7 @@ use crate::{
     hostile::{Attacker, Charge, Tactic, Tariff},
     scenario::{Rot, SHORE, Scenario, Site, Station},
     seed::{Dice, dice, shifted_dice},
-    sickness,
+    sickness::{self, Weather},
     signer::{StationRole, key},
     units::Micros,
 };
@@ -93,6 +93,8 @@ pub(super) struct Boat {
     /// When the detector first loaded each version, and the noise in its scores.
     loaded_at: BTreeMap<u32, Micros>,
     noise: Dice,
+    score_offset: f64,
+    pub weather: Weather,
 }
 
 impl Boat {
@@ -125,6 +127,8 @@ impl Boat {
             errands: VecDeque::new(),
             loaded_at: BTreeMap::new(),
             noise: dice(scenario.seed, "health", station as u64),
+            score_offset: sickness::offset(scenario, station),
+            weather: Weather::default(),
             seeds: shifted_dice(scenario.seed, "node", station as u64),
         }
     }
@@ -482,7 +486,8 @@ impl Boat {
 
     fn score(&mut self, version: Version, world: &World) -> f64 {
         let loaded_for = self.loaded_at.get(&version.0).map_or(0, |at| self.now - at);
-        sickness::score(world.sicknesses.get(&version), self.station, loaded_for, &mut self.noise)
+        let shift = self.score_offset + self.weather.at(self.now);
+        sickness::score(world.sicknesses.get(&version), self.station, loaded_for, shift, &mut self.noise)
     }
 
     fn witness(&mut self, event: &Event, daemon: &Daemon, world: &World) {

@@ -207,6 +207,11 @@ impl Fleet for SimFleet {
         Ok(())
     }
 
+    fn set_weather(&mut self, boat: Station, by: f64, over: Micros) -> Result<()> {
+        self.boats[boat].weather.turn(self.now, by, over);
+        Ok(())
+    }
+
     fn misbehave(&mut self, boat: Station, misbehaviour: Misbehaviour) -> Result<()> {
         self.boats[boat].stand_in.misbehaviour = Some(misbehaviour);
         Ok(())
