@@ -14,6 +14,7 @@ mod data;
 mod doctor;
 mod files;
 mod forecast;
+mod health_output;
 mod identity;
 mod process_group;
 

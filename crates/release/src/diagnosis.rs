@@ -44,9 +44,22 @@ pub struct Line(String);
 impl Line {
     const LONGEST: usize = 80;
 
-    /// Keeps the start of `text`, with `?` for what is not allowed.
+    /// Stands for the start of a line that was cut.
+    const CUT: &str = "...";
+
+    /// Keeps the end of `text`, with `?` for what is not allowed.
     pub fn new(text: &str) -> Self {
-        Self(text.chars().take(Self::LONGEST).map(|c| if is_printable(c) { c } else { '?' }).collect())
+        let mut line = Self(text.chars().map(|c| if is_printable(c) { c } else { '?' }).collect());
+        line.keep_end(Self::LONGEST);
+        line
+    }
+
+    /// Cuts the line to at most this many bytes. The start goes, because an error message ends with its cause.
+    fn keep_end(&mut self, most: usize) {
+        if self.0.len() > most {
+            let end = most.checked_sub(Self::CUT.len()).map(|kept| &self.0[self.0.len() - kept..]);
+            self.0 = end.map(|end| [Self::CUT, end].concat()).unwrap_or_default();
+        }
     }
 
     pub fn as_str(&self) -> &str {
@@ -68,10 +81,10 @@ fn is_printable(c: char) -> bool {
 }
 
 impl Diagnosis {
-    /// Takes this many bytes off the end of its line, or all that there are.
+    /// Takes this many bytes off its line, or all that there are.
     pub fn shorten(&mut self, bytes: usize) {
-        if let Some(HookFailure { line: Line(text), .. }) = &mut self.failure {
-            text.truncate(text.len().saturating_sub(bytes));
+        if let Some(HookFailure { line, .. }) = &mut self.failure {
+            line.keep_end(line.0.len().saturating_sub(bytes));
         }
     }
 

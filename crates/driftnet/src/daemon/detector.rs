@@ -7,7 +7,8 @@
 //!   process could still load a model.
 
 use std::{
-    io, net::Shutdown, os::unix::net::UnixStream, path::PathBuf, process, sync::mpsc, thread, time::Duration,
+    collections::BTreeMap, io, net::Shutdown, os::unix::net::UnixStream, path::PathBuf, process, sync::mpsc,
+    thread, time::Duration,
 };
 
 use driftnet_node::{Answer, DetectorCall, Hook};
@@ -17,6 +18,7 @@ use driftnet_store::CURRENT;
 use super::inbox::{Input, Post};
 use crate::{
     config::{self, CommandLine, Config},
+    health_output::HealthOutput,
     supervisor::{Brand, Failure, Supervisor, kill_tagged},
 };
 
@@ -106,14 +108,18 @@ impl Detector {
 }
 
 impl Exit {
-    /// The last word that `health` printed, if it succeeded and that is a score.
-    pub fn score(&self) -> Option<f64> {
-        let word = self.result.as_ref().ok()?.split_whitespace().next_back();
-        let score = word.and_then(|word| word.parse().ok()).filter(|score| (0.0..=1.0).contains(score));
-        if score.is_none() {
-            complain(&self.call, "it did not end by printing a number from 0 to 1");
-        }
-        score
+    /// Reads what `health` printed, if it succeeded. Returns the metrics that it gave, and its failure, which may be
+    /// only that one of the `wanted` metrics is missing or unreadable.
+    pub fn read_health<'a>(
+        self,
+        wanted: impl IntoIterator<Item = &'a str>,
+    ) -> (BTreeMap<String, f64>, Option<Failure>) {
+        let output = match self.result {
+            Ok(printed) => HealthOutput::parse(&printed),
+            Err(failure) => return (BTreeMap::new(), Some(failure)),
+        };
+        let complaint = output.complaint(wanted).inspect(|why| complain(&self.call, why));
+        (output.metrics(), complaint.map(|line| Failure { exit_status: Some(0), line, ran: true }))
     }
 }
 

@@ -124,18 +124,22 @@ impl Station {
     }
 
     fn finish_command(&mut self, exit: Exit) {
-        let (hook, now) = (exit.call.hook, self.clock.now());
-        if hook == Hook::Health {
-            match self.sampler.finish(&exit) {
+        let (call, now) = (exit.call.clone(), self.clock.now());
+        let failure = if call.hook == Hook::Health {
+            let answer = self.sampler.finish(&exit);
+            let (metrics, failure) = exit.read_health([]);
+            match answer {
                 Some(Answer::DidNotRun) => self.node.handle_no_sample(now),
-                answer => self.node.handle_sample(now, answer.and_then(|_| exit.score())),
+                _ => self.node.handle_sample(now, metrics.get("score").copied()),
             }
+            failure
         } else if let Some(answer) = self.detector.finish(&exit) {
-            self.node.handle_detector(now, hook, answer);
+            self.node.handle_detector(now, call.hook, answer);
+            exit.result.err()
         } else {
             return;
-        }
-        self.symptoms.note(Symptom::Ended(exit.call, exit.result.err()));
+        };
+        self.symptoms.note(Symptom::Ended(call, failure));
     }
 
     fn carry_out(&mut self) {

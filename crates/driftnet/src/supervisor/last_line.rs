@@ -14,7 +14,7 @@ use rustix::{
     io::{ioctl_fionread, retry_on_intr},
 };
 
-/// Of a longer line, only so many of the first bytes are kept.
+/// Of a longer line, only so many of the last bytes are kept, since an error ends with its cause.
 const KEPT: usize = 256;
 /// How long to wait for the end of the output. A process that the command left behind may hold the pipe open.
 const PATIENCE: Duration = Duration::from_millis(200);
@@ -86,9 +86,9 @@ impl Lines {
                 b'\n' | b'\r' => self.is_whole = true,
                 b' ' | b'\t' if self.is_whole => {}
                 _ if self.is_whole => (self.last, self.is_whole) = (vec![byte], false),
-                _ if self.last.len() < KEPT => self.last.push(byte),
-                _ => {}
+                _ => self.last.push(byte),
             }
         }
+        self.last.drain(..self.last.len().saturating_sub(KEPT));
     }
 }

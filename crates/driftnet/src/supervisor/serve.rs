@@ -34,7 +34,7 @@ use super::{
 /// The tag comes under another name, so that a search for the command's processes does not kill their supervisor.
 pub const TAG_TO_GIVE: &str = "DRIFTNET_SUPERVISE";
 /// Of what a command prints, only so many of the last bytes are kept.
-const TAIL: usize = 256;
+const TAIL: usize = 4096;
 /// What a pipe can hold, at most.
 const PIPE: u64 = 1 << 20;
 

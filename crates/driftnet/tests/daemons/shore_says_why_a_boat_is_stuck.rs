@@ -11,14 +11,16 @@ fn wait_said(harbour: &Harbour, text: &str) {
 #[test]
 fn a_failing_command_is_quoted_and_is_remembered_through_restarts() {
     let mut harbour = Harbour::new(&["auk", "brant"]);
-    let script = r#"echo loading; printf 'no "Conv\033[2J" <b>%0200d\n\n' 0 >&2; exit 7"#;
+    let script = r#"echo loading; printf 'in %0900d: no "Conv\033[2J" <b>\n\n' 0 >&2; exit 7"#;
     fs::write(harbour.path("auk/check"), script).unwrap();
     harbour.configure("auk", "[detector]\ncheck = ['sh', 'check']");
     harbour.start_all();
     harbour.publish(2);
     harbour.at_shore("stage 2 --percent 50 --pin auk --soak 1h");
-    let said = r#"`check` of version 2 exited with status 7: "no \"Conv?[2J\" <b>000"#;
+    // An error ends with its cause, so the end of a long line is what shore must show.
+    let said = r#"`check` of version 2 exited with status 7: "...000"#;
     wait_said(&harbour, said);
+    assert!(harbour.at_shore("status").contains(r#"000: no \"Conv?[2J\" <b>""#));
     assert!(harbour.at_shore("status").contains(&format!("auk: {said}")));
     assert!(harbour.at_shore("status --boats").contains(env!("CARGO_PKG_VERSION")));
 
@@ -30,6 +32,18 @@ fn a_failing_command_is_quoted_and_is_remembered_through_restarts() {
         harbour.start("auk");
     }
     wait_said(&harbour, &format!("its daemon has restarted 3 times in a row; {said}"));
+}
+
+#[test]
+fn health_output_is_read_if_it_is_clear_and_quoted_if_it_is_not() {
+    let mut harbour = Harbour::new(&["auk", "brant"]);
+    for (boat, printed) in [("auk", "\u{feff}warm\r\n0,93\r\n"), ("brant", "warm\nNaN\n")] {
+        fs::write(harbour.path(format!("{boat}/printed")), printed).unwrap();
+        harbour.configure(boat, "[detector]\nhealth = 'cat printed'\nhealth_every = '1s'");
+    }
+    harbour.start_all();
+    wait_said(&harbour, "0.930");
+    wait_said(&harbour, r#"`health` of version 1 exited with status 0: "no score in \"NaN\"""#);
 }
 
 #[test]
