@@ -65,7 +65,7 @@ pub struct Options {
     #[arg(long, value_name = "DIR")]
     data: Option<PathBuf>,
     /// The program to run [default: the one beside this one, built if need be]
-    #[arg(long, value_name = "PATH")]
+    #[arg(long, value_name = "PATH", env = "DRIFTNET_PROGRAM")]
     driftnet: Option<PathBuf>,
 }
 
