@@ -9,6 +9,7 @@
 //! - `install`: building, activating and reverting versions, and the slow search for corruption.
 //! - `sync`: how neighbours come to hold the same records.
 //! - `routing`, `reports`: how a report gets to shore, and what a boat says in it.
+//! - `track`: one line of versions, from its builds to its health reports.
 //! - `node`: all of these, wired together.
 //!
 //! What only shore does is in the crate `driftnet-shore`, which wraps a [`Node`]. Who sends which chunk when
@@ -27,6 +28,7 @@ mod routing;
 mod saves;
 mod submissions;
 mod sync;
+mod track;
 pub mod wire;
 
 pub use cut::cut;

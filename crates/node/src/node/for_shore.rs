@@ -7,7 +7,6 @@ use driftnet_store::Noted;
 
 use super::Node;
 use crate::{
-    install::is_at_hand,
     output::{Notice, Ticket},
     saves::{SILENT, Save, Urgency},
 };
@@ -46,17 +45,17 @@ impl Node {
 
     /// Whether it is built here, or can be with nothing more from the air.
     pub fn has_at_hand(&self, release: &Release) -> bool {
-        is_at_hand(release, &self.ledger, &self.installed, &self.table)
+        self.track.has_at_hand(release, &self.ledger, &self.table)
     }
 
     /// Whether it was built here, and has been found corrupt.
     pub fn is_damaged(&self, release: &Release) -> bool {
-        self.installed.is_damaged(release)
+        self.track.installed().is_damaged(release)
     }
 
     /// Whether stations still keep and fetch its delta.
     pub fn is_in_demand(&self, release: &Release) -> bool {
-        self.ledger.in_demand(self.retention.deltas).contains(&release)
+        self.ledger.in_demand(self.track.retention().deltas).contains(&release)
     }
 
     pub fn ticket(&mut self) -> Ticket {

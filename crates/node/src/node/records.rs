@@ -8,7 +8,6 @@ use driftnet_store::{Job, JobError, Past};
 
 use super::Node;
 use crate::{
-    install::is_at_hand,
     ledger::LedgerError,
     output::{Event, Notice, Outputs, Ticket},
     saves::{Save, Urgency},
@@ -32,17 +31,17 @@ impl Node {
         let ticket = self.ticket();
         // If shore lacks a base, perhaps nobody has it, and a release on it could never be built.
         let is_kept = |base: &Release| {
-            base.version == Version::FACTORY || is_at_hand(base, &self.ledger, &self.installed, &self.table)
+            base.version == Version::FACTORY || self.track.has_at_hand(base, &self.ledger, &self.table)
         };
         let at_shore = self.link.id == BoatId::SHORE;
         let vet = |base: &Release| match self.ledger.releases().len() {
             _ if !at_shore => Ok(()),
-            so_far if so_far >= self.retention.releases => Err(LedgerError::TooManyReleases(so_far)),
+            so_far if so_far >= self.track.retention().releases => Err(LedgerError::TooManyReleases(so_far)),
             _ if is_kept(base) => Ok(()),
             _ => {
                 let instead =
                     self.ledger.live().find(|other| is_kept(other)).map_or(Version::FACTORY, |it| it.version);
-                match self.ledger.live().take(self.retention.versions).any(|recent| recent == base) {
+                match self.ledger.live().take(self.track.retention().versions).any(|recent| recent == base) {
                     true => Err(LedgerError::BaseLacking { base: base.version, instead }),
                     false => Err(LedgerError::BaseGone { base: base.version, instead }),
                 }
@@ -120,24 +119,13 @@ impl Node {
             if let (Content::Amendment(_), Some(signer)) = (&record.content, &mut self.link.egress.signer) {
                 signer.forget_keys();
             }
-            self.note_order(record);
-            if let Content::Stage(stage) = &record.content {
-                self.installed.forgive_tries(stage, self.link.id);
-            }
             self.gossip.learnt(&mut self.link, &self.ledger, record);
-            self.activator.note_record(self.link.now, &self.ledger, record);
-            self.activator.command(self.link.now, &mut self.out, &self.ledger, &mut self.installed);
+            self.with_track(|track, shared| track.handle_record(shared, record));
             if record.content.release().is_some() {
                 self.link.gained_at = Some(self.link.now);
             }
         }
         new
-    }
-
-    pub(super) fn note_order(&mut self, record: &Record) {
-        if let Content::Stage(stage) = &record.content {
-            self.installed.note_order(stage, self.link.id);
-        }
     }
 
     pub(super) fn rekey(&mut self) {
@@ -151,7 +139,8 @@ impl Node {
     /// Call only once every record's first save has ended: what a rotation dropped must not leave the disk before the
     /// rotation is there. Shore forgets nothing else, so that it can roll back whatever a boat may still run.
     pub(super) fn forget_the_past(&mut self) {
-        let Self { link, out, ledger, installed, table, lapsed, .. } = self;
+        let Self { link, out, ledger, track, table, lapsed, .. } = self;
+        let installed = track.installed();
         // A manifest outlasts its version, or a restart would not know that the detector may still have it.
         let is_gone =
             |release| !installed.is_clearing() && installed.all().all(|other| other.id() != release);
@@ -168,7 +157,7 @@ impl Node {
         let records = ledger.forget(|release| in_use.contains(&release));
         if !records.is_empty() {
             let kept: Vec<_> = ledger.releases().into_iter().cloned().collect();
-            installed.forget_all_but(&kept);
+            track.forget_all_but(&kept);
             out.job(Job::Forget(Past { records, before: ledger.window_start(), kept }));
         }
     }
@@ -189,7 +178,7 @@ impl Node {
         for (release, part) in self.unremoved.drain(..) {
             match part {
                 Part::Delta => self.table.add(&mut self.out, &release, []),
-                _ => self.installed.note_unfinished(&release),
+                _ => self.track.note_unremoved(&release),
             }
         }
     }

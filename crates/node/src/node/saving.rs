@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use driftnet_base::{Time, seconds};
-use driftnet_release::{BoatId, Part, Release};
+use driftnet_release::{BoatId, Part};
 use driftnet_store::{JobError, Kept};
 
 use super::{Node, records::announce};
 use crate::{
-    install::Outlook,
     output::{Notice, Output, Unconfirmed},
     saves::{Progress, SILENT, Save, Urgency},
+    track::Track,
 };
 
 /// A revert gives its own rollback this long to be synced, so that a power cut does not bring the version back.
@@ -88,33 +88,18 @@ impl Node {
     /// For while records wait for the disk. Nothing then moves forward or is cleared away, but a detector that has no
     /// sound, live model gets one.
     pub(super) fn fall_back_if_need_be(&mut self) {
-        let Self { ledger, installed, activator, .. } = &*self;
-        let is_bad = |release: &Release| ledger.is_rolled_back(release) || installed.is_damaged(release);
-        if self.link.id == BoatId::SHORE
-            || activator.running().and(activator.current()).is_some() && !activator.in_use(ledger).any(is_bad)
-        {
+        if self.link.id == BoatId::SHORE || !self.track.needs_a_fallback(&self.ledger) {
             return;
         }
         if let Some(at) = self.head_start().filter(|&at| self.link.now < at) {
             return self.review_at = self.review_at.min(at);
         }
-        if self.gossip.awake() {
-            self.activator
-                .wake(self.link.now, self.gossip.is_sure(&self.link, &self.ledger, &self.installed));
-        }
-        self.activator.poll(
-            self.link.now,
-            &mut self.out,
-            &self.ledger,
-            &mut self.installed,
-            Outlook::default(),
-        );
+        self.with_track(Track::fall_back);
     }
 
     /// When it ends, if the rollback of a version that the detector may have is synced in neither place.
     fn head_start(&self) -> Option<Time> {
-        let versions: Vec<_> =
-            self.activator.in_use(&self.ledger).map(|release| Some(release.version)).collect();
+        let versions: Vec<_> = self.track.in_use(&self.ledger).map(|release| Some(release.version)).collect();
         let unsaved = self.saves.unsaved_rollbacks().filter(|(rollback, _)| {
             versions.contains(&rollback.content.version())
                 && !self.is_synced_in_second(&Kept::Record(rollback.bytes.clone()))

@@ -11,7 +11,6 @@ use driftnet_release::{Part, Release, ReleaseId};
 use driftnet_store::{Job, JobError, Lacks, SpareDelta, Spared};
 
 use super::Node;
-use crate::install::{in_reserve, needed_again};
 
 /// Between two looks at what is cheap to look at, or shows first that the place was emptied: the newest delta, one that
 /// is lacking, and the audit log's files.
@@ -87,9 +86,7 @@ impl Node {
 
     /// Newest first.
     fn spared(&self) -> Vec<&Release> {
-        let mut spared = self.ledger.in_demand(self.retention.deltas_on_disk());
-        spared.extend(needed_again(&self.ledger, &self.installed, &self.retention));
-        spared
+        self.track.to_spare(&self.ledger)
     }
 
     fn is_whole(&self, release: &Release) -> bool {
@@ -104,7 +101,7 @@ impl Node {
         let job = if self.spares.audit_at.is_none_or(|at| self.link.now >= at) {
             (self.spares.audit_at, self.spares.covered) =
                 (self.spares.audit_at.map(|_| Time::NEVER), self.spares.archived.len());
-            Job::SpareAudit(self.retention.audit_volumes.get())
+            Job::SpareAudit(self.track.retention().audit_volumes.get())
         } else if let Some(delta) = self.next_delta() {
             self.spares.looks.retain(|id, _| delta.kept.iter().any(|kept| kept.id() == *id));
             self.spares.was_lacking = delta.lacking.len();
@@ -119,7 +116,7 @@ impl Node {
 
     /// What the data folder lacks goes first, and then the newest.
     fn next_delta(&self) -> Option<SpareDelta> {
-        let (spared, kept) = (self.spared(), in_reserve(&self.ledger, &self.retention));
+        let (spared, kept) = (self.spared(), self.track.in_reserve(&self.ledger));
         let is_due = |release: &&&Release| {
             let look = self.spares.looks.get(&release.id());
             look.is_none_or(|it| it.was_whole != self.is_whole(release) || self.link.now >= it.again_at)
@@ -127,7 +124,7 @@ impl Node {
         let due = spared.iter().filter(is_due).filter(|release| !self.table.is_removing(release));
         let release = *due.min_by_key(|release| self.is_whole(release))?;
         // Only what boats no longer fetch makes room, so that a copy which `publish` has confirmed does not.
-        let in_demand = self.ledger.in_demand(self.retention.deltas);
+        let in_demand = self.ledger.in_demand(self.track.retention().deltas);
         let may_go = kept.iter().rev().filter(|it| in_demand.contains(&release) && !in_demand.contains(it));
         Some(SpareDelta {
             release: release.clone(),

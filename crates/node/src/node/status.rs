@@ -15,18 +15,15 @@ pub struct Status {
     /// What the detector has confirmed, unless it has stopped giving scores. `None` at shore, and on a boat whenever that is not known.
     pub running: Option<Version>,
     /// What `current` leads to, once this run of the daemon has verified that, and while it is not forbidden.
-    #[serde(default)]
     pub current: Option<Version>,
     /// Set from the end of the detector's `stop` until it confirms a version.
     pub stop: Option<Stop>,
     /// False after a start, until records have been compared with the neighbours.
     pub awake: bool,
     /// Why the second place cannot be used, while it cannot.
-    #[serde(default)]
     pub second_place_error: Option<String>,
     pub neighbours: u32,
     /// How many of them have said that they hold the same records as this station.
-    #[serde(default)]
     pub neighbours_in_step: u32,
     /// `None` without a recent fix.
     pub position: Option<Coordinates>,
@@ -56,9 +53,7 @@ pub struct ReleaseStatus {
     /// How much of the delta is verified and on disk.
     pub held_bytes: u64,
     /// At shore: whether the second place has the manifest and all of the delta too, or why the last try failed.
-    #[serde(default)]
     pub spared: bool,
-    #[serde(default)]
     pub spare_error: Option<String>,
     pub staged_percent: f64,
     /// Whether the records let this boat run it.
@@ -88,21 +83,20 @@ impl Node {
                 staged_percent: self.ledger.staged_percent(release),
                 allowed: self.ledger.allows(release, self.link.id),
                 rolled_back: self.ledger.is_rolled_back(release),
-                built: self.installed.has(release),
-                damaged: self.installed.is_damaged(release),
-                failed: self.installed.did_not_load(release),
+                built: self.track.installed().has(release),
+                damaged: self.track.installed().is_damaged(release),
+                failed: self.track.installed().did_not_load(release),
             }
         };
         let counter = |(&(event, reason), &count): (&(&str, &str), &u64)| {
             (if reason.is_empty() { event.to_owned() } else { format!("{event}.{reason}") }, count)
         };
         let digest = self.ledger.digest().0;
-        let running = self.activator.running().filter(|_| !self.activator.is_silent(self.link.now));
         Status {
             id: self.link.id,
-            running: running.map(|release| release.version),
-            current: self.activator.current().map(|release| release.version),
-            stop: self.activator.stop(),
+            running: self.track.running(self.link.now),
+            current: self.track.current(),
+            stop: self.track.stop(),
             awake: self.gossip.awake(),
             second_place_error: self.second.trouble.clone(),
             neighbours: self.link.neighbours.count() as u32,
@@ -113,7 +107,7 @@ impl Node {
             amendments: self.ledger.trust().changes().count(),
             epoch: self.ledger.trust().epoch(),
             shut_out: self.keyring().generation() < self.ledger.trust().generation(),
-            held_for_s: self.activator.held_for(self.link.now).as_secs_f64().ceil() as u64,
+            held_for_s: self.track.held_for(self.link.now).as_secs_f64().ceil() as u64,
             transfer: self.transfer.counters.iter().map(counter).collect(),
             releases: self.ledger.releases().into_iter().map(describe).collect(),
         }

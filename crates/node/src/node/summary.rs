@@ -63,7 +63,7 @@ impl Node {
         if let Some((edition, bytes)) = self.ledger.summary()
             && self.summaries.saved < Some(edition)
             && self.summaries.saved <= Some(self.ledger.edition())
-            && !self.activator.is_reverting()
+            && !self.track.is_reverting()
         {
             self.summaries.saved = Some(edition);
             self.out.job(Job::SaveSummary(bytes.clone()));

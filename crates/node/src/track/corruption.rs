@@ -1,4 +1,4 @@
-//! What a node does on finding corrupt data on its disk. The next review begins the repair.
+//! What a track does on finding corrupt data on its disk. The next review begins the repair.
 //!
 //! An error from the disk is not corruption. The job is tried again, and nothing is given up unless one place stays
 //! unreadable while the rest of the disk works.
@@ -9,19 +9,20 @@ use driftnet_base::seconds;
 use driftnet_release::{Part, Release, Version};
 use driftnet_store::{ChunkRef, JobError, Lacks, Repairs, Scrub};
 
-use super::Node;
+use super::{Shared, Track};
 use crate::{
     install::{LASTING, Parities},
-    output::Event,
+    ledger::Ledger,
+    output::{Event, Outputs},
 };
 
 /// A revert cannot wait long for a fallback that will not be read. The boat returns to it once it can be.
 const LASTING_IN_A_REVERT: Duration = seconds(5);
 
-impl Node {
-    /// For a version that someone else has found corrupt. It is read now, and not when the scrub comes round.
-    pub fn doubt(&mut self, version: Version) {
-        if let Some(release) = self.ledger.release(version) {
+impl Track {
+    /// Reads the version now, and not when the scrub comes round.
+    pub fn doubt(&mut self, ledger: &Ledger, version: Version) {
+        if let Some(release) = ledger.release(version) {
             self.scrubber.doubt(Scrub::Chunks(
                 release.clone(),
                 Part::Model,
@@ -31,14 +32,12 @@ impl Node {
     }
 
     /// A chunk could not be read to be sent.
-    pub(super) fn handle_unreadable(&mut self, chunk: &ChunkRef, error: &JobError) {
+    pub fn handle_unreadable(&mut self, shared: &mut Shared, chunk: &ChunkRef, error: &JobError) {
         let ChunkRef { release, part, number } = chunk;
-        let Self { link, out, table, installed, builder, scrubber, .. } = self;
-        self.transfer.cache.fill(Vec::new());
+        let (Self { installed, builder, scrubber, .. }, Shared { out, table, .. }) = (self, shared);
         match error {
             JobError::Disk(_) | JobError::Unreadable { .. } => {
                 out.disk_error(error);
-                self.transfer.cache.rest(link.now);
                 if let JobError::Unreadable { .. } = error {
                     scrubber.doubt(Scrub::Chunks(release.clone(), *part, [*number].into_iter().collect()));
                 }
@@ -54,22 +53,27 @@ impl Node {
         }
     }
 
-    pub(super) fn handle_verified(&mut self, release: &Release, result: Result<Repairs, JobError>) {
+    pub(super) fn handle_verified(
+        &mut self,
+        shared: &mut Shared,
+        release: &Release,
+        result: Result<Repairs, JobError>,
+    ) {
+        let Shared { link, out, ledger, .. } = shared;
         let patience = if self.is_reverting() { LASTING_IN_A_REVERT } else { LASTING };
-        match self.read_errors.judge(self.link.now, patience, release, result) {
-            Ok(repairs) => self.note_repairs(release, repairs),
+        match self.read_errors.judge(link.now, patience, release, result) {
+            Ok(repairs) => note_repairs(out, release, repairs),
             Err(error @ (JobError::Disk(_) | JobError::Unreadable { .. })) => {
-                return self.activator.handle_unverified(self.link.now, &mut self.out, &error);
+                return self.activator.handle_unverified(link.now, out, &error);
             }
-            Err(_) => self.installed.found_damaged(&mut self.out, release),
+            Err(_) => self.installed.found_damaged(out, release),
         }
-        let Self { link, out, ledger, installed, activator, .. } = self;
-        activator.handle_verified(link.now, out, ledger, installed, release);
+        self.activator.handle_verified(link.now, out, ledger, &mut self.installed, release);
     }
 
-    pub(super) fn handle_factory_verified(&mut self, result: Result<Repairs, JobError>) {
-        let factory = self.ledger.trust().factory().clone();
-        let Self { link, out, installed, .. } = self;
+    pub(super) fn handle_factory_verified(&mut self, shared: &mut Shared, result: Result<Repairs, JobError>) {
+        let factory = shared.ledger.trust().factory().clone();
+        let (installed, Shared { link, out, .. }) = (&mut self.installed, &mut *shared);
         if result.as_ref().is_ok_and(|repairs| repairs.blocks > 0) {
             installed.found_damaged(out, &factory);
         }
@@ -78,13 +82,18 @@ impl Node {
             self.builder.look_again(link.now);
             out.event(Event::Built { version: factory.version });
         }
-        self.handle_verified(&factory, result);
+        self.handle_verified(shared, &factory, result);
     }
 
-    pub(super) fn handle_scrubbed(&mut self, scrub: Scrub, result: Result<Repairs, JobError>) {
-        let Self { link, out, table, installed, scrubber, .. } = self;
+    pub(super) fn handle_scrubbed(
+        &mut self,
+        shared: &mut Shared,
+        scrub: Scrub,
+        result: Result<Repairs, JobError>,
+    ) {
+        let (Self { installed, scrubber, .. }, Shared { link, out, table, .. }) = (&mut *self, shared);
         match (&scrub, scrubber.handle_done(link.now, &scrub, result)) {
-            (Scrub::Chunks(release, ..), Ok(repairs)) => self.note_repairs(release, repairs),
+            (Scrub::Chunks(release, ..), Ok(repairs)) => note_repairs(out, release, repairs),
             (Scrub::Chunks(release, ..), Err(JobError::Lacks(Lacks::Delta(gaps)))) => {
                 table.lose(out, release, Part::Delta, gaps.iter())
             }
@@ -95,19 +104,24 @@ impl Node {
         }
     }
 
-    pub(super) fn handle_parity_kept(&mut self, release: Release, result: Result<(), JobError>) {
+    pub(super) fn handle_parity_kept(
+        &mut self,
+        shared: &mut Shared,
+        release: Release,
+        result: Result<(), JobError>,
+    ) {
         self.parities.iter_mut().for_each(Parities::handle_done);
         match result {
             Ok(()) => {}
-            Err(error @ JobError::Disk(_)) => self.out.disk_error(&error),
+            Err(error @ JobError::Disk(_)) => shared.out.disk_error(&error),
             // A repair may have run beside it, so the scrub is the judge.
-            Err(_) => self.doubt(release.version),
+            Err(_) => self.doubt(shared.ledger, release.version),
         }
     }
+}
 
-    fn note_repairs(&mut self, release: &Release, repairs: Repairs) {
-        if repairs.unsigned > 0 {
-            self.out.event(Event::Tampered { version: release.version });
-        }
+fn note_repairs(out: &mut Outputs, release: &Release, repairs: Repairs) {
+    if repairs.unsigned > 0 {
+        out.event(Event::Tampered { version: release.version });
     }
 }

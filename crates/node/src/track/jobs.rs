@@ -1,0 +1,84 @@
+//! What a track does when the disk has finished one of its jobs.
+
+use driftnet_base::Time;
+use driftnet_release::Part;
+use driftnet_store::{ChunkRef, Done, JobError, Lacks, Mark, Scrub};
+
+use super::{Shared, Track};
+use crate::{install::Damage, reports::Reporter};
+
+impl Track {
+    /// For the jobs that a track gave out: those on its versions, its `current` link and its checkpoints. Returns
+    /// whether anything waits for this one, so that a review should follow.
+    pub fn handle_done(&mut self, shared: &mut Shared, done: Done) -> bool {
+        let Self { installed, builder, activator, .. } = self;
+        let (now, out) = (shared.link.now, &mut *shared.out);
+        match done {
+            Done::Build(_, result) => {
+                if let Some(damage) = builder.handle_built(now, out, installed, result) {
+                    self.handle_bad_ingredient(shared, damage);
+                }
+            }
+            Done::Verify(release, result) => self.handle_verified(shared, &release, result),
+            Done::VerifyFactory(result) => self.handle_factory_verified(shared, result),
+            Done::Swap(release, result) if activator.is_answered_late(out, Some(&release), &result) => {}
+            Done::Mark(_, Mark::Loaded, result) if activator.is_answered_late(out, None, &result) => {}
+            Done::Offer(release, result) => activator.handle_offered(now, out, installed, &release, result),
+            Done::Swap(_, result) => activator.handle_swapped(now, out, installed, result),
+            Done::Unlink(release, result) => activator.handle_unlinked(now, out, &release, result),
+            Done::Mark(_, Mark::Loaded, result) => {
+                activator.handle_marked_loaded(now, out, installed, result)
+            }
+            Done::Mark(.., result) => {
+                installed.handle_marked();
+                result.unwrap_or_else(|error| out.disk_error(&error));
+            }
+            Done::Scrub(scrub, result) => self.handle_scrubbed(shared, scrub, result),
+            Done::SaveCheckpoint(result) => {
+                self.reporter.iter_mut().for_each(Reporter::handle_checkpoint_saved);
+                result.unwrap_or_else(|error| out.disk_error(&error));
+            }
+            Done::KeepParity(release, result) => {
+                self.handle_parity_kept(shared, release, result);
+                return false;
+            }
+            // A write error is ignored, because shore also counts the starts that it hears of.
+            Done::SaveStarts(_) => return false,
+            Done::SaveSlowestLoad(result) => {
+                result.unwrap_or_else(|error| out.disk_error(&error));
+                return false;
+            }
+            _ => unreachable!("the station handles its own jobs"),
+        }
+        true
+    }
+
+    /// A chunk that came over the air has been checked and saved, or has failed.
+    pub fn handle_assembled(&mut self, now: Time, chunk: &ChunkRef, result: &Result<(), JobError>) {
+        match result {
+            Ok(()) => {
+                self.builder.handle_fetched(now, chunk);
+                self.search.handle_fetched();
+            }
+            Err(JobError::Lacks(Lacks::Index)) => self.builder.handle_lost(&chunk.release),
+            Err(_) => {}
+        }
+    }
+
+    /// The removal of a version has ended, well or not.
+    pub fn handle_removed(&mut self) {
+        self.installed.handle_removed();
+    }
+
+    fn handle_bad_ingredient(&mut self, shared: &mut Shared, damage: Damage) {
+        match damage {
+            Damage::Delta(release, chunks) => {
+                shared.table.lose(shared.out, &release, Part::Delta, chunks.iter())
+            }
+            Damage::Base(base) => {
+                let blocks = base.layout(Part::Model).all();
+                self.scrubber.doubt(Scrub::Chunks(base, Part::Model, blocks));
+            }
+        }
+    }
+}

@@ -1,0 +1,180 @@
+//! One line of versions on one station: which are built, which the detector runs, and how healthy that one is.
+//!
+//! A [`Track`] owns everything that a second line of versions would need a second copy of. The radio, the signed
+//! records and the table of chunks belong to the station, which lends them to each call as [`Shared`].
+
+mod corruption;
+mod health;
+mod jobs;
+mod status;
+mod versions;
+
+use std::time::Duration;
+
+use driftnet_base::{Time, seconds};
+use driftnet_release::{BoatId, Content, Record, Release, Version};
+use driftnet_store::Contents;
+
+pub(crate) use self::versions::Demand;
+use crate::{
+    chunks::ChunkTable,
+    install::{Activator, Builder, Installed, Parities, ReadErrors, Retries, Scrubber, Search},
+    ledger::Ledger,
+    link::Link,
+    output::{Answer, Hook, Outputs},
+    reports::Reporter,
+    retention::Retention,
+    routing::Router,
+    sync::Gossip,
+};
+
+/// The parts of a station that all of its tracks use.
+pub(crate) struct Shared<'a, 'ledger> {
+    pub link: &'a mut Link,
+    pub out: &'a mut Outputs,
+    /// The track's catalogue: its releases, stages and rollbacks.
+    pub ledger: &'ledger Ledger,
+    pub gossip: &'a mut Gossip,
+    pub table: &'a mut ChunkTable,
+    pub router: &'a mut Router,
+}
+
+pub(crate) struct Track {
+    retention: Retention,
+    installed: Installed,
+    builder: Builder,
+    /// The station passes it the neighbours' adverts, and polls it.
+    pub search: Search,
+    activator: Activator,
+    retries: Retries,
+    scrubber: Scrubber,
+    /// Only at shore.
+    parities: Option<Parities>,
+    /// Errors that the disk gave while the activator verified a version.
+    read_errors: ReadErrors,
+    /// Shore has none.
+    reporter: Option<Reporter>,
+}
+
+impl Track {
+    /// Takes up where the disk's `contents` say that the last run left off.
+    pub fn new(
+        link: &Link,
+        out: &mut Outputs,
+        ledger: &Ledger,
+        contents: &Contents,
+        retention: Retention,
+        mut reporter: Option<Reporter>,
+    ) -> Self {
+        let (now, at_shore) = (link.now, link.id == BoatId::SHORE);
+        let mut installed = Installed::new(contents, retention.versions);
+        if let Some(reporter) = &mut reporter {
+            let last_ran = installed.last_known_good(ledger).map(|release| release.version);
+            reporter.count_start(out, contents.short_starts, last_ran);
+        }
+        let (may_have, fallback) = (contents.detector_may_have.clone(), contents.current_fallback.clone());
+        let mut activator = Activator::new(now, link.id, ledger, &installed, may_have, fallback);
+        activator.resume_slowest_load(seconds(contents.slowest_load_s.into()));
+        activator.resume_starts(contents.short_starts);
+        if contents.is_unsettled {
+            activator.suspect(now, ledger);
+        }
+        for record in &contents.records {
+            if let Content::Stage(stage) = &record.content {
+                installed.note_order(stage, link.id);
+            }
+        }
+        Self {
+            retention,
+            installed,
+            builder: Builder::new(now, &link.radio),
+            search: Search::default(),
+            activator,
+            retries: Retries::default(),
+            scrubber: Scrubber::new(now, retention.scrub_bytes_per_second, !at_shore),
+            parities: at_shore.then(|| Parities::new(now)),
+            read_errors: ReadErrors::default(),
+            reporter,
+        }
+    }
+
+    pub fn retention(&self) -> &Retention {
+        &self.retention
+    }
+
+    pub fn installed(&self) -> &Installed {
+        &self.installed
+    }
+
+    /// Call when a record has entered the ledger.
+    pub fn handle_record(&mut self, shared: &mut Shared, record: &Record) {
+        let Shared { link, out, ledger, .. } = shared;
+        if let Content::Stage(stage) = &record.content {
+            self.installed.note_order(stage, link.id);
+            self.installed.forgive_tries(stage, link.id);
+        }
+        self.activator.note_record(link.now, ledger, record);
+        self.activator.command(link.now, out, ledger, &mut self.installed);
+    }
+
+    /// Call for each message from a neighbour.
+    pub fn note_company(&mut self) {
+        self.activator.note_company();
+    }
+
+    /// Gives the detector whichever command is due, and returns when to look again.
+    pub fn command_detector(&mut self, shared: &mut Shared) -> Time {
+        let Shared { link, out, ledger, gossip, .. } = shared;
+        if !self.activator.may_load() {
+            self.activator.note_fade(gossip.may_be_in_a_fade(link));
+        }
+        self.activator.command(link.now, out, ledger, &mut self.installed);
+        self.activator.wake_at(link.now)
+    }
+
+    pub fn handle_detector(&mut self, shared: &mut Shared, hook: Hook, answer: Answer) {
+        let Shared { link, out, ledger, .. } = shared;
+        self.activator.handle_detector(link.now, out, ledger, &mut self.installed, hook, answer);
+    }
+
+    /// The error is the version that the detector is already being given.
+    pub fn hold(&mut self, now: Time, out: &mut Outputs, lease: Duration) -> Result<(), Version> {
+        self.activator.hold(now, out, &mut self.installed, lease)
+    }
+
+    pub fn resume_hold(&mut self, until: Time) {
+        self.activator.resume_hold(until);
+    }
+
+    /// Starts the deadline for stopping the detector, if it may have a version that is rolled back.
+    pub fn suspect(&mut self, now: Time, ledger: &Ledger) {
+        self.activator.suspect(now, ledger);
+    }
+
+    pub fn suspicion(&self, now: Time) -> Option<Duration> {
+        self.activator.suspicion(now)
+    }
+
+    pub fn resume_suspicion(&mut self, spent: Duration) {
+        self.activator.resume_suspicion(spent);
+    }
+
+    pub fn is_reverting(&self) -> bool {
+        self.activator.is_reverting()
+    }
+
+    /// The versions that the detector, or the `current` link, may have.
+    pub fn in_use<'a>(&'a self, ledger: &'a Ledger) -> impl Iterator<Item = &'a Release> {
+        self.activator.in_use(ledger)
+    }
+
+    pub fn end(&mut self, now: Time) {
+        self.activator.end(now);
+    }
+
+    /// Whether no forbidden model is left running and nothing is left to write, or the time for that is up.
+    pub fn may_end(&self, now: Time, is_saving_records: bool) -> bool {
+        let is_writing = self.installed.is_marking() || self.installed.is_clearing() || is_saving_records;
+        self.activator.may_end(now, is_writing)
+    }
+}

@@ -1,0 +1,120 @@
+//! Which versions a track builds, activates and clears away, and which chunks it needs for that.
+
+use driftnet_release::{BoatId, Part, Release};
+
+use super::{Shared, Track};
+use crate::{
+    chunks::{ChunkTable, Want},
+    install::{BUSY_FOR, Goals, Outlook, Stock, in_reserve, is_at_hand, needed_again},
+    ledger::Ledger,
+};
+
+/// What a track asks of the station's table of chunks.
+pub(crate) struct Demand<'a> {
+    /// What to fetch, most urgent first.
+    pub wants: Vec<Want>,
+    /// The releases whose deltas stay on the disk.
+    pub on_disk: Vec<&'a Release>,
+}
+
+impl Track {
+    /// Builds, activates and clears away as the ledger requires. `model_cost` is the transfer strategy's.
+    pub fn review_versions<'a>(&mut self, shared: &mut Shared<'_, 'a>, model_cost: u64) -> Demand<'a> {
+        let Self { retention, installed, builder, search, activator, .. } = self;
+        let (link, out, ledger, table) = (&mut *shared.link, &mut *shared.out, shared.ledger, &*shared.table);
+        self.retries.review(link.now, out, installed, activator);
+        let stock = Stock {
+            now: link.now,
+            boat: link.id,
+            ledger,
+            table,
+            search,
+            in_demand: &ledger.in_demand(retention.deltas),
+            unseen: ledger
+                .back_in_demand(retention.deltas)
+                .filter(|it| table.held(it, Part::Delta).is_none_or(|held| held.is_empty())),
+            model_cost,
+            doubted: &self.scrubber.doubted(),
+        };
+        let mut on_disk = ledger.worth_keeping(retention.deltas_on_disk());
+        let goals = if link.id == BoatId::SHORE {
+            on_disk.extend(needed_again(ledger, installed, retention));
+            Goals::of_shore(ledger, installed, table, retention.versions, &on_disk)
+        } else {
+            if builder.is_starving() {
+                installed.give_up_on_forgotten(ledger);
+            }
+            let goals = Goals::of(installed, &stock, builder.is_starving());
+            let gossip = &mut *shared.gossip;
+            let unscored = self.reporter.as_ref().is_some_and(|it| it.awaits_first_sample(activator));
+            let next = goals.next.as_ref().filter(|_| gossip.waking.may_advance() && !unscored);
+            let in_doubt = next.is_some() && gossip.in_doubt(link);
+            let is_behind = next.is_some_and(|next| gossip.is_behind(link, next));
+            if gossip.awake() {
+                activator.wake(link.now, gossip.is_sure(link, ledger, installed));
+            }
+            activator.poll(link.now, out, ledger, installed, Outlook { next, in_doubt, is_behind });
+            goals
+        };
+        let mut plan = builder.plan(out, installed, &stock, goals);
+        search
+            .review(link, ledger, &plan, installed, |release| is_at_hand(release, ledger, installed, table));
+        if activator.lets_versions_go() {
+            plan.ingredients.splice(..0, activator.pending().cloned());
+            plan.ingredients.extend(activator.unconfirmed(installed));
+            let in_use: Vec<_> = activator.in_use(ledger).collect();
+            installed.clear_out(out, ledger, &in_use, &plan.ingredients);
+        }
+        Demand { wants: plan.wants, on_disk }
+    }
+
+    /// Takes the next step of the slow search for corruption.
+    pub fn scrub(&mut self, shared: &mut Shared) {
+        let Shared { link, out, table, .. } = shared;
+        let busy = link.symbols_within(BUSY_FOR);
+        self.scrubber.poll(link.now, out, &self.installed, table, self.activator.running(), busy);
+        self.parities.iter_mut().for_each(|it| it.poll(link.now, out, &self.installed));
+    }
+
+    /// Whether the detector lacks a sound, live model.
+    pub fn needs_a_fallback(&self, ledger: &Ledger) -> bool {
+        let is_bad = |release: &Release| ledger.is_rolled_back(release) || self.installed.is_damaged(release);
+        self.activator.running().and(self.activator.current()).is_none() || self.in_use(ledger).any(is_bad)
+    }
+
+    /// Gives the detector a sound, live model, but moves nothing forward and clears nothing away.
+    pub fn fall_back(&mut self, shared: &mut Shared) {
+        let Shared { link, out, ledger, gossip, .. } = shared;
+        if gossip.awake() {
+            self.activator.wake(link.now, gossip.is_sure(link, ledger, &self.installed));
+        }
+        self.activator.poll(link.now, out, ledger, &mut self.installed, Outlook::default());
+    }
+
+    /// Whether the release is built here, or can be with nothing more from the air.
+    pub fn has_at_hand(&self, release: &Release, ledger: &Ledger, table: &ChunkTable) -> bool {
+        is_at_hand(release, ledger, &self.installed, table)
+    }
+
+    /// The releases whose deltas shore copies to its second place, newest first.
+    pub fn to_spare<'a>(&self, ledger: &'a Ledger) -> Vec<&'a Release> {
+        let mut releases = ledger.in_demand(self.retention.deltas_on_disk());
+        releases.extend(needed_again(ledger, &self.installed, &self.retention));
+        releases
+    }
+
+    /// The releases whose copies stay in shore's second place while there is room, newest first.
+    pub fn in_reserve<'a>(&self, ledger: &'a Ledger) -> Vec<&'a Release> {
+        in_reserve(ledger, &self.retention)
+    }
+
+    /// For a version that the disk would not remove. The next review clears it away, unless it is wanted again.
+    pub fn note_unremoved(&mut self, release: &Release) {
+        self.installed.note_unfinished(release);
+    }
+
+    /// Drops what is remembered about releases that have left the ledger.
+    pub fn forget_all_but(&mut self, kept: &[Release]) {
+        self.installed.forget_all_but(kept);
+    }
+}
