@@ -11,6 +11,7 @@ mod last_published;
 mod new_model;
 mod notify;
 mod publish;
+pub(crate) mod quantities;
 mod restored;
 mod retry;
 mod review;

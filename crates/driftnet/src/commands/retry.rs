@@ -6,14 +6,14 @@ use driftnet_release::Version;
 use driftnet_shore::Order;
 use serde_json::json;
 
-use super::{Format, StationArgs, list};
+use super::{Format, StationArgs, list, quantities::name};
 use crate::control::Client;
 
 #[derive(Args)]
 pub struct Retry {
     version: u32,
     /// The boats, by name. A stage of the version must include each
-    #[arg(required = true, value_delimiter = ',')]
+    #[arg(required = true, value_delimiter = ',', value_parser = name)]
     boats: Vec<String>,
     #[command(flatten)]
     station: StationArgs,

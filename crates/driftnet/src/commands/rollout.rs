@@ -1,15 +1,20 @@
 //! A rollout that runs itself, and the operator's hand on it.
 
-use std::{num::ParseFloatError, process::ExitCode, time::Duration};
+use std::{process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use driftnet_release::{Score, Version, Watch};
 use driftnet_shore::{FEWEST_CANARIES, FleetView, Order, Picks, Plan, cohort_size};
-use humantime::{format_duration, parse_duration};
+use humantime::format_duration;
 use serde_json::json;
 
-use super::{Format, StationArgs, stage::warn_unless_shared, wait::wait};
+use super::{
+    Format, StationArgs,
+    quantities::{Share, duration, name, percents},
+    stage::warn_unless_shared,
+    wait::wait,
+};
 use crate::{Unfinished, control::Client, warn};
 
 /// However short the timeout, a shore that works is given time to confirm the order.
@@ -22,8 +27,8 @@ pub struct Rollout {
     #[arg(conflicts_with_all = ["stages", "gate", "soak", "drop", "pin", "exclude"])]
     action: Option<Action>,
     /// Shares of the fleet, in percent, as in 3,25,100 or 3%,25%
-    #[arg(long, value_delimiter = ',', value_parser = percent, default_values_t = Plan::default().stages)]
-    stages: Vec<f64>,
+    #[arg(long, value_delimiter = ',', default_value = "3,25,100")]
+    stages: Vec<Share>,
     /// After each stage, wait for `promote`
     #[arg(long)]
     gate: bool,
@@ -31,7 +36,7 @@ pub struct Rollout {
     #[arg(long)]
     wait: bool,
     /// Stop waiting after this long. The rollout goes on
-    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = duration)]
     timeout: Option<Duration>,
     #[command(flatten)]
     rules: Rules,
@@ -52,24 +57,20 @@ enum Action {
     Wait,
 }
 
-pub fn percent(text: &str) -> Result<f64, ParseFloatError> {
-    text.trim().trim_end_matches('%').parse()
-}
-
 /// Whom a stage includes, and how it is judged.
 #[derive(Args)]
 pub struct Rules {
     /// How long each boat of a stage is watched [default: 5m]
-    #[arg(long, value_name = "TIME", value_parser = parse_duration)]
+    #[arg(long, value_name = "TIME", value_parser = duration)]
     soak: Option<Duration>,
     /// The smallest fall in a boat's health score that matters
     #[arg(long, value_name = "SCORE", default_value_t = Watch::default().drop.value())]
     drop: f64,
     /// Boats that must be among the canaries
-    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', value_parser = name)]
     pin: Vec<String>,
     /// Boats that get the version only at 100%
-    #[arg(long, value_name = "NAMES", value_delimiter = ',')]
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', value_parser = name)]
     exclude: Vec<String>,
 }
 
@@ -117,16 +118,36 @@ impl Rollout {
             Some(Action::Promote) => (Order::Promote(version), "has moved to its next stage"),
             Some(Action::Abort) => (Order::Abort(version), "is over, and the version is rolled back"),
             None => {
-                let ((watch, picks), first) = (self.rules.parse()?, self.stages[0]);
-                let plan = Plan { stages: self.stages, watch, gate: self.gate, picks };
+                let ((watch, picks), stages) = (self.rules.parse()?, percents(&self.stages)?);
+                let plan = Plan { stages: stages.clone(), watch, gate: self.gate, picks };
                 let fleet = shore.order(Order::Begin(version, plan))?;
-                warn_of_weak_evidence(&fleet, first);
+                warn_of_weak_evidence(&fleet, stages[0]);
+                warn_of_odd_stages(&fleet, version, &stages);
                 warn_of_another_soak(&fleet, version, watch);
                 let next = "`driftnet status --watch` shows how it goes";
                 return Ok((fleet, format!("The rollout of version {version} has begun. {next}.")));
             }
         };
         Ok((shore.order(order)?, format!("The rollout of version {version} {outcome}.")))
+    }
+}
+
+/// A plan with no canaries, or one that leaves boats out, may be meant. The operator should still know.
+fn warn_of_odd_stages(fleet: &FleetView, version: Version, stages: &[f64]) {
+    let had_canaries = fleet.trial.as_ref().is_some_and(|trial| trial.version == version);
+    if stages[0] == 100.0 && !had_canaries {
+        warn(
+            "Warning: a first stage of 100% has no canaries. A bad version would reach the whole fleet before it \
+             is recalled. `--stages 3,25,100` tries it on a few boats first.",
+        );
+    }
+    if let Some(&last) = stages.last().filter(|&&last| last < 100.0) {
+        let boats = fleet.boats.len();
+        warn(format_args!(
+            "Warning: the stages end at {last}%, short of 100%. The rollout will be complete with {} of the \
+             {boats} boats.",
+            cohort_size(boats, last)
+        ));
     }
 }
 

@@ -12,7 +12,8 @@ use serde_json::json;
 use super::{
     Format, StationArgs,
     carry::Destination,
-    rollout::{Rules, percent, warn_of_weak_evidence},
+    quantities::{Share, percents},
+    rollout::{Rules, warn_of_weak_evidence},
     terminal::warn,
 };
 use crate::{
@@ -28,8 +29,8 @@ const NAMES_SHOWN: usize = 30;
 pub struct Stage {
     version: u32,
     /// The share of the fleet, rounded up to whole boats. It includes the boats of smaller stages
-    #[arg(long, value_parser = percent)]
-    percent: f64,
+    #[arg(long)]
+    percent: Share,
     #[command(flatten)]
     rules: Rules,
     #[command(flatten)]
@@ -38,7 +39,8 @@ pub struct Stage {
 
 impl Stage {
     pub fn run(self, format: Format) -> Result<()> {
-        let (version, percent, (watch, picks)) = (Version(self.version), self.percent, self.rules.parse()?);
+        let (version, percent) = (Version(self.version), percents(&[self.percent])?[0]);
+        let (watch, picks) = self.rules.parse()?;
         let config = self.station.config()?;
         let shore = Client::new(&config);
         let fleet = shore.order(Order::Stage(Staging { version, percent, watch, picks }))?;

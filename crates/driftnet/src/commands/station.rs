@@ -29,7 +29,7 @@ pub const NOT_SHORE: &str = "only shore knows the fleet; name its config with --
 #[derive(Args)]
 pub struct Hold {
     /// How long from now, as in 40m. It replaces any earlier hold, so 0s ends one
-    #[arg(value_parser = humantime::parse_duration)]
+    #[arg(value_parser = super::quantities::duration)]
     lease: Duration,
     #[command(flatten)]
     station: StationArgs,

@@ -39,6 +39,36 @@ fn a_gated_rollout_waits_for_the_operator_through_a_kill() {
 }
 
 #[test]
+fn shares_and_durations_that_are_easily_misread_order_nothing() {
+    let harbour = fleet("true");
+    harbour.publish(2);
+    for (line, hint) in [
+        ("rollout 2 --stages 0.03,0.25,1", "3%,25%,100%"),
+        ("stage 2 --percent 0.5", "50%"),
+        ("rollout 2 --soak 5M", "write 5m"),
+        ("rollout 2 --wait --timeout 90M", "write 90m"),
+        ("hold 40M", "write 40m"),
+    ] {
+        let output = harbour.run(&format!("{line} --config shore/driftnet.toml"));
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(!output.status.success() && said.contains(hint), "{line}: {said}");
+    }
+    let fleet = &harbour.status("shore")["fleet"];
+    assert!(fleet["rollout"].is_null() && fleet["trial"].is_null(), "{fleet}");
+}
+
+#[test]
+fn a_rollout_warns_if_it_has_no_canaries_or_leaves_boats_out() {
+    let harbour = fleet("true");
+    harbour.publish(2);
+    let said = harbour.warnings("rollout 2 --stages 100 --config shore/driftnet.toml");
+    assert!(said.contains("no canaries"), "{said}");
+    harbour.publish(3);
+    let said = harbour.warnings("rollout 3 --stages 50 --config shore/driftnet.toml");
+    assert!(said.contains("short of 100%") && !said.contains("no canaries"), "{said}");
+}
+
+#[test]
 fn a_rollout_says_so_if_a_signed_stage_keeps_another_soak() {
     let harbour = fleet("true");
     harbour.publish(2);

@@ -1,0 +1,98 @@
+//! Shares and durations as operators type them. A form that is easily meant in another way is refused.
+
+use std::{str::FromStr, time::Duration};
+
+use anyhow::{Context, Error, Result, bail, ensure};
+
+/// A share of the fleet, in percent.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Share {
+    pub percent: f64,
+    has_sign: bool,
+}
+
+impl FromStr for Share {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let signed = text.trim().strip_suffix('%');
+        let percent = signed.unwrap_or(text).trim().parse().ok().filter(|it: &f64| it.is_finite());
+        let percent = percent.context("a share is a number of percent, such as 25 or 2.5%")?;
+        Ok(Self { percent, has_sign: signed.is_some() })
+    }
+}
+
+/// Scores and the radio's share are fractions, so operators also write `0.03,0.25,1` when they mean `3,25,100`.
+pub fn percents(shares: &[Share]) -> Result<Vec<f64>> {
+    let could_be_fraction = |share: &Share| !share.has_sign && share.percent > 0.0 && share.percent <= 1.0;
+    if shares.iter().all(could_be_fraction) && shares.iter().any(|share| share.percent < 1.0) {
+        let written = |scale: f64| {
+            let each = shares.iter().map(|it| format!("{}%", (it.percent * scale * 1e6).round() / 1e6));
+            each.collect::<Vec<_>>().join(",")
+        };
+        bail!(
+            "shares of the fleet are in percent, and this looks like fractions; write {}, or {} if you mean so few \
+             boats",
+            written(100.0),
+            written(1.0)
+        );
+    }
+    Ok(shares.iter().map(|share| share.percent).collect())
+}
+
+/// Nothing in Driftnet takes months, so `5M` is a slip for `5m`.
+pub fn duration(text: &str) -> Result<Duration> {
+    let parsed = humantime::parse_duration(text.trim())?;
+    ensure!(
+        !text.split(|it: char| !it.is_alphabetic()).any(|unit| unit == "M"),
+        "a capital M means months; for minutes write {}",
+        text.trim().replace('M', "m")
+    );
+    Ok(parsed)
+}
+
+/// A boat's name in a list, where a space often follows the comma.
+pub fn name(text: &str) -> Result<String> {
+    ensure!(!text.trim().is_empty(), "a name in the list is empty");
+    Ok(text.trim().to_owned())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn stages(text: &str) -> Result<Vec<f64>> {
+        percents(&text.split(',').map(str::parse).collect::<Result<Vec<_>>>()?)
+    }
+
+    #[test]
+    fn fractions_are_refused_with_both_readings() {
+        let said = stages("0.03,0.25,1").unwrap_err().to_string();
+        assert!(said.contains("3%,25%,100%") && said.contains("0.03%,0.25%,1%"), "{said}");
+        for fractions in ["0.25", ".5,1.0", "0.07, 0.5"] {
+            assert!(stages(fractions).is_err(), "{fractions}");
+        }
+    }
+
+    #[test]
+    fn small_shares_that_are_clearly_percent_are_taken() {
+        assert_eq!(stages("0.5, 5 %,100").unwrap(), [0.5, 5.0, 100.0]);
+        assert_eq!(stages("0.25%").unwrap(), [0.25]);
+        assert_eq!(stages("1").unwrap(), [1.0]);
+    }
+
+    #[test]
+    fn what_is_no_number_is_refused() {
+        for text in ["3;25", "3,25,", "nan", "inf", "25%%", "1/4"] {
+            assert!(stages(text).is_err(), "{text}");
+        }
+    }
+
+    #[test]
+    fn a_capital_m_or_a_missing_unit_is_refused() {
+        for text in ["5M", "5 M", "1h30M", "300", "1h30"] {
+            assert!(duration(text).is_err(), "{text}");
+        }
+        assert_eq!(duration(" 1h 30min ").unwrap().as_secs(), 5400);
+    }
+}
