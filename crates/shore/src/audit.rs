@@ -13,7 +13,7 @@ use driftnet_store::Volume;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Alert, Finding, Picks, Sample, Timing, WithoutFallback,
+    Alert, Finding, PastVerdict, Picks, Sample, Timing, WithoutFallback,
     steering::{self, Steered},
 };
 
@@ -31,13 +31,15 @@ pub struct Entry {
     /// The person or pipeline that asked for it, by their own word.
     pub who: Option<String>,
     /// With a rollback: the scores that led up to it.
+    #[serde(default)]
     pub scores: Vec<Sample>,
     #[serde(skip)]
     pub basis: Basis,
 }
 
-/// What only shore needs of an entry. It follows the entry in its note, unless it is empty.
+/// What only shore needs of an entry. It is stored, and not shown.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct Basis {
     /// The restores that its writer knew of, each by a random number.
     pub(crate) restores: BTreeSet<u32>,
@@ -45,9 +47,12 @@ pub struct Basis {
     pub(crate) steered: Option<Steered>,
     /// The signed stage, if this is only its [draft](crate::draft).
     pub(crate) draft: Option<Bytes>,
+    /// The bytes that the entry was read from, by which the disk knows it.
+    #[serde(skip)]
+    pub(crate) note: Bytes,
 }
 
-/// New kinds go at the end.
+/// Kinds and fields are stored by name: see [`note`](crate::note) for how to add them.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AuditAction {
@@ -97,6 +102,13 @@ pub enum AuditAction {
     /// A rotation did not keep this version, which had been staged. Its number is free again.
     Withdrawn {
         by: Author,
+    },
+    PastVerdict(Box<PastVerdict>),
+    /// A stored entry that this program cannot read. A later release may have written it.
+    Unreadable {
+        why: String,
+        /// The whole note: as text if it is text, and otherwise in hexadecimal.
+        note: String,
     },
 }
 
@@ -171,18 +183,6 @@ pub(crate) struct Audit {
 }
 
 impl Entry {
-    pub(crate) fn to_note(&self) -> Bytes {
-        let is_bare = self.basis == Basis::default();
-        let note =
-            if is_bare { postcard::to_stdvec(self) } else { postcard::to_stdvec(&(self, &self.basis)) };
-        note.expect("a Vec always has room").into()
-    }
-
-    pub(crate) fn from_note(note: &[u8]) -> Option<Self> {
-        let (entry, rest) = postcard::take_from_bytes(note).ok()?;
-        Some(Self { basis: postcard::from_bytes(rest).unwrap_or_default(), ..entry })
-    }
-
     fn to_line(&self) -> String {
         serde_json::to_string(self).expect("an entry is plain data") + "\n"
     }
@@ -191,7 +191,7 @@ impl Entry {
 impl Audit {
     pub fn from_notes(notes: &[Bytes]) -> Self {
         let mut audit = Self::default();
-        audit.extend(notes.iter().filter_map(|note| Entry::from_note(note)));
+        audit.extend(notes.iter().map(Entry::from_note));
         audit
     }
 
@@ -260,7 +260,7 @@ impl Audit {
         let drafts = self.drafts.iter().filter(|draft| draft.serial < self.entries[len].serial);
         Some(Volume {
             number: next.volume - 1,
-            notes: self.entries.range(..len).chain(drafts).map(Entry::to_note).collect(),
+            notes: self.entries.range(..len).chain(drafts).map(|it| it.basis.note.clone()).collect(),
             text: self.entries.range(..len).map(Entry::to_line).collect::<String>().into(),
             oldest_kept: newest.oldest_kept,
         })
@@ -275,7 +275,7 @@ impl Audit {
 
     pub fn remove(&mut self, notes: &[Bytes]) {
         for list in [&mut self.entries, &mut self.drafts] {
-            list.retain(|entry| !notes.contains(&entry.to_note()));
+            list.retain(|entry| !notes.contains(&entry.basis.note));
         }
     }
 

@@ -111,7 +111,7 @@ impl AuditWriter {
         if are_all {
             (self.must_leave_room, self.unsure_since) = (false, None);
         }
-        self.audit.extend(notes.iter().filter_map(|note| Entry::from_note(note)));
+        self.audit.extend(notes.iter().map(Entry::from_note));
         self.serial = self.serial.max(self.audit.serial());
     }
 
@@ -121,7 +121,7 @@ impl AuditWriter {
     }
 
     pub fn handle_in_force(&mut self, out: &mut Outputs<Event>, note: &Bytes) {
-        let entry = Entry::from_note(note).expect("it was written here");
+        let entry = Entry::from_note(note);
         if matches!(entry.action, AuditAction::Began(_) | AuditAction::Resumed) {
             self.unsure_since = None;
         }

@@ -28,9 +28,11 @@ mod event;
 mod evidence;
 pub mod forecast;
 mod missing_lists;
+mod note;
 mod orders;
 mod other_boats;
 mod pace;
+mod past_verdict;
 mod poll;
 mod promotion;
 mod questions;
@@ -67,6 +69,7 @@ pub use self::{
     evidence::{Evidence, Group, Membership, Observation},
     orders::{Order, Shown, Staging},
     pace::Timing,
+    past_verdict::{PastGroup, PastVerdict},
     refusal::Refusal,
     report_table::{Heard, LATELY},
     restarts::{Restarting, Restarts},

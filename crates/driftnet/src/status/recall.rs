@@ -5,7 +5,7 @@ use std::fmt::{self, Display};
 use driftnet_node::ReleaseStatus;
 use driftnet_release::{BoatId, Version};
 use driftnet_shore::{
-    Alert, AuditAction, Author, BoatView, Entry, Finding, FleetView, Group, Sample, Verdict,
+    Alert, AuditAction, Author, BoatView, Entry, Finding, FleetView, Group, PastVerdict, Sample, Verdict,
 };
 use serde::Serialize;
 
@@ -55,6 +55,10 @@ impl<'a> Recall<'a> {
             let AuditAction::Judged { percent, finding } = &entry.action else { return None };
             Some((*percent, &**finding))
         });
+        let past = entries().rev().filter(|entry| entry.serial < rollback.serial).find_map(|entry| {
+            let AuditAction::PastVerdict(past) = &entry.action else { return None };
+            judged.is_none().then_some(&**past)
+        });
         let may_run = |boat: &&BoatView| {
             let running = boat.report.as_ref().map(|report| report.state.running);
             boat.no_fallback.is_some() || running.is_some_and(|it| it.is_none_or(|runs| runs == version))
@@ -62,7 +66,7 @@ impl<'a> Recall<'a> {
         Some(Self {
             version,
             unix_s: rollback.unix_s,
-            why: why(rollback, judged),
+            why: why(rollback, judged.map(in_words).or(past.map(past_in_words))),
             finding: judged.map(|(_, finding)| finding),
             scores: &rollback.scores,
             not_reverted: fleet.boats.iter().filter(may_run).map(|boat| boat.id).collect(),
@@ -79,17 +83,33 @@ fn is_rollback(entry: &Entry) -> bool {
     matches!(entry.action, AuditAction::RolledBack { .. } | AuditAction::Withdrawn { .. })
 }
 
-fn why(rollback: &Entry, judged: Option<(f64, &Finding)>) -> String {
+/// The last verdict before a rollback, in words.
+struct LastVerdict {
+    percent: f64,
+    verdict: String,
+    /// If the version was found sick.
+    symptoms: Option<String>,
+}
+
+fn in_words((percent, finding): (f64, &Finding)) -> LastVerdict {
+    let symptoms = (finding.verdict == Verdict::Sick).then(|| symptoms(finding));
+    LastVerdict { percent, verdict: words::verdict(finding), symptoms }
+}
+
+fn past_in_words(past: &PastVerdict) -> LastVerdict {
+    let symptoms = past.sick.then(|| past.symptoms.clone());
+    LastVerdict { percent: past.percent, verdict: past.verdict.clone(), symptoms }
+}
+
+fn why(rollback: &Entry, last: Option<LastVerdict>) -> String {
     let by_shore = rollback.action == AuditAction::RolledBack { by: Author::Shore };
-    match judged {
-        Some((percent, finding)) if by_shore && finding.verdict == Verdict::Sick => {
-            format!("Shore rolled it back at {percent}%, because {}", symptoms(finding))
+    match last {
+        Some(LastVerdict { percent, symptoms: Some(symptoms), .. }) if by_shore => {
+            format!("Shore rolled it back at {percent}%, because {symptoms}")
         }
-        Some((percent, finding)) => format!(
-            "It was {}. Shore's last verdict, at {percent}%, was: {}.",
-            words::entry(rollback),
-            words::verdict(finding)
-        ),
+        Some(LastVerdict { percent, verdict, .. }) => {
+            format!("It was {}. Shore's last verdict, at {percent}%, was: {verdict}.", words::entry(rollback))
+        }
         None => format!("It was {}. Shore had not judged it.", words::entry(rollback)),
     }
 }

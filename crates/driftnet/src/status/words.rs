@@ -35,6 +35,10 @@ pub fn action(action: &AuditAction) -> String {
         AuditAction::Judged { percent, finding } => {
             format!("at {percent}%, {}. {}", verdict(finding), grounds(finding))
         }
+        AuditAction::PastVerdict(past) => format!("at {}%, {}. {}", past.percent, past.verdict, past.grounds),
+        AuditAction::Unreadable { why, .. } => {
+            format!("an entry that this program cannot read ({why}); `--json` shows it as it is stored")
+        }
         AuditAction::Staged { percent, by } => format!("staged to {percent}% by {}", author(by)),
         AuditAction::RolledBack { by } => format!("rolled back by {}", author(by)),
         AuditAction::Withdrawn { by } => format!("withdrawn by a rotation from {}", author(by)),

@@ -1,0 +1,77 @@
+//! How an entry is stored: as one JSON object, which the disk calls a note.
+//!
+//! Kinds and fields go by name, so the format grows without a migration:
+//! - Add a kind anywhere. Give a new field `#[serde(default)]`. A field that is not known is ignored.
+//! - Never rename a kind or a field, or change what it means.
+//! - Raise [`FORMAT`] only for a change that an older program would misread.
+//!
+//! Reading never fails. A note that cannot be understood becomes [`AuditAction::Unreadable`], so the operator sees it.
+
+use bytes::Bytes;
+use driftnet_release::Version;
+use serde::{Deserialize, Serialize};
+
+use crate::{AuditAction, Basis, Entry};
+
+const FORMAT: u32 = 2;
+
+#[derive(Serialize)]
+struct Note<'a> {
+    format: u32,
+    #[serde(flatten)]
+    entry: &'a Entry,
+    basis: &'a Basis,
+}
+
+#[derive(Deserialize)]
+struct Hidden {
+    #[serde(default)]
+    basis: Basis,
+}
+
+/// The fields that every format keeps, so that an entry which cannot be read still has its place in the log.
+#[derive(Deserialize)]
+struct Envelope {
+    format: u32,
+    serial: u64,
+    unix_s: u64,
+    version: Version,
+    who: Option<String>,
+}
+
+impl Entry {
+    pub(crate) fn to_note(&self) -> Bytes {
+        let note = Note { format: FORMAT, entry: self, basis: &self.basis };
+        serde_json::to_vec(&note).expect("an entry is plain data").into()
+    }
+
+    pub fn from_note(note: &Bytes) -> Self {
+        let upgraded = driftnet_migrate::v1::upgrade_note(note);
+        let mut entry = read(upgraded.as_deref().unwrap_or(note));
+        entry.basis.note = note.clone();
+        entry
+    }
+}
+
+fn read(json: &[u8]) -> Entry {
+    let envelope = match serde_json::from_slice::<Envelope>(json) {
+        Ok(envelope) => envelope,
+        Err(_) => {
+            let unknown = Envelope { format: 0, serial: 0, unix_s: 0, version: Version::FACTORY, who: None };
+            return unreadable(unknown, json, "it is in no format that Driftnet has had".into());
+        }
+    };
+    if envelope.format > FORMAT {
+        let why = format!("a later release wrote it, in format {}", envelope.format);
+        return unreadable(envelope, json, why);
+    }
+    let whole = serde_json::from_slice(json)
+        .and_then(|Hidden { basis }| Ok(Entry { basis, ..serde_json::from_slice(json)? }));
+    whole.unwrap_or_else(|error| unreadable(envelope, json, error.to_string()))
+}
+
+fn unreadable(Envelope { serial, unix_s, version, who, .. }: Envelope, note: &[u8], why: String) -> Entry {
+    let note = str::from_utf8(note).map_or_else(|_| hex::encode(note), String::from);
+    let action = AuditAction::Unreadable { why, note };
+    Entry { serial, unix_s, version, action, who, scores: Vec::new(), basis: Basis::default() }
+}
