@@ -71,9 +71,9 @@ fn a_field_that_a_later_release_added_is_ignored() {
 fn a_kind_or_a_format_of_a_later_release_is_shown_whole_and_in_its_place() {
     for (format, action) in [(2, "held_for_weather"), (3, "paused")] {
         let stored = json!({ "format": format, "serial": 9, "unix_s": 5, "version": 2, "action": action });
-        let entry = read(stored.clone());
+        let (text, entry) = (stored.to_string(), read(stored));
         assert_eq!((entry.serial, entry.unix_s, entry.version.0), (9, 5, 2));
-        assert!(matches!(entry.action, AuditAction::Unreadable { note, .. } if note == stored.to_string()));
+        assert!(matches!(entry.action, AuditAction::Unreadable { note, .. } if note == text));
     }
 }
 

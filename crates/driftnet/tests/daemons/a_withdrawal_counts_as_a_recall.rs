@@ -282,9 +282,7 @@ fn an_upgrade_does_not_call_a_staged_successor_withdrawn() {
     harbour.stop("shore", Signal::TERM);
     let disk = Arc::new(RealDisk::new(harbour.path("shore/data")));
     let (store, Contents { mut notes, .. }) = Store::open(disk, Arc::new(Direct)).unwrap();
-    notes.retain(|it| {
-        matches!(postcard::from_bytes::<Entry>(it).unwrap().action, AuditAction::Withdrawn { .. })
-    });
+    notes.retain(|it| matches!(Entry::from_note(it).action, AuditAction::Withdrawn { .. }));
     store.run(Job::Archive(Volume { number: 1, notes, text: Default::default(), oldest_kept: 1 }));
     fs::remove_dir_all(harbour.path("shore/second")).unwrap();
 

@@ -314,7 +314,7 @@ impl ShoreAlone {
 
 fn saves_a_stage(job: &Job) -> bool {
     let Job::SaveOrders { refusable, .. } = job else { return false };
-    let mut entries = refusable.iter().flat_map(|it| postcard::from_bytes::<Entry>(it.note.as_ref()?).ok());
+    let mut entries = refusable.iter().flat_map(|it| it.note.as_ref().map(Entry::from_note));
     entries.any(|entry| matches!(entry.action, AuditAction::Staged { .. }))
 }
 
