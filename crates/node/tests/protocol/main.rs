@@ -38,7 +38,6 @@ mod corruption_never_reaches_the_detector;
 mod disk_use_stays_bounded;
 mod every_want_is_advertised;
 mod lies_about_reports_are_bounded;
-mod memory_is_bounded_under_a_flood;
 mod modules_form_no_cycle;
 mod no_fallback_is_one_that_a_summary_names;
 mod no_frame_stops_a_boat;

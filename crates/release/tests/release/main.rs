@@ -4,7 +4,6 @@
 mod common;
 
 mod a_record_has_one_encoding_and_its_slices_prove_themselves;
-mod a_signed_delta_fills_no_memory;
 mod a_signed_index_names_few_folders;
 mod any_k_symbols_decode_a_chunk;
 mod deltas_are_small_and_exact;

@@ -1,7 +1,9 @@
 //! A thief with the release key signs lists of the shortest items, each of which is far larger once it is read.
 //! Alone in its file, so that the process's memory is this one test's.
 
-use crate::common::{Fleet, noise, one_file, peak_kb};
+mod common;
+
+use common::{Fleet, noise, one_file, peak_kb};
 use driftnet_release::*;
 
 /// Half of what the daemon is allowed.

@@ -1,6 +1,9 @@
 //! Alone in its file, so that the process's memory is this one boat's.
 
-use crate::bench::{Bench, FLEET, fleet::peak_kb, publish};
+#[path = "protocol/bench/mod.rs"]
+mod bench;
+
+use bench::{Bench, FLEET, fleet::peak_kb, publish};
 use driftnet_node::{RadioKind, wire::*};
 use driftnet_release::{BitSet, BoatId, Part, SYMBOL_SIZE, Symbol, XorSet};
 use driftnet_store::Lane;
@@ -71,7 +74,7 @@ fn largest(dice: &mut Rng, stream: StreamId) -> Body {
 
 /// One of the protocol's test vectors, so that no kind of message is left out, with some bytes changed.
 fn any_kind(dice: &mut Rng, stream: StreamId) -> Message {
-    let vectors = include_str!("../../../../verify/vectors/messages.txt")
+    let vectors = include_str!("../../../verify/vectors/messages.txt")
         .lines()
         .filter_map(|line| line.split_once(" = "));
     let (_, vector) = dice.choice(vectors.collect::<Vec<_>>()).unwrap();
