@@ -46,24 +46,17 @@ pub enum Alert {
 impl Shore {
     pub(crate) fn alerts(&self, now: Time) -> Vec<Alert> {
         let ledger = self.node.ledger();
-        let (live, on_trial) = (ledger.newest_live(), ledger.on_trial().map(|(release, _)| release.version));
-        let rolled_back = ledger.releases().into_iter().filter(|release| ledger.is_rolled_back(release));
-        let audit = &self.writer.audit;
-        let is_recall = |&version: &Version| {
-            Some(version) > on_trial && audit.was_recalled(version)
-                || audit.was_recalled_since_last_stage(version)
-        };
+        let live = ledger.newest_live();
         let standing_by = self.second_shore.leads();
-        let recalled = rolled_back.map(|release| release.version).find(is_recall);
         let of_fleet = [
-            recalled.max(self.withdrawn_elsewhere()).map(Alert::Recalled),
+            self.recalled().map(Alert::Recalled),
             has_twin(ledger, live).then_some(Alert::Twins(live.version)),
             self.voided_stage(),
             self.hears_no_boat(now).then_some(Alert::HearsNoBoat),
             self.unrecorded_rollback(now),
             self.credentials.key(ledger).err().map(|_| Alert::NoRolloutKey),
             self.node.cannot_save().map(|_| Alert::CannotSave),
-            self.writer.audit.stuck().map(Alert::Stuck),
+            self.state.steering.stuck().map(Alert::Stuck),
             self.second_shore.is_running().then_some(Alert::SecondShore { standing_by }),
         ];
         let name = |boat| Some(self.credentials.roster.member(ledger.trust(), boat)?.name.clone());
@@ -80,11 +73,12 @@ impl Shore {
 
     fn unrecorded_rollback(&self, now: Time) -> Option<Alert> {
         let newest = self.node.ledger().only_in_summary().last()?;
-        (now - self.unrecorded_since? >= RECORD_FOLLOWS).then_some(Alert::UnrecordedRollback(newest.version))
+        (now - self.troubles.unrecorded_since? >= RECORD_FOLLOWS)
+            .then_some(Alert::UnrecordedRollback(newest.version))
     }
 
     fn hears_no_boat(&self, now: Time) -> bool {
-        let is_watching = self.node.ledger().on_trial().is_some() || self.writer.audit.rollout.is_some();
+        let is_watching = self.node.ledger().on_trial().is_some() || self.state.rollout().is_some();
         let last = self.reports.last_heard().max(self.second_shore.last_ran);
         is_watching && now - last.unwrap_or(self.started) >= LATELY
     }
@@ -92,9 +86,10 @@ impl Shore {
     /// Writes in the audit log which alerts have begun and ended. One that outlasts a restart is written again.
     pub(crate) fn log_alerts(&mut self) {
         let is_unrecorded = self.node.ledger().only_in_summary().next().is_some();
-        self.unrecorded_since = is_unrecorded.then(|| self.unrecorded_since.unwrap_or(self.now));
+        self.troubles.unrecorded_since =
+            is_unrecorded.then(|| self.troubles.unrecorded_since.unwrap_or(self.now));
         let (alerts, version) = (self.alerts(self.now), self.node.ledger().releases()[0].version);
-        let before = std::mem::replace(&mut self.alerted, alerts.clone());
+        let before = std::mem::replace(&mut self.troubles.alerted, alerts.clone());
         let ended = before.iter().filter(|alert| !alerts.contains(alert)).cloned().map(AuditAction::Cleared);
         let begun = alerts.iter().filter(|alert| !before.contains(alert)).cloned().map(AuditAction::Alerted);
         ended.chain(begun).for_each(|action| self.audit(version, action, None));

@@ -1,7 +1,7 @@
 //! Shore with nobody awake: it judges the staged versions, widens the newest one's stages, and rolls back the sick.
 //!
 //! - It signs one stage at a time, and only when all that it did before has taken effect. One of its own spreads only
-//!   once its draft is synced in some place, so no crash can leave two of them at sea that are not nested.
+//!   once its entry is synced in some place, so no crash can leave two of them at sea that are not nested.
 //! - A disk that hangs holds up neither judging nor a rollback.
 //! - It cannot tell that its disk is old. So after every start it signs only rollbacks, until it has compared
 //!   records with a boat.
@@ -20,61 +20,12 @@ use crate::{
 };
 
 const LOOK_EVERY: Duration = seconds(1);
-/// After a start, how long to listen to the first boat; and how long boats that only claim to know more can
-/// hold shore up.
-const LISTEN: Duration = seconds(2);
-const DOUBT_LIMIT: Duration = seconds(120);
 /// How long to wait after the disk has refused a stage.
 const REST: Duration = seconds(10);
-/// After a start, how long a rollout waits for a second place that has not answered. It is then paused.
-const SECOND_PLACE_PATIENCE: Duration = seconds(30);
-/// How long judging, and so a recall, waits for the disk.
-const DISK_PATIENCE: Duration = seconds(2);
 
 impl Shore {
-    pub(crate) fn review(&mut self, has_neighbours: bool, in_doubt: bool) {
-        let now = self.now;
-        let listened = self.met.lasted(has_neighbours, now);
-        self.recovered |= listened >= if in_doubt { DOUBT_LIMIT } else { LISTEN };
-        self.writer.tidy(now, &mut self.node, &mut self.out);
-        let is_saving = self.node.is_saving();
-        if self.saving.lasted(is_saving, now) >= DISK_PATIENCE {
-            if self.watch_if_due() {
-                self.log_alerts();
-            }
-            self.recall_if_sick();
-            self.refuse_overdue_orders();
-        }
-        if is_saving
-            || self.repeat_restore()
-            || self.repeat_rollback()
-            || self.issue_draft()
-            || self.log_withdrawals()
-        {
-            return;
-        }
-        if self.orders.front().is_some_and(|order| self.recovered || now >= order.until)
-            && let Some(order) = self.orders.pop_front()
-        {
-            let ticket = order.ticket;
-            let result =
-                self.staging(order).and_then(|staging| self.stage(ticket, &staging, Author::Operator));
-            return result.unwrap_or_else(|refusal| self.out.answer(ticket, Err(refusal.to_string())));
-        }
-        if self.watch_if_due() {
-            self.log_catching_up();
-            self.follow_delivery();
-            self.watch_for_lost_bytes();
-            self.log_standing_troubles();
-            self.log_alerts();
-        }
-        if !self.recall_if_sick() {
-            self.steer();
-        }
-    }
-
     /// Judges the staged versions, and asks for the reports that are missing. Returns whether that was due.
-    fn watch_if_due(&mut self) -> bool {
+    pub(crate) fn watch_if_due(&mut self) -> bool {
         if self.now < self.look_at {
             return false;
         }
@@ -102,7 +53,7 @@ impl Shore {
     }
 
     /// Returns whether any version is sick.
-    fn recall_if_sick(&mut self) -> bool {
+    pub(crate) fn recall_if_sick(&mut self) -> bool {
         let Some(version) = self.take_sick() else { return false };
         let ticket = self.node.ticket();
         self.roll_back(ticket, version, Author::Shore)
@@ -111,10 +62,10 @@ impl Shore {
     }
 
     /// Takes the one step, if any, that the verdict and the plan call for.
-    fn steer(&mut self) {
+    pub(crate) fn steer(&mut self) {
         let stage = self.node.ledger().on_trial().map(|(_, stage)| stage);
         let on_trial = stage.map(|stage| (stage.version, stage.percent));
-        let Some(rollout) = self.writer.audit.rollout.as_ref().filter(|_| self.recovered) else { return };
+        let Some(rollout) = self.state.rollout().filter(|_| self.recovery.has_met_a_boat) else { return };
         let version = rollout.version;
         let percent = on_trial.filter(|&(staged, _)| staged == version).map_or(0.0, |(_, percent)| percent);
         let verdict = self.verdict().filter(|_| percent > 0.0);
@@ -146,37 +97,18 @@ impl Shore {
             return;
         }
         let ticket = self.node.ticket();
-        let result = match self.writer.unsure_since {
-            Some(since) if self.now - since < SECOND_PLACE_PATIENCE => return,
-            Some(_) => Err(Refusal::SecondPlaceUnread),
-            None => self.stage(ticket, &self.for_present_fleet(staging.clone()), Author::Shore),
+        let result = match self.knows_its_orders() {
+            Ok(false) => return,
+            Ok(true) => self.stage(ticket, &self.for_present_fleet(staging.clone()), Author::Shore),
+            Err(why) => Err(why),
         };
         if let Err(why) = result {
             self.pause(staging.version, &why);
         }
     }
 
-    /// The place that shore used before may hold an order that the data folder never took. Nothing tells one that was
-    /// emptied from one that is not mounted, and it will not be blank at the next start, so this cannot wait.
-    pub(crate) fn handle_blank_second(&mut self) {
-        // A new or restored shore has used no other.
-        if self.writer.serial_at_start > 0 && !self.is_behind() {
-            self.writer.leave_room();
-        }
-        let audit = &self.writer.audit;
-        let is_old = audit.steered.switched <= self.writer.serial_at_start;
-        if let Some(rollout) = audit.rollout.as_ref().filter(|it| is_old && !it.paused) {
-            self.pause(rollout.version, &Refusal::SecondPlaceBlank);
-        }
-    }
-
-    fn pause(&mut self, version: Version, why: &Refusal) {
-        self.audit(version, AuditAction::CannotSign(why.to_string()), None);
-        self.audit(version, AuditAction::Paused, None);
-    }
-
-    fn stage(&mut self, ticket: Ticket, staging: &Staging, by: Author) -> Result<(), Refusal> {
-        if !self.recovered {
+    pub(crate) fn stage(&mut self, ticket: Ticket, staging: &Staging, by: Author) -> Result<(), Refusal> {
+        if !self.recovery.has_met_a_boat {
             return Err(Refusal::NotRecovered);
         }
         let record = self.credentials.stage(self.node.ledger(), staging, &self.reports, self.now)?;

@@ -13,7 +13,7 @@ impl Shore {
         version: Version,
         names: &[String],
     ) -> Result<(), Refusal> {
-        if !self.recovered {
+        if !self.recovery.has_met_a_boat {
             return Err(Refusal::NotRecovered);
         }
         let ledger = self.node.ledger();

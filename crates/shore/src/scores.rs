@@ -48,7 +48,7 @@ impl Shore {
     pub(crate) fn note_scores(&mut self) {
         let Some(trial) = &self.trial else { return };
         let Some(evidence) = trial.finding.as_ref().map(|finding| &finding.evidence) else { return };
-        let unix_s = self.writer.unix_s(self.now);
+        let unix_s = self.clock.unix_s(self.now);
         self.scores
             .add(trial.stage.version, Sample { unix_s, staged: evidence.staged, others: evidence.others });
     }

@@ -1,57 +1,75 @@
-//! Shore's state, and how it listens to the node that it wraps.
+//! Shore's parts, and the order in which they act on what its node reports.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
-use driftnet_node::{Node, Notice, Output, Outputs, Settings, Ticket, Time};
-use driftnet_release::{Epoch, Report, Stage, Version};
+use driftnet_base::seconds;
+use driftnet_node::{Node, Notice, Output, Outputs, Settings, Time};
+use driftnet_release::{Report, Stage};
 use driftnet_store::Contents;
 
 use crate::{
-    Alert, Credentials, Event, ReportTable, audit_writer::AuditWriter, delivery::Tracker,
-    missing_lists::MissingLists, orders::Queued, questions::Questions, scores::Scores,
-    second_shore::SecondShore, trial::Trial, verdict::Since,
+    Credentials, Event, ReportTable, State,
+    delivery::Tracker,
+    log::{LocalLog, Revision, Volumes},
+    missing_lists::MissingLists,
+    orders::Desk,
+    questions::Questions,
+    recovery::Recovery,
+    scores::Scores,
+    second_shore::SecondShore,
+    trial::Trial,
+    troubles::Troubles,
 };
+
+/// How long judging, and so a recall, waits for the disk.
+const DISK_PATIENCE: Duration = seconds(2);
 
 pub struct Shore {
     pub(crate) node: Node,
-    pub(crate) now: Time,
     pub(crate) out: Outputs<Event>,
     pub(crate) credentials: Credentials,
+    pub(crate) now: Time,
+    pub(crate) started: Time,
+    pub(crate) clock: WallClock,
+    /// Since when something has always been on its way to the disk.
+    saving_since: Option<Time>,
+
+    // What outlasts a restart: the log, and the state that it adds up to at `revision`.
+    pub(crate) log: LocalLog,
+    pub(crate) volumes: Volumes,
+    pub(crate) state: State,
+    pub(crate) revision: Revision,
+
+    // Each part below is rebuilt after a start.
+    pub(crate) desk: Desk,
+    pub(crate) recovery: Recovery,
+    pub(crate) troubles: Troubles,
+    pub(crate) tracker: Option<Tracker>,
+    pub(crate) second_shore: SecondShore,
     pub(crate) missing_lists: MissingLists,
     pub(crate) questions: Questions,
-    pub(crate) writer: AuditWriter,
     pub(crate) reports: ReportTable,
     pub(crate) trial: Option<Trial>,
     /// Of older versions that boats still run, and of narrower stages whose recall is pending.
     pub(crate) other_trials: Vec<Trial>,
-    /// Since when the summary has named a release that no record forbids.
-    pub(crate) unrecorded_since: Option<Time>,
     /// Nothing has been judged since the start.
     pub(crate) is_first_look: bool,
-    pub(crate) tracker: Option<Tracker>,
     pub(crate) scores: Scores,
-    /// Who is waiting for the answer to each ticket.
-    pub(crate) callers: BTreeMap<Ticket, String>,
-    /// Whether it has compared records with a boat since the start.
-    pub(crate) recovered: bool,
-    pub(crate) second_shore: SecondShore,
-    /// The alerts that are in the audit log, and have not ended.
-    pub(crate) alerted: Vec<Alert>,
-    /// Since when it has had a neighbour.
-    pub(crate) met: Since,
-    /// Since when something has always been on its way to the disk.
-    pub(crate) saving: Since,
-    pub(crate) orders: VecDeque<Queued>,
     /// The last stage signed, and when. The disk may have refused it.
     pub(crate) signed: Option<(Stage, Time)>,
     pub(crate) look_at: Time,
-    pub(crate) started: Time,
-    /// When a standing trouble was last written down.
-    pub(crate) standing_at: Option<Time>,
-    /// The versions that shore should have, and that no station is known to, and since when.
-    pub(crate) lacking: BTreeMap<Version, Time>,
-    /// The audit log tells what the rotation that began this one withdrew.
-    pub(crate) withdrawals_logged: Epoch,
+}
+
+/// One moment, on the node's clock and on the wall's.
+pub(crate) struct WallClock {
+    pub now: Time,
+    pub unix_s: u64,
+}
+
+impl WallClock {
+    pub fn unix_s(&self, now: Time) -> u64 {
+        self.unix_s + (now - self.now).as_secs()
+    }
 }
 
 impl Shore {
@@ -62,7 +80,9 @@ impl Shore {
         now: Time,
         unix_s: u64,
     ) -> Self {
-        let writer = AuditWriter::new(now, unix_s, &contents, settings.retention.audit_volumes.get());
+        let log = LocalLog::open(&contents.notes);
+        let volumes = Volumes::new(settings.retention.audit_volumes.get());
+        let recovery = Recovery::new(now, &contents, log.entries());
         let second_is_blank = contents.second_is_blank;
         let node = Node::new(settings, contents, now);
         let mut shore = Self {
@@ -71,33 +91,32 @@ impl Shore {
             missing_lists: MissingLists::new(now),
             questions: Questions::new(now, node.boot()),
             node,
-            now,
             out: Outputs::default(),
             credentials,
-            writer,
+            now,
+            started: now,
+            clock: WallClock { now, unix_s },
+            saving_since: None,
+            log,
+            volumes,
+            state: State::default(),
+            revision: Revision::default(),
+            desk: Desk::default(),
+            recovery,
+            troubles: Troubles::default(),
+            tracker: None,
             trial: None,
             other_trials: Vec::new(),
-            unrecorded_since: None,
             is_first_look: true,
-            tracker: None,
             scores: Scores::default(),
-            callers: BTreeMap::new(),
-            recovered: false,
-            alerted: Vec::new(),
-            met: Since::default(),
-            saving: Since::default(),
-            orders: VecDeque::new(),
             signed: None,
             look_at: now,
-            started: now,
-            standing_at: None,
-            lacking: BTreeMap::new(),
-            withdrawals_logged: Epoch::FIRST,
         };
+        shore.state.follow(&shore.log, &mut shore.revision);
         if second_is_blank {
             shore.handle_blank_second();
         }
-        shore.audit_lost_rollbacks();
+        shore.log_lost_rollbacks();
         shore
     }
 
@@ -105,7 +124,7 @@ impl Shore {
         self.listen();
         let output = self.out.pop()?;
         if let Output::Submitted { ticket, .. } = &output {
-            self.callers.remove(ticket);
+            self.desk.callers.remove(ticket);
         }
         Some(output)
     }
@@ -141,18 +160,56 @@ impl Shore {
                 let boats = fleet.filter(|&boat| stage.includes(boat)).collect();
                 self.out.event(Event::Cohort { version: stage.version, percent: stage.percent, boats });
             }
-            Notice::InForce(note) => self.writer.handle_in_force(&mut self.out, &note),
-            Notice::Archived(result) => {
-                let archived = self.writer.handle_archived(self.now, &mut self.out, result);
-                self.node.drop_notes(archived);
-            }
+            Notice::InForce(note) => self.handle_committed(&note),
+            Notice::Archived(result) => self.handle_archived(result),
             Notice::SecondAnswered { found, was_read, was_blank } => {
-                self.writer.take_in(&found, was_read);
-                if was_blank {
-                    self.handle_blank_second();
-                }
+                self.handle_second_answered(&found, was_read, was_blank);
             }
-            Notice::Reviewed { has_neighbours, in_doubt } => self.review(has_neighbours, in_doubt),
+            Notice::Reviewed { has_neighbours, in_doubt } => {
+                self.recovery.review(self.now, has_neighbours, in_doubt);
+                self.review();
+            }
+        }
+    }
+
+    /// Shore takes one step at a time, and only when all that it did before has taken effect. But a disk that hangs holds
+    /// up neither judging nor a rollback.
+    fn review(&mut self) {
+        if !self.node.is_saving() {
+            self.tidy_log();
+        }
+        self.saving_since = self.node.is_saving().then(|| self.saving_since.unwrap_or(self.now));
+        match self.saving_since {
+            None => self.take_a_step(),
+            Some(since) if self.now - since >= DISK_PATIENCE => {
+                if self.watch_if_due() {
+                    self.log_alerts();
+                }
+                self.recall_if_sick();
+                self.refuse_overdue_orders();
+            }
+            Some(_) => {}
+        }
+    }
+
+    fn take_a_step(&mut self) {
+        if self.rejoin_if_forked()
+            || self.repeat_rollback()
+            || self.send_committed_stage()
+            || self.log_withdrawals()
+            || self.sign_next_order()
+        {
+            return;
+        }
+        if self.watch_if_due() {
+            self.log_catching_up();
+            self.follow_delivery();
+            self.watch_for_lost_bytes();
+            self.log_boats_without_fallback();
+            self.log_alerts();
+        }
+        if !self.recall_if_sick() {
+            self.steer();
         }
     }
 }

@@ -5,7 +5,7 @@ use std::ops::{Deref, DerefMut};
 use driftnet_node::{BundlePart, Node, Output, Settings, Ticket, Time};
 use driftnet_store::Contents;
 
-use crate::{Credentials, Event, FleetView, Order, Refusal, Shore};
+use crate::{Credentials, Event, FleetView, Order, Refusal, Shore, shore::WallClock};
 
 /// Drive it as [`Node`] describes. Calls go straight to the node, through `Deref`. Shore acts on what came of one
 /// when the outputs are [polled](Self::poll_output), or before the next call.
@@ -32,7 +32,7 @@ impl Station {
     /// Call whenever the wall clock may have been set.
     pub fn set_wall_clock(&mut self, now: Time, unix_s: u64) {
         if let Self::Shore(shore) = self {
-            shore.writer.clock = (now, unix_s);
+            shore.clock = WallClock { now, unix_s };
         }
     }
 
@@ -40,7 +40,7 @@ impl Station {
     pub fn submit_as(&mut self, now: Time, bundle: BundlePart, who: String) -> Ticket {
         let ticket = self.submit(now, bundle);
         if let Self::Shore(shore) = self {
-            shore.callers.insert(ticket, who);
+            shore.desk.callers.insert(ticket, who);
         }
         ticket
     }

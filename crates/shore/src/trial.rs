@@ -9,7 +9,7 @@ use driftnet_release::{BoatId, Release, Roster, Stage, Stamp, State};
 use crate::{
     AuditAction, Circumstances, Doubt, Evidence, Finding, Judge, Membership, Observation, ReportTable,
     Restarting, Verdict, Widening,
-    audit_writer::REST,
+    orders::REST,
     poll::{ASKED, Poll},
     silence::Silence,
     unscored::cannot_score,

@@ -56,10 +56,9 @@ impl Shore {
     pub(crate) fn view(&self, now: Time) -> FleetView {
         let ledger = self.node.ledger();
         let on_trial = ledger.on_trial();
-        let logged = self.writer.audit.without_fallback();
         let boats = self.credentials.roster(ledger).boats.into_iter().map(|member| {
             let (id, reports) = (member.id, &self.reports);
-            let (silence, no_fallback) = (reports.silence(id, now), self.no_fallback(id, &logged));
+            let (silence, no_fallback) = (reports.silence(id, now), self.no_fallback(id));
             BoatView {
                 id,
                 name: member.name,
@@ -81,14 +80,14 @@ impl Shore {
             finding: judged(stage).and_then(|trial| trial.finding.clone()),
         });
         FleetView {
-            recovered: self.recovered,
+            recovered: self.recovery.has_met_a_boat,
             restored: self.is_behind(),
             alerts: self.alerts(now),
-            rollout: self.writer.audit.rollout.clone(),
+            rollout: self.state.rollout().cloned(),
             trial,
             delivery: self.tracker.as_ref().map(|tracker| tracker.delivery.clone()),
             boats: boats.collect(),
-            audit: self.writer.audit.shown(),
+            audit: self.log.entries().to_vec(),
         }
     }
 }

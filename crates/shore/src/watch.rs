@@ -6,7 +6,7 @@ use driftnet_node::Ledger;
 use driftnet_release::{Release, Stage, Version};
 
 use crate::{
-    Heard, Shore, Verdict, Widening,
+    AuditAction, Doubt, Heard, Shore, Verdict, Widening,
     trial::{self, Sight, Trial},
 };
 
@@ -33,11 +33,11 @@ impl Shore {
     }
 
     fn begin_trial(&self, stage: &Stage, before: &[Trial]) -> Trial {
-        let mut trial = match self.writer.audit.last_alerted(stage) {
+        let mut trial = match self.last_alerted(stage) {
             true => Trial::alerting(stage),
             false => Trial::new(stage, before.iter().find(|it| it.stage.release == stage.release)),
         };
-        if self.writer.audit.doubted_scores(stage.version) {
+        if self.doubted_scores(stage.version) {
             trial.need_other_boats();
         }
         trial
@@ -45,7 +45,7 @@ impl Shore {
 
     /// The stages that looked sick when shore stopped, and that a wider one has followed.
     fn pending_recalls(&self) -> impl Iterator<Item = &Stage> {
-        let (ledger, pending) = (self.node.ledger(), self.writer.audit.pending_recalls());
+        let (ledger, pending) = (self.node.ledger(), self.looked_sick());
         let narrower = ledger.staged().flat_map(|(release, widest)| {
             ledger.stages(release).iter().filter(|stage| stage.percent < widest.percent)
         });
@@ -80,7 +80,7 @@ impl Shore {
         let Some(release) = release_of(ledger, stage) else { return };
         let roster = self.credentials.roster(ledger);
         let observations = trial::observations(&roster, ledger, release, stage, &self.reports, self.now);
-        let rollout = self.writer.audit.rollout.as_ref().filter(|_| is_on_trial);
+        let rollout = self.state.rollout().filter(|_| is_on_trial);
         let widening = rollout.map_or(Widening::Manual, |it| it.widening(stage, roster.boats.len()));
         let (version, stamp) = (release.version, self.missing_lists.stamp());
         let rest = self.audit_rest();
@@ -124,4 +124,45 @@ impl Shore {
 /// If it is live.
 fn release_of<'a>(ledger: &'a Ledger, stage: &Stage) -> Option<&'a Release> {
     ledger.live().find(|release| release.id() == stage.release)
+}
+
+impl Shore {
+    /// Whether the last verdict on its version was of this stage and alerted, with no stage or rollback signed since.
+    fn last_alerted(&self, stage: &Stage) -> bool {
+        let latest = self.log.entries().iter().rev().find_map(|entry| match &entry.action {
+            AuditAction::Judged { percent, finding } if entry.version == stage.version => {
+                Some(*percent == stage.percent && finding.alert)
+            }
+            AuditAction::Staged { .. } | AuditAction::RolledBack { .. } => Some(false),
+            _ => None,
+        });
+        latest == Some(true)
+    }
+
+    /// Whether a storm, or scores below the other boats', has held the version since it was last healthy.
+    fn doubted_scores(&self, version: Version) -> bool {
+        let verdicts =
+            self.log.entries().iter().filter(|it| it.version == version).filter_map(|it| match &it.action {
+                AuditAction::Judged { finding, .. } => Some(finding.verdict),
+                _ => None,
+            });
+        verdicts.fold(false, |doubted, verdict| match verdict {
+            Verdict::Healthy => false,
+            Verdict::NotEnoughEvidence(Doubt::Weather | Doubt::Lower) => true,
+            _ => doubted,
+        })
+    }
+
+    /// The stages, by version and percent, that looked sick when they were last judged.
+    fn looked_sick(&self) -> Vec<(Version, f64)> {
+        let mut pending = Vec::new();
+        for entry in self.log.entries() {
+            if let AuditAction::Judged { percent, finding } = &entry.action {
+                let stage = (entry.version, *percent);
+                pending.retain(|&it| it != stage);
+                pending.extend(finding.verdict.looks_sick().then_some(stage));
+            }
+        }
+        pending
+    }
 }

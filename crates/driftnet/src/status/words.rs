@@ -23,6 +23,10 @@ pub fn action(action: &AuditAction) -> String {
             format!("rollout begun: {}; soak {}", stages(&plan.stages), format_duration(plan.watch.soak()))
         }
         AuditAction::Restored => "shore restored or replaced, and later entries may be lost".into(),
+        AuditAction::Rejoined => {
+            "entries have come from a run of shore that this one knew nothing of, so any rollout is paused"
+                .into()
+        }
         AuditAction::CaughtUp => "records compared with a boat, for the first time since the restore".into(),
         AuditAction::CannotSign(why) => format!("the next stage cannot be signed: {why}"),
         AuditAction::WithoutFallback(boats) => format!(

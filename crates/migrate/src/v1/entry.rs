@@ -20,7 +20,7 @@ pub struct Entry {
 }
 
 /// Follows the entry in its note, unless every field is empty.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default, Deserialize)]
 pub struct Basis {
     pub restores: Vec<u32>,
     pub steered: Option<Steered>,
@@ -29,7 +29,7 @@ pub struct Basis {
 }
 
 /// The serial numbers of the entries that began the rollout, and that last paused or resumed it.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy, Deserialize)]
 pub struct Steered {
     pub began: u64,
     pub switched: u64,
@@ -109,7 +109,7 @@ pub struct Heading {
 pub struct Rollout {
     version: Version,
     plan: Plan,
-    paused: bool,
+    pub paused: bool,
 }
 
 #[derive(Serialize, Deserialize)]

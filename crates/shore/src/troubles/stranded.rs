@@ -5,9 +5,7 @@ use std::time::Duration;
 use driftnet_base::seconds;
 use driftnet_release::{Member, Release, Version};
 
-use crate::{
-    Alert, AuditAction, Author, Entry, Refusal, Shore, signing::stageable, withdrawals::of_latest_release,
-};
+use crate::{Alert, AuditAction, Author, Entry, Refusal, Shore, signing::stageable};
 
 /// Time for a shore that is new to hear from the boats.
 const LOST_AFTER: Duration = seconds(300);
@@ -18,7 +16,11 @@ pub fn staged_here<'a>(entries: impl DoubleEndedIterator<Item = &'a Entry>, vers
         AuditAction::Staged { percent, by: Author::Shore | Author::Operator } => percent,
         _ => 0.0,
     };
-    of_latest_release(entries, version).map(percent).fold(0.0, f64::max)
+    let entries = entries.rev().filter(|entry| entry.version == version);
+    entries
+        .take_while(|entry| !matches!(entry.action, AuditAction::Withdrawn { .. }))
+        .map(percent)
+        .fold(0.0, f64::max)
 }
 
 impl Shore {
@@ -41,12 +43,12 @@ impl Shore {
         let damaged = ledger.live().filter(|it| it.version != Version::FACTORY && self.node.is_damaged(it));
         let needed = on_trial.into_iter().chain(for_all).chain(damaged);
         let lacking = needed.filter(|release| !self.is_known_to_exist(release));
-        let since = |version| self.lacking.get(&version).copied().unwrap_or(self.now);
-        self.lacking = lacking.map(|release| (release.version, since(release.version))).collect();
+        let since = |version| self.troubles.lacking.get(&version).copied().unwrap_or(self.now);
+        self.troubles.lacking = lacking.map(|release| (release.version, since(release.version))).collect();
     }
 
     pub(crate) fn lost_bytes(&self) -> impl Iterator<Item = Alert> {
-        let lost = self.lacking.iter().filter(|&(_, &since)| self.now - since >= LOST_AFTER);
+        let lost = self.troubles.lacking.iter().filter(|&(_, &since)| self.now - since >= LOST_AFTER);
         lost.map(|(&version, _)| Alert::BytesLost(version))
     }
 
@@ -64,14 +66,12 @@ impl Shore {
     /// A rotation keeps only the stages in the export that it was made from, and shore may have gone on since. It does
     /// not sign them again by itself: the rotation may be meant to stop whoever ordered them.
     pub(crate) fn voided_stage(&self) -> Option<Alert> {
-        let (ledger, audit) = (self.node.ledger(), &self.writer.audit);
-        let amended =
-            audit.entries().rfind(|entry| matches!(entry.action, AuditAction::Amended { .. }))?.serial;
-        let before = || audit.entries().filter(|entry| entry.serial < amended);
+        let ledger = self.node.ledger();
         let on_trial = ledger.on_trial().map(|(release, _)| release.version);
         let is_narrowed = |release: &&Release| {
+            let facts = self.state.releases.of(release.version);
             release.epoch < ledger.trust().epoch()
-                && staged_here(before(), release.version) > ledger.staged_percent(release)
+                && facts.is_some_and(|it| it.staged_here_before_amendment > ledger.staged_percent(release))
         };
         let mut newest =
             ledger.live().take_while(|it| Some(it.version) >= on_trial && ledger.is_recent(it.version));

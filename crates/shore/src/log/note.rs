@@ -6,11 +6,13 @@
 //! - Raise [`FORMAT`] only for a change that an older program would misread.
 //!
 //! Reading never fails. A note that cannot be understood becomes [`AuditAction::Unreadable`], so the operator sees it.
+//! Such an entry may have been a pause, so it pauses the rollout that was under way.
 
 use bytes::Bytes;
 use driftnet_release::Version;
 use serde::{Deserialize, Serialize};
 
+use super::Term;
 use crate::{AuditAction, Basis, Entry};
 
 const FORMAT: u32 = 2;
@@ -37,6 +39,14 @@ struct Envelope {
     unix_s: u64,
     version: Version,
     who: Option<String>,
+    #[serde(default)]
+    basis: Placing,
+}
+
+#[derive(Default, Deserialize)]
+struct Placing {
+    #[serde(default)]
+    term: Term,
 }
 
 impl Entry {
@@ -54,24 +64,24 @@ impl Entry {
 }
 
 fn read(json: &[u8]) -> Entry {
-    let envelope = match serde_json::from_slice::<Envelope>(json) {
-        Ok(envelope) => envelope,
-        Err(_) => {
-            let unknown = Envelope { format: 0, serial: 0, unix_s: 0, version: Version::FACTORY, who: None };
-            return unreadable(unknown, json, "it is in no format that Driftnet has had".into());
-        }
+    let Ok(envelope) = serde_json::from_slice::<Envelope>(json) else {
+        return Entry::new(0, Version::FACTORY, unreadable(json, "it is in no format that Driftnet has had"));
     };
-    if envelope.format > FORMAT {
-        let why = format!("a later release wrote it, in format {}", envelope.format);
-        return unreadable(envelope, json, why);
-    }
-    let whole = serde_json::from_slice(json)
-        .and_then(|Hidden { basis }| Ok(Entry { basis, ..serde_json::from_slice(json)? }));
-    whole.unwrap_or_else(|error| unreadable(envelope, json, error.to_string()))
+    let whole = if envelope.format > FORMAT {
+        Err(format!("a later release wrote it, in format {}", envelope.format))
+    } else {
+        serde_json::from_slice(json)
+            .and_then(|Hidden { basis }| Ok(Entry { basis, ..serde_json::from_slice(json)? }))
+            .map_err(|error| error.to_string())
+    };
+    whole.unwrap_or_else(|why| {
+        let Envelope { serial, unix_s, version, who, basis, .. } = envelope;
+        let basis = Basis { term: basis.term, ..Basis::default() };
+        Entry { serial, who, basis, ..Entry::new(unix_s, version, unreadable(json, &why)) }
+    })
 }
 
-fn unreadable(Envelope { serial, unix_s, version, who, .. }: Envelope, note: &[u8], why: String) -> Entry {
+fn unreadable(note: &[u8], why: &str) -> AuditAction {
     let note = str::from_utf8(note).map_or_else(|_| hex::encode(note), String::from);
-    let action = AuditAction::Unreadable { why, note };
-    Entry { serial, unix_s, version, action, who, scores: Vec::new(), basis: Basis::default() }
+    AuditAction::Unreadable { why: why.into(), note }
 }

@@ -1,14 +1,23 @@
 //! What the operator can ask of shore, and what shore does about it.
 
-use std::time::Duration;
+mod refusal;
+mod writing;
 
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
 use driftnet_base::{Time, seconds};
 use driftnet_node::{Ledger, Ticket};
 use driftnet_release::{Roster, Stage, Version, Watch};
 use serde::{Deserialize, Serialize};
 
+pub use self::refusal::Refusal;
+pub(crate) use self::writing::REST;
 use crate::{
-    AuditAction, Author, Picks, Plan, Refusal, Rollout, Shore, Verdict, Widening, a_few_more, cohort_size,
+    AuditAction, Author, Picks, Plan, Rollout, Shore, Verdict, Widening, a_few_more, cohort_size,
     signing::{check_percent, published, stageable},
 };
 
@@ -43,10 +52,22 @@ pub struct Shown {
     pub verdict: Option<Verdict>,
 }
 
+/// The orders that shore has taken and is not done with. Nothing here outlasts a restart.
+#[derive(Default)]
+pub(crate) struct Desk {
+    /// Who is waiting for the answer to each ticket.
+    pub callers: BTreeMap<Ticket, String>,
+    queue: VecDeque<Queued>,
+    /// The last stage of shore's own that this run has taken from the state to send.
+    stage_sent: Option<Bytes>,
+    /// How many entries in a row were made while the disk took no writes.
+    unsaved: u32,
+}
+
 /// An operator's stage that waits its turn.
-pub(crate) struct Queued {
-    pub ticket: Ticket,
-    pub until: Time,
+struct Queued {
+    ticket: Ticket,
+    until: Time,
     wish: Wish,
 }
 
@@ -86,16 +107,29 @@ impl Shore {
         self.listen();
         self.now = now;
         let ticket = self.node.ticket();
-        self.callers.extend(who.map(|who| (ticket, who)));
+        self.desk.callers.extend(who.map(|who| (ticket, who)));
         self.obey(ticket, order).unwrap_or_else(|refusal| self.out.answer(ticket, Err(refusal.to_string())));
         self.node.review_now(now);
         ticket
     }
 
+    /// Call only while nothing is being saved. Returns whether an order has had its turn.
+    pub(crate) fn sign_next_order(&mut self) -> bool {
+        let is_due = |order: &Queued| self.recovery.has_met_a_boat || self.now >= order.until;
+        if !self.desk.queue.front().is_some_and(is_due) {
+            return false;
+        }
+        let order = self.desk.queue.pop_front().expect("one is due");
+        let ticket = order.ticket;
+        let result = self.staging(order).and_then(|staging| self.stage(ticket, &staging, Author::Operator));
+        result.unwrap_or_else(|refusal| self.out.answer(ticket, Err(refusal.to_string())));
+        true
+    }
+
     /// A stage that waited for a hung disk must not be signed after its command has given up.
     pub(crate) fn refuse_overdue_orders(&mut self) {
-        let overdue = self.orders.partition_point(|order| self.now >= order.until);
-        for Queued { ticket, .. } in self.orders.drain(..overdue) {
+        let overdue = self.desk.queue.partition_point(|order| self.now >= order.until);
+        for Queued { ticket, .. } in self.desk.queue.drain(..overdue) {
             self.out.answer(ticket, Err(Refusal::DiskHangs.to_string()));
         }
     }
@@ -107,7 +141,7 @@ impl Shore {
         if let Order::Stage(Staging { version, .. }) | Order::Begin(version, _) = order {
             self.check_not_cleared(version)?;
         }
-        let (ledger, rollout) = (self.node.ledger(), self.writer.audit.rollout.as_ref());
+        let (ledger, rollout) = (self.node.ledger(), self.state.rollout());
         let under_way =
             |version| rollout.filter(|it| it.version == version).ok_or(Refusal::NoRollout(version));
         match order {
@@ -133,11 +167,11 @@ impl Shore {
     }
 
     fn queue(&mut self, ticket: Ticket, wish: Wish) {
-        self.orders.push_back(Queued { ticket, until: self.now + ORDER_TIMEOUT, wish });
+        self.desk.queue.push_back(Queued { ticket, until: self.now + ORDER_TIMEOUT, wish });
     }
 
     /// Ask at the moment of signing, since the rollout and the verdict may have changed while the order waited.
-    pub(crate) fn staging(&self, Queued { wish, .. }: Queued) -> Result<Staging, Refusal> {
+    fn staging(&self, Queued { wish, .. }: Queued) -> Result<Staging, Refusal> {
         let (version, percent) = match wish {
             Wish::Stage(staging) => return Ok(staging),
             Wish::AsShown(shown) if shown.verdict != self.verdict_shown(shown.version) => {
@@ -165,7 +199,7 @@ impl Shore {
     }
 
     fn next_stage(&self, version: Version) -> Result<Staging, Refusal> {
-        let (ledger, rollout) = (self.node.ledger(), self.writer.audit.rollout.as_ref());
+        let (ledger, rollout) = (self.node.ledger(), self.state.rollout());
         let staged = ledger.staged_percent(published(ledger, version)?);
         let rollout = rollout.filter(|it| it.version == version).ok_or(Refusal::NoRollout(version))?;
         rollout.next(staged).ok_or(Refusal::LastStage(version))

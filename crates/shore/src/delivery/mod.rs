@@ -3,14 +3,16 @@
 //! Most boats keep quiet while a release moves past them, so the curve trails the truth. It begins when shore first
 //! sees the release, and again if shore restarts. The forecast does not trail: see [`pace`].
 
+pub mod forecast;
+mod pace;
+
 use driftnet_node::{Radio, Time};
 use driftnet_release::{Layout, Part, Report, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    AuditAction, BoatView, LATELY, Shore, forecast,
-    pace::{self, Reading, Timing, quantile},
-};
+pub use self::pace::Timing;
+use self::pace::{Reading, quantile};
+use crate::{AuditAction, BoatView, LATELY, Shore};
 
 /// With more, every other one is dropped.
 const MAX_POINTS: usize = 512;
@@ -146,14 +148,17 @@ impl Shore {
         if version == Version::FACTORY {
             return;
         }
-        let (boats, audit) = (self.credentials.roster(ledger).boats, &self.writer.audit);
+        let boats = self.credentials.roster(ledger).boats;
         let heard = boats.iter().filter_map(|boat| {
             Some((self.reports.report(boat.id)?, self.reports.silence(boat.id, now)?.as_secs_f64()))
         });
-        let is_logged = audit.actions(version).any(|action| matches!(action, AuditAction::Delivered { .. }));
+        let is_logged = self.state.releases.of(version).is_some_and(|facts| facts.is_delivered);
         let tracker = self.tracker.get_or_insert_with(|| {
-            let history_s =
-                if is_logged { Some(0.0) } else { forecast::by_history(audit.entries(), delta.len) };
+            let history_s = if is_logged {
+                Some(0.0)
+            } else {
+                forecast::by_deliveries(&self.state.deliveries, delta.len)
+            };
             Tracker { history_s, was_over: is_logged, ..Tracker::new(version, now) }
         });
         let timing = tracker.look(now, boats.len(), &heard.collect::<Vec<_>>(), self.node.radio(), delta);

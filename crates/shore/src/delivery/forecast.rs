@@ -1,25 +1,41 @@
 //! How long a delivery should take, before any boat has said how fast it is.
 
 use driftnet_node::{Radio, RadioKind};
+use serde::{Deserialize, Serialize};
 
-use crate::{AuditAction, Entry, pace::quantile};
+use super::pace::quantile;
+use crate::{AuditAction, Entry, Timing};
 
-/// A forecast goes by this many of the last deliveries.
-const REMEMBERED: usize = 3;
+/// Shore remembers this many deliveries. A forecast goes by the last few of them that are large enough.
+pub(crate) const REMEMBERED: usize = 16;
+const USED: usize = 3;
 /// A delivery that was this many times smaller was nearly all delay, and tells nothing of the rate.
 const FAR_SMALLER: f64 = 25.0;
 /// Under a cap, a TDMA schedule takes about this many times as long as its share of the air suggests. See journal/67.
 const CAPPED_SCHEDULE: f64 = 1.13;
 
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct PastDelivery {
+    pub delta_bytes: u64,
+    pub timing: Timing,
+}
+
 /// Seconds for a delta of this size, going by the last deliveries in the audit log, if it has any.
 pub fn by_history<'a>(audit: impl DoubleEndedIterator<Item = &'a Entry>, delta_bytes: u64) -> Option<f64> {
-    let scaled = audit.rev().filter_map(|entry| {
-        let AuditAction::Delivered { delta_bytes: then, timing } = entry.action else { return None };
+    let deliveries = audit.filter_map(|entry| match entry.action {
+        AuditAction::Delivered { delta_bytes, timing } => Some(PastDelivery { delta_bytes, timing }),
+        _ => None,
+    });
+    by_deliveries(&deliveries.collect::<Vec<_>>(), delta_bytes)
+}
+
+pub(crate) fn by_deliveries(deliveries: &[PastDelivery], delta_bytes: u64) -> Option<f64> {
+    let scaled = deliveries.iter().rev().filter_map(|&PastDelivery { delta_bytes: then, timing }| {
         let ratio = delta_bytes as f64 / then.max(1) as f64;
         // The delay is the first chunk's journey, and chunks grow as the root of the delta.
         (ratio <= FAR_SMALLER).then(|| timing.delay_s * ratio.sqrt() + timing.flow_s * ratio)
     });
-    quantile(scaled.take(REMEMBERED), 0.5)
+    quantile(scaled.take(USED), 0.5)
 }
 
 /// The same for a large fleet that is `hops` deep and loses 20% of its frames.
@@ -43,7 +59,6 @@ mod tests {
     use driftnet_release::Version;
 
     use super::*;
-    use crate::Timing;
 
     #[test]
     fn a_delivery_of_a_few_bytes_foretells_no_large_one() {

@@ -1,0 +1,181 @@
+//! The entries of shore's log. The audit log that the operator reads is these entries, without their [`Basis`].
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use driftnet_release::{Version, Watch};
+use serde::{Deserialize, Serialize};
+
+use super::{Position, Term};
+use crate::{Alert, Finding, PastVerdict, Picks, Sample, State, Timing, WithoutFallback};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    /// Counts the entries. One that came late can have the same number as another, so go by the order of the list.
+    pub serial: u64,
+    /// For people. Nothing is decided by it.
+    pub unix_s: u64,
+    /// The newest that was known, if the action is about no version.
+    pub version: Version,
+    pub action: AuditAction,
+    /// The person or pipeline that asked for it, by their own word.
+    pub who: Option<String>,
+    /// With a rollback: the scores that led up to it.
+    #[serde(default)]
+    pub scores: Vec<Sample>,
+    #[serde(skip)]
+    pub basis: Basis,
+}
+
+/// What only shore needs of an entry. It is stored, and not shown.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Basis {
+    #[serde(skip_serializing_if = "Term::is_first")]
+    pub(crate) term: Term,
+    /// The entry is void if any entry says that it overtook this one.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) is_conditional: bool,
+    #[serde(skip_serializing_if = "BTreeSet::is_empty")]
+    pub(crate) overtakes: BTreeSet<Position>,
+    /// With a stage of shore's own: its signed record.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) stage: Option<Bytes>,
+    /// With a heading: the state before it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) snapshot: Option<Box<State>>,
+    /// The bytes that the entry was read from, by which the disk knows it.
+    #[serde(skip)]
+    pub(crate) note: Bytes,
+}
+
+/// Kinds and fields are stored by name: see `note.rs` for how to add them.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AuditAction {
+    Began(Plan),
+    Paused,
+    Resumed,
+    Judged {
+        percent: f64,
+        finding: Box<Finding>,
+    },
+    Staged {
+        percent: f64,
+        by: Author,
+    },
+    RolledBack {
+        by: Author,
+    },
+    Ended(Ending),
+    Heading(Heading),
+    Published {
+        by: Author,
+    },
+    /// The root has changed the fleet's keys or boats. Amendments are counted from 1.
+    Amended {
+        number: u32,
+        by: Author,
+    },
+    Alerted(Alert),
+    Cleared(Alert),
+    /// This many boats were ordered to try the version again.
+    Retried {
+        boats: u32,
+        by: Author,
+    },
+    /// Nearly every boat in contact has said that it holds the release.
+    Delivered {
+        delta_bytes: u64,
+        timing: Timing,
+    },
+    /// This shore was made from a backup, or in another's place. What came after the entry before this one may be lost.
+    Restored,
+    /// It has since compared records with a boat.
+    CaughtUp,
+    /// Why shore could not sign the stage that was due. It then pauses the rollout.
+    CannotSign(String),
+    WithoutFallback(WithoutFallback),
+    /// A rotation did not keep this version, which had been staged. Its number is free again.
+    Withdrawn {
+        by: Author,
+    },
+    /// Entries have come together from two runs of shore that knew nothing of each other. This pauses the rollout.
+    Rejoined,
+    PastVerdict(Box<PastVerdict>),
+    /// A stored entry that this program cannot read. A later release may have written it.
+    Unreadable {
+        why: String,
+        /// The whole note: as text if it is text, and otherwise in hexadecimal.
+        note: String,
+    },
+}
+
+/// The first entry of each volume but the first.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Heading {
+    pub volume: u32,
+    /// Volumes before this one are now removed, so the log itself says what it has lost.
+    pub oldest_kept: u32,
+    pub rollout: Option<Rollout>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Author {
+    /// By an order, or by handing this shore a signed record.
+    Operator,
+    Shore,
+    /// The record came over the radio. This shore may yet have signed it, and lost both its places since.
+    Elsewhere,
+    /// A power cut lost the first entry for this record.
+    Unknown,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Ending {
+    /// The last stage was healthy. Shore goes on watching it.
+    Complete,
+    RolledBack,
+    /// A newer version was staged.
+    Superseded,
+    /// Another release turned out to have the same number.
+    Twins,
+    /// Another shore leads, and any rollout is that one's.
+    SecondShore,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    /// In percent, rising.
+    pub stages: Vec<f64>,
+    pub watch: Watch,
+    /// Whether each stage after the first waits for the operator.
+    pub gate: bool,
+    pub picks: Picks,
+}
+
+impl Default for Plan {
+    fn default() -> Self {
+        Self { stages: vec![3.0, 25.0, 100.0], watch: Watch::default(), gate: false, picks: Picks::default() }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rollout {
+    pub version: Version,
+    pub plan: Plan,
+    pub paused: bool,
+}
+
+impl Entry {
+    /// The entry has no position until a log gives it one.
+    pub fn new(unix_s: u64, version: Version, action: AuditAction) -> Self {
+        Self { serial: 0, unix_s, version, action, who: None, scores: Vec::new(), basis: Basis::default() }
+    }
+
+    pub(crate) fn position(&self) -> Position {
+        self.basis.term.position(self.serial)
+    }
+}

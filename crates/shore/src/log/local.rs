@@ -1,0 +1,186 @@
+//! The log of a shore that stands alone: notes in its data folder and its second place, merged by union.
+//!
+//! Invariants:
+//! - The order of the entries, and which of them are void, depend only on the set of notes. A restart changes neither.
+//! - A new entry comes after every entry that is known.
+//! - A write cannot be called back from a disk that hangs. So a conditional entry is voided instead: each entry that is
+//!   appended before it is committed names it, until one of those is committed.
+
+use std::collections::{BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use driftnet_node::{Ticket, Urgency};
+use driftnet_store::Noted;
+
+use super::{AuditAction, Changes, Entry, OrderLog, Position, Proposal, Revision, Term};
+
+/// What the driver is to save. It calls [`LocalLog::commit`] with the note once that takes effect.
+pub(crate) struct Write {
+    pub noted: Noted,
+    pub urgency: Urgency,
+    pub ticket: Option<Ticket>,
+}
+
+#[derive(Default)]
+pub(crate) struct LocalLog {
+    /// Those that count and are not archived, in order.
+    entries: Vec<Entry>,
+    /// Conditional entries that were overtaken. Their notes leave the disk with the volume that they fall in.
+    void: Vec<Entry>,
+    revision: Revision,
+    /// The last revision that did more than add an entry at the end.
+    rewritten_at: Revision,
+    /// The term of new entries, and the highest serial number that is taken.
+    term: Term,
+    serial: u64,
+    /// The conditional entry that is on its way to the disk.
+    undecided: Option<Position>,
+    /// The entries that were overtaken in this run, until a committed entry says so.
+    overtaken: BTreeSet<Position>,
+    writes: VecDeque<Write>,
+}
+
+impl OrderLog for LocalLog {
+    fn append(&mut self, expected: Option<Revision>, Proposal { mut entry, record, ticket }: Proposal) {
+        if expected.is_some_and(|expected| expected != self.revision) {
+            return;
+        }
+        let urgency = match (&entry.action, ticket) {
+            _ if expected.is_some() => Urgency::Guarded,
+            (_, None) => Urgency::Routine,
+            (AuditAction::RolledBack { .. } | AuditAction::Paused, _) => Urgency::Urgent,
+            _ => Urgency::Refusable,
+        };
+        entry.basis.is_conditional = expected.is_some();
+        let note = Some(self.note_for(entry));
+        self.undecided = expected.map(|_| self.term.position(self.serial));
+        self.writes.push_back(Write { noted: Noted { record, note }, urgency, ticket });
+    }
+
+    fn watch(&self, from: Revision) -> (Changes<'_>, Revision) {
+        let first_new = self.entries.len().checked_sub((self.revision.0 - from.0) as usize);
+        let changes = match first_new.filter(|_| from >= self.rewritten_at) {
+            Some(first_new) => Changes::Appended(&self.entries[first_new..]),
+            None => Changes::Replaced(&self.entries),
+        };
+        (changes, self.revision)
+    }
+}
+
+impl LocalLog {
+    pub fn open(notes: &[Bytes]) -> Self {
+        let mut log = Self::default();
+        log.take_in(notes);
+        log
+    }
+
+    /// The audit log: every entry that counts and is not yet in a file, oldest first.
+    pub fn entries(&self) -> &[Entry] {
+        &self.entries
+    }
+
+    pub fn poll_write(&mut self) -> Option<Write> {
+        self.writes.pop_front()
+    }
+
+    /// Gives an entry the next position. Call this directly only for a record that the node is saving already.
+    pub fn note_for(&mut self, mut entry: Entry) -> Bytes {
+        self.serial += 1;
+        self.overtaken.extend(self.undecided.take());
+        entry.serial = self.serial;
+        entry.basis.term = self.term.clone();
+        entry.basis.overtakes = self.overtaken.clone();
+        entry.to_note()
+    }
+
+    /// Has new entries come after all that is known, and after any late ones of the terms in `heads`.
+    pub fn open_term(&mut self, id: u32, heads: impl IntoIterator<Item = u32>) {
+        let parents: BTreeSet<_> = heads.into_iter().chain([self.term.id]).collect();
+        self.term = Term { number: self.term.number + 1, id, parents: parents.into_iter().collect() };
+    }
+
+    /// For a note of this run that has taken effect. Returns its entry, unless that is void.
+    pub fn commit(&mut self, note: &Bytes) -> Option<Entry> {
+        let entry = Entry::from_note(note);
+        self.undecided.take_if(|undecided| *undecided == entry.position());
+        self.overtaken.retain(|position| !entry.basis.overtakes.contains(position));
+        self.insert(entry.clone()).then_some(entry)
+    }
+
+    /// Call when the disk has decided on every write. A conditional entry that was not committed has been refused.
+    pub fn handle_idle(&mut self) {
+        self.undecided = None;
+    }
+
+    /// Takes notes from the disks, in any order. Those that are known are passed over.
+    pub fn take_in(&mut self, notes: &[Bytes]) {
+        let mut entries: Vec<_> = notes.iter().map(Entry::from_note).collect();
+        entries.sort_by_key(Entry::position);
+        let before = self.revision;
+        entries.into_iter().for_each(|entry| _ = self.insert(entry));
+        if self.revision != before {
+            self.overtaken.extend(self.undecided.take());
+        }
+    }
+
+    /// The notes that come before this entry, those of void entries too.
+    pub fn notes_before(&self, index: usize) -> Vec<Bytes> {
+        let void = self.void.iter().filter(|it| it.position() < self.entries[index].position());
+        self.entries[..index].iter().chain(void).map(|entry| entry.basis.note.clone()).collect()
+    }
+
+    /// For notes that are archived. A later snapshot must sum them up.
+    pub fn forget(&mut self, notes: &[Bytes]) {
+        let notes: BTreeSet<_> = notes.iter().collect();
+        for list in [&mut self.entries, &mut self.void] {
+            list.retain(|entry| !notes.contains(&entry.basis.note));
+        }
+    }
+
+    /// Returns whether the entry is new, and counts.
+    fn insert(&mut self, entry: Entry) -> bool {
+        // The note's bytes settle a tie, which only disks that were all put back to an older state can make.
+        let key = |it: &Entry| (it.position(), it.basis.note.clone());
+        if self.void.contains(&entry) || self.entries.binary_search_by_key(&key(&entry), key).is_ok() {
+            return false;
+        }
+        self.serial = self.serial.max(entry.serial);
+        if entry.basis.term.position(0) > self.term.position(0) {
+            self.term = entry.basis.term.clone();
+        }
+        self.void_overtaken_by(&entry);
+        if self.is_overtaken(&entry) {
+            self.void.push(entry);
+            return false;
+        }
+        let at = self.entries.partition_point(|other| key(other) < key(&entry));
+        self.advance(at < self.entries.len());
+        self.entries.insert(at, entry);
+        true
+    }
+
+    fn is_overtaken(&self, entry: &Entry) -> bool {
+        let mut all = self.entries.iter().chain(&self.void).chain([entry]);
+        entry.basis.is_conditional
+            && (self.overtaken.contains(&entry.position())
+                || all.any(|other| other.basis.overtakes.contains(&entry.position())))
+    }
+
+    /// The entry that overtook another may come late, from a second place that alone had synced it.
+    fn void_overtaken_by(&mut self, winner: &Entry) {
+        for &position in &winner.basis.overtakes {
+            let is_it = |it: &Entry| it.basis.is_conditional && it.position() == position;
+            if let Some(at) = self.entries.iter().position(is_it) {
+                self.void.push(self.entries.remove(at));
+                self.advance(true);
+            }
+        }
+    }
+
+    fn advance(&mut self, is_rewrite: bool) {
+        self.revision.0 += 1;
+        if is_rewrite {
+            self.rewritten_at = self.revision;
+        }
+    }
+}

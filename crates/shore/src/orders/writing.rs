@@ -1,0 +1,149 @@
+//! How what shore decides or signs gets into its log, and from there into its state and onto the air.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use driftnet_base::seconds;
+use driftnet_node::{Ticket, Urgency};
+use driftnet_release::{BitSet, Content, Record, Verified, Version};
+use driftnet_store::{Job, JobError, Noted};
+
+use crate::{
+    AuditAction, Author, Entry, Event, Shore,
+    log::{OrderLog, Proposal, Revision},
+};
+
+/// The least time between two entries about one thing, so that a wavering boat cannot fill the disk.
+pub(crate) const REST: Duration = seconds(5);
+/// The longer rest once [`PILE`] entries are held in memory because the disk takes none.
+const LONG_REST: Duration = seconds(600);
+const PILE: u32 = 50;
+
+impl Shore {
+    /// How long an entry that can wait must, after the last of its kind.
+    pub(crate) fn audit_rest(&self) -> Duration {
+        if self.desk.unsaved >= PILE && self.node.cannot_save().is_some() { LONG_REST } else { REST }
+    }
+
+    /// Adds an entry to the log. With a ticket it is an order, in the name of the caller, who is answered.
+    pub(crate) fn audit(&mut self, version: Version, action: AuditAction, ticket: Option<Ticket>) {
+        self.desk.unsaved = self.node.cannot_save().map_or(0, |_| self.desk.unsaved + 1);
+        let entry = self.entry(version, action, ticket);
+        self.append(None, Proposal { entry, record: None, ticket });
+    }
+
+    /// Enters a record that shore has just signed. The record spreads once its entry is committed.
+    pub(crate) fn issue(&mut self, record: Verified<Record>, by: Author, ticket: Ticket) {
+        let (mut entry, ticket) = (self.entry_for(&record, by, Some(ticket)), Some(ticket));
+        if by == Author::Shore && matches!(record.content, Content::Stage(_)) {
+            // A pause must be able to overtake this stage. So the stage stays inside its entry until that is committed,
+            // where no restart takes it for a record and sends it.
+            entry.basis.stage = Some(record.bytes.clone());
+            self.append(Some(self.revision), Proposal { entry, record: None, ticket });
+        } else {
+            self.append(None, Proposal { entry, record: Some(record), ticket });
+        }
+    }
+
+    /// Has records that were handed in, or heard, saved with their entries.
+    pub(crate) fn annotate(&mut self, records: Vec<Verified<Record>>, ticket: Option<Ticket>) {
+        let by = if ticket.is_some() { Author::Operator } else { Author::Elsewhere };
+        self.open_term_if_blind();
+        let with_note = |record: Verified<Record>| {
+            let entry = self.entry_for(&record, by, ticket);
+            (record, self.log.note_for(entry))
+        };
+        let notes = records.into_iter().map(with_note).collect();
+        self.node.annotate(ticket, notes);
+    }
+
+    pub(crate) fn handle_committed(&mut self, note: &Bytes) {
+        let committed = self.log.commit(note);
+        self.state.follow(&self.log, &mut self.revision);
+        let Some(entry) = committed else { return };
+        self.recovery.handle_committed(&entry);
+        let has_stage = entry.basis.stage.is_some();
+        self.out.event(Event::Audit { entry: Box::new(entry) });
+        if has_stage {
+            self.send_committed_stage();
+        }
+    }
+
+    /// Sends shore's last stage if the ledger lacks it. A crash can come between the commit and the record's own save.
+    /// Returns whether a stage has left.
+    pub(crate) fn send_committed_stage(&mut self) -> bool {
+        let Some(bytes) = &self.state.stage_to_send else { return false };
+        if self.desk.stage_sent.as_ref() == Some(bytes) || self.recovery.unsure_since.is_some() {
+            return false;
+        }
+        self.desk.stage_sent = Some(bytes.clone());
+        let ledger = self.node.ledger();
+        let is_live = |it: &Record| it.content.version().is_some_and(|it| ledger.live_release(it).is_ok());
+        let record = ledger.trust().verify(bytes.clone()).ok();
+        let Some(record) = record.filter(|it| is_live(it) && ledger.record(it.id.into()).is_none()) else {
+            return false;
+        };
+        self.node.save_order(Noted { record: Some(record), note: None }, Urgency::Drafted, None);
+        self.node.review_now(self.now);
+        true
+    }
+
+    /// Begins a new volume, or puts an old one away. Call only while nothing is being saved, since a snapshot must sum up
+    /// all that comes before it.
+    pub(crate) fn tidy_log(&mut self) {
+        self.log.handle_idle();
+        let Some(last) = self.log.entries().last() else { return };
+        if let Some(heading) = self.volumes.heading_due(self.now, &self.log, &self.state) {
+            let mut entry = self.entry(last.version, AuditAction::Heading(heading), None);
+            entry.basis.snapshot = Some(Box::new(self.state.clone()));
+            self.append(None, Proposal { entry, record: None, ticket: None });
+        } else if !self.node.awaits_spares()
+            && let Some(volume) = self.volumes.poll_archive(self.now, &self.log)
+        {
+            self.out.job(Job::Archive(volume));
+        }
+    }
+
+    pub(crate) fn handle_archived(&mut self, result: Result<(), JobError>) {
+        let result = result.inspect_err(|error| self.out.disk_error(error));
+        let archived = self.volumes.handle_archived(self.now, result.is_ok());
+        self.log.forget(&archived);
+        self.node.drop_notes(archived);
+    }
+
+    /// For entries that are about no version.
+    pub(crate) fn newest_version(&self) -> Version {
+        self.node.ledger().releases()[0].version
+    }
+
+    fn append(&mut self, expected: Option<Revision>, proposal: Proposal) {
+        self.open_term_if_blind();
+        self.log.append(expected, proposal);
+        while let Some(write) = self.log.poll_write() {
+            self.node.save_order(write.noted, write.urgency, write.ticket);
+        }
+    }
+
+    fn entry(&self, version: Version, action: AuditAction, ticket: Option<Ticket>) -> Entry {
+        let who = ticket.and_then(|ticket| self.desk.callers.get(&ticket).cloned());
+        Entry { who, ..Entry::new(self.clock.unix_s(self.now), version, action) }
+    }
+
+    fn entry_for(&self, record: &Record, by: Author, ticket: Option<Ticket>) -> Entry {
+        let action = match &record.content {
+            Content::Release(_) => AuditAction::Published { by },
+            Content::Stage(stage) if stage.retry > 0 => {
+                AuditAction::Retried { boats: stage.boats.as_ref().map_or(0, BitSet::len) as u32, by }
+            }
+            Content::Stage(stage) => AuditAction::Staged { percent: stage.percent, by },
+            Content::Rollback(_) => AuditAction::RolledBack { by },
+            Content::Amendment(amendment) => AuditAction::Amended { number: amendment.place + 1, by },
+        };
+        let version = record.content.version().unwrap_or_else(|| self.newest_version());
+        let mut entry = self.entry(version, action, ticket);
+        if let AuditAction::RolledBack { .. } = entry.action {
+            entry.scores = self.scores.of(version);
+        }
+        entry
+    }
+}

@@ -1,0 +1,63 @@
+//! What shore does while it may know less than it once did.
+//!
+//! Its disks may be old, so after every start it signs only rollbacks until it has compared records with a boat. Boats hold
+//! no orders, though. If an order may be missing, shore pauses the rollout, and the operator resumes it.
+
+mod restore;
+mod second_place;
+mod withdrawals;
+
+use std::time::Duration;
+
+use driftnet_base::{Time, seconds};
+use driftnet_release::Epoch;
+use driftnet_store::Contents;
+
+pub use self::restore::notes_of_restore;
+use crate::{AuditAction, Entry, log::Position};
+
+/// After a start, how long to listen to the first boat; and how long boats that only claim to know more can
+/// hold shore up.
+const LISTEN: Duration = seconds(2);
+const DOUBT_LIMIT: Duration = seconds(120);
+
+pub(crate) struct Recovery {
+    /// Whether shore has compared records with a boat since the start.
+    pub has_met_a_boat: bool,
+    has_neighbours_since: Option<Time>,
+    /// Since when the second place may hold a later order than any that is known.
+    pub unsure_since: Option<Time>,
+    /// Some entries may be missing, so the next one must open a term.
+    is_blind: bool,
+    /// Of the last entry that the log had at the start.
+    last_at_start: Option<Position>,
+    /// The log tells what the rotation that began this epoch withdrew.
+    withdrawals_logged: Epoch,
+}
+
+impl Recovery {
+    pub fn new(now: Time, contents: &Contents, entries: &[Entry]) -> Self {
+        Self {
+            has_met_a_boat: false,
+            has_neighbours_since: None,
+            unsure_since: contents.second_is_unread.then_some(now),
+            is_blind: contents.second_is_unread,
+            last_at_start: entries.last().map(Entry::position),
+            withdrawals_logged: Epoch::FIRST,
+        }
+    }
+
+    /// `in_doubt` is whether a neighbour claims to have records that shore lacks.
+    pub fn review(&mut self, now: Time, has_neighbours: bool, in_doubt: bool) {
+        self.has_neighbours_since = has_neighbours.then(|| self.has_neighbours_since.unwrap_or(now));
+        let patience = if in_doubt { DOUBT_LIMIT } else { LISTEN };
+        self.has_met_a_boat |= self.has_neighbours_since.is_some_and(|since| now - since >= patience);
+    }
+
+    /// An order of this run outranks any that the second place may hold.
+    pub fn handle_committed(&mut self, entry: &Entry) {
+        if matches!(entry.action, AuditAction::Began(_) | AuditAction::Resumed) {
+            self.unsure_since = None;
+        }
+    }
+}

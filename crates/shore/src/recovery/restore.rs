@@ -1,0 +1,55 @@
+//! A shore that is made from a backup, or in another's place. It knows nothing of the orders and records that came after.
+//!
+//! The log says so, and says when shore has caught up, so a restart in between changes nothing.
+
+use bytes::Bytes;
+use driftnet_release::Version;
+
+use crate::{AuditAction, Author, Entry, Shore, State, log::LocalLog};
+
+/// What to add to a backup's `notes`, and the version whose rollout is then paused. Boats hold no orders, so shore can
+/// never learn whether that rollout was stopped later. `name` must be drawn at random.
+pub fn notes_of_restore(notes: &[Bytes], unix_s: u64, name: u32) -> (Vec<Bytes>, Option<Version>) {
+    let mut log = LocalLog::open(notes);
+    let state = State::of(log.entries());
+    let newest = log.entries().last().map_or(Version::FACTORY, |last| last.version);
+    let paused = state.rollout().map(|rollout| rollout.version);
+    // Zero is the first term's ID.
+    log.open_term(name.max(1), state.branches.heads());
+    let actions = [(newest, AuditAction::Restored)].into_iter().chain(paused.zip(Some(AuditAction::Paused)));
+    (actions.map(|(version, action)| log.note_for(Entry::new(unix_s, version, action))).collect(), paused)
+}
+
+impl Shore {
+    /// Whether shore was restored, and may still lack records or owe a rollback.
+    pub(crate) fn is_behind(&self) -> bool {
+        !self.recovery.has_met_a_boat && self.state.branches.awaits_catching_up()
+            || self.owed_rollback().is_some() && self.credentials.key(self.node.ledger()).is_ok()
+    }
+
+    /// The operator rolls back a number. A restored shore may have signed that for a release which was since withdrawn,
+    /// and only then have learnt of the one that has the number now.
+    fn owed_rollback(&self) -> Option<Version> {
+        let is_owed = |&(version, is_published): &(Version, bool)| {
+            // Until shore has compared records it publishes nothing, so the release came in an export.
+            let is_new = is_published && self.recovery.has_met_a_boat;
+            !is_new && self.node.ledger().live_release(version).is_ok()
+        };
+        self.state.branches.blind_rollbacks().find(is_owed).map(|(version, _)| version)
+    }
+
+    /// Call only while nothing is being saved. Returns whether it signed one. Without the key it cannot, and alerts.
+    pub(crate) fn repeat_rollback(&mut self) -> bool {
+        let Some(version) = self.owed_rollback() else { return false };
+        let ticket = self.node.ticket();
+        self.roll_back(ticket, version, Author::Shore).is_ok()
+    }
+
+    /// Call only while nothing is being saved.
+    pub(crate) fn log_catching_up(&mut self) {
+        let has_caught_up = self.recovery.has_met_a_boat && self.owed_rollback().is_none();
+        if has_caught_up && self.state.branches.awaits_catching_up() {
+            self.audit(self.newest_version(), AuditAction::CaughtUp, None);
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! The terms that no later term continues, and whether a restore in each has caught up with the boats.
+//!
+//! There is one such term, unless the log has forked. That takes two runs of shore that knew nothing of each other, such
+//! as a lost shore and the one that replaced it. What one of them learnt from the boats then says nothing of the other.
+
+use std::collections::BTreeMap;
+
+use driftnet_release::Version;
+use serde::{Deserialize, Serialize};
+
+use crate::{AuditAction, Author, Entry};
+
+/// By the ID of each term.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Branches(BTreeMap<u32, Branch>);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+struct Branch {
+    /// Shore was restored, and has not compared records with a boat since.
+    is_behind: bool,
+    /// The versions that the operator has rolled back meanwhile, and whether each number has been published here since.
+    rollbacks: BTreeMap<Version, bool>,
+}
+
+impl Branches {
+    pub(super) fn apply(&mut self, entry: &Entry) {
+        let term = &entry.basis.term;
+        let mut inherited = Branch::default();
+        let first_term = (!term.is_first()).then_some(0);
+        for parent in term.parents.iter().copied().chain(first_term).filter_map(|id| self.0.remove(&id)) {
+            inherited.is_behind |= parent.is_behind;
+            inherited.rollbacks.extend(parent.rollbacks);
+        }
+        let branch = self.0.entry(term.id).or_insert(inherited);
+        match entry.action {
+            AuditAction::Restored => branch.is_behind = true,
+            AuditAction::CaughtUp => *branch = Branch::default(),
+            AuditAction::RolledBack { by: Author::Operator } if branch.is_behind => {
+                branch.rollbacks.insert(entry.version, false);
+            }
+            AuditAction::Published { by: Author::Operator } => {
+                branch.rollbacks.entry(entry.version).and_modify(|is_published| *is_published = true);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn heads(&self) -> impl Iterator<Item = u32> {
+        self.0.keys().copied()
+    }
+
+    pub fn is_forked(&self) -> bool {
+        self.0.len() > 1
+    }
+
+    pub fn awaits_catching_up(&self) -> bool {
+        self.0.values().any(|branch| branch.is_behind)
+    }
+
+    /// What the operator has rolled back while shore was behind, and whether that number has been published here since.
+    pub fn blind_rollbacks(&self) -> impl Iterator<Item = (Version, bool)> {
+        self.0
+            .values()
+            .flat_map(|branch| &branch.rollbacks)
+            .map(|(&version, &published)| (version, published))
+    }
+
+    /// A snapshot cannot speak for a branch that its writer never saw.
+    pub(super) fn updated_by(&self, snapshot: &Self) -> Self {
+        Self(self.0.clone().into_iter().chain(snapshot.0.clone()).collect())
+    }
+}

@@ -1,0 +1,99 @@
+//! All that shore remembers across a restart, besides the signed records. It is a pure function of the log.
+//!
+//! To remember something new, add a kind of entry, a field here and an arm in [`State::apply`]. Snapshots are stored, so
+//! the rules in `log/note.rs` hold for these types too. How far a rollout has come is not kept here: it is read from
+//! the signed stages, so the two can never disagree.
+
+mod branches;
+mod releases;
+mod steering;
+
+use bytes::Bytes;
+use driftnet_release::Version;
+use serde::{Deserialize, Serialize};
+
+pub use self::releases::LastRollback;
+use self::{branches::Branches, releases::Releases, steering::Steering};
+use crate::{
+    AuditAction, Author, Entry, Rollout, WithoutFallback,
+    forecast::{PastDelivery, REMEMBERED},
+    log::{Changes, OrderLog, Revision},
+};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct State {
+    /// How many entries this sums up.
+    applied: u64,
+    pub steering: Steering,
+    pub branches: Branches,
+    pub releases: Releases,
+    /// The newest version that the operator has had this shore stage, or roll out.
+    pub newest_ordered: Option<Version>,
+    /// The last stage of shore's own, unless something since has ruled it out. It belongs on the air.
+    pub stage_to_send: Option<Bytes>,
+    pub without_fallback: WithoutFallback,
+    /// The last few, oldest first.
+    pub deliveries: Vec<PastDelivery>,
+}
+
+impl State {
+    /// The entries must be in the log's order.
+    pub fn of(entries: &[Entry]) -> Self {
+        let mut state = Self::default();
+        entries.iter().for_each(|entry| state.apply(entry));
+        state
+    }
+
+    /// Applies what the log has committed since `revision`, and moves that on.
+    pub fn follow(&mut self, log: &impl OrderLog, revision: &mut Revision) {
+        let (changes, latest) = log.watch(*revision);
+        match changes {
+            Changes::Appended(entries) => entries.iter().for_each(|entry| self.apply(entry)),
+            Changes::Replaced(entries) => *self = Self::of(entries),
+        }
+        *revision = latest;
+    }
+
+    pub fn apply(&mut self, entry: &Entry) {
+        use AuditAction::*;
+        if let Some(snapshot) = &entry.basis.snapshot {
+            self.take_in(snapshot);
+        }
+        self.applied += 1;
+        self.branches.apply(entry);
+        self.steering.apply(entry);
+        self.releases.apply(entry);
+        if matches!(entry.action, Began(_) | Staged { by: Author::Operator, .. }) {
+            self.newest_ordered = self.newest_ordered.max(Some(entry.version));
+        }
+        match &entry.action {
+            Staged { .. } => self.stage_to_send = entry.basis.stage.clone(),
+            Began(_) | Paused | Restored | Rejoined | Unreadable { .. } | Amended { .. } => {
+                self.stage_to_send = None;
+            }
+            // A thief's number can be far ahead, and must not outrank every later order.
+            Withdrawn { .. } => _ = self.newest_ordered.take_if(|newest| *newest == entry.version),
+            WithoutFallback(boats) => self.without_fallback = boats.clone(),
+            &Delivered { delta_bytes, timing } => {
+                self.deliveries.push(PastDelivery { delta_bytes, timing });
+                self.deliveries.drain(..self.deliveries.len().saturating_sub(REMEMBERED));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn rollout(&self) -> Option<&Rollout> {
+        self.steering.rollout.as_ref()
+    }
+
+    /// A snapshot stands in for entries that are archived or lost. If more entries have been applied than it sums up, then
+    /// some came too late for it, and this state is the better one. The latest order counts, whichever of the two has it.
+    fn take_in(&mut self, snapshot: &Self) {
+        let steering = self.steering.merged_with(&snapshot.steering);
+        if snapshot.applied >= self.applied {
+            *self = Self { branches: self.branches.updated_by(&snapshot.branches), ..snapshot.clone() };
+        }
+        self.steering = steering;
+    }
+}
