@@ -22,8 +22,8 @@ const NAMES_SHOWN: usize = 10;
 #[derive(Serialize, Deserialize)]
 pub struct Triggers {
     /// Each entry that was read, by its serial and time. A new one can have either below the last: the clock goes back,
-    /// a save fails, or the second place answers late.
-    seen: Option<BTreeSet<(u64, u64)>>,
+    /// a save fails, or the second place answers late. A late one can even share both, so the list has repeats.
+    seen: Option<Vec<(u64, u64)>>,
     /// At the first look, entries up to this time are history.
     unix_s: u64,
     /// The boats whose trouble has been told, until they report that it is over.
@@ -46,13 +46,18 @@ impl Triggers {
         unix_s: u64,
     ) -> Vec<Notification> {
         let name = |entry: &Entry| (entry.serial, entry.unix_s);
+        let mut names: Vec<_> = fleet.audit.iter().map(name).collect();
+        names.sort();
+        let count = |sorted: &[_], name| {
+            sorted.partition_point(|it| *it <= name) - sorted.partition_point(|it| *it < name)
+        };
         let is_new = |entry: &&Entry| match &self.seen {
-            Some(seen) => !seen.contains(&name(entry)),
+            Some(seen) => count(&names, name(entry)) > count(seen, name(entry)),
             None => entry.unix_s > self.unix_s || was_just_restored(fleet, self.unix_s),
         };
         let mut found: Vec<_> =
             fleet.audit.iter().filter(is_new).filter_map(|it| of_entry(it, fleet, releases)).collect();
-        self.seen = Some(fleet.audit.iter().map(name).collect());
+        self.seen = Some(names);
         found.extend(self.of_boats(fleet, now, unix_s));
         found
     }
@@ -211,6 +216,15 @@ mod tests {
         let found = triggers.look(&fleet, &[], Instant::now(), 200);
         assert_eq!(kinds(found), [Kind::InDoubt, Kind::Recalled, Kind::SecondShore]);
         assert_eq!(triggers.look(&fleet, &[], Instant::now(), 200), []);
+    }
+
+    #[test]
+    fn a_late_entry_is_told_though_another_has_its_serial_and_its_time() {
+        let (mut fleet, mut triggers) = (fleet(vec![AuditAction::Paused], &[]), Triggers::since(0));
+        assert_eq!(triggers.look(&fleet, &[], Instant::now(), 200), []);
+        let late = Entry { action: AuditAction::RolledBack { by: Author::Shore }, ..fleet.audit[0].clone() };
+        fleet.audit.insert(0, late);
+        assert_eq!(kinds(triggers.look(&fleet, &[], Instant::now(), 200)), [Kind::Recalled]);
     }
 
     #[test]

@@ -104,10 +104,17 @@ fn a_recall_that_comes_late_from_the_second_place_is_told() {
     let late = disk.fault(Calls::READ, "shore/second", Effect::Hang);
     harbour.start_with("shore", disk.driftnet());
     harbour.publish(3);
+    let audit = harbour.status("shore")["fleet"]["audit"].clone();
+    let is_new = |it: &&Value| it["version"] == 3 && it["action"]["published"].is_object();
+    let new = audit.as_array().unwrap().iter().find(is_new).unwrap();
     harbour.wait_until("the route has read the new entry", || {
         let memory: Value =
             serde_json::from_str(&harbour.read("shore/data/notify-command.json")).unwrap_or_default();
-        memory["triggers"]["seen"].as_array().into_iter().flatten().any(|it| it[0].as_u64() > Some(1_000_000))
+        memory["triggers"]["seen"]
+            .as_array()
+            .into_iter()
+            .flatten()
+            .any(|it| it[0] == new["serial"] && it[1] == new["unix_s"])
     });
     drop(late);
     harbour.wait_for("shore", "heard_rollback", 2);

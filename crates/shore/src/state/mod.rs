@@ -7,6 +7,8 @@
 mod branches;
 mod releases;
 mod steering;
+#[cfg(test)]
+mod tests;
 
 use bytes::Bytes;
 use driftnet_release::Version;
