@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result};
 use driftnet_release::Version;
+use driftnet_shore::Delivery;
 
 use super::fleet::SimFleet;
 use crate::{
@@ -10,17 +11,26 @@ use crate::{
     units::{Micros, SECOND},
 };
 
-/// A forecast is promised once the boats hold this share of the delta between them.
+/// The likeliest time is expected to be close once the boats hold this share of the delta between them.
 const FROM: f64 = 0.2;
 
-/// For each second from then on: how much too late shore foresaw the last boat's holding the release, as a share of
-/// the whole time. The scenario must leave every boat connected.
-pub fn forecast_errors(scenario: &Scenario, version: Version) -> Result<Vec<f64>> {
+/// What shore said at one moment, beside the truth.
+pub struct Look {
+    pub delivery: Delivery,
+    /// The share of the delta that the boats held between them.
+    pub held: f64,
+    /// Since shore first showed the delivery, and until the last boat held the release.
+    pub elapsed_s: f64,
+    pub left_s: f64,
+}
+
+/// One look for each second of the delivery. The scenario must leave every boat connected.
+pub fn watch_delivery(scenario: &Scenario, version: Version) -> Result<Vec<Look>> {
     let mut director = Director::new(scenario);
     let mut fleet = SimFleet::new(scenario, director.factory())?;
-    let (mut began, mut ends): (Option<Micros>, Vec<Micros>) = (None, Vec::new());
+    let mut looks: Vec<(Micros, Delivery, f64)> = Vec::new();
     let mut next_look = 0;
-    loop {
+    let end = loop {
         let until = director.step(fleet.now(), &mut fleet).context("some boat never held the release")?;
         fleet.run(until, |at, station, event| director.record(at, station, event), |_| {});
         let now = fleet.now();
@@ -31,10 +41,24 @@ pub fn forecast_errors(scenario: &Scenario, version: Version) -> Result<Vec<f64>
         let Some(delivery) = fleet.delivery().filter(|delivery| delivery.version == version) else {
             continue;
         };
-        let (began, held) = (*began.get_or_insert(now), fleet.share_held(version));
-        if held >= 1.0 {
-            return Ok(ends.iter().map(|&end| (end as f64 - now as f64) / (now - began) as f64).collect());
+        match fleet.share_held(version) {
+            1.0.. => break now,
+            held => looks.push((now, delivery, held)),
         }
-        ends.extend((held >= FROM).then(|| now + delivery.remaining_s.unwrap_or(0) * SECOND));
-    }
+    };
+    let (began, seconds) = (looks.first().map_or(end, |look| look.0), |span| span as f64 / SECOND as f64);
+    let look = |(at, delivery, held)| Look {
+        delivery,
+        held,
+        elapsed_s: seconds(at - began),
+        left_s: seconds(end - at),
+    };
+    Ok(looks.into_iter().map(look).collect())
+}
+
+/// For each second once a fifth has arrived: how much too late the likeliest time was, as a share of the whole time.
+pub fn forecast_errors(scenario: &Scenario, version: Version) -> Result<Vec<f64>> {
+    let error =
+        |it: &Look| (it.delivery.remaining_s.unwrap_or(0) as f64 - it.left_s) / (it.elapsed_s + it.left_s);
+    Ok(watch_delivery(scenario, version)?.iter().filter(|look| look.held >= FROM).map(error).collect())
 }
