@@ -162,13 +162,16 @@ fn a_release_whose_delta_is_not_saved_is_refused() {
     assert_eq!(fail_each_call(&ORDERS[..1], "shore/data/chunks", u32::MAX, true), [1].into());
 }
 
+const SHARDS: usize = 4;
+
 /// Fails each call that the command and shore make, of any kind and to any file, alone and with all that follow it.
-/// Shore is killed after each, while its disk still fails.
-fn fail_any_call_and_restart(order: &Order) {
+/// Shore is killed after each, while its disk still fails. This takes minutes, so each `shard` plays only its share.
+fn fail_any_call_and_restart(order: &Order, shard: usize) {
     let disk = FaultyDisk::new();
     let mut harbour = harbour_on(&disk);
     fs::remove_file(harbour.path("model2/weights/backbone")).unwrap();
-    for (version, calls) in (2..).zip((1..).flat_map(|nth| [nth..=nth, nth..=u32::MAX])) {
+    let cases = (2..).zip((1..).flat_map(|nth| [nth..=nth, nth..=u32::MAX]));
+    for (version, calls) in cases.skip(shard).step_by(SHARDS) {
         prepare(&harbour, order, version);
         harbour.wait_until("shore has no other use for its disks", || {
             let status = harbour.status("shore");
@@ -197,7 +200,9 @@ fn fail_any_call_and_restart(order: &Order) {
 #[test]
 fn any_call_may_fail_and_a_restart_changes_nothing() {
     thread::scope(|scope| {
-        ORDERS.iter().for_each(|order| _ = scope.spawn(|| fail_any_call_and_restart(order)))
+        for order in &ORDERS {
+            (0..SHARDS).for_each(|shard| _ = scope.spawn(move || fail_any_call_and_restart(order, shard)));
+        }
     });
 }
 
