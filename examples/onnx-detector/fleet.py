@@ -23,6 +23,8 @@ CANARIES = {"brant", "gannet"}
 GIVE_UP_S = 180
 
 CONFIG = """
+notify.command = 'echo "$DRIFTNET_TEXT" >> alerts'
+
 [radio]
 kind = "links"
 rate = "8Mbps"

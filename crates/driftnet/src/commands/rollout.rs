@@ -96,7 +96,11 @@ impl Rollout {
         }
         let aborts = matches!(self.action, Some(Action::Abort));
         let shore = timeout.map_or(shore.clone(), |it| shore.with_patience(it.max(TIME_TO_CONFIRM)));
+        let begins = self.action.is_none();
         let (fleet, text) = self.order(&shore, version)?;
+        if begins && let Err(no_route) = config.notify.check() {
+            warn(format_args!("Warning: {no_route}."));
+        }
         if aborts {
             warn_unless_shared(&shore);
         }

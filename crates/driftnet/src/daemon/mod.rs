@@ -126,7 +126,7 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
     server::open(config, dashboard, note.clone(), &post).context("cannot make the control socket")?;
     config.position.map(|source| position::start(source, post.clone())).transpose()?;
     if role == Role::Shore {
-        notify::start(config, contents.trust.bytes())?;
+        notify::start(config, contents.trust.bytes(), contents.second_is_blank)?;
         end_if_replaced(config.data.clone())?;
     } else {
         data::keep_charter(config, contents.trust.clone())?;

@@ -79,6 +79,8 @@ pub fn examine(config_file: &Path, with_radio: bool) -> Findings {
     }
     if is_boat {
         detector(&config, &mut findings);
+    } else {
+        findings.check("notify", config.notify.check());
     }
     if with_radio {
         let examined = radio::examine(&config, plate.number, &mut findings);

@@ -5,10 +5,12 @@
 //!
 //! A notification is sent at least once. One that was on its way when shore died is sent again, with the same `id`.
 
+mod chat;
 mod memory;
 mod queue;
 mod route;
 mod triggers;
+mod webhook;
 
 use std::{
     io,
@@ -17,8 +19,9 @@ use std::{
     time::{Duration, Instant, UNIX_EPOCH},
 };
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, ensure};
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 
 pub use self::route::{Route, Settings};
 use self::{memory::Keeper, triggers::Triggers};
@@ -32,7 +35,7 @@ pub struct Notification {
     pub id: String,
     pub kind: Kind,
     pub unix_s: u64,
-    /// For a person. Chat services look for this name.
+    /// For a person.
     pub text: String,
 }
 
@@ -58,18 +61,26 @@ impl Notification {
         let id = blake3::hash(format!("{unix_s} {text}").as_bytes()).to_hex()[..16].to_owned();
         Self { id, kind, unix_s, text }
     }
+
+    /// What a receiver is sent. Chat services show the field `text`, and it may hold a release's label.
+    fn payload(&self) -> Value {
+        let Self { id, kind, unix_s, text } = self;
+        json!({ "id": id, "kind": kind, "unix_s": unix_s, "text": chat::inert(text), "exact_text": text })
+    }
 }
 
-pub fn start(config: &Config, charter: &[u8]) -> io::Result<()> {
+/// A route with no queue is either new, and should not tell of the past, or has lost its queue, and must. Each route
+/// leaves a mark in the second place to tell the two apart. A blank second place proves nothing, so the past is told.
+pub fn start(config: &Config, charter: &[u8], second_is_blank: bool) -> io::Result<()> {
     for route in Route::all(config) {
         let file = config.data.join(format!("notify-{}.json", route.name));
         let (shore, keeper, started_s) = (Client::new(config), Keeper::start(file)?, unix_s());
         let (second, charter) = (config.second.clone(), charter.to_vec());
         let run = move || {
-            // Only this tells a new route from one whose file is gone.
             let mark = second.join(format!("notify-{}", route.name));
             let sought = mark.clone();
-            let is_new = timed::briefly(move || Ok(!sought.try_exists()?)).unwrap_or(false);
+            let is_new =
+                !second_is_blank && timed::briefly(move || Ok(!sought.try_exists()?)).unwrap_or(false);
             if let Err(error) = last_config::keep_in_second(&second, mark, String::new(), charter) {
                 tracing::warn!(%error, "cannot note the route in the second place");
             }
@@ -80,17 +91,20 @@ pub fn start(config: &Config, charter: &[u8]) -> io::Result<()> {
     Ok(())
 }
 
-/// Sends a test by each route, and returns their names.
+/// Sends a test by every route at once, and returns their names. An error says how each one fared.
 pub fn test(routes: &[Route]) -> Result<Vec<String>> {
-    ensure!(
-        !routes.is_empty(),
-        "nobody would be woken; set `command` or `webhook` under [notify], and restart shore"
-    );
+    ensure!(!routes.is_empty(), route::NO_ROUTE);
     let notification =
         Notification::new(Kind::Test, unix_s(), "This is a test from Driftnet's shore station.".into());
-    for route in routes {
-        route.send(&notification).map_err(|reason| anyhow!("the {} failed: {reason}", route.name))?;
-    }
+    let results: Vec<_> = thread::scope(|scope| {
+        let tries: Vec<_> = routes.iter().map(|route| scope.spawn(|| route.send(&notification))).collect();
+        tries.into_iter().map(|it| it.join().expect("a panic ends the program")).collect()
+    });
+    let outcomes = routes.iter().zip(&results).map(|(route, result)| match result {
+        Ok(()) => format!("the {} took the test", route.name),
+        Err(reason) => format!("the {} failed: {reason}", route.name),
+    });
+    ensure!(results.iter().all(Result::is_ok), outcomes.collect::<Vec<_>>().join("; "));
     Ok(routes.iter().map(|route| route.name.into()).collect())
 }
 

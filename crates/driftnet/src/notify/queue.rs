@@ -1,13 +1,18 @@
 //! The notifications that a route has not yet delivered, and when to try each again.
 
-use std::time::{Duration, Instant};
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
 
 use serde::{Deserialize, Serialize};
 
 use super::Notification;
 
-/// Beyond this the oldest is dropped. The audit log and `status` still have what it said.
+/// Beyond this, notifications of the most common kind are folded together.
 const CAPACITY: usize = 200;
+const FOLDED: &str =
+    " Earlier notifications of this kind could not be delivered either: see `driftnet status --audit`.";
 /// The wait after a failure doubles from the first of these to the second.
 const RETRY: Duration = Duration::from_secs(2);
 const LONGEST_RETRY: Duration = Duration::from_secs(120);
@@ -33,7 +38,25 @@ impl Queue {
             failures: 0,
             retry_at: None,
         }));
-        self.0.drain(..self.0.len().saturating_sub(CAPACITY));
+        while self.0.len() > CAPACITY {
+            self.fold();
+        }
+    }
+
+    /// The oldest of the most common kind goes, and the next of that kind says so. A flood of one kind thus pushes
+    /// out no other, and nothing goes unmentioned.
+    fn fold(&mut self) {
+        let mut places = BTreeMap::<_, Vec<_>>::new();
+        self.0
+            .iter()
+            .enumerate()
+            .for_each(|(at, it)| places.entry(it.notification.kind).or_default().push(at));
+        let most = places.into_values().max_by_key(Vec::len).expect("the queue is full");
+        let next = &mut self.0[most[1]].notification.text;
+        if !next.ends_with(FOLDED) {
+            next.push_str(FOLDED);
+        }
+        self.0.remove(most[0]);
     }
 
     /// Returns whether any was due. The least tried goes first, so one that is always refused holds up no other.
@@ -53,6 +76,16 @@ impl Queue {
 #[cfg(test)]
 mod tests {
     use super::{super::Kind, *};
+
+    #[test]
+    fn a_flood_pushes_out_no_recall_and_says_what_was_folded() {
+        let mut queue = Queue::default();
+        queue.extend(vec![Notification::new(Kind::Recalled, 0, "recall".into())]);
+        queue.extend((0..1000).map(|at| Notification::new(Kind::NoModel, at, "flood".into())).collect());
+        let texts: Vec<_> = queue.0.iter().map(|it| it.notification.text.as_str()).collect();
+        assert_eq!((texts.len(), texts[0]), (CAPACITY, "recall"));
+        assert_eq!(texts[1], format!("flood{FOLDED}"));
+    }
 
     #[test]
     fn one_that_is_always_refused_holds_up_no_other_and_is_never_given_up() {

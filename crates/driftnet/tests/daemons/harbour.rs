@@ -116,8 +116,10 @@ impl Harbour {
     }
 
     pub fn configure_radio(&self, station: &str, radio: &str) {
-        let config =
-            format!("web.listen = '127.0.0.1:0'\nlog.format = 'json'\n[radio]\nrate = '8Mbps'\n{radio}\n");
+        let waiver = if radio.contains("[notify]") { "" } else { "notify.required = false\n" };
+        let config = format!(
+            "{waiver}web.listen = '127.0.0.1:0'\nlog.format = 'json'\n[radio]\nrate = '8Mbps'\n{radio}\n"
+        );
         fs::write(self.path(station).join("driftnet.toml"), config).unwrap();
     }
 

@@ -3,6 +3,7 @@ use std::{
     io::{BufRead, BufReader, Read, Write},
     net::TcpListener,
     process::Command,
+    sync::Arc,
     thread,
     time::Duration,
 };
@@ -25,13 +26,25 @@ fn wait_woken(harbour: &Harbour, text: &str) {
 
 /// Takes one request, and returns its body.
 fn answer(listener: &TcpListener, status: &str) -> Value {
+    answer_with(listener, status, "")
+}
+
+fn answer_with(listener: &TcpListener, status: &str, reason: &str) -> Value {
     let mut request = BufReader::new(listener.accept().unwrap().0);
     let head: Vec<_> =
         request.by_ref().lines().map(Result::unwrap).take_while(|line| !line.is_empty()).collect();
-    let len = head.iter().find_map(|line| line.strip_prefix("Content-Length: ")).unwrap();
+    let len = head
+        .iter()
+        .find_map(|line| Some(line.to_lowercase().strip_prefix("content-length: ")?.to_owned()))
+        .unwrap();
     let mut body = vec![0; len.parse().unwrap()];
     request.read_exact(&mut body).unwrap();
-    write!(request.get_mut(), "HTTP/1.1 {status}\r\nContent-Length: 0\r\n\r\n").unwrap();
+    write!(
+        request.get_mut(),
+        "HTTP/1.1 {status}\r\nLocation: /login\r\nContent-Length: {}\r\n\r\n{reason}",
+        reason.len()
+    )
+    .unwrap();
     serde_json::from_slice(&body).unwrap()
 }
 
@@ -162,6 +175,88 @@ fn only_a_status_of_2xx_counts_as_delivered() {
             harbour.run("test-notify --config shore/driftnet.toml").status.success()
         });
         assert_eq!(is_delivered, status.starts_with('2'), "{status}");
+    }
+}
+
+fn with_a_webhook(scheme: &str, more: &str) -> (Harbour, TcpListener) {
+    let (harbour, listener) = (Harbour::new(&["auk"]), TcpListener::bind("127.0.0.1:0").unwrap());
+    let address = listener.local_addr().unwrap();
+    harbour.configure("shore", &format!("[notify]\nwebhook = '{scheme}://{address}/'\n{more}"));
+    (harbour, listener)
+}
+
+#[test]
+fn a_test_tries_every_route_and_gives_each_reason() {
+    let (harbour, listener) = with_a_webhook("http", "command = 'false'");
+    let receiver =
+        thread::spawn(move || answer_with(&listener, "404 Not Found", "channel_is_archived\x1b[2J"));
+    let hints = ["the command failed", "404", r"channel_is_archived\u{1b}"];
+    harbour.refused("test-notify --config shore/driftnet.toml", &hints);
+    assert_eq!(receiver.join().unwrap()["kind"], "test");
+}
+
+#[test]
+fn a_webhook_needs_no_other_program_and_no_proxy_of_another_scheme() {
+    let (harbour, listener) = with_a_webhook("http", "");
+    thread::spawn(move || answer(&listener, "200 OK"));
+    let proxy = TcpListener::bind("127.0.0.1:0").unwrap();
+    let mut bare = Command::new(DRIFTNET);
+    bare.env_clear()
+        .env("PATH", "/nowhere")
+        .env("https_proxy", format!("http://{}", proxy.local_addr().unwrap()));
+    let output = harbour.run_with(bare, "test-notify --config shore/driftnet.toml");
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+fn a_certificate_must_be_among_the_systems_and_the_error_says_so() {
+    let (harbour, listener) = with_a_webhook("https", "");
+    let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
+    fs::write(harbour.path("root.pem"), made.cert.pem()).unwrap();
+    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let tls = rustls::ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+    let tls = tls.unwrap().with_no_client_auth();
+    let tls = Arc::new(tls.with_single_cert(vec![made.cert.der().clone()], made.signing_key.into()).unwrap());
+    thread::spawn(move || {
+        for socket in listener.incoming() {
+            let connection = rustls::ServerConnection::new(tls.clone()).unwrap();
+            let mut stream = rustls::StreamOwned::new(connection, socket.unwrap());
+            // The first client breaks off the handshake.
+            let _ = stream.write_all(b"HTTP/1.1 204 No Content\r\n\r\n");
+            let _ = stream.read_to_end(&mut Vec::new());
+        }
+    });
+    harbour.refused("test-notify --config shore/driftnet.toml", &["the webhook failed", "certificate"]);
+    let mut trusting = Command::new(DRIFTNET);
+    trusting.env("SSL_CERT_FILE", harbour.path("root.pem"));
+    let output = harbour.run_with(trusting, "test-notify --config shore/driftnet.toml");
+    assert!(output.status.success(), "{output:?}");
+}
+
+#[test]
+fn a_label_is_no_markup_in_a_chat() {
+    let (mut harbour, listener) = with_a_webhook("http", "");
+    harbour.start_all();
+    harbour.write_model(2);
+    harbour.at_shore("publish model2 --version 2 --key fleet/release.key --label <!channel>@here");
+    harbour.at_shore("stage 2 --percent 100");
+    recall_at_sea(&harbour, 2);
+    let told = answer(&listener, "200 OK");
+    assert!(told["text"].as_str().unwrap().contains("(＜!channel＞＠here)"), "{told}");
+    assert!(told["exact_text"].as_str().unwrap().contains("(<!channel>@here)"), "{told}");
+}
+
+#[test]
+fn a_shore_with_no_route_fails_the_doctor_and_a_rollout_says_so_unless_that_is_waived() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("shore");
+    harbour.publish(2);
+    for (notify, is_fit) in [("", false), ("required = false", true), (COMMAND, true)] {
+        harbour.configure("shore", &format!("[notify]\n{notify}"));
+        let doctor = harbour.run("doctor --no-radio --config shore/driftnet.toml");
+        assert_eq!(doctor.status.success(), is_fit, "{doctor:?}");
+        let warnings = harbour.warnings("rollout 2 --config shore/driftnet.toml");
+        assert_eq!(warnings.contains("nobody would be woken"), !is_fit, "{warnings}");
     }
 }
 
@@ -371,9 +466,7 @@ fn a_recall_that_is_signed_again_after_a_rotation_is_told_once() {
     assert_eq!(harbour.read("shore/woken").matches("recalled Version 2").count(), 1, "Z36");
 }
 
-/// A known bug. With its queue gone and an empty mount point for a second place, a route looks just as a new one does.
 #[test]
-#[should_panic(expected = "nobody was told")]
 fn a_recall_is_told_even_if_the_queue_and_the_second_place_are_both_gone() {
     let mut harbour = Harbour::new(&["auk"]);
     harbour.configure("shore", &format!("[notify]\n{COMMAND}"));

@@ -116,6 +116,8 @@ impl<'a> Operator<'a> {
                 broadcast = broadcast
                 [log]
                 format = "json"
+                [notify]
+                required = false
             };
             config.insert("transfer".into(), toml::Value::try_from(&scenario.transfer)?);
             if let Some(gpsd) = gpsd.address(station).map(|address| address.to_string()) {

@@ -1,0 +1,74 @@
+//! Posts a notification to a web address.
+
+use std::{env, io::Read, sync::Arc, time::Duration};
+
+use serde::Deserialize;
+use ureq::{
+    Agent, Body, Error, Proxy,
+    http::Response,
+    tls::{RootCerts, TlsConfig},
+};
+
+/// How many bytes of a refusal's body are quoted.
+const REASON_BYTES: u64 = 200;
+
+/// The address often holds a secret, so no error message repeats it.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(try_from = "String")]
+pub struct Webhook(String);
+
+impl TryFrom<String> for Webhook {
+    type Error = &'static str;
+
+    fn try_from(url: String) -> Result<Self, Self::Error> {
+        let is_plain = url.bytes().all(|byte| byte.is_ascii_graphic() && !b"\"\\".contains(&byte));
+        let is_http = url.starts_with("https://") || url.starts_with("http://");
+        (is_plain && is_http)
+            .then_some(Self(url))
+            .ok_or("write an address that begins with https:// or http://")
+    }
+}
+
+impl Webhook {
+    /// Only a status of 2xx is a delivery. A redirect is not followed, since it usually leads to a login page.
+    pub fn post(&self, json: &str, limit: Duration) -> Result<(), String> {
+        let tls = TlsConfig::builder()
+            .root_certs(RootCerts::PlatformVerifier)
+            .unversioned_rustls_crypto_provider(Arc::new(rustls::crypto::ring::default_provider()));
+        let config = Agent::config_builder()
+            .tls_config(tls.build())
+            .proxy(self.proxy())
+            .timeout_global(Some(limit))
+            .max_redirects(0)
+            .http_status_as_error(false)
+            .user_agent(concat!("driftnet/", env!("CARGO_PKG_VERSION")));
+        match config.build().new_agent().post(&self.0).content_type("application/json").send(json) {
+            Ok(response) if response.status().is_success() => Ok(()),
+            Ok(response) => Err(refusal(response)),
+            Err(Error::BadUri(_) | Error::Http(_)) => Err("its address is not a valid URL".into()),
+            Err(error) => Err(error.to_string()),
+        }
+    }
+
+    /// The library would send an `http://` address through `https_proxy` too, which other tools do not.
+    fn proxy(&self) -> Option<Proxy> {
+        let own = if self.0.starts_with("https") { "https_proxy" } else { "http_proxy" };
+        let is_set = |name: &str| env::var_os(name).or_else(|| env::var_os(name.to_uppercase())).is_some();
+        Proxy::try_from_env().filter(|_| is_set(own) || is_set("all_proxy"))
+    }
+}
+
+/// The receiver's words are quoted and escaped, so that they cannot steer a terminal.
+fn refusal(response: Response<Body>) -> String {
+    let status = response.status();
+    if status.is_redirection() {
+        return format!("HTTP status {status}: a redirect is not followed, so set the final address");
+    }
+    let mut reason = Vec::new();
+    // The status is still worth telling if the body breaks off.
+    let _ = response.into_body().into_reader().take(REASON_BYTES).read_to_end(&mut reason);
+    match String::from_utf8_lossy(&reason).trim() {
+        "" => format!("HTTP status {status}"),
+        reason => format!("HTTP status {status}: {reason:?}"),
+    }
+}
