@@ -34,7 +34,7 @@ impl Webhook {
     pub fn post(&self, json: &str, limit: Duration) -> Result<(), String> {
         let tls = TlsConfig::builder()
             .root_certs(RootCerts::PlatformVerifier)
-            .unversioned_rustls_crypto_provider(Arc::new(rustls::crypto::ring::default_provider()));
+            .unversioned_rustls_crypto_provider(Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
         let config = Agent::config_builder()
             .tls_config(tls.build())
             .proxy(self.proxy())

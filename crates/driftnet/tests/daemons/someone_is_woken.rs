@@ -213,7 +213,7 @@ fn a_certificate_must_be_among_the_systems_and_the_error_says_so() {
     let (harbour, listener) = with_a_webhook("https", "");
     let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
     fs::write(harbour.path("root.pem"), made.cert.pem()).unwrap();
-    let provider = Arc::new(rustls::crypto::ring::default_provider());
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     let tls = rustls::ServerConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
     let tls = tls.unwrap().with_no_client_auth();
     let tls = Arc::new(tls.with_single_cert(vec![made.cert.der().clone()], made.signing_key.into()).unwrap());
