@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use driftnet_release::{
-    BoatId, FrameKey, Generation, KeyError, Licence, Public, Role, Roster, Secret, Trust, Verified, role,
+    BoatId, FrameKey, KeyError, Licence, Public, Role, Roster, Secret, Trust, Verified, role,
 };
 use serde::{Deserialize, Serialize};
 
@@ -165,8 +165,7 @@ pub fn read_roster(folder: &Path, trust: &Trust) -> Result<Verified<Roster>> {
 pub fn check(folder: &Path, station: BoatId, trust: &Trust) -> Result<()> {
     read_frame_key(folder)?;
     let (licence, key) = (read_licence(folder)?, read_station_key(folder)?);
-    let held = trust.frame_key(station, &key).map_or(Generation::FOUNDING, |(generation, _)| generation);
-    ensure!(held == trust.generation(), "this station is revoked; enrol it again under a new name");
+    ensure!(!trust.shuts_out(station, &key), "this station is revoked; enrol it again under a new name");
     let mixed_up =
         |what| format!("{what}; copy the station's folder again, as `enrol` or `new-shore` made it");
     let licence = Licence::verify(&licence, trust).ok();

@@ -148,8 +148,9 @@ impl Signer {
     }
 
     fn amend(&mut self, change: Change) -> Result<BundlePart> {
-        let record = change.sign(&self.key(), self.trust())?;
-        Ok(self.for_shore(record))
+        let records = change.sign_in_parts(&self.key(), self.trust())?;
+        records.iter().for_each(|record| _ = self.ledger.insert(record.clone()));
+        Ok(BundlePart { records, chunks: Vec::new() })
     }
 
     /// The one in force.

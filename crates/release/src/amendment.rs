@@ -8,9 +8,13 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BoatId, Envelopes, FrameKey, Hash, Member, Public, RecordId, ReleaseId, Roster, Version, role,
-    signed::{Statement, kind},
+    BoatId, Envelopes, FrameKey, Hash, MAX_RECORD_SIZE, Member, Public, RecordId, ReleaseId, Roster, Version, role,
+    signed::{self, Statement, kind},
 };
+
+/// Stations in each part of a change that is too large for one record. A part fits even if every boat has the longest
+/// name, or if every other boat of the largest fleet is revoked.
+const STATIONS_IN_A_PART: usize = 2000;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Amendment {
@@ -24,7 +28,8 @@ pub struct Amendment {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Change {
     /// `frame_key` is the one in use, for the new boats, if the founding one has been replaced. One that begins with shore
-    /// is a [roll call](Change::roll_call), and enrols nobody.
+    /// is a [roll call](Change::roll_call), and enrols nobody. One with no boats carries more envelopes of the revocation
+    /// before it: see [`Change::sign_in_parts`].
     Enrol {
         boats: Vec<Member>,
         frame_key: Option<Envelopes>,
@@ -86,6 +91,43 @@ impl Change {
             [(BoatId::SHORE, shore)].into_iter().chain(fleet.boats.iter().map(|it| (it.id, it.key)));
         let boats = stations.map(|(id, key)| Member { id, name: String::new(), key }).collect();
         Self::Enrol { boats, frame_key: None }
+    }
+
+    /// The changes to sign in this one's place, in order. A change that fits in one record is its own only part.
+    pub(crate) fn into_parts(self) -> Vec<Self> {
+        let whole = Amendment { place: u32::MAX, previous: Hash([0; 32]), change: self };
+        if signed::size(&whole) <= MAX_RECORD_SIZE {
+            return vec![whole.change];
+        }
+        let is_roll_call = whole.change.is_roll_call();
+        match whole.change {
+            Self::Enrol { boats, frame_key } => {
+                // Shore's entry is what marks a roll call, so every part of one begins with it.
+                let (shore, boats) = boats.split_at(is_roll_call.into());
+                let part = |boats: &[Member]| Self::Enrol {
+                    boats: [shore, boats].concat(),
+                    frame_key: frame_key.as_ref().map(|all| all.only(boats.iter().map(|boat| boat.id))),
+                };
+                boats.chunks(STATIONS_IN_A_PART).map(part).collect()
+            }
+            Self::Revoke { boats, shore, frame_key } => {
+                let stations = Vec::from_iter(frame_key.stations());
+                let mut parts = stations.chunks(STATIONS_IN_A_PART).map(|part| frame_key.only(part.to_vec()));
+                let first = Self::Revoke { boats, shore, frame_key: parts.next().unwrap_or(frame_key.only([])) };
+                let rest = parts.map(|part| Self::Enrol { boats: Vec::new(), frame_key: Some(part) });
+                [first].into_iter().chain(rest).collect()
+            }
+            // A rotation's size does not depend on the fleet's, and its maker bounds what it keeps.
+            rotation @ Self::Rotate(_) => vec![rotation],
+        }
+    }
+
+    pub(crate) fn envelopes(&self) -> Option<&Envelopes> {
+        match self {
+            Self::Enrol { frame_key, .. } => frame_key.as_ref(),
+            Self::Revoke { frame_key, .. } => Some(frame_key),
+            Self::Rotate(_) => None,
+        }
     }
 
     pub(crate) fn is_roll_call(&self) -> bool {

@@ -35,6 +35,17 @@ impl Envelopes {
         Self { ephemeral, check: blake3::derive_key(CHECK, &key.0), sealed }
     }
 
+    /// The stations that have an envelope, by rising number.
+    pub(crate) fn stations(&self) -> impl DoubleEndedIterator<Item = BoatId> {
+        self.sealed.keys().copied()
+    }
+
+    /// The envelopes of these stations alone.
+    pub(crate) fn only(&self, stations: impl IntoIterator<Item = BoatId>) -> Self {
+        let sealed = stations.into_iter().filter_map(|id| Some((id, *self.sealed.get(&id)?))).collect();
+        Self { ephemeral: self.ephemeral, check: self.check, sealed }
+    }
+
     pub fn open(&self, id: BoatId, secret: &Secret<role::Boat>) -> Option<FrameKey> {
         let key =
             mask(*self.sealed.get(&id)?, secret.agree(&self.ephemeral)?, &self.ephemeral, &secret.public());

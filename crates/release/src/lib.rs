@@ -45,7 +45,7 @@ pub use index::Index;
 pub use keys::{FrameKey, Generation, KeyError, Public, Role, Secret, role};
 pub use manifest::{BLOCK_SIZE, Cut, Delta, Layout, Manifest, Model, Part, Release, ReleaseId, Version};
 pub use math::{Direct, Math};
-pub use missing_list::{MAX_LISTED, MissingList, Signer, Stamp};
+pub use missing_list::{MissingList, PAGE_SIZE, Page, Signer, Stamp};
 pub use planes::Width;
 pub use question::Question;
 pub use record::{Content, MAX_RECORD_SIZE, Record, RecordId, RetryOrder, Rollback, Stage};

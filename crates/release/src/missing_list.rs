@@ -1,16 +1,41 @@
 //! Shore's signed word on what it has heard. A relay can say that it has taken a report and then drop it, so
 //! this is the only receipt that a boat can believe.
+//!
+//! A list must fit in one frame, so each signed one carries the two sets for one *page* of boat numbers. Shore sends
+//! the pages in turn, and a station keeps what it last heard of each. Any list can poll any boat.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BitSet, BoatId, Report, Secret, Trust, Verified, VerifyError, Version, role,
+    BitSet, BoatId, Secret, Trust, Verified, VerifyError, Version, role,
     signed::{self, Statement, kind},
 };
 
-/// A missing-report list must fit in one frame, so it speaks only of boats with numbers below this.
-pub const MAX_LISTED: BoatId = BoatId(5000);
+/// How many boat numbers a page has. Two bitmaps of this length nearly fill a frame.
+pub const PAGE_SIZE: u16 = 5000;
+
+/// The boats whose numbers, divided by [`PAGE_SIZE`], give this.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Page(u8);
+
+impl Page {
+    pub fn of(boat: BoatId) -> Self {
+        Self((boat.0 / PAGE_SIZE) as u8)
+    }
+
+    /// The set's members on this page, counted from the page's first number.
+    fn cut(self, boats: &BitSet) -> BitSet {
+        boats.iter().filter(|&boat| Self::of(BoatId(boat)) == self).map(|boat| boat % PAGE_SIZE).collect()
+    }
+
+    /// The reverse of `cut`.
+    fn place(self, offsets: &BitSet) -> BitSet {
+        let first = u32::from(self.0) * u32::from(PAGE_SIZE);
+        let on_the_page = offsets.iter().filter(|&offset| offset < PAGE_SIZE);
+        on_the_page.filter_map(|offset| u16::try_from(first + u32::from(offset)).ok()).collect()
+    }
+}
 
 /// Names one missing-report list. Of two, the greater is the later. The default comes before all.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -22,9 +47,11 @@ pub struct Stamp {
     pub shore_boot: u32,
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct MissingList {
     pub stamp: Stamp,
+    /// The part of the two sets that is signed under this stamp.
+    pub page: Page,
     /// The boats that shore believes to be unhealthy.
     pub unhealthy: BitSet,
     /// The boats that it has not heard lately, or whose whole soak it has not heard of.
@@ -48,7 +75,24 @@ pub struct Signer {
     pub staging: Option<Version>,
 }
 
-impl Statement for MissingList {
+/// A [`MissingList`] as it is signed, with its sets cut to its page.
+#[derive(Serialize, Deserialize)]
+struct SignedPage {
+    stamp: Stamp,
+    page: Page,
+    unhealthy: BitSet,
+    awaited: BitSet,
+    polled: Vec<BoatId>,
+    signer: Signer,
+}
+
+impl From<SignedPage> for MissingList {
+    fn from(SignedPage { stamp, page, unhealthy, awaited, polled, signer }: SignedPage) -> Self {
+        Self { stamp, page, unhealthy: page.place(&unhealthy), awaited: page.place(&awaited), polled, signer }
+    }
+}
+
+impl Statement for SignedPage {
     const KIND: u8 = kind::MISSING_LIST;
     type Signer = role::Rollout;
 }
@@ -57,24 +101,40 @@ impl MissingList {
     /// Whether shore is without word from this boat, or believes it to be other than it is.
     pub fn misses(&self, boat: BoatId, unhealthy: bool) -> bool {
         let wanted = self.awaited.contains(boat.0) || self.polled.contains(&boat);
-        boat < MAX_LISTED && (wanted || unhealthy != self.unhealthy.contains(boat.0))
+        wanted || unhealthy != self.unhealthy.contains(boat.0)
     }
 
-    pub fn would_learn_from(&self, report: &Report) -> bool {
-        report.stamp.shore_boot == self.stamp.shore_boot && self.misses(report.boat, report.is_unhealthy())
+    /// Whether the two lists say the same of the boats on that page.
+    pub fn agrees_on(&self, page: Page, other: &Self) -> bool {
+        page.cut(&self.unhealthy) == page.cut(&other.unhealthy) && page.cut(&self.awaited) == page.cut(&other.awaited)
+    }
+
+    /// What a station knows once it has heard this list's page after `earlier`. A shore that has restarted has
+    /// forgotten every report, so no page of its last start is kept.
+    pub fn after(&self, earlier: Option<&Self>) -> Self {
+        let earlier = earlier.filter(|earlier| earlier.stamp.shore_boot == self.stamp.shore_boot);
+        let merge = |set: fn(&Self) -> &BitSet| {
+            let is_on_page = |boat: &u16| Page::of(BoatId(*boat)) == self.page;
+            let others = earlier.into_iter().flat_map(|earlier| set(earlier).iter());
+            set(self).iter().filter(is_on_page).chain(others.filter(|boat| !is_on_page(boat))).collect()
+        };
+        Self { unhealthy: merge(|list| &list.unhealthy), awaited: merge(|list| &list.awaited), ..self.clone() }
     }
 
     pub fn sign(&self, key: &Secret<role::Rollout>, trust: &Trust) -> Bytes {
-        signed::sign(self, key, trust.fleet())
+        let Self { stamp, page, signer, .. } = *self;
+        let (unhealthy, awaited) = (page.cut(&self.unhealthy), page.cut(&self.awaited));
+        let signed = SignedPage { stamp, page, unhealthy, awaited, polled: self.polled.clone(), signer };
+        signed::sign(&signed, key, trust.fleet())
     }
 
     /// What the bytes say, true or not. It spares checking a signature twice.
     pub fn claimed(bytes: &[u8]) -> Result<Self, VerifyError> {
-        signed::peek(bytes)
+        signed::peek::<SignedPage>(bytes).map(Self::from)
     }
 
     /// Only the key in force will do.
     pub fn verify(bytes: &[u8], trust: &Trust) -> Result<Verified<Self>, VerifyError> {
-        Ok(Verified(signed::verify(bytes, &trust.keys().rollout, trust.fleet())?.0))
+        Ok(Verified(signed::verify::<SignedPage>(bytes, &trust.keys().rollout, trust.fleet())?.0.into()))
     }
 }

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BitSet, BoatId, Licence, MAX_LISTED, Secret, Stamp, Trust, Verified, VerifyError, role,
+    BitSet, BoatId, Licence, PAGE_SIZE, Secret, Stamp, Trust, Verified, VerifyError, role,
     signed::{self, Statement, kind},
 };
 
@@ -28,7 +28,7 @@ impl Statement for Question {
 impl Question {
     /// A question must fit in one frame, so in a larger fleet boats share places.
     pub fn place(boat: BoatId) -> u16 {
-        boat.0 % MAX_LISTED.0
+        boat.0 % PAGE_SIZE
     }
 
     pub fn sign(&self, key: &Secret<role::Boat>, trust: &Trust) -> Bytes {

@@ -72,6 +72,13 @@ impl Change {
         let (place, previous) = trust.next_link();
         trust.verify(signed::sign(&Amendment { place, previous, change: self }, key, trust.fleet()))
     }
+
+    /// Signs it as the next amendments, one unless it names too many boats for one record.
+    pub fn sign_in_parts(self, key: &Secret<role::Root>, trust: &Trust) -> Result<Vec<Verified<Record>>, VerifyError> {
+        let mut trust = trust.clone();
+        let sign = |part: Self| part.sign(key, &trust).inspect(|record| _ = trust.amend(record));
+        self.into_parts().into_iter().map(sign).collect()
+    }
 }
 
 impl Rollback {

@@ -47,7 +47,7 @@ pub enum VerifyError {
     Invalid(&'static str),
 }
 
-/// The first byte of each kind of statement. Never reuse one.
+/// The first byte of each kind of statement. Never reuse one, nor 20, which is retired.
 pub(crate) mod kind {
     pub const CHARTER: u8 = 1;
     pub const ROSTER: u8 = 2;
@@ -58,10 +58,10 @@ pub(crate) mod kind {
     pub const REPORT: u8 = 17;
     pub const LICENCE: u8 = 18;
     pub const VOUCHER: u8 = 19;
-    pub const MISSING_LIST: u8 = 20;
     pub const TALK: u8 = 21;
     pub const SUMMARY: u8 = 22;
     pub const QUESTION: u8 = 23;
+    pub const MISSING_LIST: u8 = 30;
 }
 
 pub(crate) trait Statement: Serialize + DeserializeOwned {

@@ -151,6 +151,14 @@ impl Trust {
         })
     }
 
+    /// Whether this station lacks the newest frame key for good. A large fleet's envelopes come in several amendments, by
+    /// rising number, so a boat whose number they have not reached may only be waiting.
+    pub fn shuts_out(&self, id: BoatId, key: &Secret<role::Boat>) -> bool {
+        let held = self.frame_key(id, key).map_or(Generation::FOUNDING, |(generation, _)| generation);
+        let reached = self.changes().rev().find_map(|change| change.envelopes()?.stations().next_back());
+        held != self.generation() && (self.is_revoked(id) || Some(id) <= reached)
+    }
+
     pub(crate) fn next_link(&self) -> (u32, Hash) {
         (self.chain.len() as u32, self.chain.last().map_or(self.factory.id().0, |(id, _)| id.0))
     }

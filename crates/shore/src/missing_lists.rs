@@ -1,9 +1,9 @@
 //! What shore's missing-report lists say, and when it signs one.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use driftnet_base::{backoff, seconds};
-use driftnet_release::{BoatId, MAX_LISTED, MissingList, Public, Report, Roster, Stage, Stamp, role};
+use driftnet_release::{BoatId, MissingList, Page, Public, Report, Roster, Stage, Stamp, role};
 
 use crate::{Heard, ReportTable, Shore, second_shore::REMIND_EVERY, trial::Trial};
 use driftnet_node::{HEARTBEAT, Time};
@@ -20,7 +20,7 @@ const MOST_RESTARTED: usize = 8;
 const USED_UP: u32 = u32::MAX / 2;
 
 pub(crate) struct MissingLists {
-    /// The last that was signed since the start.
+    /// What the lists that were signed since the start have said, under the stamp of the last.
     last: Option<MissingList>,
     /// The key that signed it.
     key: Option<Public<role::Rollout>>,
@@ -72,18 +72,24 @@ impl Shore {
             return;
         }
         let stages: Vec<_> = ledger.staged().map(|(_, stage)| stage).collect();
-        let mut list = draw_up(&self.credentials.roster(ledger), &stages, &self.reports, self.now);
+        let roster = self.credentials.roster(ledger);
+        let mut list = draw_up(&roster, &stages, &self.reports, self.now);
         let trials = || self.trial.iter().chain(&self.other_trials);
-        let called = || trials().flat_map(Trial::called).copied().filter(|&boat| boat < MAX_LISTED);
+        let called = || trials().flat_map(Trial::called).copied();
         called().for_each(|boat| _ = list.awaited.insert(boat.0));
         let for_a_recall = trials().flat_map(|trial| trial.polled(&self.reports));
         let restarted = self.reports.restarted(self.now).take(MOST_RESTARTED);
         let others = restarted.chain(called()).chain(self.reports.to_confirm(self.now));
         list.polled = for_a_recall.chain(others).take(MOST_POLLED).collect();
-        (list.stamp, list.signer) = (at_sea, self.second_shore.signer());
+        list.signer = self.second_shore.signer();
+        let pages = pages_in_turn(&roster, lists.last.as_ref());
+        let changed = pages.iter().find(|&&page| standing.is_none_or(|last| !last.agrees_on(page, &list)));
+        list.page = changed.or(pages.first()).copied().unwrap_or_default();
+        let is_repeat =
+            |last: &MissingList| changed.is_none() && (&last.polled, last.signer) == (&list.polled, list.signer);
         lists.repeat = match standing.filter(|_| !self.reports.suspects_a_clone()) {
-            Some(last) if *last == list && waited < lists.repeat => return,
-            Some(last) if *last == list => backoff(lists.repeat, 1, HEARTBEAT),
+            Some(last) if is_repeat(last) && waited < lists.repeat => return,
+            Some(last) if is_repeat(last) => backoff(lists.repeat, 1, HEARTBEAT),
             _ => FIRST_REPEAT,
         };
         // After a rotation any number would do. But a late report that names an old list must not pass for a new one.
@@ -97,13 +103,21 @@ impl Shore {
         list.stamp = Stamp { number, shore_boot: self.reports.boot() };
         self.node.flood_list(&list.sign(key, self.node.ledger().trust()));
         self.reports.note_stamp(self.now, list.stamp);
-        (lists.last, lists.called_at) = (Some(list), self.now);
+        (lists.last, lists.called_at) = (Some(list.after(lists.last.as_ref())), self.now);
     }
+}
+
+/// The pages that have boats, beginning after the last one signed, so that a page which keeps changing starves no other.
+fn pages_in_turn(roster: &Roster, last: Option<&MissingList>) -> Vec<Page> {
+    let pages: BTreeSet<_> = roster.boats.iter().map(|boat| Page::of(boat.id)).collect();
+    let mut pages = Vec::from_iter(pages);
+    pages.sort_by_key(|&page| last.is_some_and(|last| page <= last.page));
+    pages
 }
 
 /// `stages` are the widest of each staged version, newest first.
 fn draw_up(roster: &Roster, stages: &[&Stage], reports: &ReportTable, now: Time) -> MissingList {
-    let boats = || roster.boats.iter().map(|member| member.id).filter(|&boat| boat < MAX_LISTED);
+    let boats = || roster.boats.iter().map(|member| member.id);
     let stage = stages.first();
     let is_current =
         |trial| trial == stage.map(|it| it.version) || stages.iter().any(|it| trial == Some(it.version));

@@ -3,7 +3,7 @@
 //! A boat with no news says nothing. So a relay that passed on the staged boats' alarms in a storm, and dropped
 //! the others', would make the weather look like the version. So would a restart, until all have reported.
 
-use driftnet_release::{BoatId, MAX_LISTED, Stamp};
+use driftnet_release::{BoatId, Stamp};
 
 use crate::{Evidence, Membership, Observation, ReportTable};
 
@@ -30,7 +30,6 @@ impl Poll {
         let seems_well = |observation: &&Observation| {
             observation.membership == asked
                 && !observation.has_left
-                && observation.boat < MAX_LISTED
                 && !observation.is_unhealthy()
         };
         let mut others: Vec<_> = observations.iter().filter(seems_well).collect();

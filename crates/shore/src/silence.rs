@@ -6,7 +6,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_base::{Time, seconds};
-use driftnet_release::{BoatId, MAX_LISTED};
+use driftnet_release::BoatId;
 
 use crate::{Observation, ReportTable, poll::ASKED, verdict::FLOODED};
 
@@ -40,7 +40,7 @@ impl Silence {
             observation.silent = asked.is_some_and(|(&at, last_alarm)| now - at >= last_alarm + FLOODED);
         }
 
-        staged.retain(|it| go_on && !it.silent && it.boat < MAX_LISTED && quiet(it.boat) >= ASK_AFTER);
+        staged.retain(|it| go_on && !it.silent && quiet(it.boat) >= ASK_AFTER);
         // One boat that is unhealthy is asked too, if none has been heard, to show that reports get through.
         let accuser = staged.iter().find(|it| it.is_unhealthy() && last_alarm >= Some(ASK_AFTER));
         let mut rest: Vec<_> = staged.iter().filter(|it| !it.is_unhealthy()).map(|it| it.boat).collect();

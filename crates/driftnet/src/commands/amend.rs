@@ -88,9 +88,7 @@ impl Rotate {
             // It is saved with the rotation, or not at all.
             let roll_call =
                 Change::roll_call(&fleet.roster()?.amended(fleet.trust()), fleet.shore_key()?.public());
-            fleet
-                .ledger
-                .insert(roll_call.sign(&root, fleet.trust()).context("boats would refuse this amendment")?);
+            fleet.sign(roll_call, &root)?;
         }
         let made = [
             self.replace(Key::Root, &mut rotation.keys.root)?,

@@ -192,9 +192,16 @@ impl Fleet {
         )
     }
 
+    /// Signs the change, and leaves it to the next [`amend`](Self::amend) to save.
+    pub fn sign(&mut self, change: Change, root: &Secret<role::Root>) -> Result<()> {
+        let parts = change.sign_in_parts(root, self.trust()).context("boats would refuse this amendment")?;
+        parts.into_iter().for_each(|part| _ = self.ledger.insert(part));
+        Ok(())
+    }
+
     /// The file that it is synced to is also the one that leaves the folder, so no amendment gets out unremembered.
     pub fn amend(&mut self, change: Change, root: &Secret<role::Root>) -> Result<()> {
-        self.ledger.insert(change.sign(root, self.trust()).context("boats would refuse this amendment")?);
+        self.sign(change, root)?;
         let bundle = BundleWriter::new(Vec::new(), &self.ledger)?.finish()?;
         files::replace(&self.folder.join(AMENDMENTS), &bundle).map_err(files::in_last_step)?;
         let count = format!("{}\n", self.ledger.amendments().len());

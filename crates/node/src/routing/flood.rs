@@ -11,13 +11,14 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use driftnet_base::{MAX_DATAGRAM, Time, TokenBucket, crowd, seconds};
-use driftnet_release::{BoatId, Epoch, MissingList, Stamp, Trust, Verified};
+use driftnet_release::{BoatId, Epoch, MissingList, Stamp, Trust};
 
 use super::{
     flooded_reports::{FloodedReports, Lane},
     is_downloading, room,
 };
 use crate::{
+    ledger::Ledger,
     link::{Class, Link, Turn, Wait},
     wire::{self, FloodedReport, Message},
 };
@@ -81,14 +82,15 @@ impl Default for Flood {
 struct Held {
     /// A list of a later epoch wins whatever its number, so a thief with the old key cannot use the numbers up.
     epoch: Epoch,
-    list: Verified<MissingList>,
+    /// Every page that has been heard. `bytes` has only the latest.
+    list: MissingList,
     bytes: Bytes,
 }
 
 impl Flood {
     /// The latest missing-report list that has been heard.
     pub fn list(&self) -> Option<&MissingList> {
-        self.held.as_ref().map(|held| &*held.list)
+        self.held.as_ref().map(|held| &held.list)
     }
 
     /// The stamp that shore's next list must exceed.
@@ -113,7 +115,8 @@ impl Flood {
         }
     }
 
-    pub fn handle_list(&mut self, link: &mut Link, trust: &Trust, bytes: &Bytes) {
+    pub fn handle_list(&mut self, link: &mut Link, ledger: &Ledger, bytes: &Bytes) {
+        let trust = ledger.trust();
         let Ok(MissingList { stamp, .. }) = MissingList::claimed(bytes) else { return };
         let epoch = trust.epoch();
         if self.held.as_ref().is_some_and(|held| (held.epoch, held.list.stamp) >= (epoch, stamp))
@@ -122,17 +125,18 @@ impl Flood {
             return;
         }
         let Ok(list) = MissingList::verify(bytes, trust) else { return };
+        let list = list.after(self.list());
         let shore_is_new = self.list().is_none_or(|last| last.stamp.shore_boot != stamp.shore_boot);
         self.prompts += u32::from(shore_is_new || list.polled.contains(&link.id));
         self.hesitate(link);
-        self.reports.follow(&list);
+        self.reports.follow(ledger, &list);
         (self.held, self.owes_list) = (Some(Held { epoch, list, bytes: bytes.clone() }), true);
         link.egress.prover.iter_mut().for_each(|prover| prover.list = Some(self.tag()));
         self.plan_list(link);
     }
 
-    pub fn handle_report(&mut self, link: &mut Link, trust: &Trust, flooded: &FloodedReport) {
-        if let Some(report) = self.list().and_then(|list| self.reports.check(trust, list, flooded)) {
+    pub fn handle_report(&mut self, link: &mut Link, ledger: &Ledger, flooded: &FloodedReport) {
+        if let Some(report) = self.list().and_then(|list| self.reports.check(ledger, list, flooded)) {
             self.hesitate(link);
             // A list can name a whole crowd, and a cap has no room for all of them to go first.
             if report.boat == link.id && !link.radio.is_capped() {

@@ -7,9 +7,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_base::{Time, seconds};
-use driftnet_release::{BoatId, MissingList, Report, Trust, Verified};
+use driftnet_release::{BoatId, MissingList, Report, Verified};
 
-use crate::{link::Link, wire::FloodedReport};
+use crate::{ledger::Ledger, link::Link, wire::FloodedReport};
 
 /// At 20% loss, a link that is the only way on fails once in 600 flooded reports.
 const REPEATS: u8 = 4;
@@ -47,17 +47,17 @@ impl FloodedReports {
     /// Returns its report if it is to be passed on.
     pub fn check(
         &self,
-        trust: &Trust,
+        ledger: &Ledger,
         list: &MissingList,
         flooded: &FloodedReport,
     ) -> Option<Verified<Report>> {
         let is_news = |report: &Report| {
             is_recent(report.stamp.number, list)
                 && self.heard.get(&report.boat).is_none_or(|&last| last < report.stamp.number)
-                && list.would_learn_from(report)
+                && is_needed(report, list, ledger)
         };
         Report::claimed(&flooded.report).ok().filter(is_news)?;
-        Report::verify_licensed(&flooded.report, &flooded.licence, trust).ok()
+        Report::verify_licensed(&flooded.report, &flooded.licence, ledger.trust()).ok()
     }
 
     pub fn add(&mut self, link: &mut Link, flooded: &FloodedReport, report: Verified<Report>) {
@@ -72,9 +72,9 @@ impl FloodedReports {
         self.waiting.insert(report.boat, Waiting { flooded: flooded.clone(), report, turn, hurried });
     }
 
-    pub fn follow(&mut self, list: &MissingList) {
+    pub fn follow(&mut self, ledger: &Ledger, list: &MissingList) {
         self.heard.retain(|_, &mut number| is_recent(number, list));
-        self.waiting.retain(|_, waiting| list.would_learn_from(&waiting.report));
+        self.waiting.retain(|_, waiting| is_needed(&waiting.report, list, ledger));
     }
 
     pub fn is_empty(&self) -> bool {
@@ -100,6 +100,14 @@ impl FloodedReports {
         self.waiting.retain(|_, waiting| waiting.turn.0 < REPEATS);
         flooded_reports
     }
+}
+
+/// Whether shore would learn something from the report. An alarm about a version that is rolled back has done its work.
+/// No later list shows it, so it would otherwise pass for news at every boat that it reached.
+fn is_needed(report: &Report, list: &MissingList, ledger: &Ledger) -> bool {
+    let release = report.state.running.and_then(|version| ledger.release(version));
+    let is_spent = report.is_unhealthy() && release.is_some_and(|release| ledger.is_rolled_back(release));
+    report.stamp.shore_boot == list.stamp.shore_boot && !is_spent && list.misses(report.boat, report.is_unhealthy())
 }
 
 fn is_recent(number: u32, list: &MissingList) -> bool {

@@ -16,10 +16,11 @@ mod relay;
 use std::time::Duration;
 
 use driftnet_base::{Time, UNREACHABLE, seconds};
-use driftnet_release::{BoatId, Trust};
+use driftnet_release::BoatId;
 
 use self::{flood::Flood, questions::Questions, relay::Relay};
 use crate::{
+    ledger::Ledger,
     link::{Class, Link},
     output::{Notice, Outputs},
     wire::{self, GradientAdvert, Message},
@@ -65,7 +66,7 @@ impl Router {
         &mut self,
         link: &mut Link,
         out: &mut Outputs,
-        trust: &Trust,
+        ledger: &Ledger,
         sender: BoatId,
         message: &Message,
     ) {
@@ -83,12 +84,12 @@ impl Router {
             &Message::Taken { from, number, count } if from == link.id && count > 0 => {
                 self.relay.handle_ack(link, sender, number, count)
             }
-            Message::MissingList(bytes) => self.flood.handle_list(link, trust, bytes),
+            Message::MissingList(bytes) => self.flood.handle_list(link, ledger, bytes),
             Message::FloodedReport(flooded) if self.relay.is_home => {
                 out.notice(Notice::Report(flooded.report.clone()))
             }
-            Message::FloodedReport(flooded) => self.flood.handle_report(link, trust, flooded),
-            Message::Question(bytes) => self.questions.handle(link, trust, bytes),
+            Message::FloodedReport(flooded) => self.flood.handle_report(link, ledger, flooded),
+            Message::Question(bytes) => self.questions.handle(link, ledger.trust(), bytes),
             _ => {}
         }
     }
