@@ -8,7 +8,8 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BoatId, Envelopes, FrameKey, Hash, MAX_RECORD_SIZE, Member, Public, RecordId, ReleaseId, Roster, Version, role,
+    BoatId, Envelopes, FrameKey, Hash, MAX_RECORD_SIZE, Member, Public, RecordId, ReleaseId, Roster, Version,
+    role,
     signed::{self, Statement, kind},
 };
 
@@ -113,7 +114,8 @@ impl Change {
             Self::Revoke { boats, shore, frame_key } => {
                 let stations = Vec::from_iter(frame_key.stations());
                 let mut parts = stations.chunks(STATIONS_IN_A_PART).map(|part| frame_key.only(part.to_vec()));
-                let first = Self::Revoke { boats, shore, frame_key: parts.next().unwrap_or(frame_key.only([])) };
+                let first =
+                    Self::Revoke { boats, shore, frame_key: parts.next().unwrap_or(frame_key.only([])) };
                 let rest = parts.map(|part| Self::Enrol { boats: Vec::new(), frame_key: Some(part) });
                 [first].into_iter().chain(rest).collect()
             }

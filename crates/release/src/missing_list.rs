@@ -52,6 +52,8 @@ pub struct MissingList {
     pub stamp: Stamp,
     /// The part of the two sets that is signed under this stamp.
     pub page: Page,
+    /// Shore's seconds when it signed. They line up the boats' measurements, and order nothing.
+    pub clock: u32,
     /// The boats that shore believes to be unhealthy.
     pub unhealthy: BitSet,
     /// The boats that it has not heard lately, or whose whole soak it has not heard of.
@@ -80,6 +82,7 @@ pub struct Signer {
 struct SignedPage {
     stamp: Stamp,
     page: Page,
+    clock: u32,
     unhealthy: BitSet,
     awaited: BitSet,
     polled: Vec<BoatId>,
@@ -87,8 +90,16 @@ struct SignedPage {
 }
 
 impl From<SignedPage> for MissingList {
-    fn from(SignedPage { stamp, page, unhealthy, awaited, polled, signer }: SignedPage) -> Self {
-        Self { stamp, page, unhealthy: page.place(&unhealthy), awaited: page.place(&awaited), polled, signer }
+    fn from(SignedPage { stamp, page, clock, unhealthy, awaited, polled, signer }: SignedPage) -> Self {
+        Self {
+            stamp,
+            page,
+            clock,
+            unhealthy: page.place(&unhealthy),
+            awaited: page.place(&awaited),
+            polled,
+            signer,
+        }
     }
 }
 
@@ -98,15 +109,20 @@ impl Statement for SignedPage {
 }
 
 impl MissingList {
+    /// Whether shore wants a report from this boat, whatever it says.
+    pub fn asks_for(&self, boat: BoatId) -> bool {
+        self.awaited.contains(boat.0) || self.polled.contains(&boat)
+    }
+
     /// Whether shore is without word from this boat, or believes it to be other than it is.
     pub fn misses(&self, boat: BoatId, unhealthy: bool) -> bool {
-        let wanted = self.awaited.contains(boat.0) || self.polled.contains(&boat);
-        wanted || unhealthy != self.unhealthy.contains(boat.0)
+        self.asks_for(boat) || unhealthy != self.unhealthy.contains(boat.0)
     }
 
     /// Whether the two lists say the same of the boats on that page.
     pub fn agrees_on(&self, page: Page, other: &Self) -> bool {
-        page.cut(&self.unhealthy) == page.cut(&other.unhealthy) && page.cut(&self.awaited) == page.cut(&other.awaited)
+        page.cut(&self.unhealthy) == page.cut(&other.unhealthy)
+            && page.cut(&self.awaited) == page.cut(&other.awaited)
     }
 
     /// What a station knows once it has heard this list's page after `earlier`. A shore that has restarted has
@@ -118,13 +134,18 @@ impl MissingList {
             let others = earlier.into_iter().flat_map(|earlier| set(earlier).iter());
             set(self).iter().filter(is_on_page).chain(others.filter(|boat| !is_on_page(boat))).collect()
         };
-        Self { unhealthy: merge(|list| &list.unhealthy), awaited: merge(|list| &list.awaited), ..self.clone() }
+        Self {
+            unhealthy: merge(|list| &list.unhealthy),
+            awaited: merge(|list| &list.awaited),
+            ..self.clone()
+        }
     }
 
     pub fn sign(&self, key: &Secret<role::Rollout>, trust: &Trust) -> Bytes {
-        let Self { stamp, page, signer, .. } = *self;
+        let Self { stamp, page, clock, signer, .. } = *self;
         let (unhealthy, awaited) = (page.cut(&self.unhealthy), page.cut(&self.awaited));
-        let signed = SignedPage { stamp, page, unhealthy, awaited, polled: self.polled.clone(), signer };
+        let signed =
+            SignedPage { stamp, page, clock, unhealthy, awaited, polled: self.polled.clone(), signer };
         signed::sign(&signed, key, trust.fleet())
     }
 

@@ -74,7 +74,11 @@ impl Change {
     }
 
     /// Signs it as the next amendments, one unless it names too many boats for one record.
-    pub fn sign_in_parts(self, key: &Secret<role::Root>, trust: &Trust) -> Result<Vec<Verified<Record>>, VerifyError> {
+    pub fn sign_in_parts(
+        self,
+        key: &Secret<role::Root>,
+        trust: &Trust,
+    ) -> Result<Vec<Verified<Record>>, VerifyError> {
         let mut trust = trust.clone();
         let sign = |part: Self| part.sign(key, &trust).inspect(|record| _ = trust.amend(record));
         self.into_parts().into_iter().map(sign).collect()

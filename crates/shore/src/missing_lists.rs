@@ -85,8 +85,9 @@ impl Shore {
         let pages = pages_in_turn(&roster, lists.last.as_ref());
         let changed = pages.iter().find(|&&page| standing.is_none_or(|last| !last.agrees_on(page, &list)));
         list.page = changed.or(pages.first()).copied().unwrap_or_default();
-        let is_repeat =
-            |last: &MissingList| changed.is_none() && (&last.polled, last.signer) == (&list.polled, list.signer);
+        let is_repeat = |last: &MissingList| {
+            changed.is_none() && (&last.polled, last.signer) == (&list.polled, list.signer)
+        };
         lists.repeat = match standing.filter(|_| !self.reports.suspects_a_clone()) {
             Some(last) if is_repeat(last) && waited < lists.repeat => return,
             Some(last) if is_repeat(last) => backoff(lists.repeat, 1, HEARTBEAT),

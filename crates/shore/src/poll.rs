@@ -28,9 +28,7 @@ impl Poll {
         let fell_late = evidence.outside == 0 && evidence.proven_fell_later * 2 > evidence.staged.unhealthy;
         let asked = if fell_late { Membership::Newcomer } else { Membership::Outside };
         let seems_well = |observation: &&Observation| {
-            observation.membership == asked
-                && !observation.has_left
-                && !observation.is_unhealthy()
+            observation.membership == asked && !observation.has_left && !observation.is_unhealthy()
         };
         let mut others: Vec<_> = observations.iter().filter(seems_well).collect();
         rng.shuffle(&mut others);

@@ -109,7 +109,7 @@ impl Node {
 
     /// Floods a signed missing-report list to the fleet.
     pub fn flood_list(&mut self, signed: &Bytes) {
-        self.router.flood.handle_list(&mut self.link, self.ledger.trust(), signed);
+        self.router.flood.handle_list(&mut self.link, &self.ledger, signed);
     }
 
     /// Puts a signed summary of the rollbacks in the hellos, by which it spreads. A boat may be given one too.

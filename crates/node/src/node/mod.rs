@@ -213,7 +213,7 @@ impl Node {
             Message::Summary(summary) => self.hear_summary(summary),
             Message::Search(adverts) => self.track.search.handle(link, ledger, from, adverts, is_proven),
             _ => {
-                self.router.handle(link, out, ledger.trust(), from, message);
+                self.router.handle(link, out, ledger, from, message);
                 if let Some(record) = self.gossip.handle(link, ledger, from, message) {
                     self.hear(record);
                 }

@@ -106,7 +106,8 @@ impl Node {
             records: self.ledger.records().len(),
             amendments: self.ledger.trust().changes().count(),
             epoch: self.ledger.trust().epoch(),
-            shut_out: self.keyring().generation() < self.ledger.trust().generation(),
+            shut_out: self.keyring().generation() < self.ledger.trust().generation()
+                && self.ledger.trust().shuts_out(self.link.id, &self.key),
             held_for_s: self.track.held_for(self.link.now).as_secs_f64().ceil() as u64,
             transfer: self.transfer.counters.iter().map(counter).collect(),
             releases: self.ledger.releases().into_iter().map(describe).collect(),

@@ -312,7 +312,7 @@ impl Reporter {
         if self.flood_timer.runs_out(link, priority, &state) {
             let report = self.write(link, ledger, state, gist, router);
             let flooded = FloodedReport { licence: self.licence.clone(), report };
-            router.flood.handle_report(link, ledger.trust(), &flooded);
+            router.flood.handle_report(link, ledger, &flooded);
         }
         // An answer stands in for no other report, since a shore that has the rollout key would ignore it.
         if let Some(stamp) = router.questions.take_owed(link.now) {

@@ -105,9 +105,11 @@ impl FloodedReports {
 /// Whether shore would learn something from the report. An alarm about a version that is rolled back has done its work.
 /// No later list shows it, so it would otherwise pass for news at every boat that it reached.
 fn is_needed(report: &Report, list: &MissingList, ledger: &Ledger) -> bool {
-    let release = report.state.running.and_then(|version| ledger.release(version));
-    let is_spent = report.is_unhealthy() && release.is_some_and(|release| ledger.is_rolled_back(release));
-    report.stamp.shore_boot == list.stamp.shore_boot && !is_spent && list.misses(report.boat, report.is_unhealthy())
+    let accused = report.state.refused.or(report.state.running).and_then(|version| ledger.release(version));
+    let is_spent = report.is_unhealthy() && accused.is_some_and(|release| ledger.is_rolled_back(release));
+    let is_news =
+        if is_spent { list.asks_for(report.boat) } else { list.misses(report.boat, report.is_unhealthy()) };
+    is_news && report.stamp.shore_boot == list.stamp.shore_boot
 }
 
 fn is_recent(number: u32, list: &MissingList) -> bool {

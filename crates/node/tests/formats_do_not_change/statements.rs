@@ -71,7 +71,15 @@ fn every_kind_of_signed_statement() {
     let voucher = Voucher { licence: licence.clone(), symbols: vec![Fingerprint::of(1, 2, &symbol)] };
     let (unhealthy, awaited) = ([1].into_iter().collect(), [2, 9].into_iter().collect());
     let signer = Signer { boot: STAMP.shore_boot, heard: 7, staging: Some(Version(2)) };
-    let missing_list = MissingList { stamp: STAMP, page: Page::of(BoatId(1)), unhealthy, awaited, polled: vec![BoatId(900)], signer };
+    let missing_list = MissingList {
+        stamp: STAMP,
+        page: Page::of(BoatId(1)),
+        clock: 300,
+        unhealthy,
+        awaited,
+        polled: vec![BoatId(900)],
+        signer,
+    };
     let edition = Edition { epoch: Epoch::FIRST, rollbacks: 4 };
     let summary = Summary::new(edition, &[2, 5, 6, 300].map(Version).into());
     let question = Question { stamp: STAMP, asked: [2, 9].into_iter().collect(), licence: "licence".into() };

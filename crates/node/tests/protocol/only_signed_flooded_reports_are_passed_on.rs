@@ -167,3 +167,62 @@ fn nor_the_list_from_a_neighbour_that_lacks_it() {
         assert!(bench.take_said().contains(&list));
     }
 }
+
+/// How often the boat repeats this report, if it hears the list first.
+fn repeats_of(bench: &mut Bench, list: MissingList, report: &Report) -> usize {
+    let licence = Licence { station: report.boat, key: key(HONEST).public() }.sign(&FLEET.root, &FLEET.trust);
+    let flooded = FloodedReport { licence, report: report.sign(&key(HONEST), &FLEET.trust) };
+    let list = Message::MissingList(list.sign(&FLEET.rollout_key, &FLEET.trust));
+    bench.receive(BoatId(2), Body::Messages(vec![list, Message::FloodedReport(flooded)]));
+    bench.pass(30);
+    bench.take_said().iter().filter(|said| matches!(said, Message::FloodedReport(_))).count()
+}
+
+fn report_of(boat: u16, running: Option<Version>) -> Report {
+    let state = State { running, newest: Version(2), held_percent: 100, waiting: None, refused: None };
+    Report { stamp: stamp(1), ..Report::new(BoatId(boat), state) }
+}
+
+#[test]
+fn a_boat_of_any_number_is_awaited_until_a_later_list_has_its_page() {
+    for boat in [7, 4999, 5000, 12_345, u16::MAX] {
+        let (own, other) = (Page::of(BoatId(boat)), Page::of(BoatId(30_000)));
+        for (later_page, expected) in [(other, 4), (own, 0)] {
+            let mut bench = Bench::new();
+            let first = MissingList {
+                stamp: stamp(1),
+                page: own,
+                awaited: [boat].into_iter().collect(),
+                ..Default::default()
+            };
+            let first = Message::MissingList(first.sign(&FLEET.rollout_key, &FLEET.trust));
+            bench.receive(BoatId(2), Body::Messages(vec![first]));
+            let later = MissingList { stamp: stamp(2), page: later_page, ..Default::default() };
+            assert_eq!(repeats_of(&mut bench, later, &report_of(boat, None)), expected, "boat {boat}");
+        }
+    }
+}
+
+#[test]
+fn and_can_be_polled_by_a_list_of_any_page() {
+    let list = MissingList { stamp: stamp(1), polled: vec![BoatId(u16::MAX)], ..Default::default() };
+    assert_eq!(repeats_of(&mut Bench::new(), list, &report_of(u16::MAX, None)), 4);
+}
+
+#[test]
+fn an_alarm_about_a_version_that_is_rolled_back_goes_no_further() {
+    let second = crate::bench::publish(2, &FLEET.factory);
+    let (mut fell, mut refused) = (report_of(9, Some(Version(2))), report_of(9, Some(Version::FACTORY)));
+    (fell.health.fell_at_s, refused.state.refused) = (Some(1), Some(Version(2)));
+    for (alarm, is_rolled_back, expected) in [(&fell, false, 4), (&fell, true, 0), (&refused, true, 0)] {
+        let mut bench = Bench::new();
+        bench.hear(&second.records[0]);
+        if is_rolled_back {
+            bench.hear(&FLEET.rollback(&second.release));
+        }
+        assert_eq!(
+            repeats_of(&mut bench, MissingList { stamp: stamp(1), ..Default::default() }, alarm),
+            expected
+        );
+    }
+}

@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 
+mod a_fleet_of_any_size_can_be_amended;
 mod a_record_has_one_encoding_and_its_slices_prove_themselves;
 mod a_signed_index_names_few_folders;
 mod any_k_symbols_decode_a_chunk;
