@@ -3,7 +3,7 @@
 //! A boat with no news says nothing. So a relay that passed on the staged boats' alarms in a storm, and dropped
 //! the others', would make the weather look like the version. So would a restart, until all have reported.
 
-use driftnet_release::{BoatId, MAX_LISTED, Stamp};
+use driftnet_release::{BoatId, Stamp};
 
 use crate::{Evidence, Membership, Observation, ReportTable};
 
@@ -28,10 +28,7 @@ impl Poll {
         let fell_late = evidence.outside == 0 && evidence.proven_fell_later * 2 > evidence.staged.unhealthy;
         let asked = if fell_late { Membership::Newcomer } else { Membership::Outside };
         let seems_well = |observation: &&Observation| {
-            observation.membership == asked
-                && !observation.has_left
-                && observation.boat < MAX_LISTED
-                && !observation.is_unhealthy()
+            observation.membership == asked && !observation.has_left && !observation.is_unhealthy()
         };
         let mut others: Vec<_> = observations.iter().filter(seems_well).collect();
         rng.shuffle(&mut others);
