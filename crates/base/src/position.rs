@@ -1,6 +1,6 @@
 //! A place on Earth, in six bytes.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer, de::Error};
 
 /// The mean radius, in metres. Taking the Earth for a sphere puts a distance out by 0.6% at most.
 pub const EARTH_RADIUS: f64 = 6_371_000.0;
@@ -16,8 +16,9 @@ pub struct Coordinates {
 }
 
 /// Any six bytes are a position, so one that was heard needs no checking. It may still be a lie.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "[u8; 6]", into = "[u8; 6]")]
+///
+/// A format that people read, such as JSON, has its [`Coordinates`] instead.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Position {
     bytes: [u8; 6],
     /// In decimetres from the Earth's centre. So a distance needs no trigonometry, and neither the poles nor the
@@ -64,6 +65,22 @@ impl From<[u8; 6]> for Position {
 impl From<Position> for [u8; 6] {
     fn from(position: Position) -> Self {
         position.bytes
+    }
+}
+
+impl Serialize for Position {
+    fn serialize<S: Serializer>(&self, out: S) -> Result<S::Ok, S::Error> {
+        if out.is_human_readable() { self.coordinates().serialize(out) } else { self.bytes.serialize(out) }
+    }
+}
+
+impl<'de> Deserialize<'de> for Position {
+    fn deserialize<D: Deserializer<'de>>(input: D) -> Result<Self, D::Error> {
+        if !input.is_human_readable() {
+            return <[u8; 6]>::deserialize(input).map(Self::from);
+        }
+        Self::new(Coordinates::deserialize(input)?)
+            .ok_or_else(|| D::Error::custom("the position is off the globe"))
     }
 }
 

@@ -42,5 +42,5 @@ pub use daemon::lease::remaining as hold_remaining;
 pub use identity::Nameplate;
 pub use probe::{Listener, Probe, ProbeKey};
 pub use process_group::Group;
-pub use web::{Snapshots, Token};
+pub use web::{Snapshots, Token, picture};
 pub use who::Who;

@@ -180,6 +180,8 @@ mod tests {
             heard_s_ago: Some(quiet_s),
             quiet_s,
             unhealthy: false,
+            is_current: true,
+            rolled_back_stages: Vec::new(),
             no_fallback: None,
             no_model: false,
         };

@@ -61,11 +61,12 @@ impl Audit {
         latest.unwrap_or_default()
     }
 
-    /// Whether it was rolled back, and not on an order given here.
+    /// Whether it was rolled back, not on an order given here, and no newer version has been staged since.
     pub fn was_recalled(&self, version: Version) -> bool {
         let latest = self.entries().rev().find_map(|entry| match entry.action {
             AuditAction::RolledBack { by } if entry.version == version => Some(by != Author::Operator),
             AuditAction::Alerted(Alert::Recalled(recalled)) if recalled == version => Some(true),
+            AuditAction::Staged { .. } if entry.version > version => Some(false),
             _ => None,
         });
         latest == Some(true)

@@ -8,6 +8,8 @@ use driftnet_node::Time;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FleetView {
+    /// When the view was taken, by the clock that dates the audit log.
+    pub unix_s: u64,
     /// False after a start, until records have been compared with a boat. Only rollbacks are signed meanwhile.
     pub recovered: bool,
     /// Whether it was made from a backup, and has compared records with no boat since. It may then lack some.
@@ -42,7 +44,11 @@ pub struct BoatView {
     /// Its latest report since shore started, and how long ago that arrived.
     pub report: Option<Report>,
     pub heard_s_ago: Option<u64>,
-    /// The same, or with no report the time since shore started.
+    /// Whether that report is known to have been written since shore started. Otherwise it may be a replay.
+    pub is_current: bool,
+    /// The rolled-back versions that a stage had let it run.
+    pub rolled_back_stages: Vec<Version>,
+    /// `heard_s_ago`, or with no report the time since shore started.
     pub quiet_s: u64,
     /// By its own word, or because it keeps restarting.
     pub unhealthy: bool,
@@ -57,6 +63,12 @@ impl Shore {
         let ledger = self.node.ledger();
         let on_trial = ledger.on_trial();
         let logged = self.writer.audit.without_fallback();
+        let rolled_back: Vec<_> = ledger
+            .releases()
+            .into_iter()
+            .filter(|it| ledger.is_rolled_back(it))
+            .map(|it| (it.version, ledger.stages(it)))
+            .collect();
         let boats = self.credentials.roster(ledger).boats.into_iter().map(|member| {
             let (id, reports) = (member.id, &self.reports);
             let (silence, no_fallback) = (reports.silence(id, now), self.no_fallback(id, &logged));
@@ -66,6 +78,11 @@ impl Shore {
                 staged: on_trial.is_some_and(|(release, _)| ledger.allows(release, id)),
                 report: reports.report(id).cloned(),
                 heard_s_ago: silence.map(|silence| silence.as_secs()),
+                is_current: reports.since_start(id).is_some(),
+                rolled_back_stages: (rolled_back.iter())
+                    .filter(|(_, stages)| stages.iter().any(|stage| stage.includes(id)))
+                    .map(|&(version, _)| version)
+                    .collect(),
                 quiet_s: silence.unwrap_or(now - self.started).as_secs(),
                 unhealthy: reports.report(id).is_some_and(Report::is_unhealthy)
                     || reports.restarting(id, now) != Restarting::No,
@@ -81,6 +98,7 @@ impl Shore {
             finding: judged(stage).and_then(|trial| trial.finding.clone()),
         });
         FleetView {
+            unix_s: self.writer.unix_s(now),
             recovered: self.recovered,
             restored: self.is_behind(),
             alerts: self.alerts(now),

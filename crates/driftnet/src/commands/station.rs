@@ -94,12 +94,13 @@ impl Status {
         let report = Client::new(config).status()?;
         let fleet = || report.fleet.as_ref().context(NOT_SHORE);
         Ok(match self {
-            Self { boats: true, .. } => format.render(json!({ "boats": fleet()?.boats }), Boats(fleet()?)),
+            Self { boats: true, .. } => format
+                .render(json!({ "boats": fleet()?.boats }), Boats(report.overview().context(NOT_SHORE)?)),
             Self { audit: true, .. } => format.render(json!({ "audit": fleet()?.audit }), AuditLog(fleet()?)),
             Self { transfer: true, .. } => {
                 format.render(json!({ "transfer": report.status.transfer }), Counters(&report.status))
             }
-            _ => format.render(&report, &report),
+            _ => format.render(report.json(), &report),
         })
     }
 }

@@ -13,11 +13,10 @@ use driftnet_shore::{Alert, AuditAction, Author, BoatView, Ending, Entry, FleetV
 use serde::{Deserialize, Serialize};
 
 use super::{Kind, Notification};
-use crate::status::words;
+use crate::status::{verdict::Logged, words};
 
 /// Boats often fail together. After one notification of a kind, the rest wait this long and go as one.
 const GATHER: Duration = Duration::from_secs(60);
-const NAMES_SHOWN: usize = 10;
 
 #[derive(Serialize, Deserialize)]
 pub struct Triggers {
@@ -70,14 +69,11 @@ impl Triggers {
         let tell = |(kind, boats): (Kind, Vec<&BoatView>)| {
             self.told.extend(boats.iter().map(|boat| (kind, boat.id)));
             self.told_at.insert(kind, now);
-            let names: Vec<_> = boats.iter().take(NAMES_SHOWN).map(|boat| boat.name.as_str()).collect();
-            let more =
-                (boats.len() > NAMES_SHOWN).then(|| format!(" and {} more", boats.len() - NAMES_SHOWN));
             let what = match kind {
                 Kind::CouldNotRevert => "Could not revert, and may still run a rolled-back version",
                 _ => "Running no model",
             };
-            let text = format!("{what}: {}{}.", names.join(", "), more.unwrap_or_default());
+            let text = format!("{what}: {}.", words::names(boats.iter().map(|boat| boat.name.as_str())));
             Notification::new(kind, unix_s, text + " `driftnet status --boats` says why.")
         };
         untold.into_iter().map(tell).collect()
@@ -110,7 +106,7 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
             Kind::Recalled
         }
         AuditAction::Ended(Ending::Complete) => Kind::RolloutComplete,
-        AuditAction::Judged { finding, .. } if finding.alert => Kind::InDoubt,
+        action if Logged::of(action).is_some_and(|verdict| verdict.alerts) => Kind::InDoubt,
         AuditAction::Alerted(Alert::SecondShore { .. }) => Kind::SecondShore,
         AuditAction::Alerted(Alert::StageVoided(_)) => Kind::StageVoided,
         AuditAction::Alerted(Alert::BytesLost(_)) => Kind::BytesLost,
@@ -124,15 +120,12 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
     };
     let mut text = words::action(&entry.action);
     if !matches!(entry.action, AuditAction::Alerted(_)) {
-        let release = releases.iter().find(|release| release.version == entry.version);
-        let label = release.map(|release| &release.description.label).filter(|label| !label.is_empty());
-        let label = label.map(|label| format!(" ({label})")).unwrap_or_default();
+        let label =
+            words::label(releases, entry.version).map(|label| format!(" ({label})")).unwrap_or_default();
         text = format!("Version {}{label}: {text}", entry.version);
     }
     let is_grounds = |other: &&Entry| {
-        other.version == entry.version
-            && other.serial < entry.serial
-            && matches!(other.action, AuditAction::Judged { .. })
+        other.version == entry.version && other.serial < entry.serial && Logged::of(&other.action).is_some()
     };
     if let Some(judged) = fleet.audit.iter().rfind(is_grounds).filter(|_| kind == Kind::Recalled) {
         text = format!("{text}. The last verdict, {}", words::action(&judged.action));
@@ -173,10 +166,13 @@ mod tests {
                 heard_s_ago: Some(0),
                 quiet_s: 0,
                 unhealthy: false,
+                is_current: true,
+                rolled_back_stages: Vec::new(),
             }
         };
         let (audit, boats) = ((1..).zip(actions).map(entry).collect(), (1..).zip(boats).map(boat).collect());
         FleetView {
+            unix_s: 0,
             recovered: true,
             restored: false,
             alerts: Vec::new(),

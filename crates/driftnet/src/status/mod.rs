@@ -1,8 +1,16 @@
-//! A station's status, as `driftnet status` prints it.
+//! A station's status. At shore, [`Overview`] says what the fleet's state means, and everything else lays that out.
 
+mod arrival;
+mod boats;
 pub mod diagnosis;
 mod fleet;
+mod headline;
+mod health;
+mod offers;
+mod overview;
 mod recall;
+mod unreverted;
+pub mod verdict;
 pub mod words;
 
 use std::fmt;
@@ -13,9 +21,10 @@ use driftnet_release::{BoatId, Version};
 use driftnet_shore::FleetView;
 use serde::Serialize;
 
-use self::fleet::Summary;
 pub use self::{
+    boats::{Boat, by_version},
     fleet::{AuditLog, Boats},
+    overview::Overview,
     recall::Recall,
 };
 use crate::control::Traffic;
@@ -31,9 +40,29 @@ pub struct StationStatus {
     pub fleet: Option<FleetView>,
 }
 
+/// What `status --json` prints.
+#[derive(Serialize)]
+struct Json<'a> {
+    #[serde(flatten)]
+    station: &'a StationStatus,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    overview: Option<Overview<'a>>,
+}
+
+impl StationStatus {
+    /// Only at shore.
+    pub fn overview(&self) -> Option<Overview<'_>> {
+        self.fleet.as_ref().map(|fleet| Overview::new(fleet, &self.status.releases))
+    }
+
+    pub fn json(&self) -> impl Serialize {
+        Json { station: self, overview: self.overview() }
+    }
+}
+
 impl fmt::Display for StationStatus {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { name, status, fleet, .. } = self;
+        let Self { name, status, .. } = self;
         match status.running {
             _ if status.id == BoatId::SHORE => writeln!(f, "The shore station.")?,
             Some(version) => writeln!(f, "Boat {name} (number {}) runs version {version}.", status.id)?,
@@ -68,7 +97,7 @@ impl fmt::Display for StationStatus {
                 write!(f, "\n{:9}{}", "", release.description)?;
             }
         }
-        fleet.iter().try_for_each(|fleet| write!(f, "\n\n{}", Summary(fleet, &self.status.releases)))
+        self.overview().iter().try_for_each(|overview| write!(f, "\n\n{overview}"))
     }
 }
 

@@ -1,14 +1,24 @@
 //! Shore's findings and actions in words, the same on the command line and on the dashboard.
 
-use std::fmt::Display;
+use std::{borrow::Borrow, fmt::Display};
 
-use driftnet_node::Stop;
-use driftnet_release::{State, Waiting};
-use driftnet_shore::{Alert, AuditAction, Author, BoatView, Doubt, Ending, Entry, Finding, Group, Verdict};
+use driftnet_node::{ReleaseStatus, Stop};
+use driftnet_release::{State, Version, Waiting};
+use driftnet_shore::{Alert, AuditAction, Author, BoatView, Ending, Entry, Finding};
 use humantime::format_duration;
 
-pub fn entry(Entry { action: done, who, .. }: &Entry) -> String {
-    action(done) + &who.as_ref().map(|who| format!(" ({who})")).unwrap_or_default()
+use super::verdict::Judgement;
+
+/// A list names this many boats, and counts the rest.
+const NAMES_SHOWN: usize = 10;
+
+pub fn entry(entry: &Entry) -> String {
+    signed(&action(&entry.action), entry)
+}
+
+/// The text, followed by the name of whoever ordered the entry.
+pub fn signed(text: &str, entry: &Entry) -> String {
+    entry.who.as_ref().map_or(text.into(), |who| format!("{text} ({who})"))
 }
 
 pub fn action(action: &AuditAction) -> String {
@@ -33,7 +43,8 @@ pub fn action(action: &AuditAction) -> String {
         AuditAction::Paused => "rollout paused".into(),
         AuditAction::Resumed => "rollout resumed".into(),
         AuditAction::Judged { percent, finding } => {
-            format!("at {percent}%, {}. {}", verdict(finding), grounds(finding))
+            let Judgement { summary, grounds, .. } = Judgement::of(finding);
+            format!("at {percent}%, {summary}. {grounds}")
         }
         AuditAction::PastVerdict(past) => format!("at {}%, {}. {}", past.percent, past.verdict, past.grounds),
         AuditAction::Unreadable { why, .. } => {
@@ -118,52 +129,10 @@ fn trouble(alert: &Alert) -> String {
 }
 
 pub fn verdict(finding: &Finding) -> String {
-    let doubt = match finding.verdict {
-        Verdict::Healthy => return "healthy".into(),
-        Verdict::Sick => return "sick".into(),
-        Verdict::NotEnoughEvidence(Doubt::Soaking) => "the soak is not covered yet",
-        Verdict::NotEnoughEvidence(Doubt::Suspect) => "more staged boats are unhealthy than others",
-        Verdict::NotEnoughEvidence(Doubt::Inconclusive) => "a few staged boats stay unhealthy or silent",
-        Verdict::NotEnoughEvidence(Doubt::Absent) => "boats have stopped reporting since their soak",
-        Verdict::NotEnoughEvidence(Doubt::Lower) => "the staged boats score less than the others",
-        Verdict::NotEnoughEvidence(Doubt::Weather) => "scores have fallen on every version",
-        Verdict::NotEnoughEvidence(Doubt::Confirming) => "it looks sick, and goes back if it stays so",
-        Verdict::NotEnoughEvidence(Doubt::FleetWideDrop) => {
-            "scores have fallen, and no boat is left to compare with"
-        }
-    };
-    if finding.alert {
-        return format!("ALERT: {doubt}; you must decide");
-    }
-    format!("not enough evidence ({doubt})")
+    Judgement::of(finding).summary
 }
 
-pub fn grounds(Finding { p_value, evidence, .. }: &Finding) -> String {
-    let causes = [
-        (evidence.refused, "failed to load"),
-        (evidence.restarting, "keep restarting"),
-        (evidence.silent, "silent"),
-    ];
-    let causes =
-        causes.iter().filter(|(boats, _)| *boats > 0).map(|(boats, cause)| format!(", {boats} {cause}"));
-    let staged = group(evidence.staged) + &causes.collect::<String>();
-    let p = if *p_value < 0.001 { format!("{p_value:.0e}") } else { format!("{p_value:.3}") };
-    let others = (evidence.others.boats > 0).then(|| format!("{}; p = {p}", group(evidence.others)));
-    format!(
-        "Staged: {staged}. Others: {}. Soaked or unhealthy: {} of {}.",
-        others.as_deref().unwrap_or("none to compare with"),
-        evidence.soaked,
-        evidence.newcomers
-    )
-}
-
-fn group(Group { boats, unhealthy, score, baseline }: Group) -> String {
-    let now = score.map(|score| format!(", score {score}"));
-    let before = score.and(baseline).map(|baseline| format!(" (was {baseline})"));
-    format!("{unhealthy} of {boats} unhealthy{}{}", now.unwrap_or_default(), before.unwrap_or_default())
-}
-
-pub fn state(boat: &BoatView) -> String {
+pub fn state(boat: &BoatView, is_unhealthy: bool) -> String {
     let report = match (boat.no_fallback, &boat.report) {
         (Some(Waiting::Stopped), _) => return unconfirmed(Some(Stop::Confirmed)).into(),
         (Some(_), _) => return unconfirmed(Some(Stop::Failed)).into(),
@@ -182,7 +151,7 @@ pub fn state(boat: &BoatView) -> String {
         Some(Waiting::Stopped) => return unconfirmed(Some(Stop::Confirmed)).into(),
         Some(Waiting::StopFailed) => return unconfirmed(Some(Stop::Failed)).into(),
     };
-    let health = if report.health.fell_at_s.is_some() { ", unhealthy" } else { "" };
+    let health = if is_unhealthy { ", unhealthy" } else { "" };
     let runs = running.map_or(unconfirmed(None).into(), |version| format!("runs {version}"));
     format!("{runs}{next}{health}")
 }
@@ -199,6 +168,28 @@ pub fn unconfirmed(stop: Option<Stop>) -> &'static str {
             "ALERT: it may still run a rolled-back version or a corrupt one, since `stop` failed or did not last"
         }
     }
+}
+
+pub fn names<T: Borrow<str>>(names: impl Iterator<Item = T>) -> String {
+    let names: Vec<_> = names.collect();
+    match names.split_at(names.len().min(NAMES_SHOWN)) {
+        (shown, []) => shown.join(", "),
+        (shown, more) => format!("{} and {} more", shown.join(", "), more.len()),
+    }
+}
+
+pub fn boats(count: usize) -> String {
+    if count == 1 { "1 boat".into() } else { format!("{count} boats") }
+}
+
+pub fn label(releases: &[ReleaseStatus], version: Version) -> Option<&str> {
+    let release = releases.iter().find(|release| release.version == version)?;
+    Some(release.description.label.as_str()).filter(|label| !label.is_empty())
+}
+
+pub fn sentence(text: &str) -> String {
+    let mut letters = text.chars();
+    letters.next().into_iter().flat_map(char::to_uppercase).chain(letters).chain(['.']).collect()
 }
 
 pub fn stages(percents: &[f64]) -> String {

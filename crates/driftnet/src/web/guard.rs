@@ -21,6 +21,7 @@ use axum::{
 
 use crate::identity::random_seed;
 
+const MAY_ORDER: &str = "driftnet-may-order";
 const POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; frame-ancestors 'none'";
 
 /// A `blake3::Hash`, because those compare in constant time.
@@ -46,15 +47,20 @@ pub async fn guard(
     request: Request,
     next: Next,
 ) -> Result<Response, Refusal> {
-    admit(token, request.headers(), !request.method().is_safe())?;
+    let may_order = admit(token, request.headers(), !request.method().is_safe())?;
     let mut response = next.run(request).await;
+    // The token is new at each start, and a page that is left open must learn that its own no longer works.
+    response
+        .headers_mut()
+        .insert(MAY_ORDER, HeaderValue::from_static(if may_order { "true" } else { "false" }));
     let rules =
         [(CONTENT_SECURITY_POLICY, POLICY), (X_CONTENT_TYPE_OPTIONS, "nosniff"), (CACHE_CONTROL, "no-store")];
     response.headers_mut().extend(rules.map(|(name, value)| (name, HeaderValue::from_static(value))));
     Ok(response)
 }
 
-fn admit(token: Option<Token>, headers: &HeaderMap, changes: bool) -> Result<(), Refusal> {
+/// Returns whether the request has the token.
+fn admit(token: Option<Token>, headers: &HeaderMap, changes: bool) -> Result<bool, Refusal> {
     let header = |name| headers.get(name).map(|value: &HeaderValue| value.to_str().unwrap_or_default());
     let host = header(HOST).unwrap_or_default();
     if !is_beyond_dns(host) {
@@ -64,10 +70,11 @@ fn admit(token: Option<Token>, headers: &HeaderMap, changes: bool) -> Result<(),
         return Err((StatusCode::FORBIDDEN, "another site may not use the dashboard"));
     }
     let shown = header(AUTHORIZATION).and_then(|value| value.strip_prefix("Bearer ")?.parse().ok());
-    if changes && token.is_none_or(|token| shown.map(Token) != Some(token)) {
+    let has_token = token.is_some() && shown.map(Token) == token;
+    if changes && !has_token {
         return Err((StatusCode::UNAUTHORIZED, "open the address that `driftnet dashboard` prints now"));
     }
-    Ok(())
+    Ok(has_token)
 }
 
 fn is_beyond_dns(host: &str) -> bool {

@@ -8,7 +8,7 @@ use std::{
 
 use driftnet_node::{ReleaseStatus, Status, Stop};
 use driftnet_release::{Diagnosis, DiskTrouble};
-use driftnet_shore::{Alert, FleetView, TrialView, Verdict};
+use driftnet_shore::{Alert, FleetView};
 use prometheus_client::{
     encoding::{EncodeGaugeValue, text},
     metrics::{
@@ -21,21 +21,24 @@ use prometheus_client::{
 
 use crate::{
     control::Traffic,
-    status::{StationStatus, diagnosis},
+    status::{Boat, Overview, StationStatus, by_version, diagnosis},
 };
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-pub fn render(StationStatus { status, traffic, fleet, .. }: &StationStatus) -> String {
+pub fn render(
+    StationStatus { status, traffic, fleet, .. }: &StationStatus,
+    overview: Option<&Overview>,
+) -> String {
     let out = &mut Metrics(Registry::with_prefix("driftnet"));
     station(out, status);
     releases(out, &status.releases);
     radio(out, traffic);
-    if let Some(fleet) = fleet {
+    if let Some((fleet, overview)) = fleet.as_ref().zip(overview) {
         alerts(out, &fleet.alerts);
-        boats(out, fleet);
+        boats(out, fleet, &overview.boats);
         troubles(out, fleet);
-        rollout(out, fleet);
+        rollout(out, fleet, overview);
     }
     let mut page = String::new();
     text::encode(&mut page, &out.0).expect("writing to a string cannot fail");
@@ -110,15 +113,11 @@ fn alerts(out: &mut Metrics, alerts: &[Alert]) {
     out.gauges("alerts", "What needs the operator. `driftnet status` says more", "reason", reasons);
 }
 
-fn boats(out: &mut Metrics, fleet: &FleetView) {
+fn boats(out: &mut Metrics, fleet: &FleetView, boats: &[Boat]) {
     let states = || fleet.boats.iter().filter_map(|boat| Some(boat.report.as_ref()?.state));
-    let silent = fleet
-        .boats
-        .iter()
-        .filter(|boat| boat.report.is_none() || boat.is_silent(fleet.delivery.as_ref()))
-        .count();
+    let silent = boats.iter().filter(|boat| boat.silent || boat.heard_s_ago.is_none()).count();
     let unknown = fleet.boats.iter().filter(|boat| boat.no_model).count();
-    let running = tally(states().filter_map(|state| state.running));
+    let running = by_version(boats).into_iter().map(|(version, boats)| (version, boats.len() as u64));
     let reasons = fleet
         .boats
         .iter()
@@ -132,6 +131,8 @@ fn boats(out: &mut Metrics, fleet: &FleetView) {
         "Boats that are stopped, or have long confirmed no version",
         unknown as u64,
     );
+    let unreverted = boats.iter().filter(|boat| boat.unreverted).count();
+    out.gauge("fleet_unreverted", "Boats that may still run a rolled-back version", unreverted as u64);
     let refusing = states().filter(|state| state.refused.is_some()).count();
     out.gauge("fleet_refusing", "Boats that cannot load the version on trial", refusing as u64);
     out.gauges("fleet_running", "Boats, by the version that they last reported", "version", running);
@@ -154,22 +155,16 @@ fn troubles(out: &mut Metrics, fleet: &FleetView) {
     out.gauges("fleet_daemons", "Boats, by the version of their daemon", "version", daemons);
 }
 
-fn rollout(out: &mut Metrics, fleet: &FleetView) {
+fn rollout(out: &mut Metrics, fleet: &FleetView, overview: &Overview) {
     if let Some(rollout) = &fleet.rollout {
         out.gauge("rollout_paused", "1 if paused, 0 if under way; absent with no rollout", rollout.paused);
     }
-    let Some(TrialView { version, finding: Some(finding), .. }) = &fleet.trial else { return };
-    let verdict = match finding.verdict {
-        Verdict::Healthy => "healthy",
-        Verdict::Sick => "sick",
-        Verdict::NotEnoughEvidence(_) if finding.alert => "alert",
-        Verdict::NotEnoughEvidence(_) => "undecided",
-    };
-    let groups = [("staged", finding.evidence.staged), ("others", finding.evidence.others)];
+    let Some((trial, judgement)) = fleet.trial.as_ref().zip(overview.judgement.as_ref()) else { return };
+    let (verdict, groups) = (judgement.metric, judgement.groups);
     let heard = groups.map(|(name, group)| (name, group.boats as u64));
     let unhealthy = groups.map(|(name, group)| (name, group.unhealthy as u64));
     let scores = groups.iter().filter_map(|(name, group)| Some((name, group.score?.value())));
-    out.gauge("trial_version", "The newest staged version, which shore watches", version.0);
+    out.gauge("trial_version", "The newest staged version, which shore watches", trial.version.0);
     out.gauges("trial_verdict", "1 for shore's verdict on that version", "verdict", [(verdict, 1_u64)]);
     out.gauges("trial_boats", "Boats heard from", "group", heard);
     out.gauges("trial_down", "Boats that are unhealthy", "group", unhealthy);

@@ -28,8 +28,7 @@ use driftnet_node::Unconfirmed;
 use driftnet_shore::Order;
 use tokio::{sync::watch, task};
 
-pub use self::guard::Token;
-use self::picture::Picture;
+pub use self::{guard::Token, picture::picture};
 use crate::{
     Who,
     config::Config,
@@ -133,11 +132,11 @@ impl Snapshots {
     pub fn refresh(&mut self) {
         let Self { station, latest } = self;
         latest.send_replace(station.with_patience(STALE_AFTER).status().ok().map(|report| {
-            let picture = report.fleet.as_ref().map(|fleet| {
-                let picture = Picture::new(&report.status, fleet);
-                serde_json::to_vec(&picture).expect("a picture is plain data")
-            });
-            Snapshot { metrics: metrics::render(&report).into(), picture: picture.unwrap_or_default().into() }
+            let overview = report.overview();
+            let picture = (report.fleet.as_ref().zip(overview.as_ref()))
+                .map(|(fleet, overview)| picture::render(&report.status, fleet, overview));
+            let metrics = metrics::render(&report, overview.as_ref());
+            Snapshot { metrics: metrics.into(), picture: picture.unwrap_or_default().into() }
         }));
     }
 }

@@ -7,6 +7,7 @@ use std::{
     process::{ChildStdin, ChildStdout, Command, Stdio},
 };
 
+use driftnet_shore::FleetView;
 use serde_json::{Value, json};
 
 use crate::harbour::Harbour;
@@ -46,6 +47,8 @@ impl<'a> Browser<'a> {
         let tab =
             browser.call("Target.attachToTarget", json!({ "targetId": page["targetId"], "flatten": true }));
         browser.tab = Some(tab["sessionId"].clone());
+        let laptop = json!({ "width": 1280, "height": 800, "deviceScaleFactor": 1, "mobile": false });
+        browser.call("Emulation.setDeviceMetricsOverride", laptop);
         browser.wait_for("#link", "Live");
         Some(browser)
     }
@@ -73,6 +76,34 @@ impl<'a> Browser<'a> {
             format!("[...document.querySelectorAll({buttons:?})].find((it) => it.innerText === {name:?})");
         let press = format!("((it) => (it?.click(), Boolean(it)))({button})");
         self.harbour.wait_until(&format!("there is a button {name}"), || self.run(&press) == true);
+    }
+
+    /// Types into the field, in place of what it held.
+    pub fn type_into(&self, selector: &str, text: &str) {
+        self.run(&format!("{{ const it = document.querySelector({selector:?}); it.focus(); it.select(); }}"));
+        self.call("Input.insertText", json!({ "text": text }));
+    }
+
+    pub fn press_enter(&self) {
+        for kind in ["keyDown", "keyUp"] {
+            let key = json!({ "type": kind, "key": "Enter", "windowsVirtualKeyCode": 13, "text": "\r" });
+            self.call("Input.dispatchKeyEvent", key);
+        }
+    }
+
+    /// From now on the page is sent what shore would send for its present state with this change. It serves for states
+    /// that take a real fleet a quarter of an hour, and that the verdict's own tests reach.
+    pub fn pretend(&self, change: impl FnOnce(&mut FleetView)) {
+        let status = self.harbour.status("shore");
+        let mut fleet = serde_json::from_value(status["fleet"].clone()).unwrap();
+        change(&mut fleet);
+        let picture = driftnet::picture(&serde_json::from_value(status).unwrap(), &fleet);
+        let headers = "{ headers: { 'Driftnet-May-Order': 'true' } }";
+        self.run(&format!(
+            "window.ask ??= fetch; window.looks = 0; \
+             window.fetch = async (to, how) => to === 'order' ? ask(to, how) : (looks++, Response.json({picture}, {headers}))"
+        ));
+        self.harbour.wait_until("the page has drawn it", || self.run("looks > 1") == true);
     }
 
     fn call(&self, method: &str, params: Value) -> Value {

@@ -2,16 +2,23 @@
 
 use std::fs;
 
+use driftnet_shore::{Doubt, FleetView, Verdict};
+
 use crate::{browser::Browser, harbour::Harbour};
 
 /// Each boat scores 0.5 once there is a file `bad`.
-fn scoring(boats: &[&str]) -> Harbour {
+pub fn scoring(boats: &[&str]) -> Harbour {
     let mut harbour = Harbour::new(boats);
     let health = "health = 'if test -e ../bad; then echo 0.5; else echo 0.9; fi'\nhealth_every = '1s'";
     boats.iter().for_each(|boat| harbour.configure(boat, &format!("[detector]\n{health}")));
     harbour.start_all();
     harbour.publish(2);
     harbour
+}
+
+fn put_in_doubt(fleet: &mut FleetView) {
+    let finding = fleet.trial.as_mut().unwrap().finding.as_mut().unwrap();
+    (finding.verdict, finding.alert) = (Verdict::NotEnoughEvidence(Doubt::Soaking), true);
 }
 
 /// The page goes on showing what it has, as if its next look were still to come.
@@ -109,10 +116,7 @@ fn publishing_hides_no_alert() {
     harbour.publish(3);
     page.wait_for("#headline", "Version 3");
     // As shore gives it when every boat has fallen. The verdict has tests of its own.
-    page.run(
-        "window.ask = fetch; window.fetch = async (to) => { const fleet = await (await ask(to)).json(); \
-         fleet.trial.finding.alert = true; fleet.verdict = 'ALERT'; return Response.json(fleet); }",
-    );
+    page.pretend(put_in_doubt);
     page.wait_for("#headline", "Needs you");
 }
 
@@ -120,12 +124,9 @@ fn publishing_hides_no_alert() {
 fn a_shore_with_no_verdict_does_not_say_that_no_boat_runs_it() {
     let harbour = Harbour::running(&["auk"]);
     let Some(page) = Browser::open(&harbour) else { return };
-    // As a shore that stands by gives it.
-    page.run(
-        "window.ask = fetch; window.fetch = async (to) => { const fleet = await (await ask(to)).json(); \
-         return Response.json({ ...fleet, trial: fleet.trial && { ...fleet.trial, finding: null }, verdict: null }); }",
-    );
     harbour.release(2);
+    // As a shore that stands by gives it.
+    page.pretend(|fleet| fleet.trial.as_mut().unwrap().finding = None);
     page.wait_for("#stages", "100%");
     assert!(!page.text("#headline").contains("No boat runs it"), "{}", page.text("#headline"));
 }

@@ -1,18 +1,17 @@
 // The table of boats. Only the rows in view exist, so a thousand cost no more than twenty.
 
-import { $, bar, count, dot, el, fill, held, newestLive, score, sentence, span, tone } from "./common.js";
+import { $, bar, count, dot, el, fill, score, sentence, span } from "./common.js";
 
 /** As in style.css. */
 const ROW_PX = 28;
 const SPARE_ROWS = 10;
 const TROUBLES_SHOWN = 3;
 const TROUBLES_NAMED = 8;
-const WORRY = ["trouble", "silent", "older", "fetching", "holding", "newest", "unheard"];
 
 const COLUMNS = [
-  { name: "Boat", key: (boat) => boat.name, cell: (boat) => [dot(tone(boat, fleet)), boat.name] },
-  { name: "State", key: (boat) => WORRY.indexOf(tone(boat, fleet)), cell: state },
-  { name: "Holds", key: (boat) => held(boat, fleet), cell: (boat) => bar(held(boat, fleet), "holding") },
+  { name: "Boat", key: (boat) => boat.name, cell: (boat) => [dot(boat.tone), boat.name] },
+  { name: "State", key: (boat) => boat.rank, cell: (boat) => sentence(boat.state) },
+  { name: "Holds newest", key: (boat) => boat.held_percent ?? -1, cell: (boat) => (boat.held_percent == null ? "–" : bar(boat.held_percent / 100, "holding")) },
   { name: "Staged", key: (boat) => !boat.staged, cell: (boat) => (boat.staged ? "Yes" : "–") },
   { name: "Health", key: (boat) => boat.score ?? Infinity, cell: (boat) => score(boat.score) },
   { name: "Hops", key: (boat) => boat.hops ?? Infinity, cell: (boat) => boat.hops ?? "–" },
@@ -24,11 +23,6 @@ const [search, scroller] = [$("#boats input"), $("#boats .scroll")];
 let fleet = { boats: [] };
 let order = { column: COLUMNS[1], direction: 1 };
 let rows = [];
-
-function state(boat) {
-  if (boat.silent) return `Out of contact; last said: ${boat.state}`;
-  return sentence(boat.newest < newestLive(fleet) ? `${boat.state}; no word of ${newestLive(fleet)} yet` : boat.state);
-}
 
 /** Why the first few boats of the table are stuck. A row has no room for it. */
 function showTroubles() {
@@ -46,10 +40,10 @@ export function heard(boat) {
   return boat.heard_s_ago == null ? "Never" : `${span(boat.heard_s_ago)} ago`;
 }
 
-/** Whether the search finds this boat. */
+/** Whether the search finds this boat. Commas separate phrases, of which any may match. */
 export function matches(boat) {
-  const text = `${boat.name} ${state(boat)} ${boat.why ?? ""}`.toLowerCase();
-  return search.value.toLowerCase().split(",").some((phrase) => text.includes(phrase.trim()));
+  const phrases = search.value.toLowerCase().split(",").map((phrase) => phrase.trim()).filter(Boolean);
+  return phrases.length === 0 || phrases.some((phrase) => boat.keywords.includes(phrase));
 }
 
 export function searchFor(text) {
@@ -75,7 +69,7 @@ function showRows() {
     row.style.height = `${length * ROW_PX}px`;
     return row;
   };
-  const row = (boat) => el("tr", COLUMNS.map(({ cell }) => el("td", cell(boat))));
+  const row = (boat) => Object.assign(el("tr", COLUMNS.map(({ cell }) => el("td", cell(boat)))), { title: boat.state });
   fill($("tbody"), gap(first), shown.map(row), gap(rows.length - first - shown.length));
 }
 

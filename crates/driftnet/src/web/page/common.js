@@ -13,11 +13,15 @@ export function el(name, ...children) {
   return node;
 }
 
-/** Leaves the page alone if nothing has changed, so that focus and selections last. */
+/** Leaves the page alone if nothing has changed, so that selections last. The focus stays at its place among the buttons. */
 export function fill(parent, ...children) {
   const nodes = el("div", ...children).childNodes;
   const same = (node, index) => node.isEqualNode(parent.childNodes[index]);
-  if (nodes.length !== parent.childNodes.length || ![...nodes].every(same)) parent.replaceChildren(...nodes);
+  if (nodes.length === parent.childNodes.length && [...nodes].every(same)) return;
+  const buttons = () => [...parent.querySelectorAll("button")];
+  const focused = buttons().indexOf(document.activeElement);
+  parent.replaceChildren(...nodes);
+  if (focused >= 0) (buttons()[focused] ?? parent).focus({ preventScroll: true });
 }
 
 export const title = (text, ...rest) => el("div.title", el("h2", text), ...rest);
@@ -31,39 +35,16 @@ export function bar(share, tone) {
 
 export const TIME = new Intl.DateTimeFormat("en-GB", { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" });
 
-/** A release's label and note, if it has either. */
-export function description(release) {
-  const { label, note } = release?.description ?? {};
-  return (label || note) && el("p.description", label && el("b", `${label} `), el("span.faint", note));
-}
+/** A release's label and note, if it has either. `bdi` keeps their text from reordering what stands beside it. */
+export const description = ({ label, note }) => (label || note) && el("p.description", label && [el("b", el("bdi", label)), " "], el("bdi.faint", note));
 
 export const count = (number) => number.toLocaleString("en");
 export const boatCount = (number) => `${count(number)} ${number === 1 ? "boat" : "boats"}`;
 export const score = (steps) => (steps == null ? "–" : (steps / 10000).toFixed(3));
-export const sentence = (text) => text[0].toUpperCase() + text.slice(1);
+export const sentence = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 
 export function span(seconds) {
   if (seconds < 300) return `${Math.round(seconds)} s`;
   if (seconds < 90 * 60) return `${Math.round(seconds / 60)} min`;
   return `${(seconds / 3600).toFixed(1)} h`;
-}
-
-export const newestLive = (fleet) => fleet.releases.find((release) => !release.rolled_back).version;
-
-/** How much of the newest live release a boat has said it holds, from 0 to 1. */
-export function held(boat, fleet) {
-  if (boat.running === newestLive(fleet)) return 1;
-  return boat.newest === newestLive(fleet) ? boat.held_percent / 100 : 0;
-}
-
-/** A boat's colour. */
-export function tone(boat, fleet) {
-  const rolledBack = fleet.releases.some((release) => release.rolled_back && release.version === boat.running);
-  if (boat.no_fallback) return "trouble";
-  if (boat.silent) return "silent";
-  if (boat.heard_s_ago == null) return "unheard";
-  if (boat.unhealthy || rolledBack) return "trouble";
-  if (boat.running === newestLive(fleet)) return "newest";
-  if (held(boat, fleet) === 1) return "holding";
-  return held(boat, fleet) > 0 ? "fetching" : "older";
 }

@@ -1,17 +1,7 @@
 // The delivery curve: how many boats have said that they hold the newest release, and that they run it.
 
 import { axes, shape } from "./chart.js";
-import { $, count, dot, el, fill, held, newestLive, span, title } from "./common.js";
-
-function forecast(fleet, holding) {
-  const { delivery: { lacking, remaining_s }, boats } = fleet;
-  if (holding === boats.length) return "Delivered";
-  if (lacking === 0) return `${count(boats.length - holding)} out of contact`;
-  const stuck = boats.filter((boat) => boat.why && !boat.silent && boat.newest === newestLive(fleet) && held(boat, fleet) < 1);
-  if (!remaining_s && stuck.length === lacking) return `Waiting for ${count(lacking)} in trouble`;
-  if (remaining_s == null) return "No forecast yet";
-  return remaining_s ? `About ${span(remaining_s)} left` : `Waiting to hear from ${count(lacking)}`;
-}
+import { $, count, dot, el, fill, title } from "./common.js";
 
 function chart({ points, elapsed_s, lacking, remaining_s }, boats, size) {
   const last = points.at(-1);
@@ -32,16 +22,8 @@ const plot = shape("svg", { role: "img", "aria-label": "Boats that hold and run 
 const heading = el("div");
 $("#delivery").append(heading, plot);
 
-/** Few boats report while a release moves, so those that do are the only sign of how far it has come. */
-function underWay(fleet) {
-  const shares = fleet.boats.filter((boat) => !boat.silent).map((boat) => held(boat, fleet)).filter((share) => share > 0 && share < 1);
-  const mean = shares.reduce((total, share) => total + share, 0) / shares.length;
-  return shares.length > 0 && `${count(shares.length)} last said they were fetching, ${Math.round(100 * mean)}% done`;
-}
-
-export function showDelivery(fleet) {
-  const { delivery, boats } = fleet;
-  if (!delivery || boats.length === 0) {
+export function showDelivery({ arrival, delivery, boats }) {
+  if (!arrival || boats.length === 0) {
     fill(heading, title("Delivery"), el("p.faint", "No release is on its way."));
     return fill(plot);
   }
@@ -50,8 +32,8 @@ export function showDelivery(fleet) {
   fill(
     heading,
     title(`Delivery of version ${delivery.version}`, key("holding", holding, "hold it"), key("newest", running, "run it")),
-    el("p", el("b.figure", forecast(fleet, holding))),
-    el("p.faint", underWay(fleet) || "By the boats' reports, which wait while a release is moving"),
+    el("p", el("b.figure", arrival.brief)),
+    el("p.faint", arrival.detail),
   );
   fill(plot, chart(delivery, boats.length, plot.getBoundingClientRect()));
 }

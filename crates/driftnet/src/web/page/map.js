@@ -1,7 +1,7 @@
 // The map of the mesh. It is painted only when something has changed or is moving.
 
 import { heard, matches, searchFor } from "./boats.js";
-import { $, boatCount, count, dot, el, fill, held, newestLive, sentence, span, tone } from "./common.js";
+import { $, boatCount, count, dot, el, fill, sentence, span } from "./common.js";
 import { SHORE, graph, groups } from "./mesh.js";
 import { byPosition } from "./positions.js";
 
@@ -19,7 +19,6 @@ const worker = new Worker("layout.js");
 const style = getComputedStyle(document.body);
 const colour = (name) => style.getPropertyValue(`--${name}`);
 
-let fleet = null;
 let mesh = { stations: [], links: [] };
 let asked = { at: -Infinity, size: 0, links: "", ids: null };
 /** For each station's number: where it glides `from` and `to`, from 0 to 1 each way. */
@@ -109,11 +108,11 @@ function paintLinks() {
 }
 
 function paintBoat(mark, radius) {
-  const [name, alpha] = [tone(mark.station, fleet), matches(mark.station) ? 1 : 0.15];
+  const [name, alpha] = [mark.station.tone, matches(mark.station) ? 1 : 0.15];
   ink("sea", alpha, () => disc(mark, radius + 0.8));
   if (name === "silent") return ink("warning", alpha, () => disc(mark, radius - 0.5), "stroke");
   ink(name === "fetching" ? "older" : name, alpha, () => disc(mark, radius));
-  if (name === "fetching") ink("holding", alpha, () => disc(mark, radius, held(mark.station, fleet)));
+  if (name === "fetching") ink("holding", alpha, () => disc(mark, radius, mark.station.held_percent / 100));
 }
 
 /** The groups of silent boats, largest first. */
@@ -158,29 +157,10 @@ function repaint() {
   });
 }
 
-function showLegend() {
-  const version = newestLive(fleet);
-  const meanings = {
-    newest: `on version ${version}`,
-    holding: `holding version ${version}`,
-    fetching: "fetching",
-    older: "on an older version",
-    trouble: "unhealthy or rolled back",
-    silent: "out of contact",
-    unheard: "not heard yet",
-  };
-  const tones = fleet.boats.map((boat) => tone(boat, fleet));
-  fill($("#legend"), Object.entries(meanings).map(([name, text]) => {
-    const boats = tones.filter((other) => other === name).length;
-    return boats > 0 && el("span", dot(name), el("b", count(boats)), ` ${text}`);
-  }));
-}
-
-export function showMap(latest) {
-  fleet = latest;
+export function showMap(fleet) {
   mesh = graph(fleet);
   layOut();
-  showLegend();
+  fill($("#legend"), fleet.legend.map(({ tone, boats, text }) => el("span", dot(tone), el("b", count(boats)), ` ${text}`)));
   repaint();
 }
 

@@ -1,0 +1,63 @@
+//! How far the newest release has come, in words.
+
+use driftnet_release::Version;
+use driftnet_shore::{Delivery, FleetView};
+use serde::Serialize;
+
+use super::{boats::Boat, words};
+
+#[derive(Serialize)]
+pub struct Arrival {
+    /// A few words, for the dashboard's large type.
+    brief: String,
+    /// The forecast as a sentence, while some boat in contact lacks the release.
+    pub forecast: Option<String>,
+    detail: String,
+}
+
+impl Arrival {
+    pub fn new(fleet: &FleetView, boats: &[Boat]) -> Option<Self> {
+        let delivery = fleet.delivery.as_ref()?;
+        let Delivery { version, lacking, .. } = *delivery;
+        let away = boats.len().saturating_sub(delivery.points.last()?.holding);
+        let fetching =
+            || boats.iter().filter(|it| !it.silent && it.held_percent.is_some_and(|held| held < 100));
+        let stuck = fetching().filter(|boat| boat.why.is_some()).count();
+        let (brief, forecast) = match lacking {
+            0 if away == 0 => ("Delivered".into(), None),
+            0 => (format!("{away} out of contact"), None),
+            _ => {
+                let (brief, sentence) = time_left(version, delivery, stuck);
+                (brief, Some(sentence))
+            }
+        };
+        // Few boats report while a release moves, so those that do are the only sign of how far it has come.
+        let shares: Vec<_> =
+            fetching().filter_map(|it| it.held_percent).filter(|&it| it > 0).map(usize::from).collect();
+        let detail = match shares.iter().sum::<usize>().checked_div(shares.len()) {
+            Some(mean) => format!("{} last said they were fetching, {mean}% done", shares.len()),
+            None => "By the boats' reports, which wait while a release is moving".into(),
+        };
+        Some(Self { brief, forecast, detail })
+    }
+}
+
+fn time_left(version: Version, delivery: &Delivery, stuck: usize) -> (String, String) {
+    let lacking = delivery.lacking;
+    let awaited = format!("Boats that have yet to say that they hold version {version}: {lacking}.");
+    match delivery.remaining_s {
+        None | Some(0) if stuck == lacking => (format!("Waiting for {lacking} in trouble"), awaited),
+        None => (
+            "No forecast yet".into(),
+            format!("Version {version} is on its way. No boat has said yet how fast."),
+        ),
+        Some(0) => (format!("Waiting to hear from {lacking}"), awaited),
+        Some(left_s) => {
+            let left = words::span(left_s);
+            (
+                format!("About {left} left"),
+                format!("Version {version} should reach the connected boats in about {left}."),
+            )
+        }
+    }
+}

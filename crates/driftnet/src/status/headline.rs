@@ -1,0 +1,176 @@
+//! The one release that the operator's mind is on, and how it stands.
+
+use driftnet_node::ReleaseStatus;
+use driftnet_release::{Description, Version};
+use driftnet_shore::{AuditAction, Ending, FleetView, Rollout, cohort_size};
+use serde::Serialize;
+
+use super::{
+    overview::{Facts, Tone},
+    verdict::State,
+    words,
+};
+
+#[derive(Serialize)]
+pub struct Headline<'a> {
+    version: Version,
+    title: String,
+    description: &'a Description,
+    tone: Tone,
+    word: &'static str,
+    detail: String,
+    stages: Vec<Stage>,
+}
+
+#[derive(Serialize)]
+struct Stage {
+    percent: f64,
+    boats: String,
+    /// How much of its bar is full, from 0 to 1.
+    done: f64,
+    tone: Tone,
+    text: String,
+}
+
+/// A version in trouble comes first, then one that is on its way through the fleet, and then the newest. So publishing
+/// never takes the operator's eye off a rollout.
+pub fn subject<'a>(facts: &Facts<'a>) -> &'a ReleaseStatus {
+    let trial = facts.fleet.trial.as_ref();
+    let in_trouble = trial.filter(|_| facts.judgement.as_ref().is_some_and(|it| it.is_trouble()));
+    let wanted = [
+        in_trouble.map(|trial| trial.version),
+        facts.fleet.rollout.as_ref().map(|rollout| rollout.version),
+        trial.filter(|trial| trial.percent < 100.0).map(|trial| trial.version),
+    ];
+    // After a recall, no boat goes back to a version that was never staged.
+    let is_passed_over = |release: &ReleaseStatus| {
+        release.staged_percent == 0.0
+            && release.version != Version::FACTORY
+            && facts.recall.as_ref().is_some_and(|recall| release.version < recall.version)
+    };
+    let wanted = wanted.into_iter().flatten().find_map(|version| facts.live_release(version));
+    let newest = || facts.live().find(|release| !is_passed_over(release));
+    wanted.or_else(newest).or(facts.releases.last()).expect("a station knows the factory version")
+}
+
+/// Whether the latest rollback sent boats back to this version.
+pub fn is_fallback(facts: &Facts, version: Version) -> bool {
+    facts.recall.as_ref().is_some_and(|it| it.falls_back_to(version))
+        && rollout_of(facts.fleet, version).is_none()
+}
+
+fn rollout_of(fleet: &FleetView, version: Version) -> Option<&Rollout> {
+    fleet.rollout.as_ref().filter(|rollout| rollout.version == version)
+}
+
+pub fn progress(fleet: &FleetView) -> Option<String> {
+    let Some(Rollout { version, plan, paused, .. }) = &fleet.rollout else {
+        let trial = fleet.trial.as_ref().filter(|trial| is_complete(fleet, trial.version))?;
+        return Some(format!("The rollout of version {} is complete, at {}%.", trial.version, trial.percent));
+    };
+    let mode = match (paused, plan.gate) {
+        (true, _) => "is paused",
+        (false, true) => "waits for `promote` after each stage",
+        (false, false) => "runs by itself",
+    };
+    Some(format!("The rollout of version {version} ({}) {mode}.", words::stages(&plan.stages)))
+}
+
+fn is_complete(fleet: &FleetView, version: Version) -> bool {
+    let mut actions = fleet.audit.iter().rev().filter(|entry| entry.version == version).map(|it| &it.action);
+    let last = actions
+        .find(|it| matches!(it, AuditAction::Began(_) | AuditAction::Staged { .. } | AuditAction::Ended(_)));
+    last == Some(&AuditAction::Ended(Ending::Complete))
+}
+
+impl<'a> Headline<'a> {
+    pub fn new(facts: &Facts, release: &'a ReleaseStatus) -> Self {
+        let (fleet, version) = (facts.fleet, release.version);
+        let reports = fleet.boats.iter().filter_map(|boat| boat.report.as_ref());
+        let most_run_it =
+            2 * reports.filter(|it| it.state.running == Some(version)).count() > fleet.boats.len();
+        let title = if most_run_it && is_fallback(facts, version) { "Back on version" } else { "Version" };
+        let mut percents = rollout_of(fleet, version).map(|it| it.plan.stages.clone()).unwrap_or_default();
+        percents.push(release.staged_percent);
+        percents.retain(|&percent| percent > 0.0 && version != Version::FACTORY);
+        percents.sort_by(f64::total_cmp);
+        percents.dedup();
+        let (tone, word, detail) = standing(facts, release);
+        Self {
+            version,
+            title: format!("{title} {version}"),
+            description: &release.description,
+            tone,
+            word,
+            detail,
+            stages: percents.into_iter().map(|percent| Stage::new(facts, release, percent)).collect(),
+        }
+    }
+}
+
+fn standing(facts: &Facts, release: &ReleaseStatus) -> (Tone, &'static str, String) {
+    let (fleet, version) = (facts.fleet, release.version);
+    let (rollout, judgement) = (rollout_of(fleet, version), facts.judgement_of(version));
+    let verdict = judgement.map(|it| words::sentence(&it.summary)).unwrap_or_default();
+    let publish = format!("No boat runs it until: driftnet rollout {version}");
+    let waits = release.staged_percent < 100.0 && rollout.is_none_or(|rollout| rollout.plan.gate);
+    let (tone, word, detail) = match judgement.map(|it| it.state) {
+        _ if version == Version::FACTORY => {
+            (Tone::Newest, "Factory model", "To release a newer one: driftnet publish")
+        }
+        Some(State::Sick) => (Tone::Trouble, "Sick", &*verdict),
+        Some(State::NeedsOperator) => (Tone::Trouble, "Needs you", &*verdict),
+        _ if rollout.is_some_and(|rollout| rollout.paused) => {
+            (Tone::Warning, "Paused", "No stage is signed, but a sick version is still rolled back.")
+        }
+        Some(State::InDoubt) => (Tone::Warning, "In doubt", &*verdict),
+        _ if is_complete(fleet, version) => (Tone::Newest, "Complete", "Shore keeps watching it."),
+        Some(State::Soaking) => soaking(fleet, version),
+        Some(State::Healthy) if waits => (Tone::Newest, "Healthy", "The next stage waits for you."),
+        Some(State::Healthy) => (Tone::Newest, "Healthy", "Shore keeps watching it."),
+        None if rollout.is_some() => {
+            (Tone::Holding, "Starting", "Shore is about to weigh the first reports.")
+        }
+        None if release.staged_percent == 0.0 => (Tone::Holding, "Published", &*publish),
+        None => (Tone::Holding, "Staged", "This shore has no verdict on it."),
+    };
+    (tone, word, detail.into())
+}
+
+/// Nothing soaks until a staged boat runs the release.
+fn soaking(fleet: &FleetView, version: Version) -> (Tone, &'static str, &'static str) {
+    let states =
+        || fleet.boats.iter().filter(|boat| boat.staged).filter_map(|boat| Some(boat.report.as_ref()?.state));
+    if states().any(|state| state.running == Some(version)) {
+        (Tone::Holding, "Soaking", "No verdict until this stage's boats have reported a whole soak.")
+    } else if states().any(|state| state.newest == version && state.held_percent == 100) {
+        (Tone::Holding, "Installing", "The first staged boats hold it, and none runs it yet.")
+    } else {
+        (Tone::Holding, "Delivering", "No staged boat has said that it holds it.")
+    }
+}
+
+impl Stage {
+    fn new(facts: &Facts, release: &ReleaseStatus, percent: f64) -> Self {
+        let trial = facts.trial_of(release.version).zip(facts.judgement.as_ref());
+        let (done, tone, text) = match trial {
+            _ if percent > release.staged_percent => (0.0, Tone::Older, "Not signed".into()),
+            _ if percent < release.staged_percent || is_complete(facts.fleet, release.version) => {
+                (1.0, Tone::Newest, "Done".into())
+            }
+            None => (0.0, Tone::Holding, "Signed".into()),
+            Some((_, judgement)) if judgement.state == State::Healthy => {
+                (1.0, Tone::Newest, "Healthy".into())
+            }
+            Some((trial, judgement)) => {
+                let ((soaked, all), soak) = (judgement.soaked, words::span(trial.watch.soak_s.into()));
+                (
+                    soaked as f64 / all.max(1) as f64,
+                    Tone::Holding,
+                    format!("{soaked} of {all} soaked for {soak}"),
+                )
+            }
+        };
+        Self { percent, boats: words::boats(cohort_size(facts.fleet.boats.len(), percent)), done, tone, text }
+    }
+}

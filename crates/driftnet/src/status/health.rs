@@ -1,0 +1,65 @@
+//! The fleet's health now, by each boat's latest report. What shore saw before a recall belongs to that recall.
+
+use driftnet_release::{Score, Version};
+use serde::Serialize;
+
+use super::{
+    boats::{self, Boat},
+    overview::{Facts, Tone},
+    words,
+};
+
+#[derive(Serialize)]
+pub struct Health {
+    /// One for each version that boats run, newest first.
+    groups: Vec<Group>,
+    /// The evidence for the verdict on the version on trial.
+    pub grounds: Option<String>,
+    /// Which boats are unhealthy, and which the verdict waits for.
+    pub lists: Vec<String>,
+}
+
+#[derive(Serialize)]
+struct Group {
+    version: Version,
+    tone: Tone,
+    /// Medians.
+    score: Option<Score>,
+    baseline: Option<Score>,
+    text: String,
+}
+
+impl Health {
+    pub fn new(facts: &Facts, boats: &[Boat]) -> Self {
+        let list = |title, test: fn(&Boat) -> bool| {
+            let names = words::names(boats.iter().filter(|boat| test(boat)).map(|boat| boat.name));
+            (!names.is_empty()).then(|| format!("{title}: {names}."))
+        };
+        let lists = [list("Unhealthy", |boat| boat.unhealthy), list("Waiting for", |boat| boat.awaited)];
+        Self {
+            groups: boats::by_version(boats).iter().rev().map(|(&it, boats)| Group::new(it, boats)).collect(),
+            grounds: facts.judgement.as_ref().map(|judgement| judgement.grounds.clone()),
+            lists: lists.into_iter().flatten().collect(),
+        }
+    }
+}
+
+impl Group {
+    fn new(version: Version, boats: &[&Boat]) -> Self {
+        let unhealthy = boats.iter().filter(|boat| boat.unhealthy).count();
+        let oldest_s = boats.iter().filter_map(|boat| boat.heard_s_ago).max().unwrap_or(0);
+        Self {
+            version,
+            tone: if unhealthy > 0 { Tone::Trouble } else { Tone::Newest },
+            score: median(boats.iter().filter_map(|boat| boat.score)),
+            baseline: median(boats.iter().filter_map(|boat| boat.view.report.as_ref()?.health.baseline)),
+            text: format!("{unhealthy} of {} unhealthy, up to {} ago", boats.len(), words::span(oldest_s)),
+        }
+    }
+}
+
+fn median(scores: impl Iterator<Item = Score>) -> Option<Score> {
+    let mut scores: Vec<_> = scores.collect();
+    scores.sort_unstable();
+    scores.get(scores.len() / 2).copied()
+}

@@ -1,0 +1,114 @@
+//! The orders that make sense now, each with the question that confirms it. The dashboard shows them as buttons, and
+//! sends `order` back as it is.
+
+use driftnet_node::ReleaseStatus;
+use driftnet_release::Version;
+use driftnet_shore::{Alert, Order, Rollout, Shown, cohort_size};
+use serde::Serialize;
+
+use super::{
+    headline::is_fallback,
+    overview::{Facts, Tone},
+    words,
+};
+
+#[derive(Serialize)]
+pub struct Offer {
+    label: String,
+    tone: Option<Tone>,
+    question: String,
+    consequence: String,
+    order: Order,
+}
+
+pub fn all(facts: &Facts, subject: &ReleaseStatus) -> Vec<Offer> {
+    let mut offers = Vec::new();
+    if let Some(rollout) = &facts.fleet.rollout {
+        let staged = facts.live_release(rollout.version).map_or(0.0, |release| release.staged_percent);
+        let next = rollout.plan.stages.iter().copied().find(|&percent| percent > staged);
+        offers.push(if rollout.paused { resume(rollout, staged, next) } else { pause(rollout.version) });
+        offers
+            .extend(next.filter(|_| facts.fleet.recovered).map(|next| promote(facts, rollout.version, next)));
+    }
+    offers.extend(rollbacks(facts, subject.version));
+    offers
+}
+
+fn pause(version: Version) -> Offer {
+    Offer {
+        label: "Pause".into(),
+        tone: None,
+        question: format!("Pause the rollout of version {version}?"),
+        consequence: "Shore signs no more stages. It still rolls the version back if it is sick.".into(),
+        order: Order::Pause(version),
+    }
+}
+
+fn resume(rollout: &Rollout, staged: f64, next: Option<f64>) -> Offer {
+    let consequence = match next {
+        None => "Every stage is signed. The rollout ends once this one is healthy.".into(),
+        Some(next) if staged == 0.0 => format!("Shore signs the first stage, of {next}%."),
+        Some(next) if rollout.plan.gate => {
+            format!("This rollout is gated, so the stage of {next}% still waits for you to promote it.")
+        }
+        Some(_) => "Shore signs the next stage as soon as this one is healthy.".into(),
+    };
+    Offer {
+        label: "Resume".into(),
+        tone: None,
+        question: format!("Resume the rollout of version {}?", rollout.version),
+        consequence,
+        order: Order::Resume(rollout.version),
+    }
+}
+
+/// Shore refuses the order if the stage or the verdict has changed since.
+fn promote(facts: &Facts, version: Version, percent: f64) -> Offer {
+    let boats = words::boats(cohort_size(facts.fleet.boats.len(), percent));
+    let summary = facts.judgement_of(version).map_or("none", |judgement| &judgement.summary);
+    let verdict =
+        facts.trial_of(version).and_then(|trial| trial.finding.as_ref()).map(|finding| finding.verdict);
+    Offer {
+        label: format!("Promote to {percent}%"),
+        tone: None,
+        question: format!("Promote version {version} to {percent}%?"),
+        consequence: format!("{boats} may then run it, whatever the verdict. Just now that is: {summary}."),
+        order: Order::PromoteAsShown(Shown { version, percent, verdict }),
+    }
+}
+
+/// Every version that the operator is advised to roll back has a red button, and no other has one meanwhile.
+fn rollbacks(facts: &Facts, subject: Version) -> Vec<Offer> {
+    let on_trial = facts.fleet.trial.as_ref().map(|trial| trial.version);
+    let judged = on_trial.filter(|_| facts.judgement.as_ref().is_some_and(|it| it.is_trouble()));
+    let suspects: Vec<_> = facts.fleet.alerts.iter().filter_map(suspect).chain(judged).collect();
+    // After a recall, a button for the fallback would be taken for the recalled version's.
+    let others = on_trial.into_iter().chain([subject]).filter(|&version| !is_fallback(facts, version));
+    let mut versions: Vec<_> =
+        suspects.iter().copied().chain(others).filter(|&it| it != Version::FACTORY).collect();
+    versions.sort_by_key(|version| (!suspects.contains(version), *version));
+    versions.dedup();
+    let offer = |version| Offer {
+        label: format!("Roll back {version}"),
+        tone: (suspects.is_empty() || suspects.contains(&version)).then_some(Tone::Trouble),
+        question: format!("Roll back version {version}, for good?"),
+        consequence: format!(
+            "Each boat that runs version {version} returns to its last good version as it hears of this. \
+             Boats on other versions stay on them. It cannot be undone."
+        ),
+        order: Order::Abort(version),
+    };
+    versions.into_iter().map(offer).collect()
+}
+
+/// The version that the alert's remedy says to roll back.
+fn suspect(alert: &Alert) -> Option<Version> {
+    match *alert {
+        Alert::OlderInDoubt(version)
+        | Alert::Twins(version)
+        | Alert::BytesLost(version)
+        | Alert::StageVoided(version)
+        | Alert::UnrecordedRollback(version) => Some(version),
+        _ => None,
+    }
+}

@@ -1,0 +1,125 @@
+//! What shore's state means to the operator, worked out once. `driftnet status`, its JSON, the dashboard and the
+//! metrics each only lay it out.
+
+use driftnet_node::ReleaseStatus;
+use driftnet_release::Version;
+use driftnet_shore::{FleetView, TrialView};
+use serde::Serialize;
+
+use super::{
+    arrival::Arrival,
+    boats::{self, Boat, Count},
+    headline::{self, Headline},
+    health::Health,
+    offers::{self, Offer},
+    recall::Recall,
+    unreverted::{self, Unreverted},
+    verdict::Judgement,
+    words,
+};
+
+#[derive(Serialize)]
+pub struct Overview<'a> {
+    pub alerts: Vec<String>,
+    /// Reasons not to take the rest for the whole truth.
+    pub caveats: Vec<&'static str>,
+    /// The newest rollback, until the fleet is sent on to a newer version.
+    pub recall: Option<Recall>,
+    /// The boats that may still run a rolled-back version. Each is listed once, and those of `recall` come first.
+    pub unreverted: Vec<Unreverted>,
+    pub headline: Headline<'a>,
+    /// How the rollout that is under way goes on, or that the last one is complete.
+    pub progress: Option<String>,
+    /// The verdict on the newest staged version.
+    pub verdict: Option<String>,
+    #[serde(skip)]
+    pub judgement: Option<Judgement<'a>>,
+    pub offers: Vec<Offer>,
+    pub arrival: Option<Arrival>,
+    pub health: Health,
+    pub totals: Vec<Count>,
+    pub legend: Vec<Count>,
+    #[serde(skip)]
+    pub boats: Vec<Boat<'a>>,
+}
+
+/// A colour of the dashboard. For a boat, the worst comes first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Tone {
+    Trouble,
+    Warning,
+    Silent,
+    Older,
+    Fetching,
+    Holding,
+    Newest,
+    Unheard,
+}
+
+/// What each part of the overview is worked out from.
+pub struct Facts<'a> {
+    pub fleet: &'a FleetView,
+    /// Newest first.
+    pub releases: &'a [ReleaseStatus],
+    /// On the version on trial.
+    pub judgement: Option<Judgement<'a>>,
+    pub recall: Option<Recall>,
+}
+
+impl<'a> Facts<'a> {
+    pub fn live(&self) -> impl Iterator<Item = &'a ReleaseStatus> + use<'a> {
+        self.releases.iter().filter(|release| !release.rolled_back)
+    }
+
+    pub fn live_release(&self, version: Version) -> Option<&'a ReleaseStatus> {
+        self.live().find(|release| release.version == version)
+    }
+
+    pub fn newest(&self) -> Version {
+        self.live().next().map_or(Version::FACTORY, |release| release.version)
+    }
+
+    pub fn trial_of(&self, version: Version) -> Option<&'a TrialView> {
+        self.fleet.trial.as_ref().filter(|trial| trial.version == version)
+    }
+
+    pub fn judgement_of(&self, version: Version) -> Option<&Judgement<'a>> {
+        self.trial_of(version).and(self.judgement.as_ref())
+    }
+}
+
+impl<'a> Overview<'a> {
+    pub fn new(fleet: &'a FleetView, releases: &'a [ReleaseStatus]) -> Self {
+        let judgement = fleet.trial.as_ref().and_then(|trial| trial.finding.as_ref()).map(Judgement::of);
+        let facts = Facts { fleet, releases, judgement, recall: Recall::latest(fleet, releases) };
+        let (subject, unreverted) = (headline::subject(&facts), unreverted::all(&facts));
+        let boats = boats::rows(&facts, subject.version, &unreverted);
+        let verdict = (fleet.trial.as_ref().zip(facts.judgement.as_ref()))
+            .map(|(trial, it)| format!("Version {} at {}%: {}.", trial.version, trial.percent, it.summary));
+        Self {
+            alerts: fleet.alerts.iter().map(words::alert).collect(),
+            caveats: caveats(fleet),
+            headline: Headline::new(&facts, subject),
+            progress: headline::progress(fleet),
+            verdict,
+            offers: offers::all(&facts, subject),
+            arrival: Arrival::new(fleet, &boats),
+            health: Health::new(&facts, &boats),
+            totals: boats::totals(&boats, subject.version),
+            legend: boats::legend(&boats, subject.version),
+            unreverted,
+            boats,
+            recall: facts.recall,
+            judgement: facts.judgement,
+        }
+    }
+}
+
+fn caveats(fleet: &FleetView) -> Vec<&'static str> {
+    let all = [
+        (fleet.restored, "Shore was restored or replaced, and may lack later releases and rollbacks."),
+        (!fleet.recovered, "Until it has compared records with a boat, shore signs only rollbacks."),
+    ];
+    all.into_iter().filter_map(|(applies, text)| applies.then_some(text)).collect()
+}

@@ -1,0 +1,92 @@
+//! `status`, its JSON, the page and the metrics agree about a rollback, and none takes silence for an answer.
+
+use rustix::process::Signal;
+use serde_json::json;
+
+use crate::{browser::Browser, harbour::Harbour, stations_can_be_watched::http};
+
+fn wait_reported(harbour: &Harbour, boat: usize, version: u32) {
+    harbour.wait_until(&format!("shore knows that boat {boat} runs {version}"), || {
+        harbour.status("shore")["fleet"]["boats"][boat]["report"]["state"]["running"] == version
+    });
+}
+
+/// Waits until the JSON names just these boats, and then holds the text and the metrics to the same.
+fn assert_unreverted(harbour: &Harbour, version: u32, boats: &[(u16, &str)]) {
+    let ids: Vec<_> = boats.iter().map(|(id, _)| id).collect();
+    harbour.wait_until(&format!("{boats:?} are unreverted"), || {
+        let recall = &harbour.status("shore")["overview"]["recall"];
+        recall["version"] == version && recall["not_reverted"] == json!(ids)
+    });
+    let text = harbour.at_shore("status");
+    let line = text.lines().find(|line| line.contains(&format!("not reverted from version {version}")));
+    assert_eq!(line.is_some(), !boats.is_empty(), "{text}");
+    assert!(boats.iter().all(|(_, name)| line.unwrap().contains(name)), "{text}");
+    let gauge = format!("\ndriftnet_fleet_unreverted {}\n", boats.len());
+    harbour.wait_until(&gauge, || http(harbour, "shore", "GET /metrics", "", "").contains(&gauge));
+}
+
+#[test]
+fn a_boat_is_unreverted_until_it_says_otherwise_even_across_a_restart_and_a_newer_release() {
+    let mut harbour = Harbour::running(&["auk", "brant"]);
+    harbour.release(2);
+    wait_reported(&harbour, 1, 2);
+    harbour.stop("brant", Signal::KILL);
+    harbour.at_shore("rollback 2");
+    assert_unreverted(&harbour, 2, &[(2, "brant (heard ")]);
+    harbour.stop("shore", Signal::KILL);
+    harbour.start("shore");
+    assert_unreverted(&harbour, 2, &[(2, "brant (not heard since shore started)")]);
+
+    harbour.release(3);
+    assert!(harbour.at_shore("status").contains("not reverted from version 2"));
+    if let Some(page) = Browser::open(&harbour) {
+        page.wait_for("#notices", "1 boat has not reverted from version 2");
+    }
+    harbour.start("brant");
+    harbour.wait_until("brant has answered", || !harbour.at_shore("status").contains("not reverted"));
+}
+
+#[test]
+fn a_staged_boat_that_fell_silent_before_it_switched_is_unreverted() {
+    let mut harbour = Harbour::running(&["auk", "brant", "coot"]);
+    harbour.publish(2);
+    wait_reported(&harbour, 1, 1);
+    harbour.wait_until("brant has told of version 2", || {
+        harbour.status("shore")["fleet"]["boats"][1]["report"]["state"]["newest"] == 2
+    });
+    ["brant", "coot"].iter().for_each(|boat| _ = harbour.stop(boat, Signal::KILL));
+    harbour.at_shore("stage 2 --percent 60 --pin auk,brant");
+    wait_reported(&harbour, 0, 2);
+    harbour.at_shore("rollback 2");
+    assert_unreverted(&harbour, 2, &[(2, "brant")]);
+}
+
+#[test]
+fn an_earlier_recall_hides_no_later_rollback() {
+    let mut harbour = Harbour::running(&["auk", "brant"]);
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    harbour.ok("rollback 2 --key fleet/rollout.key --config auk/driftnet.toml");
+    harbour.wait_until("shore alerts", || harbour.at_shore("status").contains("version 2 was recalled"));
+    harbour.release(3);
+    wait_reported(&harbour, 1, 3);
+    harbour.stop("brant", Signal::KILL);
+    harbour.at_shore("rollback 3");
+    assert_unreverted(&harbour, 3, &[(2, "brant")]);
+    assert_eq!(harbour.status("shore")["fleet"]["alerts"], json!([]));
+    harbour.start("brant");
+    assert_unreverted(&harbour, 3, &[]);
+}
+
+#[test]
+fn json_gives_a_position_in_degrees() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.configure("auk", "[position]\nlatitude = 60.5\nlongitude = -5.25");
+    harbour.start_all();
+    let position = || harbour.status("shore")["fleet"]["boats"][0]["report"]["position"].clone();
+    harbour.wait_until("it is reported", || !position().is_null());
+    for (key, degrees) in [("latitude", 60.5), ("longitude", -5.25)] {
+        assert!((position()[key].as_f64().unwrap() - degrees).abs() < 1e-4, "{}", position());
+    }
+}
