@@ -49,7 +49,8 @@ impl<'a> Rollback<'a> {
         let of_release = || newest_first().take_while(|it| it.serial >= last.serial || !is_withdrawal(it));
         Some(Self {
             entry: of_release().filter(|entry| is_rollback(entry)).last()?,
-            was_staged: of_release().any(|entry| matches!(entry.action, AuditAction::Staged { .. })),
+            was_staged: of_release().any(|entry| matches!(entry.action, AuditAction::Staged { .. }))
+                || fleet.boats.iter().any(|boat| boat.rolled_back_stages.contains(&version)),
         })
     }
 }
@@ -85,7 +86,7 @@ impl Recall {
         let not_reverted: Vec<_> = unreverted::boats(fleet, version, true).map(|boat| boat.id).collect();
         let answers = match not_reverted.len() {
             0 if was_staged => "Each boat of its stages has since said that it runs another version",
-            0 => "No stage had included any boat",
+            0 => "Shore knows of no stage of it",
             _ => "Not every boat has answered",
         };
         Some(Self {

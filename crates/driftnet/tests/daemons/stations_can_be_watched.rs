@@ -182,6 +182,9 @@ fn a_browser_shows_the_fleet() {
     harbour.wait_until("the recall is shown", || {
         http(&harbour, "shore", "GET /fleet", "", "").contains(r#""recall":{"#)
     });
+    harbour.wait_until("the boats are back", || {
+        http(&harbour, "shore", "GET /fleet", "", "").contains("Back on version 2")
+    });
     let page = look();
     assert!(
         page.contains("It was rolled back by the operator (tester)") && page.contains("Back on version 2"),

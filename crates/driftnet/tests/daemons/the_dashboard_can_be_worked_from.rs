@@ -210,6 +210,6 @@ fn an_order_can_be_given_by_keyboard_under_a_name_with_a_full_stop() {
     page.press_enter();
     page.type_into("#operator", "J. Smith");
     page.press_enter();
-    page.wait_for("#audit", "Rollout paused (J. Smith)");
+    page.wait_for("#audit", "Rollout paused (J. Smith, on the dashboard)");
     assert_eq!(page.run("document.activeElement.textContent"), "Resume");
 }

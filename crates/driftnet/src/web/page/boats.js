@@ -11,7 +11,7 @@ const TROUBLES_NAMED = 8;
 const COLUMNS = [
   { name: "Boat", key: (boat) => boat.name, cell: (boat) => [dot(boat.tone), boat.name] },
   { name: "State", key: (boat) => boat.rank, cell: (boat) => sentence(boat.state) },
-  { name: "Holds newest", key: (boat) => boat.held_percent ?? -1, cell: (boat) => (boat.held_percent == null ? "–" : bar(boat.held_percent / 100, "holding")) },
+  { name: "Holds", key: (boat) => boat.held_percent ?? -1, cell: (boat) => (boat.held_percent == null ? "–" : bar(boat.held_percent / 100, "holding")) },
   { name: "Staged", key: (boat) => !boat.staged, cell: (boat) => (boat.staged ? "Yes" : "–") },
   { name: "Health", key: (boat) => boat.score ?? Infinity, cell: (boat) => score(boat.score) },
   { name: "Hops", key: (boat) => boat.hops ?? Infinity, cell: (boat) => boat.hops ?? "–" },

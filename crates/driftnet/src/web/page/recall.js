@@ -7,14 +7,16 @@ import { $, TIME, description, dot, el, fill, title } from "./common.js";
 const SCORE_STEP = 0.05;
 
 const story = el("div");
-const [scores, unhealthy] = ["Median health score", "Share of boats unhealthy"].map((name) => {
+const [scores, unhealthy] = ["Median health score", "Boats unhealthy"].map((name) => {
   const [heading, plot] = [el("div"), shape("svg", { role: "img", "aria-label": `${name}, over time` })];
   return { name, heading, plot, figure: el("figure", heading, plot) };
 });
 $("#recall").append(story, scores.figure, unhealthy.figure);
 
 /** `value` of each line, from the first stage to the rollback. */
-function draw({ name, heading, plot }, recall, value, levels, write) {
+function draw({ name, heading, plot, figure }, recall, value, levels, write) {
+  figure.hidden = !recall.scores.some(({ points }) => points.some((point) => point[value] != null));
+  if (figure.hidden) return;
   const start = recall.scores[0].points[0].unix_s;
   const recalled = Math.max(recall.unix_s - start, 1);
   const { x, y, steps, frame } = axes(plot.getBoundingClientRect(), 1.05 * recalled, levels, write);
@@ -45,8 +47,6 @@ export function showRecall({ recall }) {
     el("p", recall.why),
     el("p.faint", recall.outcome),
   );
-  scores.figure.hidden = unhealthy.figure.hidden = recall.scores.length === 0;
-  if (recall.scores.length === 0) return;
-  draw(scores, recall, "score", scoreLevels(recall.scores), (level) => level.toFixed(2));
+  draw(scores, recall, "score", scoreLevels(recall.scores), (level) => level.toFixed(3).replace(/0$/, ""));
   draw(unhealthy, recall, "unhealthy_percent", [0, 50, 100], (level) => `${level}%`);
 }
