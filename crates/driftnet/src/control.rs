@@ -144,11 +144,16 @@ pub fn ledger_from(reply: Reply) -> Result<Ledger> {
 pub struct Client {
     sockets: Sockets,
     patience: Duration,
+    has_activate: bool,
 }
 
 impl Client {
     pub fn new(config: &Config) -> Self {
-        Self { sockets: Sockets::of(config), patience: PATIENCE }
+        Self {
+            sockets: Sockets::of(config),
+            patience: PATIENCE,
+            has_activate: config.detector.activate.is_some(),
+        }
     }
 
     /// One that gives up on a silent station after this long.
@@ -160,7 +165,8 @@ impl Client {
         let Reply::Status { name, status, traffic, fleet } = self.ask(&Request::Status)? else {
             bail!(MISMATCH)
         };
-        Ok(StationStatus { name, status, traffic, fleet })
+        let unconfirmed = status.running.is_some() && !self.has_activate;
+        Ok(StationStatus { name, status, traffic, unconfirmed, fleet })
     }
 
     /// Whether a neighbour says in time that it has the same records. One that only this computer has would be lost with it.

@@ -53,7 +53,11 @@ impl Group {
             tone: if unhealthy > 0 { Tone::Trouble } else { Tone::Newest },
             score: median(boats.iter().filter_map(|boat| boat.score)),
             baseline: median(boats.iter().filter_map(|boat| boat.view.report.as_ref()?.health.baseline)),
-            text: format!("{unhealthy} of {} unhealthy; oldest report {} old", boats.len(), words::span(oldest_s)),
+            text: format!(
+                "{unhealthy} of {} unhealthy; oldest report {} old",
+                boats.len(),
+                words::span(oldest_s)
+            ),
         }
     }
 }

@@ -35,6 +35,8 @@ pub struct StationStatus {
     #[serde(flatten)]
     pub status: Status,
     pub traffic: Traffic,
+    /// The station is a boat with no `activate`, so nothing tells its detector of the version that it is said to run.
+    pub unconfirmed: bool,
     /// Only at shore.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub fleet: Option<FleetView>,
@@ -65,6 +67,12 @@ impl fmt::Display for StationStatus {
         let Self { name, status, .. } = self;
         match status.running {
             _ if status.id == BoatId::SHORE => writeln!(f, "The shore station.")?,
+            Some(version) if self.unconfirmed => writeln!(
+                f,
+                "Boat {name} (number {}) should run version {version}, but that is {}.",
+                status.id,
+                words::NO_ACTIVATE
+            )?,
             Some(version) => writeln!(f, "Boat {name} (number {}) runs version {version}.", status.id)?,
             None => writeln!(f, "Boat {name} (number {}): {}.", status.id, words::unconfirmed(status.stop))?,
         }

@@ -12,6 +12,8 @@ use super::verdict::Judgement;
 /// A list names this many boats, and counts the rest.
 const NAMES_SHOWN: usize = 10;
 
+pub const NO_ACTIVATE: &str = "unconfirmed, since it has no `activate`";
+
 pub fn entry(entry: &Entry) -> String {
     signed(&action(&entry.action), entry)
 }

@@ -90,3 +90,20 @@ fn json_gives_a_position_in_degrees() {
         assert!((position()[key].as_f64().unwrap() - degrees).abs() < 1e-4, "{}", position());
     }
 }
+
+#[test]
+fn with_no_activate_what_a_boat_runs_is_unconfirmed() {
+    let mut harbour = Harbour::new(&["auk", "brant"]);
+    harbour.configure("brant", "[detector]\nactivate = 'true'\nstop = 'true'");
+    harbour.start_all();
+    for (boat, is_unconfirmed) in [("auk", true), ("brant", false)] {
+        harbour.wait_running(boat, 1);
+        assert_eq!(harbour.status(boat)["unconfirmed"], is_unconfirmed);
+        let text = harbour.ok(&format!("status --config {boat}/driftnet.toml"));
+        assert_eq!(
+            [text.contains("unconfirmed"), !text.contains("runs version 1")],
+            [is_unconfirmed; 2],
+            "{text}"
+        );
+    }
+}
