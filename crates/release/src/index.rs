@@ -40,6 +40,12 @@ impl Index {
         Self::new(source.files().to_vec(), hashes.collect::<Result<_, ModelError>>()?)
     }
 
+    /// Checks from the list alone that these files can be a model. Returns the length that its index would have.
+    pub fn len_for(files: &[ModelFile]) -> Result<u32, ModelError> {
+        let unread = vec![Hash([0; 32]); block_count(files)?.into()];
+        Ok(Self::new(files.to_vec(), unread)?.model.index_len)
+    }
+
     /// `None` unless `chunk` is a well-formed index of exactly this model.
     pub fn parse(chunk: &Verified<Chunk>, model: &Model) -> Option<Self> {
         let (files, blocks): (FileList, _) =
@@ -98,14 +104,16 @@ pub(crate) fn block_count(files: &[ModelFile]) -> Result<u16, ModelError> {
         return Err(ModelError::TooLarge);
     }
     let (mut earlier, mut folders) = (BTreeSet::new(), BTreeSet::new());
-    for path in files.iter().map(|file| file.path.as_str()) {
-        let in_order = earlier.last().is_none_or(|last| *last < path);
-        let above = || path.match_indices('/').map(|(at, _)| &path[..at]);
-        if !is_safe(path) || !in_order || above().any(|folder| earlier.contains(folder)) {
+    for file in files {
+        let path = file.path.as_str();
+        // Whatever lay inside a folder that is listed as empty would come directly after it.
+        let follows = |last: &&str| *last < path && !(last.ends_with('/') && path.starts_with(last));
+        let in_order = earlier.last().is_none_or(follows);
+        if !is_safe(file) || !in_order || file.folders().any(|folder| earlier.contains(folder)) {
             return Err(ModelError::BadPath(path.to_owned()));
         }
-        folders.extend(above());
-        if folders.len() > MAX_FOLDERS || above().count() > MAX_DEPTH {
+        folders.extend(file.folders());
+        if folders.len() > MAX_FOLDERS || file.folders().count() > MAX_DEPTH {
             return Err(ModelError::TooManyFolders);
         }
         earlier.insert(path);
@@ -118,7 +126,11 @@ pub(crate) fn block_count(files: &[ModelFile]) -> Result<u16, ModelError> {
     }
 }
 
-fn is_safe(path: &str) -> bool {
+fn is_safe(file: &ModelFile) -> bool {
+    let path = match file.path.strip_suffix('/') {
+        Some(folder) if *file == ModelFile::empty_folder(folder) => folder,
+        _ => &file.path,
+    };
     let plain = |name: &str| !matches!(name, "" | "." | "..") && name.len() <= MAX_NAME;
     path.len() <= MAX_PATH && !path.contains('\0') && path.split('/').all(plain)
 }

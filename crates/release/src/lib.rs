@@ -53,7 +53,7 @@ pub use report::{Health, MAX_REPORT_SIZE, Report, Score, State, Waiting, Watch};
 pub use roster::{Member, Roster};
 pub use signed::{Signature, Verified, VerifyError};
 pub use slice::Slice;
-pub use source::{MemoryModel, ModelError, ModelFile, ModelSource, block_range};
+pub use source::{MemoryModel, ModelError, ModelFile, ModelSource, block_range, places};
 pub use summary::{Edition, MAX_SUMMARY_SIZE, Summary};
 pub use trust::{Charter, Epoch, FleetId, Trust};
 pub use voucher::{Fingerprint, Licence, Talk, Voucher};

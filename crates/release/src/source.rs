@@ -7,12 +7,36 @@ use serde::{Deserialize, Serialize};
 
 use crate::{BLOCK_SIZE, Direct, Math};
 
+/// A file of a model, or one of its empty folders.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ModelFile {
-    /// Relative to the model's folder, with `/` between names.
+    /// Relative to the model's folder, with `/` between names. An empty folder's path also ends in `/`.
     pub path: String,
     pub len: u64,
     pub executable: bool,
+}
+
+impl ModelFile {
+    pub fn empty_folder(path: &str) -> Self {
+        Self { path: format!("{path}/"), len: 0, executable: false }
+    }
+
+    pub fn is_folder(&self) -> bool {
+        self.path.ends_with('/')
+    }
+
+    /// The folders that this entry needs, outermost first. An empty folder is the last of its own.
+    pub fn folders(&self) -> impl Iterator<Item = &str> {
+        self.path.match_indices('/').map(|(at, _)| &self.path[..at])
+    }
+}
+
+/// Each file, and where its bytes lie in the model.
+pub fn places(files: &[ModelFile]) -> impl Iterator<Item = (&ModelFile, Range<u64>)> {
+    files.iter().scan(0, |end, file| {
+        *end += file.len;
+        Some((file, *end - file.len..*end))
+    })
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -21,11 +45,13 @@ pub enum ModelError {
     Read(#[from] io::Error),
     #[error("the model is empty")]
     Empty,
-    #[error("the model is over 8 GiB, or has too many files")]
+    #[error("the model is over 8 GiB, or has over 16,384 files, or their names are too long in all")]
     TooLarge,
     #[error("the model has over 16,384 folders, or a file that lies over 64 folders deep")]
     TooManyFolders,
-    #[error("{0:?} cannot be a file of a model: paths must be distinct, in order, and inside its folder")]
+    #[error(
+        "{0:?} cannot be a file of a model: paths must be distinct, in order, inside its folder, and of 1,024 bytes at most"
+    )]
     BadPath(String),
     #[error("the base model on this disk is not the one that was released; let the station repair it first")]
     WrongBase,

@@ -9,7 +9,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_release::{BitSet, Chunk, Direct, Math, ModelFile, ModelSource, Verified, block_range};
+use driftnet_release::{
+    BitSet, Chunk, Direct, Index, Math, Model, ModelFile, ModelSource, Verified, block_range,
+};
 
 use crate::{Disk, Kind, RealDisk};
 
@@ -30,22 +32,56 @@ impl ModelFiles {
         Self::scan(Arc::new(RealDisk::new("")), Arc::new(Direct), path.as_ref())
     }
 
+    /// As [`Self::open`], but without the files and folders whose paths `keep` refuses. Those are never looked at.
+    pub fn open_only(path: &Path, keep: impl FnMut(&str) -> bool) -> io::Result<Self> {
+        Self::scan_only(Arc::new(RealDisk::new("")), Arc::new(Direct), path, keep)
+    }
+
     /// As [`Self::open`], on any disk.
     pub fn scan(disk: Arc<dyn Disk>, math: Arc<dyn Math>, path: &Path) -> io::Result<Self> {
+        Self::scan_only(disk, math, path, |_| true)
+    }
+
+    fn scan_only(
+        disk: Arc<dyn Disk>,
+        math: Arc<dyn Math>,
+        path: &Path,
+        mut keep: impl FnMut(&str) -> bool,
+    ) -> io::Result<Self> {
         let (folder, mut unseen) = match (disk.kind(path)?, path.parent(), path.file_name()) {
             (Kind::File { .. }, Some(folder), Some(name)) => (folder, vec![name.to_string_lossy().into()]),
-            _ => (path, disk.list(path)?),
+            _ => (path, disk.list(path)?.into_iter().filter(|name| keep(name)).collect()),
         };
         let mut files = Vec::new();
         while let Some(path) = unseen.pop() {
             let place = folder.join(&path);
-            match disk.kind(&place)? {
+            match disk.kind(&place).map_err(|error| explain_absence(error, &path))? {
                 Kind::File { len, executable } => files.push(ModelFile { path, len, executable }),
-                Kind::Folder => unseen.extend(disk.list(&place)?.iter().map(|name| format!("{path}/{name}"))),
+                Kind::Folder => {
+                    let inside = disk.list(&place)?.into_iter().map(|name| format!("{path}/{name}"));
+                    let inside: Vec<_> = inside.filter(|path| keep(path)).collect();
+                    files.extend(inside.is_empty().then(|| ModelFile::empty_folder(&path)));
+                    unseen.extend(inside);
+                }
             }
         }
         files.sort_by(|a, b| a.path.cmp(&b.path));
         Ok(Self::new(disk, math, folder.to_owned(), files))
+    }
+
+    /// Whether the list of files is as long as that of `model`, and the files as large. Nothing is read.
+    pub fn resembles(&self, model: Model) -> bool {
+        self.size() == model.len && Index::len_for(&self.files).is_ok_and(|len| len == model.index_len)
+    }
+
+    /// For a folder that should hold `model`. Where a model names no empty folder, one that has appeared does not spoil it.
+    pub fn expecting(self, model: Model) -> Self {
+        if self.resembles(model) { self } else { self.without_empty_folders() }
+    }
+
+    pub fn without_empty_folders(mut self) -> Self {
+        self.files.retain(|file| !file.is_folder());
+        self
     }
 
     pub(crate) fn new(
@@ -90,6 +126,18 @@ impl ModelSource for ModelFiles {
     }
 }
 
+/// For a name that its folder lists, "No such file" would send the user astray.
+fn explain_absence(error: io::Error, path: &str) -> io::Error {
+    let cause = match error.kind() {
+        ErrorKind::NotFound if path.contains(char::REPLACEMENT_CHARACTER) => {
+            "has a name that is not UTF-8; rename it"
+        }
+        ErrorKind::NotFound => "is a link that leads nowhere, or has just been removed",
+        _ => return error,
+    };
+    io::Error::new(error.kind(), format!("{path:?} {cause}"))
+}
+
 /// Writes a new folder of read-only files from their blocks, and syncs everything in it.
 pub(crate) fn write_model<E: From<io::Error>>(
     disk: &dyn Disk,
@@ -102,7 +150,7 @@ pub(crate) fn write_model<E: From<io::Error>>(
         let path = folder.join(&file.path);
         disk.seal(&path, file.executable).and_then(|()| disk.sync(&path))
     };
-    files.iter().filter(|file| file.len == 0).try_for_each(finish)?;
+    files.iter().filter(|file| file.len == 0 && !file.is_folder()).try_for_each(finish)?;
     let mut start = 0;
     for block in blocks {
         let mut block = block?;
@@ -128,10 +176,10 @@ pub(crate) fn fill_folder(
     files: &[ModelFile],
     put: impl Fn(&ModelFile, &Path) -> io::Result<()>,
 ) -> io::Result<()> {
-    let inner = files.iter().flat_map(|file| Path::new(&file.path).ancestors().skip(1));
+    let inner = files.iter().flat_map(ModelFile::folders).chain([""]);
     let folders: BTreeSet<_> = inner.map(|inner| folder.join(inner)).collect();
     folders.iter().try_for_each(|folder| disk.create_folder(folder))?;
-    files.iter().try_for_each(|file| put(file, &folder.join(&file.path)))?;
+    files.iter().filter(|file| !file.is_folder()).try_for_each(|file| put(file, &folder.join(&file.path)))?;
     folders.iter().try_for_each(|folder| disk.sync(folder))
 }
 

@@ -9,7 +9,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use driftnet_release::{Index, Release};
+use driftnet_release::{Index, ModelFile, Release};
 
 use crate::{
     Disk, Entry, JobError, Store,
@@ -26,6 +26,8 @@ pub(crate) struct Flaws {
     strays: Vec<PathBuf>,
     /// Files with the wrong mode, and whether each should be executable.
     unsealed: Vec<(PathBuf, bool)>,
+    /// Empty folders that are missing.
+    absent: Vec<PathBuf>,
     /// A file is missing, has the wrong length, or is a symlink.
     incomplete: bool,
     /// A symlink stands for one of its folders. The bytes behind it may be the only sound ones, so it is not
@@ -70,10 +72,14 @@ impl Store {
 
     pub(crate) fn flaws(&self, release: &Release, index: &Index) -> io::Result<Flaws> {
         let root = version_folder(release);
-        let mut files: BTreeMap<_, _> =
-            index.files().iter().map(|file| (root.join(&file.path), file)).collect();
-        let inner = index.files().iter().flat_map(|file| Path::new(&file.path).ancestors().skip(1));
-        let folders: BTreeSet<_> = inner.map(|inner| root.join(inner)).chain([root.clone()]).collect();
+        let mut files: BTreeMap<_, _> = index
+            .files()
+            .iter()
+            .filter(|file| !file.is_folder())
+            .map(|file| (root.join(&file.path), file))
+            .collect();
+        let inner = index.files().iter().flat_map(ModelFile::folders);
+        let mut folders: BTreeSet<_> = inner.map(|inner| root.join(inner)).chain([root.clone()]).collect();
 
         let mut flaws = Flaws::default();
         let mut unseen = within(&*self.disk, Path::new(VERSIONS))?;
@@ -90,6 +96,7 @@ impl Store {
                 }
                 (Entry::Symlink(_), Some(_)) => {}
                 (Entry::Folder { usable }, None) if folders.contains(&path) => {
+                    folders.remove(&path);
                     if !usable {
                         self.disk.create_folder(&path)?;
                     }
@@ -99,7 +106,11 @@ impl Store {
                 _ => flaws.strays.push(path),
             }
         }
-        Ok(Flaws { incomplete: !files.is_empty(), ..flaws })
+        let incomplete = !files.is_empty();
+        if !incomplete && !flaws.diverted {
+            flaws.absent.extend(folders);
+        }
+        Ok(Flaws { incomplete, ..flaws })
     }
 }
 
@@ -110,8 +121,9 @@ impl Flaws {
             disk.create_folder(parent(stray))?;
             disk.remove(stray)?;
         }
+        self.absent.iter().try_for_each(|folder| disk.create_folder(folder))?;
         self.unsealed.iter().try_for_each(|(file, executable)| disk.seal(file, *executable))?;
-        Ok(self.strays.len() + self.unsealed.len())
+        Ok(self.strays.len() + self.absent.len() + self.unsealed.len())
     }
 }
 

@@ -221,7 +221,9 @@ impl Store {
 
     fn rescan(&self, release: &Release) -> Option<Index> {
         let files = ModelFiles::scan(self.disk.clone(), self.math.clone(), &version_folder(release)).ok()?;
-        let index = Index::of(&files, &*self.math).ok().filter(|index| index.model() == release.model)?;
+        let index = Index::of(&files.expecting(release.model), &*self.math)
+            .ok()
+            .filter(|index| index.model() == release.model)?;
         or_later(self.save_index(release, &index));
         Some(index)
     }

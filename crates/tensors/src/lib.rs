@@ -1,8 +1,10 @@
-//! Finds the tensors in a model's files, and pairs a new model's with its base's.
+//! Reads the formats that models come in. Only the publisher does this, for two purposes:
 //!
-//! Only the publisher does this, and what it finds are only hints. So a file that cannot be parsed is a
-//! warning, and is matched as plain bytes.
+//! - [`inspect`] finds files that are broken, before they are signed.
+//! - [`hints`] pairs a new model's tensors with its base's. A file that cannot be parsed is matched as plain bytes.
 
+mod float;
+mod inspect;
 mod onnx;
 mod safetensors;
 
@@ -10,13 +12,17 @@ use std::{
     collections::{BTreeMap, VecDeque},
     error::Error,
     ops::Range,
+    path::{Component, Path},
 };
 
-use driftnet_release::{Hint, ModelSource, Width};
+use driftnet_release::{Hint, ModelSource, Width, places};
+
+use float::Float;
+pub use inspect::{Defect, inspect};
 
 /// A file that is named like a format we know, but is not one.
 #[derive(Clone, Debug, thiserror::Error)]
-#[error("the tensors in {path} cannot be read ({reason}), so the delta may be larger than it need be")]
+#[error("the tensors in {path:?} cannot be read ({reason}), so the delta may be larger than it need be")]
 pub struct Unparsed {
     pub path: String,
     pub reason: String,
@@ -27,6 +33,10 @@ type Parsed<T> = Result<T, Box<dyn Error>>;
 struct Tensor {
     name: String,
     width: Width,
+    /// `None` for integers and the like.
+    float: Option<Float>,
+    /// Whether each value is a varint of a protocol buffer, and so of no fixed width.
+    varints: bool,
     /// Its place in the model.
     range: Range<u64>,
     origin: Option<u64>,
@@ -34,12 +44,18 @@ struct Tensor {
 
 impl Tensor {
     /// `within` counts from the start of `file`.
-    fn new(name: &str, width: Width, file: &Range<u64>, within: Range<u64>) -> Parsed<Self> {
+    fn new(
+        name: &str,
+        width: Width,
+        float: Option<Float>,
+        file: &Range<u64>,
+        within: Range<u64>,
+    ) -> Parsed<Self> {
         if within.start > within.end || within.end > file.end - file.start {
-            return Err(format!("{name:?} lies outside its file").into());
+            return Err(format!("the file that holds {name:?} is cut short").into());
         }
         let range = file.start + within.start..file.start + within.end;
-        Ok(Self { name: name.to_owned(), width, range, origin: None })
+        Ok(Self { name: name.to_owned(), width, float, varints: false, range, origin: None })
     }
 
     fn shape(&self) -> (Width, u64) {
@@ -78,15 +94,13 @@ fn pair_by<K: Ord>(old: Vec<Tensor>, new: &mut [Tensor], key: impl Fn(&Tensor) -
 
 fn find(model: &dyn ModelSource) -> (Vec<Tensor>, Vec<Unparsed>) {
     let (mut tensors, mut unparsed) = (Vec::new(), Vec::new());
-    for (path, file) in places(model) {
-        let found = match path.rsplit_once('.') {
-            Some((_, "onnx")) => onnx::tensors(model, path, &file),
-            Some((_, "safetensors")) => safetensors::tensors(model, &file),
-            _ => continue,
-        };
-        match found {
-            Ok(found) => tensors.extend(found),
-            Err(error) => unparsed.push(Unparsed { path: path.to_owned(), reason: error.to_string() }),
+    for (file, place) in places(model.files()) {
+        match tensors_in(model, &file.path, &place) {
+            Some(Ok(found)) => tensors.extend(found),
+            Some(Err(error)) => {
+                unparsed.push(Unparsed { path: file.path.clone(), reason: error.to_string() })
+            }
+            None => {}
         }
     }
     tensors.retain(|tensor| !tensor.range.is_empty());
@@ -96,10 +110,31 @@ fn find(model: &dyn ModelSource) -> (Vec<Tensor>, Vec<Unparsed>) {
     (tensors, unparsed)
 }
 
-/// Each file's path, and its place in the model.
-fn places(model: &dyn ModelSource) -> impl Iterator<Item = (&str, Range<u64>)> {
-    model.files().iter().scan(0, |end, file| {
-        *end += file.len;
-        Some((file.path.as_str(), *end - file.len..*end))
-    })
+/// `None` if the file is not named like a format that is known here.
+fn tensors_in(model: &dyn ModelSource, path: &str, place: &Range<u64>) -> Option<Parsed<Vec<Tensor>>> {
+    match extension(path).as_str() {
+        "onnx" => Some(onnx::tensors(model, path, place)),
+        "safetensors" => Some(safetensors::tensors(model, place)),
+        _ => None,
+    }
+}
+
+fn extension(path: &str) -> String {
+    path.rsplit_once('.').map_or_else(String::new, |(_, extension)| extension.to_ascii_lowercase())
+}
+
+/// The place in the model of the file that `path` refers to as `name`.
+fn file_beside(model: &dyn ModelSource, path: &str, name: &str) -> Parsed<Range<u64>> {
+    let mut wanted = Path::new(path).with_file_name("");
+    for part in Path::new(name).components() {
+        match part {
+            Component::CurDir => {}
+            Component::ParentDir if wanted.file_name().is_some() => _ = wanted.pop(),
+            part => wanted.push(part),
+        }
+    }
+    let found = places(model.files()).find(|(file, _)| Path::new(&file.path) == wanted);
+    Ok(found
+        .ok_or_else(|| format!("it needs {name:?}, which is missing; publish the folder that holds both"))?
+        .1)
 }

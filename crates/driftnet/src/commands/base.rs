@@ -44,7 +44,9 @@ pub fn wait_for_build(shore: &Client, config: &Config, base: &Release) -> Result
         );
         thread::sleep(LOOK_EVERY);
     }
-    open_model(&folder).map_err(|error| explain(shore, version, error))
+    open_model(&folder)
+        .map(|files| files.expecting(base.model))
+        .map_err(|error| explain(shore, version, error))
 }
 
 /// For a base that could not be read. Shore removes the folder of a version that is rolled back.

@@ -2,7 +2,8 @@
 
 use std::{
     fs::{self, File},
-    io::{BufReader, Write},
+    io::{self, BufReader, Read, Seek, Write},
+    os::unix::fs::FileTypeExt,
     path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
@@ -121,9 +122,10 @@ impl Import {
         let before = station.outline()?;
         let epoch = before.trust().epoch();
         let live: Vec<_> = before.live().cloned().collect();
+        let file = rereadable(&self.file)?;
         // This also reads all of the file, so that a damaged one has no effect at all.
         let (after, published) =
-            busy("Verifying", || open(&self.file, Some(&before))?.inspect(Some(before)))?;
+            busy("Verifying", || open(rewound(&file)?, Some(&before))?.inspect(Some(before)))?;
         if let Some(release) = &published {
             // Its number may have been used since the export that it was signed by.
             caught_up(&station)?;
@@ -140,10 +142,9 @@ impl Import {
         let rotates = after.trust().epoch() != epoch;
         let staged = if rotates { Some(station.status()?) } else { None };
         if let Some(fleet) = staged.as_ref().and_then(|it| it.fleet.as_ref()).filter(|_| !self.withdraw) {
-            self.ensure_stages_stand(&station, fleet)?;
+            Self::ensure_stages_stand(&file, &station, fleet)?;
         }
-        let file = File::open(&self.file)?;
-        station.submit(bar("Saving", file.metadata()?.len()).wrap_read(file))?;
+        station.submit(bar("Saving", file.metadata()?.len()).wrap_read(rewound(&file)?))?;
         if let Some(release) =
             published.filter(|release| !live.contains(release) && !after.is_rolled_back(release))
         {
@@ -157,13 +158,13 @@ impl Import {
     }
 
     /// Only for stages that shore signed. Any other may be a thief's, which the rotation is meant to void.
-    fn ensure_stages_stand(&self, shore: &Client, fleet: &FleetView) -> Result<()> {
+    fn ensure_stages_stand(file: &File, shore: &Client, fleet: &FleetView) -> Result<()> {
         let before = shore.ledger()?;
         let own = |release: &Release| {
             staged_here(fleet.audit.iter(), release.version).min(before.staged_percent(release))
         };
         let own: Vec<_> = before.live().map(|release| (release.clone(), own(release))).collect();
-        let after = read_records(&self.file, Some(before))?;
+        let after = open(rewound(file)?, Some(&before))?.merge_into(Some(before))?;
         for (release, percent) in own.iter().filter(|(release, _)| after.is_recent(release.version)) {
             let (version, left) = (release.version, after.staged_percent(release));
             ensure!(
@@ -237,11 +238,28 @@ fn warn_of_voided_stages(before: &Status, after: &Status) {
 
 /// `known` with the file's records. With nothing known, the file must be an export.
 pub fn read_records(path: &Path, known: Option<Ledger>) -> Result<Ledger> {
-    open(path, known.as_ref())?.merge_into(known)
+    open(File::open(path)?, known.as_ref())?.merge_into(known)
 }
 
-fn open(path: &Path, known: Option<&Ledger>) -> Result<BundleReader<BufReader<File>>> {
-    BundleReader::new(BufReader::new(File::open(path)?), known.map(|ledger| ledger.trust().clone()))
+fn open<R: Read>(input: R, known: Option<&Ledger>) -> Result<BundleReader<BufReader<R>>> {
+    BundleReader::new(BufReader::new(input), known.map(|ledger| ledger.trust().clone()))
+}
+
+/// A bundle is verified whole before any of it is submitted. A pipe can be read only once, so it is copied first.
+fn rereadable(path: &Path) -> Result<File> {
+    let mut input = File::open(path)?;
+    let about = input.metadata()?;
+    ensure!(!about.is_dir(), "it is a folder; name the bundle's file");
+    if about.is_file() {
+        return Ok(input);
+    }
+    ensure!(!about.file_type().is_char_device(), "it is a device; name the bundle's file, or pipe it in");
+    let copy = tempfile::tempfile().and_then(|mut copy| io::copy(&mut input, &mut copy).map(|_| copy));
+    copy.context("cannot copy the pipe to a temporary file; set TMPDIR to a folder with room")
+}
+
+fn rewound(mut file: &File) -> io::Result<&File> {
+    file.rewind().map(|()| file)
 }
 
 /// Where something that was just signed goes.

@@ -46,11 +46,15 @@ pub struct NewFleet {
     #[arg(long, value_name = "RELEASES", default_value_t = Charter::HISTORY)]
     #[arg(value_parser = clap::value_parser!(u16).range(16..))]
     history: u16,
+    /// Do not ask about a model that looks broken
+    #[arg(long)]
+    yes: bool,
 }
 
 impl NewFleet {
     pub fn run(self, format: Format) -> Result<()> {
         let model = NewModel::open(&self.model)?;
+        model.inspect(!self.yes)?;
         let factory = busy("Reading the model", || Index::of(&model.files, &Direct))?.model();
         let [root, release, rollout, frame] = [(); 4].map(|()| random_seed());
         let (root, release, rollout) =

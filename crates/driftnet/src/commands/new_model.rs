@@ -10,11 +10,17 @@ use anyhow::{Context, Result, bail, ensure};
 use driftnet_release::{Direct, Index, Model, ModelFile, ModelSource};
 use driftnet_store::ModelFiles;
 
-use super::{open_model, terminal::busy};
-use crate::secrets;
+use super::{
+    clutter::is_clutter,
+    list, open_model, review,
+    terminal::{busy, shown},
+};
+use crate::{secrets, warn};
 
 pub struct NewModel {
     pub files: ModelFiles,
+    /// The files and folders that were passed over as clutter.
+    pub left_out: Vec<String>,
     path: PathBuf,
     stamps: Vec<Stamp>,
 }
@@ -29,31 +35,48 @@ struct Stamp {
 }
 
 impl NewModel {
+    /// Refuses what no `--yes` could make right: a model past the limits, or one that holds a key.
     pub fn open(path: &Path) -> Result<Self> {
-        let (files, cannot_read) = (open_model(path)?, || format!("cannot read {}", path.display()));
+        let cannot_read = || format!("cannot read {}", path.display());
+        let (files, left_out) = open_without_clutter(path)?;
+        if !left_out.is_empty() {
+            let names = list(left_out.iter().map(|name| shown(name)));
+            warn(format_args!("Left out, as no part of the model: {names}."));
+        }
+        Index::len_for(files.files()).with_context(|| format!("cannot use {}", path.display()))?;
         // Python replaces these at the first import, and the version would no longer be what was signed.
         if let Some(file) =
             files.files().iter().find(|file| file.path.split('/').any(|name| name == "__pycache__"))
         {
             bail!(
                 "{} is a cache of Python's, which would change on each boat; take it out of {}",
-                file.path,
+                shown(&file.path),
                 path.display()
             );
         }
         let stamps = stamps(path, files.files()).with_context(cannot_read)?;
         let found = busy("Looking for keys", || secrets::find(&files));
         if let Some((file, secret)) = found.with_context(cannot_read)? {
-            bail!("{file} holds {secret}, which every boat would get; take it out of {}", path.display());
+            bail!(
+                "{} holds {secret}, which every boat would get; take it out of {}",
+                shown(file),
+                path.display()
+            );
         }
-        Ok(Self { files, path: path.to_owned(), stamps })
+        Ok(Self { files, left_out, path: path.to_owned(), stamps })
+    }
+
+    /// Warns of each file that is visibly broken. If there is one and `must_ask`, a person must agree to go on.
+    pub fn inspect(&self, must_ask: bool) -> Result<()> {
+        let defects = busy("Inspecting", || driftnet_tensors::inspect(&self.files));
+        review::raise(defects.iter().map(|defect| format!("{defect}.")), must_ask)
     }
 
     /// Call once the last byte has been read. `read` is what those bytes came to.
     pub fn ensure_unchanged(&self, read: Model) -> Result<()> {
         // A write through a memory map may leave no stamp, and a bad reading leaves none.
         let is_same = || {
-            let now = ModelFiles::open(&self.path)?;
+            let now = ModelFiles::open_only(&self.path, |path| !is_clutter(path))?;
             anyhow::Ok(
                 Index::of(&now, &Direct)?.model() == read && stamps(&self.path, now.files())? == self.stamps,
             )
@@ -65,6 +88,24 @@ impl NewModel {
         );
         Ok(())
     }
+}
+
+/// The user's own copy of a released model. Clutter is passed over, unless the release has it too.
+pub fn open_copy(path: &Path, released: Model) -> Result<ModelFiles> {
+    let tidy = open_without_clutter(path)?.0.expecting(released);
+    if tidy.resembles(released) { Ok(tidy) } else { Ok(open_model(path)?.expecting(released)) }
+}
+
+fn open_without_clutter(path: &Path) -> Result<(ModelFiles, Vec<String>)> {
+    let mut left_out = Vec::new();
+    let keep = |path: &str| {
+        left_out.extend(is_clutter(path).then(|| path.to_owned()));
+        !is_clutter(path)
+    };
+    let files = ModelFiles::open_only(path, keep).with_context(|| format!("cannot read {}", path.display()));
+    let files = if path.exists() { files } else { files.context("name the model's file or folder") }?;
+    left_out.sort();
+    Ok((files, left_out))
 }
 
 fn stamps(model: &Path, files: &[ModelFile]) -> io::Result<Vec<Stamp>> {

@@ -17,9 +17,9 @@ use super::{
     Format, StationArgs,
     base::{explain, wait_for_build},
     carry::{self, Destination},
+    introduced::{Introduced, PublishedFiles},
     last_published::LastPublished,
-    new_model::NewModel,
-    open_model,
+    new_model::{NewModel, open_copy},
     restored::caught_up,
     review::{self, Listing},
     terminal::{bar, busy},
@@ -40,7 +40,7 @@ pub struct Publish {
     /// A line on what has changed. It is signed too
     #[arg(long, value_name = "TEXT")]
     note: Option<String>,
-    /// Do not ask about bytes that were rolled back, a missing file, or a version far ahead
+    /// Do not ask about a model that looks broken, bytes that were rolled back, a missing file, or a version far ahead
     #[arg(long)]
     yes: bool,
     /// The version to send the differences from [default: the newest that is not rolled back]
@@ -74,14 +74,17 @@ impl Publish {
         let (ledger, audit) = self.past(&station)?;
         let key = self.key.as_ref().filter(|_| !self.dry_run);
         let last = key.map(|path| LastPublished::beside(path, &ledger));
+        let published = self.key.as_deref().map(PublishedFiles::beside).transpose()?;
         let key = key.map(|path| identity::read_key(path, &ledger.trust().keys().release)).transpose()?;
         let version = Version(self.version);
         let base = ledger.base_for(version, self.base.map(Version))?;
         last.iter().try_for_each(|last| last.ensure_below(version))?;
         let model = NewModel::open(&self.model)?;
+        let must_ask = key.is_some() && !self.yes;
+        model.inspect(must_ask)?;
 
         let base_model = match &self.base_model {
-            Some(path) => open_model(path)?,
+            Some(path) => open_copy(path, base.model)?,
             None => wait_for_build(&station, &config, base)?,
         };
         let unread = |error| match self.base_model {
@@ -103,20 +106,19 @@ impl Publish {
                 .map_err(unread)?;
         let forecast = Forecast::new(version, base.version, &packed.delta, radio, &audit);
         forecast.warn_if_slow();
-        let files = Listing::new(&base_model, &model.files)
+        let (files, introduced) = Listing::new(&base_model, &model.files)
+            .and_then(|files| Ok((files, Introduced::find(&base_model, &model.files)?)))
             .context("cannot compare the model with its base")
             .map_err(unread)?;
-        let concerns = review::concerns(&ledger, version, packed.model, &files);
+        let mut concerns = review::concerns(&ledger, version, packed.model, &files);
+        concerns.extend(published.iter().flat_map(|published| published.concerns(&ledger, &introduced)));
         model.ensure_unchanged(packed.model)?;
-        let preview = Preview { forecast, description: description.clone(), files };
+        let preview = Preview { forecast, description: description.clone(), files, left_out: model.left_out };
         if key.is_some() {
             warn(&preview);
         }
-        concerns.iter().for_each(|concern| warn(format_args!("Warning: {concern}")));
+        review::raise(concerns, must_ask)?;
         let Some(key) = key else { return format.print(&preview) };
-        if !concerns.is_empty() && !self.yes {
-            review::confirm()?;
-        }
 
         let manifest = Manifest {
             version,
@@ -142,6 +144,7 @@ impl Publish {
         // One that is synced nowhere is at sea too, and is just what a restart makes shore forget.
         let is_out = delivered.as_ref().err().is_none_or(|error| error.is::<Unconfirmed>());
         last.iter().filter(|_| is_out && self.destination.is_station()).for_each(|last| last.note(version));
+        published.filter(|_| is_out).into_iter().for_each(|it| it.note(release.model, &introduced));
         delivered?;
         if self.destination.is_station() {
             carry::tell_of_copies(&station, release);
@@ -185,6 +188,7 @@ struct Preview {
     forecast: Forecast,
     description: Description,
     files: Listing,
+    left_out: Vec<String>,
 }
 
 impl fmt::Display for Preview {

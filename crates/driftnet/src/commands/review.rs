@@ -10,8 +10,10 @@ use std::{
 use anyhow::{Result, bail, ensure};
 use bytesize::ByteSize;
 use driftnet_node::Ledger;
-use driftnet_release::{BLOCK_SIZE, Model, ModelFile, ModelSource, Version};
+use driftnet_release::{BLOCK_SIZE, Model, ModelFile, ModelSource, Version, places};
 use serde::Serialize;
+
+use super::terminal::{shown, warn};
 
 /// Versions only rise, so a mistyped one cannot be taken back.
 const LONGEST_STEP: u32 = 100;
@@ -41,9 +43,9 @@ enum Change {
 impl Listing {
     pub fn new(base: &impl ModelSource, model: &impl ModelSource) -> io::Result<Self> {
         let line = |file: &ModelFile, change| Line { path: file.path.clone(), bytes: file.len, change };
-        let mut earlier: BTreeMap<_, _> = places(base).map(|place| (&place.0.path, place)).collect();
+        let mut earlier: BTreeMap<_, _> = places(base.files()).map(|place| (&place.0.path, place)).collect();
         let mut lines = Vec::new();
-        for (file, range) in places(model) {
+        for (file, range) in places(model.files()) {
             let change = match earlier.remove(&file.path) {
                 None => Change::New,
                 Some((old, was)) if old == file && are_equal(base, was.start, model, range)? => Change::Same,
@@ -55,13 +57,6 @@ impl Listing {
         lines.sort_by_key(|line| line.change);
         Ok(Self(lines))
     }
-}
-
-fn places(model: &impl ModelSource) -> impl Iterator<Item = (&ModelFile, Range<u64>)> {
-    model.files().iter().scan(0, |end, file| {
-        *end += file.len;
-        Some((file, *end - file.len..*end))
-    })
 }
 
 fn are_equal(
@@ -88,7 +83,7 @@ impl fmt::Display for Listing {
                 Change::Changed => "changed",
                 Change::Same => "same",
             };
-            writeln!(f, "  {change:7}  {:>9}  {path}", ByteSize(*bytes).display().si())?;
+            writeln!(f, "  {change:7}  {:>9}  {}", ByteSize(*bytes).display().si(), shown(path))?;
         }
         match self.0.len().saturating_sub(FILES_SHOWN) {
             0 => Ok(()),
@@ -104,7 +99,8 @@ pub fn concerns(ledger: &Ledger, version: Version, model: Model, listing: &Listi
     let recalled = recalled.map(|release| {
         format!("These are the very bytes of version {}, which was rolled back.", release.version)
     });
-    let missing = listing.0.iter().filter(|line| line.change == Change::Missing).map(|line| &line.path);
+    let missing =
+        listing.0.iter().filter(|line| line.change == Change::Missing).map(|line| shown(&line.path));
     let missing = missing.clone().next().map(|_| {
         format!(
             "Files of the base version are missing, and boats will not have them: {}.",
@@ -120,12 +116,18 @@ pub fn concerns(ledger: &Ledger, version: Version, model: Model, listing: &Listi
     [recalled, missing, jump].into_iter().flatten().collect()
 }
 
+/// Warns of each concern. If there is one and `must_ask`, a person must agree to go on.
+pub fn raise(concerns: impl IntoIterator<Item = String>, must_ask: bool) -> Result<()> {
+    let count = concerns.into_iter().map(|concern| warn(format_args!("Warning: {concern}"))).count();
+    if count > 0 && must_ask { confirm() } else { Ok(()) }
+}
+
 /// Only a person can answer. A pipeline is refused.
-pub fn confirm() -> Result<()> {
+fn confirm() -> Result<()> {
     if !io::stdin().is_terminal() {
         bail!("nothing was signed, because of the warning above; if it is intended, add --yes");
     }
-    write!(io::stderr(), "Publish it all the same? [y/N] ")?;
+    write!(io::stderr(), "Sign it all the same? [y/N] ")?;
     let mut answer = String::new();
     io::stdin().read_line(&mut answer)?;
     ensure!(["y", "yes"].contains(&answer.trim().to_lowercase().as_str()), "nothing was signed");

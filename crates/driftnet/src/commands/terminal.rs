@@ -50,8 +50,19 @@ pub fn say(text: impl Display) -> Result<()> {
 }
 
 /// A line on stderr. Unlike `eprintln!`, this does not mind if it cannot be written: the exit code must still be true.
+///
+/// An error may quote a path from anywhere, so characters that would steer the terminal are escaped.
 pub fn warn(text: impl Display) {
-    let _ = writeln!(io::stderr(), "{text}");
+    let escape = |it: char| match it.is_control() && !matches!(it, '\n' | '\t') {
+        true => it.escape_debug().to_string(),
+        false => it.to_string(),
+    };
+    let _ = writeln!(io::stderr(), "{}", text.to_string().chars().map(escape).collect::<String>());
+}
+
+/// A file's name as text on one line, with whatever does not print as itself escaped.
+pub fn shown(name: &str) -> String {
+    name.escape_debug().to_string().replace("\\'", "'")
 }
 
 /// It vanishes when it is dropped.

@@ -127,7 +127,13 @@ fn keys(config: &Config, plate: &Nameplate, ledger: &Ledger) -> Result<String> {
 
 fn model(data: &Path, ledger: &Ledger) -> Result<String> {
     const ADVICE: &str = "stop the daemon, run `driftnet recover`, and start it again";
-    let read = || anyhow::Ok(Index::of(&ModelFiles::open(data.join(CURRENT))?, &Direct)?.model());
+    let read = || {
+        let mut files = ModelFiles::open(data.join(CURRENT))?;
+        if !ledger.live().any(|release| files.resembles(release.model)) {
+            files = files.without_empty_folders();
+        }
+        anyhow::Ok(Index::of(&files, &Direct)?.model())
+    };
     let model = read().with_context(|| format!("cannot read `current`; {ADVICE}"))?;
     let release = ledger.live().find(|release| release.model == model);
     let release = release.with_context(|| format!("`current` matches no live release; {ADVICE}"))?;

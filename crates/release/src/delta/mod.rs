@@ -9,6 +9,7 @@ mod numbers;
 mod pack;
 mod patch;
 mod recipe;
+mod repeats;
 
 use serde::{Deserialize, Serialize};
 

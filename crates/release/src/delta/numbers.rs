@@ -5,7 +5,7 @@
 
 use std::{io, ops::Range};
 
-use super::recipe::{self, MAX_STEPS, Step};
+use super::recipe::{self, MAX_STEPS, Step, excerpt};
 use crate::{ModelSource, Width};
 
 /// A tensor of the new model. A wrong hint costs bytes, never a wrong model.
@@ -17,7 +17,7 @@ pub struct Hint {
     pub origin: Option<u64>,
 }
 
-/// The recipe for the block that begins at `start`. `plain` makes it from copies and literals alone.
+/// The recipe for the block that begins at `start`. `plain` makes it from copies, repeats and literals.
 pub(super) fn best_recipe(
     start: u64,
     block: &[u8],
@@ -65,7 +65,7 @@ fn better(
     bytes: &[u8],
     base: &dyn ModelSource,
 ) -> io::Result<Option<Step>> {
-    if let [Step::Copy { .. }] = plain {
+    if let [Step::Copy { .. } | Step::Repeat { .. }] = plain {
         return Ok(None);
     }
     let (mut best, mut least) = (None, recipe::write(bytes, plain, base)?.len());
@@ -76,20 +76,4 @@ fn better(
         }
     }
     Ok(best)
-}
-
-/// The steps that make only this part of what `plain` makes.
-fn excerpt(plain: &[Step], part: Range<usize>) -> Vec<Step> {
-    let mut end = 0;
-    let clipped = plain.iter().filter_map(|step| {
-        let start = end;
-        end += step.len();
-        let kept = part.start.clamp(start, end)..part.end.clamp(start, end);
-        let len = kept.len() as u32;
-        (len > 0).then(|| match step {
-            Step::Copy { from, .. } => Step::Copy { from: from + (kept.start - start) as u64, len },
-            _ => Step::Literal { len },
-        })
-    });
-    clipped.collect()
 }

@@ -2,9 +2,9 @@
 
 use bytes::Bytes;
 
-use super::{Changed, FORMAT, Head, Hint, matcher::Matcher, numbers::best_recipe};
+use super::{Changed, FORMAT, Head, Hint, matcher::Matcher, numbers::best_recipe, repeats::Repeats};
 use crate::{
-    Chunk, Cut, Delta, Hash, Index, Model, ModelError, ModelSource, Release, Verified, block_range,
+    Chunk, Cut, Delta, Direct, Hash, Index, Model, ModelError, ModelSource, Release, Verified, block_range,
     bounded::AtMost, index::block_count,
 };
 
@@ -36,23 +36,27 @@ pub fn pack(
     }
 
     let files = (new.files() != base_index.files()).then(|| AtMost(new.files().to_vec()));
-    let (mut blocks, mut hashes, mut recipes) = (Vec::new(), Vec::new(), Vec::new());
-    for number in 0..count {
+    let index = Index::of(new, &Direct)?;
+    let has_changed =
+        |(number, hash): &(u16, Hash)| base_index.blocks().get(usize::from(*number)) != Some(hash);
+    let changed: Vec<_> = index.numbered().filter(has_changed).collect();
+    let runs = changed.chunk_by(|earlier, later| earlier.0 + 1 == later.0);
+    let place = |block: &(u16, Hash)| block_range(block.0, new.size());
+    let runs: Vec<_> = runs.map(|run| place(&run[0]).start..place(&run[run.len() - 1]).end).collect();
+    let repeats = Repeats::find(new, &runs)?;
+
+    let (mut blocks, mut recipes) = ((0..count).map(|_| None).collect::<Vec<_>>(), Vec::new());
+    for (number, hash) in changed {
         let range = block_range(number, new.size());
         let block = new.read(range.clone())?;
-        let hash = Hash::of(&block);
-        if base_index.blocks().get(usize::from(number)) == Some(&hash) {
-            blocks.push(None);
-        } else {
-            let plain = matcher.steps(range.start, &block)?;
-            let recipe = best_recipe(range.start, &block, &plain, hints, base_model)?;
-            blocks.push(Some(Changed { hash, recipe_len: recipe.len() as u32 }));
-            recipes.extend(recipe);
-        }
-        hashes.push(hash);
+        let plain = repeats.improve(range.clone(), &matcher.steps(range.start, &block)?);
+        let recipe = best_recipe(range.start, &block, &plain, hints, base_model)?;
+        blocks[usize::from(number)] = Some(Changed { hash, recipe_len: recipe.len() as u32 });
+        recipes.extend(recipe);
         progress(base.model.len + range.end, total);
     }
-    let model = Index::new(new.files().to_vec(), hashes)?.model();
+    progress(total, total);
+    let model = index.model();
 
     let head = postcard::to_stdvec(&Head { files, blocks: AtMost(blocks) }).expect("a Vec always has room");
     let bytes = Bytes::from([&[FORMAT][..], &(head.len() as u32).to_le_bytes(), &head, &recipes].concat());

@@ -8,14 +8,16 @@ use super::{
     FORMAT, Head, MAX_HEAD_SIZE, PREFIX_SIZE,
     recipe::{self, MAX_RECIPE_SIZE},
 };
-use crate::{Chunk, Index, Layout, Math, Part, Release, Verified, block_range, source::split};
+use crate::{BLOCK_SIZE, Chunk, Index, Layout, Math, Part, Release, Verified, block_range, source::split};
 
-/// A delta that is being applied. Taking blocks in order reads each of its chunks once.
+/// A delta that is being applied. Taking blocks in order reads each of its chunks once, and again for a repeat.
 pub struct Patch<'a> {
     chunks: Chunks<'a>,
     index: Index,
     /// Where each block's recipe is in the delta. `None` for a block that did not change.
     recipes: Vec<Option<Range<u64>>>,
+    /// The last block that a repeat drew on, with zeros in place of that block's own repeats.
+    original: Option<(usize, Bytes)>,
 }
 
 impl<'a> Patch<'a> {
@@ -50,7 +52,7 @@ impl<'a> Patch<'a> {
             }
         }
         let files = head.files.map_or_else(|| base.files().to_vec(), |files| files.0);
-        Some(Self { chunks, index: Index::checked(files, hashes, &release.model)?, recipes })
+        Some(Self { chunks, index: Index::checked(files, hashes, &release.model)?, recipes, original: None })
     }
 
     /// The new model's index.
@@ -65,11 +67,38 @@ impl<'a> Patch<'a> {
         base: impl Fn(Range<u64>) -> Option<Bytes>,
     ) -> Option<Verified<Chunk>> {
         let math = self.chunks.math;
-        let bytes = match self.recipes[usize::from(number)].clone() {
-            None => base(block_range(number, self.index.model().len))?,
-            Some(range) => recipe::follow(&self.chunks.read(range)?, base, math)?,
-        };
+        let bytes = self.make(number.into(), &base, |patch, range| patch.repeated(range, &base))?;
         Chunk::verify(bytes, self.index.blocks()[usize::from(number)], math).ok()
+    }
+
+    fn make(
+        &mut self,
+        number: usize,
+        base: &impl Fn(Range<u64>) -> Option<Bytes>,
+        repeated: impl Fn(&mut Self, Range<u64>) -> Option<Bytes>,
+    ) -> Option<Bytes> {
+        let math = self.chunks.math;
+        match self.recipes.get(number)?.clone() {
+            None => base(block_range(number as u16, self.index.model().len)),
+            Some(range) => {
+                recipe::follow(&self.chunks.read(range)?, base, |range| repeated(self, range), math)
+            }
+        }
+    }
+
+    /// These bytes of the new model. No repeat is followed to make them, so a delta cannot send a boat in circles.
+    fn repeated(&mut self, range: Range<u64>, base: &impl Fn(Range<u64>) -> Option<Bytes>) -> Option<Bytes> {
+        let zeros =
+            |_: &mut Self, range: Range<u64>| Some(vec![0; (range.end - range.start) as usize].into());
+        let mut pieces = Vec::new();
+        for (number, part) in split(range, BLOCK_SIZE as u64) {
+            if self.original.as_ref().is_none_or(|(last, _)| *last != number) {
+                self.original = Some((number, self.make(number, base, zeros)?));
+            }
+            // A copy, or each short repeat would keep a whole block in memory.
+            pieces.extend_from_slice(self.original.as_ref()?.1.get(part)?);
+        }
+        Some(pieces.into())
     }
 }
 

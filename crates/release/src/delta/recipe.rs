@@ -48,13 +48,38 @@ pub(super) enum Step {
         len: u32,
         width: Width,
     },
+    /// The bytes at `from` in the new model, where no repeat makes them.
+    Repeat {
+        from: u64,
+        len: u32,
+    },
 }
 
 impl Step {
     pub fn len(self) -> usize {
-        let (Self::Literal { len } | Self::Copy { len, .. } | Self::Numbers { len, .. }) = self;
+        let (Self::Literal { len }
+        | Self::Copy { len, .. }
+        | Self::Numbers { len, .. }
+        | Self::Repeat { len, .. }) = self;
         len as usize
     }
+}
+
+/// The steps that make only this part of what `plain` makes. `plain` has copies, repeats and literals alone.
+pub(super) fn excerpt(plain: &[Step], part: Range<usize>) -> Vec<Step> {
+    let mut end = 0;
+    let clipped = plain.iter().filter_map(|step| {
+        let start = end;
+        end += step.len();
+        let kept = part.start.clamp(start, end)..part.end.clamp(start, end);
+        let (skipped, len) = ((kept.start - start) as u64, kept.len() as u32);
+        (len > 0).then(|| match step {
+            Step::Copy { from, .. } => Step::Copy { from: from + skipped, len },
+            Step::Repeat { from, .. } => Step::Repeat { from: from + skipped, len },
+            _ => Step::Literal { len },
+        })
+    });
+    clipped.collect()
 }
 
 #[derive(Serialize, Deserialize)]
@@ -70,7 +95,7 @@ pub(super) fn write(block: &[u8], steps: &[Step], base: &dyn ModelSource) -> io:
         let bytes = rest.split_off(..step.len()).expect("the steps cover the block");
         match *step {
             Step::Literal { .. } => raw.extend_from_slice(bytes),
-            Step::Copy { .. } => {}
+            Step::Copy { .. } | Step::Repeat { .. } => {}
             Step::Numbers { from, len, width } => {
                 let plane_len = bytes.len() / width.bytes();
                 if plane_len >= MIN_PLANE_APART {
@@ -109,10 +134,11 @@ fn compress(raw: &[u8], breaks: &[usize], settings: &[CParameter]) -> io::Result
     encoder.finish()
 }
 
-/// `None` if the recipe is malformed, or `base` cannot give a range. Never makes more than a block.
+/// `None` if the recipe is malformed, or `base` or `repeated` cannot give a range. Never makes more than a block.
 pub(super) fn follow(
     recipe: &Bytes,
     base: impl Fn(Range<u64>) -> Option<Bytes>,
+    mut repeated: impl FnMut(Range<u64>) -> Option<Bytes>,
     math: &dyn Math,
 ) -> Option<Bytes> {
     let ((steps, kind), rest): ((AtMost<Step, MAX_STEPS>, _), _) = postcard::take_from_bytes(recipe).ok()?;
@@ -129,6 +155,7 @@ pub(super) fn follow(
         match step {
             Step::Literal { .. } => take(len),
             Step::Copy { from, .. } => copy(from, len),
+            Step::Repeat { from, .. } => repeated(from..from.checked_add(len as u64)?),
             Step::Numbers { from: None, width, .. } => Some(math.weave(width, &take(len)?, None)),
             Step::Numbers { from: Some(from), width, .. } => {
                 Some(math.weave(width, &take(len)?, Some(&copy(from, len)?)))

@@ -1,0 +1,161 @@
+//! Looks for signs that a model cannot run, before it is signed.
+//!
+//! Only what is certain, or nearly, counts: a file in a format that is not known here is taken to be sound.
+
+use std::{collections::BTreeSet, ops::Range, path::Path};
+
+use driftnet_release::{ModelFile, ModelSource, places};
+use serde_json::Value;
+
+use crate::{Parsed, Tensor, extension, file_beside, float::Class, tensors_in};
+
+/// The endings of files that hold weights, which are never empty and never a web page.
+const WEIGHTS: [&str; 19] = [
+    "bin",
+    "ckpt",
+    "engine",
+    "gguf",
+    "h5",
+    "hdf5",
+    "keras",
+    "npy",
+    "npz",
+    "onnx",
+    "onnx_data",
+    "ort",
+    "pb",
+    "plan",
+    "pt",
+    "pth",
+    "safetensors",
+    "tflite",
+    "weights",
+];
+
+/// Enough of a file's start to tell what it is.
+const HEAD_SIZE: u64 = 64;
+/// A list of shards has a line for each tensor, and so is never near this large.
+const MAX_INDEX_SIZE: u64 = 64 << 20;
+/// A sound tensor shows a number at once, so little is read at a time.
+const READ_SIZE: u64 = 16 << 10;
+
+/// A file that cannot be what its name or its first bytes say.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error("{path:?} is broken: {reason}")]
+pub struct Defect {
+    pub path: String,
+    pub reason: String,
+}
+
+/// The first defect of each file that has one.
+pub fn inspect(model: &dyn ModelSource) -> Vec<Defect> {
+    let defect = |(file, place): (&ModelFile, _)| {
+        let error = inspect_file(model, &file.path, &place).err()?;
+        Some(Defect { path: file.path.clone(), reason: error.to_string() })
+    };
+    places(model.files()).filter(|(file, _)| !file.is_folder()).filter_map(defect).collect()
+}
+
+fn inspect_file(model: &dyn ModelSource, path: &str, place: &Range<u64>) -> Parsed<()> {
+    let head = model.read(place.start..place.end.min(place.start + HEAD_SIZE))?;
+    let (holds_weights, text) =
+        (WEIGHTS.contains(&extension(path).as_str()), head.trim_ascii_start().to_ascii_lowercase());
+    if text.starts_with(b"version https://git-lfs.") {
+        return Err("it is a Git LFS pointer, and not the file itself; run `git lfs pull`".into());
+    }
+    if holds_weights && head.is_empty() {
+        return Err("it is empty".into());
+    }
+    if holds_weights && (text.starts_with(b"<!doctype html") || text.starts_with(b"<html")) {
+        return Err("it is a web page, as a failed download leaves".into());
+    }
+    if head.starts_with(b"PK\x03\x04") {
+        ensure_zip_ends(model, place)?;
+    }
+    if path.ends_with(".index.json") && place.end - place.start <= MAX_INDEX_SIZE {
+        ensure_listed_shards(model, path, place)?;
+    }
+    ensure_next_shard(model, path)?;
+    tensors_in(model, path, place).map_or(Ok(()), |tensors| ensure_numbers(model, &tensors?))
+}
+
+/// PyTorch, Keras and NumPy save zip archives. One that is whole ends in a record of 22 bytes, and perhaps a comment.
+fn ensure_zip_ends(model: &dyn ModelSource, place: &Range<u64>) -> Parsed<()> {
+    const RECORD_SIZE: usize = 22;
+    let most = RECORD_SIZE as u64 + u64::from(u16::MAX);
+    let tail = model.read(place.start.max(place.end.saturating_sub(most))..place.end)?;
+    let is_end = |(at, record): (usize, &[u8])| {
+        let comment = usize::from(u16::from_le_bytes([record[20], record[21]]));
+        record.starts_with(b"PK\x05\x06") && at + RECORD_SIZE + comment <= tail.len()
+    };
+    match tail.windows(RECORD_SIZE).enumerate().any(is_end) {
+        true => Ok(()),
+        false => Err("it is a zip archive that is cut short".into()),
+    }
+}
+
+/// The index of a sharded checkpoint maps each tensor to the file that holds it.
+fn ensure_listed_shards(model: &dyn ModelSource, path: &str, place: &Range<u64>) -> Parsed<()> {
+    let index: Value = serde_json::from_slice(&model.read(place.clone())?)
+        .map_err(|error| format!("it is cut short, or is not JSON ({error})"))?;
+    let shards = index["weight_map"].as_object().into_iter().flat_map(|map| map.values());
+    let shards: BTreeSet<_> = shards.filter_map(Value::as_str).collect();
+    shards.into_iter().try_for_each(|shard| file_beside(model, path, shard).map(drop))
+}
+
+/// A name such as `model-00001-of-00003.gguf` calls for the next shard, and the last calls for the first.
+fn ensure_next_shard(model: &dyn ModelSource, path: &str) -> Parsed<()> {
+    let next = || {
+        let (before, after) = Path::new(path).file_name()?.to_str()?.rsplit_once("-of-")?;
+        let (stem, number) = before.rsplit_once('-').filter(|(_, number)| number.len() == 5)?;
+        let (number, count): (u32, u32) = (number.parse().ok()?, after.get(..5)?.parse().ok()?);
+        let name = |number: u32| format!("{stem}-{number:05}-of-{after}");
+        // TensorFlow and a few others count from 0, so their last shard is one short of the count.
+        let counts_from_zero = file_beside(model, path, &name(0)).is_ok();
+        let is_last = number + u32::from(counts_from_zero) >= count;
+        (!(is_last && counts_from_zero)).then(|| name(if is_last { 1 } else { number + 1 }))
+    };
+    next().map_or(Ok(()), |next| file_beside(model, path, &next).map(drop))
+}
+
+/// Training that diverges leaves whole tensors of NaN, though frozen layers stay sound. A graph may use a lone NaN as a
+/// constant, so one counts only if the file has nothing else.
+fn ensure_numbers(model: &dyn ModelSource, tensors: &[Tensor]) -> Parsed<()> {
+    let floats: Vec<_> =
+        tensors.iter().filter(|tensor| tensor.float.is_some() && !tensor.range.is_empty()).collect();
+    let mut diverged = Vec::new();
+    for tensor in &floats {
+        diverged.extend(count_if_diverged(model, tensor)?.map(|count| (&tensor.name, count)));
+    }
+    let counted = diverged.iter().find(|(_, count)| *count > 1 || diverged.len() == floats.len());
+    counted.map_or(Ok(()), |(name, _)| {
+        Err(format!(
+            "{} of its {} tensors of floats, such as {name:?}, are all NaN",
+            diverged.len(),
+            floats.len()
+        )
+        .into())
+    })
+}
+
+/// How many values a tensor has, if some are NaN and none is a number. Infinities alone are sound, as in a mask.
+fn count_if_diverged(model: &dyn ModelSource, tensor: &Tensor) -> Parsed<Option<u64>> {
+    let Some(float) = tensor.float else { return Ok(None) };
+    let (mut count, mut has_nan, mut pattern, mut shift) = (0, false, 0, 0);
+    for start in tensor.range.clone().step_by(READ_SIZE as usize) {
+        for byte in model.read(start..tensor.range.end.min(start + READ_SIZE))? {
+            let (payload, bits) = if tensor.varints { (byte & 0x7f, 7) } else { (byte, 8) };
+            pattern |= u64::from(payload).checked_shl(shift).unwrap_or(0);
+            shift = shift.saturating_add(bits);
+            let is_whole = if tensor.varints { byte < 0x80 } else { shift as usize == 8 * float.bytes() };
+            if is_whole {
+                match float.classify(pattern) {
+                    Class::Number => return Ok(None),
+                    class => has_nan |= class == Class::Nan,
+                }
+                (count, pattern, shift) = (count + 1, 0, 0);
+            }
+        }
+    }
+    Ok(has_nan.then_some(count))
+}

@@ -1,0 +1,116 @@
+//! An ONNX file is a protocol buffer. Its tensors lie inside it, or in other files that it names.
+
+mod proto;
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use driftnet_release::{ModelSource, Width};
+use prost::Message;
+
+use crate::{Parsed, Tensor, file_beside, float::Float};
+
+/// The limit of any protocol buffer. The file is held in memory while it is parsed.
+const MAX_FILE_SIZE: u64 = 2 << 30;
+
+/// From this version of the format on, a file must say which operators it uses. That list follows the graph.
+const FIRST_WITH_OPSETS: i64 = 3;
+
+pub(super) fn tensors(model: &dyn ModelSource, path: &str, file: &Range<u64>) -> Parsed<Vec<Tensor>> {
+    if file.end - file.start > MAX_FILE_SIZE {
+        return Err("it is over 2 GiB, the limit of an ONNX file; export it with external data".into());
+    }
+    let bytes = model.read(file.clone())?;
+    let onnx = proto::Model::decode(bytes.clone())
+        .map_err(|_| "it is cut short, has bytes after its end, or is not an ONNX file")?;
+    match onnx.graph.len() {
+        0 => return Err("it has no graph".into()),
+        1 if onnx.ir_version >= FIRST_WITH_OPSETS && onnx.opset_import.is_empty() => {
+            return Err("it is cut short after its graph".into());
+        }
+        1 => {}
+        _ => return Err("it has another model after its end".into()),
+    }
+    let locate = |(name, tensor): (&str, &proto::Tensor)| match tensor.external("location") {
+        Some(location) => tensor.in_file(name, &file_beside(model, path, location)?, location),
+        None => tensor.inline(name, file, &bytes),
+    };
+    onnx.tensors().into_iter().map(locate).collect()
+}
+
+impl proto::Tensor {
+    /// The bits in each element, and how floats are written. `None` for strings, and for types that are newer than this.
+    fn element(&self) -> Option<(u64, Option<Float>)> {
+        Some(match self.data_type {
+            1 => (32, Some(Float::F32)),
+            10 => (16, Some(Float::F16)),
+            11 => (64, Some(Float::F64)),
+            14 => (64, Some(Float::F32)),  // complex64
+            15 => (128, Some(Float::F64)), // complex128
+            16 => (16, Some(Float::BF16)),
+            17 => (8, Some(Float::E4M3)),
+            18 | 20 => (8, Some(Float::FNUZ)),
+            19 => (8, Some(Float::E5M2)),
+            24 => (8, Some(Float::E8M0)),
+            21..=23 => (4, None),   // uint4, int4, float4
+            2 | 3 | 9 => (8, None), // uint8, int8, bool
+            4 | 5 => (16, None),    // uint16, int16
+            6 | 12 => (32, None),   // int32, uint32
+            7 | 13 => (64, None),   // int64, uint64
+            _ => return None,
+        })
+    }
+
+    /// The bytes that its shape calls for, where each element has a fixed width.
+    fn needed(&self) -> Option<u64> {
+        let bits = self.dims.iter().fold(self.element()?.0, |bits, &dim| bits.saturating_mul(dim as u64));
+        Some(bits.div_ceil(8))
+    }
+
+    fn at(&self, name: &str, file: &Range<u64>, within: Range<u64>) -> Parsed<Tensor> {
+        let (bits, float) = self.element().unwrap_or((8, None));
+        let width = match float.map_or(bits as usize / 8, Float::bytes) {
+            2 => Width::Two,
+            4 => Width::Four,
+            8 => Width::Eight,
+            _ => Width::One,
+        };
+        Tensor::new(name, width, float, file, within)
+    }
+
+    /// `bytes` are those of the ONNX file, from which this tensor was decoded.
+    fn inline(&self, name: &str, file: &Range<u64>, bytes: &Bytes) -> Parsed<Tensor> {
+        let filled = |fields: [&Bytes; 3]| fields.into_iter().find(|data| !data.is_empty()).cloned();
+        let fixed = filled([&self.raw_data, &self.float_data, &self.double_data]);
+        let varints =
+            filled([&self.int32_data, &self.int64_data, &self.uint64_data]).filter(|_| fixed.is_none());
+        let held = fixed.as_ref().map_or(0, Bytes::len) as u64;
+        if let Some(needed) = self.needed().filter(|needed| varints.is_none() && held < *needed) {
+            return Err(format!("the tensor {name:?} has {held} of its {needed} bytes").into());
+        }
+        // Decoding `Bytes` copies nothing, so the data's address tells its place.
+        let within = fixed.as_ref().or(varints.as_ref()).map_or(0..0, |data| {
+            let start = (data.as_ptr().addr() - bytes.as_ptr().addr()) as u64;
+            start..start + data.len() as u64
+        });
+        Ok(Tensor { varints: varints.is_some(), ..self.at(name, file, within)? })
+    }
+
+    fn external(&self, key: &str) -> Option<&str> {
+        self.external_data.iter().find(|entry| entry.key == key).map(|entry| entry.value.as_str())
+    }
+
+    fn in_file(&self, name: &str, file: &Range<u64>, location: &str) -> Parsed<Tensor> {
+        let size = file.end - file.start;
+        let start: u64 = self.external("offset").map_or(Ok(0), str::parse)?;
+        let stated: Option<u64> = self.external("length").map(str::parse).transpose()?;
+        let end = stated.max(self.needed()).map_or(size, |len| start.saturating_add(len));
+        if end > size {
+            return Err(format!(
+                "it needs {end} bytes or more of {location:?}, which is cut short at {size}"
+            )
+            .into());
+        }
+        self.at(name, file, start..end)
+    }
+}
