@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use driftnet_node::{Coordinates, LEAST_SHARE, Position, RadioKind, Retention, transfer};
+use driftnet_node::{Coordinates, Hook, LEAST_SHARE, Position, RadioKind, Retention, transfer};
 use serde::Deserialize;
 
 /// What `enrol` and `new-shore` write, for the operator to edit.
@@ -17,6 +17,8 @@ pub const STARTER: &str = include_str!("starter.toml");
 pub const FILE_NAME: &str = "driftnet.toml";
 pub const DATA: &str = "data";
 pub const SECOND: &str = "second";
+/// Runs each command that is written as a string.
+pub const SHELL: &str = "/bin/sh";
 pub const IDENTITY: &str = "identity";
 
 /// Any unprivileged port would do, as long as the whole fleet uses the same.
@@ -220,14 +222,32 @@ pub struct Detector {
     pub activate_folder: Option<CommandLine>,
     pub health: Option<CommandLine>,
     pub stop: Option<CommandLine>,
-    #[serde(with = "humantime_serde")]
+    #[serde(deserialize_with = "duration")]
     pub check_limit: Duration,
-    #[serde(with = "humantime_serde")]
+    #[serde(deserialize_with = "duration")]
     pub activate_limit: Duration,
-    #[serde(with = "humantime_serde")]
+    #[serde(deserialize_with = "duration")]
     pub health_limit: Duration,
-    #[serde(with = "humantime_serde")]
+    #[serde(deserialize_with = "duration")]
     pub health_every: Duration,
+}
+
+fn duration<'de, D: serde::Deserializer<'de>>(text: D) -> Result<Duration, D::Error> {
+    crate::commands::quantities::duration(&String::deserialize(text)?).map_err(serde::de::Error::custom)
+}
+
+impl Detector {
+    /// The command for a hook, if one is set, and its time limit.
+    pub fn command(&self, hook: Hook) -> Option<(&CommandLine, Duration)> {
+        let (line, limit) = match hook {
+            Hook::Check => (&self.check, self.check_limit),
+            Hook::Activate => (&self.activate, self.activate_limit),
+            Hook::ActivateFolder => (&self.activate_folder, self.activate_limit),
+            Hook::Health => (&self.health, self.health_limit),
+            Hook::Stop => (&self.stop, self.activate_limit),
+        };
+        Some((line.as_ref()?, limit))
+    }
 }
 
 impl Default for Detector {
@@ -256,12 +276,22 @@ pub struct CommandLine {
     pub arguments: Vec<String>,
 }
 
+impl CommandLine {
+    /// The text that the shell is given, if the command was written as a string.
+    pub fn script(&self) -> Option<&str> {
+        match &self.arguments[..] {
+            [flag, script] if self.program == SHELL && flag == "-c" => Some(script),
+            _ => None,
+        }
+    }
+}
+
 impl TryFrom<toml::Value> for CommandLine {
     type Error = &'static str;
 
     fn try_from(value: toml::Value) -> Result<Self, Self::Error> {
         let words = match value {
-            toml::Value::String(script) => vec!["/bin/sh".into(), "-c".into(), script],
+            toml::Value::String(script) => vec![SHELL.into(), "-c".into(), script],
             list => list.try_into().unwrap_or_default(),
         };
         let (program, arguments) = words.split_first().ok_or(

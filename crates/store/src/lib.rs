@@ -33,7 +33,9 @@ pub use disk::{Disk, Entry, Kind, RealDisk};
 pub use files::ModelFiles;
 pub use forget::Past;
 pub use job::{ChunkRef, Done, Fate, Job, JobError, Lacks, Lane, Noted, Repairs, Scrub};
-pub use paths::{AUDIT, CHUNKS, CURRENT, RECORDS, VERSIONS, chunk_file, parity_file, version_folder};
+pub use paths::{
+    AUDIT, CHUNKS, CURRENT, RECORDS, VERSIONS, chunk_file, parity_file, version_folder, version_in,
+};
 pub use second::{Kept, Remembered, SECOND_CHARTER, SECOND_RECORDS, SecondChange};
 pub use spares::{SECOND_DELTAS, SpareDelta, Spared};
 pub use store::{Store, StoreError};

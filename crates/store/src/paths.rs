@@ -66,6 +66,6 @@ pub(crate) fn name(release: &Release) -> String {
 }
 
 /// Of a file or folder whose name begins with a release's.
-pub(crate) fn version_in(name: &str) -> Option<Version> {
+pub fn version_in(name: &str) -> Option<Version> {
     name.split_once('-')?.0.parse().ok().map(Version)
 }

@@ -5,18 +5,21 @@
 //!   may be the detector itself, so it lives until the next `activate` or `stop`, or the end of the daemon.
 //! - While some process of an earlier command cannot be killed, no `activate` or `stop` counts as a success: that
 //!   process could still load a model.
+//! - A command that the shell cannot find or run says nothing of its version, unless it runs for another version.
 
 use std::{
-    io, net::Shutdown, os::unix::net::UnixStream, path::PathBuf, process, sync::mpsc, thread, time::Duration,
+    fs, io, net::Shutdown, os::unix::net::UnixStream, path::PathBuf, process, sync::mpsc, thread,
+    time::Duration,
 };
 
 use driftnet_node::{Answer, DetectorCall, Hook};
 use driftnet_release::Version;
-use driftnet_store::CURRENT;
+use driftnet_store::{CURRENT, version_in};
 
 use super::inbox::{Input, Post};
 use crate::{
     config::{self, CommandLine, Config},
+    doctor::why_unrunnable,
     supervisor::{Brand, Failure, Supervisor, kill_tagged},
 };
 
@@ -32,8 +35,8 @@ pub struct Detector {
 }
 
 struct Running {
-    /// To the command's supervisor.
-    socket: UnixStream,
+    /// To the supervisor of each of the task's runs.
+    sockets: Vec<UnixStream>,
     /// Hangs up once all of the command's processes are gone.
     ended: mpsc::Receiver<()>,
 }
@@ -43,7 +46,23 @@ struct Task {
     serial: u64,
     line: CommandLine,
     limit: Duration,
-    sockets: (UnixStream, UnixStream),
+    /// Both ends of a socket for each run that may be needed. A `check` may be run again, on the old version.
+    sockets: Vec<(UnixStream, UnixStream)>,
+}
+
+impl Task {
+    /// Shutting down the sockets that come with it aborts the task.
+    fn new(
+        call: DetectorCall,
+        serial: u64,
+        line: &CommandLine,
+        limit: Duration,
+    ) -> io::Result<(Self, Vec<UnixStream>)> {
+        let runs = if call.hook == Hook::Check { 2 } else { 1 };
+        let sockets = (0..runs).map(|_| UnixStream::pair()).collect::<io::Result<Vec<_>>>()?;
+        let handles = sockets.iter().map(|(near, _)| near.try_clone()).collect::<io::Result<_>>()?;
+        Ok((Self { call, serial, line: line.clone(), limit, sockets }, handles))
+    }
 }
 
 pub struct Exit {
@@ -64,19 +83,13 @@ impl Detector {
     /// Returns the answer if it is known at once. Otherwise an [`Exit`] comes by post.
     pub fn start(&mut self, call: DetectorCall) -> Option<Answer> {
         assert!(self.running.is_none(), "the node makes one call at a time");
-        let (line, limit) = match call.hook {
-            Hook::Check => (&self.commands.check, self.commands.check_limit),
-            Hook::Activate => (&self.commands.activate, self.commands.activate_limit),
-            Hook::ActivateFolder => (&self.commands.activate_folder, self.commands.activate_limit),
-            Hook::Health => (&self.commands.health, self.commands.health_limit),
-            Hook::Stop => (&self.commands.stop, self.commands.activate_limit),
+        let Some((line, limit)) = self.commands.command(call.hook) else {
+            return Some(Answer::unset(call.hook));
         };
-        let Some(line) = line.clone() else { return Some(Answer::unset(call.hook)) };
-        match UnixStream::pair().and_then(|sockets| Ok((sockets.0.try_clone()?, sockets))) {
-            Ok((socket, sockets)) => {
+        match Task::new(call.clone(), self.serial + 1, line, limit) {
+            Ok((task, sockets)) => {
                 let (alive, ended) = mpsc::channel();
-                (self.serial, self.running) = (self.serial + 1, Some(Running { socket, ended }));
-                let task = Task { call, serial: self.serial, line, limit, sockets };
+                (self.serial, self.running) = (task.serial, Some(Running { sockets, ended }));
                 self.tasks.send((task, alive)).expect("the thread lives as long as the daemon");
                 None
             }
@@ -89,9 +102,9 @@ impl Detector {
 
     /// Waits for the command to die, or it could load a model after the boat has said that it heard its rollback.
     pub fn abort(&mut self) {
-        if let Some(Running { socket, ended }) = self.running.take() {
+        if let Some(Running { sockets, ended }) = self.running.take() {
             // This fails only if the command has ended already.
-            let _ = socket.shutdown(Shutdown::Both);
+            sockets.iter().for_each(|socket| _ = socket.shutdown(Shutdown::Both));
             let _ = ended.recv_timeout(ABORT_LIMIT);
         }
     }
@@ -119,10 +132,22 @@ impl Exit {
 
 /// Runs `stop` with no node, and so for no known version. Returns whether it succeeded.
 pub fn stop(config: &Config, boat: &str) -> bool {
-    let (Some(line), Ok(sockets)) = (config.detector.stop.clone(), UnixStream::pair()) else { return false };
+    let Some((line, limit)) = config.detector.command(Hook::Stop) else { return false };
     let call = DetectorCall { hook: Hook::Stop, version: Version::UNKNOWN, folder: CURRENT.into() };
-    let task = Task { call, serial: 1, line, limit: config.detector.activate_limit, sockets };
-    Runner::new(config, boat).run(task).is_ok()
+    Task::new(call, 1, line, limit).is_ok_and(|(task, _)| Runner::new(config, boat).run(task).is_ok())
+}
+
+/// Runs `check` or `health` for the doctor. `None` if the command is not set.
+pub fn try_on_current(
+    config: &Config,
+    boat: &str,
+    hook: Hook,
+    limit: Duration,
+) -> Option<Result<String, Failure>> {
+    let (line, mut runner) = (config.detector.command(hook)?.0, Runner::new(config, boat));
+    // Serial number 1 would clear away the commands of an earlier daemon, and that daemon may be running.
+    let task = Task::new(runner.call_on_current(hook), 0, line, limit);
+    Some(task.map_err(|error| error.to_string().into()).and_then(|(task, _)| runner.run(task)))
 }
 
 /// The thread's side.
@@ -134,12 +159,21 @@ struct Runner {
     spared: Option<Supervisor>,
     /// Those that were told to end, and have not.
     unkilled: Vec<Supervisor>,
+    /// The last call for which the shell could run its command, of each hook that has had one.
+    last_run: Vec<DetectorCall>,
 }
 
 impl Runner {
     fn new(config: &Config, boat: &str) -> Self {
         let (working_folder, data) = (config.folder.clone(), config.data.clone());
-        Self { boat: boat.to_owned(), working_folder, data, spared: None, unkilled: Vec::new() }
+        Self {
+            boat: boat.to_owned(),
+            working_folder,
+            data,
+            spared: None,
+            unkilled: Vec::new(),
+            last_run: Vec::new(),
+        }
     }
 
     fn serve(mut self, queue: mpsc::Receiver<(Task, mpsc::Sender<()>)>, post: &Post) {
@@ -151,7 +185,44 @@ impl Runner {
         }
     }
 
-    fn run(&mut self, Task { call, serial, line, limit, sockets }: Task) -> Result<String, Failure> {
+    fn run(&mut self, mut task: Task) -> Result<String, Failure> {
+        let call = task.call.clone();
+        match self.run_once(&mut task) {
+            Err(failure) if failure.is_shells() => {
+                Err(Failure { ran: self.runs_for_another_version(task), ..failure })
+            }
+            result => {
+                self.last_run.retain(|last| last.hook != call.hook);
+                self.last_run.extend(result.as_ref().err().is_none_or(|failure| failure.ran).then_some(call));
+                result
+            }
+        }
+    }
+
+    /// If so, what the shell could not run is part of the version, such as a program in its folder.
+    fn runs_for_another_version(&mut self, mut task: Task) -> bool {
+        let DetectorCall { hook, version, .. } = task.call;
+        if hook == Hook::Check {
+            task.call = self.call_on_current(hook);
+            let has_run = |failure: Failure| failure.ran && !failure.is_shells();
+            return task.call.version != version && self.run_once(&mut task).err().is_none_or(has_run);
+        }
+        // The other hooks act on the detector, and so cannot be tried on another version just to see.
+        self.last_run.iter().any(|last| last.hook == hook && last.version != version)
+            && why_unrunnable(&task.line, &self.working_folder).is_none()
+    }
+
+    fn call_on_current(&self, hook: Hook) -> DetectorCall {
+        let folder = fs::read_link(self.data.join(CURRENT)).unwrap_or_else(|_| CURRENT.into());
+        let version = folder.file_name().and_then(|name| version_in(name.to_str()?));
+        DetectorCall { hook, version: version.unwrap_or(Version::UNKNOWN), folder }
+    }
+
+    fn run_once(
+        &mut self,
+        Task { call, serial, line, limit, sockets }: &mut Task,
+    ) -> Result<String, Failure> {
+        let (serial, sockets) = (*serial, sockets.pop().expect("a task has sockets for each run"));
         let station = format!("{} in {}, run ", self.boat, self.data.display());
         let this_run = format!("{station}{}, ", process::id());
         let brand = Brand::new(&station, process::id());
@@ -167,7 +238,7 @@ impl Runner {
         self.unkilled.retain_mut(|supervisor| !supervisor.has_ended());
         let may_be_undone = changes_model && !self.unkilled.is_empty();
 
-        let mut command = Supervisor::command(&line, brand, call.hook == Hook::Health, call.hook.loads());
+        let mut command = Supervisor::command(line, brand, call.hook == Hook::Health, call.hook.loads());
         command
             .current_dir(&self.working_folder)
             .env("DRIFTNET_BOAT", &self.boat)
@@ -179,7 +250,7 @@ impl Runner {
         let tag = format!("{this_run}{:?} {serial}", call.hook);
         let mut supervisor = Supervisor::start(command, tag, sockets.0, sockets.1)
             .map_err(|error| format!("cannot start its supervisor: {error}"))?;
-        let outcome = supervisor.wait(limit);
+        let outcome = supervisor.wait(*limit);
         if !outcome.left_running {
             supervisor.end();
         } else if call.hook.loads() && outcome.result.is_ok() {

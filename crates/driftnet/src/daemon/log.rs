@@ -3,7 +3,7 @@
 //! In JSON, a line with an `event` field is for programs and keeps its field names. The others are for people.
 
 use std::{
-    fmt,
+    env, fmt,
     fs::File,
     io,
     os::fd::AsFd,
@@ -55,7 +55,7 @@ pub fn start(config: &Log) -> io::Result<Guard> {
     tracing_subscriber::fmt()
         .with_max_level(level)
         .with_writer(spool.clone())
-        .event_format(config.format)
+        .event_format(Lines { format: config.format, with_priority: is_journal() })
         .init();
     spool_stdout()?;
     Ok(Guard(spool))
@@ -84,7 +84,29 @@ fn json(event: &impl Serialize) -> String {
     serde_json::to_string(event).expect("events are plain data")
 }
 
-impl<S, N> FormatEvent<S, N> for LogFormat
+/// Systemd names its stream by device and inode, since the variable is inherited even where stderr is redirected.
+fn is_journal() -> bool {
+    let stream = rustix::fs::fstat(io::stderr()).map(|stat| format!("{}:{}", stat.st_dev, stat.st_ino));
+    stream.is_ok_and(|stream| env::var("JOURNAL_STREAM").is_ok_and(|journal| journal == stream))
+}
+
+struct Lines {
+    format: LogFormat,
+    /// Journald takes a prefix such as `<4>` off each line, and keeps it as the line's priority.
+    with_priority: bool,
+}
+
+/// As syslog numbers them.
+fn priority(level: Level) -> u8 {
+    match level {
+        Level::ERROR => 3,
+        Level::WARN => 4,
+        Level::INFO => 6,
+        _ => 7,
+    }
+}
+
+impl<S, N> FormatEvent<S, N> for Lines
 where
     S: Subscriber + for<'a> LookupSpan<'a>,
     N: for<'a> FormatFields<'a> + 'static,
@@ -94,8 +116,11 @@ where
         entry.record(&mut fields);
         let (Fields(mut fields), level) = (fields, entry.metadata().level().as_str().to_lowercase());
         let title = ["event", "message"].into_iter().find_map(|name| fields.remove_entry(name));
-        match self {
-            Self::Json => {
+        if self.with_priority {
+            write!(line, "<{}>", priority(*entry.metadata().level()))?;
+        }
+        match self.format {
+            LogFormat::Json => {
                 let time = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
                 write!(line, r#"{{"time_us":{},"level":"{level}""#, time.as_micros())?;
                 for (name, value) in title.into_iter().chain(fields) {
@@ -103,7 +128,7 @@ where
                 }
                 writeln!(line, "}}")
             }
-            Self::Text => {
+            LogFormat::Text => {
                 time::SystemTime.format_time(&mut line)?;
                 let title = title.as_ref().and_then(|(_, title)| title.as_str());
                 write!(line, " {level:5} {}", title.unwrap_or_default())?;

@@ -10,7 +10,7 @@
 
 mod addresses;
 mod boot_clock;
-mod detector;
+pub mod detector;
 mod diagnosis;
 mod inbox;
 pub mod lease;
@@ -23,7 +23,7 @@ mod spool;
 mod starting;
 mod station;
 mod suspicion;
-mod udp;
+pub mod udp;
 mod watchdog;
 mod workers;
 

@@ -9,7 +9,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
 
 use crate::{config, control::Traffic};
@@ -150,6 +150,7 @@ pub fn bind(radio: &config::Radio, address: SocketAddrV4) -> Result<UdpSocket> {
             .bind_device(Some(name.as_bytes()))
             .with_context(|| format!("cannot use interface {name}; set `interface` to one in `ip link`"))?;
     }
+    let address = listening_address(radio, address)?;
     socket
         .bind(&address.into())
         .with_context(|| format!("cannot listen on {address}; stop what uses that port, or change `bind`"))?;
@@ -157,6 +158,31 @@ pub fn bind(radio: &config::Radio, address: SocketAddrV4) -> Result<UdpSocket> {
         join(&socket, group).with_context(|| format!("cannot join {group}; set `interface`"))?;
     }
     Ok(socket.into())
+}
+
+/// Linux gives no broadcast or multicast to a socket that is bound to one address. Where frames come that way, the
+/// socket listens on every address, and `interface` keeps it to the radio.
+pub fn listening_address(radio: &config::Radio, address: SocketAddrV4) -> Result<SocketAddrV4> {
+    if address.ip().is_unspecified() || !radio.broadcast().is_some_and(reaches_many) {
+        return Ok(address);
+    }
+    if radio.interface.is_some() {
+        return Ok(SocketAddrV4::new(Ipv4Addr::UNSPECIFIED, address.port()));
+    }
+    ensure!(
+        !radio.neighbours.is_empty(),
+        "with `bind` set to {}, this station would hear no broadcast; name the radio with `interface`",
+        address.ip()
+    );
+    Ok(address)
+}
+
+/// Only the kernel knows a subnet's broadcast address: it refuses to connect an ordinary socket to one. Nothing is sent.
+fn reaches_many(to: SocketAddrV4) -> bool {
+    let connect = || UdpSocket::bind((Ipv4Addr::UNSPECIFIED, 0))?.connect(to);
+    to.ip().is_broadcast()
+        || to.ip().is_multicast()
+        || connect().is_err_and(|error| error.kind() == io::ErrorKind::PermissionDenied)
 }
 
 fn join(socket: &Socket, group: Ipv4Addr) -> io::Result<()> {
@@ -169,6 +195,17 @@ fn join(socket: &Socket, group: Ipv4Addr) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn an_address_that_would_hear_no_broadcast_is_refused_unless_an_interface_is_named() {
+        let open = |to: &str| {
+            let radio =
+                format!("kind = 'channel'\nrate = '2Mbps'\nbind = '127.0.0.1:0'\nbroadcast = '{to}:7474'");
+            Udp::open(&toml::from_str(&radio).unwrap()).err().map(|error| error.to_string())
+        };
+        assert!(open("127.255.255.255").unwrap().contains("`interface`"));
+        assert_eq!(open("127.0.0.2"), None);
+    }
 
     #[test]
     fn only_the_first_copy_of_what_was_just_sent_is_an_echo() {

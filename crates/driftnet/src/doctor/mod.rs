@@ -1,13 +1,15 @@
 //! `driftnet doctor`: is this station fit to go to sea? It works whether or not the daemon is running.
 
 mod disk;
+mod hooks;
 mod interface;
 mod radio;
 mod second;
+mod shell;
 mod speed;
 mod survey;
 
-use std::{env, fmt, fs, os::unix::fs::PermissionsExt, path::Path, thread, time::Duration};
+use std::{fmt, fs, os::unix::fs::PermissionsExt, path::Path, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use driftnet_node::{Ledger, Radio, Retention};
@@ -15,9 +17,11 @@ use driftnet_release::{BoatId, Direct, Index, role};
 use driftnet_store::{CURRENT, ModelFiles};
 use serde::Serialize;
 
+pub use self::shell::why_unrunnable;
 use crate::{
-    config::{CommandLine, Config, Detector},
+    config::Config,
     control::Client,
+    daemon::udp::listening_address,
     data::Data,
     identity::{self, Nameplate},
     last_config,
@@ -55,6 +59,7 @@ pub fn examine(config_file: &Path, with_radio: bool) -> Findings {
     };
     findings.add("config", Grade::Ok, format!("{} is valid", config_file.display()));
     cap(config.radio.nominal(), &mut findings);
+    bind(&config, &mut findings);
     let plate = if identity::roster_path(&config.identity).exists() {
         Ok(Nameplate::shore())
     } else {
@@ -78,7 +83,7 @@ pub fn examine(config_file: &Path, with_radio: bool) -> Findings {
         }
     }
     if is_boat {
-        detector(&config, &mut findings);
+        hooks::examine(&config, &plate.name, &mut findings);
     }
     if with_radio {
         let examined = radio::examine(&config, plate.number, &mut findings);
@@ -92,6 +97,17 @@ fn cap(Radio { share, bits_per_second, .. }: Radio, findings: &mut Findings) {
         let advice =
             "so little air may be exceeded in a crowd; try vessel control during a release, in harbour";
         findings.add("cap", Grade::Warning, advice);
+    }
+}
+
+fn bind(config: &Config, findings: &mut Findings) {
+    let written = config.radio.bind;
+    if let Some(used) =
+        findings.need("config", listening_address(&config.radio, written)).filter(|it| *it != written)
+    {
+        let detail =
+            format!("broadcasts reach no one address, so `bind` is taken as {used}, on `interface` alone");
+        findings.add("config", Grade::Warning, detail);
     }
 }
 
@@ -138,31 +154,6 @@ fn model(data: &Path, ledger: &Ledger) -> Result<String> {
     let release = ledger.live().find(|release| release.model == model);
     let release = release.with_context(|| format!("`current` matches no live release; {ADVICE}"))?;
     Ok(format!("`current` matches the manifest of version {}", release.version))
-}
-
-/// The commands are not run: `activate` would interrupt the detector.
-fn detector(config: &Config, findings: &mut Findings) {
-    let Detector { check, activate, activate_folder, health, stop, .. } = &config.detector;
-    let mut commands = [check, activate, activate_folder, health, stop].into_iter().flatten();
-    let missing = commands.find(|command| !can_run(command, &config.folder));
-    let (grade, detail) = match (missing, [activate, health]) {
-        (Some(command), _) => (Grade::Problem, format!("cannot run {}; correct [detector]", command.program)),
-        (_, [None, _]) => {
-            (Grade::Warning, "set `activate`, or nothing tells the detector of a new model".into())
-        }
-        (_, [_, None]) => (Grade::Warning, "set `health`, or no rollout can advance by itself".into()),
-        _ => (Grade::Ok, "its commands are set".into()),
-    };
-    findings.add("detector", grade, detail);
-}
-
-fn can_run(CommandLine { program, .. }: &CommandLine, folder: &Path) -> bool {
-    let folders = match program.contains('/') {
-        true => vec![folder.to_owned()],
-        false => env::split_paths(&env::var_os("PATH").unwrap_or_default()).collect(),
-    };
-    let mut files = folders.iter().filter_map(|folder| folder.join(program).metadata().ok());
-    files.any(|file| file.is_file() && file.permissions().mode() & 0o111 != 0)
 }
 
 impl Findings {

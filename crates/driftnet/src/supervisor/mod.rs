@@ -60,6 +60,13 @@ pub struct Failure {
     pub ran: bool,
 }
 
+impl Failure {
+    /// A shell exits with 126 for a program that it may not execute, and with 127 for one that it cannot find.
+    pub fn is_shells(&self) -> bool {
+        matches!(self.exit_status, Some(126 | 127))
+    }
+}
+
 impl From<String> for Failure {
     fn from(line: String) -> Self {
         Self { exit_status: None, line, ran: false }

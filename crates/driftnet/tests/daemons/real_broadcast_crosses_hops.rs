@@ -84,11 +84,12 @@ impl Air {
     }
 }
 
-/// Returns the fleet running version 2.
+/// Returns the fleet running version 2. In `radio`, OWN stands for each station's address.
 fn release_over(radio: &str) -> Option<(Harbour, Air)> {
     let mut harbour = Harbour::new(&STATIONS[1..]);
     let air = Air::new(&harbour)?;
-    for (station, host) in STATIONS.iter().zip(&air.hosts) {
+    for ((station, host), number) in STATIONS.iter().zip(&air.hosts).zip(1..) {
+        let radio = radio.replace("OWN", &format!("192.0.2.{number}"));
         harbour.configure_radio(station, &format!("interface = 'radio'\n{radio}"));
         harbour.start_with(station, host.command(DRIFTNET));
     }
@@ -108,6 +109,11 @@ fn a_channel_works_by_broadcast() {
 #[test]
 fn a_channel_works_by_multicast() {
     release_over("kind = 'channel'\nbroadcast = '239.255.74.74:7474'");
+}
+
+#[test]
+fn a_station_that_is_bound_to_its_address_still_hears_broadcasts() {
+    release_over("kind = 'channel'\nbind = 'OWN:7474'");
 }
 
 #[test]

@@ -3,13 +3,13 @@
 use std::{
     collections::BTreeMap,
     fs::File,
-    io::{Read, Write},
+    io::{self, Read, Write},
     ops::Range,
     path::Path,
 };
 
 use anyhow::{Context, Result, ensure};
-use serde::{Deserialize, Serialize};
+use serde::Serialize;
 
 /// A boat or the shore station: its index in the [`Chart`], and its identity in the fleet.
 pub type Station = usize;
@@ -18,7 +18,7 @@ pub const SHORE: Station = 0;
 /// `[x, y]` in radio ranges.
 pub type Point = [f64; 2];
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize)]
 pub struct Place {
     pub name: String,
     pub x: f64,
@@ -40,8 +40,8 @@ impl Chart {
     }
 
     pub fn read(csv: impl Read) -> Result<Self> {
-        let mut reader = csv::ReaderBuilder::new().trim(csv::Trim::All).from_reader(csv);
-        Self::new(reader.deserialize().collect::<Result<_, _>>()?)
+        let text = io::read_to_string(csv).context("save it as CSV in UTF-8")?;
+        Self::new(super::positions::read(&text)?)
     }
 
     pub fn write(&self, csv: impl Write) -> Result<()> {

@@ -3,6 +3,7 @@
 mod chart;
 mod event;
 mod file;
+mod positions;
 mod selector;
 
 use std::{num::NonZero, path::PathBuf};

@@ -57,6 +57,29 @@ fn renamed_and_reordered_files_cost_almost_nothing() {
 }
 
 #[test]
+fn the_same_new_bytes_are_sent_once_under_any_names() {
+    let (base, large, small) = (one_file(&noise(1, 1000)), noise(2, 2_500_000), noise(3, 5000));
+    let copies = model(&[("a", &small), ("b", &large), ("c", &small), ("d", &large), ("e", &large)]);
+    assert!(delta_len(base.clone(), copies) < large.len() + small.len() + 1000);
+    let wrapped = [&noise(4, 777), &large[..], &noise(5, 333)].concat();
+    assert!(delta_len(base, model(&[("a.pt", &wrapped), ("a.safetensors", &large)])) < large.len() + 50_000);
+}
+
+#[test]
+fn an_empty_folder_is_an_entry_with_nothing_in_it() {
+    let index = |files: &[(&str, &[u8])]| Index::of(&model(files), &Direct).is_ok();
+    assert!(index(&[("a/1/", b""), ("b", b"1")]));
+    for entries in [
+        [("a/", &b""[..]), ("a/b", b"1")],
+        [("a", b"1"), ("a/", b"")],
+        [("a/", b"1"), ("b", b"1")],
+        [("../", b""), ("b", b"1")],
+    ] {
+        assert!(!index(&entries), "{entries:?}");
+    }
+}
+
+#[test]
 fn new_bytes_are_compressed_where_that_helps() {
     assert!(delta_len(one_file(b"x"), one_file(&b"kestrel ".repeat(300_000))) < 1000);
 }

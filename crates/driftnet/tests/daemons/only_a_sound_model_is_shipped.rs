@@ -1,0 +1,106 @@
+use std::{
+    ffi::OsStr,
+    fs::{self, File},
+    os::unix::{ffi::OsStrExt, fs::symlink},
+    process::Command,
+};
+
+use rustix::process::Signal;
+
+use crate::harbour::{DRIFTNET, Harbour, noise};
+
+fn publish(version: u32) -> String {
+    format!("publish model{version} --version {version} --key fleet/release.key --config shore/driftnet.toml")
+}
+
+fn with_model_2() -> Harbour {
+    let harbour = Harbour::running(&["auk"]);
+    harbour.write_model(2);
+    harbour
+}
+
+#[test]
+fn a_broken_model_needs_yes_from_publish_and_from_new_fleet() {
+    let harbour = with_model_2();
+    fs::write(harbour.path("model2/head.pt"), "version https://git-lfs.github.com/spec/v1\n").unwrap();
+    for command in [&publish(2), "new-fleet other --model model2"] {
+        harbour.refused(command, &["head.pt", "git lfs pull", "--yes"]);
+        harbour.ok(&format!("{command} --yes"));
+    }
+}
+
+#[test]
+fn clutter_stays_ashore_and_empty_folders_and_links_arrive() {
+    let mut harbour = with_model_2();
+    for folder in ["model2/.git/objects", "model2/ensemble/1"] {
+        fs::create_dir_all(harbour.path(folder)).unwrap();
+    }
+    for file in [".git/HEAD", "weights/.env", ".env.local", ".zarray"] {
+        fs::write(harbour.path("model2").join(file), "text").unwrap();
+    }
+    symlink("weights/head", harbour.path("model2/linked")).unwrap();
+    assert!(harbour.warnings(&publish(2)).contains("the model: .env.local, .git, weights/.env."));
+    harbour.at_shore("stage 2 --percent 100");
+    harbour.wait_running("auk", 2);
+    let current = harbour.path("auk/data/current");
+    let has =
+        [".git", "weights/.env", ".env.local", ".zarray", "ensemble/1"].map(|it| current.join(it).exists());
+    assert_eq!(has, [false, false, false, true, true]);
+    assert_eq!(fs::read(current.join("linked")).unwrap(), noise(2, 200_000));
+
+    harbour.stop("auk", Signal::TERM);
+    fs::remove_dir(current.join("ensemble/1")).unwrap();
+    harbour.ok("recover --config auk/driftnet.toml");
+    assert!(current.join("ensemble/1").is_dir() && harbour.is_current("auk", 2));
+
+    // The user's own copy of a base still has its clutter, and may have gained an empty folder.
+    fs::create_dir(harbour.path("model1/logs")).unwrap();
+    harbour.write_model(3);
+    for base in [1, 2] {
+        harbour.ok(&format!("{} --dry-run --base {base} --base-model model{base}", publish(3)));
+    }
+}
+
+#[test]
+fn a_refusal_names_its_cause_and_a_name_is_only_text() {
+    let harbour = with_model_2();
+    let odd = harbour.path("model2").join(OsStr::from_bytes(b"b\xf8ye"));
+    fs::write(&odd, "1").unwrap();
+    harbour.refused(&publish(2), &["not UTF-8"]);
+    fs::remove_file(odd).unwrap();
+
+    let large = harbour.path("model2/dataset");
+    symlink("nowhere", &large).unwrap();
+    harbour.refused(&publish(2), &["dataset", "a link that leads nowhere"]);
+    fs::remove_file(&large).unwrap();
+    // If it were read first, this key would be found first.
+    fs::copy(harbour.path("fleet/root.key"), &large).unwrap();
+    File::options().write(true).open(&large).unwrap().set_len(9 << 30).unwrap();
+    harbour.refused(&publish(2), &["over 8 GiB"]);
+    fs::remove_file(large).unwrap();
+
+    fs::write(harbour.path("model2/\x1b[2Jbest\r\n\u{202e}"), "1").unwrap();
+    assert!(harbour.ok(&format!("{} --dry-run", publish(2))).contains(r"\u{1b}[2Jbest\r\n\u{202e}"));
+}
+
+#[test]
+fn a_bundle_is_imported_from_a_pipe() {
+    let harbour = with_model_2();
+    harbour.ok(&format!("{} --out bundle", publish(2)));
+    let mut shell = Command::new("sh");
+    shell.args(["-c", r#"cat bundle | "$0" "$@""#, DRIFTNET]);
+    assert!(harbour.run_with(shell, "import /dev/stdin --config shore/driftnet.toml").status.success());
+    harbour.wait_for("shore", "built", 2);
+}
+
+#[test]
+fn weights_that_only_a_rolled_back_version_had_need_yes_under_any_name() {
+    let harbour = with_model_2();
+    harbour.ok(&publish(2));
+    harbour.at_shore("rollback 2");
+    harbour.write_model(3);
+    fs::copy(harbour.path("model2/weights/head"), harbour.path("model3/weights/head")).unwrap();
+    harbour.refused(&publish(3), &["weights/head", "only version 2", "--yes"]);
+    harbour.write_model(3);
+    harbour.ok(&publish(3));
+}

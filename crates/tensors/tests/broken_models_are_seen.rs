@@ -1,0 +1,115 @@
+use driftnet_release::{MemoryModel, ModelFile};
+use driftnet_tensors::inspect;
+
+const INLINE: &[u8] = include_bytes!("models/inline.onnx");
+const EXTERNAL: &[u8] = include_bytes!("models/external.onnx");
+const DATA: &[u8] = include_bytes!("models/external.data");
+const SAFETENSORS: &[u8] = include_bytes!("models/old.safetensors");
+
+/// What is said of these files. It is empty if they are sound.
+fn defects(files: &[(&str, &[u8])]) -> String {
+    let describe = |(path, bytes): &(&str, &[u8])| ModelFile {
+        path: path.to_string(),
+        len: bytes.len() as u64,
+        executable: false,
+    };
+    let bytes: Vec<u8> = files.iter().flat_map(|(_, bytes)| *bytes).copied().collect();
+    let model = MemoryModel { files: files.iter().map(describe).collect(), blocks: vec![bytes.into()] };
+    inspect(&model).iter().map(ToString::to_string).collect()
+}
+
+fn safetensors(dtype: &str, values: &[&[u8]]) -> Vec<u8> {
+    let (count, data) = (values.len(), values.concat());
+    let header =
+        format!(r#"{{"w":{{"dtype":"{dtype}","shape":[{count}],"data_offsets":[0,{}]}}}}"#, data.len());
+    [&(header.len() as u64).to_le_bytes(), header.as_bytes(), &data].concat()
+}
+
+/// A field of a protocol buffer, of under 128 bytes.
+fn field(tag: u8, bytes: &[u8]) -> Vec<u8> {
+    [&[tag << 3 | 2, bytes.len() as u8], bytes].concat()
+}
+
+/// A model with a tensor of two values. `data` is the field that holds them.
+fn onnx(data_type: u8, data: &[u8]) -> Vec<u8> {
+    let tensor = [&[8, 2, 16, data_type], data].concat();
+    [vec![8, 8], field(7, &field(5, &tensor)), field(8, &[16, 18])].concat()
+}
+
+#[test]
+fn a_file_is_sound_at_its_own_length_and_no_other() {
+    let zip = [&b"PK\x03\x04 entries PK\x05\x06"[..], &[0; 18]].concat();
+    for (name, whole) in [("m.onnx", INLINE), ("M.SafeTensors", SAFETENSORS), ("m.pt", &zip)] {
+        assert_eq!(defects(&[(name, whole)]), "");
+        for len in (4..whole.len()).chain([0]) {
+            assert!(defects(&[(name, &whole[..len])]).contains(name), "{name} cut to {len}");
+        }
+        for tail in [&b"\n"[..], &[0; 100], whole].into_iter().filter(|_| name != "m.pt") {
+            assert!(defects(&[(name, &[whole, tail].concat())]).contains("after its"), "{name}");
+        }
+    }
+}
+
+#[test]
+fn every_file_that_another_names_must_be_there_and_whole() {
+    assert_eq!(defects(&[("1/external.data", DATA), ("1/m.onnx", EXTERNAL)]), "");
+    assert!(defects(&[("1/m.onnx", EXTERNAL), ("external.data", DATA)]).contains("missing"));
+    assert!(defects(&[("external.data", &DATA[1..]), ("m.onnx", EXTERNAL)]).contains("cut short"));
+
+    let index = br#"{"weight_map": {"a": "a.bin", "b": "./b.bin"}}"#;
+    assert_eq!(defects(&[("a.bin", b"1"), ("b.bin", b"1"), ("m.bin.index.json", index)]), "");
+    assert!(defects(&[("a.bin", b"1"), ("m.bin.index.json", index)]).contains("b.bin"));
+    let shards = |numbers: &[u32]| {
+        let names: Vec<_> = numbers.iter().map(|number| format!("m-{number:05}-of-00003.gguf")).collect();
+        defects(&names.iter().map(|name| (name.as_str(), &b"1"[..])).collect::<Vec<_>>()).is_empty()
+    };
+    assert_eq!(
+        [&[1, 2, 3][..], &[0, 1, 2], &[1, 2], &[2, 3], &[1, 3]].map(shards),
+        [true, true, false, false, false]
+    );
+}
+
+#[test]
+fn a_stand_in_for_weights_is_seen() {
+    assert!(defects(&[("weights", b"version https://git-lfs.github.com/spec/v1\n")]).contains("Git LFS"));
+    assert!(defects(&[("m.bin", b"\n<!DOCTYPE html>")]).contains("web page"));
+    assert!(defects(&[("m.safetensors", &safetensors("F32", &[]))]).contains("no weights"));
+    assert!(defects(&[("m.onnx", &onnx(1, &[]))]).contains("0 of its 8 bytes"));
+    assert_eq!(defects(&[("__init__.py", b""), ("card.html", b"<html>")]), "");
+}
+
+#[test]
+fn nan_is_seen_in_every_float_type_and_a_mask_is_sound() {
+    let types: [(&str, u8, &[u8], &[u8]); 8] = [
+        ("F64", 11, &f64::NAN.to_le_bytes(), &f64::NEG_INFINITY.to_le_bytes()),
+        ("F32", 1, &(-f32::NAN).to_le_bytes(), &f32::NEG_INFINITY.to_le_bytes()),
+        ("F16", 10, &[0, 0x7e], &[0, 0xfc]),
+        ("BF16", 16, &[0xc0, 0x7f], &[0x80, 0xff]),
+        ("F8_E5M2", 19, &[0x7e], &[0xfc]),
+        ("F8_E4M3", 17, &[0xff], &[0x7e]),
+        ("F8_E4M3FNUZ", 18, &[0x80], &[0xff]),
+        ("F8_E8M0", 24, &[0xff], &[0x7f]),
+    ];
+    for (dtype, data_type, nan, sound) in types {
+        for (value, is_nan) in [(nan, true), (sound, false)] {
+            let (one, other) =
+                (safetensors(dtype, &[value; 2]), onnx(data_type, &field(9, &value.repeat(2))));
+            for said in [defects(&[("m.safetensors", &one)]), defects(&[("m.onnx", &other)])] {
+                assert_eq!((said.contains("NaN"), said.is_empty()), (is_nan, !is_nan), "{dtype}: {said}");
+            }
+        }
+    }
+}
+
+#[test]
+fn an_onnx_tensor_is_read_from_any_field() {
+    let (single, double, half) = (f32::NAN.to_le_bytes(), f64::NAN.to_le_bytes(), [0x80, 0xfc, 0x01]);
+    for (data_type, tag, nan) in [(1, 4, &single[..]), (11, 10, &double), (10, 5, &half)] {
+        assert!(
+            defects(&[("m.onnx", &onnx(data_type, &field(tag, &nan.repeat(2))))]).contains("NaN"),
+            "field {tag}"
+        );
+    }
+    let one_by_one = [0x25, 0, 0, 0x80, 0x3f].repeat(2);
+    assert_eq!(defects(&[("m.onnx", &onnx(1, &one_by_one))]), "");
+}
