@@ -141,13 +141,14 @@ fn ensure_numbers(model: &dyn ModelSource, tensors: &[Tensor]) -> Parsed<()> {
 /// How many values a tensor has, if some are NaN and none is a number. Infinities alone are sound, as in a mask.
 fn count_if_diverged(model: &dyn ModelSource, tensor: &Tensor) -> Parsed<Option<u64>> {
     let Some(float) = tensor.float else { return Ok(None) };
+    let is_varints = tensor.varints.is_some();
     let (mut count, mut has_nan, mut pattern, mut shift) = (0, false, 0, 0);
     for start in tensor.range.clone().step_by(READ_SIZE as usize) {
         for byte in model.read(start..tensor.range.end.min(start + READ_SIZE))? {
-            let (payload, bits) = if tensor.varints { (byte & 0x7f, 7) } else { (byte, 8) };
+            let (payload, bits) = if is_varints { (byte & 0x7f, 7) } else { (byte, 8) };
             pattern |= u64::from(payload).checked_shl(shift).unwrap_or(0);
             shift = shift.saturating_add(bits);
-            let is_whole = if tensor.varints { byte < 0x80 } else { shift as usize == 8 * float.bytes() };
+            let is_whole = if is_varints { byte < 0x80 } else { shift as usize == 8 * float.bytes() };
             if is_whole {
                 match float.classify(pattern) {
                     Class::Number => return Ok(None),

@@ -35,11 +35,11 @@ struct Tensor {
     width: Width,
     /// `None` for integers and the like.
     float: Option<Float>,
-    /// Whether each value is a varint of a protocol buffer, and so of no fixed width.
-    varints: bool,
+    /// If each value is a varint of a protocol buffer, the bytes that they would take at their fixed width.
+    varints: Option<u64>,
     /// Its place in the model.
     range: Range<u64>,
-    origin: Option<u64>,
+    origin: Option<Range<u64>>,
 }
 
 impl Tensor {
@@ -55,11 +55,11 @@ impl Tensor {
             return Err(format!("the file that holds {name:?} is cut short").into());
         }
         let range = file.start + within.start..file.start + within.end;
-        Ok(Self { name: name.to_owned(), width, float, varints: false, range, origin: None })
+        Ok(Self { name: name.to_owned(), width, float, varints: None, range, origin: None })
     }
 
-    fn shape(&self) -> (Width, u64) {
-        (self.width, self.range.end - self.range.start)
+    fn shape(&self) -> (Width, u64, bool) {
+        (self.width, self.varints.unwrap_or(self.range.end - self.range.start), self.varints.is_some())
     }
 }
 
@@ -73,7 +73,10 @@ pub fn hints(base: &dyn ModelSource, new: &dyn ModelSource) -> (Vec<Hint>, Vec<U
     let left = pair_by(old, &mut tensors, |tensor| (tensor.name.clone(), tensor.shape()));
     // Exporters number the tensors that have no name, so one new layer can rename all that follow it.
     pair_by(left, &mut tensors, Tensor::shape);
-    let hint = |Tensor { range, width, origin, .. }| Hint { range, width, origin };
+    let hint = |Tensor { range, width, origin, varints, .. }| {
+        let varints = varints.map(|_| origin.as_ref().map_or(0, |origin| origin.end - origin.start));
+        Hint { range, width, origin: origin.map(|origin| origin.start), varints }
+    };
     (tensors.into_iter().map(hint).collect(), unparsed)
 }
 
@@ -85,7 +88,7 @@ fn pair_by<K: Ord>(old: Vec<Tensor>, new: &mut [Tensor], key: impl Fn(&Tensor) -
     }
     for tensor in new.iter_mut().filter(|tensor| tensor.origin.is_none()) {
         let origin = unused.get_mut(&key(tensor)).and_then(VecDeque::pop_front);
-        tensor.origin = origin.map(|origin| origin.range.start);
+        tensor.origin = origin.map(|origin| origin.range);
     }
     let mut left: Vec<_> = unused.into_values().flatten().collect();
     left.sort_by_key(|tensor| tensor.range.start);

@@ -110,6 +110,9 @@ fn an_onnx_tensor_is_read_from_any_field() {
             "field {tag}"
         );
     }
+    let halves = |data: &[u8]| MemoryModel::single("m.onnx", vec![onnx(10, &field(5, data)).into()]);
+    let (hints, _) = driftnet_tensors::hints(&halves(&[1, 0x80, 1]), &halves(&[1, 2]));
+    assert!(hints[0].origin.is_some() && hints[0].varints == Some(3), "{hints:?}");
     let one_by_one = [0x25, 0, 0, 0x80, 0x3f].repeat(2);
     assert_eq!(defects(&[("m.onnx", &onnx(1, &one_by_one))]), "");
 }

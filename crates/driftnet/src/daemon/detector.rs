@@ -8,8 +8,8 @@
 //! - A command that the shell cannot find or run says nothing of its version, unless it runs for another version.
 
 use std::{
-    fs, io, net::Shutdown, os::unix::net::UnixStream, path::PathBuf, process, sync::mpsc, thread,
-    time::Duration,
+    collections::BTreeMap, fs, io, net::Shutdown, os::unix::net::UnixStream, path::PathBuf, process,
+    sync::mpsc, thread, time::Duration,
 };
 
 use driftnet_node::{Answer, DetectorCall, Hook};
@@ -20,6 +20,7 @@ use super::inbox::{Input, Post};
 use crate::{
     config::{self, CommandLine, Config},
     doctor::why_unrunnable,
+    health_output::HealthOutput,
     supervisor::{Brand, Failure, Supervisor, kill_tagged},
 };
 
@@ -119,14 +120,18 @@ impl Detector {
 }
 
 impl Exit {
-    /// The last word that `health` printed, if it succeeded and that is a score.
-    pub fn score(&self) -> Option<f64> {
-        let word = self.result.as_ref().ok()?.split_whitespace().next_back();
-        let score = word.and_then(|word| word.parse().ok()).filter(|score| (0.0..=1.0).contains(score));
-        if score.is_none() {
-            complain(&self.call, "it did not end by printing a number from 0 to 1");
-        }
-        score
+    /// Reads what `health` printed, if it succeeded. Returns the metrics that it gave, and its failure, which may be
+    /// only that one of the `wanted` metrics is missing or unreadable.
+    pub fn read_health<'a>(
+        self,
+        wanted: impl IntoIterator<Item = &'a str>,
+    ) -> (BTreeMap<String, f64>, Option<Failure>) {
+        let output = match self.result {
+            Ok(printed) => HealthOutput::parse(&printed),
+            Err(failure) => return (BTreeMap::new(), Some(failure)),
+        };
+        let complaint = output.complaint(wanted).inspect(|why| complain(&self.call, why));
+        (output.metrics(), complaint.map(|line| Failure { exit_status: Some(0), line, ran: true }))
     }
 }
 
@@ -145,6 +150,7 @@ pub fn try_on_current(
     limit: Duration,
 ) -> Option<Result<String, Failure>> {
     let (line, mut runner) = (config.detector.command(hook)?.0, Runner::new(config, boat));
+    runner.is_quiet = true;
     // Serial number 1 would clear away the commands of an earlier daemon, and that daemon may be running.
     let task = Task::new(runner.call_on_current(hook), 0, line, limit);
     Some(task.map_err(|error| error.to_string().into()).and_then(|(task, _)| runner.run(task)))
@@ -161,6 +167,8 @@ struct Runner {
     unkilled: Vec<Supervisor>,
     /// The last call for which the shell could run its command, of each hook that has had one.
     last_run: Vec<DetectorCall>,
+    /// Whether what the commands print is dropped, as it must be where stdout carries the doctor's findings.
+    is_quiet: bool,
 }
 
 impl Runner {
@@ -173,6 +181,7 @@ impl Runner {
             spared: None,
             unkilled: Vec::new(),
             last_run: Vec::new(),
+            is_quiet: false,
         }
     }
 
@@ -247,6 +256,9 @@ impl Runner {
             .env("DRIFTNET_CURRENT", self.data.join(CURRENT))
             // Only the daemon speaks to systemd for its unit.
             .env_remove("NOTIFY_SOCKET");
+        if self.is_quiet {
+            command.stdout(process::Stdio::null()).stderr(process::Stdio::null());
+        }
         let tag = format!("{this_run}{:?} {serial}", call.hook);
         let mut supervisor = Supervisor::start(command, tag, sockets.0, sockets.1)
             .map_err(|error| format!("cannot start its supervisor: {error}"))?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 use driftnet_node::Hook;
 
 use super::{Findings, Grade, shell::why_unrunnable};
-use crate::{config::Config, daemon::detector::try_on_current};
+use crate::{config::Config, daemon::detector::try_on_current, health_output::HealthOutput};
 
 /// A shell finds out at once that it cannot run something, so the doctor does not wait for a long `check` to end.
 const CHECK_TIME: Duration = Duration::from_secs(5);
@@ -21,18 +21,14 @@ const HOOKS: [(Hook, &str); 5] = [
 ];
 
 pub fn examine(config: &Config, boat: &str, findings: &mut Findings) {
-    let problems = findings.problems();
+    let count = findings.checks.len();
     for (hook, key) in HOOKS {
-        if let Some(why) = problem(config, boat, hook) {
-            findings.add(
-                "detector",
-                Grade::Problem,
-                format!("cannot run `{key}`: {why}; correct [detector]"),
-            );
+        if let Some((grade, detail)) = examine_hook(config, boat, hook, key) {
+            findings.add("detector", grade, detail);
         }
     }
     let (grade, detail) = match (&config.detector.activate, &config.detector.health) {
-        _ if findings.problems() > problems => return,
+        _ if findings.checks.len() > count => return,
         (None, _) => (Grade::Warning, "set `activate`, or nothing tells the detector of a new model"),
         (_, None) => (Grade::Warning, "set `health`, or no rollout can advance by itself"),
         _ => (Grade::Ok, "its commands can be run"),
@@ -40,15 +36,26 @@ pub fn examine(config: &Config, boat: &str, findings: &mut Findings) {
     findings.add("detector", grade, detail);
 }
 
-fn problem(config: &Config, boat: &str, hook: Hook) -> Option<String> {
+fn examine_hook(config: &Config, boat: &str, hook: Hook, key: &str) -> Option<(Grade, String)> {
+    let unrunnable = |why: String| (Grade::Problem, format!("cannot run `{key}`: {why}; correct [detector]"));
     let (line, limit) = config.detector.command(hook)?;
-    why_unrunnable(line, &config.folder).or_else(|| {
-        let limit = match hook {
-            Hook::Check => limit.min(CHECK_TIME),
-            Hook::Health => limit,
-            _ => return None,
-        };
-        let failure = try_on_current(config, boat, hook, limit)?.err()?;
-        (!failure.ran).then(|| failure.to_string())
-    })
+    if let Some(why) = why_unrunnable(line, &config.folder) {
+        return Some(unrunnable(why));
+    }
+    let limit = match hook {
+        Hook::Check => limit.min(CHECK_TIME),
+        Hook::Health => limit,
+        _ => return None,
+    };
+    match try_on_current(config, boat, hook, limit)? {
+        Err(failure) if !failure.ran => Some(unrunnable(failure.to_string())),
+        _ if hook == Hook::Check => None,
+        Err(failure) => {
+            Some((Grade::Warning, format!("`health` failed ({failure}); is the detector running?")))
+        }
+        Ok(printed) => {
+            let complaint = HealthOutput::parse(&printed).complaint([])?;
+            Some((Grade::Problem, format!("`health` gives no score: {complaint}")))
+        }
+    }
 }

@@ -25,6 +25,8 @@ fn the_doctor_finds_each_and_runs_neither_activate_nor_stop() {
         assert!(said.contains(&format!("cannot run `{key}`")), "{said}");
     }
     assert!(doctor("check = 'false'\nhealth = 'echo 1'\nactivate = 'touch ran'\nstop = 'touch ran'").0);
+    let (passed, said) = doctor("check = 'echo chatter'\nhealth = 'echo splendid'");
+    assert!(!passed && said.contains("splendid") && !said.contains("chatter"), "{said}");
     assert!(!harbour.path("auk/ran").exists());
 }
 

@@ -10,6 +10,7 @@ mod pack;
 mod patch;
 mod recipe;
 mod repeats;
+mod varints;
 
 use serde::{Deserialize, Serialize};
 

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 
-use super::{Changed, FORMAT, Head, Hint, matcher::Matcher, numbers::best_recipe, repeats::Repeats};
+use super::{Changed, FORMAT, Head, Hint, matcher::Matcher, numbers::best_recipe, repeats::Repeats, varints};
 use crate::{
     Chunk, Cut, Delta, Direct, Hash, Index, Model, ModelError, ModelSource, Release, Verified, block_range,
     bounded::AtMost, index::block_count,
@@ -44,13 +44,14 @@ pub fn pack(
     let place = |block: &(u16, Hash)| block_range(block.0, new.size());
     let runs: Vec<_> = runs.map(|run| place(&run[0]).start..place(&run[run.len() - 1]).end).collect();
     let repeats = Repeats::find(new, &runs)?;
+    let hints = varints::cut_at_blocks(hints, base_model, new)?;
 
     let (mut blocks, mut recipes) = ((0..count).map(|_| None).collect::<Vec<_>>(), Vec::new());
     for (number, hash) in changed {
         let range = block_range(number, new.size());
         let block = new.read(range.clone())?;
         let plain = repeats.improve(range.clone(), &matcher.steps(range.start, &block)?);
-        let recipe = best_recipe(range.start, &block, &plain, hints, base_model)?;
+        let recipe = best_recipe(range.start, &block, &plain, &hints, base_model)?;
         blocks[usize::from(number)] = Some(Changed { hash, recipe_len: recipe.len() as u32 });
         recipes.extend(recipe);
         progress(base.model.len + range.end, total);

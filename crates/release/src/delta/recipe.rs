@@ -9,7 +9,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zstd::zstd_safe::CParameter;
 
-use super::matcher::MIN_MATCH;
+use super::{
+    matcher::MIN_MATCH,
+    varints::{MAX_ORIGIN, narrow, widen, widen_to},
+};
 use crate::{BLOCK_SIZE, Math, ModelSource, Width, bounded::AtMost};
 
 /// A block of literals, with room for steps, each of which saves more than it costs.
@@ -53,6 +56,15 @@ pub(super) enum Step {
         from: u64,
         len: u32,
     },
+    /// As `Numbers`, with `wide_len` bytes of literals, but old and new are written as varints. `origin` is a place
+    /// and a length in the base.
+    Varints {
+        origin: Option<(u64, u32)>,
+        len: u32,
+        wide_len: u32,
+        width: Width,
+        signed: bool,
+    },
 }
 
 impl Step {
@@ -60,7 +72,8 @@ impl Step {
         let (Self::Literal { len }
         | Self::Copy { len, .. }
         | Self::Numbers { len, .. }
-        | Self::Repeat { len, .. }) = self;
+        | Self::Repeat { len, .. }
+        | Self::Varints { len, .. }) = self;
         len as usize
     }
 }
@@ -97,12 +110,13 @@ pub(super) fn write(block: &[u8], steps: &[Step], base: &dyn ModelSource) -> io:
             Step::Literal { .. } => raw.extend_from_slice(bytes),
             Step::Copy { .. } | Step::Repeat { .. } => {}
             Step::Numbers { from, len, width } => {
-                let plane_len = bytes.len() / width.bytes();
-                if plane_len >= MIN_PLANE_APART {
-                    breaks.extend((raw.len()..=raw.len() + bytes.len()).step_by(plane_len));
-                }
                 let old = from.map(|from| base.read(from..from + u64::from(len))).transpose()?;
-                raw.extend(width.split(bytes, old.as_deref()));
+                add_planes(&mut raw, &mut breaks, width.split(bytes, old.as_deref()), width);
+            }
+            Step::Varints { origin, wide_len, width, .. } => {
+                let old = origin.map(|(from, len)| base.read(from..from + u64::from(len))).transpose()?;
+                let old = old.map(|old| widen_to(&old, width, wide_len));
+                add_planes(&mut raw, &mut breaks, width.split(&widen(bytes, width), old.as_deref()), width);
             }
         }
     }
@@ -115,6 +129,14 @@ pub(super) fn write(block: &[u8], steps: &[Step], base: &dyn ModelSource) -> io:
     let mut recipe = postcard::to_stdvec(&(steps, kind)).expect("a Vec always has room");
     recipe.extend(literals);
     Ok(recipe)
+}
+
+fn add_planes(raw: &mut Vec<u8>, breaks: &mut Vec<usize>, planes: Vec<u8>, width: Width) {
+    let plane_len = planes.len() / width.bytes();
+    if plane_len >= MIN_PLANE_APART {
+        breaks.extend((raw.len()..=raw.len() + planes.len()).step_by(plane_len));
+    }
+    raw.extend(planes);
 }
 
 /// At each break, and often between them, zstd is flushed, which lets it begin a new entropy table.
@@ -156,6 +178,16 @@ pub(super) fn follow(
             Step::Literal { .. } => take(len),
             Step::Copy { from, .. } => copy(from, len),
             Step::Repeat { from, .. } => repeated(from..from.checked_add(len as u64)?),
+            Step::Varints { origin, wide_len, width, signed, .. } => {
+                let planes = take(wide_len as usize)?;
+                let old = match origin {
+                    Some((_, len)) if len > MAX_ORIGIN => return None,
+                    Some((from, len)) => Some(widen_to(&copy(from, len as usize)?, width, wide_len).into()),
+                    None => None,
+                };
+                let made = narrow(&math.weave(width, &planes, old.as_ref()), width, signed);
+                (made.len() == len).then(|| made.into())
+            }
             Step::Numbers { from: None, width, .. } => Some(math.weave(width, &take(len)?, None)),
             Step::Numbers { from: Some(from), width, .. } => {
                 Some(math.weave(width, &take(len)?, Some(&copy(from, len)?)))

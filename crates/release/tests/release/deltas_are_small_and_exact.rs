@@ -66,6 +66,32 @@ fn the_same_new_bytes_are_sent_once_under_any_names() {
 }
 
 #[test]
+fn tuned_numbers_cost_as_little_when_written_as_varints() {
+    let old: Vec<i16> = noise(1, 2_000_000).chunks(2).map(|it| i16::from_le_bytes([it[0], it[1]])).collect();
+    let new: Vec<i16> =
+        old.iter().zip(noise(2, old.len())).map(|(old, by)| old.wrapping_add(i16::from(by % 4))).collect();
+    for (mask, count) in [(0xffff, old.len()), (u64::MAX, 300_000)] {
+        let write = |numbers: &[i16]| -> Vec<u8> {
+            numbers[..count]
+                .iter()
+                .flat_map(|it| postcard::to_stdvec(&(*it as u64 & mask)).unwrap())
+                .collect()
+        };
+        let (old, new) = (write(&old), write(&new));
+        for origin_len in [old.len(), 1000] {
+            let hint = Hint {
+                range: 0..new.len() as u64,
+                width: Width::Two,
+                origin: Some(0),
+                varints: Some(origin_len as u64),
+            };
+            let len = hinted_len(one_file(&old), one_file(&new), &[hint]);
+            assert!(len < count / 3 || origin_len == 1000, "{len} bytes for {count} changes of two bits");
+        }
+    }
+}
+
+#[test]
 fn an_empty_folder_is_an_entry_with_nothing_in_it() {
     let index = |files: &[(&str, &[u8])]| Index::of(&model(files), &Direct).is_ok();
     assert!(index(&[("a/1/", b""), ("b", b"1")]));
@@ -100,7 +126,7 @@ fn a_tuned_tensor_costs_only_the_bits_that_moved_wherever_it_lies() {
     let old = noise(1, 2_400_000);
     for (width, size) in WIDTHS {
         let (base, new) = ([&b"ab"[..], &old].concat(), [&b"abcde"[..], &nudged(&old, size)].concat());
-        let hint = Hint { range: 5..new.len() as u64, width, origin: Some(2) };
+        let hint = Hint { range: 5..new.len() as u64, width, origin: Some(2), varints: None };
         let two_bits_each = old.len() / size / 4;
         let len = hinted_len(one_file(&base), one_file(&new), &[hint]);
         assert!(len < two_bits_each + two_bits_each / 4, "{width:?}: {len}");
@@ -147,8 +173,12 @@ fn a_malformed_delta_gives_the_right_block_or_none() {
     let base = noise(1, 20_000);
     let fleet = Fleet::new(one_file(&base));
     for literals in [noise(2, 50), vec![7; 500], nudged(&base[..400], 4)] {
-        let hint =
-            Hint { range: 11_000..11_000 + literals.len() as u64, width: Width::Four, origin: Some(0) };
+        let hint = Hint {
+            range: 11_000..11_000 + literals.len() as u64,
+            width: Width::Four,
+            origin: Some(0),
+            varints: None,
+        };
         let honest =
             fleet.publish_with(&fleet.factory, model(&[("a", &base[9000..]), ("b", &literals)]), &[hint]);
         let bytes = &honest.chunks[0].bytes;
@@ -195,7 +225,7 @@ proptest! {
                 _ => nudged(&base[..len], size),
             });
             let origin = [Some(0), None, Some(0), Some(77)][usize::from(change)];
-            hints.push(Hint { range: start..new.len() as u64, width, origin });
+            hints.push(Hint { range: start..new.len() as u64, width, origin, varints: None });
         }
         let plain = delta_len(one_file(&base), one_file(&new));
         prop_assert!(hinted_len(one_file(&base), one_file(&new), &hints) <= plain);

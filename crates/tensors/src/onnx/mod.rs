@@ -93,7 +93,7 @@ impl proto::Tensor {
             let start = (data.as_ptr().addr() - bytes.as_ptr().addr()) as u64;
             start..start + data.len() as u64
         });
-        Ok(Tensor { varints: varints.is_some(), ..self.at(name, file, within)? })
+        Ok(Tensor { varints: varints.map(|_| self.needed().unwrap_or(0)), ..self.at(name, file, within)? })
     }
 
     fn external(&self, key: &str) -> Option<&str> {
