@@ -13,6 +13,8 @@ use driftnet_release::{
 };
 
 const LABEL: &[u8; 18] = b"driftnet bundle 1\n";
+/// How the label of every format begins.
+const ANY_LABEL: &[u8] = b"driftnet bundle ";
 
 const END: u8 = 0;
 /// Begins an export, for a reader that has no station to ask.
@@ -91,10 +93,13 @@ impl<R: Read> BundleReader<R> {
     /// With no `trust`, the bundle must be an export, and its own charter is taken on faith.
     pub fn new(mut input: R, trust: Option<Trust>) -> Result<Self> {
         let label = read(&mut input, LABEL.len()).ok();
-        ensure!(
-            label.as_deref() == Some(LABEL),
-            "it was not written by `export`, `publish --out` or the like"
-        );
+        match label.as_deref() {
+            Some(label) if label == LABEL => {}
+            Some(label) if label.starts_with(ANY_LABEL) => {
+                bail!("a later Driftnet wrote it; install the later one")
+            }
+            _ => bail!("it was not written by `export`, `publish --out` or the like"),
+        }
         let mut entry = read_entry(&mut input)?;
         let export = entry.0 == CHARTER;
         let charter = export.then(|| Trust::from_bytes(entry.1.clone())).transpose().context(CUT_SHORT)?;

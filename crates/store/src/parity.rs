@@ -18,6 +18,9 @@ const LEAST_PARITY: usize = 2;
 
 /// The coder takes a stripe of every block at a time: this many bytes in all.
 const STRIPE_BUDGET: usize = 4 << 20;
+/// And no more than this of one block, since longer reads save no time. The daemon's peak in memory comes when parity
+/// is made beside a build and a copy, and a small model must not spend the whole budget for nothing.
+const MAX_STRIPE: usize = 16 << 10;
 /// The coder works on this many bytes at once.
 const LANE: usize = 64;
 
@@ -41,7 +44,7 @@ impl Shape {
     }
 
     fn stripes(&self) -> impl Iterator<Item = Range<usize>> + '_ {
-        let step = (STRIPE_BUDGET / self.blocks).next_multiple_of(LANE);
+        let step = (STRIPE_BUDGET / self.blocks).next_multiple_of(LANE).min(MAX_STRIPE);
         (0..self.width).step_by(step).map(move |start| start..self.width.min(start + step))
     }
 

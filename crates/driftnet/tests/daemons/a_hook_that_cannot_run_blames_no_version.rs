@@ -49,6 +49,31 @@ fn a_version_waits_unblamed_until_the_hook_is_mended() {
 }
 
 #[test]
+fn a_rollout_recalls_nothing_for_a_check_that_no_boat_can_run() {
+    let boats = ["auk", "brant", "tern", "skua"];
+    let mut harbour = Harbour::new(&boats);
+    for boat in boats {
+        harbour.configure(boat, "[detector]\ncheck = './absent'\nhealth = 'echo 0.9'\nhealth_every = '1s'");
+    }
+    harbour.start_all();
+    harbour.wait_until("every boat has reported", || {
+        harbour.status("shore")["fleet"]["boats"]
+            .as_array()
+            .unwrap()
+            .iter()
+            .all(|boat| !boat["report"].is_null())
+    });
+    harbour.publish(2);
+    let rollout =
+        harbour.run("rollout 2 --stages 75,100 --soak 2s --wait --timeout 30s --config shore/driftnet.toml");
+    let tried =
+        boats.iter().filter(|boat| harbour.read(&format!("{boat}/log")).contains("exit status: 127")).count();
+    assert!(tried >= 2 && !rollout.status.success(), "{rollout:?}");
+    assert_eq!(harbour.status("shore")["releases"][0]["rolled_back"], false, "{rollout:?}");
+    assert!(boats.iter().all(|boat| harbour.status(boat)["running"] == 1));
+}
+
+#[test]
 fn a_check_that_runs_for_the_old_version_blames_the_new() {
     let mut harbour = Harbour::new(&["auk"]);
     harbour.configure("auk", "[detector]\ncheck = '\"$DRIFTNET_MODEL/self-test\"'");

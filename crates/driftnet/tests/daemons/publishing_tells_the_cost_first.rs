@@ -28,12 +28,15 @@ fn a_dry_run_needs_no_key_signs_nothing_and_warns_of_a_slow_release() {
 }
 
 #[test]
-fn a_malformed_model_file_is_published_with_a_warning() {
+fn a_malformed_model_file_is_published_only_with_yes() {
     let harbour = Harbour::running(&["auk"]);
     harbour.write_model(2);
     fs::write(harbour.path("model2/net.onnx"), noise(7, 1000)).unwrap();
-    assert!(harbour.warnings(DRY_RUN).contains("the tensors in net.onnx cannot be read"));
-    harbour.release(2);
+    assert!(harbour.warnings(DRY_RUN).contains(r#"the tensors in "net.onnx" cannot be read"#));
+    let publish = "publish model2 --version 2 --key fleet/release.key --config shore/driftnet.toml";
+    harbour.refused(publish, &["net.onnx", "is broken", "--yes"]);
+    harbour.ok(&format!("{publish} --yes"));
+    harbour.at_shore("stage 2 --percent 100");
     harbour.wait_running("auk", 2);
 }
 

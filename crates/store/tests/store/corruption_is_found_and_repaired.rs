@@ -72,6 +72,16 @@ fn a_corrupt_index_is_made_again_from_the_folder() {
 }
 
 #[test]
+fn an_empty_folder_that_the_index_never_named_does_not_keep_it_from_being_made_again() {
+    let mut boat = Boat::new();
+    boat.run_all(upgrade(&SECOND, &FLEET.factory));
+    boat.corrupt(chunk_file(&SECOND.release, Part::Index, 0), 5);
+    std::fs::create_dir(boat.path("current/logs")).unwrap();
+    assert_eq!(boat.recover().unwrap(), Version(2));
+    assert!(!boat.path("current/logs").exists());
+}
+
+#[test]
 fn with_every_version_corrupt_the_factory_one_comes_back_from_parity() {
     for (blocks, has_delta) in [([0, 3], false), ([1, 2], false), ([0, 3], true), ([1, 2], true)] {
         let mut boat = Boat::new();
