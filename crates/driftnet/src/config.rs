@@ -291,7 +291,8 @@ impl TryFrom<toml::Value> for CommandLine {
 
     fn try_from(value: toml::Value) -> Result<Self, Self::Error> {
         let words = match value {
-            toml::Value::String(script) => vec![SHELL.into(), "-c".into(), script],
+            // An editor on Windows ends each line of a long script in CR LF, and the shell would take the CR for a letter.
+            toml::Value::String(script) => vec![SHELL.into(), "-c".into(), script.replace("\r\n", "\n")],
             list => list.try_into().unwrap_or_default(),
         };
         let (program, arguments) = words.split_first().ok_or(

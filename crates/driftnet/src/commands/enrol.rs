@@ -41,7 +41,7 @@ pub struct Enrol {
     #[arg(long, value_name = "FOLDER")]
     out: PathBuf,
     /// The new boats' names
-    #[arg(required_unless_present = "count")]
+    #[arg(required_unless_present = "count", value_parser = super::quantities::name)]
     names: Vec<String>,
     /// Enrol this many boats, named by their numbers: boat0001, boat0002, ...
     #[arg(long, conflicts_with = "names", value_parser = clap::value_parser!(u16).range(1..))]

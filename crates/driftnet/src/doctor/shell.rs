@@ -190,6 +190,7 @@ mod tests {
         for script in [
             "./good 'a; b' \"c | d\" \\\n more >&2 # no-such",
             "sh plain; [ -e x ] && : ; ! false",
+            "./good\r\n./good\r\n",
             "no-such-tool || ./good",
             "cd /bin && ./true",
             "f() { :; }; f",

@@ -158,3 +158,12 @@ fn a_bundle_that_ends_in_zeros_is_refused_wherever_they_begin() {
         assert_eq!(read(&torn).is_ok(), torn == whole, "zeros from byte {sound}");
     }
 }
+
+#[test]
+fn a_list_of_names_saved_on_windows_enrols_the_same_boats() {
+    let harbour = Harbour::new(&["auk"]);
+    let mut shell = std::process::Command::new("sh");
+    shell.args(["-c", r#""$0" "$@" $(printf 'brant\r\ntern\r\n')"#, crate::harbour::DRIFTNET]);
+    assert!(harbour.run_with(shell, "enrol --fleet fleet --out .").status.success());
+    assert!(harbour.path("brant").is_dir() && harbour.path("tern").is_dir());
+}

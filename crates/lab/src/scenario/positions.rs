@@ -47,6 +47,7 @@ fn place(row: &StringRecord, columns: [usize; 4], width: usize, separator: u8) -
     );
     let [name, x, y, group] = columns.map(|column| row.get(column).unwrap_or_default());
     ensure!(!name.is_empty(), "it has no name");
+    ensure!(!name.eq_ignore_ascii_case("total"), "it is a row of totals, and no boat; remove it");
     let number = |cell: &str, heading: &str| {
         // In a file of commas, "1,234" may be a thousand and more.
         let plain = if separator == b',' { cell.to_owned() } else { cell.replace(',', ".") };
@@ -74,7 +75,7 @@ mod tests {
 
     #[test]
     fn a_doubtful_row_is_refused_with_its_line() {
-        for row in ["auk,0,5,2,bay", "auk,\"1,234\",2,bay", "auk,,2,bay", ",1,2,bay"] {
+        for row in ["auk,0,5,2,bay", "auk,\"1,234\",2,bay", "auk,,2,bay", ",1,2,bay", "Total,3,4,"] {
             let error = read(&format!("name,x,y,group\n{row}\n")).unwrap_err();
             assert!(format!("{error:#}").starts_with("line 2: "), "{row}");
         }
