@@ -5,7 +5,7 @@ use std::{fmt, time::Duration};
 use bytesize::ByteSize;
 use driftnet_node::Radio;
 use driftnet_release::{Delta, Version};
-use driftnet_shore::{Entry, forecast};
+use driftnet_shore::forecast::{self, PastDelivery};
 use serde::Serialize;
 
 use crate::{status::words::span, warn};
@@ -27,8 +27,8 @@ pub struct Forecast {
 }
 
 impl Forecast {
-    pub fn new(version: Version, base: Version, delta: &Delta, radio: Radio, audit: &[Entry]) -> Self {
-        let learnt_s = forecast::by_history(audit.iter(), delta.len).map(|seconds| seconds.ceil() as u64);
+    pub fn new(version: Version, base: Version, delta: &Delta, radio: Radio, past: &[PastDelivery]) -> Self {
+        let learnt_s = forecast::by_history(past, delta.len).map(|seconds| seconds.ceil() as u64);
         let delivery_s = learnt_s.unwrap_or_else(|| forecast::by_airtime(radio, HOPS, delta.len) as u64);
         Self {
             version,

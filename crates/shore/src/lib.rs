@@ -67,9 +67,9 @@ pub use self::{
     scores::Sample,
     shore::Shore,
     signing::{Credentials, rollback},
-    state::LastRollback,
+    state::{History, PastRollback},
     station::Station,
-    troubles::{WithoutFallback, staged_here},
+    troubles::WithoutFallback,
     verdict::{Circumstances, Doubt, Finding, Judge, Verdict, Widening},
     view::{BoatView, FleetView, TrialView},
 };

@@ -3,7 +3,7 @@
 use driftnet_release::{BoatId, Report, Version, Waiting, Watch};
 use serde::{Deserialize, Serialize};
 
-use crate::{Alert, Delivery, Entry, Finding, Restarting, Rollout, Shore};
+use crate::{Alert, Delivery, Entry, Finding, History, Restarting, Rollout, Shore};
 use driftnet_node::Time;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -22,6 +22,7 @@ pub struct FleetView {
     pub delivery: Option<Delivery>,
     /// The whole roster.
     pub boats: Vec<BoatView>,
+    pub history: History,
     /// The latest entries, oldest first.
     pub audit: Vec<Entry>,
 }
@@ -105,6 +106,7 @@ impl Shore {
             trial,
             delivery: self.tracker.as_ref().map(|tracker| tracker.delivery.clone()),
             boats: boats.collect(),
+            history: self.state.history(),
             audit: self.log.entries().to_vec(),
         }
     }

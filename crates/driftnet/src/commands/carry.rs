@@ -13,7 +13,7 @@ use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use driftnet_node::{Ledger, ReleaseStatus, Retention, Status};
 use driftnet_release::{Chunk, Direct, Part, Release, Verified, Version};
-use driftnet_shore::{FleetView, staged_here};
+use driftnet_shore::FleetView;
 use driftnet_store::chunk_file;
 use serde_json::json;
 
@@ -161,7 +161,11 @@ impl Import {
     fn ensure_stages_stand(file: &File, shore: &Client, fleet: &FleetView) -> Result<()> {
         let before = shore.ledger()?;
         let own = |release: &Release| {
-            staged_here(fleet.audit.iter(), release.version).min(before.staged_percent(release))
+            fleet
+                .history
+                .staged_here
+                .get(&release.version)
+                .map_or(0.0, |it| it.min(before.staged_percent(release)))
         };
         let own: Vec<_> = before.live().map(|release| (release.clone(), own(release))).collect();
         let after = open(rewound(file)?, Some(&before))?.merge_into(Some(before))?;

@@ -16,6 +16,7 @@ mod publish;
 pub(crate) mod quantities;
 mod restored;
 mod retry;
+mod reverts;
 mod review;
 mod rollout;
 mod stage;

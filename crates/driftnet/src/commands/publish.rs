@@ -9,7 +9,7 @@ use driftnet_node::{Ledger, Unconfirmed};
 use driftnet_release::{
     Chunk, Description, Direct, Index, Manifest, ModelSource, Part, Patch, Release, Verified, Version, pack,
 };
-use driftnet_shore::Entry;
+use driftnet_shore::forecast::PastDelivery;
 use driftnet_store::ModelFiles;
 use serde::Serialize;
 
@@ -71,7 +71,7 @@ impl Publish {
         description.validate().context("boats would refuse this release")?;
         let config = self.station.config()?;
         let station = Client::new(&config);
-        let (ledger, audit) = self.past(&station)?;
+        let (ledger, deliveries) = self.past(&station)?;
         let key = self.key.as_ref().filter(|_| !self.dry_run);
         let last = key.map(|path| LastPublished::beside(path, &ledger));
         let published = self.key.as_deref().map(PublishedFiles::beside).transpose()?;
@@ -104,7 +104,7 @@ impl Publish {
                 .inspect_err(|_| _ = self.base_model.is_none().then(|| station.doubt(base.version)))
                 .with_context(|| format!("cannot make a delta from version {}", base.version))
                 .map_err(unread)?;
-        let forecast = Forecast::new(version, base.version, &packed.delta, radio, &audit);
+        let forecast = Forecast::new(version, base.version, &packed.delta, radio, &deliveries);
         forecast.warn_if_slow();
         let (files, introduced) = Listing::new(&base_model, &model.files)
             .and_then(|files| Ok((files, Introduced::find(&base_model, &model.files)?)))
@@ -152,8 +152,8 @@ impl Publish {
         format.print(&Published(preview))
     }
 
-    /// The records, and shore's audit log if shore is there to ask.
-    fn past(&self, station: &Client) -> Result<(Ledger, Vec<Entry>)> {
+    /// The records, and its last deliveries if shore is there to ask.
+    fn past(&self, station: &Client) -> Result<(Ledger, Vec<PastDelivery>)> {
         if let Some(path) = &self.records {
             let ledger =
                 carry::read_records(path, None).with_context(|| format!("cannot use {}", path.display()))?;
@@ -161,7 +161,7 @@ impl Publish {
         }
         let fleet =
             caught_up(station)?.fleet.context("only shore can publish; name its config with --config")?;
-        Ok((station.outline()?, fleet.audit))
+        Ok((station.outline()?, fleet.history.deliveries))
     }
 }
 

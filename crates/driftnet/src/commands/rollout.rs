@@ -12,6 +12,7 @@ use serde_json::json;
 use super::{
     Format, StationArgs,
     quantities::{Share, duration, name, percents},
+    reverts::Reverts,
     stage::warn_unless_shared,
     wait::wait,
 };
@@ -120,7 +121,12 @@ impl Rollout {
             Some(Action::Pause) => (Order::Pause(version), "is paused"),
             Some(Action::Resume) => (Order::Resume(version), "goes on"),
             Some(Action::Promote) => (Order::Promote(version), "has moved to its next stage"),
-            Some(Action::Abort) => (Order::Abort(version), "is over, and the version is rolled back"),
+            Some(Action::Abort) => {
+                let reverts = Reverts::foresee(version, &shore.outline()?, shore);
+                let text =
+                    format!("The rollout of version {version} is over, and the version is rolled back.");
+                return Ok((shore.order(Order::Abort(version))?, format!("{text} {reverts}")));
+            }
             None => {
                 let ((watch, picks), stages) = (self.rules.parse()?, percents(&self.stages)?);
                 let plan = Plan { stages: stages.clone(), watch, gate: self.gate, picks };

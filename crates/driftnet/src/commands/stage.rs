@@ -7,12 +7,12 @@ use clap::Args;
 use driftnet_release::Version;
 use driftnet_shore::{self as shore, Order, Staging};
 use serde::Serialize;
-use serde_json::json;
 
 use super::{
     Format, StationArgs,
     carry::Destination,
     quantities::Share,
+    reverts::Reverts,
     rollout::{Rules, warn_of_weak_evidence},
     terminal::warn,
 };
@@ -96,19 +96,14 @@ impl Rollback {
         let key = key.context("a rollback needs the rollout key; name it with --key")?;
         let mut bundle = BundleWriter::new(Vec::new(), &ledger)?;
         bundle.record(&shore::rollback(&key, &ledger, Version(self.version))?)?;
+        let reverts = Reverts::foresee(Version(self.version), &ledger, &station);
         self.destination.deliver(&bundle.finish()?, &station)?;
         if self.destination.is_station() {
             // The rollback stands without it.
             let _ = station.sum_up_rollbacks(&key);
             warn_unless_shared(&station);
         }
-        format.tell(
-            json!({ "rolled_back": self.version }),
-            format_args!(
-                "Signed the rollback of version {}. Each boat reverts as it hears of it.",
-                self.version
-            ),
-        )
+        format.tell(&reverts, format_args!("Signed the rollback of version {}. {reverts}", self.version))
     }
 }
 

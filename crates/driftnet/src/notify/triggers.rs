@@ -129,10 +129,8 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
             words::label(releases, entry.version).map(|label| format!(" ({label})")).unwrap_or_default();
         text = format!("Version {}{label}: {text}", entry.version);
     }
-    let is_grounds = |other: &&Entry| {
-        other.version == entry.version && other.serial < entry.serial && Logged::of(&other.action).is_some()
-    };
-    if let Some(judged) = fleet.audit.iter().rfind(is_grounds).filter(|_| kind == Kind::Recalled) {
+    let rollback = fleet.history.rollbacks.iter().find(|it| it.entry.version == entry.version);
+    if let Some(judged) = rollback.and_then(|it| it.verdict.as_ref()).filter(|_| kind == Kind::Recalled) {
         text = format!("{text}. The last verdict, {}", words::action(&judged.action));
     }
     Some(Notification::new(kind, entry.unix_s, text))
@@ -185,6 +183,7 @@ mod tests {
             trial: None,
             delivery: None,
             boats,
+            history: Default::default(),
             audit,
         }
     }

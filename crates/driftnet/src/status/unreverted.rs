@@ -9,11 +9,7 @@ use driftnet_release::{BoatId, Version};
 use driftnet_shore::{BoatView, FleetView};
 use serde::Serialize;
 
-use super::{
-    overview::Facts,
-    recall::{self, Rollback},
-    words,
-};
+use super::{overview::Facts, recall, words};
 
 /// The time of a rollback and the age of a report are each rounded to a second.
 const ROUNDING_S: u64 = 1;
@@ -52,10 +48,10 @@ pub fn all(facts: &Facts) -> Vec<Unreverted> {
 
 /// Every change of version leaves a boat's model unknown for a moment. That counts only against the latest rollback.
 pub fn boats(fleet: &FleetView, version: Version, is_latest: bool) -> impl Iterator<Item = &BoatView> {
-    let rollback = Rollback::of(fleet, version);
+    let rollback = recall::rollback_of(fleet, version);
     let age_s = fleet.unix_s.saturating_sub(rollback.as_ref().map_or(0, |it| it.entry.unix_s));
     let is_included = move |boat: &BoatView| boat.rolled_back_stages.contains(&version);
-    let are_stages_lost = rollback.is_some_and(|it| it.was_staged) && !fleet.boats.iter().any(is_included);
+    let are_stages_lost = rollback.is_some_and(|it| it.reached > 0.0) && !fleet.boats.iter().any(is_included);
     let has_left = move |boat: &BoatView| {
         let Some(report) = boat.report.as_ref().filter(|_| boat.is_current) else { return false };
         // A boat on an older version could have moved on to this one after its report.

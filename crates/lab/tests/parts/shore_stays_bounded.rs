@@ -147,3 +147,21 @@ fn a_wavering_boat_piles_up_few_entries_on_a_disk_that_takes_no_writes() {
     ];
     assert!(entries.iter().all(|&entries| entries < 100), "{entries:?}");
 }
+
+#[test]
+fn the_newest_rollback_and_the_stage_that_it_ended_outlast_their_volume() {
+    let (mut shore, third) = (ShoreAlone::new(), FLEET.publish(&RELEASE, one_file(&noise(3, 2000))));
+    shore.publish(&third);
+    shore.submit(&FLEET.stage(&third.release, 100.0));
+    shore.order(Order::Abort(third.release.version));
+    shore.order(Order::Begin(NEW, Plan::default()));
+    (0..1600).for_each(|_| _ = shore.order(Order::Pause(NEW)));
+    shore.restart();
+    let FleetView { audit, history, .. } = shore.view();
+    assert!(audit.iter().all(|entry| entry.version != third.release.version), "it is archived");
+    let [PastRollback { entry, reached, has_moved_on, .. }] = &history.rollbacks[..] else {
+        panic!("{history:?}")
+    };
+    assert_eq!((entry.version, entry.who.as_deref()), (third.release.version, Some(OPERATOR)));
+    assert_eq!((*reached, *has_moved_on), (100.0, false));
+}

@@ -4,7 +4,7 @@ use driftnet_node::{Radio, RadioKind};
 use serde::{Deserialize, Serialize};
 
 use super::pace::quantile;
-use crate::{AuditAction, Entry, Timing};
+use crate::Timing;
 
 /// Shore remembers this many deliveries. A forecast goes by the last few of them that are large enough.
 pub(crate) const REMEMBERED: usize = 16;
@@ -20,16 +20,8 @@ pub struct PastDelivery {
     pub timing: Timing,
 }
 
-/// Seconds for a delta of this size, going by the last deliveries in the audit log, if it has any.
-pub fn by_history<'a>(audit: impl DoubleEndedIterator<Item = &'a Entry>, delta_bytes: u64) -> Option<f64> {
-    let deliveries = audit.filter_map(|entry| match entry.action {
-        AuditAction::Delivered { delta_bytes, timing } => Some(PastDelivery { delta_bytes, timing }),
-        _ => None,
-    });
-    by_deliveries(&deliveries.collect::<Vec<_>>(), delta_bytes)
-}
-
-pub(crate) fn by_deliveries(deliveries: &[PastDelivery], delta_bytes: u64) -> Option<f64> {
+/// Seconds for a delta of this size, going by the last deliveries, if there are any. They come oldest first.
+pub fn by_history(deliveries: &[PastDelivery], delta_bytes: u64) -> Option<f64> {
     let scaled = deliveries.iter().rev().filter_map(|&PastDelivery { delta_bytes: then, timing }| {
         let ratio = delta_bytes as f64 / then.max(1) as f64;
         // The delay is the first chunk's journey, and chunks grow as the root of the delta.
@@ -56,26 +48,14 @@ pub fn by_airtime(radio: Radio, hops: f64, delta_bytes: u64) -> f64 {
 
 #[cfg(test)]
 mod tests {
-    use driftnet_release::Version;
-
     use super::*;
 
     #[test]
     fn a_delivery_of_a_few_bytes_foretells_no_large_one() {
-        let delivered = |delta_bytes, delay_s, flow_s| {
-            let action = AuditAction::Delivered { delta_bytes, timing: Timing { delay_s, flow_s } };
-            Entry {
-                serial: 0,
-                unix_s: 0,
-                version: Version(2),
-                action,
-                who: None,
-                scores: Vec::new(),
-                basis: Default::default(),
-            }
-        };
-        let audit = [delivered(9_000_000, 30.0, 160.0), delivered(56, 0.0, 0.02)];
-        assert_eq!(by_history(audit.iter(), 36_000_000), Some(700.0));
-        assert_eq!(by_history(audit[1..].iter(), 36_000_000), None);
+        let delivered =
+            |delta_bytes, delay_s, flow_s| PastDelivery { delta_bytes, timing: Timing { delay_s, flow_s } };
+        let past = [delivered(9_000_000, 30.0, 160.0), delivered(56, 0.0, 0.02)];
+        assert_eq!(by_history(&past, 36_000_000), Some(700.0));
+        assert_eq!(by_history(&past[1..], 36_000_000), None);
     }
 }

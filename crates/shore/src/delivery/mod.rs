@@ -154,11 +154,8 @@ impl Shore {
         });
         let is_logged = self.state.releases.of(version).is_some_and(|facts| facts.is_delivered);
         let tracker = self.tracker.get_or_insert_with(|| {
-            let history_s = if is_logged {
-                Some(0.0)
-            } else {
-                forecast::by_deliveries(&self.state.deliveries, delta.len)
-            };
+            let history_s =
+                if is_logged { Some(0.0) } else { forecast::by_history(&self.state.deliveries, delta.len) };
             Tracker { history_s, was_over: is_logged, ..Tracker::new(version, now) }
         });
         let timing = tracker.look(now, boats.len(), &heard.collect::<Vec<_>>(), self.node.radio(), delta);

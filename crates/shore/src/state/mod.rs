@@ -10,11 +10,13 @@ mod steering;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use driftnet_release::Version;
 use serde::{Deserialize, Serialize};
 
-pub use self::releases::LastRollback;
+pub use self::releases::PastRollback;
 use self::{branches::Branches, releases::Releases, steering::Steering};
 use crate::{
     AuditAction, Author, Entry, Rollout, WithoutFallback,
@@ -36,6 +38,16 @@ pub(crate) struct State {
     pub stage_to_send: Option<Bytes>,
     pub without_fallback: WithoutFallback,
     /// The last few, oldest first.
+    pub deliveries: Vec<PastDelivery>,
+}
+
+/// What the operator's tools need of the state. Unlike the audit log that they are shown, it outlasts archiving.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct History {
+    /// The last few rollbacks and withdrawals, oldest first.
+    pub rollbacks: Vec<PastRollback>,
+    /// The widest stage that this shore has signed of each recent version, in percent.
+    pub staged_here: BTreeMap<Version, f64>,
     pub deliveries: Vec<PastDelivery>,
 }
 
@@ -87,6 +99,15 @@ impl State {
 
     pub fn rollout(&self) -> Option<&Rollout> {
         self.steering.rollout.as_ref()
+    }
+
+    pub fn history(&self) -> History {
+        let staged_here = self.releases.all().map(|(version, facts)| (version, facts.staged_here));
+        History {
+            rollbacks: self.releases.rollbacks.clone(),
+            staged_here: staged_here.filter(|&(_, percent)| percent > 0.0).collect(),
+            deliveries: self.deliveries.clone(),
+        }
     }
 
     /// A snapshot stands in for entries that are archived or lost. If more entries have been applied than it sums up, then

@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Alert, AuditAction, Author, Basis, Entry};
 
-/// Both bound the size of a snapshot.
+/// These bound the size of a snapshot.
 const MOST_RELEASES: usize = 64;
+const MOST_ROLLBACKS: usize = 16;
 const MOST_AMENDMENTS: usize = 256;
 /// A verdict is large, and only the last few releases are still being judged.
 const MOST_VERDICTS: usize = 8;
@@ -25,7 +26,8 @@ pub(crate) struct Releases {
     verdicts: Vec<Entry>,
     /// The numbers of the latest amendments that the operator handed to this shore.
     amendments_from_here: BTreeSet<u32>,
-    pub last_rollback: Option<LastRollback>,
+    /// The latest for each version, oldest first.
+    pub rollbacks: Vec<PastRollback>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -58,19 +60,25 @@ pub(crate) struct Recall {
     pub has_staged_since: bool,
 }
 
-/// The newest rollback or withdrawal, however long ago its entry was archived.
+/// The first rollback of a release, or its withdrawal, and what led up to it.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct LastRollback {
+pub struct PastRollback {
+    /// Only the newest rollback keeps its scores here, since they are large.
     pub entry: Entry,
     /// The last verdict on the release before that.
     pub verdict: Option<Entry>,
     /// The widest stage that the release had, in percent.
     pub reached: f64,
+    /// The versions that have been staged since, until the fleet moved on.
+    pub staged_since: BTreeSet<Version>,
+    /// A newer version has been staged since, or its rollout begun.
+    pub has_moved_on: bool,
 }
 
 impl Releases {
     pub(super) fn apply(&mut self, entry: &Entry) {
         let version = entry.version;
+        self.rollbacks.iter_mut().for_each(|rollback| rollback.follow(entry));
         match entry.action {
             AuditAction::Published { .. } => self.publish(version),
             AuditAction::Staged { percent, by } => self.stage(version, percent, by),
@@ -82,7 +90,7 @@ impl Releases {
             }
             AuditAction::RolledBack { by } => self.roll_back(entry, by),
             AuditAction::Withdrawn { by } => {
-                self.note_last_rollback(entry);
+                self.note_rollback(entry);
                 self.verdicts.retain(|it| it.version != version);
                 *self.touch(version) = Facts { recall: Recall::by(by), ..Facts::default() };
             }
@@ -142,7 +150,7 @@ impl Releases {
     fn roll_back(&mut self, entry: &Entry, by: Author) {
         // A rollback that is given again forbids nothing new, and the first one has the reason.
         if self.of(entry.version).is_none_or(|facts| !facts.is_rolled_back) {
-            self.note_last_rollback(entry);
+            self.note_rollback(entry);
         }
         let facts = self.touch(entry.version);
         facts.is_rolled_back = true;
@@ -150,11 +158,16 @@ impl Releases {
         facts.recall = Recall::by(by);
     }
 
-    fn note_last_rollback(&mut self, entry: &Entry) {
-        self.last_rollback = Some(LastRollback {
+    fn note_rollback(&mut self, entry: &Entry) {
+        self.rollbacks.retain(|it| it.entry.version != entry.version);
+        self.rollbacks.drain(..self.rollbacks.len().saturating_sub(MOST_ROLLBACKS - 1));
+        self.rollbacks.iter_mut().for_each(|older| older.entry.scores.clear());
+        self.rollbacks.push(PastRollback {
             entry: shown(entry),
             verdict: self.last_verdict(entry.version).cloned(),
             reached: self.of(entry.version).map_or(0.0, |facts| facts.reached),
+            staged_since: BTreeSet::new(),
+            has_moved_on: false,
         });
     }
 
@@ -179,6 +192,21 @@ impl Releases {
         self.recent.drain(..self.recent.len().saturating_sub(MOST_RELEASES - 1));
         self.recent.push((version, Facts { is_before_amendment: false, ..facts }));
         &mut self.recent.last_mut().expect("one was just added").1
+    }
+}
+
+impl PastRollback {
+    fn follow(&mut self, entry: &Entry) {
+        match entry.action {
+            // A shore that is catching up can hear of a rollback before the stages that it ended.
+            AuditAction::Staged { percent, .. } if entry.version == self.entry.version => {
+                self.reached = self.reached.max(percent);
+            }
+            AuditAction::Staged { .. } if !self.has_moved_on => _ = self.staged_since.insert(entry.version),
+            AuditAction::Began(_) => {}
+            _ => return,
+        }
+        self.has_moved_on |= entry.version > self.entry.version;
     }
 }
 

@@ -158,7 +158,7 @@ fn a_snapshot_hides_no_entry_that_came_too_late_for_it() {
     blind.open_term(7);
     blind.write(2, heading());
     blind.take_in(&first.notes);
-    assert!(blind.is_paused() && blind.state.releases.last_rollback.is_some());
+    assert!(blind.is_paused() && blind.state.history().rollbacks.len() == 1);
 }
 
 #[test]

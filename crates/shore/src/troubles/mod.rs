@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use driftnet_base::Time;
 use driftnet_release::Version;
 
-pub use self::{no_fallback::WithoutFallback, stranded::staged_here};
+pub use self::no_fallback::WithoutFallback;
 use crate::Alert;
 
 #[derive(Default)]

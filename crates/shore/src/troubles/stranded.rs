@@ -5,23 +5,10 @@ use std::time::Duration;
 use driftnet_base::seconds;
 use driftnet_release::{Member, Release, Version};
 
-use crate::{Alert, AuditAction, Author, Entry, Refusal, Shore, signing::stageable};
+use crate::{Alert, Refusal, Shore, signing::stageable};
 
 /// Time for a shore that is new to hear from the boats.
 const LOST_AFTER: Duration = seconds(300);
-
-/// The widest stage of this version that these entries show to have been signed here, or zero.
-pub fn staged_here<'a>(entries: impl DoubleEndedIterator<Item = &'a Entry>, version: Version) -> f64 {
-    let percent = |entry: &Entry| match entry.action {
-        AuditAction::Staged { percent, by: Author::Shore | Author::Operator } => percent,
-        _ => 0.0,
-    };
-    let entries = entries.rev().filter(|entry| entry.version == version);
-    entries
-        .take_while(|entry| !matches!(entry.action, AuditAction::Withdrawn { .. }))
-        .map(percent)
-        .fold(0.0, f64::max)
-}
 
 impl Shore {
     /// Whether shore has the model, or a boat has said that it runs it. Either can then serve it.
