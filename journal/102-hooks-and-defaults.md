@@ -34,7 +34,10 @@ for stripes even on a model of 46 blocks. Stripes are now 16 kB at most, which l
 
 | Peak less the program's pages, eight on one core | Runs | kB |
 |---|---|---|
-| Before | 31 | 16,100 to about 18,900 |
+| Before | 31 | 16,100 to 18,700 |
 | After | 16 | 13,600 to 15,500 |
 
-The test is unchanged. Shore still holds a model's whole parity in memory while it makes it, which is 3% of the model, so it passes 32 MB on a 600 MB one.
+The test is unchanged, and its margin is thin again. The test program is a development build, whose resident pages grew from 11.5 to 15.4 MB in the same days, partly with TLS, so
+eight more runs peaked at 28,736 to 30,676 kB. With the old stripes most would probably have failed. The next saving is the coder's table of 8 MB.
+
+Shore still holds a model's whole parity in memory while it makes it, which is 3% of the model, so it passes 32 MB on a 600 MB one.
