@@ -37,6 +37,16 @@ impl Description {
 impl fmt::Display for Description {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let between = if self.label.is_empty() || self.note.is_empty() { "" } else { ": " };
-        write!(f, "{}{between}{}", self.label, self.note)
+        f.write_str(&escape_bidi(&format!("{}{between}{}", self.label, self.note)))
     }
+}
+
+/// Spells out the characters that reverse the direction of the text after them. They are not control characters, so
+/// a signed label may hold them.
+pub fn escape_bidi(text: &str) -> String {
+    let spell = |letter: char| match letter {
+        '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}' => letter.escape_unicode().to_string(),
+        _ => letter.into(),
+    };
+    text.chars().map(spell).collect()
 }

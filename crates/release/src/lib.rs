@@ -35,7 +35,7 @@ pub use amendment::{Amendment, Change, Keys, Rotation};
 pub use chunk::{BadChunk, Chunk, Symbol};
 pub use code::{Code, SYMBOL_SIZE, xor_into};
 pub use delta::{Hint, Packed, Patch, pack};
-pub use description::Description;
+pub use description::{Description, escape_bidi};
 pub use diagnosis::{Diagnosis, DiskTrouble, HookFailure, Line};
 pub use driftnet_base::{BitSet, BoatId, XorSet};
 pub use envelopes::Envelopes;

@@ -1,10 +1,10 @@
 //! How far the newest release has come, in words.
 
 use driftnet_release::Version;
-use driftnet_shore::{Delivery, FleetView};
+use driftnet_shore::Delivery;
 use serde::Serialize;
 
-use super::{boats::Boat, words};
+use super::{boats::Boat, overview::Facts, words};
 
 #[derive(Serialize)]
 pub struct Arrival {
@@ -16,8 +16,9 @@ pub struct Arrival {
 }
 
 impl Arrival {
-    pub fn new(fleet: &FleetView, boats: &[Boat]) -> Option<Self> {
-        let delivery = fleet.delivery.as_ref()?;
+    pub fn new(facts: &Facts, boats: &[Boat]) -> Option<Self> {
+        // For a second after a rollback, shore still follows the delivery of that version.
+        let delivery = facts.fleet.delivery.as_ref().filter(|it| facts.live_release(it.version).is_some())?;
         let Delivery { version, lacking, .. } = *delivery;
         let away = boats.len().saturating_sub(delivery.points.last()?.holding);
         let fetching =

@@ -104,7 +104,7 @@ impl<'a> Overview<'a> {
             progress: headline::progress(fleet),
             verdict,
             offers: offers::all(&facts, subject),
-            arrival: Arrival::new(fleet, &boats),
+            arrival: Arrival::new(&facts, &boats),
             health: Health::new(&facts, &boats),
             totals: boats::totals(&boats, subject.version),
             legend: boats::legend(&boats, subject.version),

@@ -3,7 +3,7 @@
 use std::{borrow::Borrow, fmt::Display};
 
 use driftnet_node::{ReleaseStatus, Stop};
-use driftnet_release::{State, Version, Waiting};
+use driftnet_release::{State, Version, Waiting, escape_bidi};
 use driftnet_shore::{Alert, AuditAction, Author, BoatView, Ending, Entry, Finding};
 use humantime::format_duration;
 
@@ -20,7 +20,7 @@ pub fn entry(entry: &Entry) -> String {
 
 /// The text, followed by the name of whoever ordered the entry.
 pub fn signed(text: &str, entry: &Entry) -> String {
-    entry.who.as_ref().map_or(text.into(), |who| format!("{text} ({who})"))
+    entry.who.as_ref().map_or(text.into(), |who| format!("{text} ({})", escape_bidi(who)))
 }
 
 pub fn action(action: &AuditAction) -> String {
@@ -184,9 +184,9 @@ pub fn boats(count: usize) -> String {
     if count == 1 { "1 boat".into() } else { format!("{count} boats") }
 }
 
-pub fn label(releases: &[ReleaseStatus], version: Version) -> Option<&str> {
+pub fn label(releases: &[ReleaseStatus], version: Version) -> Option<String> {
     let release = releases.iter().find(|release| release.version == version)?;
-    Some(release.description.label.as_str()).filter(|label| !label.is_empty())
+    Some(escape_bidi(&release.description.label)).filter(|label| !label.is_empty())
 }
 
 pub fn sentence(text: &str) -> String {

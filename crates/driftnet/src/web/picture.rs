@@ -16,7 +16,7 @@ struct Picture<'a> {
     position: Option<Coordinates>,
     delivery: &'a Option<Delivery>,
     /// Newest first.
-    audit: Vec<Line<'a>>,
+    audit: Vec<Line>,
     // The page does not draw the rest. It lets a reader check the page against the state that it was made from.
     recovered: bool,
     releases: &'a [ReleaseStatus],
@@ -25,10 +25,10 @@ struct Picture<'a> {
 }
 
 #[derive(Serialize)]
-struct Line<'a> {
+struct Line {
     unix_s: u64,
     version: Version,
-    label: Option<&'a str>,
+    label: Option<String>,
     text: String,
     detail: Option<String>,
 }
@@ -53,9 +53,9 @@ pub fn render(status: &Status, fleet: &FleetView, overview: &Overview) -> String
     serde_json::to_string(&picture).expect("a picture is plain data")
 }
 
-impl<'a> Line<'a> {
+impl Line {
     /// Only shore's own words are split into sentences. The operator's name is added afterwards.
-    fn new(entry: &Entry, releases: &'a [ReleaseStatus]) -> Self {
+    fn new(entry: &Entry, releases: &[ReleaseStatus]) -> Self {
         let action = words::action(&entry.action);
         let (first, detail) =
             action.split_once(". ").map_or((&*action, None), |(first, rest)| (first, Some(rest)));

@@ -247,6 +247,20 @@ fn a_label_is_no_markup_in_a_chat() {
 }
 
 #[test]
+fn a_label_reverses_no_text_in_a_terminal_or_a_notification() {
+    let (mut harbour, listener) = with_a_webhook("http", "");
+    harbour.start_all();
+    harbour.write_model(2);
+    harbour.at_shore("publish model2 --version 2 --key fleet/release.key --label a\u{202e}b");
+    harbour.at_shore("stage 2 --percent 100");
+    recall_at_sea(&harbour, 2);
+    let told = answer(&listener, "200 OK");
+    for text in [&harbour.at_shore("status"), told["exact_text"].as_str().unwrap()] {
+        assert!(text.contains(r"a\u{202e}b") && !text.contains('\u{202e}'), "{text}");
+    }
+}
+
+#[test]
 fn a_shore_with_no_route_fails_the_doctor_and_a_rollout_says_so_unless_that_is_waived() {
     let mut harbour = Harbour::new(&["auk"]);
     harbour.start("shore");
