@@ -5,15 +5,13 @@ use std::{fmt, time::Duration};
 use bytesize::ByteSize;
 use driftnet_node::Radio;
 use driftnet_release::{Delta, Version};
-use driftnet_shore::forecast::{self, PastDelivery};
+use driftnet_shore::forecast::{Estimate, PastDelivery, Range, before_publishing};
 use serde::Serialize;
 
-use crate::{status::words::span, warn};
+use crate::{status::words::range, warn};
 
 /// The time in which a release is promised to arrive.
 const PROMISED: Duration = Duration::from_secs(15 * 60);
-/// With no delivery to go by, the forecast is for 1,000 boats that are this deep. A smaller fleet is quicker.
-const HOPS: f64 = 9.0;
 
 #[derive(Serialize)]
 pub struct Forecast {
@@ -22,21 +20,22 @@ pub struct Forecast {
     delta_bytes: u64,
     chunks: usize,
     delivery_s: u64,
+    delivery_range: Range,
     /// Whether that goes by this fleet's last releases, and not by the airtime.
     from_history: bool,
 }
 
 impl Forecast {
     pub fn new(version: Version, base: Version, delta: &Delta, radio: Radio, past: &[PastDelivery]) -> Self {
-        let learnt_s = forecast::by_history(past, delta.len).map(|seconds| seconds.ceil() as u64);
-        let delivery_s = learnt_s.unwrap_or_else(|| forecast::by_airtime(radio, HOPS, delta.len) as u64);
+        let Estimate { likely_s, range, is_from_history } = before_publishing(radio, past, delta.len);
         Self {
             version,
             base,
             delta_bytes: delta.len,
             chunks: delta.chunks.len(),
-            delivery_s,
-            from_history: learnt_s.is_some(),
+            delivery_s: likely_s,
+            delivery_range: range,
+            from_history: is_from_history,
         }
     }
 
@@ -52,19 +51,17 @@ impl Forecast {
 
 impl fmt::Display for Forecast {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { version, base, delta_bytes, delivery_s, .. } = *self;
+        let Self { version, base, delta_bytes, delivery_range, .. } = *self;
         writeln!(
             f,
             "Version {version} is a delta of {} from version {base}.",
             ByteSize(delta_bytes).display().si()
         )?;
+        let time = range(delivery_range);
         if self.from_history {
-            return write!(
-                f,
-                "Going by this fleet's last releases, it should arrive in about {}.",
-                span(delivery_s)
-            );
+            write!(f, "Going by this fleet's last releases, it should arrive in {time}.")
+        } else {
+            write!(f, "It should reach a connected fleet of 40 to 1,000 boats in {time}.")
         }
-        write!(f, "It should reach 1,000 connected boats in about {} min.", delivery_s.div_ceil(60).max(1))
     }
 }

@@ -132,10 +132,8 @@ fn counts(fleet: &FleetView, version: Version) -> String {
     let reports = fleet.boats.iter().filter_map(|boat| boat.report.as_ref());
     let running = reports.filter(|report| report.state.running == Some(version)).count();
     let delivery = fleet.delivery.as_ref().filter(|delivery| delivery.version == version);
-    let left = delivery.and_then(|delivery| delivery.remaining_s).filter(|&left_s| left_s > 0);
-    let left = left
-        .map(|left_s| format!("; it should have arrived in about {}", words::span(left_s)))
-        .unwrap_or_default();
+    let left = delivery.and_then(|delivery| delivery.remaining_range).map(words::range);
+    let left = left.map(|left| format!("; it should arrive in {left}")).unwrap_or_default();
     format!("{running} of {} boats have said that they run it{left}", fleet.boats.len())
 }
 

@@ -46,19 +46,16 @@ impl Arrival {
 fn time_left(version: Version, delivery: &Delivery, stuck: usize) -> (String, String) {
     let lacking = delivery.lacking;
     let awaited = format!("Boats that have yet to say that they hold version {version}: {lacking}.");
-    match delivery.remaining_s {
-        None | Some(0) if stuck == lacking => (format!("Waiting for {lacking} in trouble"), awaited),
-        None => (
+    match (delivery.remaining_range.map(words::range), delivery.remaining_s) {
+        (Some(left), _) => (
+            format!("Time left: {left}"),
+            format!("Version {version} should reach the connected boats in {left}."),
+        ),
+        _ if stuck == lacking => (format!("Waiting for {lacking} in trouble"), awaited),
+        (None, Some(_)) => (format!("Waiting to hear from {lacking}"), awaited),
+        (None, None) => (
             "No forecast yet".into(),
             format!("Version {version} is on its way. No boat has said yet how fast."),
         ),
-        Some(0) => (format!("Waiting to hear from {lacking}"), awaited),
-        Some(left_s) => {
-            let left = words::span(left_s);
-            (
-                format!("About {left} left"),
-                format!("Version {version} should reach the connected boats in about {left}."),
-            )
-        }
     }
 }

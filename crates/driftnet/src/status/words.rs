@@ -4,7 +4,7 @@ use std::{borrow::Borrow, fmt::Display};
 
 use driftnet_node::{ReleaseStatus, Stop};
 use driftnet_release::{State, Version, Waiting, escape_bidi};
-use driftnet_shore::{Alert, AuditAction, Author, BoatView, Ending, Entry, Finding};
+use driftnet_shore::{Alert, AuditAction, Author, BoatView, Ending, Entry, Finding, forecast::Range};
 use humantime::format_duration;
 
 use super::verdict::Judgement;
@@ -208,6 +208,15 @@ pub fn span(seconds: u64) -> String {
         ..300 => format!("{seconds} s"),
         300..5400 => format!("{} min", (seconds + 30) / 60),
         _ => format!("{:.1} h", seconds as f64 / 3600.0),
+    }
+}
+
+/// Rounded outwards, so that the words are right whenever the range is.
+pub fn range(Range { least_s, most_s }: Range) -> String {
+    let (unit_s, unit) = if most_s < 300 { (1, "s") } else { (60, "min") };
+    match (least_s / unit_s, most_s.div_ceil(unit_s)) {
+        (0, most) => format!("at most {most} {unit}"),
+        (least, most) => format!("{least} to {most} {unit}"),
     }
 }
 

@@ -235,8 +235,8 @@ impl Boat {
         self.daemon.as_ref().map(|daemon| daemon.node.ledger())
     }
 
-    pub fn delivery(&self) -> Option<driftnet_shore::Delivery> {
-        self.daemon.as_ref()?.node.fleet(self.time())?.delivery
+    pub fn view(&self) -> Option<driftnet_shore::FleetView> {
+        self.daemon.as_ref()?.node.fleet(self.time())
     }
 
     pub fn holds(&self, version: Version) -> f64 {

@@ -89,8 +89,8 @@ impl SimFleet {
     }
 
     /// As shore sees it.
-    pub fn delivery(&self) -> Option<driftnet_shore::Delivery> {
-        self.boats[SHORE].delivery()
+    pub fn view(&self) -> Option<driftnet_shore::FleetView> {
+        self.boats[SHORE].view()
     }
 
     /// The mean over the boats.

@@ -2,7 +2,10 @@
 
 use anyhow::{Context, Result};
 use driftnet_release::Version;
-use driftnet_shore::Delivery;
+use driftnet_shore::{
+    Delivery,
+    forecast::{Estimate, before_publishing},
+};
 
 use super::fleet::SimFleet;
 use crate::{
@@ -24,12 +27,19 @@ pub struct Look {
     pub left_s: f64,
 }
 
-/// One look for each second of the delivery. The scenario must leave every boat connected.
-pub fn watch_delivery(scenario: &Scenario, version: Version) -> Result<Vec<Look>> {
+pub struct Watched {
+    /// What `publish` would have said.
+    pub estimate: Estimate,
+    /// One for each second.
+    pub looks: Vec<Look>,
+}
+
+/// The scenario must leave every boat connected.
+pub fn watch_delivery(scenario: &Scenario, version: Version) -> Result<Watched> {
     let mut director = Director::new(scenario);
     let mut fleet = SimFleet::new(scenario, director.factory())?;
     let mut looks: Vec<(Micros, Delivery, f64)> = Vec::new();
-    let mut next_look = 0;
+    let (mut next_look, mut past) = (0, None);
     let end = loop {
         let until = director.step(fleet.now(), &mut fleet).context("some boat never held the release")?;
         fleet.run(until, |at, station, event| director.record(at, station, event), |_| {});
@@ -38,9 +48,9 @@ pub fn watch_delivery(scenario: &Scenario, version: Version) -> Result<Vec<Look>
             continue;
         }
         next_look = now + SECOND;
-        let Some(delivery) = fleet.delivery().filter(|delivery| delivery.version == version) else {
-            continue;
-        };
+        let Some(view) = fleet.view() else { continue };
+        let Some(delivery) = view.delivery.filter(|delivery| delivery.version == version) else { continue };
+        past.get_or_insert(view.history.deliveries);
         match fleet.share_held(version) {
             1.0.. => break now,
             held => looks.push((now, delivery, held)),
@@ -53,12 +63,15 @@ pub fn watch_delivery(scenario: &Scenario, version: Version) -> Result<Vec<Look>
         elapsed_s: seconds(at - began),
         left_s: seconds(end - at),
     };
-    Ok(looks.into_iter().map(look).collect())
+    let delta =
+        scenario.releases().find(|it| it.version == version.0).context("it is never published")?.delta;
+    let estimate = before_publishing(scenario.radio.as_told(), &past.unwrap_or_default(), delta.0);
+    Ok(Watched { estimate, looks: looks.into_iter().map(look).collect() })
 }
 
 /// For each second once a fifth has arrived: how much too late the likeliest time was, as a share of the whole time.
 pub fn forecast_errors(scenario: &Scenario, version: Version) -> Result<Vec<f64>> {
     let error =
         |it: &Look| (it.delivery.remaining_s.unwrap_or(0) as f64 - it.left_s) / (it.elapsed_s + it.left_s);
-    Ok(watch_delivery(scenario, version)?.iter().filter(|look| look.held >= FROM).map(error).collect())
+    Ok(watch_delivery(scenario, version)?.looks.iter().filter(|look| look.held >= FROM).map(error).collect())
 }

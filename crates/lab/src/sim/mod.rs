@@ -28,7 +28,7 @@ use anyhow::Result;
 use driftnet_node::Frame;
 
 use self::fleet::SimFleet;
-pub use self::forecasts::{Look, forecast_errors, watch_delivery};
+pub use self::forecasts::{Look, Watched, forecast_errors, watch_delivery};
 pub use self::notes::Note;
 use crate::{
     director::{Director, Outcome},

@@ -4,11 +4,14 @@ use driftnet_node::{Radio, RadioKind};
 use serde::{Deserialize, Serialize};
 
 use super::pace::quantile;
+pub use super::range::Range;
 use crate::Timing;
 
 /// Shore remembers this many deliveries. A forecast goes by the last few of them that are large enough.
 pub(crate) const REMEMBERED: usize = 16;
 const USED: usize = 3;
+/// With no delivery to go by, the forecast is for 1,000 boats that are this deep.
+const USUAL_HOPS: f64 = 9.0;
 /// A delivery that was this many times smaller was nearly all delay, and tells nothing of the rate.
 const FAR_SMALLER: f64 = 25.0;
 /// Under a cap, a TDMA schedule takes about this many times as long as its share of the air suggests. See journal/67.
@@ -20,8 +23,23 @@ pub struct PastDelivery {
     pub timing: Timing,
 }
 
+pub struct Estimate {
+    pub likely_s: u64,
+    pub range: Range,
+    /// Whether it goes by this fleet's last deliveries, and not by the airtime.
+    pub is_from_history: bool,
+}
+
+/// How long a delta of this size should take to reach the last connected boat.
+pub fn before_publishing(radio: Radio, deliveries: &[PastDelivery], delta_bytes: u64) -> Estimate {
+    let learnt_s = by_history(deliveries, delta_bytes);
+    let likely_s = learnt_s.unwrap_or_else(|| by_airtime(radio, USUAL_HOPS, delta_bytes));
+    let range = learnt_s.map_or(Range::by_airtime(likely_s), |it| Range::by_history(radio.kind, it));
+    Estimate { likely_s: likely_s.ceil() as u64, range, is_from_history: learnt_s.is_some() }
+}
+
 /// Seconds for a delta of this size, going by the last deliveries, if there are any. They come oldest first.
-pub fn by_history(deliveries: &[PastDelivery], delta_bytes: u64) -> Option<f64> {
+pub(super) fn by_history(deliveries: &[PastDelivery], delta_bytes: u64) -> Option<f64> {
     let scaled = deliveries.iter().rev().filter_map(|&PastDelivery { delta_bytes: then, timing }| {
         let ratio = delta_bytes as f64 / then.max(1) as f64;
         // The delay is the first chunk's journey, and chunks grow as the root of the delta.
@@ -30,11 +48,11 @@ pub fn by_history(deliveries: &[PastDelivery], delta_bytes: u64) -> Option<f64> 
     quantile(scaled.take(USED), 0.5)
 }
 
-/// The same for a large fleet that is `hops` deep and loses 20% of its frames.
+/// Seconds for a large fleet that is `hops` deep and loses 20% of its frames.
 ///
 /// It is the airtime of some copies of the delta, and of some more chunks at each hop. The counts are fitted to
 /// scenarios/kestrel-*.toml: see journal/28. On a channel, three hops in a row must take turns.
-pub fn by_airtime(radio: Radio, hops: f64, delta_bytes: u64) -> f64 {
+pub(super) fn by_airtime(radio: Radio, hops: f64, delta_bytes: u64) -> f64 {
     let (copies, chunks_a_hop) = match radio.kind {
         RadioKind::Channel => (1.2 * hops.min(3.0), 4.6),
         RadioKind::Links => (1.7, 16.7),

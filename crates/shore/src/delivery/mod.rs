@@ -5,13 +5,17 @@
 
 pub mod forecast;
 mod pace;
+mod range;
 
 use driftnet_node::{Radio, Time};
 use driftnet_release::{Layout, Part, Report, Version};
 use serde::{Deserialize, Serialize};
 
 pub use self::pace::Timing;
-use self::pace::{Reading, quantile};
+use self::{
+    pace::{Reading, quantile},
+    range::Range,
+};
 use crate::{AuditAction, BoatView, LATELY, Shore};
 
 /// With more, every other one is dropped.
@@ -31,6 +35,8 @@ pub struct Delivery {
     pub lacking: usize,
     /// Until the connected boats hold it. Zero once the forecast has run out, and `None` while there is none.
     pub remaining_s: Option<u64>,
+    /// How far out that may be. `None` unless some time remains.
+    pub remaining_range: Option<Range>,
     /// One for each change.
     pub points: Vec<Point>,
 }
@@ -86,6 +92,7 @@ impl Tracker {
             moving_s: 0,
             lacking: 0,
             remaining_s: None,
+            remaining_range: None,
             points: Vec::new(),
         };
         Self { delivery, seen_at, head_start_s: 0.0, history_s: None, was_over: false }
@@ -132,6 +139,9 @@ impl Tracker {
         delivery.lacking = fleet - holding - silent;
         delivery.remaining_s = takes_s
             .map(|takes_s| if delivery.lacking == 0 { 0 } else { (takes_s - elapsed_s).ceil() as u64 });
+        let whole_s = |left_s| self.head_start_s + elapsed_s + left_s;
+        delivery.remaining_range = (delivery.remaining_s.filter(|&left_s| left_s > 0))
+            .map(|left_s| Range::under_way(radio.kind, whole_s(left_s as f64), left_s as f64));
         delivery.add(Point { at_s: delivery.elapsed_s, holding, running });
         // Some boats are always away, and some on the roster have never been switched on.
         timing.filter(|_| 10 * holding >= 9 * (heard.len() - silent) && 2 * holding > fleet)
@@ -162,6 +172,7 @@ impl Shore {
         // The entry is written when nine boats in ten hold it, and the forecast goes on for the rest.
         if tracker.was_over {
             tracker.delivery.remaining_s = Some(0);
+            tracker.delivery.remaining_range = None;
         } else if let Some(timing) = timing.filter(|_| !is_logged) {
             self.audit(version, AuditAction::Delivered { delta_bytes: delta.len, timing }, None);
         }
