@@ -2,21 +2,27 @@
 
 use std::{
     fs::File,
-    io,
     path::Path,
     sync::{Arc, Mutex, mpsc::Receiver},
-    thread,
     time::Duration,
 };
 
 use anyhow::{Context, Result};
-use driftnet_release::{Direct, Licence, Trust};
+use driftnet_release::{Direct, Trust};
 use driftnet_store::{
     Contents, Disk, Done, Job, Kept, RECORDS, RealDisk, Remembered, SecondChange, Store, StoreError,
+    check_format,
 };
 
 use crate::{
-    config::Config, identity, impatient::Impatient, last_second::Last, lock::Lock, notify, owner, timed,
+    anchor,
+    config::Config,
+    identity,
+    impatient::Impatient,
+    lock::Lock,
+    notify, owner,
+    replica::{Replica, Replicas, last_second::Last},
+    timed,
 };
 
 const ADVICE: &str = "`data` must name a folder made by `driftnet enrol` or `driftnet new-shore`";
@@ -41,11 +47,11 @@ impl Data {
 
     /// A station's data folder, with what its second place can add within `patience`.
     pub fn open_both(config: &Config, patience: Duration) -> Result<Self> {
-        let (second, last) = (config.second.clone(), Last::noted_in(&config.data));
+        let Replicas { data, second } = Replicas::of(config);
+        let (last, second_disk) = (Last::noted_in(&data), Arc::new(second.disk()));
         let read = move || {
             let is_another = last.may_differ_from(&second);
-            let read = Remembered::read(&RealDisk::new(&second)).unwrap_or_else(|_| Remembered::unread());
-            Remembered { is_another, ..read }
+            Remembered { is_another, ..second.records().unwrap_or_else(|_| Remembered::unread()) }
         };
         let reading = timed::begin(read).ok();
         let is_lost = has_lost_its_charter(&config.data);
@@ -53,17 +59,28 @@ impl Data {
         let patience = if is_shore { patience.max(ALL_THAT_IS_LEFT) } else { patience };
         let in_time = reading.as_ref().and_then(|reading| reading.recv_timeout(patience).ok());
         let late = reading.filter(|_| in_time.is_none()).map(Mutex::new);
-        let remembered = in_time.unwrap_or_else(Remembered::unread);
+        let mut remembered = in_time.unwrap_or_else(Remembered::unread);
+        remembered.entries.extend(anchor::chain(config).into_iter().map(Kept::Record));
         if is_lost && let Some(trust) = lost_charter(config, &remembered, is_shore) {
-            let _lock = Lock::take(&config.data)?;
-            found_again(&config.data, &trust, is_shore.then_some(&remembered))
-                .context("cannot write in the data folder")?;
+            found_again(&config.data, &trust, is_shore.then_some(&remembered))?;
         }
-        let disk = Arc::new(Impatient::new(RealDisk::new(&config.data), WRITES));
-        let second = RealDisk::new(&config.second);
-        let data = Self::open_with(&config.data, disk.clone(), Some(Arc::new(second)), remembered)?;
+        let disk = Arc::new(Impatient::new(data.disk(), WRITES));
+        let data = Self::open_with(&config.data, disk.clone(), Some(second_disk), remembered)?;
         disk.relax();
         Ok(Self { late, ..data })
+    }
+
+    /// The same for a boat's daemon, which has the radio. If the boat has no charter anywhere, it asks its neighbours.
+    pub fn open_aboard(config: &Config, patience: Duration) -> Result<Self> {
+        let opened = Self::open_both(config, patience);
+        if opened.is_err()
+            && has_lost_its_charter(&config.data)
+            && let Ok(Some(trust)) = anchor::ask_neighbours(config)
+        {
+            found_again(&config.data, &trust, None)?;
+            return Self::open_both(config, patience);
+        }
+        opened
     }
 
     /// A copy of a data folder, with what a second place has `remembered`. That place is not touched.
@@ -78,6 +95,7 @@ impl Data {
         remembered: Remembered,
     ) -> Result<Self> {
         File::open(folder).with_context(|| format!("cannot open {}; {ADVICE}", folder.display()))?;
+        check_format(&*disk).with_context(|| format!("cannot use {}", folder.display()))?;
         let lock = Lock::take(folder)?;
         owner::take_back(&RECORDS.map(|copy| folder.join(copy)));
         let (store, contents) = Store::open_with(disk, Arc::new(Direct), second, remembered)
@@ -109,13 +127,15 @@ fn has_lost_its_charter(data: &Path) -> bool {
 /// Shore comes with what its second place remembers. That may be behind, so shore counts as restored. It notes that
 /// first, since nothing shows it once the charter is back.
 fn found_again(data: &Path, trust: &Trust, shore: Option<&Remembered>) -> Result<()> {
-    let disk = Arc::new(RealDisk::new(data));
+    const FAILED: &str = "cannot write in the data folder";
+    let (_lock, disk) = (Lock::take(data)?, Arc::new(RealDisk::new(data)));
     if let Some(remembered) = shore {
         let name = getrandom::u32()?;
         let write = |notes: &[_]| driftnet_shore::notes_of_restore(notes, notify::unix_s(), name).0;
-        Store::note_before_founding(disk.clone(), trust.clone(), remembered.clone(), write)?;
+        Store::note_before_founding(disk.clone(), trust.clone(), remembered.clone(), write)
+            .context(FAILED)?;
     }
-    Ok(Store::found_again(&*disk, trust)?)
+    Store::found_again(&*disk, trust).context(FAILED)
 }
 
 /// The charter for a data folder that has none: the second place's, if the station's licence shows it to be its fleet's,
@@ -123,39 +143,17 @@ fn found_again(data: &Path, trust: &Trust, shore: Option<&Remembered>) -> Result
 /// and would hide every order that it had confirmed.
 fn lost_charter(config: &Config, remembered: &Remembered, is_shore: bool) -> Option<Trust> {
     let Some(charter) = remembered.charter.clone() else {
-        let own = identity::read_charter(&config.identity).or_else(|| identity::read_charter(&config.folder));
-        return own.filter(|_| !is_shore);
+        return anchor::charter(config).filter(|_| !is_shore);
     };
-    let mut amended = charter.clone();
     let records = remembered.entries.iter().filter_map(|entry| match entry {
         Kept::Record(bytes) => Some(bytes.clone()),
         Kept::Note(_) | Kept::Summary(_) => None,
     });
-    amended.replay(records.collect());
-    let licence = identity::read_licence(&config.identity).ok()?;
-    Licence::verify(&licence, &amended).or_else(|_| Licence::verify(&licence, &charter)).ok()?;
-    Some(charter)
-}
-
-/// An older program put no charter in `identity/`, where the daemon may not write. So it keeps one beside the config.
-/// That disk may hang, so this has a thread of its own.
-pub fn keep_charter(config: &Config, trust: Trust) -> io::Result<()> {
-    let (own, beside) = (config.identity.clone(), config.folder.clone());
-    let keep = move || {
-        if identity::read_charter(&own).or_else(|| identity::read_charter(&beside)).is_none()
-            && let Err(error) = identity::write_charter(&beside, &trust)
-        {
-            tracing::warn!(
-                error = format!("{error:#}"),
-                "copy `charter` from the second place to `identity/`"
-            );
-        }
-    };
-    thread::Builder::new().name("charter".into()).spawn(keep).map(drop)
+    anchor::fits(config, &charter, records.collect()).then_some(charter)
 }
 
 /// Changes nothing there, and needs no lock.
 pub fn read_second(folder: &Path, patience: Duration) -> Result<Remembered> {
-    let disk = RealDisk::new(folder);
-    timed::within(patience, move || Ok(Remembered::read(&disk)?))
+    let second = Replica::at(folder);
+    timed::within(patience, move || Ok(second.records()?))
 }

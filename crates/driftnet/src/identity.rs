@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 
 use crate::files;
 
-const CHARTER: &str = "charter";
 const FRAME_KEY: &str = "frame.key";
 const LICENCE: &str = "licence";
 const NAMEPLATE: &str = "boat.toml";
@@ -108,15 +107,6 @@ pub fn read_licence(folder: &Path) -> Result<Bytes> {
     Ok(fs::read(&path).with_context(advice)?.into())
 }
 
-/// For the day that a boat's `data/` and `second/` are both empty.
-pub fn write_charter(folder: &Path, trust: &Trust) -> Result<()> {
-    files::create(&folder.join(CHARTER), trust.bytes(), files::PUBLIC)
-}
-
-pub fn read_charter(folder: &Path) -> Option<Trust> {
-    Trust::from_bytes(fs::read(folder.join(CHARTER)).ok()?.into()).ok()
-}
-
 /// A station's own key, with the root's word for it.
 pub fn write_station_key(
     folder: &Path,
@@ -171,7 +161,11 @@ pub fn check(folder: &Path, station: BoatId, trust: &Trust) -> Result<()> {
         |what| format!("{what}; copy the station's folder again, as `enrol` or `new-shore` made it");
     let licence = Licence::verify(&licence, trust).ok();
     let licence =
-        licence.with_context(|| mixed_up("its licence is not from the fleet that its data folder is of"))?;
+        licence.context(
+            "its licence is not from the fleet, as far as its data folder knows that. If the boat was enrolled after a rotation, \
+             let it hear the fleet, or `driftnet import` the amendments. Otherwise copy the station's folder again, as \
+             `enrol` or `new-shore` made it",
+        )?;
     ensure!(
         (licence.station, licence.key) == (station, key.public()),
         mixed_up("its key is another station's")

@@ -8,17 +8,17 @@ use std::{
     time::Duration,
 };
 
-use anyhow::{Result, anyhow, ensure};
-use driftnet_store::{RealDisk, SECOND_CHARTER, Store, StoreError};
+use anyhow::{Context, Result, anyhow, ensure};
+use driftnet_store::{RealDisk, Store, StoreError};
 
 use crate::{
     config::{self, Config},
-    files, timed,
+    replica::Replica,
+    timed,
 };
 
-/// How soon to try again if the second place is not there yet, and how often to look that it still has the copy.
+/// How often to look whether the data folder has been mounted.
 const TRY_AGAIN: Duration = Duration::from_secs(1);
-const LOOK_AGAIN: Duration = Duration::from_secs(60);
 /// Every command looks at `data` first, and a rollback must not wait for a disk that hangs.
 const GLANCE: Duration = Duration::from_millis(500);
 
@@ -79,11 +79,12 @@ impl NoData {
 }
 
 fn read_copy(file: &Path) -> Result<Config> {
-    let second = file.with_file_name("").join(second_named_in(&fs::read(file).unwrap_or_default()));
-    let config = Config::from_text(fs::read_to_string(copy_in(&second, file))?, file)?;
-    let theirs = fs::read(second.join(SECOND_CHARTER)).ok();
-    let ours = Store::charter(&RealDisk::new(&config.data)).ok();
-    ensure!(ours.zip(theirs).is_none_or(|(ours, theirs)| *ours.bytes() == theirs), "it is another fleet's");
+    let second =
+        Replica::at(&file.with_file_name("").join(second_named_in(&fs::read(file).unwrap_or_default())));
+    let text = second.read(&name_of_copy(file))?.context("there is no copy")?;
+    let config = Config::from_text(String::from_utf8(text)?, file)?;
+    let ours = Store::charter(&RealDisk::new(&config.data));
+    ensure!(!ours.is_ok_and(|ours| second.has_charter(ours.bytes()) == Some(false)), "it is another fleet's");
     Ok(config)
 }
 
@@ -94,8 +95,8 @@ fn second_named_in(text: &[u8]) -> PathBuf {
 }
 
 /// It has the config's own name, so that a slip in `--config` finds none.
-fn copy_in(second: &Path, file: &Path) -> PathBuf {
-    second.join(file.file_name().unwrap_or_default()).with_extension("toml")
+fn name_of_copy(file: &Path) -> String {
+    file.with_extension("toml").file_name().unwrap_or_default().to_string_lossy().into()
 }
 
 /// Call once the station has started.
@@ -104,35 +105,11 @@ pub fn keep(config: &Config, charter: Vec<u8>) -> io::Result<()> {
     if config.second != usual {
         // Only the config names that place, so one that is lost can be looked for only here.
         let (folder, charter) = (usual.clone(), charter.clone());
-        keep_file(copy_in(&usual, &config.file), config.text.clone(), move || {
-            fs::create_dir_all(&folder).is_ok()
-                && fs::read(folder.join(SECOND_CHARTER)).ok().is_none_or(|theirs| theirs == charter)
+        Replica::at(&usual).keep(name_of_copy(&config.file), config.text.clone(), move |usual| {
+            fs::create_dir_all(&folder).is_ok() && usual.has_charter(&charter) != Some(false)
         })?;
     }
-    keep_in_second(&config.second, copy_in(&config.second, &config.file), config.text.clone(), charter)
-}
-
-/// Keeps a `file` in the second place from now on, whenever that has the fleet's `charter`.
-pub fn keep_in_second(second: &Path, file: PathBuf, text: String, charter: Vec<u8>) -> io::Result<()> {
-    // The store makes the place, and tells of its troubles.
-    let theirs = second.join(SECOND_CHARTER);
-    keep_file(file, text, move || holds(&theirs, &charter))
-}
-
-fn holds(path: &Path, bytes: &[u8]) -> bool {
-    fs::read(path).is_ok_and(|found| found == bytes)
-}
-
-/// The place may hang, so this has a thread of its own.
-fn keep_file(copy: PathBuf, text: String, is_ours: impl Fn() -> bool + Send + 'static) -> io::Result<()> {
-    let keep = move || {
-        loop {
-            let is_kept = is_ours()
-                && (holds(&copy, text.as_bytes()) || files::replace_secret(&copy, text.as_bytes()).is_ok());
-            thread::sleep(if is_kept { LOOK_AGAIN } else { TRY_AGAIN });
-        }
-    };
-    thread::Builder::new().name("last-config".into()).spawn(keep).map(drop)
+    Replica::at(&config.second).keep_once_founded(name_of_copy(&config.file), config.text.clone(), charter)
 }
 
 #[cfg(test)]

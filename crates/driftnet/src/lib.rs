@@ -18,14 +18,15 @@ mod health_output;
 mod identity;
 mod process_group;
 
+mod anchor;
 mod bundle;
 mod impatient;
 mod last_config;
-mod last_second;
 mod lock;
 mod notify;
 mod owner;
 mod probe;
+mod replica;
 mod secrets;
 mod sockets;
 mod status;

@@ -1,10 +1,11 @@
-//! What `driftnet doctor` sends over the radio, and how a daemon answers. None of it reaches the protocol.
+//! What `driftnet doctor` and a boat with no charter send, and how a daemon answers. None of it reaches the protocol.
 //!
 //! A probe is `0 ‖ body ‖ padding ‖ tag`; no frame begins with 0. A daemon only notes when probes arrive, and
 //! answers a question with one small datagram a second at most. So replaying probes can spoil a test, and no more.
 
 use std::time::Duration;
 
+use bytes::Bytes;
 use driftnet_node::Time;
 use driftnet_release::{BoatId, FrameKey};
 use serde::{Deserialize, Serialize};
@@ -14,7 +15,7 @@ const ANSWER_EVERY: Duration = Duration::from_secs(1);
 /// Stations answer in this many groups, so that a crowded channel does not answer all at once.
 pub const GROUPS: u16 = 8;
 
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Probe {
     /// `sent` is in microseconds, on the doctor's clock.
     Test {
@@ -32,6 +33,11 @@ pub enum Probe {
         from: BoatId,
         notes: Notes,
     },
+    /// From a boat that has lost every copy of the fleet's charter.
+    CharterWanted {
+        group: u16,
+    },
+    Charter(Bytes),
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -96,6 +102,7 @@ impl ProbeKey {
 pub struct Listener {
     pub key: ProbeKey,
     id: BoatId,
+    charter: Bytes,
     session: u32,
     seen: u128,
     notes: Notes,
@@ -103,8 +110,8 @@ pub struct Listener {
 }
 
 impl Listener {
-    pub fn new(key: ProbeKey, id: BoatId) -> Self {
-        Self { key, id, session: 0, seen: 0, notes: Notes::default(), silent_until: Time(0) }
+    pub fn new(key: ProbeKey, id: BoatId, charter: Bytes) -> Self {
+        Self { key, id, charter, session: 0, seen: 0, notes: Notes::default(), silent_until: Time(0) }
     }
 
     /// Returns the datagram to send back, if any.
@@ -122,6 +129,10 @@ impl Listener {
             {
                 self.silent_until = now + ANSWER_EVERY;
                 Some(self.key.seal(&Probe::Answer { session, from: self.id, notes: self.notes }, 0))
+            }
+            Probe::CharterWanted { group } if group == self.id.0 % GROUPS && now >= self.silent_until => {
+                self.silent_until = now + ANSWER_EVERY;
+                Some(self.key.seal(&Probe::Charter(self.charter.clone()), 0))
             }
             _ => None,
         }

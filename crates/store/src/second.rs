@@ -4,7 +4,7 @@
 //! - It has a disk and a lane of its own, so it and the data folder never wait for each other.
 //! - Every save reads it again first, so it may be emptied, replaced or mounted at any time.
 //! - An entry counts as synced only if this process wrote and synced it. A read may come from the page cache.
-//! - Another fleet's is never written to.
+//! - Another fleet's is never written to, nor is one of a later format.
 
 use std::{
     collections::BTreeSet,
@@ -18,7 +18,7 @@ use driftnet_release::{Content, Record, Trust};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Disk,
+    Disk, check_format,
     durable::{Drafts, file_len, or_later, tidy},
     log::{frame, scan},
     watched::is_shortage,
@@ -116,6 +116,7 @@ impl Second {
 
     /// For the spare copies, which must never wait for the records, nor they for them.
     pub fn disk_if_of(&self, charter: &Bytes) -> io::Result<&dyn Disk> {
+        check_format(&*self.disk)?;
         let is_ours = read_all(&*self.disk, SECOND_CHARTER)? == charter;
         is_ours.then_some(&*self.disk).ok_or_else(|| io::Error::other("it lacks this fleet's charter"))
     }
@@ -131,6 +132,7 @@ impl Second {
         let state = &mut *self.state.lock().expect("no job panics");
         state.wanted.extend(change.add.iter().map(encode));
         state.spent.extend(change.remove.iter().map(encode));
+        check_format(&*self.disk)?;
         let theirs = read_charter(&*self.disk);
         if theirs != charter && Trust::from_bytes(theirs.clone()).is_ok() {
             return Err(io::Error::other("it belongs to another fleet, and is ignored; empty it"));

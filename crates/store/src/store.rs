@@ -10,7 +10,7 @@ use bytes::Bytes;
 use driftnet_release::{Math, ModelError, Part, Record, Release, Trust, Verified};
 
 use crate::{
-    Contents, Disk, Done, Job, JobError, Mark, Noted, Remembered, Spared,
+    Contents, Disk, Done, Job, JobError, Mark, Noted, Remembered, Spared, check_format,
     chunks::{Served, numbers},
     durable::{Drafts, file_len, or_later, tidy, tidy_leaving},
     forget::sweep_unclaimed,
@@ -124,6 +124,7 @@ impl Store {
         let second = second.map(|disk| Arc::new(Second::new(disk)));
         let served = Arc::default();
         let store = Self { disk, math, factory, charter, drafts, served, records, offers, built, second };
+        contents.built.iter().for_each(|release| or_later(store.restore_spare_link(release)));
         // `recover` has gone back to it, and the detector may have started on it.
         for (release, mark) in &mut contents.marks {
             if *mark == Mark::LeftDamaged && store.is_current(release).unwrap_or(false) {
@@ -271,6 +272,7 @@ impl Store {
 
 /// The charter from either copy.
 fn open_charter(disk: &dyn Disk) -> Result<Trust, StoreError> {
+    check_format(disk)?;
     let open = |path| {
         let bytes = read_all(disk, path)?.ok_or(StoreError::NotProvisioned)?;
         Trust::from_bytes(bytes).map_err(|_| StoreError::NotProvisioned)

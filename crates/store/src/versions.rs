@@ -139,15 +139,22 @@ impl Store {
             if !self.has_spare_link(release) || disk.hard_link(&spare_link(release), draft).is_err() {
                 disk.symlink(&folder, draft)?;
             }
-            disk.rename(draft, current)?;
+            match disk.rename(draft, current) {
+                // A copy that followed the link has made a folder of it. The exchange leaves that as the draft.
+                Err(_) if self.is_current_a_folder()? => disk
+                    .exchange(draft, current)
+                    .or_else(|_| disk.remove(current).and_then(|()| disk.rename(draft, current)))?,
+                renamed => renamed?,
+            }
             // Renaming one name of a file onto another of its names leaves both.
             disk.remove(draft)
         })?;
         Ok(disk.sync(parent(current))?)
     }
 
+    /// A folder in the link's place may hold any version, so that goes too.
     pub(crate) fn unlink(&self, release: &Release) -> Result<(), JobError> {
-        if self.is_current(release)? {
+        if self.is_current(release)? || self.is_current_a_folder()? {
             self.disk.remove(Path::new(CURRENT))?;
             self.disk.sync(parent(Path::new(CURRENT)))?;
         }
@@ -157,6 +164,20 @@ impl Store {
     pub(crate) fn is_current(&self, release: &Release) -> io::Result<bool> {
         let link = (CURRENT.into(), Entry::Symlink(version_folder(release)));
         Ok(self.disk.entries(parent(Path::new(CURRENT)))?.contains(&link))
+    }
+
+    fn is_current_a_folder(&self) -> io::Result<bool> {
+        let entries = self.disk.entries(parent(Path::new(CURRENT)))?;
+        Ok(entries.iter().any(|(name, entry)| name == CURRENT && matches!(entry, Entry::Folder { .. })))
+    }
+
+    /// Makes the spare symlink again if a copy has left it out, or has put something else in its place.
+    pub(crate) fn restore_spare_link(&self, release: &Release) -> io::Result<()> {
+        if self.has_spare_link(release) {
+            return Ok(());
+        }
+        self.disk.remove(&spare_link(release))?;
+        self.disk.symlink(&version_folder(release), &spare_link(release))
     }
 
     /// Whether the spare symlink is there, and still leads to the version's folder.

@@ -7,11 +7,11 @@ use driftnet_release::{BoatId, FrameKey};
 use crate::{joined, parts};
 
 pub fn run(input: &[u8]) {
-    let mut listener = Listener::new(ProbeKey::new(&FrameKey([0; 32])), BoatId(0));
+    let mut listener = Listener::new(ProbeKey::new(&FrameKey([0; 32])), BoatId(0), "charter".into());
     for (second, part) in (0..).zip(parts(input)) {
         listener.key.open(part);
         let Ok(probe) = postcard::from_bytes(part) else { continue };
-        if let Probe::Answer { notes, .. } = probe {
+        if let Probe::Answer { notes, .. } = &probe {
             (notes.frame_time(1), notes.size_cost());
         }
         listener.handle(Time(second * 1_000_000), probe);

@@ -22,7 +22,7 @@ use super::{
     terminal::bar,
 };
 use crate::{
-    Unfinished, config,
+    Unfinished, anchor, config,
     files::{self, DraftFolder},
     identity::{self, Nameplate, random_seed},
     warn,
@@ -175,7 +175,7 @@ impl Enrol {
                 self.fleet.link,
                 |folder| {
                     identity::write_station_key(folder, plate.number, key, root, fleet.trust())?;
-                    identity::write_charter(folder, fleet.trust())?;
+                    anchor::write(folder, fleet.trust(), fleet.ledger.amendments())?;
                     progress.inc(1);
                     plate.write(folder)
                 },

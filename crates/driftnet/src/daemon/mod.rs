@@ -9,7 +9,6 @@
 //! The store is safe against a kill at any moment. A signal to end waits only for a revert, or its `stop`.
 
 mod addresses;
-mod boot_clock;
 mod detector;
 mod diagnosis;
 mod inbox;
@@ -22,7 +21,7 @@ mod server;
 mod spool;
 mod starting;
 mod station;
-mod suspicion;
+mod stop_deadline;
 mod udp;
 mod watchdog;
 mod workers;
@@ -57,18 +56,19 @@ use self::{
     inbox::{Inbox, Input, Post},
     operator::Operator,
     station::{Clock, Station},
-    suspicion::Suspicion,
+    stop_deadline::StopDeadline,
     udp::Udp,
     workers::Workers,
 };
 use crate::{
+    anchor,
     config::{self, Config},
-    data::{self, Data},
+    data::Data,
     identity::{self, Nameplate},
     last_config::{self, NoData},
-    last_second::Note,
     notify,
     probe::{Listener, ProbeKey},
+    replica::{Replicas, last_second::Note},
     sockets::Sockets,
     supervisor, timed, web,
 };
@@ -116,30 +116,32 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
     let awaits_second = late.is_some();
     late.map(|late| pass_on(late, post.clone())).transpose()?;
     let (name, settings, credentials) = settings(config, role, &contents.trust)?;
-    let (id, probes) = (settings.id, Listener::new(ProbeKey::new(&settings.frame_key), settings.id));
+    let (replicas, charter) = (Replicas::of(config), contents.trust.bytes().clone());
+    let (id, probes) =
+        (settings.id, Listener::new(ProbeKey::new(&settings.frame_key), settings.id, charter.clone()));
     let udp = match role {
         Role::Boat => Udp::open_when_possible(&config.radio),
         Role::Shore => Udp::open(&config.radio)?,
     };
     let dashboard = serve_web(config, role);
-    let note = (role == Role::Shore).then(|| Note::read(config));
+    let note = (role == Role::Shore).then(|| Note::read(&replicas));
     server::open(config, dashboard, note.clone(), &post).context("cannot make the control socket")?;
     config.position.map(|source| position::start(source, post.clone())).transpose()?;
     if role == Role::Shore {
-        notify::start(config, contents.trust.bytes())?;
+        notify::start(config, &charter)?;
         end_if_replaced(config.data.clone())?;
     } else {
-        data::keep_charter(config, contents.trust.clone())?;
+        anchor::complete(config, &contents)?;
     }
-    last_config::keep(config, contents.trust.bytes().to_vec())?;
+    last_config::keep(config, charter.to_vec())?;
 
-    let held_for = lease::remaining(&config.data, Some(config.second.clone()));
+    let held_for = lease::remaining(&config.data, Some(&config.second));
     let clock = Clock::start();
     let unix_s = station::unix_s();
     let mut node = driftnet_shore::Station::new(settings, credentials, contents, clock.now(), unix_s);
     node.resume_hold(held_for);
     let station = Station {
-        suspicion: Suspicion::start(config, post.clone())?,
+        stop_deadline: StopDeadline::start(&replicas, post.clone())?,
         node,
         id,
         clock,
@@ -155,7 +157,7 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
         operator: Operator::new(name.clone()),
         probes,
         awaits_second,
-        note_second: note.map(Note::follow).transpose()?,
+        note_second: note.map(|note| note.follow(charter.to_vec())).transpose()?,
     };
     tracing::info!(event = "started", name, number = id.0);
     Ok((station, inbox))

@@ -30,8 +30,8 @@ use crate::{
     BundleReader, Who,
     config::Config,
     control::{self, Reply, Request, Unanswered},
-    last_second::Note,
     notify::{self, Route},
+    replica::{Replicas, last_second::Note},
     sockets::{self, Sockets},
     timed,
 };
@@ -87,7 +87,7 @@ impl Caller {
 /// The caller holds the lock on the data folder. `dashboard` is its address, if it is served.
 pub fn open(config: &Config, dashboard: Option<String>, note: Option<Note>, post: &Post) -> io::Result<()> {
     let sockets = Sockets::of(config);
-    let leases = Mutex::new(lease::Keeper::start(config)?);
+    let leases = Mutex::new(lease::Keeper::start(&Replicas::of(config))?);
     let server = Arc::new(Server { leases, dashboard, note, routes: Route::all(config), post: post.clone() });
     server.clone().listen(sockets.listen_without_disk()?)?;
     if let Err(error) = timed::briefly(move || Ok(server.listen(sockets.listen_on_disk()?)?)) {

@@ -54,7 +54,7 @@ pub fn guard<T>(config: &Config, role: Role, start: impl FnOnce(Data) -> Result<
                 );
             }
         });
-        let data = Data::open_both(config, SECOND_PLACE);
+        let data = Data::open_aboard(config, SECOND_PLACE);
         is_safe.store(needs_no_stop(config, &data), Ordering::SeqCst);
         let result = data.and_then(start);
         // Nobody listens if the limit has passed.

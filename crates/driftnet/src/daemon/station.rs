@@ -20,7 +20,7 @@ use super::{
     inbox::{Inbox, Input},
     log,
     operator::Operator,
-    suspicion::Suspicion,
+    stop_deadline::StopDeadline,
     udp::Udp,
     watchdog::Watchdog,
     workers::Workers,
@@ -41,12 +41,12 @@ pub struct Station {
     /// For the `health` command, which must never stand in a revert's way.
     pub sampler: Detector,
     pub symptoms: Symptoms,
-    pub suspicion: Suspicion,
+    pub stop_deadline: StopDeadline,
     pub operator: Operator,
     pub probes: Listener,
     /// What the second place held at the start has yet to come.
     pub awaits_second: bool,
-    /// At shore, until it has [begun to note](crate::last_second::Note::follow) which second place it uses.
+    /// At shore, until it has [begun to note](crate::replica::last_second::Note::follow) which second place it uses.
     pub note_second: Option<Sender<()>>,
 }
 
@@ -92,7 +92,7 @@ impl Station {
                 self.carry_out();
             }
         }
-        self.suspicion.finish();
+        self.stop_deadline.finish();
         Ok(())
     }
 
@@ -148,7 +148,7 @@ impl Station {
                 Output::Event(shore::Event::Node(Event::DiskError { error })) => {
                     self.symptoms.note(Symptom::DiskError(error.clone()))
                 }
-                Output::Event(shore::Event::Node(Event::Activated { .. })) => self.suspicion.end(),
+                Output::Event(shore::Event::Node(Event::Activated { .. })) => self.stop_deadline.end(),
                 _ => {}
             }
             match output {
@@ -185,7 +185,7 @@ impl Station {
                 Output::Event(event) => log::event(&event),
             }
         }
-        self.suspicion.follow(&self.node);
+        self.stop_deadline.follow(&self.node);
         self.workers.set_reverting(self.node.is_reverting());
     }
 }

@@ -4,7 +4,7 @@ use std::{fs, os::unix::fs::MetadataExt, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use driftnet_release::Trust;
-use driftnet_store::{RealDisk, Remembered};
+use driftnet_store::{RealDisk, Remembered, check_format};
 
 use super::{Findings, Grade};
 use crate::{config::Config, timed};
@@ -25,6 +25,7 @@ pub fn examine(config: &Config, trust: &Trust, findings: &mut Findings) {
 }
 
 fn device_of_usable(second: &Path, trust: &Trust) -> Result<u64> {
+    check_format(&RealDisk::new(second))?;
     let remembered = Remembered::read(&RealDisk::new(second))?;
     ensure!(!remembered.is_foreign(trust), "it is another fleet's; empty it");
     // The daemon makes it, unless it is a link that leads nowhere.

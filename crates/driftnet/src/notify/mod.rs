@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::route::{Route, Settings};
 use self::{memory::Keeper, triggers::Triggers};
-use crate::{config::Config, control::Client, last_config, status::StationStatus, timed};
+use crate::{config::Config, control::Client, replica::Replica, status::StationStatus, timed};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
@@ -64,13 +64,13 @@ pub fn start(config: &Config, charter: &[u8]) -> io::Result<()> {
     for route in Route::all(config) {
         let file = config.data.join(format!("notify-{}.json", route.name));
         let (shore, keeper, started_s) = (Client::new(config), Keeper::start(file)?, unix_s());
-        let (second, charter) = (config.second.clone(), charter.to_vec());
+        let (second, charter) = (Replica::at(&config.second), charter.to_vec());
         let run = move || {
             // Only this tells a new route from one whose file is gone.
-            let mark = second.join(format!("notify-{}", route.name));
-            let sought = mark.clone();
+            let mark = format!("notify-{}", route.name);
+            let sought = second.path(&mark);
             let is_new = timed::briefly(move || Ok(!sought.try_exists()?)).unwrap_or(false);
-            if let Err(error) = last_config::keep_in_second(&second, mark, String::new(), charter) {
+            if let Err(error) = second.keep_once_founded(mark, String::new(), charter) {
                 tracing::warn!(%error, "cannot note the route in the second place");
             }
             serve(&route, &shore, &keeper, if is_new { started_s } else { 0 })

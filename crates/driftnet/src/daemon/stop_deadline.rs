@@ -1,0 +1,117 @@
+//! Since when the detector may have had a rolled-back version. That time is noted in both places, so that a restart of the
+//! daemon does not put off `stop`. If neither place takes the note, a version from before this run gets no time at all.
+//!
+//! A reboot ends the suspicion, since the detector then starts on `current`. So the note is never synced.
+
+use std::{
+    io, iter,
+    sync::mpsc::{self, Receiver, Sender},
+    thread,
+    time::Duration,
+};
+
+use anyhow::Result;
+use driftnet_node::{LOADED_BY, Node};
+use serde::{Deserialize, Serialize};
+
+use super::inbox::{Input, Post};
+use crate::{
+    replica::{
+        Mirror, Replica, Replicas,
+        boot_clock::{since_boot, this_boot},
+    },
+    timed,
+};
+
+const FILE: &str = "suspicion";
+/// A place that has not taken the note by then counts as hung.
+const PATIENCE: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+struct Note {
+    boot: String,
+    since: Duration,
+}
+
+/// What each place has noted, once it has. `None` stands for a place that failed.
+type Answers = Receiver<Option<Duration>>;
+
+/// Keeps the notes in step with the node. The protocol's loop never waits for them.
+pub struct StopDeadline {
+    mirror: Mirror,
+    is_noted: bool,
+    /// Takes this run's first suspicion, which is the only one that can have begun in an earlier run.
+    first: Option<Sender<(Duration, Answers)>>,
+}
+
+impl StopDeadline {
+    pub fn start(replicas: &Replicas, post: Post) -> io::Result<Self> {
+        let (first, begun) = mpsc::channel();
+        let wait = move || begun.recv().map(|(since, answers)| post_time_spent(since, answers, &post));
+        thread::Builder::new().name("stop-deadline".into()).spawn(wait)?;
+        Ok(Self { mirror: Mirror::start("stop-deadline", replicas)?, is_noted: false, first: Some(first) })
+    }
+
+    pub fn follow(&mut self, node: &Node) {
+        let spent = node.suspicion();
+        if self.is_noted != spent.is_some() {
+            self.is_noted = spent.is_some();
+            match spent {
+                Some(spent) => self.begin(since_boot().saturating_sub(spent)),
+                None => self.end(),
+            }
+        }
+    }
+
+    fn begin(&mut self, since: Duration) {
+        let answers = self.mirror.on_both(move |replica| {
+            let noted = earlier_or_new(replica, since).map_err(|error| {
+                let (error, file) = (format!("{error:#}"), replica.path(FILE));
+                tracing::warn!(error, "cannot note in {} when `stop` is due", file.display());
+            });
+            noted.ok()
+        });
+        if let Some(first) = self.first.take() {
+            first.send((since, answers)).expect("its thread waits for this");
+        }
+    }
+
+    /// A load has succeeded. That also ends the suspicion of an earlier run, whose rollback this one has yet to hear.
+    pub fn end(&mut self) {
+        self.first = None;
+        self.mirror.on_both(|replica| replica.remove(FILE));
+    }
+
+    /// Waits a moment for the places to catch up. A note that is left can only bring a `stop` forward.
+    pub fn finish(self) {
+        let caught_up = self.mirror.on_both(|_| ());
+        let _ = timed::briefly(move || Ok(caught_up.into_iter().count()));
+    }
+}
+
+/// The earliest note counts. With none, the next start could not tell how much time is left.
+fn post_time_spent(since: Duration, answers: Answers, post: &Post) {
+    let give_up_at = since_boot() + PATIENCE;
+    let mut in_time = iter::from_fn(|| answers.recv_timeout(give_up_at.saturating_sub(since_boot())).ok());
+    let Some(first) = in_time.find_map(|noted| noted) else {
+        return post.send(Input::Suspected(LOADED_BY));
+    };
+    let mut earliest = since;
+    for noted in iter::once(first).chain(answers.into_iter().flatten()) {
+        if noted < earliest {
+            earliest = noted;
+            post.send(Input::Suspected(since - noted));
+        }
+    }
+}
+
+/// A note that cannot be read is not written over, since it may be the earlier.
+fn earlier_or_new(replica: &Replica, since: Duration) -> Result<Duration> {
+    let boot = this_boot()?;
+    let earlier = replica.read(FILE)?.and_then(|bytes| serde_json::from_slice::<Note>(&bytes).ok());
+    if let Some(note) = earlier.filter(|note| note.boot == boot) {
+        return Ok(note.since);
+    }
+    replica.write_unsynced(FILE, &serde_json::to_vec(&Note { boot, since })?)?;
+    Ok(since)
+}
