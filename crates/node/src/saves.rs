@@ -1,5 +1,12 @@
 //! The queue of what is on its way to the log: records, shore's notes, and the operator's orders.
 //!
+//! Each save has an [`Effect`] on the station and makes [`Progress`] on the disk. The two are apart because a disk may hang:
+//!
+//! ```text
+//! Effect:    Undecided ──► Accepted ──► InForce           when its write has ended, or it has waited long enough
+//! Progress:  Waiting ──► Saving ──► Synced | Failed       Refused, from either of the first two, only while Undecided
+//! ```
+//!
 //! Invariants:
 //! - One job is under way at a time, and takes all that waits. So a rollback waits for that job and no other.
 //! - Saves are accepted, or refused, in the order that they came. Only a guarded one takes effect any later than that.
@@ -54,20 +61,29 @@ pub(crate) struct Save {
     /// The records that it has brought into the ledger, and whether that has been told.
     pub news: Vec<Verified<Record>>,
     pub announced: bool,
-    /// It can no longer be refused.
-    pub is_accepted: bool,
-    pub in_force_at: Option<Time>,
+    pub effect: Effect,
     pub progress: Progress,
-    /// The job under way may take it back.
-    is_on_offer: bool,
     pub urgency: Urgency,
     since: Time,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Effect {
+    Undecided,
+    /// The save can no longer be refused. Only a guarded one stays here, until it is synced.
+    Accepted,
+    InForce {
+        since: Time,
+    },
 }
 
 #[derive(Clone, PartialEq, Eq)]
 pub(crate) enum Progress {
     Waiting,
-    Saving,
+    /// If the write fails, the log takes back what was `on_offer`, and keeps the rest.
+    Saving {
+        on_offer: bool,
+    },
     Synced,
     /// The log keeps it, and writes it with the next save.
     Failed(String),
@@ -83,10 +99,8 @@ impl Save {
             delta: None,
             news: Vec::new(),
             announced: false,
-            is_accepted: false,
-            in_force_at: None,
+            effect: Effect::Undecided,
             progress: Progress::Waiting,
-            is_on_offer: false,
             urgency,
             since: now,
         }
@@ -101,20 +115,24 @@ impl Save {
     }
 
     pub fn has_ended(&self) -> bool {
-        !matches!(self.progress, Progress::Waiting | Progress::Saving)
+        !matches!(self.progress, Progress::Waiting | Progress::Saving { .. })
+    }
+
+    pub fn is_in_force(&self) -> bool {
+        matches!(self.effect, Effect::InForce { .. })
     }
 
     pub fn has_waited_for_answer(&self, now: Time) -> bool {
-        self.in_force_at.is_some_and(|at| now - at >= ANSWER_PATIENCE)
+        matches!(self.effect, Effect::InForce { since } if now - since >= ANSWER_PATIENCE)
     }
 
     fn is_refusable(&self) -> bool {
-        matches!(self.urgency, Urgency::Refusable | Urgency::Guarded) && !self.is_accepted
+        matches!(self.urgency, Urgency::Refusable | Urgency::Guarded) && self.effect == Effect::Undecided
     }
 
     fn is_overdue(&self, now: Time) -> bool {
         let patience = if self.urgency == Urgency::Urgent { URGENT_PATIENCE } else { PATIENCE };
-        !self.is_accepted && now - self.since >= patience
+        self.effect == Effect::Undecided && now - self.since >= patience
     }
 
     fn size(&self) -> usize {
@@ -152,7 +170,7 @@ impl Saves {
 
     /// Those that have not yet taken effect.
     pub fn undecided(&self) -> impl Iterator<Item = &Save> {
-        self.queue.iter().filter(|save| save.in_force_at.is_none())
+        self.queue.iter().filter(|save| !save.is_in_force())
     }
 
     /// Whether the record is sure to take effect.
@@ -203,9 +221,9 @@ impl Saves {
             if save.is_refusable() && self.failure.is_some() {
                 break;
             }
-            save.is_on_offer = save.is_refusable();
-            if save.is_on_offer { &mut refusable } else { &mut sure }.extend(save.entries.iter().cloned());
-            save.progress = Progress::Saving;
+            let on_offer = save.is_refusable();
+            if on_offer { &mut refusable } else { &mut sure }.extend(save.entries.iter().cloned());
+            save.progress = Progress::Saving { on_offer };
         }
         Some(if refusable.is_empty() && sure.iter().all(|entry| entry.note.is_none()) {
             Job::SaveRecords(sure.into_iter().flat_map(|entry| entry.record).collect())
@@ -225,13 +243,13 @@ impl Saves {
         };
         for save in &mut self.queue {
             save.progress = match (&save.progress, self.failure.clone()) {
-                (Progress::Saving | Progress::Failed(_), None) => Progress::Synced,
-                (Progress::Saving, Some(error)) if is_taken_back && save.is_refusable() => {
+                (Progress::Saving { .. } | Progress::Failed(_), None) => Progress::Synced,
+                (Progress::Saving { .. }, Some(error)) if is_taken_back && save.is_refusable() => {
                     Progress::Refused(error)
                 }
                 // It was accepted while the disk hung, so it must be written after all.
-                (Progress::Saving, _) if is_taken_back && save.is_on_offer => Progress::Waiting,
-                (Progress::Saving, Some(error)) => Progress::Failed(error),
+                (Progress::Saving { on_offer: true }, _) if is_taken_back => Progress::Waiting,
+                (Progress::Saving { .. }, Some(error)) => Progress::Failed(error),
                 (Progress::Waiting, Some(error)) if was_failing && save.is_refusable() => {
                     Progress::Refused(error)
                 }
@@ -253,7 +271,7 @@ impl Saves {
             let is_refused = matches!(save.progress, Progress::Refused(_));
             self.backlog = self.backlog.saturating_sub(if is_refused { save.size() } else { 0 });
             let is_ready = at < overdue || save.has_ended() || save.urgency == Urgency::Drafted;
-            let is_due = !save.is_accepted && !is_refused && is_ready;
+            let is_due = save.effect == Effect::Undecided && !is_refused && is_ready;
             (save, is_due)
         };
         mem::take(&mut self.queue).into_iter().enumerate().map(decide).collect()

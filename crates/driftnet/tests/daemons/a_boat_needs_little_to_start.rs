@@ -117,15 +117,28 @@ fn so_does_one_that_was_enrolled_earlier_and_has_run_since() {
     harbour.wait_running("auk", 2);
 }
 
-/// Z32. It has lost its charter before this program ever ran there.
+/// The boat has lost its charter before this program ever ran there, so only a neighbour has one.
 #[test]
-#[should_panic(expected = "it cannot start")]
 fn even_if_an_older_program_enrolled_it() {
-    let harbour = Harbour::new(&["auk"]);
+    let mut harbour = Harbour::new(&["auk"]);
     fs::remove_file(harbour.path("auk/identity/charter")).unwrap();
-    fs::remove_dir_all(harbour.path("auk/data")).unwrap();
-    fs::create_dir(harbour.path("auk/data")).unwrap();
-    assert_it_starts(&harbour, "boat --config auk/driftnet.toml");
+    empty(&harbour, &["auk/data"]);
+    harbour.start_all();
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+}
+
+/// This neighbour has the fleet's frame key, and the charter of another root key.
+#[test]
+fn but_it_takes_no_charter_that_does_not_fit_its_licence() {
+    let (harbour, mut other) = (Harbour::new(&["auk"]), Harbour::new(&["auk"]));
+    fs::remove_file(harbour.path("auk/identity/charter")).unwrap();
+    empty(&harbour, &["auk/data"]);
+    harbour.copy("shore/identity/frame.key", other.path("shore/identity").to_str().unwrap());
+    harbour.copy("shore/driftnet.toml", other.path("shore").to_str().unwrap());
+    other.start("shore");
+    harbour.refused("boat --config auk/driftnet.toml", &["no readable charter"]);
+    assert!(other.status("shore")["traffic"]["received"].as_u64() > Some(0));
 }
 
 #[test]

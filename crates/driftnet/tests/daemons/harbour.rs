@@ -33,20 +33,25 @@ pub struct Harbour {
 impl Harbour {
     /// Nothing runs yet. Each station's folder has its name.
     pub fn new(boats: &[&str]) -> Self {
-        static HARBOURS: AtomicU16 = AtomicU16::new(0);
-        let harbour = Self {
-            group: Group::new().unwrap(),
-            daemons: BTreeMap::new(),
-            stations: ["shore"].iter().chain(boats).map(|&name| name.into()).collect(),
-            number: HARBOURS.fetch_add(1, Ordering::Relaxed),
-            root: tempfile::tempdir().unwrap(),
-        };
+        let harbour = Self::empty(boats);
         harbour.write_model(1);
         harbour.ok("new-fleet fleet --model model1");
         harbour.ok(&format!("enrol --fleet fleet --out . {}", boats.join(" ")));
         harbour.ok("new-shore --fleet fleet --out shore");
         harbour.stations.iter().for_each(|station| harbour.configure(station, ""));
         harbour
+    }
+
+    /// The caller makes the stations' folders.
+    pub fn empty(boats: &[&str]) -> Self {
+        static HARBOURS: AtomicU16 = AtomicU16::new(0);
+        Self {
+            group: Group::new().unwrap(),
+            daemons: BTreeMap::new(),
+            stations: ["shore"].iter().chain(boats).map(|&name| name.into()).collect(),
+            number: HARBOURS.fetch_add(1, Ordering::Relaxed),
+            root: tempfile::tempdir().unwrap(),
+        }
     }
 
     pub fn running(boats: &[&str]) -> Self {

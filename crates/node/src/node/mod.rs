@@ -206,12 +206,13 @@ impl Node {
         self.track.note_company();
         let Self { link, out, ledger, .. } = self;
         match message {
-            Message::Transfer(_) if !is_believed || !is_proven && message.needs_a_proof() => {}
+            _ if !is_proven && message.needs_a_proof() => {}
+            Message::Transfer(_) if !is_believed => {}
             Message::Transfer(payload) => self.tell_strategy(Input::Message { from, payload }),
             Message::WantVouchers => self.transfer.vouching.asked(link.now),
             Message::Voucher(voucher) => self.table.handle_voucher(link.now, out, ledger.trust(), voucher),
             Message::Summary(summary) => self.hear_summary(summary),
-            Message::Search(adverts) => self.track.search.handle(link, ledger, from, adverts, is_proven),
+            Message::Search(adverts) => self.track.search.handle(link, ledger, from, adverts),
             _ => {
                 self.router.handle(link, out, ledger.trust(), from, message);
                 if let Some(record) = self.gossip.handle(link, ledger, from, message) {

@@ -9,7 +9,7 @@ use driftnet_store::{JobError, Kept};
 use super::{Node, records::announce};
 use crate::{
     output::{Notice, Output, Unconfirmed},
-    saves::{Progress, SILENT, Save, Urgency},
+    saves::{Effect, Progress, SILENT, Save, Urgency},
     track::Track,
 };
 
@@ -26,17 +26,15 @@ impl Node {
         self.submissions.refuse_overdue(self.link.now, &mut self.out);
         for (mut save, is_due) in self.saves.take(self.link.now) {
             if is_due {
-                save.is_accepted = true;
+                save.effect = Effect::Accepted;
                 self.keep_together_in_second(save.records(), save.notes());
             }
-            if save.is_accepted
-                && save.in_force_at.is_none()
-                && (save.urgency != Urgency::Guarded || self.is_synced(&save))
+            if save.effect == Effect::Accepted && (save.urgency != Urgency::Guarded || self.is_synced(&save))
             {
                 self.put_in_force(&mut save);
             }
             // Shore's records are out at sea from now on, whether or not its disk ever answers.
-            let is_out = self.link.id == BoatId::SHORE && save.in_force_at.is_some();
+            let is_out = self.link.id == BoatId::SHORE && save.is_in_force();
             if !save.announced && (save.has_ended() || is_out) {
                 save.news.iter().for_each(|record| announce(&mut self.out, self.link.id, record));
                 save.announced = true;
@@ -52,7 +50,7 @@ impl Node {
     }
 
     fn put_in_force(&mut self, save: &mut Save) {
-        save.in_force_at = Some(self.link.now);
+        save.effect = Effect::InForce { since: self.link.now };
         let news: Vec<_> = save.records().filter(|record| self.admit(record)).cloned().collect();
         save.news.extend(news);
         if let Some(release) = &save.delta {
@@ -75,7 +73,7 @@ impl Node {
             Progress::Refused(error) => {
                 Err(Unconfirmed::Refused(format!("could not save it, so nothing was done: {error}")))
             }
-            _ if save.in_force_at.is_none() => return None,
+            _ if !save.is_in_force() => return None,
             _ if self.is_synced(save) => Ok(()),
             Progress::Failed(error) if has_waited || !self.is_saving_second() => {
                 Err(Unconfirmed::Unsynced(error.clone()))

@@ -43,6 +43,17 @@ fn bystander() -> (Bench, Published) {
 }
 
 #[test]
+fn an_advert_with_no_proof_starts_no_search() {
+    let (mut bench, second) = bystander();
+    bench.receive_as_it_is(SEEKER, Body::Messages(vec![Message::Search(vec![route_advert(&second)])]));
+    bench.pass(30);
+    assert_eq!(last_said(&mut bench), None);
+    tell(&mut bench, SEEKER, vec![route_advert(&second)]);
+    bench.pass(30);
+    assert!(last_said(&mut bench).is_some());
+}
+
+#[test]
 fn a_search_dies_out_though_it_is_echoed() {
     let (mut bench, second) = bystander();
     tell(&mut bench, SEEKER, vec![RouteAdvert { lasts_s: u16::MAX, ..route_advert(&second) }]);

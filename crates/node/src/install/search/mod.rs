@@ -16,7 +16,7 @@ use std::{collections::BTreeMap, time::Duration};
 use driftnet_base::{Promises, Time, Trickle, seconds};
 use driftnet_release::{BoatId, Part, Release, Version};
 
-use self::route::{ADVERT_LASTS, AtHand, Route};
+use self::route::{AtHand, Route};
 use super::{Installed, builder::Plan};
 use crate::{
     ledger::Ledger,
@@ -114,18 +114,8 @@ impl Search {
         self.routes.values_mut().for_each(Route::wait_afresh);
     }
 
-    pub fn handle(
-        &mut self,
-        link: &mut Link,
-        ledger: &Ledger,
-        sender: BoatId,
-        adverts: &[RouteAdvert],
-        is_proven: bool,
-    ) {
-        // A next hop that brings nothing is given up by its name, so a liar must not have others.
-        if !is_proven {
-            return;
-        }
+    /// The adverts must be proven to be the sender's: a next hop that brings nothing is given up by its name.
+    pub fn handle(&mut self, link: &mut Link, ledger: &Ledger, sender: BoatId, adverts: &[RouteAdvert]) {
         let named = adverts.iter().rev().filter_map(|it| Some((ledger.live_model(it.model)?, it)));
         // Each model counts once, the newest first.
         let named: BTreeMap<_, _> =

@@ -45,6 +45,7 @@ pub struct Bench {
     radio: Radio,
     /// The neighbours that have sent their licences, and will not again.
     pub licensed: BitSet,
+    proofs: u64,
     store: Store,
     waiting: Vec<Job>,
     /// Jobs that have run, of which the node has not been told.
@@ -154,6 +155,7 @@ impl Bench {
             now,
             radio,
             licensed: BitSet::default(),
+            proofs: 0,
             store,
             waiting: vec![],
             ended: vec![],
@@ -342,7 +344,7 @@ impl Bench {
         self.node.status().running == Some(version.release.version) && self.holds(CURRENT, version)
     }
 
-    /// Talk on a channel is signed for its sender, whose licence comes with the first of it.
+    /// Talk on a channel is signed for its sender, whose licence comes with the first of it. Route adverts get a proof.
     pub fn receive(&mut self, sender: BoatId, mut body: Body) {
         if let Body::Messages(messages) = &mut body
             && self.radio.kind == RadioKind::Channel
@@ -356,6 +358,18 @@ impl Bench {
                 messages.push(Message::Licence(TalkLicence::new(licence)));
             }
         }
+        if let Body::Messages(messages) = &mut body
+            && messages.iter().any(|message| matches!(message, Message::Search(_)))
+        {
+            self.proofs += 1;
+            let (key, serial) = (&*NEIGHBOURS_KEY, self.proofs << u16::BITS);
+            let licence = Licence { station: sender, key: key.public() }.sign(&FLEET.root, &FLEET.trust);
+            messages.push(Message::Proof(Proof::new(messages, serial, key, licence, FLEET.trust.fleet())));
+        }
+        self.receive_as_it_is(sender, body);
+    }
+
+    pub fn receive_as_it_is(&mut self, sender: BoatId, body: Body) {
         self.node
             .handle_frame(self.now, &Frame { sender, generation: self.generation, body, is_floor: false });
         self.carry_out();
