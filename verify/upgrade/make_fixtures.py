@@ -80,7 +80,7 @@ def carry_things_away(fleet: Fleet) -> None:
 
 def main(program: Path, home: Path) -> None:
     # `dunlin` is revoked half way through. `eider` is enrolled last, and never starts.
-    fleet = Fleet(home, program, [*BOATS, "dunlin"])
+    fleet = Fleet(home, program, ["shore", *BOATS, "dunlin"])
     shutil.copy(home / "auk/driftnet.toml", home / "tutorial.toml")
     fleet.configure("shore", NOTIFY)
     (home / "shore/reachable").touch()

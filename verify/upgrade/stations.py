@@ -44,11 +44,12 @@ def wait_until(what: str, is_done: Callable[[], object], limit_s: float = GIVE_U
 class Fleet:
     """Shore and its boats in one folder. Each station hears only those beside it in `line`."""
 
-    def __init__(self, home: Path, program: Path, boats: list[str]) -> None:
+    def __init__(self, home: Path, program: Path, line: list[str]) -> None:
         self.home = home
-        self.line = ["shore", *boats]
+        self.line = line
         self.programs = dict.fromkeys([".", *self.line], program)
         self.daemons: dict[str, subprocess.Popen[bytes]] = {}
+        boats = [station for station in line if station != "shore"]
         self.write_model(1)
         self.run(".", "new-fleet fleet --model model1")
         self.run(".", f"enrol --fleet fleet --out . {' '.join(boats)}")
