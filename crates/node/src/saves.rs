@@ -46,7 +46,7 @@ pub enum Urgency {
     Refusable,
     /// The same, but nobody can be told that it is unsynced. So it takes no effect until it is synced in some place.
     Guarded,
-    /// A guarded note of it is synced, so it takes effect at once.
+    /// Its entry in the audit log is synced already, so it takes effect at once.
     Drafted,
 }
 

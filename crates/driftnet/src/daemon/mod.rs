@@ -128,7 +128,7 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
     server::open(config, dashboard, note.clone(), &post).context("cannot make the control socket")?;
     config.position.map(|source| position::start(source, post.clone())).transpose()?;
     if role == Role::Shore {
-        notify::start(config, &charter)?;
+        notify::start(config, &charter, contents.second_is_blank)?;
         end_if_replaced(config.data.clone())?;
     } else {
         anchor::complete(config, &contents)?;

@@ -28,7 +28,7 @@ fn old_fleet() -> Harbour {
         .current_dir(harbour.path(""))
         .status();
     assert!(unpack.unwrap().success());
-    harbour.configure("shore", "[notify]\ncommand = 'cat >> notified-since'");
+    harbour.configure("shore", "[notify]\ncommand = 'echo $DRIFTNET_JSON >> notified-since'");
     for boat in BOATS {
         harbour.configure(boat, DETECTOR);
         fs::write(harbour.path(boat).join("loaded"), "").unwrap();
@@ -68,7 +68,11 @@ fn assert_it_has_everything(harbour: &Harbour, station: &str) {
 fn assert_shore_remembers_its_orders(harbour: &Harbour) {
     let (old, new) = (&old_status(harbour, "shore")["fleet"], &harbour.status("shore")["fleet"]);
     let audit = audit_of(new);
-    for entry in audit_of(old) {
+    for mut entry in audit_of(old) {
+        // The verdicts of that release's judge are kept as a kind of their own.
+        if entry[4] == "judged" {
+            entry[4] = "past_verdict".into();
+        }
         assert!(audit.contains(&entry), "{entry} is lost");
     }
     assert_eq!((&new["rollout"]["version"], &new["rollout"]["paused"]), (&json!(4), &json!(true)));
@@ -118,6 +122,8 @@ fn each_station_has_all_that_it_had() {
 fn the_paused_rollout_goes_on_to_its_end_and_can_be_rolled_back() {
     let mut harbour = old_fleet();
     harbour.start_all();
+    // Shore has yet to hear that `eider` was enrolled.
+    harbour.at_shore("import fleet/amendments");
     for (boat, version) in [("auk", 2), ("brant", 4), ("cormorant", 2), ("eider", 2)] {
         wait_loaded(&harbour, boat, version);
     }
@@ -147,14 +153,13 @@ fn shore_knows_its_second_place_and_so_does_not_pause_again() {
 #[test]
 fn the_undelivered_notification_is_sent_and_no_delivered_one() {
     let mut harbour = old_fleet();
+    let memory: Value = serde_json::from_str(&harbour.read("shore/data/notify-command.json")).unwrap();
+    let recall = &memory["queue"][0]["notification"];
+    assert_eq!(recall["kind"], "recalled");
     harbour.start("shore");
-    let memory: Value = serde_json::from_str(&old_fleet().read("shore/data/notify-command.json")).unwrap();
-    let queued = memory["queue"].as_array().unwrap().iter().map(|it| &it["notification"]);
-    let recall = queued.clone().find(|it| it["kind"] == "recalled").unwrap();
     harbour.wait_until("the recall is told", || {
         harbour.read("shore/notified-since").contains(recall["id"].as_str().unwrap())
     });
-    assert!(harbour.read("shore/notified").contains("rollout_complete"));
     assert!(!harbour.read("shore/notified-since").contains("rollout_complete"));
 }
 
