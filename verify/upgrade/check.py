@@ -19,7 +19,14 @@ REPOSITORY = Path(__file__).resolve().parents[2]
 REVERT_LIMIT_S = 30
 
 # The steps of the old manual that the changelog says have changed: the page, the old text, and the new.
-CHANGED_STEPS: list[tuple[str, str, str]] = []
+CHANGED_STEPS: list[tuple[str, str, str]] = [
+    # Shore's doctor now fails unless alerts have a route.
+    (
+        "tutorial.md",
+        "port=$((port + 1))\ndone\n",
+        "port=$((port + 1))\ndone\nprintf '[notify]\\ncommand = \"true\"\\n' >> shore/driftnet.toml\n",
+    ),
+]
 
 # `auk` hears the new shore itself, and `cormorant` only through `brant`. `dunlin` hears only the old `cormorant`.
 LINE = ["auk", "shore", "brant", "cormorant", "dunlin"]

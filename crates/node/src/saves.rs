@@ -47,7 +47,7 @@ pub enum Urgency {
     /// The same, but nobody can be told that it is unsynced. So it takes no effect until it is synced in some place.
     Guarded,
     /// Its entry in the audit log is synced already, so it takes effect at once.
-    Drafted,
+    Committed,
 }
 
 pub(crate) struct Save {
@@ -270,7 +270,7 @@ impl Saves {
             }
             let is_refused = matches!(save.progress, Progress::Refused(_));
             self.backlog = self.backlog.saturating_sub(if is_refused { save.size() } else { 0 });
-            let is_ready = at < overdue || save.has_ended() || save.urgency == Urgency::Drafted;
+            let is_ready = at < overdue || save.has_ended() || save.urgency == Urgency::Committed;
             let is_due = save.effect == Effect::Undecided && !is_refused && is_ready;
             (save, is_due)
         };

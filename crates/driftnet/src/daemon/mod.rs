@@ -9,7 +9,7 @@
 //! The store is safe against a kill at any moment. A signal to end waits only for a revert, or its `stop`.
 
 mod addresses;
-mod detector;
+pub mod detector;
 mod diagnosis;
 mod inbox;
 pub mod lease;
@@ -22,7 +22,7 @@ mod spool;
 mod starting;
 mod station;
 mod stop_deadline;
-mod udp;
+pub mod udp;
 mod watchdog;
 mod workers;
 

@@ -7,7 +7,10 @@ use std::{collections::BTreeMap, fs, path::PathBuf, process::Command, sync::Arc}
 use driftnet::Config;
 use driftnet_release::{Direct, Score, Version};
 use driftnet_store::{RealDisk, Store};
-use rustix::process::Signal;
+use rustix::{
+    process::Signal,
+    time::{ClockId, clock_gettime},
+};
 use serde_json::{Value, json};
 
 use crate::{
@@ -167,9 +170,8 @@ fn the_undelivered_notification_is_sent_and_no_delivered_one() {
 fn the_hold_lasts_if_the_computer_has_not_been_restarted() {
     let mut harbour = old_fleet();
     let mut note: Value = serde_json::from_str(&harbour.read("cormorant/second/hold")).unwrap();
-    let uptime = fs::read_to_string("/proc/uptime").unwrap();
     note["boot"] = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap().into();
-    note["until"]["secs"] = (uptime.split('.').next().unwrap().parse::<u64>().unwrap() + 3600).into();
+    note["until"]["secs"] = (clock_gettime(ClockId::Boottime).tv_sec + 3600).into();
     fs::write(harbour.path("cormorant/data/hold"), note.to_string()).unwrap();
     fs::remove_file(harbour.path("cormorant/second/hold")).unwrap();
     harbour.start("cormorant");
@@ -312,8 +314,8 @@ fn a_first_start_that_is_killed_at_any_step_loses_nothing() {
 }
 
 #[test]
-fn a_folder_of_a_later_format_is_refused_and_left_as_it_is() {
-    let harbour = old_fleet();
+fn what_a_later_release_wrote_is_refused_and_left_as_it_is() {
+    let mut harbour = old_fleet();
     for folder in ["auk/data", "shore/data", "backup/data", "fleet/factory"] {
         fs::write(harbour.path(folder).join("format-3"), "").unwrap();
         // A start would clear this away.
@@ -337,6 +339,12 @@ fn a_folder_of_a_later_format_is_refused_and_left_as_it_is() {
         harbour.refused(line, &["a later Driftnet wrote it", "format 3"]);
     }
     assert!(folders.map(|folder| snapshot(harbour.path(folder))) == before);
+
+    let mut bundle = fs::read(harbour.path("export.bundle")).unwrap();
+    bundle["driftnet bundle ".len()] = b'2';
+    fs::write(harbour.path("later.bundle"), bundle).unwrap();
+    harbour.start("brant");
+    harbour.refused("import later.bundle --config brant/driftnet.toml", &["later Driftnet"]);
 }
 
 #[test]

@@ -9,7 +9,10 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use zstd::zstd_safe::CParameter;
 
-use super::matcher::MIN_MATCH;
+use super::{
+    matcher::MIN_MATCH,
+    varints::{MAX_ORIGIN, narrow, widen, widen_to},
+};
 use crate::{BLOCK_SIZE, Math, ModelSource, Width, bounded::AtMost};
 
 /// A block of literals, with room for steps, each of which saves more than it costs.
@@ -48,13 +51,48 @@ pub(super) enum Step {
         len: u32,
         width: Width,
     },
+    /// The bytes at `from` in the new model, where no repeat makes them.
+    Repeat {
+        from: u64,
+        len: u32,
+    },
+    /// As `Numbers`, with `wide_len` bytes of literals, but old and new are written as varints. `origin` is a place
+    /// and a length in the base.
+    Varints {
+        origin: Option<(u64, u32)>,
+        len: u32,
+        wide_len: u32,
+        width: Width,
+        signed: bool,
+    },
 }
 
 impl Step {
     pub fn len(self) -> usize {
-        let (Self::Literal { len } | Self::Copy { len, .. } | Self::Numbers { len, .. }) = self;
+        let (Self::Literal { len }
+        | Self::Copy { len, .. }
+        | Self::Numbers { len, .. }
+        | Self::Repeat { len, .. }
+        | Self::Varints { len, .. }) = self;
         len as usize
     }
+}
+
+/// The steps that make only this part of what `plain` makes. `plain` has copies, repeats and literals alone.
+pub(super) fn excerpt(plain: &[Step], part: Range<usize>) -> Vec<Step> {
+    let mut end = 0;
+    let clipped = plain.iter().filter_map(|step| {
+        let start = end;
+        end += step.len();
+        let kept = part.start.clamp(start, end)..part.end.clamp(start, end);
+        let (skipped, len) = ((kept.start - start) as u64, kept.len() as u32);
+        (len > 0).then(|| match step {
+            Step::Copy { from, .. } => Step::Copy { from: from + skipped, len },
+            Step::Repeat { from, .. } => Step::Repeat { from: from + skipped, len },
+            _ => Step::Literal { len },
+        })
+    });
+    clipped.collect()
 }
 
 #[derive(Serialize, Deserialize)]
@@ -70,14 +108,15 @@ pub(super) fn write(block: &[u8], steps: &[Step], base: &dyn ModelSource) -> io:
         let bytes = rest.split_off(..step.len()).expect("the steps cover the block");
         match *step {
             Step::Literal { .. } => raw.extend_from_slice(bytes),
-            Step::Copy { .. } => {}
+            Step::Copy { .. } | Step::Repeat { .. } => {}
             Step::Numbers { from, len, width } => {
-                let plane_len = bytes.len() / width.bytes();
-                if plane_len >= MIN_PLANE_APART {
-                    breaks.extend((raw.len()..=raw.len() + bytes.len()).step_by(plane_len));
-                }
                 let old = from.map(|from| base.read(from..from + u64::from(len))).transpose()?;
-                raw.extend(width.split(bytes, old.as_deref()));
+                add_planes(&mut raw, &mut breaks, width.split(bytes, old.as_deref()), width);
+            }
+            Step::Varints { origin, wide_len, width, .. } => {
+                let old = origin.map(|(from, len)| base.read(from..from + u64::from(len))).transpose()?;
+                let old = old.map(|old| widen_to(&old, width, wide_len));
+                add_planes(&mut raw, &mut breaks, width.split(&widen(bytes, width), old.as_deref()), width);
             }
         }
     }
@@ -90,6 +129,14 @@ pub(super) fn write(block: &[u8], steps: &[Step], base: &dyn ModelSource) -> io:
     let mut recipe = postcard::to_stdvec(&(steps, kind)).expect("a Vec always has room");
     recipe.extend(literals);
     Ok(recipe)
+}
+
+fn add_planes(raw: &mut Vec<u8>, breaks: &mut Vec<usize>, planes: Vec<u8>, width: Width) {
+    let plane_len = planes.len() / width.bytes();
+    if plane_len >= MIN_PLANE_APART {
+        breaks.extend((raw.len()..=raw.len() + planes.len()).step_by(plane_len));
+    }
+    raw.extend(planes);
 }
 
 /// At each break, and often between them, zstd is flushed, which lets it begin a new entropy table.
@@ -109,10 +156,11 @@ fn compress(raw: &[u8], breaks: &[usize], settings: &[CParameter]) -> io::Result
     encoder.finish()
 }
 
-/// `None` if the recipe is malformed, or `base` cannot give a range. Never makes more than a block.
+/// `None` if the recipe is malformed, or `base` or `repeated` cannot give a range. Never makes more than a block.
 pub(super) fn follow(
     recipe: &Bytes,
     base: impl Fn(Range<u64>) -> Option<Bytes>,
+    mut repeated: impl FnMut(Range<u64>) -> Option<Bytes>,
     math: &dyn Math,
 ) -> Option<Bytes> {
     let ((steps, kind), rest): ((AtMost<Step, MAX_STEPS>, _), _) = postcard::take_from_bytes(recipe).ok()?;
@@ -129,6 +177,17 @@ pub(super) fn follow(
         match step {
             Step::Literal { .. } => take(len),
             Step::Copy { from, .. } => copy(from, len),
+            Step::Repeat { from, .. } => repeated(from..from.checked_add(len as u64)?),
+            Step::Varints { origin, wide_len, width, signed, .. } => {
+                let planes = take(wide_len as usize)?;
+                let old = match origin {
+                    Some((_, len)) if len > MAX_ORIGIN => return None,
+                    Some((from, len)) => Some(widen_to(&copy(from, len as usize)?, width, wide_len).into()),
+                    None => None,
+                };
+                let made = narrow(&math.weave(width, &planes, old.as_ref()), width, signed);
+                (made.len() == len).then(|| made.into())
+            }
             Step::Numbers { from: None, width, .. } => Some(math.weave(width, &take(len)?, None)),
             Step::Numbers { from: Some(from), width, .. } => {
                 Some(math.weave(width, &take(len)?, Some(&copy(from, len)?)))
