@@ -41,7 +41,7 @@ impl MissingLists {
 impl Shore {
     /// Finds out whether another shore is running. Returns whether this one stands by for it.
     pub(crate) fn stands_by(&mut self) -> bool {
-        self.second_shore.review(self.now, self.node.latest_list().0, self.state.newest_ordered);
+        self.second_shore.review(self.now, self.node.latest_list().0, self.state.newest_ordered());
         self.node.stand_by(self.second_shore.leads());
         self.second_shore.leads()
     }

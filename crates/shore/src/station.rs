@@ -15,7 +15,7 @@ pub enum Station {
 }
 
 impl Station {
-    /// It is shore if it has `credentials`. `unix_s` is the wall clock, which dates shore's audit log.
+    /// The station is shore if it has `credentials`. `unix_s` is the wall clock, which dates shore's audit log.
     pub fn new(
         settings: Settings,
         credentials: Option<Credentials>,
@@ -50,7 +50,7 @@ impl Station {
         self.order_as(now, order, None)
     }
 
-    /// The same, with the name that the audit log is to give.
+    /// As [`order`](Self::order), with the name that the audit log is to give.
     pub fn order_as(&mut self, now: Time, order: Order, who: Option<String>) -> Ticket {
         match self {
             Self::Boat(node) => node.refuse(Refusal::NotShore.to_string()),

@@ -122,6 +122,21 @@ fn each_station_has_all_that_it_had() {
 }
 
 #[test]
+fn each_old_verdict_keeps_its_sentence_and_the_old_recall_its_reason() {
+    let mut harbour = old_fleet();
+    harbour.start("shore");
+    let (old, new) = (harbour.read("audit.txt"), harbour.at_shore("status --audit"));
+    let verdicts: Vec<_> = old.lines().filter_map(|line| line.split_once("  at ")).collect();
+    assert!(verdicts.len() > 5);
+    for (_, sentence) in verdicts {
+        assert!(new.contains(sentence), "{sentence} is lost");
+    }
+    let said = harbour.run("rollout 3 wait --config shore/driftnet.toml");
+    let reason = "at 25%, because 1 of 1 staged boats were unhealthy, against 0 of 3 on older versions.";
+    assert!(String::from_utf8_lossy(&said.stdout).contains(reason), "{said:?}");
+}
+
+#[test]
 fn the_paused_rollout_goes_on_to_its_end_and_can_be_rolled_back() {
     let mut harbour = old_fleet();
     harbour.start_all();

@@ -59,3 +59,14 @@ fn tuned_weights_travel_as_differences() {
     harbour.wait_running("auk", 3);
     assert!(fs::read(harbour.path("auk/data/current/w.safetensors")).unwrap() == safetensors(&weights));
 }
+
+#[test]
+fn the_time_to_arrive_is_told_as_a_range() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("shore");
+    harbour.write_model_with_head(2, 3_000_000);
+    let facts: Value = serde_json::from_str(&harbour.ok(&format!("{DRY_RUN} --json"))).unwrap();
+    let [least, most] = ["least_s", "most_s"].map(|end| facts["delivery_range"][end].as_u64().unwrap());
+    assert!((least + 1..most).contains(&facts["delivery_s"].as_u64().unwrap()), "{facts}");
+    assert!(harbour.ok(DRY_RUN).contains(&format!("boats in {least} to {most} s.")));
+}

@@ -14,7 +14,7 @@ const USED: usize = 3;
 const USUAL_HOPS: f64 = 9.0;
 /// A delivery that was this many times smaller was nearly all delay, and tells nothing of the rate.
 const FAR_SMALLER: f64 = 25.0;
-/// Under a cap, a TDMA schedule takes about this many times as long as its share of the air suggests. See journal/67.
+/// Under a cap, a TDMA schedule takes about this many times as long as its share of the air suggests, as measured in `sim`.
 const CAPPED_SCHEDULE: f64 = 1.13;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,8 +50,8 @@ pub(super) fn by_history(deliveries: &[PastDelivery], delta_bytes: u64) -> Optio
 
 /// Seconds for a large fleet that is `hops` deep and loses 20% of its frames.
 ///
-/// It is the airtime of some copies of the delta, and of some more chunks at each hop. The counts are fitted to
-/// scenarios/kestrel-*.toml: see journal/28. On a channel, three hops in a row must take turns.
+/// The time is the airtime of some copies of the delta, and of some more chunks at each hop. The counts are fitted to
+/// scenarios/kestrel-*.toml. On a channel, three hops in a row must take turns.
 pub(super) fn by_airtime(radio: Radio, hops: f64, delta_bytes: u64) -> f64 {
     let (copies, chunks_a_hop) = match radio.kind {
         RadioKind::Channel => (1.2 * hops.min(3.0), 4.6),

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 /// half out of range, or be lying.
 const OUTLIER: f64 = 4.0;
 
-/// Delays and weights are in periods. All but `turns` are fitted to recorded runs: see journal/70.
+/// Delays and weights are in periods. All but `turns` are fitted to runs recorded in `sim`.
 struct Pipe {
     /// The delay before any boat gains, and for each hop.
     start: f64,

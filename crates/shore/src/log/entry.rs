@@ -91,7 +91,7 @@ pub enum AuditAction {
     },
     /// This shore was made from a backup, or in another's place. What came after the entry before this one may be lost.
     Restored,
-    /// It has since compared records with a boat.
+    /// The restored shore has since compared records with a boat.
     CaughtUp,
     /// Why shore could not sign the stage that was due. It then pauses the rollout.
     CannotSign(String),

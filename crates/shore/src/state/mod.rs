@@ -32,8 +32,7 @@ pub(crate) struct State {
     pub steering: Steering,
     pub branches: Branches,
     pub releases: Releases,
-    /// The newest version that the operator has had this shore stage, or roll out.
-    pub newest_ordered: Option<Version>,
+    newest_ordered: Option<Version>,
     /// The last stage of shore's own, unless something since has ruled it out. It belongs on the air.
     pub stage_to_send: Option<Bytes>,
     pub without_fallback: WithoutFallback,
@@ -99,6 +98,11 @@ impl State {
 
     pub fn rollout(&self) -> Option<&Rollout> {
         self.steering.rollout.as_ref()
+    }
+
+    /// The newest version that the operator has had this shore stage, or roll out.
+    pub fn newest_ordered(&self) -> Option<Version> {
+        self.newest_ordered.max(self.rollout().map(|rollout| rollout.version))
     }
 
     pub fn history(&self) -> History {

@@ -149,13 +149,16 @@ impl Releases {
 
     fn roll_back(&mut self, entry: &Entry, by: Author) {
         // A rollback that is given again forbids nothing new, and the first one has the reason.
-        if self.of(entry.version).is_none_or(|facts| !facts.is_rolled_back) {
+        let is_first = self.of(entry.version).is_none_or(|facts| !facts.is_rolled_back);
+        if is_first {
             self.note_rollback(entry);
         }
         let facts = self.touch(entry.version);
         facts.is_rolled_back = true;
         facts.exposure = None;
-        facts.recall = Recall::by(by);
+        if is_first || by == Author::Operator {
+            facts.recall = Recall::by(by);
+        }
     }
 
     fn note_rollback(&mut self, entry: &Entry) {

@@ -96,7 +96,7 @@ fn any_action(dice: &mut Rng) -> AuditAction {
     }
 }
 
-/// It has blind starts, and stages that are overtaken, but no fork.
+/// The history has blind starts, and stages that are overtaken, but no fork.
 fn any_history(dice: &mut Rng) -> Run {
     let mut run = Run::default();
     for _ in 0..60 {
@@ -226,4 +226,15 @@ fn an_old_heading_keeps_its_rollout_and_an_old_draft_is_no_stage() {
     let rollout = run.state.rollout().unwrap();
     assert!(rollout.paused && rollout.plan.gate && rollout.version == Version(2));
     assert_eq!((run.log.entries().len(), run.state.stage_to_send), (1, None));
+}
+
+#[test]
+fn a_rollback_that_is_heard_again_revives_no_alert_and_hides_no_newer_rollback() {
+    let mut run = Run::default();
+    run.write(2, AuditAction::RolledBack { by: Author::Shore });
+    run.write(3, AuditAction::Staged { percent: 3.0, by: Author::Operator });
+    run.write(3, AuditAction::RolledBack { by: Author::Operator });
+    run.write(2, AuditAction::RolledBack { by: Author::Elsewhere });
+    assert!(run.state.releases.all().all(|(_, facts)| facts.recall.is_none()));
+    assert_eq!(run.state.history().rollbacks.last().unwrap().entry.version, Version(3));
 }
