@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Usage: check.py OLD_DRIFTNET NEW_DRIFTNET [mixed-fleet] [old-manual]
 
-mixed-fleet  upgrades a running fleet by the changelog's steps, and checks that boats left on 0.1.0 hear every rollback.
+mixed-fleet  upgrades part of a running fleet, and checks that boats left on 0.1.0 hear every rollback.
 old-manual   types the tutorial and the runbook of 0.1.0 into the new program.
 
 With neither name, both run side by side. The old manual comes from this repository's history.
@@ -28,7 +28,8 @@ CHANGED_STEPS: list[tuple[str, str, str]] = [
     ),
 ]
 
-# `auk` hears the new shore itself, and `cormorant` only through `brant`. `dunlin` hears only the old `cormorant`.
+# `auk` hears the new shore itself, and `cormorant` only through `brant`.
+# `dunlin` is upgraded, and hears only the old `cormorant`.
 LINE = ["auk", "shore", "brant", "cormorant", "dunlin"]
 BOATS = [station for station in LINE if station != "shore"]
 LEFT_OLD = ["auk", "cormorant"]

@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """Usage: make_fixtures.py DRIFTNET
 
-Puts a small fleet through real use with that program, and packs all that it stored as fixtures/VERSION.tar.gz.
-README.md lists what the archive holds. Run this once for each release of the program, and never change its result.
+Puts a small fleet through real use with that program, and packs all that it stored as
+fixtures/VERSION.tar.gz. README.md lists what the archive holds. Run this once for each release of the
+program, and never change its result.
 """
 
 import shutil

@@ -7,6 +7,7 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -24,7 +25,7 @@ health_every = "1s"
 
 
 def enter_own_network() -> None:
-    """Runs this script again in namespaces of its own, so that its ports are free and no daemon outlives it."""
+    """Runs this script again in its own namespaces, where its ports are free and no daemon outlives it."""
     if os.getpid() != 1:
         unshare = ["unshare", "--map-root-user", "--net", "--pid", "--fork", "--kill-child", "--mount-proc"]
         os.execvp("unshare", [*unshare, sys.executable, *sys.argv])
@@ -104,7 +105,10 @@ class Fleet:
             with (self.home / f"{station}.log").open("ab") as log:
                 command = [str(self.programs[station]), "shore" if station == "shore" else "boat"]
                 self.daemons[station] = subprocess.Popen(command, cwd=self.home / station, stderr=log)
-            wait_until(f"{station} starts", lambda: self.attempt(station, "status").returncode == 0)
+            wait_until(f"{station} starts", partial(self.answers, station))
+
+    def answers(self, station: str) -> bool:
+        return self.attempt(station, "status").returncode == 0
 
     def stop(self, *stations: str) -> None:
         for station in stations:
