@@ -116,7 +116,9 @@ impl Harbour {
     }
 
     pub fn configure_radio(&self, station: &str, radio: &str) {
-        let waiver = if radio.contains("[notify]") { "" } else { "notify.required = false\n" };
+        // Only shore needs a route for alerts.
+        let lacks_a_route = station == "shore" && !radio.contains("[notify]");
+        let waiver = if lacks_a_route { "notify.required = false\n" } else { "" };
         let config = format!(
             "{waiver}web.listen = '127.0.0.1:0'\nlog.format = 'json'\n[radio]\nrate = '8Mbps'\n{radio}\n"
         );
