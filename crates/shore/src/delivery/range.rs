@@ -1,6 +1,7 @@
 //! How far a forecast may be out. The true time falls in its range at least 19 times in 20.
 //!
 //! The margins are fitted to simulated deliveries to drawn fleets, whose radios lose from 5% to 30% of their frames.
+//! Shore cannot foresee a nearly deaf boat, so the range is too early until such a boat has reported.
 //! `journal/87-a-forecast-is-a-range.md` has the fit, and the check on other fleets.
 
 use driftnet_node::RadioKind;
