@@ -40,7 +40,7 @@ class Tap:
     def messages(self, sender, messages):
         if others := {message[0] for message in messages} - wire.GOSSIP:
             self.note(sender, "sent", stream=None, kind=min(others))
-        for record in wire.records_in(messages) + wire.summaries_in(messages):
+        for record in wire.records_in(messages):
             self.counts["records"] += 1
             if not self.is_signed(record):
                 self.note(sender, "sent_wrong", thing=f"a record that the fleet did not sign: {record.hex()}")

@@ -338,7 +338,7 @@ class Kinds(unittest.TestCase):
         """A wrong number would blind the tap and disarm the thieves, and a run might still pass."""
         renamed = {"bearing": "GRADIENT_ADVERT", "muster": "MISSING_LIST", "shout": "FLOODED_REPORT"}
         names = "hello, inventory, want record, piece, advert, ask, needs, reports, chain, voucher, installed"
-        for name in [*names.split(", "), "guests", "summary", *renamed]:
+        for name in [*names.split(", "), "guests", *renamed]:
             ours = getattr(wire, renamed.get(name, name.upper().replace(" ", "_")))
             self.assertEqual(ours, wire.kind_of(bytes.fromhex(self.VECTORS[name])), name)
 

@@ -13,7 +13,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
 use driftnet_node::{Ledger, Status, Unconfirmed};
-use driftnet_release::{Secret, Trust, Version, role};
+use driftnet_release::{Trust, Version};
 use driftnet_shore::{FleetView, Order};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -42,10 +42,6 @@ pub enum Request {
     TestNotify,
     /// The station's copy of this version seems to be corrupt.
     Doubt(Version),
-    /// A signed summary of the rollbacks. The station checks it.
-    Summary(Bytes),
-    /// Of the records, only [`Ledger::to_sum_up`].
-    ToSumUp,
 }
 
 impl Request {
@@ -210,14 +206,6 @@ impl Client {
 
     pub fn doubt(&self, version: Version) -> Result<()> {
         self.ask(&Request::Doubt(version)).map(drop)
-    }
-
-    /// A shore with no rollout key signs no summary, and an island hears none. So a rollback by hand brings its own.
-    pub fn sum_up_rollbacks(&self, key: &Secret<role::Rollout>) -> Result<()> {
-        let station = self.with_patience(SHARING_TIME);
-        let ledger = ledger_from(station.ask(&Request::ToSumUp)?)?;
-        let summary = ledger.summary_due().context("the station has no rollback")?;
-        station.ask(&Request::Summary(summary.sign(key, ledger.trust()))).map(drop)
     }
 
     pub fn hold(&self, lease: Duration) -> Result<()> {

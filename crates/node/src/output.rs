@@ -258,6 +258,12 @@ pub enum Event {
         boat: BoatId,
         seconds: u64,
     },
+    /// The link from this station carries far less than `radio.rate` says. The transfer goes on, as fast as the link allows.
+    SlowerThanRate {
+        boat: BoatId,
+        measured_bps: u64,
+        configured_bps: u64,
+    },
     DiskError {
         error: String,
     },

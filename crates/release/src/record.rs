@@ -135,6 +135,18 @@ pub struct Record {
     pub bytes: Bytes,
 }
 
+impl Record {
+    /// Whether it may forbid a release that was live before it came. After a rotation the same order makes a second
+    /// rollback of one version, which forbids nothing more.
+    pub fn may_forbid_more(&self, had_a_rollback: impl FnOnce(Version) -> bool) -> bool {
+        match &self.content {
+            Content::Rollback(rollback) => !had_a_rollback(rollback.version),
+            Content::Amendment(amendment) => amendment.change.rotation().is_some(),
+            Content::Release(_) | Content::Stage(_) => false,
+        }
+    }
+}
+
 // Signing goes back through `verify`, so nothing can be signed that the boats would refuse.
 
 impl Manifest {

@@ -62,6 +62,7 @@ pub(crate) mod kind {
     pub const SUMMARY: u8 = 22;
     pub const QUESTION: u8 = 23;
     pub const MISSING_LIST: u8 = 30;
+    pub const TESTIMONY: u8 = 31;
 }
 
 pub(crate) trait Statement: Serialize + DeserializeOwned {

@@ -1,15 +1,10 @@
 //! What needs the operator. Each alert is worked out afresh from what shore knows, and so ends with its cause.
 
-use std::time::Duration;
-
 use driftnet_release::{BoatId, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{AuditAction, LATELY, Shore, signing::has_twin};
 use driftnet_node::Time;
-
-/// A rollback that was signed elsewhere may come after its summary, but not by this much.
-const RECORD_FOLLOWS: Duration = Duration::from_secs(120);
 
 /// New kinds go at the end.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -39,7 +34,7 @@ pub enum Alert {
     Stuck(Version),
     /// A version is staged or rolling out, and every boat has missed a heartbeat. Shore may be cut off, or they may be dead.
     HearsNoBoat,
-    /// A summary that boats obey names this version, and its rollback has not followed. A thief may have signed that.
+    /// Only in the audit log's entries from version 0.1.0: boats obeyed a signed summary whose rollback had not followed.
     UnrecordedRollback(Version),
 }
 
@@ -60,7 +55,6 @@ impl Shore {
             has_twin(ledger, live).then_some(Alert::Twins(live.version)),
             self.voided_stage(),
             self.hears_no_boat(now).then_some(Alert::HearsNoBoat),
-            self.unrecorded_rollback(now),
             self.credentials.key(ledger).err().map(|_| Alert::NoRolloutKey),
             self.node.cannot_save().map(|_| Alert::CannotSave),
             self.writer.audit.stuck().map(Alert::Stuck),
@@ -78,11 +72,6 @@ impl Shore {
             .collect()
     }
 
-    fn unrecorded_rollback(&self, now: Time) -> Option<Alert> {
-        let newest = self.node.ledger().only_in_summary().last()?;
-        (now - self.unrecorded_since? >= RECORD_FOLLOWS).then_some(Alert::UnrecordedRollback(newest.version))
-    }
-
     fn hears_no_boat(&self, now: Time) -> bool {
         let is_watching = self.node.ledger().on_trial().is_some() || self.writer.audit.rollout.is_some();
         let last = self.reports.last_heard().max(self.second_shore.last_ran);
@@ -91,8 +80,6 @@ impl Shore {
 
     /// Writes in the audit log which alerts have begun and ended. One that outlasts a restart is written again.
     pub(crate) fn log_alerts(&mut self) {
-        let is_unrecorded = self.node.ledger().only_in_summary().next().is_some();
-        self.unrecorded_since = is_unrecorded.then(|| self.unrecorded_since.unwrap_or(self.now));
         let (alerts, version) = (self.alerts(self.now), self.node.ledger().releases()[0].version);
         let before = std::mem::replace(&mut self.alerted, alerts.clone());
         let ended = before.iter().filter(|alert| !alerts.contains(alert)).cloned().map(AuditAction::Cleared);

@@ -80,7 +80,6 @@ impl Shore {
         }
         self.look_at = self.now + LOOK_EVERY;
         let stands_by = self.stands_by();
-        self.sum_up_rollbacks();
         if stands_by {
             (self.trial, self.other_trials) = (None, Vec::new());
             self.repeat_missing_list();
@@ -90,15 +89,6 @@ impl Shore {
             self.call_missing_list();
         }
         true
-    }
-
-    fn sum_up_rollbacks(&mut self) {
-        let ledger = self.node.ledger();
-        if let Ok(key) = self.credentials.key(ledger)
-            && let Some(summary) = ledger.summary_due()
-        {
-            self.node.spread_summary(&summary.sign(key, ledger.trust()));
-        }
     }
 
     /// Returns whether any version is sick.

@@ -24,8 +24,6 @@ pub struct Shore {
     pub(crate) trial: Option<Trial>,
     /// Of older versions that boats still run, and of narrower stages whose recall is pending.
     pub(crate) other_trials: Vec<Trial>,
-    /// Since when the summary has named a release that no record forbids.
-    pub(crate) unrecorded_since: Option<Time>,
     /// Nothing has been judged since the start.
     pub(crate) is_first_look: bool,
     pub(crate) tracker: Option<Tracker>,
@@ -77,7 +75,6 @@ impl Shore {
             writer,
             trial: None,
             other_trials: Vec::new(),
-            unrecorded_since: None,
             is_first_look: true,
             tracker: None,
             scores: Scores::default(),

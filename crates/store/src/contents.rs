@@ -28,14 +28,12 @@ pub struct Contents {
     pub detector_may_have: Vec<Release>,
     /// If one of those must not run: the newest fallback, if `current` leads to that.
     pub current_fallback: Option<Release>,
-    /// This folder may be older than the detector's model, and that model may be forbidden: a rollback or an amendment came
+    /// This folder may be older than the detector's model, and that model may be forbidden: a new rollback or a rotation came
     /// before the first load of an earlier run, and none has loaded since, or only the second place has it.
     pub is_unsettled: bool,
     pub checkpoints: BTreeMap<ReleaseId, Checkpoint>,
-    /// The latest summary of the rollbacks that the key in force has signed.
-    pub summary: Option<Bytes>,
-    /// Summaries under that key which were once a boat's only proof of a rollback. No later one replaces them.
-    pub proofs: Vec<Bytes>,
+    /// Those that version 0.1.0 left in either place, if the key in force signed them.
+    pub summaries: Vec<Verified<Summary>>,
     /// How many starts in a row ended before the boat had reported what it ran, or had switched. Zero if that cannot be read.
     pub short_starts: u32,
     /// The most seconds that the detector has taken to load a model. Zero if it has never been slow, or that cannot be read.
@@ -57,10 +55,9 @@ impl Contents {
         self.records.iter().any(forbids) || !self.trust.upholds_release(release)
     }
 
-    /// For a boat, which takes the summary's word too.
+    /// For a boat, which takes a stored summary's word too.
     pub fn must_not_run(&self, release: &Release) -> bool {
-        let mut summaries = self.proofs.iter().chain(&self.summary).filter_map(|it| Summary::claimed(it));
-        self.is_rolled_back(release) || summaries.any(|summary| summary.names(release))
+        self.is_rolled_back(release) || self.summaries.iter().any(|summary| summary.forbids(release))
     }
 
     /// The built versions that have loaded on this boat and are not rolled back, newest first. One that was passed

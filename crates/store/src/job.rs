@@ -69,10 +69,6 @@ pub enum Job {
     Mark(Release, Mark),
     /// Needs no new space. It has the lane of records, so on a slow disk the version may run before it is saved.
     SaveCheckpoint(Release, Checkpoint),
-    /// A signed summary of the rollbacks, in place of any earlier one. Needs no new space.
-    SaveSummary(Bytes),
-    /// One of [`Contents::proofs`](crate::Contents::proofs). Needs no new space either.
-    SaveProof(Bytes),
     /// See [`Contents::short_starts`](crate::Contents::short_starts). No record or revert waits for it.
     SaveStarts(u32),
     /// The same for [`Contents::slowest_load_s`](crate::Contents::slowest_load_s).
@@ -150,8 +146,6 @@ impl Job {
             Self::SaveRecords(_)
             | Self::SaveOrders { .. }
             | Self::SaveCheckpoint(..)
-            | Self::SaveSummary(_)
-            | Self::SaveProof(_)
             | Self::Archive(_)
             | Self::Forget(_)
             | Self::Scrub(Scrub::Records) => Lane::Records,
@@ -194,8 +188,6 @@ pub enum Done {
     Unlink(Release, Result<(), JobError>),
     Mark(Release, Mark, Result<(), JobError>),
     SaveCheckpoint(Result<(), JobError>),
-    SaveSummary(Result<(), JobError>),
-    SaveProof(Bytes, Result<(), JobError>),
     SaveStarts(Result<(), JobError>),
     SaveSlowestLoad(Result<(), JobError>),
     RemoveVersion(Release, Result<(), JobError>),

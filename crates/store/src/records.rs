@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_release::{Hash, Record, Release, ReleaseId, Score, Summary, Trust, Verified};
+use driftnet_release::{Content, Hash, Record, Release, ReleaseId, Score, Summary, Trust, Verified, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -42,7 +42,7 @@ enum Entry {
         release: ReleaseId,
         checkpoint: Checkpoint,
     },
-    /// The latest edition under the key in force wins.
+    /// Version 0.1.0 wrote summaries as either of these. They are kept for good.
     Summary(Bytes),
     Proof(Bytes),
 }
@@ -62,9 +62,10 @@ pub(crate) struct Records {
     /// The highest serial number of any checkpoint.
     checkpoints: u64,
     pub offers: Offers,
-    pub summary: Option<Bytes>,
     /// Whether the detector has loaded a version since the log was opened.
     has_seen_a_load: bool,
+    /// The versions whose rollback the log held when it was opened.
+    rolled_back: BTreeSet<Version>,
 }
 
 /// The releases that have loaded, or whose offer is synced. A swap asks here, since the log is locked for as long as a save takes.
@@ -90,7 +91,7 @@ pub(crate) struct Found {
     pub checkpoints: BTreeMap<ReleaseId, Checkpoint>,
     /// Those of `records` that only the second place held.
     pub from_second: Vec<Verified<Record>>,
-    pub proofs: Vec<Bytes>,
+    pub summaries: Vec<Verified<Summary>>,
 }
 
 impl Records {
@@ -98,14 +99,12 @@ impl Records {
     pub fn open(disk: Arc<dyn Disk>, trust: &mut Trust, remembered: Vec<Kept>) -> io::Result<(Self, Found)> {
         let (log, entries) = Log::open(disk)?;
         let (mut signed, mut marks, mut notes) = (Vec::new(), BTreeMap::new(), Vec::new());
-        let (mut checkpoints, mut offered, mut summaries) = (Vec::new(), Offered::default(), Vec::new());
-        let mut proofs = BTreeSet::new();
+        let (mut checkpoints, mut offered, mut summaries) = (Vec::new(), Offered::default(), BTreeSet::new());
         for entry in entries.iter().flat_map(parts).filter_map(|part| postcard::from_bytes(&part).ok()) {
             match entry {
                 Entry::Record(bytes) => signed.push(bytes),
                 Entry::Note(note) => notes.push(note),
-                Entry::Summary(summary) => summaries.push(summary),
-                Entry::Proof(proof) => _ = proofs.insert(proof),
+                Entry::Summary(summary) | Entry::Proof(summary) => _ = summaries.insert(summary),
                 Entry::OldCheckpoint(release, (soaked_s, baseline, samples)) => {
                     checkpoints.push((0, release, Checkpoint::new(soaked_s, baseline, samples)));
                 }
@@ -123,8 +122,8 @@ impl Records {
         }
         notes.sort();
         notes.dedup();
-        let lost_proofs = Vec::from_iter(remembered.iter().filter_map(|entry| match entry {
-            Kept::Summary(proof) => proofs.insert(proof.clone()).then(|| proof.clone()),
+        summaries.extend(remembered.iter().filter_map(|entry| match entry {
+            Kept::Summary(summary) => Some(summary.clone()),
             _ => None,
         }));
         let (only_there, lost_notes) = lacking(remembered, &signed, &notes);
@@ -133,28 +132,33 @@ impl Records {
         let mut records = trust.replay(signed);
         records.retain(|record| unlisted.remove(&record.bytes));
         let withdrawn = unlisted.iter().filter_map(|bytes| trust.withdrawn(bytes)).collect();
+        let in_the_log = records.iter().filter(|record| !only_there.contains(&record.bytes));
+        let rollbacks = in_the_log.filter(|record| matches!(record.content, Content::Rollback(_)));
+        let rolled_back = rollbacks.filter_map(|record| record.content.version()).collect();
         let from_second =
             records.iter().filter(|record| only_there.contains(&record.bytes)).cloned().collect();
         checkpoints.sort_by_key(|&(serial, _, it)| (serial, it.soaked_s, it.baseline, it.samples));
         let serial = checkpoints.last().map_or(0, |&(serial, ..)| serial);
         let checkpoints = checkpoints.into_iter().map(|(_, release, it)| (release, it)).collect();
-        summaries.sort_by_cached_key(|it| Summary::claimed(it).map(|it| it.edition));
-        let proofs = proofs.into_iter().filter(|it| Summary::verify(it, trust).is_ok()).collect();
-        let summary = summaries.into_iter().rfind(|it| Summary::verify(it, trust).is_ok());
+        let summaries = summaries.iter().filter_map(|bytes| Summary::verify(bytes, trust).ok()).collect();
         let offers = Offers::default();
         let mut log =
-            Self { log, marks, offered, checkpoints: serial, offers, summary, has_seen_a_load: false };
+            Self { log, marks, offered, checkpoints: serial, offers, has_seen_a_load: false, rolled_back };
         log.list_offers();
         if !lost_notes.is_empty() {
             or_later(log.append(lost_notes.iter().cloned().map(Entry::Note)));
         }
-        lost_proofs.into_iter().for_each(|proof| or_later(log.save_proof(proof)));
         notes.extend(lost_notes);
-        Ok((log, Found { records, withdrawn, notes, checkpoints, from_second, proofs }))
+        Ok((log, Found { records, withdrawn, notes, checkpoints, from_second, summaries }))
     }
 
     pub fn is_unsettled(&self) -> bool {
         self.is_offered(ANY_VERSION)
+    }
+
+    /// Whether the record may forbid a release that the log took for live.
+    pub fn is_unsettling(&self, record: &Record) -> bool {
+        record.may_forbid_more(|version| self.rolled_back.contains(&version))
     }
 
     pub fn save(&mut self, sure: &[Noted], refusable: &[Noted]) -> Result<(), JobError> {
@@ -168,11 +172,11 @@ impl Records {
         self.log.offer(&sure, &refusable).map_err(|(fate, error)| JobError::Unsaved(fate, error))
     }
 
-    /// A rollback or an amendment that comes before the first load is noted as unsettled, ahead of it in the same write.
+    /// An unsettling record that comes before the first load is noted as unsettled, ahead of it in the same write.
     /// One with an audit entry is shore's, which has no detector.
     fn unsettle(&mut self, entries: &[Noted]) -> Option<Entry> {
         let mut records = entries.iter().filter(|it| it.note.is_none()).flat_map(|it| &it.record);
-        let unsettles = !self.has_seen_a_load && records.any(|record| Kept::of(record).is_some());
+        let unsettles = !self.has_seen_a_load && records.any(|record| self.is_unsettling(record));
         self.offered.serial += u64::from(unsettles && self.offered.releases.insert(ANY_VERSION));
         unsettles.then(|| Entry::Offered(self.offered.clone()))
     }
@@ -180,15 +184,6 @@ impl Records {
     pub fn save_checkpoint(&mut self, release: ReleaseId, checkpoint: Checkpoint) -> io::Result<()> {
         self.checkpoints += 1;
         self.append([Entry::Checkpoint { serial: self.checkpoints, release, checkpoint }].into_iter())
-    }
-
-    pub fn save_summary(&mut self, summary: Bytes) -> io::Result<()> {
-        self.summary = Some(summary.clone());
-        self.append([Entry::Summary(summary)].into_iter())
-    }
-
-    pub fn save_proof(&mut self, proof: Bytes) -> io::Result<()> {
-        self.append([Entry::Proof(proof)].into_iter())
     }
 
     pub fn drop_notes(&mut self, notes: &[Bytes], drafts: &Drafts) -> io::Result<()> {
@@ -214,8 +209,7 @@ impl Records {
                 !gone.contains(&release)
             }
             Ok(Entry::Offered(offered)) => offered.serial == self.offered.serial,
-            Ok(Entry::Summary(summary)) => self.summary == Some(summary),
-            Ok(Entry::Note(_) | Entry::Proof(_)) | Err(_) => true,
+            Ok(Entry::Note(_) | Entry::Summary(_) | Entry::Proof(_)) | Err(_) => true,
         })?;
         // Not before, or a copy that still has the old marks could outrank a new one.
         self.marks.retain(|release, _| !gone.contains(release));

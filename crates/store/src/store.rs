@@ -74,7 +74,7 @@ impl Store {
         let second_is_unread = remembered.is_unread;
         let second_is_blank = second.is_some() && remembered.is_blank();
         let remembered = if remembered.is_foreign(&trust) { Vec::new() } else { remembered.entries };
-        let (log, Found { records, withdrawn, notes, checkpoints, from_second, proofs }) =
+        let (log, Found { records, withdrawn, notes, checkpoints, from_second, summaries }) =
             Records::open(disk.clone(), &mut trust, remembered)?;
 
         let factory = trust.factory().clone();
@@ -86,10 +86,9 @@ impl Store {
             marks: vec![(factory.clone(), Mark::Loaded)],
             detector_may_have: vec![factory.clone()],
             current_fallback: None,
-            is_unsettled: log.is_unsettled() || !from_second.is_empty(),
+            is_unsettled: log.is_unsettled() || from_second.iter().any(|record| log.is_unsettling(record)),
             checkpoints,
-            summary: log.summary.clone(),
-            proofs,
+            summaries,
             short_starts: read_number(&*disk, paths::STARTS).unwrap_or(0),
             slowest_load_s: read_number(&*disk, paths::SLOWEST_LOAD).unwrap_or(0),
             records,
@@ -223,12 +222,6 @@ impl Store {
             Job::SaveCheckpoint(release, checkpoint) => Done::SaveCheckpoint(
                 self.records().save_checkpoint(release.id(), checkpoint).map_err(Into::into),
             ),
-            Job::SaveSummary(summary) => {
-                Done::SaveSummary(self.records().save_summary(summary).map_err(Into::into))
-            }
-            Job::SaveProof(proof) => {
-                Done::SaveProof(proof.clone(), self.records().save_proof(proof).map_err(Into::into))
-            }
             Job::SaveStarts(count) => Done::SaveStarts(self.save_number(paths::STARTS, count)),
             Job::SaveSlowestLoad(seconds) => {
                 Done::SaveSlowestLoad(self.save_number(paths::SLOWEST_LOAD, seconds))

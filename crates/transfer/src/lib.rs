@@ -35,4 +35,4 @@ pub use counters::Counters;
 pub use cut::chunk_shape;
 pub use driftnet_base::ControlSlots;
 pub use payload::{Payload, Protocol};
-pub use strategy::{Air, Class, Context, Input, Strategy};
+pub use strategy::{Air, Class, Context, Input, SlowLink, Strategy};

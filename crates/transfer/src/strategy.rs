@@ -37,6 +37,17 @@ pub trait Strategy: Send {
     fn model_cost(&self) -> u64 {
         1
     }
+
+    /// A link that has just been found to be far slower than the radio's configured rate.
+    fn take_slow_link(&mut self) -> Option<SlowLink> {
+        None
+    }
+}
+
+pub struct SlowLink {
+    pub provider: BoatId,
+    /// What this station has been receiving, from all providers.
+    pub bits_per_second: u64,
 }
 
 /// Any boat of the fleet can send anything, and under any name unless it is signed talk. So no input may cause a

@@ -18,7 +18,7 @@ use driftnet_node::{
     wire::*,
 };
 use driftnet_release::{
-    BitSet, BoatId, Edition, Epoch, Fingerprint, Licence, Part, SYMBOL_SIZE, Summary, Symbol, Voucher, XorSet,
+    BitSet, BoatId, Fingerprint, Licence, Part, SYMBOL_SIZE, Symbol, Testimony, Voucher, XorSet,
 };
 
 use crate::{
@@ -74,7 +74,7 @@ fn with_signatures(mut message: Message) -> Message {
     match &mut message {
         Message::Voucher(statement)
         | Message::MissingList(statement)
-        | Message::Summary(statement)
+        | Message::Testimony(statement)
         | Message::Question(statement) => {
             *statement = signed(statement)
         }
@@ -134,10 +134,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Message::Question(unsigned(&question())),
         Message::FloodedReport(FloodedReport { licence: unsigned(&LICENCE), report: unsigned(&report()) }),
         Message::Chain { first: 0, tags: vec![rollback.id.into()] },
-        Message::Summary(unsigned(
-            &Summary::new(Edition { epoch: Epoch::FIRST, rollbacks: 1 }, &[MOVING.0.version].into())
-                .sign(&FLEET.rollout_key, &FLEET.trust),
-        )),
+        Message::Challenge(1),
+        Message::Testimony(unsigned(&Testimony { challenge: 1, digest: 0, licence: LICENCE.clone() }.sign(&boat_key(us), &FLEET.trust))),
         Message::WantVouchers,
         Message::Signature(TalkSignature::new(vec![7; 64].into())),
         Message::Licence(TalkLicence::new(LICENCE.clone())),

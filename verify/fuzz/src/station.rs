@@ -54,7 +54,6 @@ impl Station {
         let contents = Contents {
             short_starts: 0,
             slowest_load_s: 0,
-            proofs: Vec::new(),
             trust: FLEET.trust.clone(),
             records: vec![record],
             deltas: vec![(release, BitSet::full(4))],
@@ -63,7 +62,7 @@ impl Station {
             detector_may_have: vec![FLEET.factory.release.clone()],
             unfinished: Vec::new(),
             checkpoints: Default::default(),
-            summary: None,
+            summaries: Vec::new(),
             notes: Vec::new(),
             current_fallback: None,
             is_unsettled: false,

@@ -98,8 +98,6 @@ impl Rollback {
         bundle.record(&shore::rollback(&key, &ledger, Version(self.version))?)?;
         self.destination.deliver(&bundle.finish()?, &station)?;
         if self.destination.is_station() {
-            // The rollback stands without it.
-            let _ = station.sum_up_rollbacks(&key);
             warn_unless_shared(&station);
         }
         format.tell(

@@ -32,15 +32,10 @@ impl Operator {
             }
             VerifiedRequest::Records => return caller.reply(records(ledger, ledger.records())),
             VerifiedRequest::Outline => return caller.reply(records(ledger, ledger.outline())),
-            VerifiedRequest::ToSumUp => return caller.reply(records(ledger, ledger.to_sum_up())),
             VerifiedRequest::Amendments => return caller.reply(records(ledger, ledger.amendments())),
             VerifiedRequest::Hold(lease) => return caller.reply(hold(node, now, lease)),
             VerifiedRequest::Doubt(version) => {
                 node.doubt(version);
-                return caller.reply(Reply::Done);
-            }
-            VerifiedRequest::Summary(summary) => {
-                node.spread_summary(&summary);
                 return caller.reply(Reply::Done);
             }
             VerifiedRequest::IsSaved => {

@@ -16,7 +16,6 @@ use std::{
 };
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use bytes::Bytes;
 use driftnet_node::BundlePart;
 use driftnet_release::{ReleaseId, Version};
 use driftnet_shore::Order;
@@ -58,14 +57,11 @@ pub enum VerifiedRequest {
     Records,
     /// Of the records, only these.
     Outline,
-    ToSumUp,
     Amendments,
     Order(Order, Who),
     Submit(BundlePart, Who),
     Hold(Duration),
     Doubt(Version),
-    /// The ledger verifies it, as it does one from the air.
-    Summary(Bytes),
     /// Answered with `Done` if the data folder has synced all that it was given, and else with `Unsynced`.
     IsSaved,
 }
@@ -150,10 +146,8 @@ impl Server {
                 self.confirm(stream, self.ask(stream, VerifiedRequest::Order(order, who))?)
             }
             Request::Submit(who) => self.confirm(stream, self.submit(stream, &who)?),
-            Request::ToSumUp => self.ask(stream, VerifiedRequest::ToSumUp),
             Request::Hold(length) => self.hold(stream, length),
             Request::Doubt(version) => self.ask(stream, VerifiedRequest::Doubt(version)),
-            Request::Summary(summary) => self.ask(stream, VerifiedRequest::Summary(summary)),
             Request::TestNotify => notify::test(&self.routes).map(Reply::Notified),
             Request::Dashboard => {
                 let link = self.dashboard.clone();

@@ -198,7 +198,10 @@ fn needs_operator(event: &shore::Event) -> bool {
         },
         shore::Event::Node(event) => matches!(
             event,
-            Event::NothingToRun { .. } | Event::StopFailed { .. } | Event::SecondPlaceFailed { .. }
+            Event::NothingToRun { .. }
+                | Event::StopFailed { .. }
+                | Event::SecondPlaceFailed { .. }
+                | Event::SlowerThanRate { .. }
         ),
         event => matches!(event, shore::Event::CannotSign { .. }),
     }

@@ -1,10 +1,8 @@
 //! The second place: what a station still knows when its data folder comes back old.
 
-use std::{fs, io::Write, os::unix::net::UnixStream, thread, time::Duration};
+use std::{fs, thread, time::Duration};
 
-use driftnet::Request;
-use driftnet_release::{Edition, Epoch, Secret, Summary, Version};
-use driftnet_store::{Kept, RealDisk, Remembered, Store};
+use driftnet_store::{Kept, RealDisk, Remembered};
 use rustix::process::Signal;
 
 use crate::{
@@ -50,33 +48,6 @@ fn after_a_rollback() -> Harbour {
 #[test]
 fn an_old_data_folder_does_not_bring_a_rolled_back_version_back() {
     let mut harbour = after_a_rollback();
-    bring_back(&harbour, "a");
-    harbour.start("a");
-    assert_eq!(harbour.status("a")["releases"][0]["rolled_back"], true);
-    harbour.wait_running("a", 1);
-    assert_eq!(harbour.count("a", "activated", 2), 0);
-}
-
-#[test]
-fn nor_one_that_only_a_summary_names() {
-    let mut harbour = Harbour::running(&["a"]);
-    harbour.release(2);
-    harbour.wait_running("a", 2);
-    set_aside(&mut harbour, "a");
-    harbour.wait_running("a", 2);
-    harbour.stop("shore", Signal::KILL);
-    let trust = Store::charter(&RealDisk::new(harbour.path("a/data"))).unwrap();
-    let key = Secret::from_text(&harbour.read("fleet/rollout.key")).unwrap();
-    let summary = Summary::new(Edition { epoch: Epoch::FIRST, rollbacks: 1 }, &[Version(2)].into());
-    let request = postcard::to_stdvec(&Request::Summary(summary.sign(&key, &trust))).unwrap();
-    let mut stream = UnixStream::connect(harbour.path("a/data/control.sock")).unwrap();
-    stream.write_all(&[&(request.len() as u32).to_le_bytes()[..], &request].concat()).unwrap();
-    harbour.wait_running("a", 1);
-    harbour.wait_until("the second place has it", || {
-        remembered(&harbour, "a").iter().any(|entry| matches!(entry, Kept::Summary(_)))
-    });
-    harbour.stop("a", Signal::KILL);
-
     bring_back(&harbour, "a");
     harbour.start("a");
     assert_eq!(harbour.status("a")["releases"][0]["rolled_back"], true);

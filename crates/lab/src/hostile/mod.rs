@@ -79,11 +79,9 @@ impl Tactic {
     fn lets_out(self, message: &Message) -> bool {
         match message {
             _ if matches!(self, Self::Scheme(_)) => false,
-            Message::Piece(_)
-            | Message::Summary(_)
-            | Message::Reports(_)
-            | Message::MissingList(_)
-            | Message::FloodedReport(_) => false,
+            Message::Piece(_) | Message::Reports(_) | Message::MissingList(_) | Message::FloodedReport(_) => {
+                false
+            }
             Message::GradientAdvert(_) => self != Self::Lure,
             Message::Hello(_) | Message::Inventory(_) | Message::Chain { .. } => true,
             Message::WantRecord { .. } | Message::Taken { .. } => true,

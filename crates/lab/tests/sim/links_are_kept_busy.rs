@@ -65,6 +65,7 @@ fn assert_lone_link_takes(floors: f64, seeds: u64, radio: &str) {
     let (took, waited) = (over(&|(took, _)| took), over(&|(_, waited)| waited));
     let moved = over(&|(took, wait)| took - (wait - waited.median()).max(0.0));
     assert!(took.mean() < floors, "usually over {floors}: {took:.3?}");
+    assert!(took.worst() < floors * 1.15, "a whole run was over 1.15 times {floors}: {took:.3?}");
     assert!(moved.worst() < floors * 1.15, "once over 1.15 times {floors}: {moved:.3?}");
     assert!(waited.worst() * FLOOR_S < 10.0, "a manifest was held up: {waited:.3?}");
 }
@@ -80,6 +81,16 @@ fn a_lone_link_does_not_idle_between_chunks() {
 #[test]
 fn a_radio_that_is_faster_than_it_says_is_used() {
     assert_lone_link_takes(1.0, 16, "rate = '2.6Mbps'\nnominal_rate = '2Mbps'");
+}
+
+#[test]
+fn and_so_is_one_that_is_far_slower() {
+    for (kbps, told) in [(250, "2Mbps"), (500, "11Mbps"), (1000, "54Mbps"), (250, "100Mbps")] {
+        let radio = format!("rate = '{kbps}kbps'\nnominal_rate = '{told}'");
+        let floors = |seed| lone_link(seed, &radio).0 * f64::from(kbps) / 2000.0;
+        let worst = Figures::over_seeds(4, floors).worst();
+        assert!(worst < 2.0, "{radio}: {worst} times its airtime");
+    }
 }
 
 #[test]

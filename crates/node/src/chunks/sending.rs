@@ -7,13 +7,13 @@ use std::time::Duration;
 use driftnet_base::{BoatId, ChunkId, Rng, StreamId, Time};
 use driftnet_release::{Symbol, Verified};
 use driftnet_transfer::{
-    self as transfer, Air, Context, ControlSlots, Counters, Input, Payload, Strategy, SymbolId,
+    self as transfer, Air, Context, ControlSlots, Counters, Input, Payload, SlowLink, Strategy, SymbolId,
 };
 
 use super::{ChunkTable, encode_cache::EncodeCache, vouching::Vouching};
 use crate::{
     link::{Class, Egress, Link},
-    output::Outputs,
+    output::{Event, Outputs},
     wire::Message,
 };
 
@@ -56,6 +56,10 @@ impl Transfer {
             &mut Context { now, id, radio, position, rng, neighbours, chunks, air: &mut air, counters },
         );
         air.sent.into_iter().for_each(|stream| table.priority.sent(now, stream));
+        if let Some(SlowLink { provider, bits_per_second }) = strategy.take_slow_link() {
+            let (measured_bps, configured_bps) = (bits_per_second, radio.bits_per_second.into());
+            out.event(Event::SlowerThanRate { boat: provider, measured_bps, configured_bps });
+        }
     }
 }
 

@@ -171,7 +171,7 @@ impl Detector {
         let Some(known) = self.unknown_after.as_ref().filter(|_| self.suspect.is_none()) else {
             return false;
         };
-        let newest = ledger.rolled_back_versions().next().max(ledger.newest_only_in_summary());
+        let newest = ledger.rolled_back_versions().next();
         let rolled_back = newest.filter(|&newest| newest > known.version);
         // A rotation does not name what it withdraws.
         self.suspect = rolled_back.or((ledger.trust().epoch() > known.epoch).then_some(Version::UNKNOWN));

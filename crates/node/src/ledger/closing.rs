@@ -84,11 +84,9 @@ impl Ledger {
     }
 
     /// If there are too many, every release's widest comes before any release's second.
-    ///
-    /// A release that is rolled back keeps none. A boat may know of that only by a summary, which the rotation ends.
     fn stages_to_keep(&self, kept: &[&Release]) -> BTreeSet<RecordId> {
         let window = self.window_of(kept);
-        let recent = kept.iter().filter(|it| window.has(it.version) && !self.is_rolled_back_by_a_record(it));
+        let recent = kept.iter().filter(|it| window.has(it.version));
         let mut stages: BTreeMap<_, Vec<(&Stage, RecordId)>> =
             recent.map(|release| ((release.version, release.id()), Vec::new())).collect();
         for record in self.records() {
@@ -114,13 +112,11 @@ impl Ledger {
     /// What will be recent once only `kept` stand. Until then a thief's versions may crowd out every honest one.
     fn window_of(&self, kept: &[&Release]) -> Window {
         let kept: BTreeSet<_> = kept.iter().map(|release| (release.version, release.id())).collect();
-        let is_rolled_back = |stage: &Stage| self.is_rolled_back_by_a_record(&self.releases[&stage.release]);
         let mut window = Window::new(self.trust().charter().history.into());
         for record in self.records() {
             match &record.content {
                 Content::Release(release) if !kept.contains(&(release.version, release.id())) => {}
                 Content::Stage(stage) if !kept.contains(&(stage.version, stage.release)) => {}
-                Content::Stage(stage) if stage.epoch == self.trust().epoch() && is_rolled_back(stage) => {}
                 content => window.note(content),
             }
         }

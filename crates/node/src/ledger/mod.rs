@@ -9,7 +9,6 @@ mod closing;
 mod past;
 mod publishing;
 mod quota;
-mod summary;
 mod window;
 
 use std::{
@@ -18,8 +17,8 @@ use std::{
 };
 
 use driftnet_release::{
-    BoatId, Content, Hash, Part, Record, RecordId, Release, ReleaseId, Rollback, Stage, Trust, Verified,
-    Version,
+    BoatId, Content, Hash, Part, Record, RecordId, Release, ReleaseId, Rollback, Stage, Summary, Trust,
+    Verified, Version,
 };
 
 pub use self::{closing::Withdrawal, publishing::LedgerError};
@@ -38,10 +37,8 @@ pub struct Ledger {
     stages: BTreeMap<ReleaseId, Vec<Stage>>,
     /// For each version, that of the latest epoch, which forbids all that the others do.
     rollbacks: BTreeMap<Version, (Rollback, RecordTag)>,
-    summary: Option<summary::Held>,
-    proofs: Vec<summary::Held>,
-    /// Whether those count as the rollback of each version in them.
-    heeds_summary: bool,
+    /// Only on a boat that once ran version 0.1.0. These are no records: no digest counts them, and none is sent.
+    summaries: Vec<Verified<Summary>>,
 }
 
 impl Ledger {
@@ -57,9 +54,7 @@ impl Ledger {
             releases: BTreeMap::from([(factory.id(), factory)]),
             stages: BTreeMap::new(),
             rollbacks: BTreeMap::new(),
-            summary: None,
-            proofs: Vec::new(),
-            heeds_summary: false,
+            summaries: Vec::new(),
         }
     }
 
@@ -73,7 +68,14 @@ impl Ledger {
 
     fn rebuild(&mut self, records: impl IntoIterator<Item = Verified<Record>>) {
         let before = mem::replace(self, Self::with_records(self.trust.clone(), records));
-        self.inherit_summaries(before);
+        before.summaries.into_iter().for_each(|summary| self.heed_stored(summary));
+    }
+
+    /// Takes a summary that a boat's disk holds for the rollback of each release in it.
+    pub(crate) fn heed_stored(&mut self, summary: Verified<Summary>) {
+        if summary.stands(&self.trust) && !self.summaries.contains(&summary) {
+            self.summaries.push(summary);
+        }
     }
 
     /// Returns whether the record is new, and stands.
@@ -191,12 +193,9 @@ impl Ledger {
 
     /// By the rollout key, or by a rotation that did not keep it.
     pub fn is_rolled_back(&self, release: &Release) -> bool {
-        self.is_rolled_back_by_a_record(release) || self.heeds_summary && self.is_in_summary(release)
-    }
-
-    pub(crate) fn is_rolled_back_by_a_record(&self, release: &Release) -> bool {
         self.rollbacks.get(&release.version).is_some_and(|(rollback, _)| rollback.forbids(release))
             || !self.trust.upholds_release(release)
+            || self.summaries.iter().any(|summary| summary.forbids(release))
     }
 
     pub(crate) fn rollback_of(&self, version: Version) -> Option<&Verified<Record>> {
@@ -242,25 +241,13 @@ impl Ledger {
     /// The releases whose deltas should move, newest first: the live ones and their ingredients, among the
     /// `newest` releases of all. The newest live one is never left out.
     pub fn in_demand(&self, newest: usize) -> Vec<&Release> {
-        self.with_ingredients(newest, |release, _| self.is_rolled_back(release))
-    }
-
-    /// The same, for the disk. A summary alone clears no recent delta away, since a rotation may show it to be a thief's.
-    pub(crate) fn worth_keeping(&self, newest: usize) -> Vec<&Release> {
-        self.with_ingredients(newest, |release, is_recent| match is_recent {
-            true => self.is_rolled_back_by_a_record(release),
-            false => self.is_rolled_back(release),
-        })
-    }
-
-    fn with_ingredients(&self, newest: usize, is_out: impl Fn(&Release, bool) -> bool) -> Vec<&Release> {
         let (mut ingredients, mut wanted) = (BTreeSet::new(), Vec::new());
         for (place, release) in self.by_version.values().rev().enumerate() {
             if place >= newest && wanted.iter().any(|&it| !self.is_rolled_back(it)) {
                 break;
             }
             if release.delta.is_some()
-                && (ingredients.contains(&release.id()) || !is_out(release, place < newest))
+                && (ingredients.contains(&release.id()) || !self.is_rolled_back(release))
             {
                 ingredients.extend(release.base());
                 wanted.push(release);

@@ -15,7 +15,6 @@ use super::{
     census::Census,
     paced::Paced,
     prover::{self, Prover},
-    rollback::{Rollback, UNPROVEN_RIVALS},
     shares::{ANY, CLASSES, Class},
     signer::{self, Signer},
 };
@@ -42,6 +41,8 @@ const ASK_EVERY: Duration = seconds(4);
 const IDLE_AFTER: Duration = seconds(15);
 /// Longer than any release should take. The air then counts as idle, or a greedy boat could keep all shares low.
 const LONGEST_BUSY: Duration = seconds(1800);
+/// On a channel, a station sends no symbols for this long after it learns of a rollback. Two control slots fit in it.
+const QUIET_PERIOD: Duration = seconds(3);
 /// No class has more of what a cap allows, while a schedule runs under it.
 const MOST_BESIDE_SPELLS: f64 = 0.07;
 
@@ -64,7 +65,8 @@ pub(crate) struct Egress {
     slots: Option<ControlSlots>,
     piggybacked: Vec<Message>,
     paced: Paced,
-    rollback: Option<Rollback>,
+    /// No symbol is sent before this.
+    quiet_until: Time,
 }
 
 impl Egress {
@@ -85,7 +87,7 @@ impl Egress {
             slots: None,
             piggybacked: Vec::new(),
             paced: Paced::new(),
-            rollback: None,
+            quiet_until: Time::default(),
         }
     }
 
@@ -143,18 +145,11 @@ impl Egress {
     }
 
     /// Clears the air for a rollback that is news, where symbols could drown it.
-    pub fn clear_the_way_for(&mut self, now: Time, neighbours: &Neighbours, rollback: Message) {
+    pub fn clear_the_way(&mut self, now: Time) {
         self.paced.allow_haste();
         if self.radio.kind == RadioKind::Channel {
-            let rivals = self.rivals(neighbours);
-            self.rollback =
-                Some(Rollback::new(now, &mut self.rng, &self.radio, rollback, rivals, self.crowd));
+            self.quiet_until = now + QUIET_PERIOD;
         }
-    }
-
-    /// Call for each piece of a record that is already here.
-    pub fn overheard_piece(&mut self, piece: &Message) {
-        self.rollback.iter_mut().for_each(|rollback| rollback.overhear(piece));
     }
 
     /// A frame for one neighbour went to all, at so many `addresses`. A cap must hold all the same.
@@ -177,34 +172,15 @@ impl Egress {
     }
 
     pub(super) fn deadline(&self) -> Time {
-        let paced = self.paced.deadline().max(self.has_room_at());
-        paced.min(self.rollback.as_ref().map_or(Time::NEVER, Rollback::deadline))
+        self.paced.deadline().max(self.has_room_at())
     }
 
     pub(super) fn poll(&mut self, now: Time, neighbours: &Neighbours) {
-        if let Some(mut rollback) = self.rollback.take_if(|rollback| now >= rollback.deadline()) {
-            let next_slot = self.next_slot(now, true);
-            let rivals = self.rivals(neighbours);
-            if rollback.poll(now, &mut self.rng, rivals, next_slot) {
-                self.send(now, Class::Rollback, None, std::slice::from_ref(&rollback.message));
-            }
-            self.rollback = Some(rollback).filter(|rollback| now < rollback.ends_at);
-        }
         if now >= self.has_room_at()
             && let Some((to, datagram)) = self.paced.poll(now, &self.radio, &mut self.rng, neighbours)
         {
             self.transmit(now, Class::Background, Some(to), datagram);
         }
-    }
-
-    /// Whether so many could repeat a rollback in this boat's place that the lot may never fall on it.
-    pub fn leaves_a_rollback_to_others(&self, neighbours: &Neighbours) -> bool {
-        self.rivals(neighbours) > UNPROVEN_RIVALS
-    }
-
-    /// A crowd cannot speak for its only relay, which is nearer to shore or further out.
-    fn rivals(&self, neighbours: &Neighbours) -> usize {
-        self.crowd.saturating_sub(neighbours.known_not_abreast())
     }
 
     /// On links a station alone fills its radio, so under a cap it counts all that it sends.
@@ -382,12 +358,12 @@ impl Egress {
             .slots
             .as_ref()
             .map_or(now, |slots| slots.clear_at(now, self.radio.bare_airtime(MAX_DATAGRAM)));
-        self.rollback.as_ref().map_or(clear, |rollback| clear.max(rollback.quiet_until))
+        clear.max(self.quiet_until)
     }
 
     /// Whether this is a rollback's quiet period, in which no symbol may be sent.
     pub fn is_quiet_period(&self, now: Time) -> bool {
-        self.rollback.as_ref().is_some_and(|rollback| now < rollback.quiet_until)
+        now < self.quiet_until
     }
 
     /// `None` means that a frame can be heard at any time.

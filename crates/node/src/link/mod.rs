@@ -2,7 +2,6 @@
 //!
 //! - `egress`: every frame leaves through it. `shares` is its table, and `budget` the rule that enforces a share.
 //! - `turn`: how a sender waits for its share, and for a moment without symbols.
-//! - `rollback`: the quiet period and the repeats that get a rollback past symbols.
 //! - `signer`: who is speaking, for a strategy that must know. `prover`: the same, for the few messages that always need it.
 //! - `census`: how a station that has just started counts its crowd before it takes a part of a cap.
 //! - `paced`: broadcasts that go to one neighbour at a time.
@@ -12,7 +11,6 @@ mod census;
 mod egress;
 mod paced;
 mod prover;
-mod rollback;
 mod shares;
 mod signer;
 mod turn;

@@ -10,7 +10,7 @@ use driftnet_base::seconds;
 /// What a frame is for, most urgent first. Frames that are ready together leave in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Class {
-    /// A rollback that is news. Nothing limits it, but it is repeated only for a few seconds.
+    /// A rollback's burst, and what goes beside a hello. No share limits either, since each has a pace of its own.
     Rollback,
     /// A rollback for a boat that has been away, and says that it still has that version.
     MissedRollback,
@@ -29,6 +29,8 @@ pub(crate) enum Class {
     /// A piece of a record that was asked for.
     Reply,
     Inventory,
+    /// The challenge of a boat that has just started, and its neighbours' signed answers.
+    Witness,
     /// The acknowledgement of a batch of reports.
     Ack,
     /// Reports, of which one is from a canary.
@@ -76,6 +78,7 @@ impl Class {
             Self::Want => (0.005, 0.005, 0.05, Some(30)),
             Self::Reply => (0.25, 0.25, 0.25, Some(30)),
             Self::Inventory => (0.02, 0.005, 0.1, Some(60)),
+            Self::Witness => (0.02, 0.01, 0.02, Some(10)),
             Self::Ack => (0.1, 0.1, 0.1, Some(60)),
             Self::Urgent => (0.1, 0.003, 0.1, Some(60)),
             Self::Flood => (0.05, 0.02, 0.05, Some(0)),
@@ -109,13 +112,13 @@ impl Class {
     /// A whole crowd has these to send as it starts, before any boat of it knows how small its part is. A canary's reports do
     /// not wait, since a model may restart it sooner.
     pub(super) fn waits_for_a_census(self) -> bool {
-        matches!(self, Self::Flood | Self::Routine)
+        matches!(self, Self::Witness | Self::Flood | Self::Routine)
     }
 
     #[rustfmt::skip]
     pub(super) const ALL: [Self; CLASSES] = [
         Self::Rollback, Self::MissedRollback, Self::Alarm, Self::Beacon, Self::Control, Self::News, Self::WantRest,
-        Self::Want, Self::Reply, Self::Inventory, Self::Ack, Self::Urgent, Self::Flood, Self::Routine, Self::Hello,
+        Self::Want, Self::Reply, Self::Inventory, Self::Witness, Self::Ack, Self::Urgent, Self::Flood, Self::Routine, Self::Hello,
         Self::Advert, Self::Search, Self::Reminder, Self::Background,
     ];
 }

@@ -112,11 +112,6 @@ impl Node {
         self.router.flood.handle_list(&mut self.link, &self.ledger, signed);
     }
 
-    /// Puts a signed summary of the rollbacks in the hellos, by which it spreads. A boat may be given one too.
-    pub fn spread_summary(&mut self, signed: &Bytes) {
-        self.hear_summary(signed);
-    }
-
     /// The stamp of the latest question that this node has heard, which the next must exceed.
     pub fn latest_question(&self) -> Stamp {
         self.router.questions.stamp()

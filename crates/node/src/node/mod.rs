@@ -7,7 +7,6 @@ mod saving;
 mod second;
 mod spares;
 mod status;
-mod summary;
 
 use std::time::Duration;
 
@@ -18,7 +17,7 @@ use driftnet_store::{Contents, Done, JobError};
 use driftnet_transfer::{Input, Strategy, SymbolId};
 
 pub use self::status::{ReleaseStatus, Status};
-use self::{records::announce, second::Second, spares::Spares, summary::Summaries};
+use self::{records::announce, second::Second, spares::Spares};
 use crate::{
     chunks::{ChunkTable, Transfer, Vouching},
     ledger::Ledger,
@@ -29,7 +28,7 @@ use crate::{
     routing::Router,
     saves::{Save, Saves, Urgency},
     submissions::Submissions,
-    sync::Gossip,
+    sync::{Gossip, Witnesses},
     track::{Demand, Shared, Track},
     wire::{self, Body, Frame, Keyring, Message},
 };
@@ -75,7 +74,6 @@ pub struct Node {
     /// At shore, a random number that tells this start from every other.
     boot: u32,
     saves: Saves,
-    summaries: Summaries,
     /// Models and deltas that the disk would not remove, and when to try again.
     unremoved: Vec<(Release, Part)>,
     disk_retry_at: Time,
@@ -99,9 +97,8 @@ impl Node {
         let second = Second::new(&contents, at_shore);
         let mut ledger = Ledger::with_records(contents.trust.clone(), contents.records.iter().cloned());
         if !at_shore {
-            ledger.heed_summaries();
+            contents.summaries.iter().for_each(|summary| ledger.heed_stored(summary.clone()));
         }
-        contents.proofs.iter().chain(&contents.summary).for_each(|summary| _ = ledger.take_summary(summary));
         let track = Track::new(&link, &mut out, &ledger, &contents, settings.retention, reporter);
         // A kill may have come between the save and the saying so.
         contents.records.iter().for_each(|record| announce(&mut out, settings.id, record));
@@ -119,15 +116,15 @@ impl Node {
         for (release, chunks) in &contents.deltas {
             table.add(&mut out, release, chunks.iter());
         }
+        let witnesses = Witnesses::new(&mut link, settings.key.clone(), settings.licence.clone());
         let mut node = Self {
-            gossip: Gossip::new(&mut link, &ledger),
+            gossip: Gossip::new(&mut link, &ledger, witnesses),
             transfer: Transfer::new(settings.strategy, vouching, link.rng.fork()),
             track,
             submissions: Submissions::default(),
             router: Router::new(&mut link),
             boot,
             saves: Saves::default(),
-            summaries: Summaries::default(),
             unremoved: Vec::new(),
             disk_retry_at: now,
             lapsed: Vec::new(),
@@ -142,7 +139,6 @@ impl Node {
             ledger,
             table,
         };
-        node.resume_summaries(contents.proofs);
         if let Some(records) = contents.from_second.filter(|records| !records.is_empty()) {
             node.saves.push(Save::new(now, Urgency::Routine, records.into_iter().map(Into::into).collect()));
         }
@@ -206,12 +202,12 @@ impl Node {
         self.track.note_company();
         let Self { link, out, ledger, .. } = self;
         match message {
-            Message::Transfer(_) if !is_believed || !is_proven && message.needs_a_proof() => {}
+            _ if !is_proven && message.needs_a_proof() => {}
+            Message::Transfer(_) if !is_believed => {}
             Message::Transfer(payload) => self.tell_strategy(Input::Message { from, payload }),
             Message::WantVouchers => self.transfer.vouching.asked(link.now),
             Message::Voucher(voucher) => self.table.handle_voucher(link.now, out, ledger.trust(), voucher),
-            Message::Summary(summary) => self.hear_summary(summary),
-            Message::Search(adverts) => self.track.search.handle(link, ledger, from, adverts, is_proven),
+            Message::Search(adverts) => self.track.search.handle(link, ledger, from, adverts),
             _ => {
                 self.router.handle(link, out, ledger, from, message);
                 if let Some(record) = self.gossip.handle(link, ledger, from, message) {
@@ -292,10 +288,7 @@ impl Node {
                 table.handle_removed(&release);
                 self.handle_removed(release, Part::Delta, result);
             }
-            Done::Forget(result) | Done::SaveSummary(result) => {
-                result.unwrap_or_else(|error| out.disk_error(&error))
-            }
-            Done::SaveProof(proof, result) => self.handle_proof_saved(proof, result),
+            Done::Forget(result) => result.unwrap_or_else(|error| out.disk_error(&error)),
             done => {
                 if !self.with_track(|track, shared| track.handle_done(shared, done)) {
                     return;
@@ -419,13 +412,9 @@ impl Node {
         self.try_the_disk_again();
         self.clear_leftovers();
         self.review_saves();
-        self.save_summaries();
-        if self.ledger.newest_only_in_summary().is_some() {
-            self.track.suspect(self.link.now, &self.ledger);
-        }
         self.tend_second();
         self.tend_spares();
-        self.gossip.try_to_wake(&self.link);
+        self.gossip.try_to_wake(&self.link, &self.ledger);
         let wake_at = self.with_track(Track::command_detector);
         self.review_at = self.review_at.min(wake_at);
         // A release on its way in may need as an ingredient what would now be cleared away.

@@ -94,8 +94,7 @@ impl Node {
     /// Whether it rolls back only what an earlier record did. After a rotation, the same order makes another record.
     fn is_a_repeat(&self, record: &Record) -> bool {
         let Content::Rollback(rollback) = &record.content else { return false };
-        let is_spared =
-            |it: &&Release| it.version == rollback.version && !self.ledger.is_rolled_back_by_a_record(it);
+        let is_spared = |it: &&Release| it.version == rollback.version && !self.ledger.is_rolled_back(it);
         self.ledger.rollback_of(rollback.version).is_some()
             && self.ledger.release(rollback.version).is_some()
             && !self.ledger.releases().iter().any(is_spared)
@@ -107,19 +106,20 @@ impl Node {
             matches!(&record.content, Content::Amendment(next) if next.change.rotation().is_some());
         let mut before: Vec<_> =
             if may_close { self.ledger.records().cloned().collect() } else { Vec::new() };
+        let forbids_more = record.may_forbid_more(|version| self.ledger.rollback_of(version).is_some());
         let new = self.ledger.insert(record.clone());
         if new {
             before.retain(|old| self.ledger.record(old.id.into()).is_none());
             self.keep_in_second(record, &before);
             self.lapsed.extend(before);
-            if may_close && self.ledger.summary().is_none() {
-                self.summaries.saved = None;
-            }
             self.rekey();
             if let (Content::Amendment(_), Some(signer)) = (&record.content, &mut self.link.egress.signer) {
                 signer.forget_keys();
             }
             self.gossip.learnt(&mut self.link, &self.ledger, record);
+            if forbids_more {
+                self.track.suspect(self.link.now, &self.ledger);
+            }
             self.with_track(|track, shared| track.handle_record(shared, record));
             if record.content.release().is_some() {
                 self.link.gained_at = Some(self.link.now);

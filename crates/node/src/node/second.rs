@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, mem, time::Duration};
 
 use bytes::Bytes;
 use driftnet_base::{Time, seconds};
-use driftnet_release::{Record, RecordId, Release, Verified, VerifyError};
+use driftnet_release::{BoatId, Record, RecordId, Release, Summary, Verified, VerifyError};
 use driftnet_store::{Contents, Job, JobError, Kept, Remembered, SecondChange};
 
 use super::Node;
@@ -84,11 +84,6 @@ impl Node {
             notes.for_each(|note| self.second.add(Kept::Note(note.clone())));
             self.tend_second();
         }
-    }
-
-    /// The next review saves it.
-    pub(super) fn keep_proof_in_second(&mut self, proof: Bytes) {
-        self.second.add(Kept::Summary(proof));
     }
 
     pub(super) fn drop_from_second(&mut self, notes: Vec<Bytes>) {
@@ -174,7 +169,11 @@ impl Node {
         for record in self.ledger.trust().clone().replay(records.clone()) {
             self.take_in(record, false);
         }
-        summaries.iter().for_each(|summary| self.hear_summary(summary));
+        for summary in summaries.iter().filter(|_| self.link.id != BoatId::SHORE) {
+            Summary::verify(summary, self.ledger.trust())
+                .into_iter()
+                .for_each(|it| self.ledger.heed_stored(it));
+        }
         records
             .retain(|bytes| matches!(self.ledger.trust().verify(bytes.clone()), Err(VerifyError::Outdated)));
         self.second.remove(records.into_iter().map(Kept::Record));

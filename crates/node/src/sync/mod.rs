@@ -1,39 +1,34 @@
 //! How neighbours come to hold the same records.
 //!
 //! Every boat says `Hello` with a digest of its records every few seconds. A mismatch sets off inventories,
-//! under Trickle, and each side fetches what it lacks. A small record that is news is also pushed unasked,
-//! so a rollback crosses a hop in one frame. A boat that is far behind says which versions it has installed, and is sent
-//! the rollbacks of those ahead of all that it lacks.
+//! under Trickle, and each side fetches what it lacks. A small record that is news is also pushed unasked. Rollbacks
+//! cannot wait for any of that, so [`rollbacks`] sends them as well.
 //!
 //! Only a piece can be verified. Every other message is a mere claim, under any name, so what it can make a boat spend
 //! or wait is bounded, and no claim is the only way for a record to get through. docs/wire.md goes through the fields.
 
 mod chain;
 mod fetches;
-mod missed_rollbacks;
-mod outliers;
 mod partials;
 mod reminders;
 mod replies;
-mod short_reminders;
-mod unasked_rollbacks;
-mod volleys;
+mod rollbacks;
 mod waking;
+mod witnesses;
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
-use driftnet_base::{Recent, Time, Trickle, UNREACHABLE, millis, seconds};
-use driftnet_release::{BoatId, Content, Epoch, Generation, Record, Release, Verified};
+use driftnet_base::{RadioKind, Recent, Time, Trickle, UNREACHABLE, millis, seconds};
+use driftnet_release::{BitSet, BoatId, Content, Epoch, Generation, Record, Release, Verified, Version};
 
+pub(crate) use self::witnesses::Witnesses;
 use self::{
     chain::AmendmentFetches,
     fetches::Fetches,
     partials::{Gain, Partials},
     reminders::Reminders,
     replies::Replies,
-    short_reminders::ShortReminders,
-    unasked_rollbacks::UnaskedRollbacks,
-    volleys::Volleys,
+    rollbacks::{Burst, InHellos},
     waking::Waking,
 };
 use crate::{
@@ -90,7 +85,6 @@ pub(crate) struct Gossip {
     begun: Fetches<MAX_FETCHES>,
     partials: Partials,
     reminders: Reminders,
-    short_reminders: ShortReminders,
     replies: Replies,
     trickle: Trickle,
     /// `Some` while an inventory waits for its turn.
@@ -99,16 +93,17 @@ pub(crate) struct Gossip {
     /// By the epoch of the rollbacks. A retired key can still sign some, and must have no hold on a later release.
     behind_until: BTreeMap<Epoch, Time>,
     news: Recent<(RecordTag, Time), MAX_NEWS>,
-    volleys: Option<Volleys>,
+    burst: Burst,
     next_listed: usize,
     hello_at: Time,
     hello: Turn,
-    unasked: UnaskedRollbacks,
+    in_hellos: InHellos,
+    witnesses: Witnesses,
     pub waking: Waking,
 }
 
 impl Gossip {
-    pub fn new(link: &mut Link, ledger: &Ledger) -> Self {
+    pub fn new(link: &mut Link, ledger: &Ledger, witnesses: Witnesses) -> Self {
         let mut trickle = Trickle::new(SHORTEST, LONGEST, ENOUGH);
         trickle.disagree(link.now, &mut link.rng);
         let mut digests = Recent::default();
@@ -122,18 +117,18 @@ impl Gossip {
             begun: Fetches::default(),
             partials: Partials::default(),
             reminders: Reminders::new(),
-            short_reminders: ShortReminders::new(ledger),
             replies: Replies::default(),
             trickle,
             listing: None,
             urgent_until: link.now,
             behind_until: BTreeMap::new(),
             news: Recent::default(),
-            volleys: Volleys::new(link),
+            burst: Burst::default(),
             next_listed: 0,
             hello_at: link.between(Duration::ZERO, HELLO_PERIOD.max(census)),
             hello: Turn::default(),
-            unasked: UnaskedRollbacks::default(),
+            in_hellos: InHellos::new(link),
+            witnesses,
             waking: Waking::new(link.now),
         }
     }
@@ -173,26 +168,20 @@ impl Gossip {
         self.abandon(record.id.into());
         self.partials.forget(record.id);
         self.reminders.learnt(link.now);
-        self.short_reminders.learnt(ledger, record);
         for class in [Class::WantRest, Class::Want, Class::Reply, Class::Inventory] {
             link.egress.refill(class);
         }
         self.urgent_until = link.now + URGENT_FOR;
-        if let Some(volleys) = self.volleys.as_mut().filter(|_| is_rollback(record)) {
-            volleys.add(link, record.id.into());
-        }
-        // A cap has no room for news or a crowd's inventories beside them. Their hellos bring out any other difference.
-        let has_only_volleys = self.volleys.is_some() && is_rollback(record) && link.radio.is_capped();
-        if record.bytes.len() <= PIECE_SIZE && !has_only_volleys {
-            self.news.push((record.id.into(), link.now + NEWS_FOR));
-        }
         if let Content::Rollback(rollback) = &record.content {
             let until = self.patient_until(link, rollback.epoch) + BEHIND_FOR;
             self.behind_until.retain(|_, until| *until > link.now);
             self.behind_until.insert(rollback.epoch, until.min(link.now + LONGEST_BEHIND));
-            link.egress.clear_the_way_for(link.now, &link.neighbours, replies::piece(ledger, record, 0));
+            self.burst.begin(link, replies::piece(ledger, record, 0));
+        } else if record.bytes.len() <= PIECE_SIZE {
+            self.news.push((record.id.into(), link.now + NEWS_FOR));
         }
-        if !has_only_volleys {
+        // A capped channel has no room for a crowd's inventories beside a burst. Hellos bring out any other difference.
+        if !(is_rollback(record) && link.radio.kind == RadioKind::Channel && link.radio.is_capped()) {
             self.trickle.disagree(link.now, &mut link.rng);
         }
     }
@@ -210,9 +199,7 @@ impl Gossip {
         }
         match message {
             Message::Hello(digest) => self.greeted(link, ledger, *digest),
-            Message::GradientAdvert(_) => {
-                self.volleys.iter_mut().for_each(|volleys| volleys.outliers.hear_hello(link, sender))
-            }
+            Message::GradientAdvert(_) => self.burst.hear_hello(link, sender),
             Message::Inventory(tags) => {
                 if link.neighbours.get(sender).is_some_and(|it| Digest(it.digest) == ledger.digest()) {
                     self.trickle.agree();
@@ -226,10 +213,11 @@ impl Gossip {
                     }
                 }
             }
-            Message::Installed(versions) => {
-                missed_rollbacks::answer(link, ledger, &mut self.replies, sender, versions);
-                self.short_reminders.heard_installed(link, ledger, versions);
+            Message::Installed(versions) => self.answer_installed(link, ledger, sender, versions),
+            &Message::Challenge(challenge) if self.waking.is_sure() => {
+                self.witnesses.answer(link, ledger, sender, challenge)
             }
+            Message::Testimony(signed) => self.witnesses.hear(link, ledger, signed),
             Message::Chain { first, tags } => match chain::next(ledger, *first, tags) {
                 Some(tag) if self.partials.has_begun(tag) => _ = self.begun.offered(link, sender, tag),
                 Some(tag) => _ = self.amendments.offered(link, sender, tag),
@@ -249,7 +237,7 @@ impl Gossip {
             },
             Message::Piece(piece) => match ledger.record(piece.record) {
                 Some(record) => {
-                    link.egress.overheard_piece(message);
+                    self.burst.overhear(message);
                     self.replies.overheard(ledger, record, piece);
                 }
                 None => return self.take_piece(link, ledger, sender, piece),
@@ -259,11 +247,25 @@ impl Gossip {
         None
     }
 
+    /// Sends the rollbacks of the versions that a neighbour has named: at once if there is air, and with the next hellos.
+    fn answer_installed(&mut self, link: &mut Link, ledger: &Ledger, asker: BoatId, versions: &[Version]) {
+        for &version in versions.iter().take(rollbacks::MOST_NAMED) {
+            let Some(record) = ledger.rollback_of(version) else { continue };
+            self.in_hellos.note_asked(version);
+            // Anyone can ask, and every neighbour answers, so the share is charged for all of their answers.
+            let all_answers = 2 * record.bytes.len() * link.neighbours.count().max(1);
+            if link.egress.admit(link.now, Class::MissedRollback, all_answers) {
+                self.replies.add(link, asker, record, &BitSet::default(), false);
+            }
+        }
+    }
+
     /// Whose share of the air a neighbour's message is charged to. Any piece of a record that is already here counts
     /// as a reminder, since it would do a reminder's work.
     fn class_of(&self, ledger: &Ledger, message: &Message) -> Option<Class> {
         match message {
             Message::Inventory(_) => Some(Class::Inventory),
+            Message::Challenge(_) | Message::Testimony(_) => Some(Class::Witness),
             Message::WantRecord { record, .. } if self.partials.has_begun(*record) => Some(Class::WantRest),
             Message::WantRecord { .. } => Some(Class::Want),
             Message::Piece(piece) => ledger.record(piece.record).map(|_| Class::Reminder),
@@ -303,10 +305,7 @@ impl Gossip {
 
     fn greeted(&mut self, link: &mut Link, ledger: &Ledger, digest: Digest) {
         if digest != ledger.digest() {
-            self.short_reminders.heard_a_difference(link, digest);
-            if self.reminders.heard_a_difference(link) {
-                self.short_reminders.insist(link);
-            }
+            self.reminders.heard_a_difference(link);
             if self.trickle.has_slowed() && link.answers(ANSWERERS) {
                 self.trickle.disagree(link.now, &mut link.rng);
             }
@@ -318,8 +317,8 @@ impl Gossip {
             .max(self.hello.deadline())
             .min(self.listing.as_ref().map_or(Time::NEVER, Turn::deadline))
             .min(self.reminders.deadline())
-            .min(self.short_reminders.deadline())
-            .min(self.volleys.as_ref().map_or(Time::NEVER, Volleys::deadline))
+            .min(self.burst.deadline())
+            .min(self.witnesses.deadline())
             .min(self.begun.deadline())
             .min(self.trickle.deadline())
             .min(self.fetches.deadline())
@@ -337,13 +336,16 @@ impl Gossip {
     ) {
         let hello = Message::Hello(ledger.digest());
         let wait = if link.now < self.urgent_until { Wait::No } else { Wait::ForSlot };
-        self.volleys.iter_mut().for_each(|volleys| volleys.poll(link, ledger));
+        self.burst.poll(link, ledger.digest());
+        if link.now >= self.witnesses.deadline() && self.is_sure(link, ledger, installed) {
+            self.witnesses.dismiss();
+        }
+        self.witnesses.poll(link, ledger);
         if self.trickle.poll(link.now, &mut link.rng) {
             self.news.retain(|&(_, until)| link.now < until);
             for record in self.news.iter().filter_map(|&(tag, _)| ledger.record(tag)) {
-                let class = if is_rollback(record) { Class::Rollback } else { Class::News };
-                if link.egress.is_ready(link.now, class) {
-                    link.send(class, None, &[replies::piece(ledger, record, 0), hello.clone()]);
+                if link.egress.is_ready(link.now, Class::News) {
+                    link.send(Class::News, None, &[replies::piece(ledger, record, 0), hello.clone()]);
                 }
             }
             // An inventory that has no air is dropped, because Trickle will call for another if one is needed.
@@ -360,17 +362,8 @@ impl Gossip {
         if self.reminders.poll(link) {
             self.remind(link, ledger, installed);
         }
-        self.short_reminders.poll(link, ledger, installed);
         if link.now >= self.hello_at && self.hello.has_come(link, Class::Hello, Wait::No) {
-            // After a revocation a greeting hides its frame from boats that slept, so half the hellos go bare.
-            let bare = link.egress.sealer.keyring.generation() > Generation::FOUNDING && link.rng.bool();
-            let mut messages: Vec<_> = [hello].into_iter().chain(greetings.filter(|_| !bare)).collect();
-            let older = self.unasked.add_to_hello(link, ledger, &mut messages);
-            link.send(Class::Hello, None, &messages);
-            if !older.is_empty() {
-                link.send(Class::Hello, None, &older);
-            }
-            self.hello_at = link.between(HELLO_PERIOD * 3 / 4, HELLO_PERIOD * 5 / 4);
+            self.say_hello(link, ledger, installed, greetings);
         }
         self.begun.poll(link, Class::WantRest, &self.partials);
         self.amendments.poll(link, Class::Want, &self.partials);
@@ -378,10 +371,36 @@ impl Gossip {
         self.replies.poll(link, ledger, wait);
     }
 
+    fn say_hello(
+        &mut self,
+        link: &mut Link,
+        ledger: &Ledger,
+        installed: &Installed,
+        greetings: impl Iterator<Item = Message>,
+    ) {
+        // After a revocation a greeting hides its frame from boats that slept, so half the hellos go bare.
+        let is_bare = link.egress.sealer.keyring.generation() > Generation::FOUNDING && link.rng.bool();
+        let mut hello = vec![Message::Hello(ledger.digest())];
+        hello.extend(greetings.filter(|_| !is_bare));
+        self.in_hellos.fill(link, ledger, &mut hello);
+        link.send(Class::Hello, None, &hello);
+        if let Some(piece) = self.in_hellos.amendment_piece(link, ledger) {
+            link.send(Class::Hello, None, &[piece]);
+        }
+        // What a liar may have kept off the air goes in a frame of its own. A hello can wait for a control slot, and a liar
+        // can say where those are.
+        let mut starved = self.reminders.take_overdue(ledger, installed);
+        self.in_hellos.add_asked(ledger, &mut starved);
+        if !starved.is_empty() {
+            link.send(Class::Rollback, None, &starved);
+        }
+        self.hello_at = link.between(HELLO_PERIOD * 3 / 4, HELLO_PERIOD * 5 / 4);
+    }
+
     /// In as few frames as it fits.
     fn remind(&mut self, link: &mut Link, ledger: &Ledger, installed: &Installed) {
         let mut frame = self.lists(link, ledger, installed);
-        for piece in [reminders::samples(link, ledger), self.reminders.in_turn(link, ledger)].concat() {
+        for piece in reminders::sample(link, ledger).into_iter().chain(self.reminders.in_turn(link, ledger)) {
             if !frame.contains(&piece) {
                 frame.push(piece);
             }
@@ -396,20 +415,15 @@ impl Gossip {
     fn lists(&mut self, link: &mut Link, ledger: &Ledger, installed: &Installed) -> Vec<Message> {
         let mut lists = vec![Message::Hello(ledger.digest())];
         lists.extend(chain::listing(link, ledger));
-        lists.extend(missed_rollbacks::listing(ledger, installed));
+        lists.extend(rollbacks::name_installed(ledger, installed));
         lists.push(self.inventory(link, ledger));
-        // A neighbour under a hidden sender's burst hears few frames, so one must be enough to stop that sender.
-        lists.extend(ledger.newest_rollback().map(|record| replies::piece(ledger, record, 0)));
-        if !wire::fits(&lists) {
-            lists.pop();
-        }
         lists
     }
 
     /// Whether the first load may begin. Only a model that a rollback could forbid has to wait.
     pub fn is_sure(&self, link: &Link, ledger: &Ledger, installed: &Installed) -> bool {
         let is_safe = installed.sound().all(|release| release == ledger.trust().factory());
-        link.id == BoatId::SHORE || is_safe || self.waking.is_sure()
+        link.id == BoatId::SHORE || is_safe || self.waking.may_load()
     }
 
     /// Whether only shore could tell it more, and may be in range. No boat that it hears has a way to shore of its own,
@@ -422,10 +436,12 @@ impl Gossip {
         })
     }
 
-    pub fn try_to_wake(&mut self, link: &Link) {
+    pub fn try_to_wake(&mut self, link: &Link, ledger: &Ledger) {
         if !self.waking.may_advance() {
             let agrees = link.neighbours.count() > 0 && !self.in_doubt(link);
-            self.waking.review(link.now, agrees, link.neighbours.get(BoatId::SHORE).is_some());
+            let has_witnesses = self.witnesses.bear_out(ledger)
+                && !self.witnesses.any_differs(|it| self.digests.contains(it));
+            self.waking.review(link.now, agrees, link.neighbours.get(BoatId::SHORE).is_some(), has_witnesses);
         }
     }
 

@@ -10,8 +10,9 @@ use std::time::Duration;
 use driftnet_base::{Time, TokenBucket, seconds};
 use driftnet_release::{Record, Verified};
 
-use super::{is_rollback, newest_first, replies};
+use super::{chain, is_rollback, newest_first, replies, rollbacks};
 use crate::{
+    install::Installed,
     ledger::Ledger,
     link::{Class, Link, Turn, Wait},
     wire::{self, Message, Piece},
@@ -26,8 +27,10 @@ const PASSED_AFTER: Duration = seconds(540);
 /// happens only this often, after the first few.
 const PUT_OFF_EVERY: Duration = seconds(60);
 const PUT_OFFS_SAVED: Duration = seconds(180);
-/// After so many in a row have had no air, short reminders go in their place.
-const MOST_MISSED: u32 = 3;
+/// Once a difference has outlasted so many, they may not be getting through. Each hello then goes with a short one.
+const OVERDUE: u32 = 2;
+/// A short one names so many of the newest amendments, and of the newest manifests and stages.
+const NAMED: usize = 2;
 /// Once a difference has lasted for more than so many, each has a frame of records in turn as well.
 const YOUNG_FOR: u32 = 2;
 
@@ -36,8 +39,7 @@ pub(super) struct Reminders {
     next_at: Option<Time>,
     /// `Some` while a reminder waits for its turn.
     turn: Option<Turn>,
-    /// How many have been due since one last went.
-    due: u32,
+    is_overdue: bool,
     put_offs: TokenBucket,
     /// How many have been due for this difference, and the place of the next record to go in turn.
     age: u32,
@@ -47,26 +49,39 @@ pub(super) struct Reminders {
 impl Reminders {
     pub fn new() -> Self {
         let put_offs = TokenBucket::new(PUT_OFFS_SAVED);
-        Self { next_at: None, turn: None, due: 0, put_offs, age: 0, next_in_turn: 0 }
+        Self { next_at: None, turn: None, is_overdue: false, put_offs, age: 0, next_in_turn: 0 }
     }
 
     pub fn learnt(&mut self, now: Time) {
         if self.next_at.is_some() && self.put_offs.take(now, PUT_OFF_EVERY) {
-            (self.next_at, self.turn, self.due) = (None, None, 0);
+            (self.next_at, self.turn, self.age) = (None, None, 0);
         }
     }
 
-    /// Call for each digest that is unlike this boat's. Returns whether reminders are overdue.
-    pub fn heard_a_difference(&mut self, link: &mut Link) -> bool {
+    /// Call for each digest that is unlike this boat's.
+    pub fn heard_a_difference(&mut self, link: &mut Link) {
         let next_at = self.next_at.filter(|&at| link.now - at < PASSED_AFTER);
         if next_at.is_none_or(|at| link.now >= at) {
             self.next_at = Some(link.between(period(link), period(link) * 3 / 2));
-            (self.due, self.age) = if next_at.is_some() { (self.due + 1, self.age + 1) } else { (0, 0) };
+            self.age = if next_at.is_some() { self.age + 1 } else { 0 };
             if next_at.is_some() && link.egress.is_ready(link.now, Class::Reminder) {
                 self.turn.get_or_insert_with(|| Turn::after(link.egress.spread(link.now, Class::Reminder)));
             }
         }
-        self.due >= MOST_MISSED
+        self.is_overdue |= self.age >= OVERDUE;
+    }
+
+    /// A short reminder, if the full ones are in vain. The largest crowd can afford one with each hello.
+    pub fn take_overdue(&mut self, ledger: &Ledger, installed: &Installed) -> Vec<Message> {
+        if !std::mem::take(&mut self.is_overdue) {
+            return Vec::new();
+        }
+        let newest = manifests_and_stages(ledger).into_iter().take(NAMED).map(|record| record.id.into());
+        let inventory = Some(Message::Inventory(newest.collect()));
+        [rollbacks::name_installed(ledger, installed), chain::latest(ledger, NAMED), inventory]
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     pub fn deadline(&self) -> Time {
@@ -75,10 +90,7 @@ impl Reminders {
 
     /// Whether to send a reminder now.
     pub fn poll(&mut self, link: &mut Link) -> bool {
-        let has_come =
-            self.turn.take_if(|turn| turn.has_come(link, Class::Reminder, Wait::ForSlot)).is_some();
-        self.due = if has_come { 0 } else { self.due };
-        has_come
+        self.turn.take_if(|turn| turn.has_come(link, Class::Reminder, Wait::ForSlot)).is_some()
     }
 
     /// A piece each of the next records in turn, as many as fit in a frame. There are none while the difference is young.
@@ -100,26 +112,22 @@ impl Reminders {
     }
 }
 
-pub(super) fn period(link: &Link) -> Duration {
-    stretched(link, PERIOD)
-}
-
 /// A cap stretches a reminder's waits, but by no more than four times.
-pub(super) fn stretched(link: &Link, wait: Duration) -> Duration {
-    link.radio.patience(wait).min(wait * 4)
+fn period(link: &Link) -> Duration {
+    link.radio.patience(PERIOD).min(PERIOD * 4)
 }
 
-/// A rollback, and a piece of an amendment or of some other record. The newer is the likelier.
-pub(super) fn samples(link: &mut Link, ledger: &Ledger) -> Vec<Message> {
-    let (rollbacks, others): (Vec<_>, Vec<_>) =
-        newest_first(ledger).into_iter().partition(|it| is_rollback(it));
-    let amendments: Vec<_> = ledger.amendments().into_iter().rev().collect();
-    let second =
+/// Newest first.
+fn manifests_and_stages(ledger: &Ledger) -> Vec<&Verified<Record>> {
+    newest_first(ledger).into_iter().filter(|record| !is_rollback(record)).collect()
+}
+
+/// A piece of an amendment, a manifest or a stage. The newer is the likelier.
+pub(super) fn sample(link: &mut Link, ledger: &Ledger) -> Option<Message> {
+    let (others, amendments) =
+        (manifests_and_stages(ledger), Vec::from_iter(ledger.amendments().into_iter().rev()));
+    let newest_first =
         if others.is_empty() || !amendments.is_empty() && link.rng.bool() { amendments } else { others };
-    [rollbacks, second].iter().filter_map(|records| sample(link, ledger, records)).collect()
-}
-
-fn sample(link: &mut Link, ledger: &Ledger, newest_first: &[&Verified<Record>]) -> Option<Message> {
     let most_bits = newest_first.len().checked_next_power_of_two()?.ilog2();
     let among = newest_first.len().min(1 << link.rng.u32(most_bits.min(1)..=most_bits));
     let record = link.rng.choice(&newest_first[..among])?;

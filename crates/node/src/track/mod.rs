@@ -113,7 +113,6 @@ impl Track {
             self.installed.note_order(stage, link.id);
             self.installed.forgive_tries(stage, link.id);
         }
-        self.activator.note_record(link.now, ledger, record);
         self.activator.command(link.now, out, ledger, &mut self.installed);
     }
 

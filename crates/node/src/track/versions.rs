@@ -36,7 +36,7 @@ impl Track {
             model_cost,
             doubted: &self.scrubber.doubted(),
         };
-        let mut on_disk = ledger.worth_keeping(retention.deltas_on_disk());
+        let mut on_disk = ledger.in_demand(retention.deltas_on_disk());
         let goals = if link.id == BoatId::SHORE {
             on_disk.extend(needed_again(ledger, installed, retention));
             Goals::of_shore(ledger, installed, table, retention.versions, &on_disk)

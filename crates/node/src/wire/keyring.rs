@@ -89,6 +89,5 @@ fn is_gossip(message: &Message) -> bool {
             | Message::Piece(..)
             | Message::Chain { .. }
             | Message::Installed(..)
-            | Message::Summary(..)
     )
 }

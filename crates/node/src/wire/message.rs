@@ -81,10 +81,14 @@ pub enum Message {
     WantLicences(Vec<BoatId>),
     /// For the messages in this frame that need one.
     Proof(Proof),
-    /// A signed [`Summary`](driftnet_release::Summary) of the rollbacks.
-    Summary(Bytes),
+    /// Holds the place of a number that is not to be used again.
+    Retired,
     /// A signed [`Question`](driftnet_release::Question).
     Question(Bytes),
+    /// I have just started. If you have a way to shore, sign this number with the digest of your records.
+    Challenge(#[serde(with = "postcard::fixint::le")] u64),
+    /// A signed [`Testimony`](driftnet_release::Testimony), in answer.
+    Testimony(Bytes),
 }
 
 impl<M: Protocol> From<M> for Message {

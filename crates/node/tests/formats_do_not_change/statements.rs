@@ -80,8 +80,6 @@ fn every_kind_of_signed_statement() {
         polled: vec![BoatId(900)],
         signer,
     };
-    let edition = Edition { epoch: Epoch::FIRST, rollbacks: 4 };
-    let summary = Summary::new(edition, &[2, 5, 6, 300].map(Version).into());
     let question = Question { stamp: STAMP, asked: [2, 9].into_iter().collect(), licence: "licence".into() };
     let vectors = [
         ("charter", fleet.trust.bytes().clone()),
@@ -93,7 +91,10 @@ fn every_kind_of_signed_statement() {
         ("licence", licence),
         ("voucher", voucher.sign(&auk, fleet.trust.fleet())),
         ("muster", missing_list.sign(&fleet.rollout_key, &fleet.trust)),
-        ("summary", summary.sign(&fleet.rollout_key, &fleet.trust)),
+        (
+            "testimony",
+            Testimony { challenge: 300, digest: 7, licence: "licence".into() }.sign(&auk, &fleet.trust),
+        ),
         ("question", question.sign(&Secret::from_seed([10; 32]), &fleet.trust)),
     ];
 

@@ -165,8 +165,10 @@ fn messages() -> Vec<(&'static str, Message)> {
             floor::Message::Plea(floor::Plea { needs: vec![(STREAM, set())], provider: Some(TO) }).into(),
         ),
         ("floor's offer", floor::Message::Offer { to: TO }.into()),
-        ("summary", Message::Summary("summary".into())),
+        ("retired", Message::Retired),
         ("question", Message::Question("question".into())),
+        ("challenge", Message::Challenge(300)),
+        ("testimony", Message::Testimony("testimony".into())),
     ]
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::bench::{Bench, FLEET, fleet::Published, publish};
 use crate::office::Office;
 use driftnet_node::{Hook, wire::*};
-use driftnet_release::{BoatId, Edition, Epoch, Record, Rollback, Summary, Verified, Version};
+use driftnet_release::{BoatId, Epoch, Record, Rollback, Verified, Version};
 use driftnet_store::{CURRENT, Lane};
 
 /// It has built version 2, which is staged, and waits for a hold to end.
@@ -182,18 +182,6 @@ fn and_of_the_newest_four_once_a_later_version_has_gone_to_all() {
 
 #[test]
 fn and_of_older_ones_even_then() {
-    let edition = Edition { epoch: Epoch::FIRST, rollbacks: 7 };
-    let summary =
-        Summary::new(edition, &(2..9).map(Version).collect()).sign(&FLEET.rollout_key, &FLEET.trust);
-    let mut station = past_a_later_rollout();
-    station.receive(BoatId::SHORE, Body::Messages(vec![Message::Summary(summary)]));
-    assert!(!goes_ahead_beside(station, 6), "it went ahead");
-}
-
-/// A known bug: a rollback that came by `import` has no summary until a holder of the rollout key signs one.
-#[test]
-#[should_panic(expected = "it went ahead")]
-fn and_with_no_summary() {
     assert!(!goes_ahead_beside(past_a_later_rollout(), 6), "it went ahead");
 }
 

@@ -194,15 +194,12 @@ fn reverts_in(load_s: u32, hops: u8) -> u32 {
     bench.hear(&FLEET.rollback(&third.release));
     for waited in 0..30 {
         bench.work(&Lane::ALL);
-        if bench.call.as_ref().is_some_and(|call| call.hook == Hook::Stop) {
-            bench.answer(true);
-        }
-        if bench.call.is_some() {
+        if let Some(call) = &bench.call {
+            assert_eq!(call.hook, Hook::Activate, "a detector with a sound fallback was stopped");
             load(&mut bench);
             assert!(bench.runs(&second));
             return waited + load_s;
         }
-        assert!(waited < 4 || was_stopped(&bench));
         bench.wait(1.0);
     }
     panic!("it never loaded");
@@ -271,12 +268,11 @@ fn a_version_that_is_repaired_while_its_fallback_waits_is_loaded_in_its_place() 
 fn a_station_that_never_agrees_keeps_no_rolled_back_model_on_and_no_fallback_off() {
     let (mut bench, second) = reverting_before_it_has_caught_up();
     bench.pass(4);
-    assert!(was_stopped(&bench));
     for _ in 0..6 {
         hear_a_stranger(&mut bench);
         bench.pass(1);
     }
-    assert!(bench.runs(&second));
+    assert!(bench.runs(&second) && !was_stopped(&bench));
 }
 
 #[test]
@@ -424,10 +420,22 @@ fn stops_at_a_later_start(is_ordered_again: bool) -> bool {
     was_stopped(&bench)
 }
 
-/// A known bug. After a rotation the same order makes another record, which passes for news.
+/// After a rotation the same order makes another record.
 #[test]
-#[should_panic(expected = "Z39")]
 fn a_rollback_that_is_given_again_stops_no_detector() {
     assert!(!stops_at_a_later_start(false));
-    assert!(!stops_at_a_later_start(true), "Z39: a sound detector was stopped");
+    assert!(!stops_at_a_later_start(true), "a sound detector was stopped");
+}
+
+#[test]
+fn nor_does_a_revocation() {
+    let (bench, second) = running_second();
+    let mut bench = bench.woken_by(BoatId::SHORE);
+    bench.hear(&FLEET.rollback(&publish(3, &second).release));
+    bench.pass(60);
+    let mut bench = bench.restart_alone();
+    bench.hear(&crate::office::Office::new().revoke(3));
+    bench.work(&Lane::ALL);
+    assert_eq!(bench.node.suspicion(), None);
+    assert_eq!(bench.restart_alone().node.suspicion(), None);
 }

@@ -5,7 +5,7 @@ use crate::bench::{
     Bench, FLEET,
     fleet::{noise, one_file},
 };
-use driftnet_node::wire::*;
+use driftnet_node::{Event, wire::*};
 use driftnet_release::{BoatId, Part};
 use driftnet_store::Lane;
 use driftnet_transfer::unicast;
@@ -50,7 +50,7 @@ fn if_it_sends_nothing() {
     assert_eq!(seconds_until_the_honest_turn(10, false), Some(2));
 }
 
-/// It is then refused for long enough that even a rare offer gets in.
+/// It then gives way, so that even a rare offer gets in.
 #[test]
 fn if_it_drips_its_symbols() {
     assert_eq!(seconds_until_the_honest_turn(100, true), Some(10));
@@ -68,4 +68,22 @@ fn the_boat_calls_for_the_chunk_again_at_once() {
     (0..20).for_each(|_| bench.wait(0.1));
     let is_call = |message: &Message| matches!(message.decode(), Some(unicast::Message::Needs { .. }));
     assert!(bench.take_said().iter().any(is_call));
+}
+
+#[test]
+fn but_a_slow_provider_is_kept_while_there_is_no_other_and_the_log_says_so_once() {
+    let (mut bench, second) = (Bench::new(), FLEET.publish(&FLEET.factory, one_file(&noise(1, 60_000))));
+    bench.hear(&second.records[0]);
+    bench.work(&[Lane::Records]);
+    let chunk = stream_id(second.release.id(), Part::Delta).chunk(0);
+    let mut taken = 0;
+    for symbol in second.release.layout(Part::Delta).code(0).encode(&second.chunks[0].bytes, 0..30) {
+        taken += u32::from(offer(&mut bench, HONEST, chunk));
+        bench.receive(HONEST, Body::Symbol(chunk, symbol));
+        (0..10).for_each(|_| bench.wait(0.1));
+    }
+    assert!(taken >= 4, "it was taken up {taken} times");
+    let is_warning =
+        |it: &&Event| matches!(it, Event::SlowerThanRate { boat: HONEST, measured_bps: 9000..14_000, .. });
+    assert_eq!(bench.events.iter().filter(is_warning).count(), 1, "{:?}", bench.events);
 }

@@ -387,3 +387,17 @@ fn an_advert_stands_for_as_long_as_its_sender_is_heard() {
     assert_eq!(hear_only(&[NEAR], 110), Some((Some(NEAR), false)));
     assert_eq!(hear_only(&[], 110), Some((None, false)));
 }
+
+#[test]
+fn an_advert_with_no_proof_is_ignored() {
+    let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
+    bench.hear(&second.records[0]);
+    bench.pass(30);
+    let hello = Message::Hello(bench.node.ledger().digest());
+    bench.receive(SEEKER, Body::Messages(vec![hello, Message::Search(vec![ask(&second)])]));
+    bench.pass(30);
+    assert_eq!(last_said(&mut bench), None);
+    tell(&mut bench, SEEKER, vec![ask(&second)]);
+    bench.pass(30);
+    assert!(last_said(&mut bench).is_some());
+}

@@ -97,24 +97,6 @@ fn comparing_costs_what_is_lacking_of_the_window() {
     );
 }
 
-/// The bytes that two boats which agree spend in ten minutes, in a fleet whose shore has summed up its rollbacks.
-fn level_with_a_summary() -> usize {
-    let ((mut veteran, _), mut boat) = (veteran(), Bench::new());
-    let summary = veteran.node.ledger().summary_due().unwrap().sign(&FLEET.rollout_key, &FLEET.trust);
-    veteran.receive(BoatId(2), Body::Messages(vec![Message::Summary(summary)]));
-    meet([&mut veteran, &mut boat], agree);
-    assert!(boat.node.ledger().summary().is_some());
-    meet([&mut veteran, &mut boat], |_, _, seconds| seconds > 600.0).1
-}
-
-/// A known bug: see A13.
-#[test]
-#[should_panic(expected = "a pair that agrees spent")]
-fn even_with_a_summary_in_the_hellos() {
-    let bytes = level_with_a_summary();
-    assert!(bytes < 40_000, "a pair that agrees spent {bytes} bytes");
-}
-
 #[test]
 fn a_boat_that_missed_it_all_hears_its_own_rollback_first() {
     let ((mut veteran, second), (mut stale, _)) = (veteran(), running_second());

@@ -121,3 +121,8 @@ pub fn peak_kb() -> u64 {
     let line = status.lines().find(|line| line.starts_with("VmHWM")).unwrap();
     line.split_whitespace().nth(1).unwrap().parse().unwrap()
 }
+
+/// A summary of versions 2, 5, 6 and 300, as version 0.1.0 signed it under [`Fleet::new`]'s rollout key.
+pub fn stored_summary() -> Vec<u8> {
+    include_bytes!("summary-0.1.0.bin").to_vec()
+}

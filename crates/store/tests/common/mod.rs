@@ -69,9 +69,7 @@ pub fn outcome(done: Done) -> Result<(), JobError> {
         Done::Encode(_, result) => result.map(drop),
         Done::SaveOrders(result)
         | Done::SaveCheckpoint(result)
-        | Done::SaveSummary(result)
         | Done::SaveStarts(result)
-        | Done::SaveProof(_, result)
         | Done::SaveSlowestLoad(result)
         | Done::SaveRecords(_, result)
         | Done::Assemble(_, result)

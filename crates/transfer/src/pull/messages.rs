@@ -1,4 +1,4 @@
-//! What boats say to pull chunks. New kinds go at the end, from 5 on: earlier programs sent 2 to 4 under a cap.
+//! What boats say to pull chunks. New kinds go at the end.
 
 use driftnet_base::{BitSet, BoatId, ChunkId, StreamId};
 use serde::{Deserialize, Serialize};

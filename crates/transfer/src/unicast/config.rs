@@ -56,9 +56,9 @@ tuning! {
     download_timeout_ms: u64 = 1500,
     upload_timeout_ms: u64 = 2000,
 
-    /// Whether a provider that sends nothing, or drips its symbols, is refused for a while (journal 27).
+    /// Whether a provider that sends nothing, or drips its symbols, is passed over for a while (journal 27).
     promise_check: bool = true,
-    /// For how long, in those two cases (journal 27).
+    /// For how long the first is refused, and for how long the second gives way to any other provider (journal 27).
     refuse_silent_ms: u64 = 1500,
     refuse_slow_ms: u64 = 20_000,
 }

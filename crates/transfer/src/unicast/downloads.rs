@@ -1,14 +1,16 @@
 //! The receiving end of a link: which offers to take, and the receipts that keep their symbols coming.
 //!
 //! A chunk has one provider at a time. Anyone in the fleet can send under any name, so one that lets us down is
-//! never refused for long. Wrong symbols are the node's business.
+//! never refused for long. One that is slow is not refused at all, since its link may be this boat's only one: it only
+//! gives way to others. Wrong symbols are the node's business.
 
 use std::time::Duration;
 
 use driftnet_base::{BoatId, ChunkId, Promises, Recent, StreamId, Time, TokenBucket, millis};
 
 use super::{
-    Config, Message, Offer, Receipt, latest_end, needs::Needs, round_trip::RoundTrip, send, to_read,
+    Config, Message, Offer, Receipt, latest_end, needs::Needs, round_trip::RoundTrip, send,
+    shortfall::Shortfall, to_read,
 };
 use crate::Context;
 
@@ -29,7 +31,10 @@ pub(super) struct Downloads {
     active: Vec<Download>,
     /// Complete, but not yet verified.
     decoding: Vec<ChunkId>,
+    /// The providers that have lately sent nothing, and those that have been too slow.
     promises: Promises,
+    slow: Promises,
+    pub shortfall: Shortfall,
     /// From taking an offer to its first symbol.
     round_trip: RoundTrip,
     /// Offers that brought nothing in time, and when they were taken.
@@ -56,6 +61,14 @@ struct Download {
     ends_at: Time,
 }
 
+/// Why a download that failed counts against its provider.
+enum Fault {
+    /// No symbol came, or those that came were of no use.
+    Useless,
+    /// Symbols were still coming when the time was up.
+    Slow,
+}
+
 impl Downloads {
     pub fn new(config: Config) -> Self {
         Self { config, air: TokenBucket::new(BUSY_FOR), ..Self::default() }
@@ -69,7 +82,9 @@ impl Downloads {
 
     pub fn needs(&self, cx: &Context, stream: StreamId) -> Message {
         let mut chunks = cx.chunks.asked_for(stream).cloned().unwrap_or_default();
-        let coming = self.active.iter().map(|d| d.chunk).chain(self.decoding.iter().copied());
+        // Other providers are to go on offering what comes only slowly.
+        let coming = self.active.iter().filter(|d| self.slow.is_clean(cx.now, d.provider));
+        let coming = coming.map(|d| d.chunk).chain(self.decoding.iter().copied());
         coming.filter(|chunk| chunk.stream == stream).for_each(|chunk| chunks.remove(chunk.number));
         Message::Needs { stream, chunks }
     }
@@ -83,8 +98,11 @@ impl Downloads {
         offer: &Offer,
     ) -> Option<Receipt> {
         let stream = offer.stream;
+        let stays =
+            |it: &Download| self.slow.is_clean(cx.now, it.provider) || !self.slow.is_clean(cx.now, provider);
+        let staying = Vec::from_iter(self.active.iter().filter(|it| stays(it)).map(|it| it.chunk));
         if !(cx.chunks.wanted().contains(&stream)
-            && self.has_room(cx)
+            && self.has_room(cx, &staying)
             && self.trusts(cx.now, provider)
             && !cx.chunks.is_banned(provider))
         {
@@ -93,8 +111,10 @@ impl Downloads {
         let scarcity = needs.scarcity(stream);
         // Backwards, so that a tie goes to the provider's first choice.
         let chunk = (offer.chunks.iter().rev().map(|&number| ChunkId { stream, number }))
-            .filter(|&chunk| cx.chunks.missing(chunk) > 0 && self.active.iter().all(|d| d.chunk != chunk))
+            .filter(|&chunk| cx.chunks.missing(chunk) > 0 && !staying.contains(&chunk))
             .max_by(|a, b| scarcity(a.number).total_cmp(&scarcity(b.number)))?;
+        // A provider that gives way hears of it in answer to its next symbol.
+        self.active.retain(|download| staying.contains(&download.chunk));
 
         // A chunk begun with another provider goes on elsewhere in the code.
         let (code, missing) = (cx.chunks.code(chunk)?, cx.chunks.missing(chunk));
@@ -116,6 +136,7 @@ impl Downloads {
 
     pub fn handle_symbol(&mut self, cx: &mut Context, provider: BoatId, chunk: ChunkId, number: u16) {
         self.time_first_symbol(cx.now, provider, chunk);
+        self.shortfall.count_symbol();
         let Some(download) = self.active.iter_mut().find(|d| (d.provider, d.chunk) == (provider, chunk))
         else {
             // It has not heard that we are done with the chunk, or with its whole stream.
@@ -187,12 +208,12 @@ impl Downloads {
                     self.given_up.push((provider, chunk, heard_at));
                 }
                 // Beside a polluter, an honest provider's symbols can fall short: a voucher is lost, or others spoil.
-                let refuse_ms = match slow && !silent {
-                    true if owed > 0 => Some(self.config.refuse_slow_ms),
-                    true => Some(self.config.refuse_silent_ms),
-                    false => offer.map(|_| self.config.refuse_silent_ms),
+                let fault = match slow && !silent {
+                    true if owed > 0 => Some(Fault::Slow),
+                    true => Some(Fault::Useless),
+                    false => offer.map(|_| Fault::Useless),
                 };
-                self.end(cx, provider, chunk, refuse_ms.map(millis));
+                self.end(cx, provider, chunk, fault);
             }
         }
     }
@@ -206,28 +227,32 @@ impl Downloads {
         }
     }
 
-    fn end(&mut self, cx: &mut Context, provider: BoatId, chunk: ChunkId, refuse_for: Option<Duration>) {
+    fn end(&mut self, cx: &mut Context, provider: BoatId, chunk: ChunkId, fault: Option<Fault>) {
         if cx.chunks.missing(chunk) == 0 {
             return self.decoding.push(chunk);
         }
         note!(cx, "download_failed", "", provider = provider.0, chunk = chunk.number);
         self.let_down = true;
-        if let Some(span) = refuse_for.filter(|_| self.config.promise_check) {
-            self.promises.broken(cx.now, provider, 1.0, span);
+        match fault.filter(|_| self.config.promise_check) {
+            Some(Fault::Useless) => {
+                self.promises.broken(cx.now, provider, 1.0, millis(self.config.refuse_silent_ms))
+            }
+            Some(Fault::Slow) => {
+                self.slow.broken(cx.now, provider, 1.0, millis(self.config.refuse_slow_ms));
+                self.shortfall.note_overrun(cx, provider);
+            }
+            None => {}
         }
     }
 
-    fn has_room(&self, cx: &Context) -> bool {
+    fn has_room(&self, cx: &Context, active: &[ChunkId]) -> bool {
         if cx.radio.is_capped() {
             // Each provider may use the whole cap, so two at once would break it here.
-            return self.active.is_empty();
+            return active.is_empty();
         }
-        let load = self
-            .active
-            .iter()
-            .filter(|download| cx.chunks.missing(download.chunk) > self.config.tail_symbols)
-            .count();
-        load < self.config.downloads && self.active.len() < MAX_DOWNLOADS
+        let load =
+            active.iter().filter(|&&chunk| cx.chunks.missing(chunk) > self.config.tail_symbols).count();
+        load < self.config.downloads && active.len() < MAX_DOWNLOADS
     }
 
     fn trusts(&self, now: Time, provider: BoatId) -> bool {

@@ -19,6 +19,7 @@ mod needs;
 mod offers;
 mod prompts;
 mod round_trip;
+mod shortfall;
 mod uploads;
 
 use std::time::Duration;
@@ -33,7 +34,7 @@ use self::{
     downloads::Downloads, needs::Needs, offers::Offers, prompts::Prompts, round_trip::RoundTrip,
     uploads::Uploads,
 };
-use crate::{Class, Code, Context, Input, Payload, Strategy};
+use crate::{Class, Code, Context, Input, Payload, SlowLink, Strategy};
 
 /// Calling out our needs only has to get offers started, so it is background traffic, and at least this far apart.
 const SHORTEST_CALL: Duration = millis(200);
@@ -117,6 +118,10 @@ impl Strategy for Unicast {
             .min(self.downloads.deadline())
             .min(self.offers.deadline())
             .min(self.uploads.deadline())
+    }
+
+    fn take_slow_link(&mut self) -> Option<SlowLink> {
+        self.downloads.shortfall.untold.take()
     }
 }
 

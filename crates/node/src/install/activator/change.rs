@@ -290,13 +290,8 @@ impl Activator {
             && self.waits.is_catching_up(now, reverting_for)
     }
 
-    /// A neighbour may withhold its agreement, so the rolled-back model does not wait for that to be stopped. One that
-    /// is older than the fallback has most likely been left long ago, and keeps the usual deadline.
+    /// The wait ends in time to load the fallback before `stop` is due, so the detector is left alone meanwhile.
     fn await_records(&mut self, now: Time, change: Change) {
-        let is_in_use = self.detector.may_have().forbidden().any(|it| it.version >= change.release.version);
-        if is_in_use && self.detector.time_gone(now).is_some_and(|gone| gone >= USUAL_AGREEMENT) {
-            self.detector.stop_now(now);
-        }
         (self.change, self.verify_again_at) =
             (Some(Change { step: Step::Verify, ..change }), now + VERIFY_AGAIN);
     }

@@ -19,7 +19,7 @@ mod waits;
 use std::{collections::VecDeque, mem, time::Duration};
 
 use driftnet_base::{Time, seconds};
-use driftnet_release::{BoatId, Content, Record, Release, ReleaseId, Version};
+use driftnet_release::{BoatId, Release, ReleaseId, Version};
 use driftnet_store::{Job, JobError};
 
 pub(crate) use self::waits::SUSPICIOUS_TRIES;
@@ -140,14 +140,8 @@ impl Activator {
         self.waits.woke_at.is_some()
     }
 
-    /// For each record that the data folder did not have at the start.
-    pub fn note_record(&mut self, now: Time, ledger: &Ledger, record: &Record) {
-        if matches!(record.content, Content::Rollback(_) | Content::Amendment(_)) {
-            self.suspect(now, ledger);
-        }
-    }
-
-    /// Also at a start, if an earlier run had such a record and loaded nothing after it.
+    /// For each record that the data folder did not have at the start, and that may forbid more than it knew. Also at a
+    /// start, if an earlier run had such a record and loaded nothing after it.
     pub fn suspect(&mut self, now: Time, ledger: &Ledger) {
         if self.boat != BoatId::SHORE && self.detector.suspect(now, ledger) {
             self.waits.fall_back_at = now;

@@ -98,7 +98,13 @@ impl Waits {
         self.woke_at.is_none()
             && !self.keeps_restarting
             && may_have_company
-            && (reverting_for < CATCH_UP || waits_on)
+            && (reverting_for < self.catch_up() || waits_on)
+    }
+
+    /// A slow detector cuts the wait short, or `stop` would break into its load.
+    fn catch_up(&self) -> Duration {
+        let needed = PAUSE + self.last_verification + self.slowest_load;
+        LOADED_BY.saturating_sub(needed).clamp(USUAL_AGREEMENT, CATCH_UP)
     }
 
     /// Whether a load that follows one more verification is in time, for a rollback that came as the run began.

@@ -50,8 +50,6 @@ pub(crate) struct Search {
     trickle: Trickle,
     /// `Some` while adverts wait for their turn.
     turn: Option<Turn>,
-    /// Adverts with no proof, as from an earlier program, count only while no neighbour's have one.
-    proven_until: Time,
 }
 
 impl Default for Search {
@@ -61,7 +59,6 @@ impl Default for Search {
             promises: Promises::default(),
             trickle: Trickle::new(SHORTEST_GAP, LONGEST_GAP, u32::MAX),
             turn: None,
-            proven_until: Time::default(),
         }
     }
 }
@@ -117,20 +114,9 @@ impl Search {
         self.routes.values_mut().for_each(Route::wait_afresh);
     }
 
-    pub fn handle(
-        &mut self,
-        link: &mut Link,
-        ledger: &Ledger,
-        sender: BoatId,
-        adverts: &[RouteAdvert],
-        is_proven: bool,
-    ) {
-        // A next hop that brings nothing is given up by its name, so a liar must not have others.
-        if is_proven {
-            self.proven_until = link.now + ADVERT_LASTS;
-        } else if link.now < self.proven_until {
-            return;
-        }
+    /// Call only for adverts with a proof. A next hop that brings nothing is given up by its name, so a liar must not have
+    /// others.
+    pub fn handle(&mut self, link: &mut Link, ledger: &Ledger, sender: BoatId, adverts: &[RouteAdvert]) {
         let named = adverts.iter().rev().filter_map(|it| Some((ledger.live_model(it.model)?, it)));
         // Each model counts once, the newest first.
         let named: BTreeMap<_, _> =

@@ -45,6 +45,8 @@ pub struct Bench {
     radio: Radio,
     /// The neighbours that have sent their licences, and will not again.
     pub licensed: BitSet,
+    /// How many proofs the neighbours have made.
+    proofs: u64,
     store: Store,
     waiting: Vec<Job>,
     /// Jobs that have run, of which the node has not been told.
@@ -154,6 +156,7 @@ impl Bench {
             now,
             radio,
             licensed: BitSet::default(),
+            proofs: 0,
             store,
             waiting: vec![],
             ended: vec![],
@@ -342,8 +345,22 @@ impl Bench {
         self.node.status().running == Some(version.release.version) && self.holds(CURRENT, version)
     }
 
-    /// Talk on a channel is signed for its sender, whose licence comes with the first of it.
+    /// Talk on a channel is signed for its sender, whose licence comes with the first of it. A search gets its proof.
     pub fn receive(&mut self, sender: BoatId, mut body: Body) {
+        if let Body::Messages(messages) = &mut body
+            && matches!(messages[..], [Message::Search(_)])
+        {
+            let key = &*NEIGHBOURS_KEY;
+            let licence = Licence { station: sender, key: key.public() }.sign(&FLEET.root, &FLEET.trust);
+            self.proofs += 1;
+            messages.push(Message::Proof(Proof::new(
+                messages,
+                self.proofs,
+                key,
+                licence,
+                FLEET.trust.fleet(),
+            )));
+        }
         if let Body::Messages(messages) = &mut body
             && self.radio.kind == RadioKind::Channel
             && messages.iter().any(|message| matches!(message, Message::Transfer(_)))

@@ -46,6 +46,5 @@ fn is_gossip(message: &mut Message) -> bool {
             | Message::Inventory(_)
             | Message::WantRecord { .. }
             | Message::Piece(_)
-            | Message::Summary(_)
     )
 }

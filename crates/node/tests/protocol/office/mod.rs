@@ -79,7 +79,7 @@ impl Office {
         self.amend(Change::revoke([BoatId(boat)].into(), &fleet, boat_key(0).public(), seeds))
     }
 
-    fn amend(&mut self, change: Change) -> Verified<Record> {
+    pub fn amend(&mut self, change: Change) -> Verified<Record> {
         let record = change.sign(&self.keys.root, &self.keys.trust).unwrap();
         self.keys.trust.amend(&record);
         self.remember(record)

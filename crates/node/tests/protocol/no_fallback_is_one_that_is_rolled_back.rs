@@ -1,24 +1,17 @@
-//! V31: however a boat comes to choose an older version, it is not one that a summary names.
+//! However a boat comes to choose an older version, it is not one that is rolled back.
 
 use crate::aboard::*;
 use crate::bench::FLEET;
-use driftnet_node::{Answer, Hook, wire::*};
+use driftnet_node::{Answer, Hook};
 use driftnet_release::*;
 
-fn sum_up(boat: &mut Aboard, versions: &[u32]) {
-    let edition = Edition { epoch: Epoch::FIRST, rollbacks: versions.len() as u32 };
-    let summary = Summary::new(edition, &versions.iter().copied().map(Version).collect());
-    let signed = summary.sign(&FLEET.rollout_key, &FLEET.trust);
-    boat.bench.receive(BoatId(3), Body::Messages(vec![Message::Summary(signed)]));
-}
-
-/// It has fallen from a corrupt version 2, which the summary then names, and which is then repaired.
-fn fallen_from_a_summed_up_version() -> Aboard {
+/// It has fallen from a corrupt version 2, which is then rolled back, and whose blocks then come by air.
+fn fallen_from_a_rolled_back_version() -> Aboard {
     let mut boat = Aboard::on(2);
     boat.versions[2] = crate::bench::publish(3, &FLEET.factory);
     boat.ruin(2);
     boat.pass_until(obeys, |boat| boat.says() == Some(1));
-    sum_up(&mut boat, &[2]);
+    boat.roll_back(2);
     boat.bench.hear_part(&boat.version(2), Part::Model);
     boat.pass(30, obeys);
     assert!(boat.has == Some(1));
@@ -27,8 +20,8 @@ fn fallen_from_a_summed_up_version() -> Aboard {
 }
 
 #[test]
-fn a_failed_load_does_not_go_to_a_repaired_version_that_the_summary_names() {
-    let mut boat = fallen_from_a_summed_up_version();
+fn a_failed_load_does_not_go_to_a_repaired_version_that_is_rolled_back() {
+    let mut boat = fallen_from_a_rolled_back_version();
     boat.deliver(3);
     boat.pass(60, |hook, version| Some(Answer::of((hook, version) != (Hook::Activate, 3))));
     assert!(!boat.loads().contains(&2), "it loaded a rolled-back version: {:?}", boat.calls);
@@ -36,21 +29,21 @@ fn a_failed_load_does_not_go_to_a_repaired_version_that_the_summary_names() {
 
 #[test]
 fn nor_does_a_start() {
-    let mut boat = fallen_from_a_summed_up_version().restart();
+    let mut boat = fallen_from_a_rolled_back_version().restart();
     boat.pass(60, obeys);
     assert!(!boat.loads().contains(&2), "it loaded a rolled-back version: {:?}", boat.calls);
 }
 
 #[test]
 fn nor_does_recover() {
-    let boat = fallen_from_a_summed_up_version();
+    let boat = fallen_from_a_rolled_back_version();
     assert_ne!(boat.bench.recover().unwrap(), Version(2));
 }
 
 #[test]
 fn nor_does_a_step_back_from_a_corrupt_version() {
     let mut boat = Aboard::on(3);
-    sum_up(&mut boat, &[2]);
+    boat.roll_back(2);
     boat.ruin(3);
     boat.pass(900, obeys);
     assert!(!boat.loads().contains(&2), "it loaded a rolled-back version: {:?}", boat.calls);
@@ -62,7 +55,7 @@ fn nor_does_a_start_after_a_revert_that_ended_in_stop() {
     boat.roll_back(3);
     boat.pass(40, |hook, _| (hook == Hook::Stop).then_some(Answer::Passed));
     assert!(boat.has.is_none());
-    sum_up(&mut boat, &[2, 3]);
+    boat.roll_back(2);
     boat.pass(3, |_, _| None);
     let mut boat = boat.restart();
     boat.pass(60, obeys);
@@ -71,10 +64,10 @@ fn nor_does_a_start_after_a_revert_that_ended_in_stop() {
 
 /// The data folder was put back, so the detector may run version 3, which this disk never knew.
 #[test]
-fn a_suspected_version_that_only_the_summary_names_is_stopped_in_time() {
+fn a_suspected_version_is_stopped_in_time() {
     let mut boat = Aboard::on(2).restart();
     boat.has = Some(3);
-    sum_up(&mut boat, &[3]);
+    boat.roll_back(3);
     boat.pass(40, |hook, _| (hook == Hook::Stop).then_some(Answer::Passed));
     assert!(boat.has != Some(3), "no stop: {:?}", boat.calls);
 }

@@ -1,0 +1,120 @@
+//! The burst with which a station announces a rollback that is new to it.
+//!
+//! Any boat of a crowd may be its only relay, so every station sends it a few times, at fixed moments after it learnt of
+//! it. A crowd learns from the same frame, so on a channel these *volleys* collide, and take little more air than a few
+//! dozen frames would. The crowd has the rollback already, and a boat that hears only the relay hears no collision.
+//!
+//! On a channel two things are added between the volleys:
+//!
+//! - [`Repeats`], by a few boats drawn by lot, which get past a hidden sender's symbols;
+//! - one frame halfway, from a boat with an [outlier](super::outliers) in range, since on real air the crowd's volleys can
+//!   spoil the relay's.
+
+use std::time::Duration;
+
+use driftnet_base::{BoatId, RadioKind, Recent, Time, millis};
+
+use super::{outliers::Outliers, repeats::Repeats};
+use crate::{
+    link::{Class, Link},
+    wire::{self, Digest, Message},
+};
+
+/// Rollbacks that come together go together, up to so many.
+const FIRST_AFTER: Duration = millis(100);
+const MOST_TOGETHER: usize = 4;
+/// A few boats' frames do not collide, and a radio also senses the next hop's. So each neighbour counts as so many frames.
+const ROOM_FOR_EACH: usize = 3;
+/// A volley takes as long as so many frames at most: one for each slot of the backoff, and as many again for the boats that
+/// learnt later. So made-up names can put volleys no further apart than that.
+const LONGEST_VOLLEY: usize = 48;
+/// With no cap, symbols fill all but the control slots. A liar can say where those are, so a volley waits no longer for one.
+const SLOT_WITHIN: Duration = millis(1600);
+
+struct Timetable {
+    volleys: u8,
+    /// No whole number of seconds, or all could fall in a hidden sender's spells.
+    least_apart: Duration,
+    /// Volleys take one part in so many of the air at most.
+    parts: u32,
+}
+
+impl Timetable {
+    fn of(link: &Link) -> Self {
+        let (volleys, least_apart_ms, parts) = match (link.radio.kind, link.radio.is_capped()) {
+            // Nothing collides, so at 20% loss all are lost once in 600.
+            (RadioKind::Links, _) => (4, 300, 4),
+            // A frame's airtime allows for the cap already.
+            (RadioKind::Channel, true) => (6, 1200, 1),
+            (RadioKind::Channel, false) => (8, 700, 4),
+        };
+        Self { volleys, least_apart: millis(least_apart_ms), parts }
+    }
+}
+
+#[derive(Default)]
+pub(in crate::sync) struct Burst {
+    /// Each rollback, and how many more volleys it is to go in.
+    owed: Recent<(Message, u8), MOST_TOGETHER>,
+    volley_at: Option<Time>,
+    halfway_at: Option<Time>,
+    repeats: Option<Repeats>,
+    outliers: Outliers,
+}
+
+impl Burst {
+    pub fn begin(&mut self, link: &mut Link, rollback: Message) {
+        link.egress.clear_the_way(link.now);
+        if link.radio.kind == RadioKind::Channel {
+            self.repeats = Some(Repeats::new(link, rollback.clone()));
+        }
+        self.owed.push((rollback, Timetable::of(link).volleys));
+        self.volley_at = Some(self.volley_at.unwrap_or(Time::NEVER).min(link.now + FIRST_AFTER));
+    }
+
+    /// Call for each regular hello.
+    pub fn hear_hello(&mut self, link: &Link, sender: BoatId) {
+        if link.radio.kind == RadioKind::Channel {
+            self.outliers.hear_hello(link, sender);
+        }
+    }
+
+    /// Call for each piece of a record that is already here.
+    pub fn overhear(&mut self, piece: &Message) {
+        self.repeats.iter_mut().for_each(|repeats| repeats.overhear(piece));
+    }
+
+    pub fn deadline(&self) -> Time {
+        let times = [self.volley_at, self.halfway_at, self.repeats.as_ref().map(Repeats::deadline)];
+        times.into_iter().flatten().fold(Time::NEVER, Time::min)
+    }
+
+    pub fn poll(&mut self, link: &mut Link, digest: Digest) {
+        self.repeats.take_if(|repeats| !repeats.poll(link));
+        let is_halfway = self.halfway_at.take_if(|at| link.now >= *at).is_some();
+        let is_volley = self.volley_at.take_if(|at| link.now >= *at).is_some();
+        if is_halfway || is_volley {
+            let rollbacks = self.owed.iter().map(|(rollback, _)| rollback.clone());
+            let frame = Vec::from_iter([Message::Hello(digest)].into_iter().chain(rollbacks));
+            link.send(Class::Rollback, None, &frame);
+            if is_volley {
+                self.plan_next_volley(link, wire::size(&frame));
+            }
+        }
+    }
+
+    fn plan_next_volley(&mut self, link: &Link, frame_len: usize) {
+        self.owed.iter_mut().for_each(|(_, left)| *left -= 1);
+        self.owed.retain(|&(_, left)| left > 0);
+        let Timetable { least_apart, parts, .. } = Timetable::of(link);
+        let frames = (link.neighbours.crowd().max(1) * ROOM_FOR_EACH).min(LONGEST_VOLLEY) as u32;
+        let soonest = link.now + least_apart.max(link.radio.airtime(frame_len) * frames * parts);
+        // Any earlier in a slot than its end, a true crowd would drown the repeats.
+        let is_soon = |&end: &Time| !link.radio.is_capped() && end < soonest + SLOT_WITHIN;
+        let next = link.egress.end_of_open_slot(soonest).filter(is_soon).unwrap_or(soonest);
+        self.volley_at = (!self.owed.is_empty()).then_some(next);
+        let may_be_the_relay = self.outliers.is_any_in_range(link.now);
+        self.halfway_at =
+            self.volley_at.filter(|_| may_be_the_relay).map(|at| link.now + (at - link.now) / 2);
+    }
+}

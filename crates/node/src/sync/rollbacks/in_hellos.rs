@@ -1,0 +1,129 @@
+//! The rollbacks that go with a station's regular hellos, to whoever may be listening.
+//!
+//! A station may never hear that a boat lacks one: a link can work one way, and a thief with a signing key can make two
+//! digests alike. So hellos carry the newest rollbacks, and all the others in turn. Made-up names cannot put hellos more than
+//! 30 s apart, so this is also the floor under the exchange of records.
+
+use std::collections::VecDeque;
+
+use driftnet_base::crowd;
+use driftnet_release::{Content, Epoch, Version};
+
+use crate::{
+    ledger::Ledger,
+    link::{Class, Link},
+    sync::{HELLO_PERIOD, is_level, replies},
+    wire::{self, Message, Piece},
+};
+
+/// Where air is short, only one hello in so many has an older rollback. Each that is new to a boat makes it wait 20 s
+/// more before it moves forward, so the next comes in time.
+const HELLOS_TO_A_TURN: u8 = 3;
+/// A greeting and its signature need room in the frame too.
+const MOST: usize = 15;
+/// How often a rollback that a neighbour has asked for is sent. At 20% loss, all are lost once in 600.
+const REPEATS: u8 = 4;
+/// A neighbourhood sends about this many pieces of amendments in each round of hellos.
+const AMENDMENT_PIECES: f64 = 0.25;
+
+pub(in crate::sync) struct InHellos {
+    hellos: u8,
+    /// Places in the two cycles. Each starts at random, so that neighbours send different records.
+    next_older: usize,
+    next_piece: usize,
+    /// The rolled-back versions that a neighbour says it has, and how many more times each is to go. Longest waiting first.
+    asked: VecDeque<(Version, u8)>,
+}
+
+impl InHellos {
+    pub fn new(link: &mut Link) -> Self {
+        let start = link.rng.u16(..).into();
+        Self { hellos: 0, next_older: start, next_piece: start, asked: VecDeque::new() }
+    }
+
+    /// Half of the places go to the newest rollbacks, and the other half to the rest in turn.
+    pub fn fill(&mut self, link: &Link, ledger: &Ledger, hello: &mut Vec<Message>) {
+        self.hellos = (self.hellos + 1) % HELLOS_TO_A_TURN;
+        let (places, all) = (self.places(link, ledger, hello), Vec::from_iter(ledger.rolled_back_versions()));
+        let (newest, older) = all.split_at(places.div_ceil(2).min(all.len()));
+        let turns = (places / 2).min(older.len());
+        let in_turn = older.iter().cycle().skip(self.next_older % older.len().max(1)).take(turns);
+        self.next_older += turns;
+        for &version in newest.iter().chain(in_turn) {
+            add(hello, ledger, version);
+        }
+    }
+
+    /// How many rollbacks this hello has room for in the hellos' share of the air.
+    fn places(&self, link: &Link, ledger: &Ledger, hello: &[Message]) -> usize {
+        let Some(newest) = ledger.newest_rollback() else { return 0 };
+        let (hello_len, rollback_len) =
+            (wire::size(hello), wire::size(&[replies::piece(ledger, newest, 0)]) - wire::size(&[]));
+        // A few boats that agree may sail together for weeks, so they repeat only what a boat could still be about to run.
+        let wanted = if is_level(link, ledger) { 2 * since_the_last_rollout(ledger) } else { MOST };
+        let has_air = |&places: &usize| {
+            link.egress.period(link.now, Class::Hello, hello_len + places * rollback_len) <= HELLO_PERIOD / 2
+        };
+        // In a schedule hellos go with beacons, whose slots are short.
+        let most = if link.egress.has_control_slots() { 0 } else { wanted.min(MOST) };
+        let least = match self.hellos {
+            0 => 2,
+            _ if link.egress.hellos_strain_a_cap(link.now, hello_len) => 0,
+            _ => wanted.min(1),
+        };
+        (least..=most).rfind(has_air).unwrap_or(least)
+    }
+
+    /// A neighbour says that it has this version, which is rolled back.
+    pub fn note_asked(&mut self, version: Version) {
+        match self.asked.iter_mut().find(|(asked, _)| *asked == version) {
+            Some((_, left)) => *left = REPEATS,
+            None => self.asked.push_back((version, REPEATS)),
+        }
+    }
+
+    /// Adds the rollbacks that neighbours have asked for, as many as fit.
+    pub fn add_asked(&mut self, ledger: &Ledger, frame: &mut Vec<Message>) {
+        let sent = self.asked.iter().take_while(|&&(version, _)| add(frame, ledger, version)).count();
+        self.asked.iter_mut().take(sent).for_each(|(_, left)| *left -= 1);
+        self.asked.rotate_left(sent);
+        self.asked.retain(|&(_, left)| left > 0);
+    }
+
+    /// Now and then, the next piece of the amendments up to the last rotation. A boat that has missed a rotation, and cannot
+    /// ask for it, could otherwise verify no later rollback.
+    pub fn amendment_piece(&mut self, link: &mut Link, ledger: &Ledger) -> Option<Message> {
+        if ledger.trust().epoch() == Epoch::FIRST
+            || ledger.newest_rollback().is_none()
+            || link.egress.has_control_slots()
+            || !crowd::speaks(&mut link.rng, AMENDMENT_PIECES, link.neighbours.count() + 1)
+        {
+            return None;
+        }
+        let amendments = ledger.amendments();
+        let rotates =
+            |content: &Content| matches!(content, Content::Amendment(it) if it.change.rotation().is_some());
+        let needed = &amendments[..=amendments.iter().rposition(|record| rotates(&record.content))?];
+        let mut pieces =
+            needed.iter().flat_map(|&record| (0..Piece::count(record)).map(move |number| (record, number)));
+        self.next_piece = (self.next_piece + 1) % pieces.clone().count();
+        pieces.nth(self.next_piece).map(|(record, number)| replies::piece(ledger, record, number))
+    }
+}
+
+/// Adds that version's rollback. Returns false if the frame has no room for it.
+fn add(frame: &mut Vec<Message>, ledger: &Ledger, version: Version) -> bool {
+    frame.extend(ledger.rollback_of(version).map(|record| replies::piece(ledger, record, 0)));
+    let fits = wire::fits(frame);
+    if !fits {
+        frame.pop();
+    }
+    fits
+}
+
+/// How many rollbacks are of versions after the newest that every boat is to run.
+fn since_the_last_rollout(ledger: &Ledger) -> usize {
+    let for_all = ledger.staged().find(|(_, stage)| stage.boats.is_none());
+    let settled = for_all.map_or(Version::FACTORY, |(release, _)| release.version);
+    ledger.rolled_back_versions().take_while(|&version| version > settled).count()
+}

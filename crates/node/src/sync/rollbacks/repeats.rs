@@ -1,0 +1,98 @@
+//! Gets a rollback through a shared channel that is full of symbols.
+//!
+//! A boat under a run of symbols hears nothing from beyond their sender's range. So a boat that learns of a rollback sends no
+//! symbols for a quiet period, and repeats the rollback in the control slots, where it reaches the next sender's boats.
+//! That sender may keep another schedule, so the rollback is also repeated often enough to hit its slots by chance.
+
+use std::time::Duration;
+
+use driftnet_base::{Time, crowd, millis, seconds};
+
+use crate::{
+    link::{Class, Link},
+    wire::{self, Message},
+};
+
+/// Twice the quiet period.
+const REPEATED_FOR: Duration = seconds(6);
+/// A neighbourhood repeats it about this many times in each control slot, and in each period.
+const SPEAKERS: f64 = 5.0;
+const PERIOD: Duration = millis(50);
+/// On a slow radio the period is longer, so that its repeats take no more of the air than this.
+const MOST_AIR: f64 = 0.5;
+/// Boats that are nearer to shore or further out draw lots of their own. Under a cap, up to so many hops share that air.
+const HOPS_HEARD: f64 = 3.0;
+/// After so many periods, a crowd that has not been heard to repeat it once for each may be made up. A boat then believes
+/// in only a few rivals, and speaks in every control slot.
+const PERIODS_TO_PROVE: f64 = 10.0;
+const UNPROVEN_RIVALS: usize = 25;
+
+pub(super) struct Repeats {
+    rollback: Message,
+    began_at: Time,
+    period: Duration,
+    repeat_at: Time,
+    slot_at: Time,
+    overheard: u32,
+}
+
+impl Repeats {
+    pub fn new(link: &mut Link, rollback: Message) -> Self {
+        let (now, radio) = (link.now, link.radio);
+        let hops_heard = (link.neighbours.crowd() + 1) as f64 / (rivals(link) + 1) as f64;
+        let hops = hops_heard.min(if radio.is_capped() { HOPS_HEARD } else { 1.0 });
+        let airtime = radio.airtime(wire::size(std::slice::from_ref(&rollback)));
+        Self {
+            rollback,
+            began_at: now,
+            period: PERIOD.mul_f64(radio.slowdown()).max(airtime.mul_f64(hops * SPEAKERS / MOST_AIR)),
+            repeat_at: link.between(Duration::ZERO, PERIOD / 2),
+            slot_at: now,
+            overheard: 0,
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.repeat_at.min(self.slot_at)
+    }
+
+    pub fn overhear(&mut self, piece: &Message) {
+        self.overheard = self.overheard.saturating_add((*piece == self.rollback).into());
+    }
+
+    /// Returns whether there is more to come.
+    pub fn poll(&mut self, link: &mut Link) -> bool {
+        if link.now < self.deadline() {
+            return true;
+        }
+        if self.is_drawn(link) {
+            link.send(Class::Rollback, None, std::slice::from_ref(&self.rollback));
+        }
+        link.now < self.began_at + REPEATED_FOR
+    }
+
+    /// Whether the lot falls on this boat now. Plans the next draw.
+    fn is_drawn(&mut self, link: &mut Link) -> bool {
+        let (now, next_slot) = (link.now, link.egress.next_slot(link.now, true));
+        let periods = (now - self.began_at).div_duration_f64(self.period);
+        let is_disproven = periods > PERIODS_TO_PROVE && f64::from(self.overheard) < periods;
+        let crowd = if is_disproven { rivals(link).min(UNPROVEN_RIVALS) } else { rivals(link) };
+        let is_in_a_slot = now >= self.slot_at && next_slot > now;
+        let is_due = now >= self.repeat_at;
+        if is_due {
+            let period = self.period.div_f64(crowd::share(SPEAKERS, crowd).max(1.0));
+            self.repeat_at = link.between(period / 2, period * 3 / 2);
+        }
+        if now >= self.slot_at {
+            self.slot_at = if next_slot > now { next_slot } else { self.repeat_at };
+        }
+        is_in_a_slot && is_disproven
+            || (is_due || is_in_a_slot) && crowd::speaks(&mut link.rng, SPEAKERS, crowd)
+    }
+}
+
+/// The neighbours that could repeat it in this boat's place. A crowd cannot speak for its only relay, which is nearer to
+/// shore or further out.
+fn rivals(link: &Link) -> usize {
+    link.neighbours.crowd().saturating_sub(link.neighbours.known_not_abreast())
+}
