@@ -1,5 +1,8 @@
 //! What the log holds: signed records, this boat's marks and checkpoints, and shore's notes. All must be saved on a full disk.
 
+#[cfg(test)]
+mod stored_summaries;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,

@@ -57,7 +57,7 @@ impl Transfer {
         );
         air.sent.into_iter().for_each(|stream| table.priority.sent(now, stream));
         if let Some(SlowLink { provider, bits_per_second }) = strategy.take_slow_link() {
-            let (measured_bps, configured_bps) = (bits_per_second, radio.bits_per_second.into());
+            let (measured_bps, configured_bps) = (bits_per_second, radio.bits_per_second);
             out.event(Event::SlowerThanRate { boat: provider, measured_bps, configured_bps });
         }
     }

@@ -16,7 +16,7 @@ use std::{collections::BTreeMap, time::Duration};
 use driftnet_base::{Promises, Time, Trickle, seconds};
 use driftnet_release::{BoatId, Part, Release, Version};
 
-use self::route::{ADVERT_LASTS, AtHand, Route};
+use self::route::{AtHand, Route};
 use super::{Installed, builder::Plan};
 use crate::{
     ledger::Ledger,

@@ -16,7 +16,7 @@ use crate::{
 };
 
 /// A route advert is believed for at least this long, in which about nine should come.
-pub(super) const ADVERT_LASTS: Duration = seconds(110);
+const ADVERT_LASTS: Duration = seconds(110);
 /// A next hop breaks its promise if no chunk comes for this long. Blocks may only be slow here, so each time doubles it.
 const FIRST_PATIENCE: Duration = seconds(40);
 const LONGEST_PATIENCE: Duration = seconds(180);
