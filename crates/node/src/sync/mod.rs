@@ -417,6 +417,7 @@ impl Gossip {
         lists.extend(chain::listing(link, ledger));
         lists.extend(rollbacks::name_installed(ledger, installed));
         lists.push(self.inventory(link, ledger));
+        InHellos::add_newest(ledger, &mut lists);
         lists
     }
 

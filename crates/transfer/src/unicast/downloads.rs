@@ -9,7 +9,7 @@ use std::time::Duration;
 use driftnet_base::{BoatId, ChunkId, Promises, Recent, StreamId, Time, TokenBucket, millis};
 
 use super::{
-    Config, Message, Offer, Receipt, latest_end, needs::Needs, round_trip::RoundTrip, send,
+    Config, Message, Offer, Receipt, due_by, latest_end, needs::Needs, round_trip::RoundTrip, send,
     shortfall::Shortfall, to_read,
 };
 use crate::Context;
@@ -58,15 +58,9 @@ struct Download {
     /// The offer that we took, until its first symbol comes.
     offer: Option<u8>,
     heard_at: Time,
+    /// When the provider counts as slow, and when the download is given up.
+    due_at: Time,
     ends_at: Time,
-}
-
-/// Why a download that failed counts against its provider.
-enum Fault {
-    /// No symbol came, or those that came were of no use.
-    Useless,
-    /// Symbols were still coming when the time was up.
-    Slow,
 }
 
 impl Downloads {
@@ -129,6 +123,7 @@ impl Downloads {
             told_at: cx.now,
             offer: Some(offer.serial),
             heard_at: cx.now,
+            due_at: due_by(cx, missing, &self.round_trip),
             ends_at: latest_end(cx, missing, &self.round_trip),
         });
         Some(Receipt { chunk, next, missing })
@@ -150,6 +145,7 @@ impl Downloads {
         }
         if cx.now >= download.receipt_at + millis(self.config.download_timeout_ms) {
             // Our own timer is long overdue, so it is we who were held up.
+            download.due_at = due_by(cx, cx.chunks.missing(chunk), &self.round_trip);
             download.ends_at = latest_end(cx, cx.chunks.missing(chunk), &self.round_trip);
         }
         let due = download.untold >= self.config.receipt_symbols || cx.chunks.missing(chunk) == 0;
@@ -186,11 +182,15 @@ impl Downloads {
     pub fn poll(&mut self, cx: &mut Context) {
         while let Some(at) = self.active.iter().position(|download| cx.now >= download.receipt_at) {
             let download = &mut self.active[at];
-            let Download { provider, chunk, next, offer, heard_at, ends_at, owed, .. } = *download;
+            let Download { provider, chunk, next, offer, heard_at, due_at, ends_at, owed, .. } = *download;
             let timeout = millis(self.config.download_timeout_ms);
             let patience = cx.chunks.code(chunk).map_or(timeout, |code| to_read(timeout, code))
                 + 2 * self.round_trip.excess();
             let (silent, slow) = (cx.now - heard_at >= patience, cx.now >= ends_at);
+            if cx.now >= due_at && owed > 0 && !silent && self.config.promise_check {
+                self.slow.broken(cx.now, provider, 1.0, millis(self.config.refuse_slow_ms));
+                self.shortfall.note_overrun(cx, provider);
+            }
             let missing = if silent || slow { 0 } else { cx.chunks.missing(chunk) };
             let held_until = self.air.ready_at().min(download.told_at + LONGEST_HELD);
             if missing > 0 && offer.is_none() && cx.now < held_until {
@@ -208,12 +208,8 @@ impl Downloads {
                     self.given_up.push((provider, chunk, heard_at));
                 }
                 // Beside a polluter, an honest provider's symbols can fall short: a voucher is lost, or others spoil.
-                let fault = match slow && !silent {
-                    true if owed > 0 => Some(Fault::Slow),
-                    true => Some(Fault::Useless),
-                    false => offer.map(|_| Fault::Useless),
-                };
-                self.end(cx, provider, chunk, fault);
+                let was_useless = if slow && !silent { owed == 0 } else { offer.is_some() };
+                self.end(cx, provider, chunk, was_useless);
             }
         }
     }
@@ -227,21 +223,14 @@ impl Downloads {
         }
     }
 
-    fn end(&mut self, cx: &mut Context, provider: BoatId, chunk: ChunkId, fault: Option<Fault>) {
+    fn end(&mut self, cx: &mut Context, provider: BoatId, chunk: ChunkId, was_useless: bool) {
         if cx.chunks.missing(chunk) == 0 {
             return self.decoding.push(chunk);
         }
         note!(cx, "download_failed", "", provider = provider.0, chunk = chunk.number);
         self.let_down = true;
-        match fault.filter(|_| self.config.promise_check) {
-            Some(Fault::Useless) => {
-                self.promises.broken(cx.now, provider, 1.0, millis(self.config.refuse_silent_ms))
-            }
-            Some(Fault::Slow) => {
-                self.slow.broken(cx.now, provider, 1.0, millis(self.config.refuse_slow_ms));
-                self.shortfall.note_overrun(cx, provider);
-            }
-            None => {}
+        if was_useless && self.config.promise_check {
+            self.promises.broken(cx.now, provider, 1.0, millis(self.config.refuse_silent_ms));
         }
     }
 

@@ -45,6 +45,8 @@ const MAX_CALLED: usize = 4;
 /// a quarter of a radio at 80% loss. So a neighbour that drips symbols or receipts holds nothing for long.
 const GRACE: Duration = millis(1500);
 const SLOWEST: u32 = 25;
+/// A link may be far slower than the configured rate. So however fast that is, each symbol is allowed this long.
+const LEAST_FOR_A_SYMBOL: Duration = millis(150);
 /// Each round trip makes up for most of the last one's losses, so a chunk seldom takes more than this many.
 const MOST_TRIPS: u32 = 12;
 
@@ -179,11 +181,17 @@ fn send(cx: &mut Context, to: BoatId, messages: &[Message]) {
     cx.air.send(Class::Control, Some(to), messages.iter().map(Payload::new).collect());
 }
 
-fn latest_end(cx: &Context, missing: u16, round_trip: &RoundTrip) -> Time {
+/// When a chunk is late, by the configured rate.
+fn due_by(cx: &Context, missing: u16, round_trip: &RoundTrip) -> Time {
     cx.now
         + GRACE
         + round_trip.excess() * MOST_TRIPS
         + cx.radio.airtime(MAX_DATAGRAM) * SLOWEST * missing.into()
+}
+
+/// When it is given up.
+fn latest_end(cx: &Context, missing: u16, round_trip: &RoundTrip) -> Time {
+    due_by(cx, missing, round_trip).max(cx.now + GRACE + LEAST_FOR_A_SYMBOL * missing.into())
 }
 
 /// A provider must read and encode a whole chunk before it can send any of it, so a large one, such as a block of a

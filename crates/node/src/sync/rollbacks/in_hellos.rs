@@ -74,6 +74,14 @@ impl InHellos {
         (least..=most).rfind(has_air).unwrap_or(least)
     }
 
+    /// For the hello that goes with an inventory. A neighbour under a hidden sender's symbols hears few frames, so one must
+    /// be enough, with no exchange.
+    pub fn add_newest(ledger: &Ledger, frame: &mut Vec<Message>) {
+        if let Some(newest) = ledger.rolled_back_versions().next() {
+            add(frame, ledger, newest);
+        }
+    }
+
     /// A neighbour says that it has this version, which is rolled back.
     pub fn note_asked(&mut self, version: Version) {
         match self.asked.iter_mut().find(|(asked, _)| *asked == version) {
