@@ -3,7 +3,7 @@
 use std::{borrow::Borrow, fmt::Display};
 
 use driftnet_node::{ReleaseStatus, Stop};
-use driftnet_release::{State, Version, Waiting};
+use driftnet_release::{State, Version, Waiting, escape_bidi};
 use driftnet_shore::{Alert, AuditAction, Author, BoatView, Ending, Entry, Finding};
 use humantime::format_duration;
 
@@ -20,7 +20,7 @@ pub fn entry(entry: &Entry) -> String {
 
 /// The text, followed by the name of whoever ordered the entry.
 pub fn signed(text: &str, entry: &Entry) -> String {
-    entry.who.as_ref().map_or(text.into(), |who| format!("{text} ({who})"))
+    entry.who.as_ref().map_or(text.into(), |who| format!("{text} ({})", escape_bidi(who)))
 }
 
 pub fn action(action: &AuditAction) -> String {
@@ -35,6 +35,10 @@ pub fn action(action: &AuditAction) -> String {
             format!("rollout begun: {}; soak {}", stages(&plan.stages), format_duration(plan.watch.soak()))
         }
         AuditAction::Restored => "shore restored or replaced, and later entries may be lost".into(),
+        AuditAction::Rejoined => {
+            "entries have come from a run of shore that this one knew nothing of, so any rollout is paused"
+                .into()
+        }
         AuditAction::CaughtUp => "records compared with a boat, for the first time since the restore".into(),
         AuditAction::CannotSign(why) => format!("the next stage cannot be signed: {why}"),
         AuditAction::WithoutFallback(boats) => format!(
@@ -184,9 +188,9 @@ pub fn boats(count: usize) -> String {
     if count == 1 { "1 boat".into() } else { format!("{count} boats") }
 }
 
-pub fn label(releases: &[ReleaseStatus], version: Version) -> Option<&str> {
+pub fn label(releases: &[ReleaseStatus], version: Version) -> Option<String> {
     let release = releases.iter().find(|release| release.version == version)?;
-    Some(release.description.label.as_str()).filter(|label| !label.is_empty())
+    Some(escape_bidi(&release.description.label)).filter(|label| !label.is_empty())
 }
 
 pub fn sentence(text: &str) -> String {
