@@ -3,7 +3,13 @@
 //! Invariants: `current` changes only by one rename. Swapping and removing need no new space. The factory
 //! version is never removed.
 
-use std::{io, path::Path};
+use std::{
+    io::{
+        self,
+        ErrorKind::{ReadOnlyFilesystem, StorageFull},
+    },
+    path::Path,
+};
 
 use bytes::Bytes;
 use driftnet_release::{Chunk, Hash, Index, ModelSource, Part, Release, Verified};
@@ -131,7 +137,7 @@ impl Store {
         // A boat that starts on a disk which cannot be written must still be able to load what `current` has.
         if self.is_current(release).unwrap_or(false) {
             return match disk.sync(parent(current)) {
-                Err(error) if error.kind() != io::ErrorKind::ReadOnlyFilesystem => Err(error.into()),
+                Err(error) if !matches!(error.kind(), ReadOnlyFilesystem | StorageFull) => Err(error.into()),
                 _ => Ok(()),
             };
         }
@@ -139,15 +145,22 @@ impl Store {
             if !self.has_spare_link(release) || disk.hard_link(&spare_link(release), draft).is_err() {
                 disk.symlink(&folder, draft)?;
             }
-            disk.rename(draft, current)?;
+            match disk.rename(draft, current) {
+                // A copy that followed the link has made a folder of it. The exchange leaves that as the draft.
+                Err(_) if self.is_current_a_copy()? => disk
+                    .exchange(draft, current)
+                    .or_else(|_| disk.remove(current).and_then(|()| disk.rename(draft, current)))?,
+                renamed => renamed?,
+            }
             // Renaming one name of a file onto another of its names leaves both.
             disk.remove(draft)
         })?;
         Ok(disk.sync(parent(current))?)
     }
 
+    /// A copy in the link's place may hold any version, so that goes too.
     pub(crate) fn unlink(&self, release: &Release) -> Result<(), JobError> {
-        if self.is_current(release)? {
+        if self.is_current(release)? || self.is_current_a_copy()? {
             self.disk.remove(Path::new(CURRENT))?;
             self.disk.sync(parent(Path::new(CURRENT)))?;
         }
@@ -157,6 +170,27 @@ impl Store {
     pub(crate) fn is_current(&self, release: &Release) -> io::Result<bool> {
         let link = (CURRENT.into(), Entry::Symlink(version_folder(release)));
         Ok(self.disk.entries(parent(Path::new(CURRENT)))?.contains(&link))
+    }
+
+    /// Whether `current` is a plain folder with a model's files. A folder of anything else is not the store's to remove.
+    fn is_current_a_copy(&self) -> io::Result<bool> {
+        let entries = self.disk.entries(parent(Path::new(CURRENT)))?;
+        if !entries.iter().any(|(name, entry)| name == CURRENT && matches!(entry, Entry::Folder { .. })) {
+            return Ok(false);
+        }
+        let (names, built) = (self.disk.list(Path::new(CURRENT))?, self.built().clone());
+        let mut of_models =
+            built.iter().flat_map(|it| self.disk.list(&version_folder(it)).unwrap_or_default());
+        Ok(names.is_empty() || of_models.any(|name| names.contains(&name)))
+    }
+
+    /// Makes the spare symlink again if a copy has left it out, or has put something else in its place.
+    pub(crate) fn restore_spare_link(&self, release: &Release) -> io::Result<()> {
+        if self.has_spare_link(release) {
+            return Ok(());
+        }
+        self.disk.remove(&spare_link(release))?;
+        self.disk.symlink(&version_folder(release), &spare_link(release))
     }
 
     /// Whether the spare symlink is there, and still leads to the version's folder.

@@ -43,6 +43,17 @@ fn bystander() -> (Bench, Published) {
 }
 
 #[test]
+fn an_advert_with_no_proof_starts_no_search() {
+    let (mut bench, second) = bystander();
+    bench.receive_as_it_is(SEEKER, Body::Messages(vec![Message::Search(vec![route_advert(&second)])]));
+    bench.pass(30);
+    assert_eq!(last_said(&mut bench), None);
+    tell(&mut bench, SEEKER, vec![route_advert(&second)]);
+    bench.pass(30);
+    assert!(last_said(&mut bench).is_some());
+}
+
+#[test]
 fn a_search_dies_out_though_it_is_echoed() {
     let (mut bench, second) = bystander();
     tell(&mut bench, SEEKER, vec![RouteAdvert { lasts_s: u16::MAX, ..route_advert(&second) }]);
@@ -386,18 +397,4 @@ fn an_advert_stands_for_as_long_as_its_sender_is_heard() {
     assert_eq!(hear_only(&[SEEKER, NEAR], 300), Some((Some(NEAR), true)));
     assert_eq!(hear_only(&[NEAR], 110), Some((Some(NEAR), false)));
     assert_eq!(hear_only(&[], 110), Some((None, false)));
-}
-
-#[test]
-fn an_advert_with_no_proof_is_ignored() {
-    let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
-    bench.hear(&second.records[0]);
-    bench.pass(30);
-    let hello = Message::Hello(bench.node.ledger().digest());
-    bench.receive(SEEKER, Body::Messages(vec![hello, Message::Search(vec![ask(&second)])]));
-    bench.pass(30);
-    assert_eq!(last_said(&mut bench), None);
-    tell(&mut bench, SEEKER, vec![ask(&second)]);
-    bench.pass(30);
-    assert!(last_said(&mut bench).is_some());
 }

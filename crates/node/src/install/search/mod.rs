@@ -114,8 +114,7 @@ impl Search {
         self.routes.values_mut().for_each(Route::wait_afresh);
     }
 
-    /// Call only for adverts with a proof. A next hop that brings nothing is given up by its name, so a liar must not have
-    /// others.
+    /// The adverts must be proven to be the sender's: a next hop that brings nothing is given up by its name.
     pub fn handle(&mut self, link: &mut Link, ledger: &Ledger, sender: BoatId, adverts: &[RouteAdvert]) {
         let named = adverts.iter().rev().filter_map(|it| Some((ledger.live_model(it.model)?, it)));
         // Each model counts once, the newest first.

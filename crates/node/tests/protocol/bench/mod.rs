@@ -45,7 +45,6 @@ pub struct Bench {
     radio: Radio,
     /// The neighbours that have sent their licences, and will not again.
     pub licensed: BitSet,
-    /// How many proofs the neighbours have made.
     proofs: u64,
     store: Store,
     waiting: Vec<Job>,
@@ -345,22 +344,8 @@ impl Bench {
         self.node.status().running == Some(version.release.version) && self.holds(CURRENT, version)
     }
 
-    /// Talk on a channel is signed for its sender, whose licence comes with the first of it. A search gets its proof.
+    /// Talk on a channel is signed for its sender, whose licence comes with the first of it. Route adverts get a proof.
     pub fn receive(&mut self, sender: BoatId, mut body: Body) {
-        if let Body::Messages(messages) = &mut body
-            && matches!(messages[..], [Message::Search(_)])
-        {
-            let key = &*NEIGHBOURS_KEY;
-            let licence = Licence { station: sender, key: key.public() }.sign(&FLEET.root, &FLEET.trust);
-            self.proofs += 1;
-            messages.push(Message::Proof(Proof::new(
-                messages,
-                self.proofs,
-                key,
-                licence,
-                FLEET.trust.fleet(),
-            )));
-        }
         if let Body::Messages(messages) = &mut body
             && self.radio.kind == RadioKind::Channel
             && messages.iter().any(|message| matches!(message, Message::Transfer(_)))
@@ -373,6 +358,18 @@ impl Bench {
                 messages.push(Message::Licence(TalkLicence::new(licence)));
             }
         }
+        if let Body::Messages(messages) = &mut body
+            && messages.iter().any(|message| matches!(message, Message::Search(_)))
+        {
+            self.proofs += 1;
+            let (key, serial) = (&*NEIGHBOURS_KEY, self.proofs << u16::BITS);
+            let licence = Licence { station: sender, key: key.public() }.sign(&FLEET.root, &FLEET.trust);
+            messages.push(Message::Proof(Proof::new(messages, serial, key, licence, FLEET.trust.fleet())));
+        }
+        self.receive_as_it_is(sender, body);
+    }
+
+    pub fn receive_as_it_is(&mut self, sender: BoatId, body: Body) {
         self.node
             .handle_frame(self.now, &Frame { sender, generation: self.generation, body, is_floor: false });
         self.carry_out();
