@@ -21,13 +21,22 @@ A boat that is not heard could never verify a rollback under a key whose rotatio
 
 ## Results
 
-MEASURED
+Seconds until the last of 1,000 boats has a rollback, in the archipelago at 2 Mbps and 20% loss. It is signed 25 s into a transfer.
+
+| Radio | Seeds | Before: mean, worst | After: mean, worst |
+|---|--:|---|---|
+| Channel | 12 | 1.18, 1.5 | 1.11, 1.6 |
+| Links | 3 | 1.8, 2.0 | 1.3, 1.3 |
+
+The channel is unchanged. Three earlier seeds had suggested that it was twice as slow, which was chance. Links gain because the first volley goes after 100 ms, where Trickle's first push took 100 to 200.
+The crowd, cap and liar tests pass with their limits as they were. A real daemon of version 0.1.0, behind a relay and a shore of this version, obeyed a rollback that it heard at once, and one that it had been off for.
 
 ## What failed
 
 - **Taking the newest rollback out of inventories.** Every test passed, but one had only a bound on its mean. In its story, an island that is busy with a transfer meets boats that know of a rollback. Over 100 seeds on a channel, the last
   rolled-back symbol was sent 1.9 s after they met before the change, 4.5 s without that piece, and 1.3 s with it back. Runs over 10 s were 2, 16 and 1. A boat under a hidden sender hears few frames, so each must be enough by itself.
 - **A short reminder only when full ones have had no air.** Under a cap on links, a full one does get air, and is then sent to one made-up name after another. A record never arrived. The trigger is now a difference that lasts.
+- **An older rollback in exactly every third hello, in a schedule.** A hello waits there for a beacon, and the next hello replaces it. With beacons about three hellos apart, a listener had 18 of 40 rollbacks after 800 beacons. The turn is now drawn by lot there.
 - **The newest rollback in every hello, without exception.** By arithmetic, two boats that agree would spend 44 kB in ten minutes, against a test's limit of 40. So once a later version has gone to all, they send two in every third hello. With summaries such a pair
   really spent 78 kB.
 
