@@ -36,7 +36,7 @@ The crowd, cap and liar tests pass with their limits as they were. A real daemon
 - **Taking the newest rollback out of inventories.** Every test passed, but one had only a bound on its mean. In its story, an island that is busy with a transfer meets boats that know of a rollback. Over 100 seeds on a channel, the last
   rolled-back symbol was sent 1.9 s after they met before the change, 4.5 s without that piece, and 1.3 s with it back. Runs over 10 s were 2, 16 and 1. A boat under a hidden sender hears few frames, so each must be enough by itself.
 - **A short reminder only when full ones have had no air.** Under a cap on links, a full one does get air, and is then sent to one made-up name after another. A record never arrived. The trigger is now a difference that lasts.
-- **An older rollback in exactly every third hello, in a schedule.** A hello waits there for a beacon, and the next hello replaces it. With beacons about three hellos apart, a listener had 18 of 40 rollbacks after 800 beacons. The turn is now drawn by lot there.
+- **Drawing the older rollback's turn by lot in a schedule,** where a hello that waits for a beacon is replaced by the next. A test suggested that the two kept step. They did not: the test bench was spoiling the frames. The lot was taken out again.
 - **The newest rollback in every hello, without exception.** By arithmetic, two boats that agree would spend 44 kB in ten minutes, against a test's limit of 40. So once a later version has gone to all, they send two in every third hello. With summaries such a pair
   really spent 78 kB.
 

@@ -83,7 +83,7 @@ fn hellos(
 fn assert_they_bring_all(hellos: &[Vec<Message>]) {
     let (mut boat, second) = running();
     for hello in hellos {
-        boat.receive(BoatId(3), Body::Messages(hello.clone()));
+        boat.receive_as_it_is(BoatId(3), Body::Messages(hello.clone()));
         boat.pass(1);
     }
     let lacks = |number: &u32| boat.node.ledger().record(rollback(2 * number).id.into()).is_none();

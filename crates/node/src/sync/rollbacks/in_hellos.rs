@@ -42,10 +42,8 @@ impl InHellos {
     }
 
     /// Half of the places go to the newest rollbacks, and the other half to the rest in turn.
-    pub fn fill(&mut self, link: &mut Link, ledger: &Ledger, hello: &mut Vec<Message>) {
-        // A hello that still waits for a beacon gives way to the next. In a fixed rhythm, that could be every turn's fate.
-        let step = if link.egress.has_control_slots() { link.rng.u8(..HELLOS_TO_A_TURN) } else { 1 };
-        self.hellos = (self.hellos + step) % HELLOS_TO_A_TURN;
+    pub fn fill(&mut self, link: &Link, ledger: &Ledger, hello: &mut Vec<Message>) {
+        self.hellos = (self.hellos + 1) % HELLOS_TO_A_TURN;
         let (places, all) = (self.places(link, ledger, hello), Vec::from_iter(ledger.rolled_back_versions()));
         let (newest, older) = all.split_at(places.div_ceil(2).min(all.len()));
         let turns = (places / 2).min(older.len());
