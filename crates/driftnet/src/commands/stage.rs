@@ -99,8 +99,6 @@ impl Rollback {
         let reverts = Reverts::foresee(Version(self.version), &ledger, &station);
         self.destination.deliver(&bundle.finish()?, &station)?;
         if self.destination.is_station() {
-            // The rollback stands without it.
-            let _ = station.sum_up_rollbacks(&key);
             warn_unless_shared(&station);
         }
         format.tell(&reverts, format_args!("Signed the rollback of version {}. {reverts}", self.version))
