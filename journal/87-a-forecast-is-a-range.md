@@ -24,7 +24,7 @@ The last has the best sum, and was chosen. Its constants were then rounded outwa
 | Fleets | Radio | Deliveries | A range is shown | Right | Width | Right at every second |
 |---|---|---|---|---|---|---|
 | 40 to 120 boats, 1 to 30 MB | channel | 55 | 97% | 100% | 0.52 | 55 |
-| The same | links | 44 | 87% | 98.4% | 0.70 | 35 |
+| The same | links | 45 | 87% | 98.3% | 0.70 | 35 |
 | 1,000 boats, 2 to 9 MB | channel | 7 | 84% | 100% | 0.53 | 7 |
 | The same | links | 7 | 90% | 95.2% | 0.82 | 4 |
 | The bay, 2 MB, which was the bug | channel | 100 | 95% | 100% | 0.66 | |
@@ -32,7 +32,7 @@ The last has the best sum, and was chosen. Its constants were then rounded outwa
 
 The ranges are wide, since they count the first seconds too. No range is shown before any boat has reported, or once the likeliest time has passed.
 
-Before publishing, the range is 0.7 to 1.3 times the time scaled from earlier releases on a channel, and 0.7 to 1.7 on links. It held for 53 of 54 fresh deliveries.
+Before publishing, the range is 0.7 to 1.3 times the time scaled from earlier releases on a channel, and 0.7 to 1.7 on links. It held for 54 of 55 fresh deliveries.
 With no history it is 0.45 to 1.7 times the airtime's estimate, and held for all 59. That range is for 40 to 1,000 boats: a handful on one network is quicker.
 Nothing was measured under a cap, with over 30 MB, or with real daemons.
 

@@ -248,7 +248,7 @@ fn a_watch_outlasts_a_restart() {
 
 /// The page says that boats are back on an older version only if the recalled one was staged.
 #[test]
-fn a_recall_says_whether_it_was_staged_though_a_rotation_drops_the_stages() {
+fn a_recall_says_whether_it_was_staged_and_after_a_rotation_how_far() {
     let harbour = Harbour::running(&["auk"]);
     let fleet = || http(&harbour, "shore", "GET /fleet", "", "");
     let was_staged = |version: u32| {
@@ -265,9 +265,11 @@ fn a_recall_says_whether_it_was_staged_though_a_rotation_drops_the_stages() {
     harbour.at_shore("export records --records-only");
     harbour.ok("rotate --fleet fleet --records records release");
     harbour.at_shore("import fleet/amendments");
-    harbour.wait_until("the stage is dropped", || {
-        let fleet = fleet();
-        fleet.contains(r#""recall":{"version":3,"#) && !fleet.contains(r#""staged_percent":100"#)
-    });
-    assert!(was_staged(3), "A13: the rotation hid that it was staged");
+    for station in ["shore", "auk"] {
+        harbour.wait_until("the rotation has come", || harbour.status(station)["amendments"] == 1);
+        let release = &harbour.status(station)["releases"][0];
+        assert!(release["rolled_back"] == true && release["staged_percent"] == 100.0, "{station}: {release}");
+    }
+    harbour.wait_until("the page has the rotation", || fleet().contains("amendment 1"));
+    assert!(was_staged(3), "the rotation hid that it was staged");
 }
