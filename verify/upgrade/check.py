@@ -36,12 +36,17 @@ LEFT_OLD = ["auk", "cormorant"]
 
 
 def upgrade(fleet: Fleet, new: Path, *stations: str) -> None:
+    """Each boat must give its detector the version that it had, without ever stopping it."""
     for station in stations:
-        had = fleet.loaded(station)
+        had, stopped = fleet.loaded(station), fleet.home / station / "stopped"
         fleet.stop(station)
+        for file in [stopped, fleet.home / station / "loaded"]:
+            file.unlink(missing_ok=True)
         fleet.programs[station] = new
         fleet.start(station)
-        assert fleet.loaded(station) == had, f"the upgrade of {station} disturbed its detector"
+        if station != "shore":
+            fleet.wait_loaded(int(had), station)
+        assert not stopped.exists(), f"the upgrade of {station} stopped its detector"
 
 
 def release(fleet: Fleet, version: int, *boats: str) -> None:
@@ -77,6 +82,8 @@ def mixed_fleet(old: Path, new: Path, home: Path) -> None:
     )
     fleet.wait_loaded(5, "brant")
     roll_back(fleet, 4, *LEFT_OLD, "dunlin")
+    lacking = fleet.status("shore")["records"] - fleet.status("auk")["records"]
+    print(f"The old auk lacks {lacking} of shore's records", flush=True)
 
     fleet.stop(*LEFT_OLD)
     fleet.run("shore", "rollback 3")
@@ -87,6 +94,7 @@ def mixed_fleet(old: Path, new: Path, home: Path) -> None:
 
     upgrade(fleet, new, *LEFT_OLD)
     release(fleet, 6, *BOATS)
+    fleet.stop(*LINE)
     print("Boats on the old program hear rollbacks, and catch up once they are upgraded.")
 
 

@@ -18,7 +18,7 @@ FIRST_PORT = 7501
 DETECTOR = """
 [detector]
 activate = "cat $DRIFTNET_MODEL/name > loaded"
-stop = "echo none > loaded"
+stop = "echo none > loaded; touch stopped"
 health = "cat data/current/score"
 health_every = "1s"
 """
