@@ -36,5 +36,6 @@ The check comes before the charter is looked for. Otherwise a later format that 
 
 `verify/upgrade/check.py` leaves two boats on 0.1.0, one beside the new shore and one behind an upgraded relay, with a third, upgraded, behind that. All three left a rolled-back version within 8.2 s of the order,
 and within 8.4 s of a start when the old ones had been off. The limit is 30 s.
+With a new kind of stage on the air, which the old boats drop, the two figures were 0.2 s and 18.1 s. That is one run of each, and we have not looked into why they moved.
 
 Route adverts with no proof were heeded for the sake of earlier programs, while no neighbour sent a proven one. They are now dropped. Several tests had relied on that allowance without saying so, and their bench now proves its adverts.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_release::{Hash, Record, Release, ReleaseId, Score, Summary, Trust, Verified};
+use driftnet_release::{Hash, Record, Release, ReleaseId, Summary, Trust, Verified};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -32,11 +32,11 @@ enum Entry {
         mark: Option<Mark>,
     },
     Note(Bytes),
-    /// The first three fields of a checkpoint, as earlier programs wrote it. A release's greatest wins.
-    OldCheckpoint(ReleaseId, (u32, Score, u8)),
+    /// This number is taken by a form that [`parts`] has already converted.
+    Retired,
     /// The highest serial number wins.
     Offered(Offered),
-    /// So too here, and over any of the old form.
+    /// The highest serial number wins, and then the greatest checkpoint.
     Checkpoint {
         serial: u64,
         release: ReleaseId,
@@ -106,14 +106,11 @@ impl Records {
                 Entry::Note(note) => notes.push(note),
                 Entry::Summary(summary) => summaries.push(summary),
                 Entry::Proof(proof) => _ = proofs.insert(proof),
-                Entry::OldCheckpoint(release, (soaked_s, baseline, samples)) => {
-                    checkpoints.push((0, release, Checkpoint::new(soaked_s, baseline, samples)));
-                }
                 Entry::Checkpoint { serial, release, checkpoint } => {
                     checkpoints.push((serial, release, checkpoint))
                 }
                 Entry::Offered(newer) if newer.serial > offered.serial => offered = newer,
-                Entry::Offered(_) => {}
+                Entry::Offered(_) | Entry::Retired => {}
                 Entry::Mark { serial, release, mark } => {
                     if marks.get(&release).is_none_or(|(newest, _)| *newest < serial) {
                         marks.insert(release, (serial, mark));
@@ -210,9 +207,8 @@ impl Records {
                 !gone.contains(&release)
                     && self.marks.get(&release).is_some_and(|(newest, _)| *newest == serial)
             }
-            Ok(Entry::OldCheckpoint(release, _) | Entry::Checkpoint { release, .. }) => {
-                !gone.contains(&release)
-            }
+            Ok(Entry::Checkpoint { release, .. }) => !gone.contains(&release),
+            Ok(Entry::Retired) => true,
             Ok(Entry::Offered(offered)) => offered.serial == self.offered.serial,
             Ok(Entry::Summary(summary)) => self.summary == Some(summary),
             Ok(Entry::Note(_) | Entry::Proof(_)) | Err(_) => true,
@@ -315,13 +311,13 @@ fn lacking(remembered: Vec<Kept>, records: &[Bytes], notes: &[Bytes]) -> (BTreeS
     (other_records, other_notes)
 }
 
-/// A record and its note, or else the whole.
+/// A record and its note, or else the whole, in today's form.
 fn parts(entry: &Bytes) -> Vec<Bytes> {
     match postcard::take_from_bytes(entry) {
         Ok((Entry::Record(_), note)) if !note.is_empty() => {
             vec![entry.slice(..entry.len() - note.len()), entry.slice_ref(note)]
         }
-        _ => vec![entry.clone()],
+        _ => vec![driftnet_migrate::log::upgrade_entry(entry).map_or_else(|| entry.clone(), Bytes::from)],
     }
 }
 
