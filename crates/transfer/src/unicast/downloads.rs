@@ -1,14 +1,16 @@
 //! The receiving end of a link: which offers to take, and the receipts that keep their symbols coming.
 //!
 //! A chunk has one provider at a time. Anyone in the fleet can send under any name, so one that lets us down is
-//! never refused for long. Wrong symbols are the node's business.
+//! never refused for long. One that is slow is not refused at all, since its link may be this boat's only one: it only
+//! gives way to others. Wrong symbols are the node's business.
 
 use std::time::Duration;
 
 use driftnet_base::{BoatId, ChunkId, Promises, Recent, StreamId, Time, TokenBucket, millis};
 
 use super::{
-    Config, Message, Offer, Receipt, latest_end, needs::Needs, round_trip::RoundTrip, send, to_read,
+    Config, Message, Offer, Receipt, due_by, latest_end, needs::Needs, round_trip::RoundTrip, send,
+    shortfall::Shortfall, to_read,
 };
 use crate::Context;
 
@@ -29,7 +31,10 @@ pub(super) struct Downloads {
     active: Vec<Download>,
     /// Complete, but not yet verified.
     decoding: Vec<ChunkId>,
+    /// The providers that have lately sent nothing, and those that have been too slow.
     promises: Promises,
+    slow: Promises,
+    pub shortfall: Shortfall,
     /// From taking an offer to its first symbol.
     round_trip: RoundTrip,
     /// Offers that brought nothing in time, and when they were taken.
@@ -53,6 +58,8 @@ struct Download {
     /// The offer that we took, until its first symbol comes.
     offer: Option<u8>,
     heard_at: Time,
+    /// When the provider counts as slow, and when the download is given up.
+    due_at: Time,
     ends_at: Time,
 }
 
@@ -69,7 +76,9 @@ impl Downloads {
 
     pub fn needs(&self, cx: &Context, stream: StreamId) -> Message {
         let mut chunks = cx.chunks.asked_for(stream).cloned().unwrap_or_default();
-        let coming = self.active.iter().map(|d| d.chunk).chain(self.decoding.iter().copied());
+        // Other providers are to go on offering what comes only slowly.
+        let coming = self.active.iter().filter(|d| self.slow.is_clean(cx.now, d.provider));
+        let coming = coming.map(|d| d.chunk).chain(self.decoding.iter().copied());
         coming.filter(|chunk| chunk.stream == stream).for_each(|chunk| chunks.remove(chunk.number));
         Message::Needs { stream, chunks }
     }
@@ -83,8 +92,11 @@ impl Downloads {
         offer: &Offer,
     ) -> Option<Receipt> {
         let stream = offer.stream;
+        let stays =
+            |it: &Download| self.slow.is_clean(cx.now, it.provider) || !self.slow.is_clean(cx.now, provider);
+        let staying = Vec::from_iter(self.active.iter().filter(|it| stays(it)).map(|it| it.chunk));
         if !(cx.chunks.wanted().contains(&stream)
-            && self.has_room(cx)
+            && self.has_room(cx, &staying)
             && self.trusts(cx.now, provider)
             && !cx.chunks.is_banned(provider))
         {
@@ -93,8 +105,10 @@ impl Downloads {
         let scarcity = needs.scarcity(stream);
         // Backwards, so that a tie goes to the provider's first choice.
         let chunk = (offer.chunks.iter().rev().map(|&number| ChunkId { stream, number }))
-            .filter(|&chunk| cx.chunks.missing(chunk) > 0 && self.active.iter().all(|d| d.chunk != chunk))
+            .filter(|&chunk| cx.chunks.missing(chunk) > 0 && !staying.contains(&chunk))
             .max_by(|a, b| scarcity(a.number).total_cmp(&scarcity(b.number)))?;
+        // A provider that gives way hears of it in answer to its next symbol.
+        self.active.retain(|download| staying.contains(&download.chunk));
 
         // A chunk begun with another provider goes on elsewhere in the code.
         let (code, missing) = (cx.chunks.code(chunk)?, cx.chunks.missing(chunk));
@@ -109,6 +123,7 @@ impl Downloads {
             told_at: cx.now,
             offer: Some(offer.serial),
             heard_at: cx.now,
+            due_at: due_by(cx, missing, &self.round_trip),
             ends_at: latest_end(cx, missing, &self.round_trip),
         });
         Some(Receipt { chunk, next, missing })
@@ -116,6 +131,7 @@ impl Downloads {
 
     pub fn handle_symbol(&mut self, cx: &mut Context, provider: BoatId, chunk: ChunkId, number: u16) {
         self.time_first_symbol(cx.now, provider, chunk);
+        self.shortfall.count_symbol();
         let Some(download) = self.active.iter_mut().find(|d| (d.provider, d.chunk) == (provider, chunk))
         else {
             // It has not heard that we are done with the chunk, or with its whole stream.
@@ -129,6 +145,7 @@ impl Downloads {
         }
         if cx.now >= download.receipt_at + millis(self.config.download_timeout_ms) {
             // Our own timer is long overdue, so it is we who were held up.
+            download.due_at = due_by(cx, cx.chunks.missing(chunk), &self.round_trip);
             download.ends_at = latest_end(cx, cx.chunks.missing(chunk), &self.round_trip);
         }
         let due = download.untold >= self.config.receipt_symbols || cx.chunks.missing(chunk) == 0;
@@ -165,11 +182,15 @@ impl Downloads {
     pub fn poll(&mut self, cx: &mut Context) {
         while let Some(at) = self.active.iter().position(|download| cx.now >= download.receipt_at) {
             let download = &mut self.active[at];
-            let Download { provider, chunk, next, offer, heard_at, ends_at, owed, .. } = *download;
+            let Download { provider, chunk, next, offer, heard_at, due_at, ends_at, owed, .. } = *download;
             let timeout = millis(self.config.download_timeout_ms);
             let patience = cx.chunks.code(chunk).map_or(timeout, |code| to_read(timeout, code))
                 + 2 * self.round_trip.excess();
             let (silent, slow) = (cx.now - heard_at >= patience, cx.now >= ends_at);
+            if cx.now >= due_at && owed > 0 && !silent && self.config.promise_check {
+                self.slow.broken(cx.now, provider, 1.0, millis(self.config.refuse_slow_ms));
+                self.shortfall.note_overrun(cx, provider);
+            }
             let missing = if silent || slow { 0 } else { cx.chunks.missing(chunk) };
             let held_until = self.air.ready_at().min(download.told_at + LONGEST_HELD);
             if missing > 0 && offer.is_none() && cx.now < held_until {
@@ -187,12 +208,8 @@ impl Downloads {
                     self.given_up.push((provider, chunk, heard_at));
                 }
                 // Beside a polluter, an honest provider's symbols can fall short: a voucher is lost, or others spoil.
-                let refuse_ms = match slow && !silent {
-                    true if owed > 0 => Some(self.config.refuse_slow_ms),
-                    true => Some(self.config.refuse_silent_ms),
-                    false => offer.map(|_| self.config.refuse_silent_ms),
-                };
-                self.end(cx, provider, chunk, refuse_ms.map(millis));
+                let was_useless = if slow && !silent { owed == 0 } else { offer.is_some() };
+                self.end(cx, provider, chunk, was_useless);
             }
         }
     }
@@ -206,28 +223,25 @@ impl Downloads {
         }
     }
 
-    fn end(&mut self, cx: &mut Context, provider: BoatId, chunk: ChunkId, refuse_for: Option<Duration>) {
+    fn end(&mut self, cx: &mut Context, provider: BoatId, chunk: ChunkId, was_useless: bool) {
         if cx.chunks.missing(chunk) == 0 {
             return self.decoding.push(chunk);
         }
         note!(cx, "download_failed", "", provider = provider.0, chunk = chunk.number);
         self.let_down = true;
-        if let Some(span) = refuse_for.filter(|_| self.config.promise_check) {
-            self.promises.broken(cx.now, provider, 1.0, span);
+        if was_useless && self.config.promise_check {
+            self.promises.broken(cx.now, provider, 1.0, millis(self.config.refuse_silent_ms));
         }
     }
 
-    fn has_room(&self, cx: &Context) -> bool {
+    fn has_room(&self, cx: &Context, active: &[ChunkId]) -> bool {
         if cx.radio.is_capped() {
             // Each provider may use the whole cap, so two at once would break it here.
-            return self.active.is_empty();
+            return active.is_empty();
         }
-        let load = self
-            .active
-            .iter()
-            .filter(|download| cx.chunks.missing(download.chunk) > self.config.tail_symbols)
-            .count();
-        load < self.config.downloads && self.active.len() < MAX_DOWNLOADS
+        let load =
+            active.iter().filter(|&&chunk| cx.chunks.missing(chunk) > self.config.tail_symbols).count();
+        load < self.config.downloads && active.len() < MAX_DOWNLOADS
     }
 
     fn trusts(&self, now: Time, provider: BoatId) -> bool {
