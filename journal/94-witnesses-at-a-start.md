@@ -27,4 +27,4 @@ Behind one relay, real daemons now load the fallback after 8.6 s, and run no `st
 Taking it out broke a test with a detector that needs 18 s to load. After 8 s of waiting, the deadline at 26 s broke into that load. The wait now leaves room for the slowest load that the boat has seen.
 
 A boat suspects that its disk was put back when a record arrives before its first load. Any rollback or amendment counted, in the node and separately in the store. Both now ask one question, `Record::may_forbid_more`, which
-a second rollback of one version, an enrolment and a revocation all fail.
+a second rollback of one version, an enrolment and a revocation all fail. The first form of that went by the number alone. A review pointed out that later keys can use a number again, so it now goes by the releases.

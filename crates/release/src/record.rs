@@ -137,10 +137,11 @@ pub struct Record {
 
 impl Record {
     /// Whether it may forbid a release that was live before it came. After a rotation the same order makes a second
-    /// rollback of one version, which forbids nothing more.
-    pub fn may_forbid_more(&self, had_a_rollback: impl FnOnce(Version) -> bool) -> bool {
+    /// rollback of one version. That forbids nothing more if the first `forbids_all` the releases with its number, which
+    /// it does not if the number has since been used under later keys.
+    pub fn may_forbid_more(&self, forbids_all: impl FnOnce(Version) -> bool) -> bool {
         match &self.content {
-            Content::Rollback(rollback) => !had_a_rollback(rollback.version),
+            Content::Rollback(rollback) => !forbids_all(rollback.version),
             Content::Amendment(amendment) => amendment.change.rotation().is_some(),
             Content::Release(_) | Content::Stage(_) => false,
         }

@@ -67,8 +67,8 @@ pub(crate) struct Records {
     pub offers: Offers,
     /// Whether the detector has loaded a version since the log was opened.
     has_seen_a_load: bool,
-    /// The versions whose rollback the log held when it was opened.
-    rolled_back: BTreeSet<Version>,
+    /// The latest rollback of each version that the log held when it was opened, unless a release has escaped it.
+    rolled_back: BTreeMap<Version, Rollback>,
 }
 
 /// The releases that have loaded, or whose offer is synced. A swap asks here, since the log is locked for as long as a save takes.
@@ -133,8 +133,7 @@ impl Records {
         records.retain(|record| unlisted.remove(&record.bytes));
         let withdrawn = unlisted.iter().filter_map(|bytes| trust.withdrawn(bytes)).collect();
         let in_the_log = records.iter().filter(|record| !only_there.contains(&record.bytes));
-        let rollbacks = in_the_log.filter(|record| matches!(record.content, Content::Rollback(_)));
-        let rolled_back = rollbacks.filter_map(|record| record.content.version()).collect();
+        let rolled_back = latest_rollbacks(in_the_log);
         let from_second =
             records.iter().filter(|record| only_there.contains(&record.bytes)).cloned().collect();
         checkpoints.sort_by_key(|&(serial, _, it)| (serial, it.soaked_s, it.baseline, it.samples));
@@ -145,6 +144,7 @@ impl Records {
         let mut log =
             Self { log, marks, offered, checkpoints: serial, offers, has_seen_a_load: false, rolled_back };
         log.list_offers();
+        log.note_releases(&records);
         if !lost_notes.is_empty() {
             or_later(log.append(lost_notes.iter().cloned().map(Entry::Note)));
         }
@@ -158,7 +158,16 @@ impl Records {
 
     /// Whether the record may forbid a release that the log took for live.
     pub fn is_unsettling(&self, record: &Record) -> bool {
-        record.may_forbid_more(|version| self.rolled_back.contains(&version))
+        record.may_forbid_more(|version| self.rolled_back.contains_key(&version))
+    }
+
+    /// A release under later keys may have the number of one that is rolled back.
+    fn note_releases<'a>(&mut self, records: impl IntoIterator<Item = &'a Verified<Record>>) {
+        for release in records.into_iter().filter_map(|record| record.content.release()) {
+            if self.rolled_back.get(&release.version).is_some_and(|rollback| !rollback.forbids(release)) {
+                self.rolled_back.remove(&release.version);
+            }
+        }
     }
 
     pub fn save(&mut self, sure: &[Noted], refusable: &[Noted]) -> Result<(), JobError> {
@@ -166,6 +175,7 @@ impl Records {
             let record = record.iter().map(|record| Entry::Record(record.bytes.clone()));
             record.chain(note.clone().map(Entry::Note)).flat_map(encode).collect()
         };
+        self.note_releases(sure.iter().chain(refusable).flat_map(|entry| &entry.record));
         let note = self.unsettle(sure).map(encode);
         let sure: Vec<_> = note.into_iter().chain(sure.iter().map(join)).collect();
         let refusable: Vec<_> = refusable.iter().map(join).collect();
@@ -291,6 +301,15 @@ impl Records {
     fn append(&mut self, entries: impl Iterator<Item = Entry>) -> io::Result<()> {
         self.log.append(&entries.map(encode).collect::<Vec<_>>())
     }
+}
+
+fn latest_rollbacks<'a>(records: impl Iterator<Item = &'a Verified<Record>>) -> BTreeMap<Version, Rollback> {
+    let mut rollbacks = Vec::from_iter(records.filter_map(|record| match &record.content {
+        Content::Rollback(rollback) => Some(rollback),
+        _ => None,
+    }));
+    rollbacks.sort_by_key(|rollback| rollback.epoch);
+    rollbacks.into_iter().map(|rollback| (rollback.version, rollback.clone())).collect()
 }
 
 /// The records and the notes that the second place has, and the log has not.

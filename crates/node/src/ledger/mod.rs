@@ -198,6 +198,16 @@ impl Ledger {
             || self.summaries.iter().any(|summary| summary.forbids(release))
     }
 
+    /// Whether this number has a rollback, and no known release with it is live.
+    pub(crate) fn forbids_all(&self, version: Version) -> bool {
+        let from_there =
+            self.by_version.range((version, ReleaseId(Hash([0; 32])))..).map(|(_, release)| release);
+        self.rollbacks.contains_key(&version)
+            && from_there
+                .take_while(|release| release.version == version)
+                .all(|release| self.is_rolled_back(release))
+    }
+
     pub(crate) fn rollback_of(&self, version: Version) -> Option<&Verified<Record>> {
         self.record(self.rollbacks.get(&version)?.1)
     }

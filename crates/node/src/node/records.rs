@@ -94,10 +94,7 @@ impl Node {
     /// Whether it rolls back only what an earlier record did. After a rotation, the same order makes another record.
     fn is_a_repeat(&self, record: &Record) -> bool {
         let Content::Rollback(rollback) = &record.content else { return false };
-        let is_spared = |it: &&Release| it.version == rollback.version && !self.ledger.is_rolled_back(it);
-        self.ledger.rollback_of(rollback.version).is_some()
-            && self.ledger.release(rollback.version).is_some()
-            && !self.ledger.releases().iter().any(is_spared)
+        self.ledger.forbids_all(rollback.version) && self.ledger.release(rollback.version).is_some()
     }
 
     /// A verified record counts, and spreads, at once. Returns whether it is new.
@@ -106,7 +103,7 @@ impl Node {
             matches!(&record.content, Content::Amendment(next) if next.change.rotation().is_some());
         let mut before: Vec<_> =
             if may_close { self.ledger.records().cloned().collect() } else { Vec::new() };
-        let forbids_more = record.may_forbid_more(|version| self.ledger.rollback_of(version).is_some());
+        let forbids_more = record.may_forbid_more(|version| self.ledger.forbids_all(version));
         let new = self.ledger.insert(record.clone());
         if new {
             before.retain(|old| self.ledger.record(old.id.into()).is_none());

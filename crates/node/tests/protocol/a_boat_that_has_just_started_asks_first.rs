@@ -439,3 +439,29 @@ fn nor_does_a_revocation() {
     assert_eq!(bench.node.suspicion(), None);
     assert_eq!(bench.restart_alone().node.suspicion(), None);
 }
+
+/// The disk may have been put back since the detector was given the second release with that number.
+#[test]
+fn but_a_second_rollback_of_a_number_that_later_keys_have_used_again_raises_a_suspicion() {
+    for knew_the_release in [false, true] {
+        let (bench, second) = running_second();
+        let mut bench = bench.woken_by(BoatId::SHORE);
+        let mut office =
+            crate::office::Office { records: second.records.clone(), ..crate::office::Office::new() };
+        let first = office.publish(3);
+        for record in [first.records[0].clone(), office.rollback(&first), office.rotate()] {
+            bench.hear(&record);
+        }
+        let again = office.publish(3);
+        if knew_the_release {
+            bench.hear(&again.records[0]);
+        }
+        bench.pass(60);
+        let mut bench = bench.restart_alone();
+        bench.hear(&again.records[0]);
+        assert_eq!(bench.node.suspicion(), None);
+        bench.hear(&office.rollback(&again));
+        bench.work(&Lane::ALL);
+        assert!(bench.node.suspicion().is_some() && bench.restart_alone().node.suspicion().is_some());
+    }
+}
