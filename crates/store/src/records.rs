@@ -10,7 +10,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_release::{Content, Hash, Record, Release, ReleaseId, Summary, Trust, Verified, Version};
+use driftnet_release::{
+    Content, Hash, Record, Release, ReleaseId, Rollback, Summary, Trust, Verified, Version,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
