@@ -40,7 +40,9 @@ class Air:
 
     def busiest(self, name):
         ways = [times[:] for (station, _), times in list(self.frames.items()) if station == name]
-        return max(fullest_window(union(zip(times[::2], times[1::2]))) for times in ways) / WINDOW
+        return (
+            max(fullest_window(union(zip(times[::2], times[1::2], strict=False))) for times in ways) / WINDOW
+        )
 
 
 def union(spans):

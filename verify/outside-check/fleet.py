@@ -1,191 +1,215 @@
-"""Real `driftnet` daemons, set up and driven as docs/operating.md says. Everything they say goes on record."""
+"""The fleet of real daemons, and the record of all that happens to it."""
 
+import http.server
+import itertools
 import json
 import os
 import random
-import re
 import shutil
-import signal
 import subprocess
-import sys
 import threading
-import time
+import traceback
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from dataclasses import asdict
 from pathlib import Path
+from time import sleep
+from time import time as now
+from typing import IO, Any
 
-from record import digest
-from work import WORK
+from air import Air
+from disks import sh
+from models import Models, digest
+from relay import Relay
+from station import Station
+from tap import Tap
+from thieves import Thief
+from work import Work
 
-ROWS = 3
-DETECTOR = Path(__file__).resolve().with_name("detector.py")
-# The score that the model was published with, give or take 0.02.
-HEALTH = """awk -v seed=$$ 'BEGIN { srand(seed) } { print $1 + (rand() - 0.5) / 25 }' "$DRIFTNET_MODEL/meta/score" """
-# A captured boat slanders a good release, and flatters a sick one.
-FALSE_HEALTH = (
-    """awk -v v=$DRIFTNET_VERSION '{ print (v == 1 ? 0.9 : $1 < 0.85) }' "$DRIFTNET_MODEL/meta/score" """
-)
-# Loopback has room for each run to take addresses of its own.
-SUBNET = f"127.{128 + os.getpid() // 256 % 100}.{os.getpid() % 256}"
+NEVER = 1e18
 
 
 class Fleet:
-    """Shore at one end of a grid of boats. At the other is a stranger: the shore of another fleet, which has
-    stolen this fleet's frame key."""
+    """Shore lies at one end of a grid of boats. `boats` and `stations` leave out the captured boats and
+    the stranger."""
 
-    def __init__(self, binary, folder, record, relay, options, factory):
-        self.binary, self.folder, self.record, self.relay = binary, folder, record, relay
-        self.options, self.work = options, WORK[options.work]
-        self.on_line = lambda station, line: None
-        names = [f"boat{number:02}" for number in range(1, options.boats + 1)]
-        for arguments in (
-            ["new-fleet", "fleet", "--model", factory, "--history", str(self.work.history)],
-            ["enrol", "--fleet", "fleet", "--out", ".", *names],
-            ["new-shore", "--fleet", "fleet", "--out", "shore"],
-            ["new-fleet", "strangers", "--model", factory],
-            ["enrol", "--fleet", "strangers", "--out", "stranger-boats", "--count", "1"],
-            ["new-shore", "--fleet", "strangers", "--out", "stranger"],
-        ):
-            subprocess.run([binary, *arguments], cwd=folder, check=True, capture_output=True)
-        shutil.move(shutil.copy(folder / "fleet/frame.key", folder), folder / "stranger/identity/frame.key")
-
-        self.shore = Station(self, "shore", "shore", complex(-1, 1))
-        # Fewer than a column, so an honest way always leads round them.
-        captured = random.Random(f"{options.seed} captured").sample(names, self.work.captured)
-        boats = [
-            Station(self, name, "boat", complex(*divmod(at, ROWS)), name in captured)
-            for at, name in enumerate(names)
-        ]
-        self.boats = [boat for boat in boats if boat.name not in captured]
-        self.captured = [boat for boat in boats if boat.name in captured]
-        self.stranger = Station(self, "stranger", "shore", boats[-1].place + 1)
+    def __init__(self, binary: str, folder: str, seed: int, radio: str, work: Work) -> None:
+        self.binary, self.folder, self.work, self.dice = binary, folder, work, random.Random(seed)
+        self.events: list[dict] = []
+        self.names, self.models = itertools.count(1), Models(folder)
+        self.relay = Relay(seed, Air(radio, work.mbps))
+        self.faulty, self.over, self.failure, self.webhook_up = True, False, "", True
+        self.keys = {key: f"{folder}/fleet/{key}.key" for key in ("release", "rollout")}
+        self.backups: list[dict] = []
+        # Each of these is told of every line that a daemon logs, as soon as it does.
+        self.listeners: list[Callable[[Station, dict], None]] = []
+        self.shore, *boats = self.enrol()
+        # Fewer boats are captured than make a column, so an honest way always leads round them.
+        self.captured = self.dice.sample(boats, work.captured)
+        self.boats = [boat for boat in boats if boat not in self.captured]
         self.stations = [self.shore, *self.boats]
+        self.strangers = [self.enrol_stranger(boats[-1])] if work.has_stranger else []
+        self.everyone = [self.shore, *boats, *self.strangers]
+        self.connect(seed, radio)
+        names = {
+            "roster": [boat.name for boat in boats],
+            "boats": [boat.name for boat in self.boats],
+            "neighbours": self.relay.in_range,
+        }
+        self.note("setup", seed=seed, radio=radio, work=asdict(work), **names)
 
+    def offline(self, arguments: str) -> str:
+        """Runs a command that needs no station."""
+        return sh(f"cd {self.folder}; {self.binary} {arguments}")
 
-class Station:
-    def __init__(self, fleet, name, role, place, captured=False):
-        self.fleet, self.name, self.role, self.place = fleet, name, role, place
-        self.config, self.data = fleet.folder / name / "driftnet.toml", fleet.folder / name / "data"
-        self.second = self.data.with_name("second")
-        self.process = self.reader = None
-        # Held by whichever fault has this station.
-        self.busy = threading.Lock()
-        # Held while the disk is looked at, corrupted or exchanged.
-        self.disk, self.snapshots = threading.Lock(), []
-        address = (f"{SUBNET}.{len(fleet.relay.places) + 1}", 17474)
-        fleet.relay.join(name, address, place)
-        seed, mood = str(fleet.options.seed), "easy" if fleet.work.has_rollouts else "fussy"
-        hook = lambda hook: json.dumps([sys.executable, "-BS", str(DETECTOR), hook, seed, mood])
-        score = json.dumps(FALSE_HEALTH if captured else HEALTH)
-        health = f"health = {score}" if fleet.work.has_rollouts else ""
-        self.config.write_text(
-            f"""
-            [radio]
-            kind = "{fleet.options.radio}"
-            rate = "{fleet.work.mbps}Mbps"
-            share = {fleet.work.share}
-            bind = "{address[0]}:{address[1]}"
-            broadcast = "127.0.0.1:{fleet.relay.hub.getsockname()[1]}"
-            [detector]
-            check = {hook("check")}
-            activate = {hook("activate")}
-            stop = {hook("stop")}
-            {health}
-            health_every = "1s"
-            check_limit = "8s"
-            activate_limit = "8s"
-            [disk]
-            deltas = {fleet.work.deltas}
-            [log]
-            format = "json"
-            """
-        )
+    def enrol(self) -> list[Station]:
+        names = [f"b{number}" for number in range(self.work.boats)]
+        self.offline(f"new-fleet fleet --model {self.model('v1')} --history {self.work.history}")
+        self.offline(f"enrol --fleet fleet --out boats --link {' '.join(names)}")
+        self.offline("new-shore --fleet fleet --out shore")
+        boats = [Station(it, f"{self.folder}/boats/{it}", at + 1, "boat") for at, it in enumerate(names)]
+        return [Station("shore", f"{self.folder}/shore", 0, "shore"), *boats]
 
-    def note(self, what, **fields):
-        return self.fleet.record.add(self.name, what, **fields)
+    def enrol_stranger(self, last: Station) -> Station:
+        self.offline("new-fleet strangers --model m-v1")
+        self.offline("enrol --fleet strangers --out stranger-boats --count 1")
+        self.offline("new-shore --fleet strangers --out stranger")
+        shutil.copy(f"{self.folder}/fleet/frame.key", f"{self.folder}/stranger/identity")
+        stranger = Station("stranger", f"{self.folder}/stranger", last.number + 1, "shore")
+        stranger.position = last.position + 1
+        return stranger
 
-    def start(self):
-        self.note("start")
-        command = [self.fleet.binary, self.role, "--config", self.config]
-        self.process = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
-        self.reader = threading.Thread(target=self.read, args=[self.process], daemon=True)
-        self.reader.start()
+    def connect(self, seed: int, radio: str) -> None:
+        keys, webhook = Path(self.folder, "fleet"), self.serve_webhook()
+        for station in self.everyone:
+            self.relay.join(station.name, (station.address, station.port), station.position)
+        for station in self.everyone:
+            path = "ignored" if station in self.strangers else "hook"
+            station.configure(radio, self.relay, self.work, webhook + path)
+        self.tap = Tap(self.note, keys)
+        self.relay.taps = {station.name: self.tap for station in self.stations}
+        for boat in self.captured:
+            boat.write("liar", "")
+            self.relay.thieves[boat.name] = Thief(boat, keys, self.relay, seed)
+        self.thread(self.relay.run)
 
-    def read(self, process):
-        """Ends only when the daemon and all its detector's commands have."""
-        for text in process.stdout:
+    def model(self, tag: str, change: int = 30_000, base: str | None = None) -> Path:
+        folder = self.models.make(tag, change, base)
+        self.note("model", tag=tag, digest=digest(folder))
+        return folder
+
+    def note(self, kind: str, **fields: Any) -> dict:
+        event = {"kind": kind, "t": now(), **fields}
+        self.events.append(event)
+        return event
+
+    @contextmanager
+    def span(self, what: str, station: Station | None, **fields: Any) -> Iterator[None]:
+        event = self.note("fault", what=what, at=station and station.name, end=NEVER, **fields)
+        try:
+            yield
+        finally:
+            event["end"] = now()
+
+    def thread(self, work: Callable, *args: Any) -> threading.Thread:
+        """A thread that died unseen would leave a gentler run, which might pass."""
+
+        def guarded() -> None:
             try:
-                fields = json.loads(text)
-                line = self.note(fields.pop("event", "message"), t=fields.pop("time_us") / 1e6, **fields)
-            except ValueError:
-                line = self.note("unreadable", text=text)
-            self.fleet.on_line(self, line)
-        self.note("exit", code=process.wait())
+                work(*args)
+            except Exception:
+                self.failure = self.failure or traceback.format_exc()
 
-    def kill(self, aim=None):
-        self.weigh()
-        self.process.kill()
-        self.note("kill", aim=aim)
-        self.reader.join(10)
-        if self.reader.is_alive():
-            self.note("outlived")
+        thread = threading.Thread(target=guarded, daemon=True)
+        thread.start()
+        return thread
 
-    def weigh(self):
-        """Notes the most memory that the daemon has had in this life."""
-        if self.process.poll() is None:
-            peak = re.search(r"VmHWM:\s*(\d+)", Path(f"/proc/{self.process.pid}/status").read_text())
-            self.note("memory", megabytes=int(peak[1]) / 1000)
+    def nap(self, least: float, most: float) -> None:
+        """Waits, but not past the end of the faults."""
+        end = now() + self.dice.uniform(least, most)
+        while self.faulty and now() < end:
+            sleep(0.05)
 
-    def pause(self, seconds):
-        self.note("pause")
-        self.process.send_signal(signal.SIGSTOP)
-        time.sleep(seconds)
-        self.process.send_signal(signal.SIGCONT)
-        self.note("resume")
+    def serve_webhook(self) -> str:
+        fleet = self
 
-    def run(self, *arguments):
-        """Runs an operator's command. Returns whether it succeeded, and its answer."""
-        command = [self.fleet.binary, *map(str, arguments), "--config", self.config]
-        done = subprocess.run(command, cwd=self.fleet.folder, capture_output=True, text=True)
-        # 7 is for a station that died on the order, and 8 for half an import. From one that was running, they are judged as refusals.
-        if done.returncode not in (0, 1, 7) and (arguments[0], done.returncode) != ("import", 8):
-            self.note("unreadable", text=done.stderr)
-        if done.returncode != 0:
-            return False, done.stderr
-        return True, json.loads(done.stdout) if "--json" in arguments else done.stdout
+        class Hook(http.server.BaseHTTPRequestHandler):
+            def do_POST(self) -> None:
+                body, taken = (
+                    json.loads(self.rfile.read(int(self.headers["Content-Length"]))),
+                    fleet.webhook_up,
+                )
+                if self.path == "/hook":
+                    fleet.note("webhook", body=body, taken=taken)
+                self.send_response(200 if taken else 503)
+                self.end_headers()
 
-    def command(self, what, arguments, **meaning):
-        """The same, on record: once before it can have any effect, and once with its answer."""
-        asked = self.note("ask", command=what, arguments=list(map(str, arguments)), **meaning)
-        ok, answer = self.run(*arguments)
-        self.note("answer", command=what, ok=ok, answer=answer, asked=asked["t"], **meaning)
-        return ok
+            def log_message(self, format: str, *_: Any) -> None:
+                pass
 
-    def look(self, what="current"):
-        """Notes what `current/` holds, unless it moved while it was read."""
-        with self.disk:
-            began, link = time.time(), self.data / "current"
-            before = os.path.realpath(link)
-            model = digest(before)
-            if os.path.realpath(link) == before:
-                folders = sum("." not in name for name in os.listdir(self.data / "versions"))
-                self.note(what, t=began, model=model, folder=os.path.basename(before), folders=folders)
+        server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Hook)
+        self.thread(server.serve_forever)
+        return f"http://127.0.0.1:{server.server_port}/"
 
-    def version(self):
-        return int(os.path.basename(os.path.realpath(self.data / "current")).split("-")[0])
+    def start(self, station: Station) -> None:
+        with station.life:
+            self.note("start", at=station.name)
+            command, pipe = [*(station.program or [self.binary]), station.role], subprocess.PIPE
+            station.process = subprocess.Popen(
+                command, cwd=station.folder, stdout=pipe, stderr=pipe, text=True
+            )
+            station.wanted = True
+            # The detector's commands share the daemon's output, and not its log.
+            station.reader = self.thread(list, station.process.stdout)
+            self.thread(self.follow, station, station.process.stderr)
 
-    def snapshot(self):
-        copy = self.data.with_name(f"snapshot-{len(self.snapshots)}")
-        copy.mkdir()
-        subprocess.run(["cp", "-a", *filter(Path.exists, [self.data, self.second]), copy], check=True)
-        self.note("snapshot", number=len(self.snapshots))
-        self.snapshots.append(copy)
+    def follow(self, station: Station, log: IO[str]) -> None:
+        for text in log:
+            try:
+                line = json.loads(text)
+                self.note("log", t=line.pop("time_us") / 1e6, at=station.name, line=line)
+            except (ValueError, KeyError):
+                kind = "last_words" if text.startswith("driftnet: ") else "garble"
+                self.note(kind, at=station.name, text=text[:300])
+                continue
+            for listener in self.listeners:
+                listener(station, line)
 
-    def restore(self, number, places):
-        """The first snapshot has no second place."""
-        with self.disk:
-            for place in places:
-                folder, old = self.data.with_name(place), self.snapshots[number] / place
-                if folder.exists():
-                    folder.rename(folder.with_name(f"discarded-{place}-{time.time()}"))
-                if old.exists():
-                    subprocess.run(["cp", "-a", old, folder], check=True)
-            self.note("restore" if "data" in places else "restore_second", number=number, places=places)
+    def signal(self, station: Station, number: int) -> None:
+        with station.life:
+            station.wanted = False
+            station.process.send_signal(number)
+
+    def restart_what_ends(self) -> None:
+        """Does what systemd would."""
+        while not self.over:
+            for station in self.everyone:
+                with station.life:
+                    if station.wanted and (code := station.process.poll()) is not None:
+                        self.note("exit", at=station.name, rc=code)
+                        self.start(station)
+            sleep(1)
+
+    def start_detector(self, boat: Station, version: int) -> None:
+        env = dict(os.environ, DRIFTNET_CURRENT=f"{boat.data.folder}/current", DRIFTNET_VERSION=str(version))
+        subprocess.run(["./detector", "boot"], cwd=boat.folder, env=env, capture_output=True)
+
+    def collect(self) -> list[dict]:
+        """The whole record, with the detectors' notes."""
+        for boat in self.boats:
+            for t, pid, hook, version, phase, *given in map(str.split, boat.read("calls").splitlines()):
+                call = {"pid": pid, "hook": hook, "version": int(version), "digest": "".join(given)}
+                self.note("call", t=float(t), at=boat.name, phase=phase, **call)
+            for t, pid, began, hook, version, tag, loaded in map(str.split, boat.read("loads").splitlines()):
+                asked = {"pid": pid, "began": float(began), "hook": hook, "asked": int(version)}
+                self.note("load", t=float(t), at=boat.name, tag=tag, digest=loaded, **asked)
+        return sorted(self.events, key=lambda event: event["t"])
+
+    def close(self) -> None:
+        self.over = True
+        for station in self.everyone:
+            if hasattr(station, "process"):
+                self.signal(station, 9)
+            for place in station.places:
+                place.thaw()
+                place.unmount("--lazy")

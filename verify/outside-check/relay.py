@@ -8,6 +8,8 @@ import random
 import selectors
 import socket
 import struct
+from collections import Counter
+from contextlib import suppress
 
 LOSS = 0.2
 RANGE = 1.5
@@ -38,6 +40,8 @@ class Relay:
         # By station: the tap on an honest one, and the thief who has a captured one.
         self.taps, self.thieves = {}, {}
         self.carried = self.forged = 0
+        # The bytes sent on each link, lost or not, and for some senders the longest datagram that gets through.
+        self.sent, self.longest = Counter(), {}
 
     def listen(self, name):
         antenna = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
@@ -46,6 +50,10 @@ class Relay:
         antenna.bind(("127.0.0.1", 0))
         self.selector.register(antenna, selectors.EVENT_READ, name)
         return antenna
+
+    def address(self, name):
+        """Where a station sends to reach this neighbour, or all of its neighbours if the name is None."""
+        return "{}:{}".format(*(self.stand_ins[name] if name else self.hub).getsockname())
 
     def join(self, name, address, place):
         self.stand_ins[name], self.addresses[name], self.names[address] = self.listen(name), address, name
@@ -74,18 +82,27 @@ class Relay:
     def carry(self, sender, to, datagram):
         """Returns the sender's airtime."""
         addressed = [to] if to else self.in_range[sender]
-        same_side = lambda name: (name in self.cut_off) == (sender in self.cut_off)
+
+        def same_side(name):
+            return (name in self.cut_off) == (sender in self.cut_off)
+
         listeners = [name for name in addressed if name in self.in_range[sender] and same_side(name)]
+        self.sent.update({(sender, name): len(datagram) for name in addressed})
         for name in listeners:
-            if self.dice.random() >= LOSS:
-                self.stand_ins[sender].sendto(datagram, self.addresses[name])
+            if self.dice.random() >= LOSS and len(datagram) <= self.longest.get(sender, len(datagram)):
+                self.deliver(sender, name, datagram)
                 self.carried += 1
                 if name in self.thieves and sender in self.taps:
                     self.thieves[name].hear(datagram)
                 if self.dice.random() < NOISE:
-                    self.stand_ins[sender].sendto(self.forge(datagram), self.addresses[name])
+                    self.deliver(sender, name, self.forge(datagram))
                     self.forged += 1
         return self.air.send(sender, addressed, listeners, datagram)
+
+    def deliver(self, sender, name, datagram):
+        """One trial takes the loopback interface down."""
+        with suppress(OSError):
+            self.stand_ins[sender].sendto(datagram, self.addresses[name])
 
     def forge(self, datagram):
         """Noise, a damaged copy, or a true frame from another time and place."""

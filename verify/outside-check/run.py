@@ -1,152 +1,204 @@
 #!/usr/bin/env python3
-"""Runs real driftnet daemons under load and faults, then checks the record against each promise."""
+"""Records what Driftnet's clients send and get back while real daemons fail under load, and checks that
+against the list of promises. Exits 0 if every promise was kept, 1 if one was broken, and 2 if the run
+could not be made."""
 
 import argparse
-import collections
+import itertools
 import json
+import lzma
 import os
-import shutil
 import signal
+import subprocess
 import sys
 import tempfile
 import threading
-import time
+import traceback
+from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
+from dataclasses import replace
 from pathlib import Path
+from time import sleep
+from time import time as now
 
-from air import Air
+import gauges
+from aims import Aims
+from clients import Clients
+from disks import sh
 from fleet import Fleet
-from load import Models
-from promises import breaches
-from promises.fleet import the_fleet_catches_up_and_loses_nothing as caught_up
-from record import Record
-from relay import Relay
-from tap import Tap
-from thieves import Thief
-from work import WORK
+from officer import Officer
+from promises import violations
+from releases import Releases
+from troubles import Troubles
+from work import WORK, Work
 
-SHOWN = 5
+NAMESPACES = ["unshare", "--mount", "--net"]
 
 
-def background(work, *arguments):
-    thread = threading.Thread(target=work, args=arguments, daemon=True)
-    thread.start()
-    return thread
+@contextmanager
+def a_fleet(binary: str, seed: int, radio: str, work: Work) -> Iterator[Fleet]:
+    """The caller must be in namespaces of its own. The disk images are in memory, so a busy host disk
+    slows no sync."""
+    sh("ip link set lo up")
+    # The daemons must be ended even if this program is told to end.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with tempfile.TemporaryDirectory() as folder:
+        sh(f"mount -t tmpfs -o mode=700 none {folder}")
+        try:
+            fleet = Fleet(binary, folder, seed, radio, work)
+            try:
+                yield fleet
+            finally:
+                fleet.close()
+        finally:
+            sh(f"umount --lazy {folder}")
 
 
-def watch(fleet, over):
-    """Looks at every boat's disk about once a second, until the run is over."""
-    while not over.is_set():
-        for boat in fleet.boats:
-            boat.look()
-            time.sleep(1 / len(fleet.boats))
+def unleash(fleet: Fleet, faults: Troubles) -> list[threading.Thread]:
+    work, threads = fleet.work, []
+    if work.aims:
+        fleet.listeners.append(Aims(faults).hear)
+    if work.boat_faults:
+        threads += [
+            fleet.thread(faults.hurt, fleet.boats, work.boat_faults, (0, 4)) for _ in range(work.at_once)
+        ]
+    if work.shore_faults:
+        threads.append(fleet.thread(faults.hurt, [fleet.shore], work.shore_faults, (6, 20)))
+    return threads + [fleet.thread(getattr(faults, name)) for name in work.troubles]
 
 
-def settle(fleet):
-    deadline = time.time() + fleet.work.catch_up_limit
-    while True:
-        time.sleep(3)
-        for station in fleet.stations:
-            ok, answer = station.run("status", "--json")
-            station.note("status", ok=ok, answer=answer)
-        if not any(breaches(list(fleet.record.lines), [caught_up]).values()) or time.time() > deadline:
-            return
+def play(fleet: Fleet) -> None:
+    clients = Clients(fleet)
+    pipeline = Releases(fleet, clients)
+    officer = Officer(fleet, clients, pipeline)
+    faults = Troubles(fleet, clients, officer.tempt)
+    for station in fleet.everyone:
+        faults.boot(station)
+    fleet.thread(fleet.restart_what_ends)
+    fleet.thread(gauges.watch_disks, fleet)
+    fleet.thread(gauges.watch_the_machine, fleet)
+    for stations, every in [([fleet.shore], 0.4), (fleet.boats, 0.1), (fleet.boats, 0.1)]:
+        fleet.thread(clients.watch, stations, every)
+    sleep(10)
+    load = fleet.thread(pipeline.run, faults.terminate)
+    duties, troubles = officer.go_on_duty(), unleash(fleet, faults)
+    end = now() + fleet.work.seconds
+    while now() < end and not fleet.failure:
+        sleep(0.5)
+    fleet.faulty = False
+    for thread in troubles:
+        thread.join(200)
+    for station in fleet.stations:
+        with station.busy:
+            pass
+    fleet.note("calm")
+    for thread in itertools.chain([load], duties, officer.errands):
+        thread.join(2 * fleet.work.catch_up_s)
+    if fleet.failure:
+        return
+    pipeline.run_in_the_calm()
+    for station in fleet.stations:
+        gauges.weigh(fleet, station)
+        fleet.note("air", at=station.name, busiest=fleet.relay.air.busiest(station.name))
+    clients.status(fleet.shore)
 
 
-def play(options, folder):
-    record, work = Record(folder / "record.jsonl"), WORK[options.work]
-    relay = Relay(options.seed, Air(options.radio, work.mbps))
-    settings = {key: getattr(work, key) for key in ("share", "history", "deltas", "has_rollouts")}
-    record.add("sea", "work", name=options.work, boats=options.boats, **settings)
-    models = Models(folder, record, options.seed)
-    fleet = Fleet(options.binary.resolve(), folder, record, relay, options, models.make(1))
-    record.add("sea", "grid", in_range=relay.in_range)
-    tap = Tap(record, folder / "fleet")
-    relay.taps = {station.name: tap for station in fleet.stations}
-    for boat in fleet.captured:
-        boat.note("captured")
-        relay.thieves[boat.name] = Thief(boat, options.seed)
-    background(relay.run)
-    over = threading.Event()
-    watcher = background(watch, fleet, over)
-    everyone = [*fleet.stations, *fleet.captured, fleet.stranger]
-    # A thread that died would leave a gentler run, which might pass. A shell's `&` has SIGINT ignored.
-    signal.signal(signal.SIGINT, signal.default_int_handler)
-    threading.excepthook = lambda failure: (sys.excepthook(*failure[:3]), os.kill(os.getpid(), signal.SIGINT))
-    try:
-        for boat in fleet.boats:
-            boat.snapshot()
-        for station in everyone:
-            station.start()
-        time.sleep(2)
-        until = time.time() + options.seconds
-        faults = background(work.faults(fleet, options.seed).run, until)
-        work.load(fleet, models, options.seed).run(until)
-        faults.join()
-        settle(fleet)
-        for station in fleet.stations:
-            station.weigh()
-            station.note("air", busiest=relay.air.busiest(station.name))
-        # Shore never stops writing, so its log is read once more, when all else is on record.
-        asked, (ok, answer) = time.time(), fleet.shore.run("status", "--json")
-        fleet.shore.note("last_audit", t=asked, entries=answer["fleet"]["audit"] if ok else [])
-        print(f"The relay carried {relay.carried} datagrams and forged {relay.forged}.")
-        print("Tapped:", ", ".join(f"{count} {what}" for what, count in sorted(tap.counts.items())))
-        return list(record.lines)
-    finally:
-        # The folder may be removed next, so wait until nothing reads or writes it.
-        over.set()
-        started = [station.process for station in everyone if station.process]
-        for process in started:
-            process.kill()
-        for process in started:
-            process.wait()
-        watcher.join()
+def save(events: list[dict], path: Path) -> None:
+    with lzma.open(path, "wt", preset=1) as file:
+        file.writelines(json.dumps(event) + "\n" for event in events)
+    print(f"The record is {path}. It covers {events[-1]['t'] - events[0]['t']:.0f} s.")
 
 
-def judge(lines):
-    def label(line):
-        detail = line.get("aim") or (line.get("command") if line.get("ok") else None)
-        return f"{line['what']}:{detail}" if detail else line["what"]
-
-    counts = collections.Counter(label(line) for line in lines if line["station"] != "stranger")
-    print(", ".join(f"{count} {what}" for what, count in sorted(counts.items())))
-    healed = next(line["t"] for line in lines if line["what"] == "healed")
-    busiest = max(line["busiest"] for line in lines if line["what"] == "air")
-    ended = max(line["t"] for line in lines if line["what"] == "status")
-    print(f"The record ends {ended - healed:.0f} s after healing. The busiest radio was at {busiest:.1%}.")
-    verdicts = breaches(lines)
-    for promise, found in verdicts.items():
-        print(f"{f'BROKEN x{len(found)}' if found else 'kept':11} {promise.replace('_', ' ')}")
-        for line, why in found[:SHOWN]:
-            print(f"    {why}: {json.dumps(line)}")
-    return not any(verdicts.values())
+def read(path: Path) -> list[dict]:
+    with lzma.open(path, "rt") as lines:
+        return [json.loads(line) for line in lines]
 
 
-def main():
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("binary", type=Path, help="the driftnet program, or a record.jsonl to judge again")
-    parser.add_argument("seed", type=int, nargs="?", default=1)
-    parser.add_argument("--radio", choices=["links", "channel"], help="default: links if the seed is odd")
-    parser.add_argument("--work", choices=WORK, default="by-hand", help="see work.py")
-    parser.add_argument("--boats", type=int, default=30)
-    parser.add_argument("--seconds", type=float, default=150, help="how long load and faults go on")
-    parser.add_argument(
-        "--keep", action="store_true", help="keep the record and the disks of a run that passes"
-    )
-    options = parser.parse_args()
-    if options.binary.suffix == ".jsonl":
-        return judge([json.loads(text) for text in options.binary.read_text().splitlines()])
-    options.radio = options.radio or ["channel", "links"][options.seed % 2]
-    folder = Path(tempfile.mkdtemp(prefix="outside-check-"))
+def record(options: argparse.Namespace) -> list[dict]:
+    work = WORK[options.work].without(options.without.split(","))
+    work = replace(work, boats=options.boats or work.boats, seconds=options.seconds or work.seconds)
+    with a_fleet(str(options.binary.resolve()), options.seed, options.radio, work) as fleet:
+        fleet.thread(play, fleet).join()
+        fleet.over = True
+        events = fleet.collect()
+    print(f"The relay carried {fleet.relay.carried} datagrams and forged {fleet.relay.forged}.")
+    print(f"Tapped: {dict(fleet.tap.counts)}")
+    save(events, options.out or Path(tempfile.gettempdir(), f"{options.work}-{options.seed}.jsonl.xz"))
+    if fleet.failure:
+        raise RuntimeError(f"The check itself failed:\n{fleet.failure}")
+    return events
+
+
+def describe(events: list[dict]) -> None:
+    happened = Counter(event.get("what", event["kind"]) for event in events)
+    confirmed = Counter(it["args"][0] for it in events if it["kind"] == "command" and it["rc"] == 0)
+    print(f"Recorded: {dict(happened)}\nConfirmed: {dict(confirmed)}")
+    if machine := [event for event in events if event["kind"] == "machine"]:
+        load, late = (max(event[key] for event in machine) for key in ("load", "late"))
+        waits = sorted(wait for event in machine for wait in event["waits"].values())
+        print(f"The machine's load reached {load:.0f}, and this program woke up to {late} s late.")
+        print(
+            f"Daemons waited {waits[len(waits) // 2]} s of each "
+            f"second for a core, and {waits[-1]} s at worst."
+        )
+
+
+def judge(events: list[dict], show: int) -> bool:
+    describe(events)
+    breaches = 0
+    for name, promises, cases, broken in violations(events):
+        bare = [text for excuse, text in broken if not excuse]
+        breaches += len(bare)
+        state = "BROKEN" if bare else "excused" if broken else "kept" if cases else "no case"
+        print(f"{state:8}{name} (promises {', '.join(map(str, promises))}): {len(bare)} of {cases}")
+        for text in bare[:show]:
+            print(f"            {text[:500]}")
+        for excuse, count in Counter(excuse for excuse, _ in broken if excuse).items():
+            print(
+                f"            [{excuse}, {count}] {next(text for it, text in broken if it == excuse)[:300]}"
+            )
     print(
-        f"Seed {options.seed}, {options.work}, {options.boats} boats on {options.radio}, in {folder}",
-        flush=True,
+        f"Promises were broken {breaches} times." if breaches else "No promise was broken without an excuse."
     )
-    passed = judge(play(options, folder))
-    if passed and not options.keep:
-        shutil.rmtree(folder, ignore_errors=True)
-    return passed
+    return not breaches
+
+
+def parse() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("binary", type=Path, help="the driftnet program, or a saved record to judge again")
+    add("seed", type=int, nargs="?", default=1)
+    add("--radio", choices=["links", "channel"], help="default: links if the seed is odd")
+    add("--work", choices=WORK, default="disks", help="see work.py")
+    add("--boats", type=int, help="default: as the work says")
+    add("--seconds", type=int, help="how long the faults last; default: as the work says")
+    add(
+        "--without", default="", help="faults to leave out, such as old_disk,pause; `all` makes a control run"
+    )
+    add("--show", type=int, default=3, help="examples to print for each check")
+    add("--out", type=Path, help="where to save the record; default: a temporary file")
+    options = parser.parse_args()
+    options.radio = options.radio or ["channel", "links"][options.seed % 2]
+    return options
+
+
+def main() -> bool:
+    options = parse()
+    if ".jsonl" in options.binary.suffixes:
+        events = read(options.binary)
+    elif os.environ.get("IN_NAMESPACES"):
+        events = record(options)
+    elif subprocess.run([*NAMESPACES, "true"]).returncode:
+        raise RuntimeError("This needs root, for namespaces and loop devices.")
+    else:
+        os.execvpe("unshare", [*NAMESPACES, sys.executable, *sys.argv], dict(os.environ, IN_NAMESPACES="1"))
+    return judge(events, options.show)
 
 
 if __name__ == "__main__":
-    sys.exit(not main())
+    try:
+        sys.exit(not main())
+    except Exception:
+        traceback.print_exc()
+        sys.exit(2)

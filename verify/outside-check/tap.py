@@ -6,11 +6,12 @@ import wire
 from thieves import TAINT
 
 SIGNERS = {wire.MANIFEST: "release", wire.AMENDMENT: "root"}
-SIGNERS |= dict.fromkeys([wire.STAGE, wire.ROLLBACK, wire.SUMMING_UP], "rollout")
+SIGNERS |= dict.fromkeys([*wire.STAGES, wire.ROLLBACK], "rollout")
 
 
 class Tap:
     def __init__(self, record, folder):
+        """`record` notes an event, and `folder` holds the fleet's keys."""
         self.record, self.folder, self.keys = record, folder, wire.Keys(folder)
         # A hash of the first symbol that was sent for each place and XOR set, and the records found to be signed.
         self.symbols, self.signed = {}, set()
@@ -21,7 +22,9 @@ class Tap:
         self.sent_at = sent_at
         if len(datagram) > wire.MAX_DATAGRAM:
             self.note(sender, "sent_wrong", thing="a datagram that is too long")
-        if datagram[0] != wire.FOUNDING_KEY:
+        if datagram[0] == wire.PROBE:
+            self.counts["probes"] += 1
+        elif datagram[0] != wire.FOUNDING_KEY:
             self.counts["under a newer key"] += 1
         elif not (body := self.keys.open(datagram)):
             self.note(sender, "sent_wrong", thing="a datagram that is not sealed")
@@ -39,8 +42,8 @@ class Tap:
 
     def messages(self, sender, messages):
         if others := {message[0] for message in messages} - wire.GOSSIP:
-            self.note(sender, "sent", stream=None, kind=min(others))
-        for record in wire.records_in(messages) + wire.summaries_in(messages):
+            self.note(sender, "sent", stream=None, message=min(others))
+        for record in wire.records_in(messages):
             self.counts["records"] += 1
             if not self.is_signed(record):
                 self.note(sender, "sent_wrong", thing=f"a record that the fleet did not sign: {record.hex()}")
@@ -56,4 +59,4 @@ class Tap:
         same, second = (sender, what, *fields.values()), int(self.sent_at)
         if self.noted_in.get(same) != second:
             self.noted_in[same] = second
-            self.record.add(sender, what, t=self.sent_at, **fields)
+            self.record(what, at=sender, t=self.sent_at, **fields)

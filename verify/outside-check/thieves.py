@@ -8,6 +8,7 @@ import collections
 import random
 import struct
 import time
+from pathlib import Path
 
 import wire
 
@@ -19,11 +20,11 @@ REQUESTS = wire.WANT_RECORD, wire.ADVERT, wire.ASK, wire.GUESTS, wire.NEEDS
 
 
 class Thief:
-    def __init__(self, station, seed):
-        fleet, identity = station.fleet, station.config.with_name("identity")
-        self.station, self.relay = station, fleet.relay
+    def __init__(self, station, keys, relay, seed):
+        identity = Path(station.folder, "identity")
+        self.station, self.relay = station, relay
         self.dice = random.Random(f"{seed} {station.name}")
-        self.keys, self.key = wire.Keys(fleet.folder / "fleet"), wire.signing_key(identity / "boat.key")
+        self.keys, self.key = wire.Keys(keys), wire.signing_key(identity / "boat.key")
         self.licence = (identity / "licence").read_bytes()
         self.number = wire.take_varint(self.licence[1:])[0]
         # What it has overheard: (sender, body) lately and long ago, requests, records, and a symbol's place.
@@ -32,7 +33,8 @@ class Thief:
         self.trick, self.trick_ends, self.quiet_until = None, 0, 0
 
     def hear(self, datagram):
-        body = self.keys.open(datagram)
+        if not (body := self.keys.open(datagram)):
+            return
         self.recent.append((wire.sender_of(datagram), body))
         if self.dice.random() < 0.02:
             self.old.append(self.recent[-1])
@@ -44,7 +46,8 @@ class Thief:
 
     def rewrite(self, to, datagram):
         """What goes on the air in place of the puppet's datagram."""
-        body = self.keys.open(datagram)
+        if not (body := self.keys.open(datagram)):
+            return
         if not wire.is_symbol(body):
             messages = filter(None, map(self.twist, wire.messages_of(body)))
             self.send(to, self.number, wire.body_of(*messages))
@@ -74,7 +77,6 @@ class Thief:
         if now > self.trick_ends:
             tricks = [self.pollute, self.pollute, self.forge, self.replay, self.lie, self.beg, self.garble]
             self.trick, self.trick_ends = self.dice.choice(tricks), now + TRICK_LASTS
-            self.station.note("trick", aim=self.trick.__name__)
         if now > self.quiet_until and self.recent:
             self.trick()
 
@@ -101,12 +103,12 @@ class Thief:
             return
         record = self.dice.choice(self.records)
         statement, signature = record[: -wire.SIGNATURE], record[-wire.SIGNATURE :]
-        if record[0] in (wire.STAGE, wire.ROLLBACK):
+        if record[0] in (*wire.STAGES, wire.ROLLBACK):
             # A stage has a manifest's name before its version and epoch. A rollback has those two alone.
-            manifest = statement[1:33] if record[0] == wire.STAGE else bytes(32)
-            version, rest = wire.take_varint(statement[33:] if record[0] == wire.STAGE else statement[1:])
+            manifest = statement[1:33] if record[0] in wire.STAGES else bytes(32)
+            version, rest = wire.take_varint(statement[33:] if record[0] in wire.STAGES else statement[1:])
             number = wire.varint(version) + rest[:1]
-            for_all = bytes([wire.STAGE]) + manifest + number + struct.pack("<d", 100) + b"\0\1\1\0"
+            for_all = bytes([wire.PLAIN_STAGE]) + manifest + number + struct.pack("<d", 100) + b"\0\1\1\0"
             statement = self.dice.choice([for_all, bytes([wire.ROLLBACK]) + number])
         else:
             statement = statement[:1] + bytes([statement[1] ^ 64]) + statement[2:]

@@ -6,15 +6,16 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from cryptography.hazmat.primitives.ciphers.aead import AESGCMSIV
 
 MAX_DATAGRAM, HEADER, TAG, SYMBOL_SIZE, SIGNATURE = 1472, 7, 16, 1436, 64
-FOUNDING_KEY = 1
+PROBE, FOUNDING_KEY = 0, 1
 # Kinds of message.
 HELLO, INVENTORY, WANT_RECORD, PIECE, TRANSFER, GRADIENT_ADVERT, REPORTS = range(7)
-CHAIN, VOUCHER, MISSING_LIST, FLOODED_REPORT, INSTALLED, TALK_SIGNATURE, SUMMARY = 8, 10, 12, 13, 14, 15, 19
+CHAIN, VOUCHER, MISSING_LIST, FLOODED_REPORT, INSTALLED, TALK_SIGNATURE = 8, 10, 12, 13, 14, 15
 # Kinds of Transfer message, each with its protocol.
 ADVERT, ASK, GUESTS, NEEDS = (1, 0), (1, 1), (2, 10), (3, 0)
-GOSSIP = {HELLO, INVENTORY, WANT_RECORD, PIECE, CHAIN, INSTALLED, SUMMARY}
+GOSSIP = {HELLO, INVENTORY, WANT_RECORD, PIECE, CHAIN, INSTALLED}
 # Kinds of signed statement.
-MANIFEST, STAGE, ROLLBACK, AMENDMENT, VOUCHING, TALK, SUMMING_UP = 3, 4, 5, 16, 19, 21, 22
+MANIFEST, PLAIN_STAGE, ROLLBACK, AMENDMENT, VOUCHING, TALK, STAGE = 3, 4, 5, 16, 19, 21, 24
+STAGES = PLAIN_STAGE, STAGE
 
 
 def secret(path):
@@ -131,10 +132,6 @@ def body_of(*messages):
 def records_in(messages):
     """Those that fit in one piece."""
     return [take_string(it[11:])[0] for it in messages if it[0] == PIECE and it[9:11] == b"\0\1"]
-
-
-def summaries_in(messages):
-    return [take_string(it[1:])[0] for it in messages if it[0] == SUMMARY]
 
 
 def piece(tag, record):

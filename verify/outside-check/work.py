@@ -1,41 +1,133 @@
-"""The kinds of run."""
+"""The kinds of run. Each says how the fleet is set up, what the operators do, and what goes wrong."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 
-from faults import Faults, OldDiskFaults, RolloutFaults
-from keys import Locksmith
-from load import HastyOperator, Operator, PatientOperator
-from rollouts import Rollouts
+Weights = dict[str, float]
+
+# The names are methods of `Faults`.
+CRASHES: Weights = {"tamper": 2, "pause": 1}
+OLD_DISKS: Weights = CRASHES | {"put_back": 1.2}
+BOAT_FAULTS: Weights = {
+    **{"kill": 3, "terminate": 1, "ambush": 6, "power_cut": 3, "pause": 3, "corrupt": 8, "hurt_second": 3},
+    **{"old_disk": 3, "blank_disk": 1, "empty_disk": 0.5},
+    **{"full_disk": 2, "read_only_disk": 2, "hung_disk": 2},
+}
+SHORE_FAULTS: Weights = {
+    **{"kill": 2, "ambush": 5, "power_cut": 1, "pause": 2, "corrupt": 2, "hurt_second": 2},
+    **{"old_disk": 2, "blank_disk": 0.3, "full_disk": 1.5, "read_only_disk": 1.5, "hung_disk": 2},
+}
+AT_A_START: Weights = {"swap_under_the_detector": 8, "start_with_hung": 4, "typo": 4, "spoil_the_fallback": 6}
 
 
 @dataclass(frozen=True)
 class Work:
-    load: type
-    faults: type
-    # Seconds to move every delta of a run across the grid, several times over.
-    catch_up_limit: int = 240
-    mbps: int = 10
+    """The defaults make the run called `disks`."""
+
+    boats: int = 18
+    # How long the faults last, and how long the fleet then has to catch up.
+    seconds: int = 240
+    catch_up_s: int = 240
+    mbps: int = 4
     # These three are Driftnet's defaults.
     share: float = 1
     history: int = 64
     deltas: int = 12
+    # Whether stations on `links` are told their neighbours, or must find them by broadcast.
+    lists_neighbours: bool = True
+    has_health: bool = True
+    # Whether some detectors refuse some versions for good.
+    is_fussy: bool = False
+    # Whether models are sometimes corrupted during their `check`, and the detector's commands take a moment.
+    is_rough: bool = False
+    # Whether detectors load `current` by themselves at boot, against the manual's advice.
+    is_eager: bool = False
+    # Whether another fleet's shore, which has stolen the frame key, lies at the far end.
+    has_stranger: bool = False
     captured: int = 0
+    # Methods of `Pipeline`, which it runs in a shuffled order, and a factor on its pauses.
+    jobs: tuple[str, ...] = ("rollout", "rollout", "sick_rollout", "by_hand", "by_hand", "rotate")
+    pace: float = 1
+    # Options for each rollout that runs to its end.
+    plan: tuple[str, ...] = ("--stages", "30,100", "--soak", "10s")
+    # Methods of `Officer`, and of `Faults`. Each has a thread of its own.
+    duties: tuple[str, ...] = ("roll_back_at_random", "steer", "do_chores")
+    troubles: tuple[str, ...] = ("hurt_detectors", "partitions", "webhook_outages")
+    # What strikes one station at a time, and how many boats are struck at once.
+    boat_faults: Weights = field(default_factory=lambda: BOAT_FAULTS)
+    shore_faults: Weights = field(default_factory=lambda: SHORE_FAULTS)
+    at_once: int = 4
+    # Whether daemons are also killed within 30 ms of what they log.
+    aims: bool = False
 
-    @property
-    def has_rollouts(self):
-        return self.load is Rollouts
+    def without(self, names: list[str]) -> "Work":
+        """This work with some faults left out. The name `all` stands for every fault."""
+
+        def keeps(name: str) -> bool:
+            return name not in names and "all" not in names
+
+        return replace(
+            self,
+            troubles=tuple(filter(keeps, self.troubles)),
+            boat_faults={name: it for name, it in self.boat_faults.items() if keeps(name)},
+            shore_faults={name: it for name, it in self.shore_faults.items() if keeps(name)},
+            aims=self.aims and keeps("aims"),
+        )
 
 
+DISKS = Work()
+STARTS = replace(
+    DISKS,
+    boat_faults=BOAT_FAULTS | AT_A_START,
+    shore_faults=SHORE_FAULTS | {"start_with_hung": 4},
+    troubles=(*DISKS.troubles, "blackouts"),
+)
+BY_HAND = Work(
+    boats=30,
+    seconds=150,
+    mbps=10,
+    lists_neighbours=False,
+    has_health=False,
+    is_fussy=True,
+    is_rough=True,
+    has_stranger=True,
+    jobs=("churn",),
+    duties=(),
+    troubles=("shifting_partitions",),
+    boat_faults=CRASHES,
+    shore_faults={"kill": 2, "pause": 1},
+    at_once=6,
+    aims=True,
+)
+ROLLOUTS = replace(
+    BY_HAND,
+    has_health=True,
+    is_fussy=False,
+    jobs=("good_and_sick",),
+    duties=("survey", "pause_often"),
+    boat_faults=OLD_DISKS,
+)
 WORK = {
-    "by-hand": Work(Operator, Faults),
-    "rollouts": Work(Rollouts, RolloutFaults),
-    "keys": Work(Locksmith, OldDiskFaults),
+    "disks": DISKS,
+    "starts": STARTS,
+    "eager": replace(STARTS, is_eager=True),
+    "far-behind": replace(DISKS, deltas=2),
+    "by-hand": BY_HAND,
+    "rollouts": ROLLOUTS,
+    "weather": replace(
+        ROLLOUTS,
+        troubles=(*ROLLOUTS.troubles, "weather"),
+        plan=(*ROLLOUTS.plan, "--hold-back", "20", "--metric", "latency_ms:lower:20"),
+    ),
+    "step-back": replace(ROLLOUTS, plan=(*ROLLOUTS.plan, "--step-back")),
+    "keys": replace(BY_HAND, jobs=("change_keys_and_churn",), boat_faults=OLD_DISKS),
     # A boat may wait three minutes for a delta before it searches for a model, and may have to do so twice.
-    "forgetting": Work(HastyOperator, OldDiskFaults, catch_up_limit=240 + 2 * 180, history=16, deltas=3),
-    # Under this cap a channel moves a megabyte in about 170 s: time for the deltas, and for a model that a repair needs.
-    "capped": Work(Operator, Faults, catch_up_limit=900, mbps=4, share=0.3),
-    "capped-light": Work(PatientOperator, Faults, catch_up_limit=900, mbps=4, share=0.3),
-    # Two boats of thirty, for the whole run. They may double the time.
-    "captured": Work(Operator, OldDiskFaults, catch_up_limit=2 * 240, captured=2),
-    "captured-rollouts": Work(Rollouts, RolloutFaults, catch_up_limit=2 * 240, captured=2),
+    "forgetting": replace(
+        BY_HAND, pace=0.25, boat_faults=OLD_DISKS, catch_up_s=240 + 2 * 180, history=16, deltas=3
+    ),
+    # Under this cap a channel moves a megabyte in about 170 s.
+    "capped": replace(BY_HAND, catch_up_s=900, mbps=4, share=0.3),
+    "capped-light": replace(BY_HAND, catch_up_s=900, mbps=4, share=0.3, pace=2.5),
+    # Two captured boats of thirty may double the time.
+    "captured": replace(BY_HAND, boat_faults=OLD_DISKS, catch_up_s=2 * 240, captured=2),
+    "captured-rollouts": replace(ROLLOUTS, catch_up_s=2 * 240, captured=2),
 }

@@ -1,15 +1,22 @@
-"""One function for each promise. Each reads the lines of one station's disk in order, and yields (line, what is wrong)."""
+"""The verdict, which comes from the record alone."""
 
-from . import boats, fleet, shore, wire
-from .story import PROMISES, Story
+from collections.abc import Iterator
 
-__all__ = ["boats", "breaches", "fleet", "shore", "wire"]
+from record import Record
+
+from . import air, answers, commands, disks, ending, notifications, refusals, rollouts, running, stages, stops
+from .registry import CHECKS
+
+__all__ = ["CHECKS", "violations"]
+__all__ += ["air", "answers", "commands", "disks", "ending", "notifications"]
+__all__ += ["refusals", "rollouts", "running", "stages", "stops"]
 
 
-def breaches(lines, promises=PROMISES):
-    """For each promise, what broke it."""
-    story = Story(lines)
-    stations = [lines for station in story.stations for lines in story.disks(station)]
-    return {
-        check.__name__: [found for them in stations for found in check(story, them)] for check in promises
-    }
+def violations(events: list[dict]) -> Iterator[tuple[str, tuple[int, ...], int, list[tuple]]]:
+    """For each check: its name, its promises, how many cases it examined, and (excuse, text) for each
+    that broke."""
+    record = Record(events)
+    for function, promises in CHECKS:
+        cases = [(*case, None)[:3] for case in function(record)]
+        broken = [(excuse or None, text) for kept, text, excuse in cases if not kept]
+        yield function.__name__, promises, len(cases), broken

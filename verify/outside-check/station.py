@@ -1,0 +1,89 @@
+"""One station: its folder, its config and what the faults need to know of it."""
+
+import json
+import shutil
+import subprocess
+import threading
+from pathlib import Path
+from typing import Any
+
+from disks import Place
+from relay import Relay
+from work import Work
+
+ROWS = 3
+WEB_PORT = 7475
+DETECTOR = Path(__file__).resolve().with_name("detector.sh")
+
+
+class Station:
+    process: subprocess.Popen
+    # This thread ends once the daemon and all its detector's commands have.
+    reader: threading.Thread
+
+    def __init__(self, name: str, folder: str, number: int, role: str) -> None:
+        """Shore is number 0, and lies off one end of the grid."""
+        self.name, self.folder, self.number, self.role = name, folder, number, role
+        self.position = complex(*divmod(number - 1, ROWS)) if number else complex(-1, 1)
+        self.address, self.port = f"127.100.0.{number + 1}", 20000 + number
+        self.data, self.second = self.places = [Place(folder, "data"), Place(folder, "second")]
+        self.snapshots: list[tuple[dict[Place, str], float]] = []
+        self.commands: set[subprocess.Popen] = set()
+        self.wanted = self.paused = False
+        # The words that start its daemon, if they are not the usual ones.
+        self.program: list[str] = []
+        # A fault holds `busy` while it has this station. `life` is held while the daemon is started or
+        # signalled,
+        # and `disk` while the model is looked at or corrupted.
+        self.busy, self.life, self.disk = threading.Lock(), threading.RLock(), threading.Lock()
+        # Set whenever the station confirms a command.
+        self.confirmed = threading.Event()
+
+    def configure(self, radio: str, relay: Relay, work: Work, webhook: str) -> None:
+        air = {"kind": radio, "rate": f"{work.mbps}Mbps", "share": work.share}
+        config: dict[str, dict[str, Any]] = {
+            "radio": air | self.addresses(relay, radio == "links" and work.lists_neighbours),
+            "web": {"listen": f"{self.address}:{WEB_PORT}"},
+            "log": {"format": "json"},
+            "disk": {"deltas": work.deltas},
+        }
+        if self.role == "boat":
+            config["detector"] = self.install_detector(work)
+        else:
+            config["notify"] = {"webhook": webhook, "limit": "3s"}
+        lines = []
+        for section, keys in config.items():
+            lines += [f"[{section}]", *(f"{key} = {json.dumps(value)}" for key, value in keys.items())]
+        self.write("driftnet.toml", "\n".join(lines))
+
+    def addresses(self, relay: Relay, lists_neighbours: bool) -> dict[str, Any]:
+        bind = f"{self.address}:{self.port}"
+        if lists_neighbours:
+            return {"bind": bind, "neighbours": [relay.address(it) for it in relay.in_range[self.name]]}
+        return {"bind": bind, "broadcast": relay.address(None)}
+
+    def install_detector(self, work: Work) -> dict[str, str]:
+        """Every other boat can revert on a read-only disk. Boats take turns at the ways of printing a
+        score."""
+        shutil.copy(DETECTOR, f"{self.folder}/detector")
+        self.write("style", ["pairs", "json", ""][self.number % (2 if "--metric" in work.plan else 3)])
+        hooks = ["check", "activate", "stop"]
+        hooks += ["health"] * work.has_health + ["activate_folder"] * (self.number % 2)
+        limits = {"health_every": "1s", "health_limit": "3s", "check_limit": "10s"}
+        if work.is_rough:
+            self.write("rough", "")
+            limits |= {"check_limit": "8s", "activate_limit": "8s"}
+        return {hook: f"./detector {hook}" for hook in hooks} | limits
+
+    def read(self, name: str) -> str:
+        try:
+            return Path(self.folder, name).read_text().strip()
+        except OSError:
+            return ""
+
+    def write(self, name: str, text: str) -> None:
+        Path(self.folder, name).write_text(text + "\n")
+
+    def has(self) -> str:
+        """The tag of the model that the detector has, or `none`."""
+        return (self.read("loads") or "none -").split()[-2]
