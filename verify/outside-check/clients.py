@@ -15,7 +15,7 @@ from fleet import Fleet
 from station import WEB_PORT, Station
 
 ORDERS = ("publish", "stage", "rollout", "rollback", "retry", "import", "hold")
-METRICS = r(
+METRICS = (
     r"^driftnet_((?:running_version|alerts|fleet_unreverted|release_rolled_back|release_staged_ratio)\S*) "
     r"(\S+)$"
 )
@@ -79,8 +79,9 @@ class Clients:
     def shorten(self, status: dict) -> dict:
         """Leaves out what no check reads. Each audit entry is recorded once, and named by its hash after
         that."""
-        status = only(status, STATUS)
-        status["overview"] = only(status.get("overview"), "unreverted")
+        # The dashboard has the overview's keys at its top level.
+        overview, status = status.get("overview", status), only(status, STATUS)
+        status["overview"] = only(overview, "unreverted")
         status["releases"] = [only(release, RELEASE) for release in status["releases"]]
         if fleet := status.get("fleet"):
             fleet.update(

@@ -301,7 +301,7 @@ class Faults:
 
         self.kill(boat, meanwhile)
 
-    def exchange(self, boat: Station, places: list[Place] | None) -> None:
+    def exchange(self, boat: Station, places: list[Place]) -> None:
         """Puts an earlier copy in each of these places, while the daemon is down."""
         images, taken = self.dice.choice([*boat.snapshots, ({it: it.blank for it in boat.places}, 0)])
         with boat.disk:

@@ -7,9 +7,9 @@ from time import time as now
 from typing import Any
 
 from clients import Clients
+from events import number
 from fleet import Fleet
 from pipeline import Pipeline
-from record import number
 from station import Station
 
 # A hold this long would break the 30 s of a revert, if it could delay one.

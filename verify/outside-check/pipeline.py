@@ -11,9 +11,9 @@ from time import time as now
 from typing import Any
 
 from clients import Clients
+from events import SOAK
 from fleet import Fleet
 from level import due, lags_of
-from record import SOAK
 from station import Station
 
 
@@ -70,8 +70,8 @@ class Pipeline:
             if answer["rc"] == 0:
                 self.published.append(version)
                 return version
-            advice = re.findall(r"publish again with `(--base) (\d+)`", answer["err"])
-            advice = advice[0] if advice else []
+            hints = re.findall(r"publish again with `(--base) (\d+)`", answer["err"])
+            advice = list(hints[0]) if hints else []
             if answer["rc"] < 0 and (base := re.search(r"to build version (\d+)", answer["err"])):
                 self.clients.run(
                     self.shore, "rollback", base[1]

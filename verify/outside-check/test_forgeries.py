@@ -4,7 +4,8 @@ them."""
 import copy
 import json
 
-from record import Record, number
+from events import number
+from record import Record
 
 
 class Forgery:

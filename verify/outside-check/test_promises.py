@@ -9,7 +9,7 @@ import unittest
 from pathlib import Path
 
 import wire
-from promises import CHECKS, excuses, running, violations
+from promises import CHECKS, excuses, reverts, violations
 from record import Record
 from relay import Relay, receive
 from run import read
@@ -56,7 +56,7 @@ class ForgottenRollback(unittest.TestCase):
         if hook != "boot":
             forgery.add("start", end + 3, at=load["at"])
         forgery.call(load["at"], end + 25, hook, forgery.sick)
-        return breaches(running.a_rolled_back_version_never_runs_again, forgery.events)
+        return breaches(reverts.a_rolled_back_version_never_runs_again, forgery.events)
 
     def test_it_is_excused_if_it_lost_both_places_and_is_alone(self):
         self.assertEqual(self.breaches(["disk", "second_disk"], alone=True), 0, excuses.BOAT_FORGOT)

@@ -2,7 +2,7 @@
 
 import unittest
 
-from promises import commands, disks, excuses, refusals, running, stops
+from promises import commands, disks, excuses, refusals, reverts, running, stops
 from record import Record
 
 
@@ -273,7 +273,7 @@ class WholeModel(Case):
 
 
 class ThirtySeconds(Case):
-    check = running.a_rolled_back_model_is_off_in_30_seconds
+    check = reverts.a_rolled_back_model_is_off_in_30_seconds
 
     def test_they_leave_out_the_time_that_the_boat_is_down_and_do_not_begin_again(self):
         rolled_back = "0 start; 1 activated 3; 10 heard_rollback 3"
@@ -282,7 +282,7 @@ class ThirtySeconds(Case):
 
 
 class Stopped(Case):
-    check = running.a_stopped_boat_has_a_model_within_the_30_seconds
+    check = reverts.a_stopped_boat_has_a_model_within_the_30_seconds
     STOPPED = "0 start; 1 activated 3; 10 heard_rollback 3; 11 kill; 12 start; 13 halted 3"
 
     def test_stop_does_not_end_a_revert(self):

@@ -4,12 +4,26 @@ from collections.abc import Iterator
 
 from record import Record
 
-from . import air, answers, commands, disks, ending, notifications, refusals, rollouts, running, stages, stops
+from . import (
+    air,
+    answers,
+    audit,
+    commands,
+    disks,
+    ending,
+    notifications,
+    refusals,
+    reverts,
+    rollouts,
+    running,
+    stages,
+    stops,
+)
 from .registry import CHECKS
 
 __all__ = ["CHECKS", "violations"]
-__all__ += ["air", "answers", "commands", "disks", "ending", "notifications"]
-__all__ += ["refusals", "rollouts", "running", "stages", "stops"]
+__all__ += ["air", "answers", "audit", "commands", "disks", "ending", "notifications"]
+__all__ += ["refusals", "reverts", "rollouts", "running", "stages", "stops"]
 
 
 def violations(events: list[dict]) -> Iterator[tuple[str, tuple[int, ...], int, list[tuple]]]:

@@ -3,7 +3,8 @@
 import math
 from typing import Any
 
-from record import SLACK, Record
+from events import SLACK
+from record import Record
 
 from . import excuses
 from .registry import Cases, check

@@ -1,6 +1,7 @@
 """What a boat keeps on its disk."""
 
-from record import REVERT_S, SLACK, UNWRITABLE, Event, Record
+from events import REVERT_S, SLACK, UNWRITABLE, Event
+from record import Record
 
 from .registry import Cases, check
 

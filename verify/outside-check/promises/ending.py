@@ -3,8 +3,9 @@
 import math
 from typing import Any
 
+from events import SECOND_UNWRITABLE, SLACK, UNWRITABLE, Event
 from level import by_version, due, lags_of
-from record import SECOND_UNWRITABLE, SLACK, UNWRITABLE, Event, Record
+from record import Record
 
 from . import excuses
 from .registry import Cases, check

@@ -5,7 +5,8 @@ Each function returns its excuse if that applies, and something false if not."""
 
 from typing import Any
 
-from record import UNWRITABLE, Event, Record
+from events import UNWRITABLE, Event
+from record import Record
 
 BOAT_FORGOT = "a boat lost both places, or could write to neither, and was alone"
 SHORE_FORGOT = "shore lost both places, or could write to neither"

@@ -2,7 +2,8 @@
 
 import re
 
-from record import Event, Record
+from events import Event
+from record import Record
 
 from . import excuses
 from .registry import Cases, check

@@ -2,7 +2,8 @@
 
 from collections import Counter
 
-from record import UNWRITABLE, Event, Record
+from events import UNWRITABLE, Event
+from record import Record
 
 from .registry import Cases, check
 

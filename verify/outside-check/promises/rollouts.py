@@ -1,6 +1,7 @@
 """Shore's cohorts and verdicts."""
 
-from record import SLACK, UNWRITABLE, Event, Record
+from events import SLACK, UNWRITABLE, Event
+from record import Record
 
 from . import excuses
 from .registry import Cases, check

@@ -2,7 +2,8 @@
 
 import math
 
-from record import SLACK, Record
+from events import SLACK
+from record import Record
 
 from .registry import Cases, check
 

@@ -10,7 +10,8 @@ Whether a stop came in time is checked with every other revert."""
 
 import math
 
-from record import REVERT_S, SECOND_UNWRITABLE, SLACK, UNWRITABLE, Event, Record
+from events import REVERT_S, SECOND_UNWRITABLE, SLACK, UNWRITABLE, Event
+from record import Record
 
 from . import excuses
 from .registry import Cases, check

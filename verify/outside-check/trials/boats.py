@@ -127,17 +127,36 @@ def stations_carry_on_when_their_interface_returns(sea: Sea) -> None:
 
 
 @trial(124, boats=9)
-def older_boats_work_with_a_newer_shore(sea: Sea) -> None:
-    """Every other column of boats is older, so all that the last one hears and says passes through older
-    ones."""
+def a_rollback_passes_through_boats_that_are_not_yet_upgraded(sea: Sea) -> None:
+    """The middle column is older, so all that the last one hears passes through it. Then it is upgraded."""
     older = sea.boats[3:6]
     for boat in older:
         sea.restart(boat, sea.older or sea.fleet.binary)
-    sleep(30)
-    for version, tag, code in ((2, "v2sick", 3), (3, "v3", 0)):
+    sea.publish(2)
+    sea.must(sea.shore, "rollback", 2)
+    within(
+        30, "every boat has it", lambda: all(sea.logged(it, "heard_rollback", version=2) for it in sea.boats)
+    )
+    for boat in older:
+        sea.restart(boat)
+    for version, tag, code in ((3, "v3sick", 3), (4, "v4", 0)):
+        sleep(30)
         sea.publish(version, tag=tag)
         plan = ["--stages", "60,100", "--soak", "10s", "--wait", "--timeout", "420s"]
         sea.must(sea.shore, "rollout", version, *plan, code=code, limit=480)
-    for boat in older:
-        sea.restart(boat)
-    sea.release(4)
+
+
+@trial(134, boats=9)
+def a_boat_beside_three_neighbours_starts_in_five_seconds(sea: Sea) -> None:
+    """Loss may cost any one start its short wait, so the median is held to it. A boat that is alone must
+    wait."""
+    sea.release(2)
+    boat, waits = sea.boats[4], []
+    for is_alone in [False] * 5 + [True]:
+        sleep(10)
+        with sea.faults.cut_off([boat.name] * is_alone):
+            sea.faults.power_cut(boat)
+            started = now()
+            within(30, "it has a model", lambda: boat.has() == "v2")
+            waits.append(round(now() - started, 1))
+    expect(sorted(waits[:5])[2] < 7 and waits[5] > 19, f"it waited {waits} s")

@@ -114,11 +114,11 @@ class Sea:
     def was_told(self, kind: str) -> bool:
         return any(it["kind"] == "webhook" and it["body"]["kind"] == kind for it in list(self.fleet.events))
 
-    def logged(self, station: Station, event: str) -> bool:
+    def logged(self, station: Station, event: str, **fields: Any) -> bool:
         lines = (
             it["line"] for it in list(self.fleet.events) if it["kind"] == "log" and it["at"] == station.name
         )
-        return any(line.get("event") == event for line in lines)
+        return any({"event": event, **fields}.items() <= line.items() for line in lines)
 
     def offline(self, *args: Any) -> dict:
         """A command that runs where the root key is."""
