@@ -1,6 +1,6 @@
 # Every run of the independent checks
 
-[The recorder](../verify/recorder) and [the outside check](../verify/outside-check) were run by someone who wrote none of the fixes, while those
+The recorder and [the outside check](../verify/outside-check) were run by someone who wrote none of the fixes, while those
 landed. Every run is here, with its failures and the checkers' own false alarms. No seed was used twice. Names such as A1 are those of the known
 bugs. The machine was busy: a load of 40 or more on 32 cores.
 
