@@ -264,8 +264,11 @@ impl ShoreAlone {
                 self.questions.push(Question::claimed(bytes).unwrap());
                 self.questions.dedup();
             }
-            [Message::Piece(piece), ..] => _ = self.sent.insert(piece.record),
-            _ => {}
+            // A rollback's piece follows a hello in its frame.
+            _ => self.sent.extend(messages.iter().filter_map(|message| match message {
+                Message::Piece(piece) => Some(piece.record),
+                _ => None,
+            })),
         }
     }
 
