@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, ops::Range, path::Path};
 use driftnet_release::{ModelFile, ModelSource, places};
 use serde_json::Value;
 
-use crate::{Parsed, Tensor, extension, file_beside, float::Class, tensors_in};
+use crate::{Parsed, Tensor, extension, file_beside, float::Class, lengths::ensure_whole, tensors_in};
 
 /// The endings of files that hold weights, which are never empty and never a web page.
 const WEIGHTS: [&str; 19] = [
@@ -32,12 +32,15 @@ const WEIGHTS: [&str; 19] = [
     "weights",
 ];
 
+/// How the answers of a web server begin, when it refuses a download. These are in lower case.
+const ERROR_PAGES: [&str; 7] =
+    ["<!doctype html", "<html", "<?xml", "{\"error\"", "entry not found", "not found", "404: not found"];
+
 /// Enough of a file's start to tell what it is.
 const HEAD_SIZE: u64 = 64;
 /// A list of shards has a line for each tensor, and so is never near this large.
 const MAX_INDEX_SIZE: u64 = 64 << 20;
-/// A sound tensor shows a number at once, so little is read at a time.
-const READ_SIZE: u64 = 16 << 10;
+const READ_SIZE: u64 = 1 << 20;
 
 /// A file that cannot be what its name or its first bytes say.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -63,35 +66,23 @@ fn inspect_file(model: &dyn ModelSource, path: &str, place: &Range<u64>) -> Pars
     if text.starts_with(b"version https://git-lfs.") {
         return Err("it is a Git LFS pointer, and not the file itself; run `git lfs pull`".into());
     }
+    if text.starts_with(b"/annex/objects/") {
+        return Err("it is a git-annex pointer, and not the file itself; run `git annex get`".into());
+    }
     if holds_weights && head.is_empty() {
         return Err("it is empty".into());
     }
-    if holds_weights && (text.starts_with(b"<!doctype html") || text.starts_with(b"<html")) {
+    if holds_weights && ERROR_PAGES.iter().any(|start| text.starts_with(start.as_bytes())) {
         return Err("it is a web page, as a failed download leaves".into());
     }
-    if head.starts_with(b"PK\x03\x04") {
-        ensure_zip_ends(model, place)?;
-    }
+    ensure_whole(model, place, &head)?;
     if path.ends_with(".index.json") && place.end - place.start <= MAX_INDEX_SIZE {
         ensure_listed_shards(model, path, place)?;
     }
-    ensure_next_shard(model, path)?;
-    tensors_in(model, path, place).map_or(Ok(()), |tensors| ensure_numbers(model, &tensors?))
-}
-
-/// PyTorch, Keras and NumPy save zip archives. One that is whole ends in a record of 22 bytes, and perhaps a comment.
-fn ensure_zip_ends(model: &dyn ModelSource, place: &Range<u64>) -> Parsed<()> {
-    const RECORD_SIZE: usize = 22;
-    let most = RECORD_SIZE as u64 + u64::from(u16::MAX);
-    let tail = model.read(place.start.max(place.end.saturating_sub(most))..place.end)?;
-    let is_end = |(at, record): (usize, &[u8])| {
-        let comment = usize::from(u16::from_le_bytes([record[20], record[21]]));
-        record.starts_with(b"PK\x05\x06") && at + RECORD_SIZE + comment <= tail.len()
-    };
-    match tail.windows(RECORD_SIZE).enumerate().any(is_end) {
-        true => Ok(()),
-        false => Err("it is a zip archive that is cut short".into()),
+    if holds_weights || path.contains(".data-") {
+        ensure_next_shard(model, path)?;
     }
+    tensors_in(model, path, place).map_or(Ok(()), |tensors| ensure_numbers(model, &tensors?))
 }
 
 /// The index of a sharded checkpoint maps each tensor to the file that holds it.
@@ -100,6 +91,13 @@ fn ensure_listed_shards(model: &dyn ModelSource, path: &str, place: &Range<u64>)
         .map_err(|error| format!("it is cut short, or is not JSON ({error})"))?;
     let shards = index["weight_map"].as_object().into_iter().flat_map(|map| map.values());
     let shards: BTreeSet<_> = shards.filter_map(Value::as_str).collect();
+    // A download of only one format from a model hub often brings the index of another.
+    let format = shards.first().map(|shard| extension(shard));
+    let formats: BTreeSet<_> = model.files().iter().map(|file| extension(&file.path)).collect();
+    let has_weights = WEIGHTS.iter().any(|ending| formats.contains(*ending));
+    if has_weights && format.is_some_and(|format| !formats.contains(&format)) {
+        return Ok(());
+    }
     shards.into_iter().try_for_each(|shard| file_beside(model, path, shard).map(drop))
 }
 
@@ -118,7 +116,7 @@ fn ensure_next_shard(model: &dyn ModelSource, path: &str) -> Parsed<()> {
     next().map_or(Ok(()), |next| file_beside(model, path, &next).map(drop))
 }
 
-/// Training that diverges leaves whole tensors of NaN, though frozen layers stay sound. A graph may use a lone NaN as a
+/// Training that diverges fills tensors with NaN, though frozen layers stay sound. A graph may use a lone NaN as a
 /// constant, so one counts only if the file has nothing else.
 fn ensure_numbers(model: &dyn ModelSource, tensors: &[Tensor]) -> Parsed<()> {
     let floats: Vec<_> =
@@ -130,7 +128,7 @@ fn ensure_numbers(model: &dyn ModelSource, tensors: &[Tensor]) -> Parsed<()> {
     let counted = diverged.iter().find(|(_, count)| *count > 1 || diverged.len() == floats.len());
     counted.map_or(Ok(()), |(name, _)| {
         Err(format!(
-            "{} of its {} tensors of floats, such as {name:?}, are all NaN",
+            "{} of its {} tensors of floats, such as {name:?}, are all NaN, or mostly",
             diverged.len(),
             floats.len()
         )
@@ -138,11 +136,11 @@ fn ensure_numbers(model: &dyn ModelSource, tensors: &[Tensor]) -> Parsed<()> {
     })
 }
 
-/// How many values a tensor has, if some are NaN and none is a number. Infinities alone are sound, as in a mask.
+/// How many values a tensor has, if more are NaN than are numbers. Infinities alone are sound, as in a mask.
 fn count_if_diverged(model: &dyn ModelSource, tensor: &Tensor) -> Parsed<Option<u64>> {
     let Some(float) = tensor.float else { return Ok(None) };
     let is_varints = tensor.varints.is_some();
-    let (mut count, mut has_nan, mut pattern, mut shift) = (0, false, 0, 0);
+    let (mut count, mut nans, mut numbers, mut pattern, mut shift) = (0, 0_u64, 0, 0, 0);
     for start in tensor.range.clone().step_by(READ_SIZE as usize) {
         for byte in model.read(start..tensor.range.end.min(start + READ_SIZE))? {
             let (payload, bits) = if is_varints { (byte & 0x7f, 7) } else { (byte, 8) };
@@ -151,12 +149,13 @@ fn count_if_diverged(model: &dyn ModelSource, tensor: &Tensor) -> Parsed<Option<
             let is_whole = if is_varints { byte < 0x80 } else { shift as usize == 8 * float.bytes() };
             if is_whole {
                 match float.classify(pattern) {
-                    Class::Number => return Ok(None),
-                    class => has_nan |= class == Class::Nan,
+                    Class::Number => numbers += 1,
+                    Class::Nan => nans += 1,
+                    Class::Infinite => {}
                 }
                 (count, pattern, shift) = (count + 1, 0, 0);
             }
         }
     }
-    Ok(has_nan.then_some(count))
+    Ok((nans > numbers).then_some(count))
 }

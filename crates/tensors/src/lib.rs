@@ -5,6 +5,8 @@
 
 mod float;
 mod inspect;
+mod lengths;
+mod npy;
 mod onnx;
 mod safetensors;
 
@@ -116,6 +118,7 @@ fn find(model: &dyn ModelSource) -> (Vec<Tensor>, Vec<Unparsed>) {
 /// `None` if the file is not named like a format that is known here.
 fn tensors_in(model: &dyn ModelSource, path: &str, place: &Range<u64>) -> Option<Parsed<Vec<Tensor>>> {
     match extension(path).as_str() {
+        "npy" => Some(npy::tensors(model, place)),
         "onnx" => Some(onnx::tensors(model, path, place)),
         "safetensors" => Some(safetensors::tensors(model, place)),
         _ => None,

@@ -70,9 +70,44 @@ fn every_file_that_another_names_must_be_there_and_whole() {
 }
 
 #[test]
+fn what_is_left_over_from_other_work_is_no_missing_shard() {
+    let index = br#"{"weight_map": {"a": "pytorch_model-00001-of-00002.bin"}}"#;
+    assert_eq!(defects(&[("m.safetensors", SAFETENSORS), ("pytorch_model.bin.index.json", index)]), "");
+    assert!(defects(&[("pytorch_model.bin.index.json", index)]).contains("missing"));
+    assert_eq!(defects(&[("m.onnx", INLINE), ("validation-00003-of-00128.tfrecord", b"1")]), "");
+    assert!(defects(&[("variables.data-00000-of-00002", b"1")]).contains("missing"));
+}
+
+#[test]
+fn a_numpy_or_hdf5_file_is_seen_to_be_cut_short() {
+    let npy = |kind: &str, value: f32| {
+        let header = format!("{{'descr': '{kind}', 'fortran_order': False, 'shape': (2, 3), }}\n");
+        [&b"\x93NUMPY\x01\0"[..], &[header.len() as u8, 0], header.as_bytes(), &value.to_le_bytes().repeat(6)].concat()
+    };
+    let hdf5 = [&b"\x89HDF\r\n\x1a\n\x02\x08\x08"[..], &[0; 17], &50_u64.to_le_bytes(), &[0; 14]].concat();
+    for (name, whole, least) in [("m.npy", npy("<f4", 1.0), 0), ("m.h5", hdf5, 36)] {
+        assert_eq!(defects(&[(name, &whole)]), "");
+        assert!((least..whole.len()).all(|len| defects(&[(name, &whole[..len])]).contains(name)), "{name}");
+    }
+    assert!(defects(&[("m.npy", &npy("<f4", f32::NAN))]).contains("NaN"));
+    assert_eq!(defects(&[("a.npy", &npy("<i4", f32::NAN)), ("b.npy", &npy("|O", f32::NAN))]), "");
+}
+
+#[test]
+fn a_tensor_that_is_mostly_nan_is_seen_whatever_it_begins_with() {
+    let (number, nan) = (&1_f32.to_le_bytes()[..], &f32::NAN.to_le_bytes()[..]);
+    assert!(defects(&[("m.safetensors", &safetensors("F32", &[number, nan, nan]))]).contains("NaN"));
+    assert_eq!(defects(&[("m.safetensors", &safetensors("F32", &[nan, number, number]))]), "");
+}
+
+#[test]
 fn a_stand_in_for_weights_is_seen() {
     assert!(defects(&[("weights", b"version https://git-lfs.github.com/spec/v1\n")]).contains("Git LFS"));
     assert!(defects(&[("m.bin", b"\n<!DOCTYPE html>")]).contains("web page"));
+    for refusal in ["<?xml version='1.0'?><Error>", "Entry not found", r#"{"error":"Invalid token"}"#] {
+        assert!(defects(&[("m.pt", refusal.as_bytes())]).contains("failed download"), "{refusal}");
+    }
+    assert!(defects(&[("m.pt", b"/annex/objects/SHA256E-s9--ab.pt")]).contains("git-annex"));
     assert!(defects(&[("m.safetensors", &safetensors("F32", &[]))]).contains("no weights"));
     assert!(defects(&[("m.onnx", &onnx(1, &[]))]).contains("0 of its 8 bytes"));
     assert_eq!(defects(&[("__init__.py", b""), ("card.html", b"<html>")]), "");

@@ -49,6 +49,10 @@ fn examine_hook(config: &Config, boat: &str, hook: Hook, key: &str) -> Option<(G
     };
     match try_on_current(config, boat, hook, limit)? {
         Err(failure) if !failure.ran => Some(unrunnable(failure.to_string())),
+        Err(failure) if hook == Hook::Check && failure.exit_status.is_some() => Some((
+            Grade::Warning,
+            format!("`check` fails for the current version ({failure}), so it may get a good one recalled"),
+        )),
         _ if hook == Hook::Check => None,
         Err(failure) => {
             Some((Grade::Warning, format!("`health` failed ({failure}); is the detector running?")))

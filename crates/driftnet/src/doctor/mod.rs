@@ -4,6 +4,7 @@ mod disk;
 mod hooks;
 mod interface;
 mod radio;
+mod script;
 mod second;
 mod shell;
 mod speed;

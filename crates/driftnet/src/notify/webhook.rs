@@ -50,11 +50,14 @@ impl Webhook {
         }
     }
 
-    /// The library would send an `http://` address through `https_proxy` too, which other tools do not.
+    /// The library would take the first proxy that is set, whatever the address's scheme. Other tools do not.
     fn proxy(&self) -> Option<Proxy> {
         let own = if self.0.starts_with("https") { "https_proxy" } else { "http_proxy" };
-        let is_set = |name: &str| env::var_os(name).or_else(|| env::var_os(name.to_uppercase())).is_some();
-        Proxy::try_from_env().filter(|_| is_set(own) || is_set("all_proxy"))
+        let names = [own, "all_proxy"].into_iter().flat_map(|name| [name.to_owned(), name.to_uppercase()]);
+        let address = names.filter_map(|name| env::var(name).ok()).find(|address| !address.is_empty())?;
+        // Only a proxy that the library took from the environment knows `no_proxy`.
+        let is_excepted = Proxy::try_from_env()?.is_no_proxy(&self.0.parse().ok()?);
+        Proxy::new(&address).ok().filter(|_| !is_excepted)
     }
 }
 

@@ -31,6 +31,14 @@ fn the_doctor_finds_each_and_runs_neither_activate_nor_stop() {
 }
 
 #[test]
+fn the_doctor_warns_of_a_check_that_fails_for_the_current_version() {
+    let harbour = Harbour::new(&["auk"]);
+    harbour.configure("auk", "[detector]\ncheck = 'echo No module named onnx; exit 1'");
+    let said = harbour.ok("doctor --no-radio --config auk/driftnet.toml");
+    assert!(said.contains("`check` fails") && said.contains("No module named onnx"), "{said}");
+}
+
+#[test]
 fn a_version_waits_unblamed_until_the_hook_is_mended() {
     for hooks in ["check = './hook'", "activate = './hook'\nstop = 'true'"] {
         let mut harbour = Harbour::new(&["auk"]);

@@ -216,6 +216,24 @@ fn a_webhook_needs_no_other_program_and_no_proxy_of_another_scheme() {
 }
 
 #[test]
+fn a_webhook_takes_the_proxy_of_its_own_scheme_unless_its_host_is_excepted() {
+    let (harbour, receiver) = with_a_webhook("http", "limit = '5s'");
+    let [proxy, wrong] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    let address = |listener: &TcpListener| format!("http://{}", listener.local_addr().unwrap());
+    let settings = [("http_proxy", address(&proxy)), ("https_proxy", address(&wrong)), ("ALL_PROXY", address(&wrong))];
+    thread::spawn(move || answer(&proxy, "200 OK"));
+    thread::spawn(move || answer(&receiver, "418 Teapot"));
+    let test = |no_proxy| {
+        let mut driftnet = Command::new(DRIFTNET);
+        driftnet.env_clear().envs(settings.clone()).env("no_proxy", no_proxy);
+        harbour.run_with(driftnet, "test-notify --config shore/driftnet.toml")
+    };
+    let (through_the_proxy, direct) = (test("example.com"), test("example.com, 127.0.0.1"));
+    assert!(through_the_proxy.status.success(), "{through_the_proxy:?}");
+    assert!(String::from_utf8_lossy(&direct.stderr).contains("418"), "{direct:?}");
+}
+
+#[test]
 fn a_certificate_must_be_among_the_systems_and_the_error_says_so() {
     let (harbour, listener) = with_a_webhook("https", "");
     let made = rcgen::generate_simple_self_signed(["127.0.0.1".into()]).unwrap();
