@@ -10,11 +10,13 @@ mod steering;
 #[cfg(test)]
 mod tests;
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use driftnet_release::Version;
 use serde::{Deserialize, Serialize};
 
-pub use self::releases::LastRollback;
+pub use self::releases::PastRollback;
 use self::{branches::Branches, releases::Releases, steering::Steering};
 use crate::{
     AuditAction, Author, Entry, Rollout, WithoutFallback,
@@ -30,12 +32,21 @@ pub(crate) struct State {
     pub steering: Steering,
     pub branches: Branches,
     pub releases: Releases,
-    /// The newest version that the operator has had this shore stage, or roll out.
-    pub newest_ordered: Option<Version>,
+    newest_ordered: Option<Version>,
     /// The last stage of shore's own, unless something since has ruled it out. It belongs on the air.
     pub stage_to_send: Option<Bytes>,
     pub without_fallback: WithoutFallback,
     /// The last few, oldest first.
+    pub deliveries: Vec<PastDelivery>,
+}
+
+/// What the operator's tools need of the state. Unlike the audit log that they are shown, it outlasts archiving.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct History {
+    /// The last few rollbacks and withdrawals, oldest first.
+    pub rollbacks: Vec<PastRollback>,
+    /// The widest stage that this shore has signed of each recent version, in percent.
+    pub staged_here: BTreeMap<Version, f64>,
     pub deliveries: Vec<PastDelivery>,
 }
 
@@ -87,6 +98,20 @@ impl State {
 
     pub fn rollout(&self) -> Option<&Rollout> {
         self.steering.rollout.as_ref()
+    }
+
+    /// The newest version that the operator has had this shore stage, or roll out.
+    pub fn newest_ordered(&self) -> Option<Version> {
+        self.newest_ordered.max(self.rollout().map(|rollout| rollout.version))
+    }
+
+    pub fn history(&self) -> History {
+        let staged_here = self.releases.all().map(|(version, facts)| (version, facts.staged_here));
+        History {
+            rollbacks: self.releases.rollbacks.clone(),
+            staged_here: staged_here.filter(|&(_, percent)| percent > 0.0).collect(),
+            deliveries: self.deliveries.clone(),
+        }
     }
 
     /// A snapshot stands in for entries that are archived or lost. If more entries have been applied than it sums up, then
