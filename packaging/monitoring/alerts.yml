@@ -44,6 +44,12 @@ groups:
         labels: { severity: page }
         annotations:
           summary: A boat may still run a rolled-back version. `driftnet status --boats` names it.
+      - alert: DriftnetBoatUnreverted
+        expr: driftnet_fleet_unreverted > 0
+        for: 15m
+        labels: { severity: page }
+        annotations:
+          summary: A boat has not said that it left a rolled-back version. `driftnet status` names it.
       - alert: DriftnetBoatStopped
         expr: driftnet_fleet_waiting{reason="stopped"} > 0
         labels: { severity: page }

@@ -17,7 +17,7 @@ use driftnet_release::{Secret, Trust, Version, role};
 use driftnet_shore::{FleetView, Order};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Who, config::Config, sockets::Sockets, status::StationStatus};
+use crate::{Who, config::Config, file_list::Lines, sockets::Sockets, status::StationStatus};
 
 /// Time to sync the largest delta on a slow disk.
 const PATIENCE: Duration = Duration::from_secs(300);
@@ -40,6 +40,8 @@ pub enum Request {
     Outline,
     Dashboard,
     TestNotify,
+    /// Lines to add to shore's list of published files.
+    FileList(Lines),
     /// The station's copy of this version seems to be corrupt.
     Doubt(Version),
     /// A signed summary of the rollbacks. The station checks it.
@@ -86,6 +88,8 @@ pub enum Reply {
     Dashboard(String),
     /// The routes that took the test.
     Notified(Vec<String>),
+    /// Shore's whole list of published files.
+    FileList(Lines),
     /// It is in force, and this is why it is synced nowhere.
     Unsynced(String),
     /// The start of the bundle has taken effect, and the rest is refused.
@@ -207,6 +211,11 @@ impl Client {
     pub fn test_notify(&self) -> Result<Vec<String>> {
         let Reply::Notified(routes) = self.ask(&Request::TestNotify)? else { bail!(MISMATCH) };
         Ok(routes)
+    }
+
+    pub fn merge_file_list(&self, lines: Lines) -> Result<Lines> {
+        let Reply::FileList(lines) = self.ask(&Request::FileList(lines))? else { bail!(MISMATCH) };
+        Ok(lines)
     }
 
     /// Fails if the station is not running, and waits for no answer.

@@ -12,6 +12,7 @@ mod control;
 mod daemon;
 mod data;
 mod doctor;
+mod file_list;
 mod files;
 mod forecast;
 mod health_output;

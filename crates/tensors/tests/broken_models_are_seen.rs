@@ -82,7 +82,8 @@ fn what_is_left_over_from_other_work_is_no_missing_shard() {
 fn a_numpy_or_hdf5_file_is_seen_to_be_cut_short() {
     let npy = |kind: &str, value: f32| {
         let header = format!("{{'descr': '{kind}', 'fortran_order': False, 'shape': (2, 3), }}\n");
-        [&b"\x93NUMPY\x01\0"[..], &[header.len() as u8, 0], header.as_bytes(), &value.to_le_bytes().repeat(6)].concat()
+        [&b"\x93NUMPY\x01\0"[..], &[header.len() as u8, 0], header.as_bytes(), &value.to_le_bytes().repeat(6)]
+            .concat()
     };
     let hdf5 = [&b"\x89HDF\r\n\x1a\n\x02\x08\x08"[..], &[0; 17], &50_u64.to_le_bytes(), &[0; 14]].concat();
     for (name, whole, least) in [("m.npy", npy("<f4", 1.0), 0), ("m.h5", hdf5, 36)] {

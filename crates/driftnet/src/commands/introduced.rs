@@ -1,23 +1,25 @@
 //! The large files that each release brought in, so that `publish` notices weights that come back after a rollback.
 //!
 //! A manifest hashes a model only as a whole, and shore removes a model that is rolled back. So the publisher keeps
-//! this list beside the release key, with a line for each file: the hash of its model's index, and its own hash.
+//! a [list](crate::file_list), with a line for each file: the hash of its model's index, and its own hash.
 
 use std::{
     collections::BTreeSet,
-    fs, io,
+    io,
     ops::Range,
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use driftnet_node::Ledger;
 use driftnet_release::{BLOCK_SIZE, Model, ModelSource, Release, places};
 
 use super::terminal::shown;
-use crate::{files, warn};
-
-const FILE: &str = "published-files";
+use crate::{
+    control::Client,
+    file_list::{self, Lines},
+    warn,
+};
 
 /// A file is large if it has a mebibyte, or a tenth of its model. Labels and settings may come back without a question.
 const LARGE: u64 = 1 << 20;
@@ -38,19 +40,29 @@ impl Introduced {
     }
 }
 
-pub struct PublishedFiles {
-    path: PathBuf,
-    lines: BTreeSet<String>,
+pub struct PublishedFiles<'a> {
+    /// The copy beside the key. A dry run needs no key.
+    own: Option<PathBuf>,
+    shore: Option<&'a Client>,
+    lines: Lines,
 }
 
-impl PublishedFiles {
-    pub fn beside(key: &Path) -> Result<Self> {
-        let path = key.with_file_name(FILE);
-        let text = match fs::read_to_string(&path) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => String::new(),
-            text => text.with_context(|| format!("cannot read {}", path.display()))?,
+impl<'a> PublishedFiles<'a> {
+    pub fn open(key: Option<&Path>, shore: Option<&'a Client>) -> Self {
+        let own = key.map(|key| key.with_file_name(file_list::NAME));
+        let mut list = Self { own, shore, lines: Lines::new() };
+        list.lines = list.merge(Lines::new(), "Files of rolled-back versions may go unnoticed");
+        list
+    }
+
+    /// Returns the lines of both copies. The list only prompts a question, so a failure is a warning.
+    fn merge(&self, lines: Lines, consequence: &str) -> Lines {
+        let own = self.own.as_ref().map(|path| file_list::merge(path, lines.clone()));
+        let at_shore = self.shore.map(|shore| shore.merge_file_list(lines));
+        let or_warn = |merged: Result<Lines>| {
+            merged.inspect_err(|error| warn(format_args!("Warning: {error:#}. {consequence}."))).ok()
         };
-        Ok(Self { lines: text.lines().map(str::to_owned).collect(), path })
+        own.into_iter().chain(at_shore).filter_map(or_warn).flatten().collect()
     }
 
     /// A sentence for each file that a rolled-back release brought in, and no live one did.
@@ -66,15 +78,9 @@ impl PublishedFiles {
         introduced.0.iter().filter_map(concern).collect()
     }
 
-    /// The release is out already, so a failure is only a warning.
-    pub fn note(mut self, model: Model, introduced: &Introduced) {
-        self.lines.extend(introduced.0.iter().map(|(_, hash)| line(model, hash)));
-        let text: String = self.lines.iter().flat_map(|line| [line, "\n"]).collect();
-        if let Err(error) = files::replace(&self.path, text.as_bytes()) {
-            warn(format_args!(
-                "Warning: {error:#}. If this version is rolled back, `publish` will not know its files."
-            ));
-        }
+    pub fn note(&self, model: Model, introduced: &Introduced) {
+        let lines = introduced.0.iter().map(|(_, hash)| line(model, hash)).collect();
+        self.merge(lines, "If this version is rolled back, `publish` may not know its files");
     }
 }
 

@@ -74,7 +74,7 @@ impl Publish {
         let (ledger, deliveries) = self.past(&station)?;
         let key = self.key.as_ref().filter(|_| !self.dry_run);
         let last = key.map(|path| LastPublished::beside(path, &ledger));
-        let published = self.key.as_deref().map(PublishedFiles::beside).transpose()?;
+        let published = PublishedFiles::open(self.key.as_deref(), self.records.is_none().then_some(&station));
         let key = key.map(|path| identity::read_key(path, &ledger.trust().keys().release)).transpose()?;
         let version = Version(self.version);
         let base = ledger.base_for(version, self.base.map(Version))?;
@@ -111,7 +111,7 @@ impl Publish {
             .context("cannot compare the model with its base")
             .map_err(unread)?;
         let mut concerns = review::concerns(&ledger, version, packed.model, &files);
-        concerns.extend(published.iter().flat_map(|published| published.concerns(&ledger, &introduced)));
+        concerns.extend(published.concerns(&ledger, &introduced));
         model.ensure_unchanged(packed.model)?;
         let preview = Preview { forecast, description: description.clone(), files, left_out: model.left_out };
         if key.is_some() {
@@ -144,7 +144,9 @@ impl Publish {
         // One that is synced nowhere is at sea too, and is just what a restart makes shore forget.
         let is_out = delivered.as_ref().err().is_none_or(|error| error.is::<Unconfirmed>());
         last.iter().filter(|_| is_out && self.destination.is_station()).for_each(|last| last.note(version));
-        published.filter(|_| is_out).into_iter().for_each(|it| it.note(release.model, &introduced));
+        if is_out {
+            published.note(release.model, &introduced);
+        }
         delivered?;
         if self.destination.is_station() {
             carry::tell_of_copies(&station, release);

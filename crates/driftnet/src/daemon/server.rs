@@ -7,6 +7,7 @@ use std::{
     collections::BTreeSet,
     io,
     os::unix::net::{UnixListener, UnixStream},
+    path::PathBuf,
     sync::{
         Arc, Mutex,
         mpsc::{self, Receiver, RecvTimeoutError},
@@ -30,6 +31,7 @@ use crate::{
     BundleReader, Who,
     config::Config,
     control::{self, Reply, Request, Unanswered},
+    file_list,
     notify::{self, Route},
     replica::{Replicas, last_second::Note},
     sockets::{self, Sockets},
@@ -88,7 +90,15 @@ impl Caller {
 pub fn open(config: &Config, dashboard: Option<String>, note: Option<Note>, post: &Post) -> io::Result<()> {
     let sockets = Sockets::of(config);
     let leases = Mutex::new(lease::Keeper::start(&Replicas::of(config))?);
-    let server = Arc::new(Server { leases, dashboard, note, routes: Route::all(config), post: post.clone() });
+    let file_list = config.data.join(file_list::NAME);
+    let server = Arc::new(Server {
+        leases,
+        file_list,
+        dashboard,
+        note,
+        routes: Route::all(config),
+        post: post.clone(),
+    });
     server.clone().listen(sockets.listen_without_disk()?)?;
     if let Err(error) = timed::briefly(move || Ok(server.listen(sockets.listen_on_disk()?)?)) {
         tracing::warn!(%error, "running without a control socket in the data folder");
@@ -99,6 +109,7 @@ pub fn open(config: &Config, dashboard: Option<String>, note: Option<Note>, post
 struct Server {
     /// Locked, so that holds are noted in the order that they took effect.
     leases: Mutex<lease::Keeper>,
+    file_list: PathBuf,
     dashboard: Option<String>,
     /// Only shore has one.
     note: Option<Note>,
@@ -155,6 +166,10 @@ impl Server {
             Request::Doubt(version) => self.ask(stream, VerifiedRequest::Doubt(version)),
             Request::Summary(summary) => self.ask(stream, VerifiedRequest::Summary(summary)),
             Request::TestNotify => notify::test(&self.routes).map(Reply::Notified),
+            Request::FileList(lines) => {
+                let path = self.file_list.clone();
+                timed::briefly(move || file_list::merge(&path, lines)).map(Reply::FileList)
+            }
             Request::Dashboard => {
                 let link = self.dashboard.clone();
                 link.map(Reply::Dashboard).context("shore could not serve the dashboard; its log says why")

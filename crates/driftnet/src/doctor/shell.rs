@@ -103,12 +103,15 @@ fn why_not_started(words: &[String], folder: &Path) -> Option<String> {
     let skipped = match (name, operands) {
         ("sh", [option, script, ..]) if option == "-c" => return why_script_fails(script, folder),
         ("timeout", [limit, ..]) if !limit.starts_with('-') => 1,
-        ("env", _) => operands.iter().take_while(|word| word.contains('=') && !word.starts_with("PATH=")).count(),
+        ("env", _) => {
+            operands.iter().take_while(|word| word.contains('=') && !word.starts_with("PATH=")).count()
+        }
         _ => operands.iter().take_while(|word| PLAIN_OPTIONS.contains(&word.as_str())).count(),
     };
     let operands = &operands[skipped..];
-    let operand =
-        operands.first().filter(|word| !word.starts_with('-') && !word.contains('=') && !is_expanded(word))?;
+    let operand = operands
+        .first()
+        .filter(|word| !word.starts_with('-') && !word.contains('=') && !is_expanded(word))?;
     if WRAPPERS.contains(&name) || name == "timeout" {
         return why_not_started(operands, folder).filter(|_| !is_built_in(operand));
     }

@@ -68,7 +68,7 @@ impl Survey {
     fn time(&self, to: &[SocketAddr], expected: usize, nominal: Duration) -> Result<Vec<Path>> {
         let trains = self.session(to, &[Kind::Train; TRAIN as usize], Duration::ZERO, expected)?;
         let slowest = trains.values().filter_map(|(_, notes)| notes.frame_time(1)).fold(0.0, f64::max);
-        let frame = Duration::from_micros(slowest as u64).min(PATIENCE / TRAIN.into()).max(nominal);
+        let frame = Duration::from_micros(slowest as u64).min(PATIENCE / u32::from(TRAIN)).max(nominal);
         let kinds = [Kind::Small, Kind::Large].repeat(SINGLES.into());
         let singles = self.session(to, &kinds, frame * SPACING / 2, expected)?;
         let path = |(to, (_, train))| Some(Path { to, train, singles: singles.get(&to)?.1 });

@@ -47,6 +47,7 @@ pub enum Kind {
     InDoubt,
     NoModel,
     CouldNotRevert,
+    Unreverted,
     SecondShore,
     StageVoided,
     BytesLost,

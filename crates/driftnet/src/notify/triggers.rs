@@ -13,10 +13,12 @@ use driftnet_shore::{Alert, AuditAction, Author, BoatView, Ending, Entry, FleetV
 use serde::{Deserialize, Serialize};
 
 use super::{Kind, Notification};
-use crate::status::{verdict::Logged, words};
+use crate::status::{overview::Overview, verdict::Logged, words};
 
 /// Boats often fail together. After one notification of a kind, the rest wait this long and go as one.
 const GATHER: Duration = Duration::from_secs(60);
+/// A boat that is in contact reports at least every ten minutes, so one that has not reverted after this long is not.
+const REVERT_REPORTED_WITHIN: Duration = Duration::from_secs(15 * 60);
 
 #[derive(Serialize, Deserialize)]
 pub struct Triggers {
@@ -29,12 +31,21 @@ pub struct Triggers {
     told: BTreeSet<(Kind, BoatId)>,
     #[serde(skip)]
     told_at: BTreeMap<Kind, Instant>,
+    /// Since when each boat has been listed as one that may still run a rolled-back version.
+    #[serde(skip)]
+    unreverted_since: BTreeMap<BoatId, Instant>,
 }
 
 impl Triggers {
     /// For a route that is new. What came before `unix_s` is history.
     pub fn since(unix_s: u64) -> Self {
-        Self { seen: None, unix_s: unix_s.saturating_sub(1), told: BTreeSet::new(), told_at: BTreeMap::new() }
+        Self {
+            seen: None,
+            unix_s: unix_s.saturating_sub(1),
+            told: BTreeSet::new(),
+            told_at: BTreeMap::new(),
+            unreverted_since: BTreeMap::new(),
+        }
     }
 
     pub fn look(
@@ -57,14 +68,22 @@ impl Triggers {
         let mut found: Vec<_> =
             fleet.audit.iter().filter(is_new).filter_map(|it| of_entry(it, fleet, releases)).collect();
         self.seen = Some(names);
+        self.note_unreverted(&Overview::new(fleet, releases), now);
         found.extend(self.of_boats(fleet, now, unix_s));
         found
+    }
+
+    fn note_unreverted(&mut self, overview: &Overview, now: Instant) {
+        let boats = overview.unreverted.iter().flat_map(|group| &group.boats);
+        self.unreverted_since =
+            boats.map(|&id| (id, *self.unreverted_since.get(&id).unwrap_or(&now))).collect();
+        self.told.retain(|(kind, id)| *kind != Kind::Unreverted || self.unreverted_since.contains_key(id));
     }
 
     fn of_boats(&mut self, fleet: &FleetView, now: Instant, unix_s: u64) -> Vec<Notification> {
         let mut untold = BTreeMap::<_, Vec<_>>::new();
         for boat in &fleet.boats {
-            if let Some(kind) = self.trouble(boat)
+            if let Some(kind) = self.trouble(boat, now)
                 && !self.told.contains(&(kind, boat.id))
             {
                 untold.entry(kind).or_default().push(boat);
@@ -76,6 +95,9 @@ impl Triggers {
             self.told_at.insert(kind, now);
             let what = match kind {
                 Kind::CouldNotRevert => "Could not revert, and may still run a rolled-back version",
+                Kind::Unreverted => {
+                    "Have not said that they reverted, and may still run a rolled-back version"
+                }
                 _ => "Running no model",
             };
             let text = format!("{what}: {}.", words::names(boats.iter().map(|boat| boat.name.as_str())));
@@ -84,14 +106,18 @@ impl Triggers {
         untold.into_iter().map(tell).collect()
     }
 
-    fn trouble(&mut self, boat: &BoatView) -> Option<Kind> {
+    fn trouble(&mut self, boat: &BoatView, now: Instant) -> Option<Kind> {
         if boat.no_fallback == Some(Waiting::StopFailed) {
             return Some(Kind::CouldNotRevert);
         }
-        if !boat.no_model && boat.report.as_ref()?.state.running.is_some() {
-            self.told.retain(|&(_, other)| other != boat.id);
+        if boat.no_model {
+            return Some(Kind::NoModel);
         }
-        boat.no_model.then_some(Kind::NoModel)
+        if boat.report.as_ref().is_some_and(|report| report.state.running.is_some()) {
+            self.told.retain(|&(kind, other)| other != boat.id || kind == Kind::Unreverted);
+        }
+        let since = *self.unreverted_since.get(&boat.id)?;
+        (now - since >= REVERT_REPORTED_WITHIN).then_some(Kind::Unreverted)
     }
 }
 
@@ -140,6 +166,8 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
 mod tests {
     use driftnet_release::{Report, State, Version};
     use driftnet_shore::{Doubt, Evidence, Finding, Verdict};
+
+    use driftnet_shore::PastRollback;
 
     use super::*;
 
@@ -230,6 +258,27 @@ mod tests {
             kinds(Triggers::since(since).look(&fleet, &[], Instant::now(), 200))
         };
         assert_eq!([told(102), told(103)], [vec![Kind::Recalled], vec![]]);
+    }
+
+    #[test]
+    fn a_boat_that_is_silent_after_a_rollback_is_told_of_once_for_each_time_that_it_is_listed() {
+        let (mut triggers, start) = (Triggers::since(101), Instant::now());
+        let mut look = |seconds, running| {
+            let rollback = vec![AuditAction::RolledBack { by: Author::Operator }];
+            let mut fleet = fleet(rollback, &[(Some(1), None), (Some(running), None)]);
+            fleet.history.rollbacks.push(PastRollback {
+                entry: fleet.audit[0].clone(),
+                verdict: None,
+                reached: 0.0,
+                staged_since: BTreeSet::new(),
+                has_moved_on: false,
+            });
+            triggers.look(&fleet, &[], start + Duration::from_secs(seconds), seconds)
+        };
+        assert_eq!([look(0, 2), look(899, 2)], [[], []]);
+        assert!(look(900, 2)[0].text.contains("may still run a rolled-back version: b2."));
+        assert_eq!([look(2000, 2), look(2002, 1), look(2004, 2)], [[], [], []]);
+        assert_eq!(kinds(look(2904, 2)), [Kind::Unreverted]);
     }
 
     #[test]

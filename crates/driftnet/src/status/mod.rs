@@ -7,7 +7,7 @@ mod fleet;
 mod headline;
 mod health;
 mod offers;
-mod overview;
+pub mod overview;
 mod recall;
 mod unreverted;
 pub mod verdict;

@@ -94,6 +94,20 @@ fn a_bundle_is_imported_from_a_pipe() {
 }
 
 #[test]
+fn a_pipeline_whose_key_is_in_a_new_folder_each_time_is_asked_too() {
+    let harbour = with_model_2();
+    harbour.ok(&publish(2));
+    harbour.at_shore("rollback 2");
+    harbour.write_model(3);
+    fs::copy(harbour.path("model2/weights/head"), harbour.path("model3/weights/head")).unwrap();
+    fs::create_dir(harbour.path("job")).unwrap();
+    harbour.copy("fleet/release.key", "job/release.key");
+    harbour.refused(&publish(3).replace("fleet/", "job/"), &["weights/head", "only version 2"]);
+    let dry_run = harbour.warnings("publish model3 --version 3 --dry-run --config shore/driftnet.toml");
+    assert!(dry_run.contains("only version 2"), "{dry_run}");
+}
+
+#[test]
 fn weights_that_only_a_rolled_back_version_had_need_yes_under_any_name() {
     let harbour = with_model_2();
     harbour.ok(&publish(2));

@@ -220,7 +220,8 @@ fn a_webhook_takes_the_proxy_of_its_own_scheme_unless_its_host_is_excepted() {
     let (harbour, receiver) = with_a_webhook("http", "limit = '5s'");
     let [proxy, wrong] = [(); 2].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
     let address = |listener: &TcpListener| format!("http://{}", listener.local_addr().unwrap());
-    let settings = [("http_proxy", address(&proxy)), ("https_proxy", address(&wrong)), ("ALL_PROXY", address(&wrong))];
+    let settings =
+        [("http_proxy", address(&proxy)), ("https_proxy", address(&wrong)), ("ALL_PROXY", address(&wrong))];
     thread::spawn(move || answer(&proxy, "200 OK"));
     thread::spawn(move || answer(&receiver, "418 Teapot"));
     let test = |no_proxy| {
