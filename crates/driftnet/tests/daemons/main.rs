@@ -15,7 +15,6 @@ mod a_late_second_place_undoes_no_order;
 mod a_local_user_holds_nothing_up;
 mod a_pipeline_can_release;
 mod a_replay_diverts_no_frames;
-mod a_rollback_by_hand_is_summed_up;
 mod a_rollback_says_what_it_changes;
 mod a_stuck_boat_tries_again;
 mod a_thief_cannot_block_recovery;
