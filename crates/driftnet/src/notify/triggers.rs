@@ -13,7 +13,11 @@ use driftnet_shore::{Alert, AuditAction, Author, BoatView, Ending, Entry, FleetV
 use serde::{Deserialize, Serialize};
 
 use super::{Kind, Notification};
-use crate::status::{overview::Overview, verdict::Logged, words};
+use crate::status::{
+    unreverted::{self, Unreverted},
+    verdict::Logged,
+    words,
+};
 
 /// Boats often fail together. After one notification of a kind, the rest wait this long and go as one.
 const GATHER: Duration = Duration::from_secs(60);
@@ -68,13 +72,13 @@ impl Triggers {
         let mut found: Vec<_> =
             fleet.audit.iter().filter(is_new).filter_map(|it| of_entry(it, fleet, releases)).collect();
         self.seen = Some(names);
-        self.note_unreverted(&Overview::new(fleet, releases), now);
+        self.note_unreverted(&unreverted::all(fleet, releases), now);
         found.extend(self.of_boats(fleet, now, unix_s));
         found
     }
 
-    fn note_unreverted(&mut self, overview: &Overview, now: Instant) {
-        let boats = overview.unreverted.iter().flat_map(|group| &group.boats);
+    fn note_unreverted(&mut self, groups: &[Unreverted], now: Instant) {
+        let boats = groups.iter().flat_map(|group| &group.boats);
         self.unreverted_since =
             boats.map(|&id| (id, *self.unreverted_since.get(&id).unwrap_or(&now))).collect();
         self.told.retain(|(kind, id)| *kind != Kind::Unreverted || self.unreverted_since.contains_key(id));

@@ -7,9 +7,9 @@ mod fleet;
 mod headline;
 mod health;
 mod offers;
-pub mod overview;
+mod overview;
 mod recall;
-mod unreverted;
+pub mod unreverted;
 pub mod verdict;
 pub mod words;
 

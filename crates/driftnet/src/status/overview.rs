@@ -93,7 +93,7 @@ impl<'a> Overview<'a> {
     pub fn new(fleet: &'a FleetView, releases: &'a [ReleaseStatus]) -> Self {
         let judgement = fleet.trial.as_ref().and_then(|trial| trial.finding.as_ref()).map(Judgement::of);
         let facts = Facts { fleet, releases, judgement, recall: Recall::latest(fleet, releases) };
-        let (subject, unreverted) = (headline::subject(&facts), unreverted::all(&facts));
+        let (subject, unreverted) = (headline::subject(&facts), unreverted::all(fleet, releases));
         let boats = boats::rows(&facts, subject.version, &unreverted);
         let verdict = (fleet.trial.as_ref().zip(facts.judgement.as_ref()))
             .map(|(trial, it)| format!("Version {} at {}%: {}.", trial.version, trial.percent, it.summary));

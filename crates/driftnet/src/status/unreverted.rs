@@ -5,11 +5,15 @@
 
 use std::collections::BTreeSet;
 
+use driftnet_node::ReleaseStatus;
 use driftnet_release::{BoatId, Version};
 use driftnet_shore::{BoatView, FleetView};
 use serde::Serialize;
 
-use super::{overview::Facts, recall, words};
+use super::{
+    recall::{self, Recall},
+    words,
+};
 
 /// The time of a rollback and the age of a report are each rounded to a second.
 const ROUNDING_S: u64 = 1;
@@ -21,14 +25,13 @@ pub struct Unreverted {
     pub text: String,
 }
 
-pub fn all(facts: &Facts) -> Vec<Unreverted> {
-    let latest = facts.recall.as_ref().map(|recall| recall.version);
-    let older = recall::forbidden(facts.fleet, facts.releases).into_iter().rev();
+pub fn all(fleet: &FleetView, releases: &[ReleaseStatus]) -> Vec<Unreverted> {
+    let latest = Recall::latest(fleet, releases).map(|recall| recall.version);
+    let older = recall::forbidden(fleet, releases).into_iter().rev();
     let mut listed = BTreeSet::new();
     let group = |version| {
-        let boats: Vec<_> = boats(facts.fleet, version, Some(version) == latest)
-            .filter(|boat| listed.insert(boat.id))
-            .collect();
+        let boats: Vec<_> =
+            boats(fleet, version, Some(version) == latest).filter(|boat| listed.insert(boat.id)).collect();
         let names = words::names(boats.iter().map(|boat| format!("{} ({})", boat.name, last_word(boat))));
         let text = format!(
             "{} not reverted from version {version}, as far as shore knows: {names}.",
