@@ -66,6 +66,11 @@ fn judge(bytes_per_second: f64, model: u64) -> (Grade, String) {
 /// Reads the model past the page cache, where a fallback is unlikely to be when it is needed.
 fn bytes_per_second(folder: &Path) -> io::Result<f64> {
     let mut files = ModelFiles::open(folder)?.files().to_vec();
+    // An empty folder is an entry too, and cannot be opened for direct reading.
+    files.retain(|file| file.len > 0);
+    if files.is_empty() {
+        return Err(io::Error::other("`current` has nothing to read"));
+    }
     files.sort_by_key(|file| std::cmp::Reverse(file.len));
     let mut buffer = vec![0; READ_SIZE + ALIGNMENT];
     let aligned = buffer.as_ptr().align_offset(ALIGNMENT);
@@ -95,6 +100,15 @@ mod tests {
         assert!(judge(30e6, 600_000_000).0 == Grade::Ok);
         assert!(judge(25e6, 600_000_000).0 == Grade::Warning);
         assert!(judge(30e6, 700_000_000).0 == Grade::Warning);
+    }
+
+    #[test]
+    fn an_empty_folder_in_the_model_does_not_stop_the_measuring() {
+        let model = tempfile::tempdir().unwrap();
+        std::fs::create_dir(model.path().join("assets")).unwrap();
+        assert!(bytes_per_second(model.path()).unwrap_err().to_string().contains("nothing to read"));
+        std::fs::write(model.path().join("weights"), [1; ALIGNMENT]).unwrap();
+        assert!(bytes_per_second(model.path()).unwrap() > 0.0);
     }
 
     #[test]
