@@ -15,7 +15,7 @@ sets of slow stories, picked from 36,000 draws. One story varies by a third from
 | A model that was built as a base, or relayed, was cleared away, and fetched again after a rollback | A *runner-up* is kept during a trial, and a favour while anyone searches | 253 | 2 |
 | A favour outlived the asking by 150 s at every hop, so models that nobody wanted crossed the fleet | It ends with the last ask | | |
 | Every count of hops changes as each relay finishes, and boats changed guides each time | A guide that is at work yields only to one twice as near | 1,835 | 1,572 |
-| A beat that was sounded amid other releases ran at a half to a quarter of the radio's pace, to its end | It follows the [precedent](../crates/node/src/transfer/channel/beat/precedent.rs) of the last | 2,067 | 1,581 |
+| A beat that was sounded amid other releases ran at a half to a quarter of the radio's pace, to its end | It follows the precedent of the last | 2,067 | 1,581 |
 
 The first three rows are the short scenarios in `crates/lab/tests/found/`. The last two are means of six seeds, of 205663 and 501068; other
 work on the beat landed between the two figures for 205663. The first two fixes together took the 52 slowest stories from a mean of 832 to 704.

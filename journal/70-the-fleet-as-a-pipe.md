@@ -27,7 +27,7 @@ are never made to wait, or a boat that asks for ever could cut them off. One `gr
 one boat began 70 s late: 119 s for 93. A boat that had not begun now has no lag at all, and that run takes 95 s.
 
 **Still slow:** a lone link out of a crowd. Its receipts can pass only when the boat in the crowd is receiving nothing and the other is sending nothing, so a round trip takes about
-300 ms. And a relay that feeds two branches can give each only half. [The results](../docs/results.md#drawn-fleets-on-links) have the gain, which is modest.
+300 ms. And a relay that feeds two branches can give each only half. [The results](results-to-0.1.0.md#drawn-fleets-on-links) have the gain, which is modest.
 
 ## The forecast
 

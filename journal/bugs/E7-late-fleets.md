@@ -77,4 +77,4 @@ Three have a liar for some or all of the time, whose part in the delay ([D5](D5-
 
 A fifth, 95001113, also stood still for minutes. That was [E16](E16-a-model-stalls-on-idle-air.md), which is mended. It is still late in this way on seven seeds of ten.
 
-Later runs of the swarm found eight more, which are in [the results](../../docs/results.md#the-checks): 96000273, 96003166, 96004001, 97000079, 97000368, 97000478, 97000655 and 97001998. They were compared with the older program, and not traced.
+Later runs of the swarm found eight more, which are in [the results](../results-to-0.1.0.md#the-checks): 96000273, 96003166, 96004001, 97000079, 97000368, 97000478, 97000655 and 97001998. They were compared with the older program, and not traced.
