@@ -50,3 +50,5 @@ It did not make the code shorter: these parts went from about 950 lines to 1,500
   only because one test waited for a serial above 1,000,000.
 - A second place that comes back with notes from over a volume and two terms ago looks like a fork, since the term between is archived. The rollout is then paused once without need.
 - An entry that comes after its volume was archived, and is not an order to the rollout, is filed but changes no state. Its signed record still counts.
+- The state is bounded, and my first bound forgot the oldest of 64 releases whatever it was. An independent check found that 64 publishes then ended a standing recall alert.
+  Releases that alert, or were lately staged, now go last.

@@ -188,11 +188,23 @@ impl Releases {
         }
     }
 
+    /// The oldest release goes, unless it still alerts, or is among the last that were staged and so may yet be withdrawn.
+    fn forget_one(&mut self) {
+        let staged = self.recent.iter().enumerate().filter(|(_, (_, facts))| facts.exposure.is_some());
+        let staged: BTreeSet<_> = staged.rev().take(MOST_RELEASES / 2).map(|(at, _)| at).collect();
+        let worth = |&at: &usize| (self.recent[at].1.recall.is_some(), staged.contains(&at));
+        if let Some(least) = (0..self.recent.len()).min_by_key(worth) {
+            self.recent.remove(least);
+        }
+    }
+
     /// The facts of a release that an entry is about.
     fn touch(&mut self, version: Version) -> &mut Facts {
         let known = self.recent.iter().position(|(other, _)| *other == version);
         let facts = known.map(|at| self.recent.remove(at).1).unwrap_or_default();
-        self.recent.drain(..self.recent.len().saturating_sub(MOST_RELEASES - 1));
+        if self.recent.len() >= MOST_RELEASES {
+            self.forget_one();
+        }
         self.recent.push((version, Facts { is_before_amendment: false, ..facts }));
         &mut self.recent.last_mut().expect("one was just added").1
     }

@@ -238,3 +238,15 @@ fn a_rollback_that_is_heard_again_revives_no_alert_and_hides_no_newer_rollback()
     assert!(run.state.releases.all().all(|(_, facts)| facts.recall.is_none()));
     assert_eq!(run.state.history().rollbacks.last().unwrap().entry.version, Version(3));
 }
+
+#[test]
+fn releases_that_are_only_published_crowd_out_no_recall_and_no_staged_release() {
+    let mut run = Run::default();
+    run.write(2, AuditAction::Staged { percent: 100.0, by: Author::Operator });
+    run.write(3, AuditAction::RolledBack { by: Author::Shore });
+    (4..300).for_each(|version| run.write(version, AuditAction::Published { by: Author::Operator }));
+    let releases = &run.state.releases;
+    assert!(releases.of(Version(2)).unwrap().exposure.is_some());
+    assert!(releases.of(Version(3)).unwrap().recall.is_some());
+    assert_eq!(releases.all().count(), 64);
+}
