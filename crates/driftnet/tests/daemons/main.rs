@@ -53,3 +53,4 @@ mod the_audit_log_follows_the_clock;
 mod the_dashboard_can_be_worked_from;
 mod the_dashboard_tells_the_truth;
 mod the_fleets_folder_loses_nothing;
+mod what_is_shipped_is_safe;
