@@ -14,6 +14,8 @@ use fastrand::Rng;
 const FRAMES: usize = 600_000;
 /// Half of what the daemon is allowed.
 const LIMIT_KB: u64 = 16_000;
+/// The liar holds the keys of a whole fleet. Its other names are made up, so it cannot prove their route adverts.
+const LICENSED: u16 = 1000;
 
 #[test]
 fn the_largest_of_everything_under_every_name_fills_no_memory() {
@@ -25,7 +27,12 @@ fn the_largest_of_everything_under_every_name_fills_no_memory() {
         bench.pass(30);
         for frame in 0..FRAMES {
             let body = largest(&mut dice, stream_id(wanted.release.id(), Part::Delta));
-            bench.receive(BoatId(dice.u16(..)), body);
+            let name = BoatId(dice.u16(..));
+            if is_route_advert(&body) && name.0 > LICENSED {
+                bench.receive_as_it_is(name, body);
+            } else {
+                bench.receive(name, body);
+            }
             if frame % 100 == 0 {
                 bench.wait(0.6);
                 bench.work(&Lane::ALL);
@@ -36,6 +43,10 @@ fn the_largest_of_everything_under_every_name_fills_no_memory() {
     let grown = peak_kb() - before;
     println!("{grown} kB");
     assert!(grown < LIMIT_KB);
+}
+
+fn is_route_advert(body: &Body) -> bool {
+    matches!(body, Body::Messages(messages) if matches!(messages[..], [Message::Search(_)]))
 }
 
 fn largest(dice: &mut Rng, stream: StreamId) -> Body {

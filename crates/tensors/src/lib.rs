@@ -1,6 +1,6 @@
 //! Reads the formats that models come in. Only the publisher does this, for two purposes:
 //!
-//! - [`inspect`] finds files that are broken, before they are signed.
+//! - [`inspect()`] finds files that are broken, before they are signed.
 //! - [`hints`] pairs a new model's tensors with its base's. A file that cannot be parsed is matched as plain bytes.
 
 mod float;
