@@ -51,7 +51,7 @@ def main() -> int:
         "--older", type=os.path.abspath, help="an earlier build, for a fleet of mixed versions"
     )
     parser.add_argument("--jobs", type=int, default=8)
-    options = parser.parse_args()
+    options = parser.parse_intermixed_args()
     if name := os.environ.get("TRIAL"):
         return play(name, options)
     # The largest fleets have the longest trials.

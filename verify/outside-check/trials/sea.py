@@ -1,6 +1,7 @@
 """A small fleet for one trial, and the words that trials are written in."""
 
 import json
+import shutil
 from collections.abc import Callable
 from pathlib import Path
 from time import sleep
@@ -131,5 +132,7 @@ class Sea:
     def shim(self, stations: list[Station]) -> None:
         library = f"{self.fleet.folder}/shim.so"
         sh(f"cc -shared -fPIC -o {library} {Path(__file__).with_name('shim.c')} -ldl")
+        # The shim knows the daemon by its name, and would do nothing to a program that is called otherwise.
+        program = shutil.copy(self.fleet.binary, f"{self.fleet.folder}/driftnet")
         for station in stations:
-            self.restart(station, "env", f"LD_PRELOAD={library}", self.fleet.binary)
+            self.restart(station, "env", f"LD_PRELOAD={library}", program)
