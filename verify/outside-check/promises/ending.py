@@ -3,7 +3,7 @@
 import math
 from typing import Any
 
-from events import SECOND_UNWRITABLE, SLACK, UNWRITABLE, Event
+from events import REVERT_S, SECOND_UNWRITABLE, SLACK, UNWRITABLE, Event
 from level import by_version, due, lags_of
 from record import Record
 
@@ -151,9 +151,16 @@ def all_agree(r: Record, last: Any, rolled: Any) -> Cases:
         for b in v.fleet["boats"] if v.fleet else []:
             shown = b["report"] and b["report"]["state"]["running"]
             yield (
-                b["name"] not in last or shown == last[b["name"]].running,
+                b["name"] not in last or shown == last[b["name"]].running or is_dated(r, b, v.end),
                 f"in the end shore said that {b['name']} ran {shown}",
             )
+
+
+def is_dated(r: Record, boat: dict, t: float) -> bool:
+    """A false shore can swallow reports, so a view may then be old. Its age must show that it predates the change."""
+    changed = max(load.t for load in r.all("load", boat["name"]))
+    is_old = boat["heard_s_ago"] is None or t - boat["heard_s_ago"] < changed + REVERT_S
+    return r.work["has_stranger"] and is_old
 
 
 def nothing_confirmed_is_lost(r: Record, last: Any, rolled: Any) -> Cases:
