@@ -9,7 +9,7 @@ use driftnet_node::{Ledger, Unconfirmed};
 use driftnet_release::{
     Chunk, Description, Direct, Index, Manifest, ModelSource, Part, Patch, Release, Verified, Version, pack,
 };
-use driftnet_shore::Entry;
+use driftnet_shore::forecast::PastDelivery;
 use driftnet_store::ModelFiles;
 use serde::Serialize;
 
@@ -71,10 +71,10 @@ impl Publish {
         description.validate().context("boats would refuse this release")?;
         let config = self.station.config()?;
         let station = Client::new(&config);
-        let (ledger, audit) = self.past(&station)?;
+        let (ledger, deliveries) = self.past(&station)?;
         let key = self.key.as_ref().filter(|_| !self.dry_run);
         let last = key.map(|path| LastPublished::beside(path, &ledger));
-        let published = self.key.as_deref().map(PublishedFiles::beside).transpose()?;
+        let published = PublishedFiles::open(self.key.as_deref(), self.records.is_none().then_some(&station));
         let key = key.map(|path| identity::read_key(path, &ledger.trust().keys().release)).transpose()?;
         let version = Version(self.version);
         let base = ledger.base_for(version, self.base.map(Version))?;
@@ -104,14 +104,14 @@ impl Publish {
                 .inspect_err(|_| _ = self.base_model.is_none().then(|| station.doubt(base.version)))
                 .with_context(|| format!("cannot make a delta from version {}", base.version))
                 .map_err(unread)?;
-        let forecast = Forecast::new(version, base.version, &packed.delta, radio, &audit);
+        let forecast = Forecast::new(version, base.version, &packed.delta, radio, &deliveries);
         forecast.warn_if_slow();
         let (files, introduced) = Listing::new(&base_model, &model.files)
             .and_then(|files| Ok((files, Introduced::find(&base_model, &model.files)?)))
             .context("cannot compare the model with its base")
             .map_err(unread)?;
         let mut concerns = review::concerns(&ledger, version, packed.model, &files);
-        concerns.extend(published.iter().flat_map(|published| published.concerns(&ledger, &introduced)));
+        concerns.extend(published.concerns(&ledger, &introduced));
         model.ensure_unchanged(packed.model)?;
         let preview = Preview { forecast, description: description.clone(), files, left_out: model.left_out };
         if key.is_some() {
@@ -144,7 +144,9 @@ impl Publish {
         // One that is synced nowhere is at sea too, and is just what a restart makes shore forget.
         let is_out = delivered.as_ref().err().is_none_or(|error| error.is::<Unconfirmed>());
         last.iter().filter(|_| is_out && self.destination.is_station()).for_each(|last| last.note(version));
-        published.filter(|_| is_out).into_iter().for_each(|it| it.note(release.model, &introduced));
+        if is_out {
+            published.note(release.model, &introduced);
+        }
         delivered?;
         if self.destination.is_station() {
             carry::tell_of_copies(&station, release);
@@ -152,8 +154,8 @@ impl Publish {
         format.print(&Published(preview))
     }
 
-    /// The records, and shore's audit log if shore is there to ask.
-    fn past(&self, station: &Client) -> Result<(Ledger, Vec<Entry>)> {
+    /// The records, and its last deliveries if shore is there to ask.
+    fn past(&self, station: &Client) -> Result<(Ledger, Vec<PastDelivery>)> {
         if let Some(path) = &self.records {
             let ledger =
                 carry::read_records(path, None).with_context(|| format!("cannot use {}", path.display()))?;
@@ -161,7 +163,7 @@ impl Publish {
         }
         let fleet =
             caught_up(station)?.fleet.context("only shore can publish; name its config with --config")?;
-        Ok((station.outline()?, fleet.audit))
+        Ok((station.outline()?, fleet.history.deliveries))
     }
 }
 
