@@ -11,16 +11,16 @@ from .verdicts import completes
 def hold_back(sea: Sea, *options: str) -> list[Station]:
     """Completes a rollout of version 2, and returns the boats that it has held back."""
     sea.publish(2)
-    sea.must(sea.shore, "rollout", 2, "--stages", "30,100", "--soak", "20s", "--hold-back", 25, *options)
+    sea.must(sea.shore, "rollout", 2, "--stages", "30,100", "--soak", "20s", "--hold-back", 20, *options)
     completes(sea, 2, 300)
     numbers = sea.status(sea.shore)["fleet"]["trial"]["held_back"]
     held = [boat for boat in sea.boats if boat.number in numbers]
-    expect(len(held) == len(sea.boats) // 4, f"status names {numbers} as held back")
+    expect(len(held) == len(sea.boats) // 5, f"status names {numbers} as held back")
     sea.await_version(2, 60, [boat for boat in sea.boats if boat not in held])
     return held
 
 
-@trial(128, boats=24)
+@trial(128, boats=30)
 def held_back_boats_have_the_bytes_and_wait_out_their_time(sea: Sea) -> None:
     held = hold_back(sea, "--hold-back-for", "150s")
     for boat in held:
@@ -32,7 +32,7 @@ def held_back_boats_have_the_bytes_and_wait_out_their_time(sea: Sea) -> None:
     sea.await_version(2, 300)
 
 
-@trial(20, 128, 130, boats=24)
+@trial(20, 128, 130, boats=30)
 def a_holdback_tells_a_late_fall_from_weather(sea: Sea) -> None:
     held = hold_back(sea)
     sleep(30)
