@@ -3,7 +3,7 @@
 import math
 from typing import Any
 
-from events import SLACK
+from events import SLACK, Event
 from record import Record
 
 from . import excuses
@@ -134,10 +134,17 @@ def status_gives_no_all_clear_while_a_boat_runs_a_rolled_back_version(r: Record)
         if spells:
             text = f"shore's {v.via} at {r.when(v.t)} did not list all of {[spell[:2] for spell in missed]}"
             forgot = [
-                excuses.shore_forgot(r, r.first_staged(version), v.end) or has_relapsed(r, boat, version, on)
+                has_lost_the_stage(r, v, boat, version) or has_relapsed(r, boat, version, on)
                 for boat, version, on in missed
             ]
             yield not missed, text, forgot and all(forgot) and forgot[0]
+
+
+def has_lost_the_stage(r: Record, v: Event, boat: str, version: int) -> Any:
+    """Shore cannot list a boat if it has lost the stage that let the boat in."""
+    widest = max(c.percent for c in r.cohorts if c.version == version and c.t < v.end)
+    is_lost = v.releases[version]["staged_percent"] < widest - 0.01
+    return is_lost and excuses.shore_forgot(r, r.first_staged(version), v.end)
 
 
 def has_relapsed(r: Record, boat: str, version: int, t: float) -> Any:

@@ -157,7 +157,8 @@ def all_agree(r: Record, last: Any, rolled: Any) -> Cases:
 
 
 def is_dated(r: Record, boat: dict, t: float) -> bool:
-    """A false shore can swallow reports, so a view may then be old. Its age must show that it predates the change."""
+    """A false shore can swallow reports, so a view may then be old. Its age must show that it predates
+    the change."""
     changed = max(load.t for load in r.all("load", boat["name"]))
     is_old = boat["heard_s_ago"] is None or t - boat["heard_s_ago"] < changed + REVERT_S
     return r.work["has_stranger"] and is_old
