@@ -2,7 +2,7 @@
 
 use std::{
     fs,
-    io::{self, Read},
+    io::{self, BufRead, Read},
     thread,
     time::{Duration, Instant},
 };
@@ -154,17 +154,18 @@ fn publish_says_so_if_its_base_is_rolled_back_as_it_reads() {
     let harbour = keeping_little();
     publish_and_build(&harbour, 2..=2);
     harbour.write_model(3);
-    // It warns of each once it has opened the base, and stands still when the pipe is full.
+    // Once `publish` has opened the base it warns of the tensors in each, and stands still when the pipe is full.
     for number in 0..1000 {
         fs::write(harbour.path(format!("model3/{number:0200}.safetensors")), "no tensors").unwrap();
     }
-    let (mut said, stderr) = io::pipe().unwrap();
+    let (said, stderr) = io::pipe().unwrap();
+    let (mut said, line) =
+        (io::BufReader::new(said), format!("publish model3 --version 3 --yes {KEY} {SHORE}"));
     let mut driftnet = std::process::Command::new(crate::harbour::DRIFTNET);
     driftnet.stderr(stderr);
     thread::scope(|scope| {
-        let publish =
-            scope.spawn(|| harbour.run_with(driftnet, &format!("publish model3 --version 3 {KEY} {SHORE}")));
-        said.read_exact(&mut [0]).unwrap();
+        let publish = scope.spawn(|| harbour.run_with(driftnet, &line));
+        assert!(said.by_ref().lines().any(|line| line.unwrap().contains("the tensors in")));
         harbour.at_shore("rollback 2");
         harbour.wait_until("its folder is gone", || {
             let mut names = fs::read_dir(harbour.path("shore/data/versions")).unwrap();

@@ -186,7 +186,7 @@ fn the_hold_lasts_if_the_computer_has_not_been_restarted() {
     let mut harbour = old_fleet();
     let mut note: Value = serde_json::from_str(&harbour.read("cormorant/second/hold")).unwrap();
     note["boot"] = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap().into();
-    note["until"]["secs"] = (clock_gettime(ClockId::Boottime).tv_sec + 3600).into();
+    note["until"] = json!({ "secs": clock_gettime(ClockId::Boottime).tv_sec + 3600, "nanos": 0 });
     fs::write(harbour.path("cormorant/data/hold"), note.to_string()).unwrap();
     fs::remove_file(harbour.path("cormorant/second/hold")).unwrap();
     harbour.start("cormorant");
