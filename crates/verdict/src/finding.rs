@@ -1,0 +1,125 @@
+//! What the verdict tells shore, and the sentences that tell the operator.
+
+use std::fmt;
+
+use driftnet_base::BoatId;
+use serde::{Deserialize, Serialize};
+
+use crate::Widening;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Finding {
+    pub verdict: Verdict,
+    /// Something that an operator should look at.
+    pub alert: Option<Alert>,
+    /// The boats that shore should ask for reports.
+    pub wanted: Vec<BoatId>,
+    pub tally: Tally,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Recall(Evidence),
+    /// The newest stage has passed. If it is the last, the rollout is complete.
+    Promote,
+    /// The stage needs more boats before it can pass or fail.
+    TossAgain(Widening),
+    Wait(Reason),
+}
+
+/// The comparison that speaks most strongly against a release.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Evidence {
+    pub rule: Rule,
+    /// The name of a metric, or [`Metric::FAULTS`](crate::Metric::FAULTS).
+    pub metric: String,
+    /// The boats whose comparison went against the release: those that got worse, or under [`Rule::HeldBack`] those
+    /// that were held back and stayed well.
+    pub boats: Vec<BoatId>,
+    /// How many boats were compared in that way.
+    pub out_of: usize,
+    /// The medians of the boats on the release.
+    pub staged: Change,
+    /// The medians of the boats that they were compared with, if there were any.
+    pub others: Option<Change>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Rule {
+    /// Boats that were drawn to switch did worse than their neighbours, at these odds against chance.
+    Lots { odds: f64 },
+    /// Boats that were drawn to stay behind did better than their neighbours, at these odds against chance.
+    HeldBack { odds: f64 },
+    /// Lots could not decide, so the boats that fell were counted.
+    Plain,
+}
+
+/// A metric before the stage, and now.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Change {
+    pub before: f64,
+    pub now: f64,
+}
+
+/// Why a stage has neither passed nor failed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    /// Too few of the stage's boats have run the release for the whole soak.
+    Soaking,
+    /// Too few of the boats that the verdict needs have been heard lately.
+    Unheard,
+    /// Boats that run the release give no value for this metric.
+    Unmeasured(String),
+    /// The evidence leans against the release, but is too weak for a recall.
+    Doubt(Evidence),
+    /// The boats have soaked, but their scores do not rule out a drop.
+    Inconclusive,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Alert {
+    /// The stage is overdue, and shore can do no more for it.
+    Stuck(Reason),
+    /// These boats have fallen and stay down, and nothing shows whether the release is the cause.
+    Fallen(Vec<BoatId>),
+    /// These boats, which the verdict needs, do not answer.
+    Unheard(Vec<BoatId>),
+}
+
+/// The boats, counted for display. Boats that are excused are in `excused` alone.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    pub staged: usize,
+    /// Staged boats that have run the release for a whole soak, and have not fallen.
+    pub soaked: usize,
+    /// Staged boats that have fallen since they switched, or that reject the release.
+    pub fallen: Vec<BoatId>,
+    /// Staged boats that have neither soaked nor fallen.
+    pub awaited: Vec<BoatId>,
+    /// Boats that are not staged, and those of them that have fallen.
+    pub others: usize,
+    pub others_fallen: Vec<BoatId>,
+    pub excused: usize,
+}
+
+impl fmt::Display for Evidence {
+    fn fmt(&self, _f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        todo!()
+    }
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, _f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        todo!()
+    }
+}
+
+impl fmt::Display for Alert {
+    fn fmt(&self, _f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        todo!()
+    }
+}

@@ -1,0 +1,5 @@
+use crate::{Case, Finding};
+
+pub fn judge(_case: &Case) -> Finding {
+    todo!()
+}
