@@ -2,7 +2,11 @@
 
 use driftnet_base::BoatId;
 
-use crate::{Clock, Measurements, Stage};
+use crate::{
+    Clock, Measurements, Plan, Stage,
+    constants::{FRESH_S, LOST_AFTER_S},
+    plan::{in_order, newest_planned},
+};
 
 pub struct Case<'a> {
     pub now: Clock,
@@ -14,6 +18,8 @@ pub struct Case<'a> {
     pub boats: &'a [Boat<'a>],
     /// How many boats the next stage will have. `None` if no stage is planned, and then no more are drawn.
     pub next_size: Option<usize>,
+    /// Whether shore has already noted that the newest stage passed. Reports are then wanted only for a recall.
+    pub has_passed: bool,
 }
 
 /// One boat, as its latest report shows it.
@@ -37,4 +43,74 @@ pub enum Runs {
     Testing,
     /// The boat is on `hold`, or has moved on to a newer version. Such a boat is no evidence, and raises no alert.
     Excused,
+}
+
+/// A case, arranged for looking things up.
+pub(crate) struct Scene<'a> {
+    pub case: &'a Case<'a>,
+    /// In the order in which they were signed. There is at least one.
+    pub stages: Vec<Stage<'a>>,
+    /// The newest stage's, which says how the release is judged.
+    pub plan: &'a Plan,
+    /// The index of the newest stage that is not an extra one.
+    pub planned: usize,
+    by_number: Vec<Option<&'a Boat<'a>>>,
+}
+
+impl<'a> Scene<'a> {
+    pub fn new(case: &'a Case<'a>) -> Option<Self> {
+        let stages = in_order(case.stages);
+        let highest = case.boats.iter().map(|boat| boat.id.0).max().unwrap_or(0);
+        let mut by_number = vec![None; usize::from(highest) + 1];
+        for boat in case.boats.iter().filter(|boat| boat.runs != Runs::Excused) {
+            by_number[usize::from(boat.id.0)] = Some(boat);
+        }
+        Some(Self { case, plan: stages.last()?.plan, planned: newest_planned(&stages), stages, by_number })
+    }
+
+    /// `None` if the boat is excused, or no longer enrolled.
+    pub fn boat(&self, id: BoatId) -> Option<&'a Boat<'a>> {
+        *self.by_number.get(usize::from(id.0))?
+    }
+
+    /// The boats that are not excused, by number.
+    pub fn boats(&self) -> impl Iterator<Item = &'a Boat<'a>> {
+        self.by_number.iter().flatten().copied()
+    }
+
+    /// Whether a stage for everyone has been signed.
+    pub fn is_last(&self) -> bool {
+        self.stages.iter().any(|stage| stage.boats.is_none())
+    }
+
+    /// The first stage that includes the boat.
+    pub fn staging(&self, boat: BoatId) -> Option<&Stage<'a>> {
+        self.stages.iter().find(|stage| stage.includes(boat))
+    }
+
+    /// How old the boat's report is. A report from the future is as doubtful as one from as far in the past.
+    pub fn age_s(&self, boat: &Boat) -> u32 {
+        boat.measurements.map_or(u32::MAX, |it| self.case.now.0.abs_diff(it.until.0))
+    }
+
+    /// The boat's measurements, if they are recent enough to be evidence.
+    pub fn fresh(&self, boat: &Boat<'a>) -> Option<&'a Measurements> {
+        boat.measurements.filter(|_| self.age_s(boat) <= FRESH_S)
+    }
+
+    /// How long shore has gone without a report of the boat, while it was listening.
+    pub fn unheard_s(&self, boat: &Boat) -> u32 {
+        self.age_s(boat).min(self.case.now.since(self.case.listening_since))
+    }
+
+    /// How many of these boats have signed that their radios lost the boat, after its own last report.
+    /// A report that merely fails to arrive proves nothing, since a relay can drop what it likes.
+    pub fn witnesses(&self, boat: &Boat, mates: &[&Boat<'a>]) -> usize {
+        if self.unheard_s(boat) < LOST_AFTER_S {
+            return 0;
+        }
+        let last_word = boat.measurements.map_or(Clock(0), |it| it.until);
+        let heard = mates.iter().filter_map(|mate| self.fresh(mate));
+        heard.filter(|mate| mate.until > last_word && mate.lost.contains(&boat.id)).count()
+    }
 }

@@ -1,8 +1,13 @@
 //! Which boats a stage adds, and which of their neighbours they are compared with.
 
+use std::ops::Range;
+
 use driftnet_base::{BitSet, BoatId, Rng};
 
-use crate::{Lots, Stage};
+use crate::{
+    Draw, Lots, Stage, Toss,
+    constants::{LARGEST_GROUP, LARGEST_HELD_GROUP, MOST_TOSSES, PANEL, SMALLEST_GROUP},
+};
 
 pub struct Order<'a> {
     /// How many boats are enrolled.
@@ -68,10 +73,117 @@ pub fn default_hold_back(fleet: usize) -> usize {
 ///
 /// The `tour` lists the boats that may be drawn, so that neighbours lie together. No boat may be able to predict `rng`.
 pub fn draw(
-    _order: &Order,
-    _stages: &[Stage],
-    _tour: &[Candidate],
-    _rng: &mut Rng,
+    order: &Order,
+    stages: &[Stage],
+    tour: &[Candidate],
+    rng: &mut Rng,
 ) -> Result<Cohort, TooFewBoats> {
-    todo!()
+    let mut taken = BitSet::default();
+    for stage in stages {
+        let Some(boats) = stage.boats else {
+            // A stage for everyone has been signed, so this one can only end its holdback.
+            return Ok(Cohort { boats: None, lots: Lots::default() });
+        };
+        taken.add(boats);
+    }
+    taken.extend(order.pinned.iter().map(|boat| boat.0));
+    let mut urn = Urn { tour, taken, rng };
+    if order.size >= order.fleet {
+        let lots = match order.style {
+            Style::Rollout { hold_back } => urn.last_stage(order.fleet, hold_back),
+            Style::ByHand | Style::Again(_) => Lots::default(),
+        };
+        return Ok(Cohort { boats: None, lots });
+    }
+    let count = order.size.saturating_sub(urn.taken.len());
+    if urn.pool(|_| true).len() < count {
+        return Err(TooFewBoats);
+    }
+    let among = if let Style::Again(widening) = &order.style { Some(&widening.among) } else { None };
+    let (_, draw) = urn.draw(count, among, LARGEST_GROUP);
+    let lots = Lots { draws: Vec::from_iter(draw), is_extra: among.is_some(), ..Lots::default() };
+    Ok(Cohort { boats: Some(urn.taken), lots })
+}
+
+/// The boats that have not yet been drawn.
+struct Urn<'a> {
+    tour: &'a [Candidate],
+    taken: BitSet,
+    rng: &'a mut Rng,
+}
+
+impl Urn<'_> {
+    /// Draws the holdback, and then turns that bring the release to a quarter of the fleet, to half, and to the rest.
+    fn last_stage(&mut self, fleet: usize, hold_back: usize) -> Lots {
+        let mut staged = self.taken.len();
+        let spare = self.pool(|_| true).len().saturating_sub(1);
+        let (held, draw) = self.draw(hold_back.min(spare), None, LARGEST_HELD_GROUP);
+        let mut draws = Vec::from_iter(draw);
+        let mut turns = Vec::new();
+        for size in [fleet.div_ceil(4), fleet.div_ceil(2)] {
+            // A turn that adds less than an eighth of the fleet is not worth its wait.
+            if size > staged + fleet / 8 {
+                let (boats, draw) = self.draw(size - staged, None, LARGEST_GROUP);
+                staged = size;
+                draws.extend(draw);
+                turns.push(boats);
+            }
+        }
+        turns.push(self.pool(|_| true).into_iter().map(|at| self.tour[at].id.0).collect());
+        turns.remove(0);
+        Lots { draws, turns, held, is_extra: false }
+    }
+
+    /// The positions on the tour of the boats that are left and that suit.
+    fn pool(&self, suits: impl Fn(&Candidate) -> bool) -> Vec<usize> {
+        let is_left = |boat: &Candidate| !self.taken.contains(boat.id.0) && suits(boat);
+        (0..self.tour.len()).filter(|&at| is_left(&self.tour[at])).collect()
+    }
+
+    /// Takes `count` boats, or all that are left. Boats that shore has heard come first, and of those the ones `among`.
+    fn draw(&mut self, count: usize, among: Option<&BitSet>, largest_group: usize) -> (BitSet, Option<Draw>) {
+        let mut pool =
+            self.pool(|boat| boat.is_heard && among.is_some_and(|among| among.contains(boat.id.0)));
+        if pool.len() < 3 * count {
+            pool = self.pool(|boat| boat.is_heard);
+        }
+        if pool.len() < 2 * count {
+            pool = self.pool(|_| true);
+        }
+        let count = count.min(pool.len());
+        let group_size = (PANEL / count.max(1)).clamp(SMALLEST_GROUP, largest_group);
+        let mut boats = BitSet::default();
+        let mut tosses = Vec::new();
+        for stretch in cut(0..pool.len(), count) {
+            let lot = self.lot(&pool, stretch.clone());
+            let drawn = self.tour[pool[lot]].id;
+            boats.insert(drawn.0);
+            // The stretch is cut without regard to the lot, so each member of the group was as likely to be drawn.
+            let groups = stretch.len().div_ceil(group_size);
+            let group = cut(stretch, groups).find(|group| group.contains(&lot)).unwrap_or_default();
+            let place = (pool[group.start] * 256 / self.tour.len()) as u8;
+            let is_alike =
+                |boat: &Candidate| boat.id != drawn && boat.is_heard == self.tour[pool[lot]].is_heard;
+            let controls: Vec<_> =
+                group.map(|at| self.tour[pool[at]]).filter(is_alike).map(|it| it.id).collect();
+            if !controls.is_empty() {
+                tosses.push(Toss { place, drawn, controls });
+            }
+        }
+        self.taken.add(&boats);
+        let kept = cut(0..tosses.len(), tosses.len().min(MOST_TOSSES)).map(|part| tosses[part.start].clone());
+        (boats, Some(Draw { tosses: kept.collect() }).filter(|draw| !draw.tosses.is_empty()))
+    }
+
+    /// One position of the stretch, of a boat that shore has heard if there is one.
+    fn lot(&mut self, pool: &[usize], stretch: Range<usize>) -> usize {
+        let heard: Vec<_> = stretch.clone().filter(|&at| self.tour[pool[at]].is_heard).collect();
+        self.rng.choice(heard).unwrap_or_else(|| self.rng.usize(stretch))
+    }
+}
+
+/// Cuts a range into parts whose lengths differ by one at most.
+fn cut(whole: Range<usize>, parts: usize) -> impl Iterator<Item = Range<usize>> {
+    let edge = move |part| whole.start + part * whole.len() / parts;
+    (0..parts).map(move |part| edge(part)..edge(part + 1))
 }

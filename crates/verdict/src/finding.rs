@@ -1,6 +1,4 @@
-//! What the verdict tells shore, and the sentences that tell the operator.
-
-use std::fmt;
+//! What the verdict tells shore.
 
 use driftnet_base::BoatId;
 use serde::{Deserialize, Serialize};
@@ -104,22 +102,4 @@ pub struct Tally {
     pub others: usize,
     pub others_fallen: Vec<BoatId>,
     pub excused: usize,
-}
-
-impl fmt::Display for Evidence {
-    fn fmt(&self, _f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        todo!()
-    }
-}
-
-impl fmt::Display for Reason {
-    fn fmt(&self, _f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        todo!()
-    }
-}
-
-impl fmt::Display for Alert {
-    fn fmt(&self, _f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        todo!()
-    }
 }

@@ -1,5 +1,192 @@
-use crate::{Case, Finding};
+//! Puts the lots and the plain rule together, and says what shore should do next.
 
-pub fn judge(_case: &Case) -> Finding {
-    todo!()
+use driftnet_base::{BitSet, BoatId};
+
+use crate::{
+    Alert, Boat, Case, Evidence, Finding, Reason, Runs, Tally, Verdict, Widening,
+    case::Scene,
+    constants::{
+        ASK_AFTER_S, ASK_WATCHED_AFTER_S, AWAY_AFTER_S, FEWEST_ACCUSING, FRESH_S, MOST_ADDED, MOST_WANTED,
+        PATIENCE_S,
+    },
+    lots::Tosses,
+    plain::Count,
+};
+
+/// What shore should do about a release now.
+pub fn judge(case: &Case) -> Finding {
+    let Some(scene) = Scene::new(case) else {
+        let verdict = Verdict::Wait(Reason::Soaking);
+        return Finding { verdict, alert: None, wanted: Vec::new(), tally: Tally::default() };
+    };
+    let tosses = Tosses::new(&scene);
+    let count = Count::new(&scene);
+    let tally = count.tally();
+    let mut charge = tosses.charge();
+    let lots_decide = tosses.can_decide();
+    if let Some(falls) = (!lots_decide).then(|| count.falls()).flatten() {
+        charge.suspects.extend(falls.needed);
+        if falls.is_proven {
+            charge.recall.get_or_insert(falls.evidence);
+        } else {
+            charge.doubt.get_or_insert((falls.evidence, BitSet::default()));
+        }
+    }
+    if let Some(evidence) = charge.recall {
+        return Finding { verdict: Verdict::Recall(evidence), alert: None, wanted: Vec::new(), tally };
+    }
+
+    let judge = Judge { scene: &scene, tosses: &tosses, count: &count, tally: &tally, lots_decide };
+    let verdict = judge.verdict(charge.doubt);
+    let needed = if verdict == Verdict::Promote { Vec::new() } else { judge.needed_to_pass() };
+    let alert = judge.alert(&verdict, charge.suspects.iter().chain(&needed).copied());
+    let stale = |boats: Vec<&Boat>, age_s| -> Vec<_> {
+        let is_stale = |boat: &&Boat| scene.age_s(boat) >= age_s && scene.unheard_s(boat) < AWAY_AFTER_S;
+        boats.into_iter().filter(is_stale).map(|boat| boat.id).collect()
+    };
+    let wanted = [stale(charge.suspects, ASK_AFTER_S), stale(needed, ASK_WATCHED_AFTER_S)].concat();
+    Finding { verdict, alert, wanted: first_few(wanted), tally }
+}
+
+struct Judge<'a, 'b> {
+    scene: &'a Scene<'a>,
+    tosses: &'b Tosses<'a>,
+    count: &'b Count<'a>,
+    tally: &'b Tally,
+    lots_decide: bool,
+}
+
+impl<'a> Judge<'a, '_> {
+    /// The verdict on a release that is not to be recalled.
+    fn verdict(&self, doubt: Option<(Evidence, BitSet)>) -> Verdict {
+        let cleared = self.clear();
+        let is_overdue = self.overdue_s() > 0;
+        match (doubt, cleared) {
+            (None, Ok(())) => Verdict::Promote,
+            (None, Err(reason)) => {
+                let widening = is_overdue.then(|| self.widening(BitSet::default())).flatten();
+                widening.map_or(Verdict::Wait(reason), Verdict::TossAgain)
+            }
+            (Some((evidence, among)), cleared) => {
+                match (is_overdue || self.newest_have_spoken()).then(|| self.widening(among)).flatten() {
+                    Some(widening) => Verdict::TossAgain(widening),
+                    // The next stage is then the only way left to more tosses. The last stage has a holdback for that.
+                    None if is_overdue
+                        && cleared.is_ok()
+                        && self.lots_decide
+                        && self.scene.case.next_size.is_some() =>
+                    {
+                        Verdict::Promote
+                    }
+                    None => Verdict::Wait(Reason::Doubt(evidence)),
+                }
+            }
+        }
+    }
+
+    fn clear(&self) -> Result<(), Reason> {
+        if self.scene.case.has_passed {
+            Ok(())
+        } else if self.scene.is_last() {
+            self.count.clear(self.others_show_weather())
+        } else {
+            self.tosses.clear().unwrap_or_else(|| self.count.clear(false))
+        }
+    }
+
+    fn needed_to_pass(&self) -> Vec<&'a Boat<'a>> {
+        if self.scene.case.has_passed || self.since_signed_s() < self.scene.plan.soak_s {
+            return Vec::new();
+        }
+        let panel = self.tosses.panel_boats(self.scene.plan.soak_s).filter(|_| !self.scene.is_last());
+        let panel: Vec<_> = panel.collect();
+        if panel.is_empty() { self.count.ripe().collect() } else { panel }
+    }
+
+    /// Whether the boats that are not staged have fallen about as often as those that are.
+    fn others_show_weather(&self) -> bool {
+        let Tally { staged, fallen, others, others_fallen, .. } = self.tally;
+        !others_fallen.is_empty() && 2 * others_fallen.len() * staged >= fallen.len() * others
+    }
+
+    fn since_signed_s(&self) -> u32 {
+        self.scene.case.now.since(self.scene.plan.signed_at.max(self.scene.case.listening_since))
+    }
+
+    /// The boats that the newest stage added.
+    fn newest(&self) -> impl Iterator<Item = &'a Boat<'a>> {
+        let is_newest = |id| self.scene.staging(id).is_some_and(|it| std::ptr::eq(it.plan, self.scene.plan));
+        self.scene.boats().filter(move |boat| is_newest(boat.id))
+    }
+
+    /// How long ago the newest stage should have passed, counted from when half of its boats that are heard switched.
+    /// A stage whose boats are heard, and are still waiting for the release, is not overdue.
+    fn overdue_s(&self) -> u32 {
+        let since_signed_s = self.since_signed_s();
+        let ran_s = |boat: &Boat| match boat.measurements.filter(|_| self.scene.age_s(boat) <= FRESH_S) {
+            Some(heard) if boat.runs == Runs::This => heard.ran_s.min(since_signed_s),
+            Some(_) if boat.runs == Runs::Older => since_signed_s.saturating_sub(AWAY_AFTER_S),
+            _ => since_signed_s,
+        };
+        let mut ran: Vec<_> = self.newest().map(ran_s).collect();
+        ran.sort_unstable();
+        let turns_s = self.scene.plan.lots.turns.len() as u32 * self.scene.plan.turn_s();
+        let due_s = self.scene.plan.soak_s.saturating_add(turns_s + PATIENCE_S);
+        ran.get(ran.len() / 2).unwrap_or(&since_signed_s).saturating_sub(due_s)
+    }
+
+    /// Whether most of the newest stage's boats have run the release for a turn, so that their tosses are in.
+    fn newest_have_spoken(&self) -> bool {
+        let has_spoken = |boat: &&Boat| {
+            boat.runs != Runs::Older
+                && boat.measurements.is_some_and(|it| it.ran_s >= self.scene.plan.turn_s())
+        };
+        4 * self.newest().filter(has_spoken).count() > 3 * self.newest().count()
+    }
+
+    /// A few more boats, unless the stage has grown enough, or shore hears too little for them to be of use.
+    fn widening(&self, among: BitSet) -> Option<Widening> {
+        let size = |index: usize| self.scene.stages[index].boats.map(BitSet::len);
+        let planned = size(self.scene.planned)?;
+        let staged = size(self.scene.stages.len() - 1)?;
+        let at_once = planned.clamp(FEWEST_ACCUSING, MOST_ADDED);
+        let most = (planned + 2 * at_once).min(self.scene.case.next_size?.saturating_sub(1));
+        let added =
+            if among.is_empty() { at_once } else { at_once.min((among.len() / 5).max(FEWEST_ACCUSING)) };
+        let size = most.min(staged + added);
+        let heard = self.scene.boats().filter(|boat| self.scene.fresh(boat).is_some()).count();
+        (size > staged && heard > at_once.min(self.scene.case.boats.len() / 2))
+            .then_some(Widening { size, among })
+    }
+
+    fn alert(&self, verdict: &Verdict, needed: impl Iterator<Item = &'a Boat<'a>>) -> Option<Alert> {
+        let overdue_s = self.overdue_s();
+        if let Verdict::Wait(reason) = verdict
+            && overdue_s > PATIENCE_S
+        {
+            return Some(Alert::Stuck(reason.clone()));
+        }
+        let enough = (self.tally.staged / 100).max(FEWEST_ACCUSING).min(self.tally.staged / 2 + 1);
+        let fallen: Vec<_> = self.count.long_fallen().map(|boat| boat.id).collect();
+        if fallen.len() >= enough && !self.others_show_weather() {
+            return Some(Alert::Fallen(fallen));
+        }
+        let is_overdue = |boat: &&Boat| self.scene.unheard_s(boat) >= AWAY_AFTER_S;
+        let away = self
+            .scene
+            .boats()
+            .filter(is_overdue)
+            .filter(|boat| self.tally.awaited.binary_search(&boat.id).is_ok());
+        let unheard = first_few(needed.filter(is_overdue).chain(away).map(|boat| boat.id).collect());
+        (unheard.len() >= enough).then_some(Alert::Unheard(unheard))
+    }
+}
+
+/// The first boats, each once, in the order of their numbers.
+fn first_few(boats: Vec<BoatId>) -> Vec<BoatId> {
+    let mut few = BitSet::default();
+    let firsts = boats.into_iter().filter(|boat| few.insert(boat.0)).take(MOST_WANTED);
+    let mut firsts: Vec<_> = firsts.collect();
+    firsts.sort_unstable();
+    firsts
 }

@@ -8,12 +8,19 @@
 //! [`judge`], which remembers nothing between calls.
 
 mod case;
+mod constants;
 mod draw;
 mod finding;
+mod group;
 mod judge;
 mod logbook;
+mod lots;
 mod measurements;
+mod odds;
+mod plain;
 mod plan;
+mod probe;
+mod sentences;
 
 pub use case::{Boat, Case, Runs};
 pub use draw::{

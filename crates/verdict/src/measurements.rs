@@ -1,30 +1,195 @@
 //! What a boat's report says about its health.
+//!
+//! One report holds all that the verdict needs of its boat. So a lost report costs nothing once the next arrives, and
+//! neither does a restart of shore.
 
+use std::ops::Range;
+
+use driftnet_base::BoatId;
 use serde::{Deserialize, Serialize};
 
-use crate::Clock;
+use crate::{
+    Clock, MOST_METRICS,
+    constants::{SLOTS, WINDOW_SLOTS},
+};
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+/// A report has baselines for this many stages: those of a rollout in doubt, or of two that overlap.
+pub(crate) const MOST_BASELINES: usize = 6;
+/// A report names at most this many lost group mates.
+pub(crate) const MOST_LOST: usize = 7;
+/// A slot counts its faults in two bits.
+pub(crate) const MOST_FAULTS_A_SLOT: u32 = 3;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Measurements {
-    /// The end of the newest slot.
+    /// When the boat wrote this. The newest slot ends here, and the others lie before it.
     pub until: Clock,
     /// How long the boat has run its present version, over all its starts.
     pub ran_s: u32,
+    /// If a metric is a drop worse than before the boat was staged: what `ran_s` was when that began.
+    pub(crate) fell_at_s: Option<u32>,
+    pub(crate) slot_s: u8,
+    /// Two bits for each slot, with the newest lowest.
+    pub(crate) faults: u32,
+    pub(crate) stages: Vec<SinceStage>,
+    pub(crate) series: Vec<Series>,
+    /// The group mates that the boat's radio used to hear, and hears no longer.
+    pub(crate) lost: Vec<BoatId>,
+}
+
+/// Stands for a stage or a metric in two bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Tag([u8; 2]);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct SinceStage {
+    pub stage: Tag,
+    /// How often the boat has crashed since it heard of the stage.
+    pub crashes: u8,
+}
+
+/// One metric, at a byte for each value.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Series {
+    pub metric: Tag,
+    /// The values that the lowest and the highest byte stand for, each as the bytes of an `f32`.
+    scale: [[u8; 4]; 2],
+    /// In step with [`Measurements::stages`].
+    baselines: Vec<u8>,
+    /// The newest first. The series begins once the running version has settled.
+    slots: Vec<u8>,
+}
+
+impl Tag {
+    pub fn of_stage(signed_at: Clock) -> Self {
+        Self((signed_at.0 as u16).to_le_bytes())
+    }
+
+    /// The 32-bit FNV-1a hash of the name, folded in half.
+    pub fn of_metric(name: &str) -> Self {
+        let hash = name
+            .bytes()
+            .fold(0x811c_9dc5_u32, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193));
+        Self(((hash ^ (hash >> 16)) as u16).to_le_bytes())
+    }
+}
+
+impl Series {
+    const NO_VALUE: u8 = u8::MAX;
+    const STEPS: f64 = (Self::NO_VALUE - 1) as f64;
+
+    pub fn new(metric: Tag, baselines: &[Option<f64>], slots: &[Option<f64>]) -> Option<Self> {
+        let values = || baselines.iter().chain(slots).flatten().copied();
+        let low = values().reduce(f64::min)?;
+        let high = values().reduce(f64::max)?;
+        let step = ((high - low) / Self::STEPS).max(f64::MIN_POSITIVE);
+        let byte = |value: &Option<f64>| value.map_or(Self::NO_VALUE, |it| ((it - low) / step).round() as u8);
+        let used = slots.iter().rposition(Option::is_some).map_or(0, |oldest| oldest + 1);
+        Some(Self {
+            metric,
+            scale: [low, high].map(|end| (end as f32).to_le_bytes()),
+            baselines: baselines.iter().map(byte).collect(),
+            slots: slots[..used].iter().map(byte).collect(),
+        })
+    }
+
+    fn scale(&self) -> [f64; 2] {
+        self.scale.map(|bytes| f32::from_le_bytes(bytes).into())
+    }
+
+    fn value(&self, byte: u8) -> Option<f64> {
+        let [low, high] = self.scale();
+        (byte != Self::NO_VALUE).then(|| low + (high - low) * f64::from(byte) / Self::STEPS)
+    }
 }
 
 impl Measurements {
     /// Says what is wrong with measurements that no honest boat would send.
     pub fn check(&self) -> Result<(), &'static str> {
-        todo!()
+        let is_sound = |series: &Series| {
+            series.scale().iter().all(|end| end.is_finite())
+                && series.baselines.len() == self.stages.len()
+                && series.slots.len() <= SLOTS
+        };
+        let fits = self.stages.len() <= MOST_BASELINES
+            && self.series.len() <= MOST_METRICS
+            && self.lost.len() <= MOST_LOST;
+        if fits && self.series.iter().all(is_sound) { Ok(()) } else { Err("its measurements are malformed") }
     }
 
     /// The mean of a metric over the last minute, for display.
-    pub fn latest(&self, _metric: &str) -> Option<f64> {
-        todo!()
+    pub fn latest(&self, metric: &str) -> Option<f64> {
+        self.mean(Tag::of_metric(metric), self.last(WINDOW_SLOTS[0]))
     }
 
     /// The mean of a metric before the boat heard of the stage that was signed then, for display.
-    pub fn baseline(&self, _metric: &str, _signed_at: Clock) -> Option<f64> {
-        todo!()
+    pub fn baseline(&self, metric: &str, signed_at: Clock) -> Option<f64> {
+        self.before(Tag::of_metric(metric), Tag::of_stage(signed_at))
+    }
+
+    pub(crate) fn before(&self, metric: Tag, stage: Tag) -> Option<f64> {
+        let series = self.series(metric)?;
+        let index = self.stages.iter().position(|since| since.stage == stage)?;
+        series.value(*series.baselines.get(index)?)
+    }
+
+    pub(crate) fn crashes_since(&self, stage: Tag) -> Option<f64> {
+        self.stages.iter().find(|since| since.stage == stage).map(|since| since.crashes.into())
+    }
+
+    pub(crate) fn slot_s(&self) -> i64 {
+        self.slot_s.max(1).into()
+    }
+
+    /// [`until`](Self::until), as a number that spans of time can be worked out from.
+    pub(crate) fn end(&self) -> i64 {
+        self.until.0.into()
+    }
+
+    /// The span of the newest few slots.
+    pub(crate) fn last(&self, slots: u32) -> Range<i64> {
+        self.end() - i64::from(slots) * self.slot_s()..self.end()
+    }
+
+    /// When the oldest slot that has a value of the metric begins.
+    pub(crate) fn start(&self, metric: Tag) -> Option<i64> {
+        Some(self.last(self.series(metric)?.slots.len() as u32).start)
+    }
+
+    /// The mean of a metric over a span of shore's clock, if the boat has any value in it.
+    pub(crate) fn mean(&self, metric: Tag, span: Range<i64>) -> Option<f64> {
+        let series = self.series(metric)?;
+        let mut sum = 0.0;
+        let mut shares = 0.0;
+        for (slot, share) in self.slots_in(span) {
+            if let Some(value) = series.slots.get(slot).and_then(|&byte| series.value(byte)) {
+                sum += share * value;
+                shares += share;
+            }
+        }
+        (shares > 0.0).then(|| sum / shares)
+    }
+
+    pub(crate) fn faults(&self, span: Range<i64>) -> f64 {
+        if self.faults == 0 {
+            return 0.0;
+        }
+        let in_slot = |slot: usize| f64::from((self.faults >> (2 * slot)) & MOST_FAULTS_A_SLOT);
+        self.slots_in(span).map(|(slot, share)| share * in_slot(slot)).sum()
+    }
+
+    fn series(&self, metric: Tag) -> Option<&Series> {
+        self.series.iter().find(|series| series.metric == metric)
+    }
+
+    /// Each slot that overlaps the span, and the share of the slot that does.
+    fn slots_in(&self, span: Range<i64>) -> impl Iterator<Item = (usize, f64)> {
+        let length = self.slot_s();
+        let [youngest, oldest] =
+            [span.end, span.start].map(|time| (self.end() - time).clamp(0, SLOTS as i64 * length));
+        (youngest / length..(oldest + length - 1) / length).map(move |slot| {
+            let overlap = oldest.min((slot + 1) * length) - youngest.max(slot * length);
+            (slot as usize, overlap as f64 / length as f64)
+        })
     }
 }

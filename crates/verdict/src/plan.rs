@@ -2,16 +2,27 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BitSet, BoatId};
+use driftnet_base::{BitSet, BoatId, seconds};
 use serde::{Deserialize, Serialize};
+
+use crate::constants::{LARGEST_GROUP, LONGEST_SLOT_S, MOST_TOSSES, SETTLE_S, SLOTS, TURN_S, WATCHED_TOSSES};
 
 /// Each metric adds about 30 bytes to every report.
 pub const MOST_METRICS: usize = 4;
 const LONGEST_NAME: usize = 32;
+/// The last stage has the most draws: a holdback and two turns.
+const MOST_DRAWS: usize = 3;
 
 /// Seconds on shore's clock. Boats learn it from shore's signed lists, and use it only to line up their measurements.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Clock(pub u32);
+
+impl Clock {
+    /// Zero if `earlier` is not.
+    pub fn since(self, earlier: Self) -> u32 {
+        self.0.saturating_sub(earlier.0)
+    }
+}
 
 /// The part of a signed stage that the verdict reads.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -63,6 +74,8 @@ pub struct Draw {
 /// A group of neighbours, of which the lot picked one: to switch first, or to be held back.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Toss {
+    /// Where the group lay on the tour, from 0 to 255. This puts the tosses of different draws in one order.
+    pub place: u8,
     pub drawn: BoatId,
     pub controls: Vec<BoatId>,
 }
@@ -96,7 +109,30 @@ impl Plan {
         if !(1..=MOST_METRICS).contains(&self.metrics.len()) {
             return Err("a stage watches from one to four metrics");
         }
+        let is_too_large = |draw: &Draw| {
+            draw.tosses.len() > MOST_TOSSES
+                || draw.tosses.iter().any(|toss| toss.controls.len() >= LARGEST_GROUP)
+        };
+        if self.lots.draws.len().max(self.lots.turns.len()) > MOST_DRAWS
+            || self.lots.draws.iter().any(is_too_large)
+        {
+            return Err("a stage has too many lots");
+        }
         self.metrics.iter().try_for_each(Metric::check)
+    }
+
+    /// The length of a slot of measurements, unless `health` runs more seldom than this.
+    pub(crate) fn slot_s(&self) -> u32 {
+        (self.soak_s / SLOTS as u32).clamp(1, LONGEST_SLOT_S)
+    }
+
+    /// How long after a load a boat's scores are left out.
+    pub fn settle(&self) -> Duration {
+        seconds(SETTLE_S.min(self.soak_s / 4).into())
+    }
+
+    pub(crate) fn turn_s(&self) -> u32 {
+        TURN_S.min(self.soak_s / 3)
     }
 }
 
@@ -108,6 +144,14 @@ impl Metric {
 
     pub fn score(drop: f64) -> Self {
         Self { name: Self::SCORE.to_owned(), better: Better::Higher, drop }
+    }
+
+    /// A change in the metric, in drops, and positive if it is for the better.
+    pub fn gain(&self, before: f64, now: f64) -> f64 {
+        match self.better {
+            Better::Higher => (now - before) / self.drop,
+            Better::Lower => (before - now) / self.drop,
+        }
     }
 
     pub fn check(&self) -> Result<(), &'static str> {
@@ -125,6 +169,28 @@ impl Metric {
     }
 }
 
+impl Draw {
+    /// Whether the group of the toss with this index reports unasked. Such groups are spread evenly along the tour.
+    pub(crate) fn is_watched(&self, index: usize) -> bool {
+        let watched_before = |index| index * WATCHED_TOSSES / self.tosses.len();
+        watched_before(index) != watched_before(index + 1)
+    }
+}
+
+impl Toss {
+    /// The drawn boat, and then the controls.
+    pub fn members(&self) -> impl Iterator<Item = BoatId> + '_ {
+        std::iter::once(self.drawn).chain(self.controls.iter().copied())
+    }
+}
+
+impl Lots {
+    /// Whether the lot picked this toss's boat to stay behind, and not to go first.
+    pub(crate) fn holds_back(&self, toss: &Toss) -> bool {
+        self.held.contains(toss.drawn.0)
+    }
+}
+
 impl Stage<'_> {
     pub fn includes(&self, boat: BoatId) -> bool {
         let is_named = self.boats.is_none_or(|boats| boats.contains(boat.0));
@@ -132,7 +198,33 @@ impl Stage<'_> {
     }
 }
 
+/// The stages in the order in which they were signed. Those of the old kind have no time, and go by their size.
+pub(crate) fn in_order<'a>(stages: &[Stage<'a>]) -> Vec<Stage<'a>> {
+    let mut stages = stages.to_vec();
+    stages.sort_by_cached_key(|stage| (stage.plan.signed_at, stage.boats.map_or(usize::MAX, BitSet::len)));
+    stages
+}
+
+/// The index of the newest stage that is not an extra one, among stages in order.
+pub(crate) fn newest_planned(stages: &[Stage]) -> usize {
+    stages.iter().rposition(|stage| !stage.plan.lots.is_extra).unwrap_or(0)
+}
+
 /// The boat's turn among the stages of one release, or `None` if none includes it.
-pub fn turn(_stages: &[Stage], _boat: BoatId) -> Option<Turn> {
-    todo!()
+///
+/// A stage without lots is the operator's own order, which waits for nothing.
+pub fn turn(stages: &[Stage], boat: BoatId) -> Option<Turn> {
+    let stages = in_order(stages);
+    let turn_in = |(index, stage): (usize, &Stage)| {
+        let lots = &stage.plan.lots;
+        if lots.draws.is_empty() && lots.turns.is_empty() {
+            return Turn::default();
+        }
+        let in_stage = lots.turns.iter().position(|turn| turn.contains(boat.0)).map_or(0, |turn| turn + 1);
+        let earlier = stages[..index].iter().filter(|stage| !stage.plan.lots.is_extra).count();
+        let wait = |turns: usize| seconds(u64::from(stage.plan.turn_s()) * turns as u64);
+        Turn { after_staged: wait(in_stage), after_ready: wait(earlier + in_stage) }
+    };
+    let turns = stages.iter().enumerate().filter(|(_, stage)| stage.includes(boat)).map(turn_in);
+    turns.min_by_key(|turn| turn.after_ready)
 }

@@ -1,0 +1,107 @@
+//! Every number that the verdict depends on, with its origin.
+//!
+//! "Tuned" means chosen with `driftnet-lab verdicts` on seeds 1 and 2. journal/73 has what the alternatives gave.
+//! A *gain* is the change in a boat's metric since its baseline, in units of the metric's drop, and positive if better.
+
+// The test.
+
+/// A shortfall of one drop behind the group weighs 2³ = 8, and one of half a drop nothing extra. From an earlier study.
+pub const WEIGHT_SCALE: f64 = 2.0;
+pub const WEIGHT_POWER: i32 = 3;
+/// No boat weighs more, so one wild score proves little. From an earlier study.
+pub const GREATEST_WEIGHT: f64 = 40.0;
+/// The share of a drop that a release may cost without blame. From an earlier study.
+pub const GRACE: f64 = 1.0 / 3.0;
+/// Each toss is discounted so that this share of lying boats gains nothing on average. A choice of threat model.
+pub const LIARS_SHARE: f64 = 0.02;
+/// The most damning tosses are left out: one for every four after the first, up to this many. From an earlier study.
+pub const MOST_LEFT_OUT: usize = 2;
+/// A toss accuses the release if the log of its factor is above this. From an earlier study.
+pub const ACCUSING: f64 = 0.3;
+/// A recall by lots takes this many accusing tosses, so that two captured boats never suffice.
+pub const FEWEST_ACCUSING: usize = 3;
+/// A recall takes these odds for each boat of the fleet, since a larger fleet has more runs to look at. Tuned.
+pub const ODDS_PER_BOAT: f64 = 2.0;
+/// After this long the odds that a recall takes grow with the square of the time, to pay for looking again and again.
+pub const BAR_GROWS_AFTER_S: f64 = 600.0;
+/// Odds that reach those of a recall to this power are a doubt, which stops a promotion. From an earlier study.
+pub const DOUBT_POWER: f64 = 0.6;
+/// Stale reports whose odds reach those of a recall to this power make shore ask for fresh ones. Tuned.
+pub const HUNCH_POWER: f64 = 0.4;
+/// The log factor of a toss that shore has not heard, so that hiding tosses does not help an accusation. Tuned.
+pub const MISSING_TOSS: f64 = -1.0;
+/// A promotion takes these odds, or the square root of the best that the stage could give. From an earlier study.
+pub const ODDS_TO_PASS: f64 = 1000.0;
+/// A boat that rejects the release, or has gone silent, counts as this many faults. One fault counts as one drop.
+pub const GRAVE_FAULTS: f64 = 3.0;
+/// So many group mates must have lost a boat before its silence is a fault, so that one captured relay never suffices.
+pub const WITNESSES: usize = 2;
+
+// The plain rule.
+
+/// Lots can decide if their best possible odds are those of a recall to this power. Tuned.
+pub const DECISIVE_POWER: f64 = 2.0;
+/// "More than chance explains" is a probability below this, by Fisher's exact test. Tuned.
+pub const CHANCE: f64 = 0.002;
+/// A boat stays down if it is a drop low in each of two windows of this many slots. Tuned.
+pub const STAY_SLOTS: u32 = 2;
+/// One of the other boats has not fallen if its gain is above this. Tuned.
+pub const STEADY_GAIN: f64 = -0.5;
+/// The staged boats are compared with at most this many others.
+pub const MOST_OTHERS: usize = 32;
+/// "Nearly all" boats. The rest may be captured or broken.
+pub const NEARLY_ALL: f64 = 0.9;
+
+// Draws.
+
+/// The groups of one draw hold about this many boats in all, while that leaves each at least the smallest size.
+/// Kestrel's first stage then has 27 groups of 8. From an earlier study.
+pub const PANEL: usize = 224;
+pub const SMALLEST_GROUP: usize = 4;
+pub const LARGEST_GROUP: usize = 40;
+pub const LARGEST_HELD_GROUP: usize = 8;
+/// A draw has at most this many tosses, which keeps a stage to a few kilobytes in any fleet.
+pub const MOST_TOSSES: usize = 256;
+/// This many groups of a draw report unasked. From an earlier study.
+pub const WATCHED_TOSSES: usize = 32;
+/// Every boat of a stage this small reports unasked, so that the operator sees its scores.
+pub const WATCHED_STAGE: usize = 64;
+/// A stage in doubt grows by at most this many boats at once, and twice as many in all. From an earlier study.
+pub const MOST_ADDED: usize = 16;
+/// Shore asks this many boats at most, whose reports take about 1 kB a second.
+pub const MOST_WANTED: usize = 256;
+
+// Time. A soak of five minutes or more gives these figures, and `Plan` scales them down for a shorter one.
+
+/// A report carries this many slots, which is five minutes.
+pub const SLOTS: usize = 15;
+pub const LONGEST_SLOT_S: u32 = 20;
+/// Scores are left out for this long after a load, since a detector may start cold. From an earlier study.
+pub const SETTLE_S: u32 = 30;
+/// One turn of the last stage is long enough for a gross fall to show. From an earlier study.
+pub const TURN_S: u32 = 90;
+/// Boats are compared over the last minute, which finds a gross fall soon, and the last four, which finds a slight one.
+pub const WINDOW_SLOTS: [u32; 2] = [3, 12];
+
+// Time that depends on the radio, and not on the soak.
+
+/// A report is evidence for this long. A watched boat sends four or more in that time.
+pub const FRESH_S: u32 = 180;
+/// Shore asks for a report that it needs once the last is this old. A watched boat's next is then overdue.
+pub const ASK_AFTER_S: u32 = 45;
+pub const ASK_WATCHED_AFTER_S: u32 = 100;
+/// A group is compared without a member whose report is this much older than the drawn boat's: two lost reports.
+pub const STRAGGLER_S: u32 = 90;
+/// A boat has lost a group mate that its radio has not heard for this long. From an earlier study.
+pub const LOST_AFTER_S: u32 = 120;
+/// A boat is away once it has missed two heartbeats, which come about every ten minutes.
+pub const AWAY_AFTER_S: u32 = 1500;
+/// How long shore waits for an overdue answer before it draws more boats, and again before it alerts.
+pub const PATIENCE_S: u32 = 180;
+/// A watched group reports unasked for this long after it has heard of its stage and the delta has passed.
+pub const WATCH_S: u32 = 600;
+/// `health` may fail for this long after a start without blame, until it first succeeds. A guess at a slow boot.
+pub const BOOT_S: u32 = 180;
+/// A boat may tell of changes in its scores this many times in a row, and then once in each period.
+pub const NEWS_BURST: u32 = 4;
+pub const NEWS_PERIOD_S: u32 = 300;

@@ -1,0 +1,236 @@
+//! Reads one toss from the latest reports of its group.
+
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
+use crate::{
+    Boat, Change, Measurements, Runs, Stage, Toss,
+    case::Scene,
+    constants::{SLOTS, STRAGGLER_S, WINDOW_SLOTS, WITNESSES},
+    measurements::Tag,
+    odds::{Gains, discounted, factor, lone_factor, median, weight},
+    probe::{Probe, Subject},
+};
+
+/// The members of a toss that can be evidence, and the moment up to which they are compared.
+pub struct Group<'a> {
+    pub place: u8,
+    /// Whether the drawn boat was held back, and did not go first.
+    pub is_held: bool,
+    /// How long the release has been on trial here.
+    pub age_s: u32,
+    stage: Tag,
+    /// The drawn boat first.
+    members: SmallVec<[Member<'a>; 8]>,
+    /// The latest moment that every heard member has reported on.
+    end: i64,
+}
+
+#[derive(Clone, Copy)]
+struct Member<'a> {
+    boat: &'a Boat<'a>,
+    word: Word<'a>,
+    /// Whether any group mate, in any report that shore holds, says that it has lost this boat.
+    is_missed: bool,
+}
+
+#[derive(Clone, Copy)]
+enum Word<'a> {
+    Heard(&'a Measurements),
+    /// Its neighbours have signed that they no longer hear it.
+    Silent,
+    /// Shore has no recent report, and cannot tell why.
+    Missing,
+}
+
+/// What one toss says on one probe.
+pub enum Reading {
+    /// The drawn boat's report is missing, or those of all the controls.
+    Missing,
+    /// The reports are here, but there is nothing to compare yet.
+    Blank,
+    Compared(Comparison),
+}
+
+pub struct Comparison {
+    /// The drawn boat's first.
+    pub changes: SmallVec<[Change; 8]>,
+    /// How many controls' reports are missing.
+    pub missing: usize,
+}
+
+impl<'a> Group<'a> {
+    /// `None` if the drawn boat, or every control, is no evidence.
+    pub fn new(scene: &Scene<'a>, stage: &Stage, toss: &Toss) -> Option<Self> {
+        let boats = toss.members().filter_map(|id| scene.boat(id)).filter(|boat| boat.runs != Runs::Testing);
+        let boats: SmallVec<[_; 8]> = boats.collect();
+        let drawn = *boats.first().filter(|first| first.id == toss.drawn && boats.len() > 1)?;
+        let member = |&boat: &&'a Boat<'a>| {
+            let is_missed =
+                boats.iter().filter_map(|mate| mate.measurements).any(|it| it.lost.contains(&boat.id));
+            let heard_mates =
+                || boats.iter().filter(|mate| mate.id != boat.id && scene.fresh(mate).is_some()).count();
+            let is_silent = is_missed && scene.witnesses(boat, &boats) >= heard_mates().clamp(1, WITNESSES);
+            let word =
+                if is_silent { Word::Silent } else { scene.fresh(boat).map_or(Word::Missing, Word::Heard) };
+            Member { boat, word, is_missed }
+        };
+        let is_held = stage.plan.lots.holds_back(toss);
+        let ran_s = drawn.measurements.filter(|_| drawn.runs == Runs::This && !is_held).map(|it| it.ran_s);
+        let mut group = Self {
+            place: toss.place,
+            is_held,
+            age_s: ran_s.unwrap_or(u32::MAX).min(scene.case.now.since(stage.plan.signed_at)),
+            stage: Tag::of_stage(stage.plan.signed_at),
+            members: boats.iter().map(member).collect(),
+            end: 0,
+        };
+        group.line_up();
+        Some(group)
+    }
+
+    /// Chooses the end of the windows. The choice depends on the reports' times alone, and never on their values.
+    fn line_up(&mut self) {
+        let lead =
+            self.members[0].heard().map(Measurements::end).or(self.heard().map(Measurements::end).max());
+        let earliest = lead.unwrap_or(0) - i64::from(STRAGGLER_S);
+        for member in &mut self.members {
+            if member.heard().is_some_and(|it| it.end() < earliest) {
+                member.word = Word::Missing;
+            }
+        }
+        self.end = self.heard().map(Measurements::end).min().unwrap_or(0);
+    }
+
+    pub fn drawn(&self) -> &'a Boat<'a> {
+        self.members[0].boat
+    }
+
+    pub fn boats(&self) -> impl Iterator<Item = &'a Boat<'a>> {
+        self.members.iter().map(|member| member.boat)
+    }
+
+    fn heard(&self) -> impl Iterator<Item = &'a Measurements> {
+        self.members.iter().filter_map(Member::heard)
+    }
+
+    /// How many members would be compared if the release were sick: the drawn boat, and those on the other version.
+    pub fn contrast(&self) -> usize {
+        let differs = |member: &&Member| self.is_held || member.boat.runs == Runs::Older;
+        1 + self.members[1..].iter().filter(differs).count()
+    }
+
+    pub fn read(&self, probe: Probe) -> Reading {
+        let missing = self.members.iter().filter(|member| matches!(member.word, Word::Missing)).count();
+        if matches!(self.members[0].word, Word::Missing) || missing + 1 == self.members.len() {
+            return Reading::Missing;
+        }
+        let Some(span) = self.window(probe) else { return Reading::Blank };
+        let change = |(index, member): (usize, &Member)| match member.word {
+            Word::Missing => None,
+            Word::Silent => probe.subject.grave(),
+            Word::Heard(heard) => self.change(probe.subject, index, heard, span.clone()),
+        };
+        let mut changes = self.members.iter().enumerate().map(change);
+        let Some(drawn) = changes.next().flatten() else { return Reading::Blank };
+        let changes: SmallVec<_> = std::iter::once(drawn).chain(changes.flatten()).collect();
+        if changes.len() > 1 { Reading::Compared(Comparison { changes, missing }) } else { Reading::Blank }
+    }
+
+    /// The span that all members are measured over. For a metric it begins once the drawn boat has settled.
+    fn window(&self, probe: Probe) -> Option<Range<i64>> {
+        let slot_s = self.heard().next()?.slot_s();
+        let remembered = self.heard().map(|it| it.last(SLOTS as u32).start).max()?;
+        let mut start = remembered.max(self.end - i64::from(probe.slots) * slot_s);
+        if let Subject::Metric(_, tag) = probe.subject {
+            start = start.max(self.members[0].heard()?.start(tag)?);
+        }
+        (self.end - start >= slot_s).then_some(start..self.end)
+    }
+
+    fn change(
+        &self,
+        subject: Subject,
+        index: usize,
+        heard: &Measurements,
+        span: Range<i64>,
+    ) -> Option<Change> {
+        let runs = self.members[index].boat.runs;
+        if runs == Runs::Rejected {
+            return subject.grave();
+        }
+        if let Subject::Metric(_, tag) = subject {
+            let covers_half = heard.start(tag)? <= span.start.midpoint(span.end);
+            if !covers_half || self.must_have_switched(index) && runs != Runs::This {
+                return None;
+            }
+        }
+        subject.change(heard, self.stage, span)
+    }
+
+    /// Whether the member's scores say nothing until it runs the release.
+    fn must_have_switched(&self, index: usize) -> bool {
+        (index == 0) != self.is_held
+    }
+
+    /// The log odds against the release. A missing control is taken to be just like the drawn boat, so that hiding the
+    /// boats that share its fall gains a relay nothing.
+    pub fn against(&self, subject: Subject, comparison: &Comparison) -> f64 {
+        let mut gains = self.gains(subject, comparison.changes.iter().map(|&change| subject.gain(change)));
+        gains.extend(std::iter::repeat_n(gains[0], comparison.missing));
+        discounted(factor(&gains), gains.len())
+    }
+
+    /// A guess at the log odds from reports of any age, which serves only to choose whom to ask.
+    pub fn hunch(&self, subject: Subject) -> f64 {
+        let gain = |(index, member): (usize, &Member)| {
+            let change = if member.is_missed {
+                subject.grave()
+            } else {
+                let slots = if let Subject::Metric(..) = subject { WINDOW_SLOTS[0] } else { WINDOW_SLOTS[1] };
+                member.boat.measurements.and_then(|it| self.change(subject, index, it, it.last(slots)))
+            };
+            change.map_or(0.0, |change| subject.gain(change))
+        };
+        let gains = self.gains(subject, self.members.iter().enumerate().map(gain));
+        discounted(factor(&gains), gains.len())
+    }
+
+    /// Turns a held boat's gains over, so that in every toss the release is accused if the drawn boat's is the lowest.
+    fn gains(&self, subject: Subject, gains: impl Iterator<Item = f64>) -> Gains {
+        let mut gains: Gains = gains.map(|gain| if self.is_held { -gain } else { gain }).collect();
+        gains[0] += subject.grace();
+        gains
+    }
+}
+
+impl Comparison {
+    /// The mirrored test: if the drawn boat is given a whole drop, is it the best? Returns the log odds that the release
+    /// costs less than a drop, and what a release that costs nothing would score without noise.
+    pub fn in_favour(&self, subject: Subject) -> (f64, f64) {
+        let mut gains: Gains = self.changes.iter().map(|&change| -subject.gain(change)).collect();
+        gains[0] -= 1.0;
+        (factor(&gains).ln(), lone_factor(weight(1.0), gains.len()).ln())
+    }
+
+    /// The drawn boat's change, and the median of the controls'.
+    pub fn sides(&self) -> [Change; 2] {
+        [self.changes[0], Change::median(&self.changes[1..])]
+    }
+}
+
+impl Change {
+    pub(crate) fn median(changes: &[Self]) -> Self {
+        Self {
+            before: median(changes.iter().map(|it| it.before)),
+            now: median(changes.iter().map(|it| it.now)),
+        }
+    }
+}
+
+impl<'a> Member<'a> {
+    fn heard(&self) -> Option<&'a Measurements> {
+        if let Word::Heard(measurements) = self.word { Some(measurements) } else { None }
+    }
+}

@@ -1,0 +1,362 @@
+//! A boat's side of the verdict: what it has measured, and when shore needs to hear of it.
+//!
+//! A boat only measures. Whether a fall is the weather or the release is for shore to say.
+
+mod clock;
+mod role;
+mod samples;
+mod saved;
+mod voice;
+
+use std::time::Duration;
+
+use driftnet_base::{BoatId, Time, seconds};
+
+use self::{
+    clock::ShoreClock,
+    role::Role,
+    samples::{Samples, slot_of},
+    saved::Baseline,
+    voice::Voice,
+};
+pub use self::{
+    saved::Saved,
+    voice::{Radio, Urgency},
+};
+use crate::{
+    Clock, MOST_METRICS, Measurements, Stage,
+    constants::{BOOT_S, GRAVE_FAULTS, LONGEST_SLOT_S, LOST_AFTER_S, SLOTS, WINDOW_SLOTS},
+    measurements::{MOST_FAULTS_A_SLOT, MOST_LOST, Series, SinceStage, Tag},
+};
+
+/// The caller tells the logbook what happens, with the `note_` methods, [`follow`](Self::follow) and
+/// [`look_around`](Self::look_around). It then asks whether a [report is due](Self::report_due), and whether anything
+/// [needs saving](Self::take_unsaved).
+#[derive(Clone, Debug)]
+pub struct Logbook {
+    boat: BoatId,
+    sample_every: Option<Duration>,
+    started_at: Time,
+    clock: ShoreClock,
+    role: Role,
+    voice: Voice,
+    /// Its `ran_s` is as of `loaded_at`.
+    saved: Saved,
+    has_changed: bool,
+    saved_at: Time,
+    /// When the detector last loaded a version, in this start.
+    loaded_at: Option<Time>,
+    samples: Samples,
+    has_succeeded: bool,
+    failures: Vec<Time>,
+    /// The level of each of the role's metrics when the boat last reported.
+    said: [Option<f64>; MOST_METRICS],
+    has_told_of_soak: bool,
+    lost: Vec<BoatId>,
+}
+
+impl Logbook {
+    /// `sample_every` is how often `health` runs, if the detector has that command.
+    pub fn new(now: Time, boat: BoatId, sample_every: Option<Duration>, saved: Saved) -> Self {
+        Self {
+            boat,
+            sample_every,
+            started_at: now,
+            clock: ShoreClock::default(),
+            role: Role::new(boat, &[]),
+            voice: Voice::default(),
+            saved,
+            has_changed: false,
+            saved_at: now,
+            loaded_at: None,
+            samples: Samples::default(),
+            has_succeeded: false,
+            failures: Vec::new(),
+            said: [None; MOST_METRICS],
+            has_told_of_soak: false,
+            lost: Vec::new(),
+        }
+    }
+
+    /// Takes shore's time from a signed list, when the list is first heard.
+    pub fn set_clock(&mut self, now: Time, clock: Clock) {
+        self.clock.set(now, clock);
+    }
+
+    /// Takes the stages of each live release, oldest release first. Call it at the start, and when they change.
+    pub fn follow(&mut self, now: Time, releases: &[&[Stage]]) {
+        let old = std::mem::replace(&mut self.role, Role::new(self.boat, releases));
+        if old.watched != self.role.watched {
+            self.voice.watch(now, self.role.watched.map(|(_, group)| group));
+        }
+        if old.metrics != self.role.metrics {
+            self.said = self.levels(now);
+        }
+        let known = std::mem::take(&mut self.saved.baselines);
+        for &stage in &self.role.baselines {
+            let fresh = Baseline { stage, means: Vec::new(), is_open: true, crashes: 0 };
+            self.saved.baselines.push(known.iter().find(|it| it.stage == stage).cloned().unwrap_or(fresh));
+        }
+        self.has_changed |= known != self.saved.baselines;
+        self.fill_baselines(now);
+    }
+
+    /// The detector has loaded the version with this number: at a start, or by a switch in either direction.
+    pub fn note_load(&mut self, now: Time, version: u64) {
+        self.saved.ran_s = self.ran_s(now);
+        if self.saved.version.replace(version).is_some_and(|last| last != version) {
+            self.saved.baselines.iter_mut().for_each(|baseline| baseline.is_open = false);
+            self.begin_soak();
+        }
+        self.loaded_at = Some(now);
+        self.samples = Samples::default();
+    }
+
+    /// Begins the soak again, because the operator has ordered a retry.
+    pub fn note_retry(&mut self, now: Time) {
+        self.saved.baselines.iter_mut().for_each(|baseline| baseline.crashes = 0);
+        self.begin_soak();
+        self.loaded_at = self.loaded_at.map(|_| now);
+    }
+
+    /// One run of `health`, with every metric that it printed.
+    pub fn note_sample(&mut self, now: Time, values: &[(&str, f64)]) {
+        self.has_succeeded = true;
+        let keep = seconds(SLOTS as u64 * u64::from(self.slot_s().max(LONGEST_SLOT_S)));
+        for &(name, value) in values.iter().filter(|(_, value)| (*value as f32).is_finite()) {
+            self.samples.push(now, Tag::of_metric(name), value as f32, keep);
+        }
+        // A metric that the boat could measure before it was staged, and no longer can, is a fault.
+        let has_vanished = |&(tag, _): &(Tag, _)| {
+            self.samples.since(tag, now).next().is_none()
+                && self.baseline().is_some_and(|it| it.mean(tag).is_some())
+        };
+        if self.role.metrics.iter().any(has_vanished) {
+            self.note_failed_sample(now);
+        }
+        self.fill_baselines(now);
+        let levels = self.levels(now);
+        self.follow_fall(now, &levels);
+        for (index, (_, metric)) in self.role.metrics.iter().enumerate() {
+            let gain =
+                self.said[index].zip(levels[index]).map_or(0.0, |(said, level)| metric.gain(said, level));
+            if gain.abs() >= 1.0 {
+                self.voice.note_news(if gain < 0.0 { self.bad_news(now) } else { Urgency::News });
+            }
+            self.said[index] = self.said[index].or(levels[index]);
+        }
+        if !self.has_told_of_soak && self.role.staged_by.is_some() && self.ran_s(now) >= self.role.soak_s {
+            self.has_told_of_soak = true;
+            self.voice.note_news(Urgency::News);
+        }
+    }
+
+    /// One run of `health` that failed, or printed nothing that could be read.
+    pub fn note_failed_sample(&mut self, now: Time) {
+        let boot = seconds(BOOT_S.min(self.role.soak_s).into());
+        let is_booting = !self.has_succeeded && now - self.started_at < boot;
+        if is_booting || now < self.settled_at() {
+            return;
+        }
+        let slot_s = self.slot_s();
+        self.failures.retain(|&at| slot_of(now - at, slot_s) < SLOTS);
+        // One failure by itself is too common to be news.
+        if self.failures.last().is_some_and(|&at| at >= self.back(now, WINDOW_SLOTS[0])) {
+            self.voice.note_news(self.bad_news(now));
+        }
+        self.failures.push(now);
+    }
+
+    /// The last start did not end in an orderly way. Call it once, after [`new`](Self::new) and
+    /// [`follow`](Self::follow).
+    pub fn note_crash(&mut self, now: Time) {
+        self.saved.crashes_ago_s.insert(0, 0);
+        self.saved.crashes_ago_s.truncate(SLOTS);
+        for baseline in &mut self.saved.baselines {
+            baseline.crashes = baseline.crashes.saturating_add(1);
+        }
+        self.has_changed = true;
+        self.voice.note_news(self.bad_news(now));
+    }
+
+    /// The boats that [`look_around`](Self::look_around) asks about.
+    pub fn group_mates(&self) -> &[BoatId] {
+        &self.role.mates
+    }
+
+    /// Notes which group mates have gone silent. `last_heard` says when the boat's own radio last heard another boat,
+    /// if it has since its start.
+    pub fn look_around(&mut self, now: Time, last_heard: impl Fn(BoatId) -> Option<Time>) {
+        let is_lost =
+            |mate: &BoatId| last_heard(*mate).is_some_and(|at| now - at >= seconds(LOST_AFTER_S.into()));
+        let lost: Vec<_> = self.role.mates.iter().copied().filter(is_lost).take(MOST_LOST).collect();
+        if lost.iter().any(|mate| !self.lost.contains(mate)) {
+            self.voice.note_news(Urgency::News);
+        }
+        self.lost = lost;
+    }
+
+    /// Whether a switch should wait a little, because the boat has no sample yet to compare the new version with.
+    pub fn needs_baseline(&self, now: Time) -> bool {
+        let is_empty = |baseline: &Baseline| baseline.is_open && baseline.means.is_empty();
+        let may_come =
+            self.loaded_at.and(self.sample_every).is_some_and(|every| now < self.settled_at() + 2 * every);
+        may_come && self.saved.baselines.iter().any(is_empty)
+    }
+
+    /// Whether some metric is a drop worse than before the boat was staged.
+    pub fn has_fallen(&self) -> bool {
+        self.saved.fell_at_s.is_some()
+    }
+
+    /// Whether the boat is staged, and has fallen or keeps having faults.
+    pub fn is_low(&self, now: Time) -> bool {
+        let faults = self.fault_counts(now).iter().sum::<u32>();
+        self.has_fallen() || self.role.staged_by.is_some() && f64::from(faults) >= GRAVE_FAULTS
+    }
+
+    /// Whether a report should leave now. The answer changes only at a call that notes something, or at `next_wake`.
+    pub fn report_due(&self, now: Time, radio: Radio) -> Option<Urgency> {
+        let (at, urgency) = self.voice.next(now, radio, &self.clock, self.slot_s())?;
+        (at <= now).then_some(urgency)
+    }
+
+    /// The next moment after `now` at which a report may fall due.
+    pub fn next_wake(&self, now: Time, radio: Radio) -> Time {
+        let next = self.voice.next(now, radio, &self.clock, self.slot_s());
+        next.map(|(at, _)| at).filter(|&at| at > now).unwrap_or(Time::NEVER)
+    }
+
+    pub fn measurements(&self, now: Time) -> Measurements {
+        let baselines = &self.saved.baselines;
+        let series = |&(metric, _): &(Tag, _)| {
+            let before: Vec<_> = baselines.iter().map(|baseline| baseline.mean(metric)).collect();
+            Series::new(metric, &before, &self.samples.slots(metric, self.settled_at(), now, self.slot_s()))
+        };
+        Measurements {
+            until: self.clock.at(now),
+            ran_s: self.ran_s(now),
+            fell_at_s: self.saved.fell_at_s,
+            slot_s: self.slot_s() as u8,
+            faults: self.fault_counts(now).iter().rev().fold(0, |bits, count| bits << 2 | count),
+            stages: baselines.iter().map(|it| SinceStage { stage: it.stage, crashes: it.crashes }).collect(),
+            series: self.role.metrics.iter().filter_map(series).collect(),
+            lost: self.lost.clone(),
+        }
+    }
+
+    /// A report has left, for whatever reason.
+    pub fn note_reported(&mut self, now: Time) {
+        self.voice.note_reported(now);
+        let levels = self.levels(now);
+        self.said = std::array::from_fn(|index| levels[index].or(self.said[index]));
+    }
+
+    /// What to write to the disk, if that has changed in a way that matters since the last call.
+    pub fn take_unsaved(&mut self, now: Time) -> Option<Saved> {
+        // The time on the version and the ages of crashes are saved now and then, for as long as they matter.
+        let since_start = (now - self.started_at).as_secs() as u32;
+        let span_s = SLOTS as u32 * self.slot_s();
+        let is_ageing = self.ran_s(self.saved_at) < self.role.soak_s && self.loaded_at.is_some()
+            || !self.saved.crashes_ago_s.is_empty();
+        let is_stale =
+            is_ageing && now - self.saved_at >= seconds((self.role.soak_s / 10).max(self.slot_s()).into());
+        if !std::mem::take(&mut self.has_changed) && !is_stale {
+            return None;
+        }
+        self.saved_at = now;
+        self.saved.crashes_ago_s.retain(|ago| ago.saturating_add(since_start) < span_s);
+        let crashes_ago_s = self.saved.crashes_ago_s.iter().map(|ago| ago + since_start).collect();
+        Some(Saved { ran_s: self.ran_s(now), crashes_ago_s, ..self.saved.clone() })
+    }
+
+    fn begin_soak(&mut self) {
+        self.saved.ran_s = 0;
+        self.saved.fell_at_s = None;
+        self.saved.crashes_ago_s.clear();
+        self.failures.clear();
+        self.has_told_of_soak = false;
+        self.has_changed = true;
+        self.voice.note_switch();
+    }
+
+    fn fill_baselines(&mut self, now: Time) {
+        if !self.saved.baselines.iter().any(|baseline| baseline.is_open) {
+            return;
+        }
+        let from = self.back(now, SLOTS as u32);
+        let mean = |&(metric, _): &(Tag, _)| Some((metric, self.samples.mean(metric, from)? as f32));
+        let means: Vec<_> = self.role.metrics.iter().filter_map(mean).collect();
+        if means.is_empty() {
+            return;
+        }
+        let is_enough = self.back(now, WINDOW_SLOTS[0]) > self.settled_at();
+        for baseline in self.saved.baselines.iter_mut().filter(|baseline| baseline.is_open) {
+            self.has_changed |= is_enough || baseline.means.is_empty();
+            baseline.means.clone_from(&means);
+            baseline.is_open = !is_enough;
+        }
+    }
+
+    /// A fall begins at a whole drop below the baseline, and ends within half of one, so that noise does not restart it.
+    fn follow_fall(&mut self, now: Time, levels: &[Option<f64>]) {
+        let baseline = self.baseline();
+        let gains = self.role.metrics.iter().zip(levels);
+        let gains =
+            gains.filter_map(|((tag, metric), level)| Some(metric.gain(baseline?.mean(*tag)?, (*level)?)));
+        let fell_at_s = match gains.reduce(f64::min) {
+            Some(..=-1.0) => self.saved.fell_at_s.or(Some(self.ran_s(now))),
+            Some(-0.5..) => None,
+            _ => self.saved.fell_at_s,
+        };
+        self.has_changed |= fell_at_s != self.saved.fell_at_s;
+        self.saved.fell_at_s = fell_at_s;
+    }
+
+    /// The baseline from when the boat was staged.
+    fn baseline(&self) -> Option<&Baseline> {
+        self.saved.baselines.iter().find(|it| Some(it.stage) == self.role.staged_by)
+    }
+
+    /// The mean of each of the role's metrics over the short window.
+    fn levels(&self, now: Time) -> [Option<f64>; MOST_METRICS] {
+        let from = self.back(now, WINDOW_SLOTS[0]);
+        std::array::from_fn(|index| self.samples.mean(self.role.metrics.get(index)?.0, from))
+    }
+
+    fn fault_counts(&self, now: Time) -> [u32; SLOTS] {
+        let crashes = self.saved.crashes_ago_s.iter().map(|&ago| now - self.started_at + seconds(ago.into()));
+        let mut counts = [0; SLOTS];
+        for age in crashes.chain(self.failures.iter().map(|&at| now - at)) {
+            if let Some(count) = counts.get_mut(slot_of(age, self.slot_s())) {
+                *count = MOST_FAULTS_A_SLOT.min(*count + 1);
+            }
+        }
+        counts
+    }
+
+    fn bad_news(&self, now: Time) -> Urgency {
+        let is_soaking = self.role.staged_by.is_some() && self.ran_s(now) <= self.role.soak_s;
+        if is_soaking { Urgency::Alarm } else { Urgency::News }
+    }
+
+    fn ran_s(&self, now: Time) -> u32 {
+        self.saved.ran_s.saturating_add(self.loaded_at.map_or(0, |at| (now - at).as_secs() as u32))
+    }
+
+    fn settled_at(&self) -> Time {
+        self.loaded_at.unwrap_or(self.started_at) + self.role.settle
+    }
+
+    /// The start of the newest few slots, or when the version settled if that is later.
+    fn back(&self, now: Time, slots: u32) -> Time {
+        let span_us = u64::from(slots * self.slot_s()) * 1_000_000;
+        Time((now.0 + 1).saturating_sub(span_us)).max(self.settled_at())
+    }
+
+    /// A slot is long enough to hold a sample.
+    fn slot_s(&self) -> u32 {
+        let period = self.sample_every.map_or(0, |every| every.as_secs().min(u8::MAX.into()) as u32);
+        self.role.slot_s.max(period)
+    }
+}

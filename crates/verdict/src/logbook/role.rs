@@ -1,0 +1,107 @@
+//! What the stages that a boat knows of ask of it.
+
+use std::time::Duration;
+
+use driftnet_base::{BoatId, seconds};
+
+use crate::{
+    MOST_METRICS, Metric, Stage,
+    constants::{LONGEST_SLOT_S, SETTLE_S, WATCHED_STAGE},
+    measurements::{MOST_BASELINES, Tag},
+    plan::{in_order, newest_planned},
+};
+
+/// A boat measures for the newest staged release, and for the one before, whose holdback may still last.
+const RELEASES: usize = 2;
+
+#[derive(Clone, Debug)]
+pub(super) struct Role {
+    pub metrics: Vec<(Tag, Metric)>,
+    pub slot_s: u32,
+    pub settle: Duration,
+    pub soak_s: u32,
+    /// The stages to keep a baseline for, the most needed first.
+    pub baselines: Vec<Tag>,
+    /// The first stage that includes the boat, of the newest release that has one.
+    pub staged_by: Option<Tag>,
+    /// The newest stage for which the boat reports unasked, and a number that its whole group shares.
+    pub watched: Option<(Tag, u32)>,
+    pub mates: Vec<BoatId>,
+}
+
+impl Role {
+    pub fn new(boat: BoatId, releases: &[&[Stage]]) -> Self {
+        let newest_first = releases.iter().rev().filter(|stages| !stages.is_empty());
+        let releases: Vec<_> = newest_first.take(RELEASES).map(|stages| in_order(stages)).collect();
+        let plans = || releases.iter().filter_map(|stages| stages.last()).map(|stage| stage.plan);
+        let newest = plans().next();
+        let mut role = Self {
+            metrics: Vec::new(),
+            slot_s: newest.map_or(LONGEST_SLOT_S, |plan| plan.slot_s()),
+            settle: newest.map_or(seconds(SETTLE_S.into()), |plan| plan.settle()),
+            soak_s: newest.map_or(0, |plan| plan.soak_s),
+            baselines: Vec::new(),
+            staged_by: releases.iter().find_map(|stages| staging(stages, boat)),
+            watched: releases.first().and_then(|stages| watching(stages, boat)),
+            mates: Vec::new(),
+        };
+        // With no stage at all, the score is still reported, for display.
+        let score = newest.is_none().then(|| Metric::score(f64::INFINITY));
+        for metric in plans().flat_map(|plan| &plan.metrics).chain(&score) {
+            let tag = Tag::of_metric(&metric.name);
+            if role.metrics.len() < MOST_METRICS && role.metrics.iter().all(|(known, _)| *known != tag) {
+                role.metrics.push((tag, metric.clone()));
+            }
+        }
+        role.join_groups(boat, &releases);
+        role
+    }
+
+    /// Finds the boat's group mates, and the stages whose baselines shore will compare them by.
+    fn join_groups(&mut self, boat: BoatId, releases: &[Vec<Stage>]) {
+        let mut needed = Vec::new();
+        let mut spare = Vec::new();
+        for stages in releases {
+            needed.extend(staging(stages, boat));
+            needed.extend(stages.last().map(tag));
+            for stage in stages.iter().rev() {
+                let tosses = stage.plan.lots.draws.iter().flat_map(|draw| &draw.tosses);
+                for toss in tosses.filter(|toss| toss.members().any(|member| member == boat)) {
+                    self.mates.extend(toss.members().filter(|&member| member != boat));
+                    needed.push(tag(stage));
+                }
+                spare.push(tag(stage));
+            }
+        }
+        self.mates.sort_unstable();
+        self.mates.dedup();
+        for stage in needed.into_iter().chain(spare) {
+            if self.baselines.len() < MOST_BASELINES && !self.baselines.contains(&stage) {
+                self.baselines.push(stage);
+            }
+        }
+    }
+}
+
+fn tag(stage: &Stage) -> Tag {
+    Tag::of_stage(stage.plan.signed_at)
+}
+
+fn staging(stages: &[Stage], boat: BoatId) -> Option<Tag> {
+    stages.iter().find(|stage| stage.includes(boat)).map(tag)
+}
+
+/// Looks at the newest planned stage, and the extra ones since.
+fn watching(stages: &[Stage], boat: BoatId) -> Option<(Tag, u32)> {
+    stages[newest_planned(stages)..].iter().rev().find_map(|stage| {
+        let lots = &stage.plan.lots;
+        // The later turns of the last stage are left to report changes, or shore would hear from half the fleet.
+        let draw = lots.draws.iter().find(|draw| !draw.tosses.iter().any(|toss| lots.holds_back(toss)));
+        let group = draw.and_then(|draw| {
+            let index = draw.tosses.iter().position(|toss| toss.members().any(|member| member == boat))?;
+            draw.is_watched(index).then_some(index as u32)
+        });
+        let is_small = stage.boats.is_some_and(|boats| boats.len() <= WATCHED_STAGE);
+        Some((tag(stage), group.or((is_small && stage.includes(boat)).then_some(0))?))
+    })
+}

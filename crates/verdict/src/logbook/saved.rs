@@ -1,0 +1,43 @@
+//! The part of a boat's logbook that outlives a restart.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Clock, Metric, measurements::Tag};
+
+/// What a restart must not cost a boat. It takes about 60 bytes with one metric.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Saved {
+    /// The version that the boat last loaded, and for how long it has run that.
+    pub(super) version: Option<u64>,
+    pub(super) ran_s: u32,
+    pub(super) fell_at_s: Option<u32>,
+    /// How long before the save each recent crash was. A boat cannot know how long it was then off.
+    pub(super) crashes_ago_s: Vec<u32>,
+    pub(super) baselines: Vec<Baseline>,
+}
+
+/// A boat's metrics just before it heard of a stage. Neighbours hear of a stage together, so they share the weather.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Baseline {
+    pub stage: Tag,
+    pub means: Vec<(Tag, f32)>,
+    /// A boat that has only just started goes on measuring until it has enough samples, or switches.
+    pub is_open: bool,
+    /// How often the boat has crashed since.
+    pub crashes: u8,
+}
+
+impl Saved {
+    /// For a boat that knows only its score from before the stage that was signed then, and how long it has run a version.
+    pub fn from_score(signed_at: Clock, score: f64, version: u64, ran_s: u32) -> Self {
+        let means = vec![(Tag::of_metric(Metric::SCORE), score as f32)];
+        let baseline = Baseline { stage: Tag::of_stage(signed_at), means, is_open: false, crashes: 0 };
+        Self { version: Some(version), ran_s, baselines: vec![baseline], ..Self::default() }
+    }
+}
+
+impl Baseline {
+    pub fn mean(&self, metric: Tag) -> Option<f64> {
+        self.means.iter().find(|(tag, _)| *tag == metric).map(|&(_, mean)| mean.into())
+    }
+}

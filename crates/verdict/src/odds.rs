@@ -1,0 +1,86 @@
+//! The arithmetic of the test. Odds are kept as natural logs, so that they add.
+
+use std::ops::Range;
+
+use smallvec::SmallVec;
+
+use crate::constants::{
+    BAR_GROWS_AFTER_S, GREATEST_WEIGHT, LIARS_SHARE, MOST_LEFT_OUT, ODDS_PER_BOAT, WEIGHT_POWER, WEIGHT_SCALE,
+};
+
+/// The gains of one group, with the drawn boat's first.
+pub type Gains = SmallVec<[f64; 8]>;
+
+/// The upper of two middle values, or zero if there are none.
+pub fn median(values: impl IntoIterator<Item = f64>) -> f64 {
+    let mut values: Gains = values.into_iter().collect();
+    values.sort_unstable_by(f64::total_cmp);
+    values.get(values.len() / 2).copied().unwrap_or(0.0)
+}
+
+/// What a boat weighs if it is this many drops behind the median of its group.
+pub fn weight(shortfall: f64) -> f64 {
+    (WEIGHT_SCALE * shortfall).powi(WEIGHT_POWER).clamp(1.0, GREATEST_WEIGHT)
+}
+
+/// The drawn boat's weight over the mean weight of its group.
+///
+/// If the release makes no difference, the lot is as likely to have fallen on any member. The mean of this factor is
+/// then exactly 1 whatever the gains are, so a product of factors reaches 1,000 once in 1,000 times at most.
+pub fn factor(gains: &[f64]) -> f64 {
+    let middle = median(gains.iter().copied());
+    let weights = || gains.iter().map(|gain| weight(middle - gain));
+    weights().next().map_or(1.0, |drawn| drawn * gains.len() as f64 / weights().sum::<f64>())
+}
+
+/// The factor of a group of this size in which only the drawn boat falls behind, and has this weight.
+pub fn lone_factor(weight: f64, size: usize) -> f64 {
+    weight * size as f64 / (weight + size as f64 - 1.0)
+}
+
+/// The log odds of a factor, less what a few liars would add on average.
+pub fn discounted(factor: f64, size: usize) -> f64 {
+    (factor / (1.0 + LIARS_SHARE * (lone_factor(GREATEST_WEIGHT, size) - 1.0))).ln()
+}
+
+/// The sum without its largest terms, which may be liars'. How many are left out depends on how many tosses there are.
+pub fn trimmed_sum(logs: &[f64], tosses: usize) -> f64 {
+    let mut logs = logs.to_vec();
+    logs.sort_unstable_by(|a, b| b.total_cmp(a));
+    let left_out = MOST_LEFT_OUT.min(tosses.saturating_sub(1) / 4);
+    logs.iter().enumerate().map(|(rank, &log)| if rank < left_out { log.min(0.0) } else { log }).sum()
+}
+
+/// The run of consecutive terms with the greatest sum (Kadane's algorithm). It may be the fleet, or an island.
+pub fn worst_run(logs: &[f64]) -> Range<usize> {
+    let mut best = (0.0, 0..0);
+    let mut sum = 0.0;
+    let mut start = 0;
+    for (index, log) in logs.iter().enumerate() {
+        if sum <= 0.0 {
+            sum = 0.0;
+            start = index;
+        }
+        sum += log;
+        if sum > best.0 {
+            best = (sum, start..index + 1);
+        }
+    }
+    best.1
+}
+
+/// The log odds that a recall takes. They rise with the places and the times at which shore has looked.
+pub fn bar(fleet: usize, age_s: u32) -> f64 {
+    (ODDS_PER_BOAT * fleet as f64).ln() + 2.0 * (f64::from(age_s) / BAR_GROWS_AFTER_S).max(1.0).ln()
+}
+
+/// Fisher's exact test: the chance that `fell` or more of `staged` boats fall, if the falls among them and the `others`
+/// strike at random.
+pub fn chance_of(fell: usize, staged: usize, others_fell: usize, others: usize) -> f64 {
+    let ln_choose =
+        |n: usize, k: usize| (0..k.min(n - k)).map(|i| ((n - i) as f64 / (i + 1) as f64).ln()).sum::<f64>();
+    let falls = fell + others_fell;
+    let all_ways = ln_choose(staged + others, falls);
+    let ways = |fell: usize| ln_choose(staged, fell) + ln_choose(others, falls - fell);
+    (fell..=falls.min(staged)).map(|fell| (ways(fell) - all_ways).exp()).sum()
+}

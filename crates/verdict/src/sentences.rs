@@ -1,0 +1,104 @@
+//! Each finding as one sentence, with figures that an operator can check against the chart.
+
+use std::fmt::{self, Display, Formatter};
+
+use crate::{Alert, Change, Evidence, Metric, Reason, Rule};
+
+impl Display for Evidence {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let Self { rule, boats, out_of, .. } = self;
+        let share = format!("{} of {out_of}", boats.len());
+        let staged = self.describe(self.staged);
+        let others = self.others.map(|change| self.describe(change));
+        match (rule, others) {
+            (Rule::Lots { odds }, Some(others)) => {
+                write!(f, "{share} boats drawn by lot {staged}, while their neighbours {others}")?;
+                write!(f, " (odds of {} against chance)", Odds(*odds))
+            }
+            (Rule::HeldBack { odds }, Some(others)) => {
+                write!(
+                    f,
+                    "boats on the release {staged}, while {share} that were held back by lot {others}"
+                )?;
+                write!(f, " (odds of {} against chance)", Odds(*odds))
+            }
+            (_, Some(others)) => write!(f, "{share} staged boats {staged}, while the other boats {others}"),
+            (_, None) => write!(f, "{share} staged boats {staged}, with no other boat's word to compare"),
+        }
+    }
+}
+
+impl Evidence {
+    fn describe(&self, Change { before, now }: Change) -> String {
+        if self.metric != Metric::FAULTS {
+            return format!("went from {} to {} in {}", Figure(before), Figure(now), self.metric);
+        }
+        match now.round() {
+            ..=0.0 => "had no faults".to_owned(),
+            1.0 => "had 1 fault each (a crash, a failed load or health check, or silence)".to_owned(),
+            count => format!("had {count} faults each (crashes, failed loads or health checks, or silence)"),
+        }
+    }
+}
+
+impl Display for Reason {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Soaking => {
+                f.write_str("too few of the stage's boats have run the release for the whole soak")
+            }
+            Self::Unheard => {
+                f.write_str("too few of the boats that the verdict needs have been heard lately")
+            }
+            Self::Unmeasured(metric) => write!(f, "the boats that run the release report no {metric}"),
+            Self::Doubt(evidence) => write!(f, "{evidence}, which is not yet enough for a recall"),
+            Self::Inconclusive => {
+                f.write_str("the boats have soaked, but their scores do not rule out a drop")
+            }
+        }
+    }
+}
+
+impl Display for Alert {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let boats =
+            |count: usize| if count == 1 { "1 boat has".to_owned() } else { format!("{count} boats have") };
+        match self {
+            Self::Stuck(reason) => write!(f, "the stage is overdue: {reason}"),
+            Self::Fallen(fallen) => write!(
+                f,
+                "{} got worse on the release, and shore cannot tell whether the release is the cause",
+                boats(fallen.len())
+            ),
+            Self::Unheard(unheard) => {
+                write!(
+                    f,
+                    "{} not been heard, so the verdict does not cover that part of the fleet",
+                    boats(unheard.len())
+                )
+            }
+        }
+    }
+}
+
+/// Three decimals for a score, and fewer for a larger number.
+struct Figure(f64);
+
+impl Display for Figure {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let magnitude = if self.0 == 0.0 { -1.0 } else { self.0.abs().log10().floor() };
+        write!(f, "{:.*}", (2.0 - magnitude).clamp(0.0, 9.0) as usize, self.0)
+    }
+}
+
+struct Odds(f64);
+
+impl Display for Odds {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        if self.0 < 1e6 {
+            write!(f, "{:.0} to 1", self.0.max(1.0))
+        } else {
+            f.write_str("over a million to 1")
+        }
+    }
+}
