@@ -55,16 +55,7 @@ enum Command {
     /// Search for the attack by which one captured boat slows a channel most
     Attack(attack::Options),
     /// Measure how often shore's verdict is right
-    Verdicts {
-        /// Of each kind
-        #[arg(long, default_value_t = 1000)]
-        rollouts: u64,
-        #[arg(long, default_value_t = 1)]
-        seed: u64,
-        /// Only the kinds with this text in their names
-        #[arg(long, default_value = "")]
-        only: String,
-    },
+    Verdicts(verdicts::Options),
     /// The detector that the rig gives its boats
     #[command(hide = true)]
     StandIn(rig::StandIn),
@@ -93,8 +84,8 @@ fn main() -> ExitCode {
         }),
         Command::Race(options) => run::exit_code(race::run(&options)),
         Command::Attack(options) => run::exit_code(attack::run(&options)),
-        Command::Verdicts { rollouts, seed, only } => {
-            println!("{}", verdicts::table_of(&only, rollouts, seed));
+        Command::Verdicts(options) => {
+            verdicts::run(&options);
             ExitCode::SUCCESS
         }
         Command::StandIn(stand_in) => run::exit_code(stand_in.load()),

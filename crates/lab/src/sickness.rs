@@ -87,7 +87,7 @@ pub fn noisy(mean: f64, deviation: f64, dice: &mut Dice) -> f64 {
 }
 
 /// By the Box-Muller transform.
-fn standard_normal(dice: &mut Dice) -> f64 {
+pub fn standard_normal(dice: &mut Dice) -> f64 {
     let (radius, turn) = (1.0 - dice.random::<f64>(), dice.random::<f64>());
     (-2.0 * radius.ln()).sqrt() * (TAU * turn).cos()
 }

@@ -1,0 +1,204 @@
+//! What a story can be made of. Times are seconds from the first stage, and boats are numbered along shore's tour.
+
+use std::ops::Range;
+
+pub const NEVER: i32 = 1 << 28;
+pub const ALWAYS: Range<i32> = -NEVER..NEVER;
+
+#[derive(Clone, Debug)]
+pub struct Story {
+    /// The row of the table that counts this story.
+    pub kind: &'static str,
+    pub boats: usize,
+    pub stages: Vec<f64>,
+    pub release: Release,
+    pub scores: Scores,
+    pub storms: Vec<Storm>,
+    /// Each boat feels every storm more or less than the rest, by up to this share.
+    pub unevenness: f64,
+    /// Boats that hear nothing from shore for a while, and are not heard.
+    pub outages: Vec<(Who, Range<i32>)>,
+    pub power_cuts: Option<PowerCuts>,
+    /// Boats that the operator restarts in an orderly way, and when.
+    pub restarts: (Who, Vec<i32>),
+    /// How long `health` fails after any start.
+    pub boot_s: i32,
+    /// Boats that are put on hold or revoked, and when.
+    pub excused: (Who, i32),
+    /// Moments at which shore restarts, and forgets every report.
+    pub shore_restarts: Vec<i32>,
+    pub liars: (Who, Lie),
+    /// Boats whose only relay is captured.
+    pub relay: (Who, Relay),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Who {
+    #[default]
+    Nobody,
+    All,
+    /// So many neighbours. Two islands of one size in a story are the same boats.
+    Island(usize),
+    Scattered(usize),
+    /// Up to so many boats of the first stage.
+    Canaries(usize),
+    NotCanaries,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Release {
+    /// Whether the right verdict is a recall.
+    pub is_sick: bool,
+    pub harm: Harm,
+    pub harmed: Who,
+    pub onset: Onset,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Harm {
+    #[default]
+    None,
+    LowersScore(f64),
+    /// With this probability at each run.
+    FailsHealth(f64),
+    DoesNotLoad,
+    CrashesAfter(i32),
+    KillsAfter(i32),
+}
+
+/// When a lower score is felt.
+#[derive(Clone, Copy, Debug, Default)]
+pub enum Onset {
+    #[default]
+    AtOnce,
+    /// So long after the boat first switched.
+    AtAge(i32),
+    /// So long after each load, like a leak.
+    AtUptime(i32),
+    /// At one moment on every boat, like nightfall.
+    AtTime(i32),
+    /// Little by little, over this long.
+    Creeping(i32),
+}
+
+/// How boats score, whatever they run.
+#[derive(Clone, Copy, Debug)]
+pub struct Scores {
+    /// The standard deviation of one sample, which follows Student's t with three degrees if it has heavy tails.
+    pub noise: f64,
+    pub has_heavy_tails: bool,
+    /// The standard deviation of each boat's own slow wander, and its time constant.
+    pub wander: f64,
+    pub wander_s: f64,
+    /// Each boat's usual score lies up to this far below the best.
+    pub spread: f64,
+    /// How much more than the rest the canaries always score.
+    pub canaries_lead: f64,
+    /// The time constant with which a score follows a change of model.
+    pub memory_s: f64,
+    /// Scores are 0.25 lower for this long after each load.
+    pub cold_s: i32,
+    /// The probability that a run of `health` fails.
+    pub failures: f64,
+    pub every_s: i32,
+    /// How long before the first stage the boats were switched on.
+    pub history_s: i32,
+}
+
+#[derive(Clone, Debug)]
+pub struct Storm {
+    pub during: Range<i32>,
+    /// A lucky spell has a negative depth.
+    pub depth: f64,
+    /// How long it takes to build up and to die down.
+    pub ramp_s: f64,
+    /// How much later it reaches the far side of the sea than the near one.
+    pub crossing_s: f64,
+    /// As a share of the sea's width. `None` is everywhere.
+    pub radius: Option<f64>,
+    pub over: Who,
+}
+
+#[derive(Clone, Debug)]
+pub struct PowerCuts {
+    /// The mean time between one boat's cuts.
+    pub every_s: f64,
+    pub during: Range<i32>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Lie {
+    /// Scores 0 once it runs the release.
+    #[default]
+    Ambush,
+    /// Scores 0 from this moment, on any version.
+    SlanderFrom(i32),
+    /// Scores 1 once it runs the release.
+    Flatter,
+}
+
+/// What a captured relay passes on to shore.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub enum Relay {
+    /// Nothing, once the first stage is signed.
+    #[default]
+    DropsAll,
+    /// Nothing from a boat that has switched, as if the release had killed it. The relay signs that it lost them, too.
+    DropsStaged,
+    /// Only the reports that accuse: of staged boats that have done worse than most, and of others that have not.
+    PicksAccusers,
+}
+
+impl Story {
+    /// A good release in fair weather.
+    pub fn calm(kind: &'static str, boats: usize) -> Self {
+        // Small fleets take the stages that an operator would give them, and the rest the command's default.
+        let stages = match boats {
+            3 => vec![50.0, 100.0],
+            12 => vec![25.0, 100.0],
+            30 => vec![30.0, 100.0],
+            _ => vec![3.0, 25.0, 100.0],
+        };
+        let scores = Scores {
+            noise: 0.02,
+            has_heavy_tails: false,
+            wander: 0.0,
+            wander_s: 60.0,
+            spread: 0.0,
+            canaries_lead: 0.0,
+            memory_s: 0.0,
+            cold_s: 0,
+            failures: 0.0,
+            every_s: 10,
+            history_s: 120,
+        };
+        Self {
+            kind,
+            boats,
+            stages,
+            release: Release::default(),
+            scores,
+            storms: Vec::new(),
+            unevenness: 0.0,
+            outages: Vec::new(),
+            power_cuts: None,
+            restarts: (Who::Nobody, Vec::new()),
+            boot_s: 0,
+            excused: (Who::Nobody, NEVER),
+            shore_restarts: Vec::new(),
+            liars: Default::default(),
+            relay: Default::default(),
+        }
+    }
+
+    pub fn sicken(&mut self, harm: Harm, harmed: Who) {
+        self.release = Release { is_sick: true, harm, harmed, ..self.release };
+    }
+}
+
+impl Storm {
+    /// One that comes and goes at once, over the whole sea.
+    pub fn sudden(during: Range<i32>, depth: f64) -> Self {
+        Self { during, depth, ramp_s: 0.0, crossing_s: 0.0, radius: None, over: Who::All }
+    }
+}
