@@ -32,8 +32,11 @@ pub const HUNCH_POWER: f64 = 0.4;
 pub const MISSING_TOSS: f64 = -1.0;
 /// A promotion takes these odds, or the square root of the best that the stage could give. From an earlier study.
 pub const ODDS_TO_PASS: f64 = 1000.0;
-/// A boat that rejects the release, or has gone silent, counts as this many faults. One fault counts as one drop.
-pub const GRAVE_FAULTS: f64 = 3.0;
+/// A boat's first fault counts as this many drops, and more faults as the square root of their number, which keeps the
+/// noise of a count the same however high it is. Tuned.
+pub const FIRST_FAULT: f64 = 0.7;
+/// A boat that rejects the release, or has gone silent, counts as this many drops, which is the greatest weight.
+pub const GRAVE_FAULT: f64 = 2.0;
 /// So many group mates must have lost a boat before its silence is a fault, so that one captured relay never suffices.
 pub const WITNESSES: usize = 2;
 
@@ -43,6 +46,8 @@ pub const WITNESSES: usize = 2;
 pub const DECISIVE_POWER: f64 = 2.0;
 /// "More than chance explains" is a probability below this, by Fisher's exact test. Tuned.
 pub const CHANCE: f64 = 0.002;
+/// Fewer faults than this are too common to count as a fall. A guess.
+pub const FAULTS_IN_A_FALL: f64 = 3.0;
 /// A boat stays down if it is a drop low in each of two windows of this many slots. Tuned.
 pub const STAY_SLOTS: u32 = 2;
 /// One of the other boats has not fallen if its gain is above this. Tuned.

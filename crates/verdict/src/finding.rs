@@ -32,6 +32,8 @@ pub struct Evidence {
     pub rule: Rule,
     /// The name of a metric, or [`Metric::FAULTS`](crate::Metric::FAULTS).
     pub metric: String,
+    /// Which kind of fault, if the metric is that one.
+    pub fault: Option<Fault>,
     /// The boats whose comparison went against the release: those that got worse, or under [`Rule::HeldBack`] those
     /// that were held back and stayed well.
     pub boats: Vec<BoatId>,
@@ -54,7 +56,21 @@ pub enum Rule {
     Plain,
 }
 
-/// A metric before the stage, and now.
+/// The parts of the built-in metric. Each is tested by itself, so that a finding can name it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Fault {
+    /// The boat could not load the release, or has stepped back from it.
+    Rejection,
+    /// The boat's neighbours have signed that their radios no longer hear it.
+    Silence,
+    /// Crashes since the boat heard of the stage.
+    Crashes,
+    /// Failed runs of `health`, and crashes, in the last few minutes.
+    Recent,
+}
+
+/// A metric before the stage, and now. For faults, `now` is their number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Change {
     pub before: f64,

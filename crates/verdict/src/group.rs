@@ -5,7 +5,7 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use crate::{
-    Boat, Change, Measurements, Runs, Stage, Toss,
+    Boat, Change, Fault, Measurements, Runs, Stage, Toss,
     case::Scene,
     constants::{SLOTS, STRAGGLER_S, WINDOW_SLOTS, WITNESSES},
     measurements::Tag,
@@ -121,32 +121,60 @@ impl<'a> Group<'a> {
         1 + self.members[1..].iter().filter(differs).count()
     }
 
+    /// Whether shore has recent word of the drawn boat, and of a control.
+    pub fn is_heard(&self) -> bool {
+        !matches!(self.members[0].word, Word::Missing) && self.missing() + 1 < self.members.len()
+    }
+
+    fn missing(&self) -> usize {
+        self.members.iter().filter(|member| matches!(member.word, Word::Missing)).count()
+    }
+
     pub fn read(&self, probe: Probe) -> Reading {
-        let missing = self.members.iter().filter(|member| matches!(member.word, Word::Missing)).count();
-        if matches!(self.members[0].word, Word::Missing) || missing + 1 == self.members.len() {
+        if !self.is_heard() {
             return Reading::Missing;
         }
         let Some(span) = self.window(probe) else { return Reading::Blank };
+        let is_silence = probe.subject == Subject::Fault(Fault::Silence);
         let change = |(index, member): (usize, &Member)| match member.word {
             Word::Missing => None,
-            Word::Silent => probe.subject.grave(),
+            Word::Silent => is_silence.then_some(Change::count(1.0)),
             Word::Heard(heard) => self.change(probe.subject, index, heard, span.clone()),
         };
         let mut changes = self.members.iter().enumerate().map(change);
         let Some(drawn) = changes.next().flatten() else { return Reading::Blank };
         let changes: SmallVec<_> = std::iter::once(drawn).chain(changes.flatten()).collect();
+        // Only a boat's neighbours can make it silent, so a relay gains nothing there by hiding reports.
+        let missing = if is_silence { 0 } else { self.missing() };
         if changes.len() > 1 { Reading::Compared(Comparison { changes, missing }) } else { Reading::Blank }
     }
 
-    /// The span that all members are measured over. For a metric it begins once the drawn boat has settled.
+    /// The span that all members are measured over.
+    ///
+    /// For a metric it begins once the drawn boat has settled. The long window ends when half the controls followed the
+    /// drawn boat onto the release, for as long as their reports reach back that far.
     fn window(&self, probe: Probe) -> Option<Range<i64>> {
         let slot_s = self.heard().next()?.slot_s();
-        let remembered = self.heard().map(|it| it.last(SLOTS as u32).start).max()?;
-        let mut start = remembered.max(self.end - i64::from(probe.slots) * slot_s);
-        if let Subject::Metric(_, tag) = probe.subject {
-            start = start.max(self.members[0].heard()?.start(tag)?);
+        let mut earliest = self.heard().map(|it| it.last(SLOTS as u32).start).max()?;
+        let mut followed = None;
+        if let Subject::Metric(..) = probe.subject {
+            earliest = earliest.max(self.members[0].heard()?.current(SLOTS as u32).start);
+            followed = (probe.is_long() && !self.is_held).then(|| self.followed_at()).flatten();
         }
-        (self.end - start >= slot_s).then_some(start..self.end)
+        let until = |end: i64| {
+            let start = earliest.max(end - i64::from(probe.slots) * slot_s);
+            (end - start >= slot_s).then_some(start..end)
+        };
+        followed.filter(|&at| at < self.end).and_then(until).or_else(|| until(self.end))
+    }
+
+    /// When half the controls had switched, if they have.
+    fn followed_at(&self) -> Option<i64> {
+        let switched = self.members[1..].iter().filter(|member| member.boat.runs == Runs::This);
+        let mut times: SmallVec<[_; 8]> =
+            switched.filter_map(Member::heard).map(Measurements::loaded_at).collect();
+        times.sort_unstable();
+        times.get((self.members.len() - 1) / 2).copied()
     }
 
     fn change(
@@ -157,16 +185,22 @@ impl<'a> Group<'a> {
         span: Range<i64>,
     ) -> Option<Change> {
         let runs = self.members[index].boat.runs;
-        if runs == Runs::Rejected {
-            return subject.grave();
-        }
-        if let Subject::Metric(_, tag) = subject {
-            let covers_half = heard.start(tag)? <= span.start.midpoint(span.end);
-            if !covers_half || self.must_have_switched(index) && runs != Runs::This {
-                return None;
+        let is_switcher = self.must_have_switched(index);
+        // A member that covers only part of the span had other weather, and less time for faults. That would follow
+        // the lot, since controls switch later than the drawn boat.
+        let is_comparable = match subject {
+            Subject::Metric(..) if is_switcher => runs == Runs::This && heard.covers(&span),
+            Subject::Metric(_, tag) => heard.covers(&span) || heard.covered_earlier(tag, &span),
+            Subject::Fault(Fault::Recent) => {
+                let switched_at = heard.end() - i64::from(heard.ran_s);
+                is_switcher || runs != Runs::This || switched_at + heard.slot_s() <= span.start
             }
-        }
-        subject.change(heard, self.stage, span)
+            Subject::Fault(Fault::Rejection) => {
+                return Some(Change::count(f64::from(runs == Runs::Rejected)));
+            }
+            Subject::Fault(Fault::Crashes | Fault::Silence) => true,
+        };
+        is_comparable.then(|| subject.change(heard, self.stage, span))?
     }
 
     /// Whether the member's scores say nothing until it runs the release.
@@ -185,11 +219,18 @@ impl<'a> Group<'a> {
     /// A guess at the log odds from reports of any age, which serves only to choose whom to ask.
     pub fn hunch(&self, subject: Subject) -> f64 {
         let gain = |(index, member): (usize, &Member)| {
-            let change = if member.is_missed {
-                subject.grave()
+            let latest = |heard: &Measurements| {
+                let span = if subject.fault().is_some() {
+                    heard.last(WINDOW_SLOTS[1])
+                } else {
+                    heard.current(WINDOW_SLOTS[0])
+                };
+                self.change(subject, index, heard, span)
+            };
+            let change = if subject == Subject::Fault(Fault::Silence) {
+                Some(Change::count(member.is_missed.into()))
             } else {
-                let slots = if let Subject::Metric(..) = subject { WINDOW_SLOTS[0] } else { WINDOW_SLOTS[1] };
-                member.boat.measurements.and_then(|it| self.change(subject, index, it, it.last(slots)))
+                member.boat.measurements.and_then(latest)
             };
             change.map_or(0.0, |change| subject.gain(change))
         };

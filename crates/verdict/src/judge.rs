@@ -44,7 +44,12 @@ pub fn judge(case: &Case) -> Finding {
         let is_stale = |boat: &&Boat| scene.age_s(boat) >= age_s && scene.unheard_s(boat) < AWAY_AFTER_S;
         boats.into_iter().filter(is_stale).map(|boat| boat.id).collect()
     };
-    let wanted = [stale(charge.suspects, ASK_AFTER_S), stale(needed, ASK_WATCHED_AFTER_S)].concat();
+    let wanted = [
+        stale(charge.suspects.clone(), ASK_WATCHED_AFTER_S),
+        stale(charge.suspects, ASK_AFTER_S),
+        stale(needed, ASK_WATCHED_AFTER_S),
+    ]
+    .concat();
     Finding { verdict, alert, wanted: first_few(wanted), tally }
 }
 

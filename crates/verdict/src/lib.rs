@@ -26,7 +26,7 @@ pub use case::{Boat, Case, Runs};
 pub use draw::{
     Candidate, Cohort, Order, Style, TooFewBoats, Widening, cohort_size, default_hold_back, draw,
 };
-pub use finding::{Alert, Change, Evidence, Finding, Reason, Rule, Tally, Verdict};
+pub use finding::{Alert, Change, Evidence, Fault, Finding, Reason, Rule, Tally, Verdict};
 pub use judge::judge;
 pub use logbook::{Logbook, Radio, Saved, Urgency};
 pub use measurements::Measurements;

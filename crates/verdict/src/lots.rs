@@ -5,11 +5,11 @@ use std::ops::Range;
 use driftnet_base::BitSet;
 
 use crate::{
-    Boat, Change, Evidence, Reason, Rule, Runs,
+    Boat, Change, Evidence, Fault, Reason, Rule, Runs,
     case::Scene,
     constants::{
         ACCUSING, DECISIVE_POWER, DOUBT_POWER, FEWEST_ACCUSING, GREATEST_WEIGHT, HUNCH_POWER, MISSING_TOSS,
-        MOST_WANTED, ODDS_TO_PASS, WINDOW_SLOTS,
+        ODDS_TO_PASS,
     },
     group::{Group, Reading},
     odds::{bar, discounted, lone_factor, trimmed_sum, worst_run},
@@ -109,7 +109,7 @@ impl<'a> Tosses<'a> {
         Charge {
             recall: runs.iter().filter(convicts).max_by(by_share).map(|run| self.evidence(run)),
             doubt: doubt.map(|run| (self.evidence(run), self.boats_about(run.groups))),
-            suspects: hunches.iter().flat_map(|run| self.boats(run.groups).take(MOST_WANTED)).collect(),
+            suspects: hunches.iter().flat_map(|run| self.boats(run.groups)).collect(),
         }
     }
 
@@ -170,7 +170,15 @@ impl<'a> Tosses<'a> {
         } else {
             (Rule::Lots { odds }, drawn, controls)
         };
-        Evidence { rule, metric: subject.name(), boats, out_of, staged, others: Some(others) }
+        Evidence {
+            rule,
+            metric: subject.name(),
+            fault: subject.fault(),
+            boats,
+            out_of,
+            staged,
+            others: Some(others),
+        }
     }
 
     /// The watched groups of the newest planned stage, and of the extra ones since, draw by draw.
@@ -202,22 +210,22 @@ impl<'a> Tosses<'a> {
     fn clear_by(&self, groups: &[usize]) -> Result<(), Reason> {
         let is_most = |count: usize| 2 * count > groups.len();
         let all = || groups.iter().map(|&index| &self.groups[index]);
-        let faults = Probe { subject: Subject::Faults, slots: WINDOW_SLOTS[1] };
+        let faults = Probe::long(Subject::Fault(Fault::Recent));
         let has_soaked = |group: &&Group| {
             let drawn = group.drawn();
             drawn.runs == Runs::This
                 && drawn.measurements.is_some_and(|it| it.ran_s >= self.scene.plan.soak_s)
         };
-        let heard: Vec<_> = all().filter(|group| !matches!(group.read(faults), Reading::Missing)).collect();
+        let heard: Vec<_> = all().filter(|group| group.is_heard()).collect();
         let ripe: Vec<_> = heard.iter().copied().filter(has_soaked).collect();
         if !is_most(ripe.len()) {
             let is_waiting = is_most(heard.len())
                 || self.scene.case.now.since(self.scene.plan.signed_at) < self.scene.plan.soak_s;
             return Err(if is_waiting { Reason::Soaking } else { Reason::Unheard });
         }
-        for subject in Subject::all(self.scene.plan).filter(|it| matches!(it, Subject::Metric(..))) {
+        for subject in Subject::metrics(self.scene.plan) {
             let favour = |group: &&Group| {
-                let Reading::Compared(comparison) = group.read(Probe { subject, ..faults }) else {
+                let Reading::Compared(comparison) = group.read(Probe::long(subject)) else {
                     return None;
                 };
                 let (log, best) = comparison.in_favour(subject);

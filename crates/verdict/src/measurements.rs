@@ -28,6 +28,9 @@ pub struct Measurements {
     pub ran_s: u32,
     /// If a metric is a drop worse than before the boat was staged: what `ran_s` was when that began.
     pub(crate) fell_at_s: Option<u32>,
+    /// How long ago the detector last loaded a version, and how many of the newest slots have values from since then.
+    pub(crate) loaded_s: u16,
+    pub(crate) current_slots: u8,
     pub(crate) slot_s: u8,
     /// Two bits for each slot, with the newest lowest.
     pub(crate) faults: u32,
@@ -56,7 +59,7 @@ pub(crate) struct Series {
     scale: [[u8; 4]; 2],
     /// In step with [`Measurements::stages`].
     baselines: Vec<u8>,
-    /// The newest first. The series begins once the running version has settled.
+    /// The newest first. Slots just after a load have no value, and those before it are of the version before.
     slots: Vec<u8>,
 }
 
@@ -119,7 +122,7 @@ impl Measurements {
 
     /// The mean of a metric over the last minute, for display.
     pub fn latest(&self, metric: &str) -> Option<f64> {
-        self.mean(Tag::of_metric(metric), self.last(WINDOW_SLOTS[0]))
+        self.mean(Tag::of_metric(metric), self.current(WINDOW_SLOTS[0]))
     }
 
     /// The mean of a metric before the boat heard of the stage that was signed then, for display.
@@ -151,9 +154,24 @@ impl Measurements {
         self.end() - i64::from(slots) * self.slot_s()..self.end()
     }
 
-    /// When the oldest slot that has a value of the metric begins.
-    pub(crate) fn start(&self, metric: Tag) -> Option<i64> {
-        Some(self.last(self.series(metric)?.slots.len() as u32).start)
+    /// The same, but without slots from before the running version had settled.
+    pub(crate) fn current(&self, slots: u32) -> Range<i64> {
+        self.last(slots.min(self.current_slots.into()))
+    }
+
+    pub(crate) fn loaded_at(&self) -> i64 {
+        self.end() - i64::from(self.loaded_s)
+    }
+
+    /// Whether the boat measured the metric on the running version from the start of the span.
+    pub(crate) fn covers(&self, span: &Range<i64>) -> bool {
+        self.current(SLOTS as u32).start <= span.start + self.slot_s() / 2
+    }
+
+    /// Whether it measured the metric on the version before, throughout the span.
+    pub(crate) fn covered_earlier(&self, metric: Tag, span: &Range<i64>) -> bool {
+        let oldest = self.last(self.series(metric).map_or(0, |series| series.slots.len() as u32)).start;
+        oldest <= span.start + self.slot_s() / 2 && span.end <= self.loaded_at()
     }
 
     /// The mean of a metric over a span of shore's clock, if the boat has any value in it.

@@ -8,10 +8,10 @@
 use std::ops::Range;
 
 use crate::{
-    Boat, Change, Evidence, Measurements, Reason, Rule, Runs, Tally,
+    Boat, Change, Evidence, Fault, Measurements, Plan, Reason, Rule, Runs, Tally,
     case::Scene,
     constants::{
-        AWAY_AFTER_S, CHANCE, FEWEST_ACCUSING, GRAVE_FAULTS, MOST_OTHERS, NEARLY_ALL, SLOTS, STAY_SLOTS,
+        AWAY_AFTER_S, CHANCE, FAULTS_IN_A_FALL, FEWEST_ACCUSING, MOST_OTHERS, NEARLY_ALL, SLOTS, STAY_SLOTS,
         STEADY_GAIN, WITNESSES,
     },
     measurements::Tag,
@@ -57,7 +57,7 @@ impl<'a> Count<'a> {
         for boat in scene.boats() {
             match scene.staging(boat.id).map(|stage| Tag::of_stage(stage.plan.signed_at)) {
                 Some(_) if boat.runs == Runs::This && scene.witnesses(boat, &witnesses) >= WITNESSES => {
-                    count.staged.push(Staged { boat, fall: Some(Fall::grave(boat)) });
+                    count.staged.push(Staged { boat, fall: Some(Fall::grave(boat, Fault::Silence)) });
                 }
                 Some(stage) => count.staged.push(Staged { boat, fall: Fall::of(boat, stage, &subjects) }),
                 None => count.others.push(boat),
@@ -195,7 +195,7 @@ impl<'a> Count<'a> {
         switched: usize,
         others: &[&'a Boat<'a>],
     ) -> Option<Falls<'a>> {
-        let subject = commonest(fallen)?;
+        let subject = commonest(fallen, self.scene.plan)?;
         let matters = |fell: usize, others_fell: usize, others: usize| {
             let is_beyond_chance =
                 || fell >= FEWEST_ACCUSING && chance_of(fell, switched, others_fell, others) < CHANCE;
@@ -226,15 +226,13 @@ impl<'a> Count<'a> {
             return None;
         }
         let did_not_fall = others.is_empty() || 2 * steady > others.len();
-        let alike: Vec<_> = fallen
-            .iter()
-            .filter(|(_, fall)| fall.subject.name() == subject.name())
-            .map(|it| it.1.change)
-            .collect();
+        let alike: Vec<_> =
+            fallen.iter().filter(|(_, fall)| fall.subject == subject).map(|it| it.1.change).collect();
         Some(Falls {
             evidence: Evidence {
                 rule: Rule::Plain,
                 metric: subject.name(),
+                fault: subject.fault(),
                 boats: fallen.iter().map(|(boat, _)| boat.id).collect(),
                 out_of: switched,
                 staged: Change::median(&alike),
@@ -249,23 +247,18 @@ impl<'a> Count<'a> {
 impl<'a> Fall<'a> {
     fn of(boat: &Boat, stage: Tag, subjects: &[Subject<'a>]) -> Option<Self> {
         match boat.runs {
-            Runs::Rejected => Some(Self::grave(boat)),
+            Runs::Rejected => Some(Self::grave(boat, Fault::Rejection)),
             Runs::This => Self::measured(boat.measurements?, stage, subjects),
             // A boat that crashes before it can load the release again still has the faults.
-            Runs::Older => Self::measured(boat.measurements?, stage, &[Subject::Faults]),
+            Runs::Older => Self::measured(boat.measurements?, stage, &[Subject::Fault(Fault::Recent)]),
             Runs::Testing | Runs::Excused => None,
         }
     }
 
     /// The fall of a boat that rejects the release, or has gone silent on it. No later report is needed to confirm it.
-    fn grave(boat: &Boat) -> Self {
+    fn grave(boat: &Boat, fault: Fault) -> Self {
         let at_s = boat.measurements.filter(|_| boat.runs == Runs::This).map_or(0, |it| it.ran_s);
-        Self {
-            subject: Subject::Faults,
-            change: Change { before: 0.0, now: GRAVE_FAULTS },
-            at_s,
-            lasted_s: u32::MAX,
-        }
+        Self { subject: Subject::Fault(fault), change: Change::count(1.0), at_s, lasted_s: u32::MAX }
     }
 
     fn measured(boat: &Measurements, stage: Tag, subjects: &[Subject<'a>]) -> Option<Self> {
@@ -275,9 +268,9 @@ impl<'a> Fall<'a> {
             let whole = boat.last(window(subject));
             let change = fell_in(whole.clone())?;
             let mut at_s = boat.ran_s.saturating_sub((whole.end - whole.start) as u32);
-            if let Subject::Metric(_, tag) = subject {
+            if let Subject::Metric(..) = subject {
                 let middle = whole.start.midpoint(whole.end);
-                boat.start(tag).filter(|&start| start <= whole.start)?;
+                boat.covers(&whole).then_some(())?;
                 fell_in(whole.start..middle).and(fell_in(middle..whole.end))?;
                 at_s = boat.fell_at_s.unwrap_or(at_s);
             }
@@ -292,17 +285,15 @@ fn window(subject: Subject) -> u32 {
 
 /// One fault is too common to be a fall by itself.
 fn is_fall(subject: Subject, change: Change) -> bool {
-    subject.gain(change) <= if let Subject::Metric(..) = subject { -1.0 } else { -GRAVE_FAULTS }
+    if subject.fault().is_some() { change.now >= FAULTS_IN_A_FALL } else { subject.gain(change) <= -1.0 }
 }
 
 fn is_steady(subject: Subject, change: Change) -> bool {
-    subject.gain(change)
-        > if let Subject::Metric(..) = subject { STEADY_GAIN } else { STEADY_GAIN * GRAVE_FAULTS }
+    if subject.fault().is_some() { change.now < 1.0 } else { subject.gain(change) > STEADY_GAIN }
 }
 
 /// The subject in which most of these boats fell.
-fn commonest<'a>(fallen: &[(&Boat, Fall<'a>)]) -> Option<Subject<'a>> {
-    let mut subjects: Vec<_> = fallen.iter().map(|(_, fall)| fall.subject).collect();
-    subjects.sort_by_key(|subject| subject.rank());
-    subjects.chunk_by(|a, b| a.rank() == b.rank()).max_by_key(|same| same.len()).map(|same| same[0])
+fn commonest<'a>(fallen: &[(&Boat, Fall<'a>)], plan: &'a Plan) -> Option<Subject<'a>> {
+    Subject::all(plan)
+        .max_by_key(|&subject| fallen.iter().filter(|(_, fall)| fall.subject == subject).count())
 }

@@ -1,10 +1,10 @@
-//! The things by which boats are compared: each metric and the faults, each over a short and a long window.
+//! The things by which boats are compared: each metric, and each kind of fault.
 
 use std::ops::Range;
 
 use crate::{
-    Change, Measurements, Metric, Plan,
-    constants::{GRACE, GRAVE_FAULTS, WINDOW_SLOTS},
+    Change, Fault, Measurements, Metric, Plan,
+    constants::{FIRST_FAULT, GRACE, GRAVE_FAULT, WINDOW_SLOTS},
     measurements::Tag,
 };
 
@@ -15,51 +15,45 @@ pub struct Probe<'a> {
     pub slots: u32,
 }
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Subject<'a> {
     Metric(&'a Metric, Tag),
-    Faults,
-    /// Crashes since the stage was heard, which finds those that are too rare for any window.
-    Crashes,
+    Fault(Fault),
 }
 
 impl<'a> Subject<'a> {
-    pub fn all(plan: &'a Plan) -> impl Iterator<Item = Self> {
-        let metrics = plan.metrics.iter().map(|metric| Self::Metric(metric, Tag::of_metric(&metric.name)));
-        metrics.chain([Self::Faults, Self::Crashes])
+    pub fn metrics(plan: &'a Plan) -> impl Iterator<Item = Self> {
+        plan.metrics.iter().map(|metric| Self::Metric(metric, Tag::of_metric(&metric.name)))
     }
 
-    /// Tells subjects apart, and puts them in an order.
-    pub fn rank(self) -> (u8, &'a str) {
-        match self {
-            Self::Metric(metric, _) => (0, &metric.name),
-            Self::Faults => (1, ""),
-            Self::Crashes => (2, ""),
-        }
+    pub fn all(plan: &'a Plan) -> impl Iterator<Item = Self> {
+        Self::metrics(plan)
+            .chain([Fault::Rejection, Fault::Silence, Fault::Crashes, Fault::Recent].map(Self::Fault))
     }
 
     pub fn name(self) -> String {
         if let Self::Metric(metric, _) = self { metric.name.clone() } else { Metric::FAULTS.to_owned() }
     }
 
-    /// What a boat measured before a stage, and in a span since.
+    pub fn fault(self) -> Option<Fault> {
+        if let Self::Fault(fault) = self { Some(fault) } else { None }
+    }
+
+    /// What a boat measured before a stage, and in a span since. Measurements show no rejection and no silence.
     pub fn change(self, boat: &Measurements, stage: Tag, span: Range<i64>) -> Option<Change> {
         Some(match self {
             Self::Metric(_, tag) => Change { before: boat.before(tag, stage)?, now: boat.mean(tag, span)? },
-            Self::Faults => Change { before: 0.0, now: boat.faults(span) },
-            Self::Crashes => Change { before: 0.0, now: boat.crashes_since(stage)? },
+            Self::Fault(Fault::Recent) => Change::count(boat.faults(span)),
+            Self::Fault(Fault::Crashes) => Change::count(boat.crashes_since(stage)?),
+            Self::Fault(Fault::Rejection | Fault::Silence) => Change::count(0.0),
         })
-    }
-
-    /// What stands for a boat that rejects the release, or that its neighbours have lost.
-    pub fn grave(self) -> Option<Change> {
-        matches!(self, Self::Faults).then_some(Change { before: 0.0, now: GRAVE_FAULTS })
     }
 
     pub fn gain(self, change: Change) -> f64 {
         match self {
             Self::Metric(metric, _) => metric.gain(change.before, change.now),
-            Self::Faults | Self::Crashes => -change.now,
+            Self::Fault(Fault::Recent | Fault::Crashes) => -FIRST_FAULT * change.now.sqrt(),
+            Self::Fault(Fault::Rejection | Fault::Silence) => -GRAVE_FAULT * change.now,
         }
     }
 
@@ -70,10 +64,24 @@ impl<'a> Subject<'a> {
 }
 
 impl<'a> Probe<'a> {
+    /// A metric has a short window and a long one.
     pub fn all(plan: &'a Plan) -> impl Iterator<Item = Self> {
-        Subject::all(plan).flat_map(|subject| {
-            let windows = if let Subject::Crashes = subject { &WINDOW_SLOTS[1..] } else { &WINDOW_SLOTS[..] };
-            windows.iter().map(move |&slots| Self { subject, slots })
-        })
+        let short = Subject::metrics(plan).map(|subject| Self { subject, slots: WINDOW_SLOTS[0] });
+        short.chain(Subject::all(plan).map(Self::long))
+    }
+
+    pub fn long(subject: Subject<'a>) -> Self {
+        Self { subject, slots: WINDOW_SLOTS[1] }
+    }
+
+    pub fn is_long(self) -> bool {
+        self.slots == WINDOW_SLOTS[1]
+    }
+}
+
+impl Change {
+    /// A number of faults.
+    pub(crate) fn count(now: f64) -> Self {
+        Self { before: 0.0, now }
     }
 }

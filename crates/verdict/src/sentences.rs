@@ -2,7 +2,7 @@
 
 use std::fmt::{self, Display, Formatter};
 
-use crate::{Alert, Change, Evidence, Metric, Reason, Rule};
+use crate::{Alert, Change, Evidence, Fault, Reason, Rule};
 
 impl Display for Evidence {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -30,13 +30,18 @@ impl Display for Evidence {
 
 impl Evidence {
     fn describe(&self, Change { before, now }: Change) -> String {
-        if self.metric != Metric::FAULTS {
-            return format!("went from {} to {} in {}", Figure(before), Figure(now), self.metric);
-        }
-        match now.round() {
-            ..=0.0 => "had no faults".to_owned(),
-            1.0 => "had 1 fault each (a crash, a failed load or health check, or silence)".to_owned(),
-            count => format!("had {count} faults each (crashes, failed loads or health checks, or silence)"),
+        let count = now.round();
+        match self.fault {
+            None => format!("went from {} to {} in {}", Figure(before), Figure(now), self.metric),
+            Some(Fault::Rejection | Fault::Silence) if count == 0.0 => "kept running".to_owned(),
+            Some(Fault::Rejection) => "could not load the release, or stepped back from it".to_owned(),
+            Some(Fault::Silence) => "went silent".to_owned(),
+            Some(Fault::Crashes) if count == 0.0 => "did not crash".to_owned(),
+            Some(Fault::Crashes) if count == 1.0 => "crashed once each".to_owned(),
+            Some(Fault::Crashes) => format!("crashed {count} times each"),
+            Some(Fault::Recent) if count == 0.0 => "had no faults".to_owned(),
+            Some(Fault::Recent) if count == 1.0 => "each had a failed health check or a crash".to_owned(),
+            Some(Fault::Recent) => format!("each had {count} failed health checks or crashes"),
         }
     }
 }

@@ -4,7 +4,6 @@
 //! and a report or a list arrives, after a random delay like those that `sim` shows, and some reports are lost.
 
 mod boat;
-mod cusum;
 mod detector;
 mod named;
 mod outcome;
@@ -39,9 +38,6 @@ pub struct Options {
     /// Print the story and shore's findings of each rollout that ends wrong, or needs a human
     #[arg(long)]
     pub explain: bool,
-    /// Play the judge that guesses at the weather
-    #[arg(long)]
-    pub cusum: bool,
 }
 
 /// Prints a Markdown table, with a row for each kind of rollout.
@@ -107,7 +103,7 @@ fn play(
     let play_one = |number| {
         let dice = &mut dice(options.seed, &format!("{name} {boats}"), number);
         let world = World::new(tell(dice), dice.random());
-        let outcome = if options.cusum { cusum::play(&world) } else { rollout::play(&world, |_, _| {}) };
+        let outcome = rollout::play(&world, |_, _| {});
         if options.explain && (outcome.is_wrong(world.story.release.is_sick) || outcome.needs_a_human()) {
             eprintln!("{}", explanation(&world, number));
         }

@@ -2,8 +2,7 @@
 
 use std::ops::Range;
 
-use driftnet_base::Rng;
-use driftnet_release::BoatId;
+use driftnet_base::{BoatId, Rng};
 use driftnet_verdict::{Candidate, Order, Style, cohort_size, draw};
 use rand::{RngExt, seq::SliceRandom};
 

@@ -8,7 +8,7 @@ mod samples;
 mod saved;
 mod voice;
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use driftnet_base::{BoatId, Time, seconds};
 
@@ -25,7 +25,7 @@ pub use self::{
 };
 use crate::{
     Clock, MOST_METRICS, Measurements, Stage,
-    constants::{BOOT_S, GRAVE_FAULTS, LONGEST_SLOT_S, LOST_AFTER_S, SLOTS, WINDOW_SLOTS},
+    constants::{BOOT_S, FAULTS_IN_A_FALL, LONGEST_SLOT_S, LOST_AFTER_S, SLOTS, WINDOW_SLOTS},
     measurements::{MOST_FAULTS_A_SLOT, MOST_LOST, Series, SinceStage, Tag},
 };
 
@@ -108,8 +108,8 @@ impl Logbook {
             self.saved.baselines.iter_mut().for_each(|baseline| baseline.is_open = false);
             self.begin_soak();
         }
+        self.samples.forget(self.settling());
         self.loaded_at = Some(now);
-        self.samples = Samples::default();
     }
 
     /// Begins the soak again, because the operator has ordered a retry.
@@ -212,7 +212,7 @@ impl Logbook {
     /// Whether the boat is staged, and has fallen or keeps having faults.
     pub fn is_low(&self, now: Time) -> bool {
         let faults = self.fault_counts(now).iter().sum::<u32>();
-        self.has_fallen() || self.role.staged_by.is_some() && f64::from(faults) >= GRAVE_FAULTS
+        self.has_fallen() || self.role.staged_by.is_some() && f64::from(faults) >= FAULTS_IN_A_FALL
     }
 
     /// Whether a report should leave now. The answer changes only at a call that notes something, or at `next_wake`.
@@ -231,12 +231,14 @@ impl Logbook {
         let baselines = &self.saved.baselines;
         let series = |&(metric, _): &(Tag, _)| {
             let before: Vec<_> = baselines.iter().map(|baseline| baseline.mean(metric)).collect();
-            Series::new(metric, &before, &self.samples.slots(metric, self.settled_at(), now, self.slot_s()))
+            Series::new(metric, &before, &self.samples.slots(metric, self.settling(), now, self.slot_s()))
         };
         Measurements {
             until: self.clock.at(now),
             ran_s: self.ran_s(now),
             fell_at_s: self.saved.fell_at_s,
+            loaded_s: (now - self.settling().start).as_secs().min(u16::MAX.into()) as u16,
+            current_slots: self.samples.slots_since(self.settled_at(), now, self.slot_s()) as u8,
             slot_s: self.slot_s() as u8,
             faults: self.fault_counts(now).iter().rev().fold(0, |bits, count| bits << 2 | count),
             stages: baselines.iter().map(|it| SinceStage { stage: it.stage, crashes: it.crashes }).collect(),
@@ -344,8 +346,14 @@ impl Logbook {
         self.saved.ran_s.saturating_add(self.loaded_at.map_or(0, |at| (now - at).as_secs() as u32))
     }
 
+    /// The time just after the last load, whose scores are left out.
+    fn settling(&self) -> Range<Time> {
+        let loaded_at = self.loaded_at.unwrap_or(self.started_at);
+        loaded_at..loaded_at + self.role.settle
+    }
+
     fn settled_at(&self) -> Time {
-        self.loaded_at.unwrap_or(self.started_at) + self.role.settle
+        self.settling().end
     }
 
     /// The start of the newest few slots, or when the version settled if that is later.

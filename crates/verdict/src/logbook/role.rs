@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, seconds};
+use driftnet_base::BoatId;
 
 use crate::{
     MOST_METRICS, Metric, Stage,
-    constants::{LONGEST_SLOT_S, SETTLE_S, WATCHED_STAGE},
+    constants::{LONGEST_SLOT_S, WATCHED_STAGE},
     measurements::{MOST_BASELINES, Tag},
     plan::{in_order, newest_planned},
 };
@@ -38,7 +38,7 @@ impl Role {
         let mut role = Self {
             metrics: Vec::new(),
             slot_s: newest.map_or(LONGEST_SLOT_S, |plan| plan.slot_s()),
-            settle: newest.map_or(seconds(SETTLE_S.into()), |plan| plan.settle()),
+            settle: newest.map_or(Duration::ZERO, |plan| plan.settle()),
             soak_s: newest.map_or(0, |plan| plan.soak_s),
             baselines: Vec::new(),
             staged_by: releases.iter().find_map(|stages| staging(stages, boat)),

@@ -1,6 +1,6 @@
-//! A boat's recent runs of `health`, on the version that it now runs.
+//! A boat's recent runs of `health`.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, ops::Range, time::Duration};
 
 use driftnet_base::Time;
 
@@ -41,11 +41,30 @@ impl Samples {
         (count > 0.0).then(|| sum / count)
     }
 
-    /// The mean of each slot, newest first.
-    pub fn slots(&self, metric: Tag, from: Time, now: Time, slot_s: u32) -> [Option<f64>; SLOTS] {
+    /// Forgets the values from this span, in which a version that has since been left was still settling.
+    pub fn forget(&mut self, span: Range<Time>) {
+        self.metrics.iter_mut().for_each(|(_, values)| values.retain(|(at, _)| !span.contains(at)));
+    }
+
+    /// How many of the newest slots it takes to hold every value from `from` on.
+    pub fn slots_since(&self, from: Time, now: Time, slot_s: u32) -> usize {
+        let oldest = self
+            .metrics
+            .iter()
+            .filter_map(|(_, values)| values.get(values.partition_point(|(at, _)| *at < from)));
+        oldest.map(|&(at, _)| slot_of(now - at, slot_s) + 1).max().unwrap_or(0).min(SLOTS)
+    }
+
+    /// The mean of each slot, newest first, without the values from while the running version was `settling`.
+    /// No slot mixes two versions.
+    pub fn slots(&self, metric: Tag, settling: Range<Time>, now: Time, slot_s: u32) -> [Option<f64>; SLOTS] {
+        let current = self.slots_since(settling.end, now, slot_s);
         let mut slots = [(0.0, 0.0); SLOTS];
-        for (at, value) in self.since(metric, from) {
-            if let Some((sum, count)) = slots.get_mut(slot_of(now - at, slot_s)) {
+        for (at, value) in self.since(metric, Time::default()) {
+            let slot = slot_of(now - at, slot_s);
+            if let Some((sum, count)) = slots.get_mut(slot)
+                && (at >= settling.end || at < settling.start && slot >= current)
+            {
                 *sum += value;
                 *count += 1.0;
             }
