@@ -5,6 +5,7 @@ use driftnet_base::BoatId;
 use crate::{
     Clock, Measurements, Plan, Stage,
     constants::{FRESH_S, LOST_AFTER_S},
+    measurements::Tag,
     plan::{in_order, newest_planned},
 };
 
@@ -81,6 +82,11 @@ impl<'a> Scene<'a> {
     /// Whether a stage for everyone has been signed.
     pub fn is_last(&self) -> bool {
         self.stages.iter().any(|stage| stage.boats.is_none())
+    }
+
+    /// The name by which reports know the stage with this index.
+    pub fn tag(&self, stage: usize) -> Tag {
+        Tag::of_stage(self.stages[stage].plan.signed_at)
     }
 
     /// The first stage that includes the boat.

@@ -46,16 +46,24 @@ pub const WITNESSES: usize = 2;
 pub const DECISIVE_POWER: f64 = 2.0;
 /// "More than chance explains" is a probability below this, by Fisher's exact test. Tuned.
 pub const CHANCE: f64 = 0.002;
+/// Once every boat runs the release, falls within the soak on this share of them are more than chance explains, if the
+/// rest of the boats are steady. Tuned.
+pub const SICK_PART: f64 = 0.2;
 /// Fewer faults than this are too common to count as a fall. A guess.
 pub const FAULTS_IN_A_FALL: f64 = 3.0;
 /// A boat stays down if it is a drop low in each of two windows of this many slots. Tuned.
 pub const STAY_SLOTS: u32 = 2;
+/// For faults, which are rarer than scores, each window has this many. A guess.
+pub const FAULTS_STAY_SLOTS: u32 = 5;
 /// One of the other boats has not fallen if its gain is above this. Tuned.
 pub const STEADY_GAIN: f64 = -0.5;
 /// The staged boats are compared with at most this many others.
 pub const MOST_OTHERS: usize = 32;
 /// "Nearly all" boats. The rest may be captured or broken.
 pub const NEARLY_ALL: f64 = 0.9;
+
+/// One fallen boat does not hold up a stage of this many, so that one captured boat cannot.
+pub const ONE_MAY_FALL_AMONG: usize = 5;
 
 // Draws.
 
@@ -65,6 +73,12 @@ pub const PANEL: usize = 224;
 pub const SMALLEST_GROUP: usize = 4;
 pub const LARGEST_GROUP: usize = 40;
 pub const LARGEST_HELD_GROUP: usize = 8;
+/// By default 2% are held back, but enough for a recall and no more than are useful. From an earlier study.
+pub const HELD_ONE_IN: usize = 50;
+pub const FEWEST_HELD: usize = 6;
+pub const MOST_HELD: usize = 32;
+/// In a smaller fleet the fewest held boats would be more than a tenth, so none are held.
+pub const SMALL_FLEET: usize = 10 * FEWEST_HELD;
 /// A draw has at most this many tosses, which keeps a stage to a few kilobytes in any fleet.
 pub const MOST_TOSSES: usize = 256;
 /// This many groups of a draw report unasked. From an earlier study.

@@ -6,7 +6,10 @@ use driftnet_base::{BitSet, BoatId, Rng};
 
 use crate::{
     Draw, Lots, Stage, Toss,
-    constants::{LARGEST_GROUP, LARGEST_HELD_GROUP, MOST_TOSSES, PANEL, SMALLEST_GROUP},
+    constants::{
+        FEWEST_HELD, HELD_ONE_IN, LARGEST_GROUP, LARGEST_HELD_GROUP, MOST_HELD, MOST_TOSSES, PANEL,
+        SMALL_FLEET, SMALLEST_GROUP,
+    },
 };
 
 pub struct Order<'a> {
@@ -66,7 +69,7 @@ pub fn cohort_size(fleet: usize, percent: f64) -> usize {
 
 /// How many boats a rollout holds back unless the operator says otherwise.
 pub fn default_hold_back(fleet: usize) -> usize {
-    if fleet < 60 { 0 } else { (fleet / 50).clamp(6, 32) }
+    if fleet < SMALL_FLEET { 0 } else { (fleet / HELD_ONE_IN).clamp(FEWEST_HELD, MOST_HELD) }
 }
 
 /// Draws the next stage of a release that has these `stages` so far.
@@ -131,7 +134,7 @@ impl Urn<'_> {
         }
         turns.push(self.pool(|_| true).into_iter().map(|at| self.tour[at].id.0).collect());
         turns.remove(0);
-        Lots { draws, turns, held, is_extra: false }
+        Lots { draws, turns, has_long_turns: fleet < SMALL_FLEET, held, is_extra: false }
     }
 
     /// The positions on the tour of the boats that are left and that suit.
@@ -142,43 +145,40 @@ impl Urn<'_> {
 
     /// Takes `count` boats, or all that are left. Boats that shore has heard come first, and of those the ones `among`.
     fn draw(&mut self, count: usize, among: Option<&BitSet>, largest_group: usize) -> (BitSet, Option<Draw>) {
-        let mut pool =
-            self.pool(|boat| boat.is_heard && among.is_some_and(|among| among.contains(boat.id.0)));
-        if pool.len() < 3 * count {
-            pool = self.pool(|boat| boat.is_heard);
+        let near = self.pool(|boat| boat.is_heard && among.is_some_and(|among| among.contains(boat.id.0)));
+        let heard = if near.len() >= 3 * count { near } else { self.pool(|boat| boat.is_heard) };
+        let (mut boats, mut tosses) = self.toss(&heard, count, largest_group);
+        if boats.len() < count {
+            let (more_boats, more_tosses) =
+                self.toss(&self.pool(|_| true), count - boats.len(), largest_group);
+            boats.add(&more_boats);
+            tosses.extend(more_tosses);
         }
-        if pool.len() < 2 * count {
-            pool = self.pool(|_| true);
-        }
+        let kept = cut(0..tosses.len(), tosses.len().min(MOST_TOSSES)).map(|part| tosses[part.start].clone());
+        (boats, Some(Draw { tosses: kept.collect() }).filter(|draw| !draw.tosses.is_empty()))
+    }
+
+    /// Cuts the pool into `count` stretches, and takes one boat of each by lot.
+    fn toss(&mut self, pool: &[usize], count: usize, largest_group: usize) -> (BitSet, Vec<Toss>) {
         let count = count.min(pool.len());
         let group_size = (PANEL / count.max(1)).clamp(SMALLEST_GROUP, largest_group);
         let mut boats = BitSet::default();
         let mut tosses = Vec::new();
         for stretch in cut(0..pool.len(), count) {
-            let lot = self.lot(&pool, stretch.clone());
+            let lot = self.rng.usize(stretch.clone());
             let drawn = self.tour[pool[lot]].id;
             boats.insert(drawn.0);
             // The stretch is cut without regard to the lot, so each member of the group was as likely to be drawn.
             let groups = stretch.len().div_ceil(group_size);
             let group = cut(stretch, groups).find(|group| group.contains(&lot)).unwrap_or_default();
             let place = (pool[group.start] * 256 / self.tour.len()) as u8;
-            let is_alike =
-                |boat: &Candidate| boat.id != drawn && boat.is_heard == self.tour[pool[lot]].is_heard;
-            let controls: Vec<_> =
-                group.map(|at| self.tour[pool[at]]).filter(is_alike).map(|it| it.id).collect();
+            let controls: Vec<_> = group.filter(|&at| at != lot).map(|at| self.tour[pool[at]].id).collect();
             if !controls.is_empty() {
                 tosses.push(Toss { place, drawn, controls });
             }
         }
         self.taken.add(&boats);
-        let kept = cut(0..tosses.len(), tosses.len().min(MOST_TOSSES)).map(|part| tosses[part.start].clone());
-        (boats, Some(Draw { tosses: kept.collect() }).filter(|draw| !draw.tosses.is_empty()))
-    }
-
-    /// One position of the stretch, of a boat that shore has heard if there is one.
-    fn lot(&mut self, pool: &[usize], stretch: Range<usize>) -> usize {
-        let heard: Vec<_> = stretch.clone().filter(|&at| self.tour[pool[at]].is_heard).collect();
-        self.rng.choice(heard).unwrap_or_else(|| self.rng.usize(stretch))
+        (boats, tosses)
     }
 }
 

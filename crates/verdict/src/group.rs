@@ -21,6 +21,7 @@ pub struct Group<'a> {
     /// How long the release has been on trial here.
     pub age_s: u32,
     stage: Tag,
+    settle_s: i64,
     /// The drawn boat first.
     members: SmallVec<[Member<'a>; 8]>,
     /// The latest moment that every heard member has reported on.
@@ -83,6 +84,7 @@ impl<'a> Group<'a> {
             is_held,
             age_s: ran_s.unwrap_or(u32::MAX).min(scene.case.now.since(stage.plan.signed_at)),
             stage: Tag::of_stage(stage.plan.signed_at),
+            settle_s: scene.plan.settle().as_secs() as i64,
             members: boats.iter().map(member).collect(),
             end: 0,
         };
@@ -158,7 +160,7 @@ impl<'a> Group<'a> {
         let mut earliest = self.heard().map(|it| it.last(SLOTS as u32).start).max()?;
         let mut followed = None;
         if let Subject::Metric(..) = probe.subject {
-            earliest = earliest.max(self.members[0].heard()?.current(SLOTS as u32).start);
+            earliest = earliest.max(self.members[0].heard()?.settled_at(self.settle_s));
             followed = (probe.is_long() && !self.is_held).then(|| self.followed_at()).flatten();
         }
         let until = |end: i64| {

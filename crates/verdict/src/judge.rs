@@ -10,7 +10,7 @@ use crate::{
         PATIENCE_S,
     },
     lots::Tosses,
-    plain::Count,
+    standing::Standings,
 };
 
 /// What shore should do about a release now.
@@ -20,13 +20,18 @@ pub fn judge(case: &Case) -> Finding {
         return Finding { verdict, alert: None, wanted: Vec::new(), tally: Tally::default() };
     };
     let tosses = Tosses::new(&scene);
-    let count = Count::new(&scene);
-    let tally = count.tally();
+    let standings = Standings::new(&scene);
+    let tally = standings.tally();
     let mut charge = tosses.charge();
     let lots_decide = tosses.can_decide();
-    if let Some(falls) = (!lots_decide).then(|| count.falls()).flatten() {
+    let judge = Judge { scene: &scene, tosses: &tosses, standings: &standings, tally: &tally, lots_decide };
+    if let Some(falls) = (!lots_decide).then(|| standings.falls()).flatten() {
         charge.suspects.extend(falls.needed);
-        if falls.is_proven {
+        // Two boats may both be captured. If they are gainsaid and more can be drawn, more are.
+        let Evidence { boats, out_of, .. } = &falls.evidence;
+        let is_thin =
+            boats.len() < FEWEST_ACCUSING.min(*out_of) && judge.widening(BitSet::default()).is_some();
+        if falls.is_proven && !is_thin {
             charge.recall.get_or_insert(falls.evidence);
         } else {
             charge.doubt.get_or_insert((falls.evidence, BitSet::default()));
@@ -36,10 +41,9 @@ pub fn judge(case: &Case) -> Finding {
         return Finding { verdict: Verdict::Recall(evidence), alert: None, wanted: Vec::new(), tally };
     }
 
-    let judge = Judge { scene: &scene, tosses: &tosses, count: &count, tally: &tally, lots_decide };
     let verdict = judge.verdict(charge.doubt);
     let needed = if verdict == Verdict::Promote { Vec::new() } else { judge.needed_to_pass() };
-    let alert = judge.alert(&verdict, charge.suspects.iter().chain(&needed).copied());
+    let alert = judge.alert(&verdict);
     let stale = |boats: Vec<&Boat>, age_s| -> Vec<_> {
         let is_stale = |boat: &&Boat| scene.age_s(boat) >= age_s && scene.unheard_s(boat) < AWAY_AFTER_S;
         boats.into_iter().filter(is_stale).map(|boat| boat.id).collect()
@@ -56,7 +60,7 @@ pub fn judge(case: &Case) -> Finding {
 struct Judge<'a, 'b> {
     scene: &'a Scene<'a>,
     tosses: &'b Tosses<'a>,
-    count: &'b Count<'a>,
+    standings: &'b Standings<'a>,
     tally: &'b Tally,
     lots_decide: bool,
 }
@@ -69,7 +73,8 @@ impl<'a> Judge<'a, '_> {
         match (doubt, cleared) {
             (None, Ok(())) => Verdict::Promote,
             (None, Err(reason)) => {
-                let widening = is_overdue.then(|| self.widening(BitSet::default())).flatten();
+                let may_help = is_overdue && !matches!(reason, Reason::Unmeasured(_));
+                let widening = may_help.then(|| self.widening(BitSet::default())).flatten();
                 widening.map_or(Verdict::Wait(reason), Verdict::TossAgain)
             }
             (Some((evidence, among)), cleared) => {
@@ -91,12 +96,15 @@ impl<'a> Judge<'a, '_> {
 
     fn clear(&self) -> Result<(), Reason> {
         if self.scene.case.has_passed {
-            Ok(())
-        } else if self.scene.is_last() {
-            self.count.clear(self.others_show_weather())
-        } else {
-            self.tosses.clear().unwrap_or_else(|| self.count.clear(false))
+            return Ok(());
         }
+        let by_lots = if self.scene.is_last() { None } else { self.tosses.clear() };
+        if by_lots.is_none() || !self.lots_decide {
+            self.standings.soaked()?;
+        }
+        by_lots.unwrap_or(Ok(()))?;
+        let is_well = self.lots_decide || self.standings.are_well() || self.others_show_weather();
+        if is_well { Ok(()) } else { Err(Reason::Inconclusive) }
     }
 
     fn needed_to_pass(&self) -> Vec<&'a Boat<'a>> {
@@ -105,7 +113,7 @@ impl<'a> Judge<'a, '_> {
         }
         let panel = self.tosses.panel_boats(self.scene.plan.soak_s).filter(|_| !self.scene.is_last());
         let panel: Vec<_> = panel.collect();
-        if panel.is_empty() { self.count.ripe().collect() } else { panel }
+        if panel.is_empty() { self.standings.ripe().collect() } else { panel }
     }
 
     /// Whether the boats that are not staged have fallen about as often as those that are.
@@ -135,8 +143,8 @@ impl<'a> Judge<'a, '_> {
         };
         let mut ran: Vec<_> = self.newest().map(ran_s).collect();
         ran.sort_unstable();
-        let turns_s = self.scene.plan.lots.turns.len() as u32 * self.scene.plan.turn_s();
-        let due_s = self.scene.plan.soak_s.saturating_add(turns_s + PATIENCE_S);
+        let turns_s = self.scene.plan.turns_s(self.scene.plan.lots.turns.len());
+        let due_s = self.scene.plan.soak_s.saturating_add(turns_s).saturating_add(PATIENCE_S);
         ran.get(ran.len() / 2).unwrap_or(&since_signed_s).saturating_sub(due_s)
     }
 
@@ -164,7 +172,7 @@ impl<'a> Judge<'a, '_> {
             .then_some(Widening { size, among })
     }
 
-    fn alert(&self, verdict: &Verdict, needed: impl Iterator<Item = &'a Boat<'a>>) -> Option<Alert> {
+    fn alert(&self, verdict: &Verdict) -> Option<Alert> {
         let overdue_s = self.overdue_s();
         if let Verdict::Wait(reason) = verdict
             && overdue_s > PATIENCE_S
@@ -172,18 +180,16 @@ impl<'a> Judge<'a, '_> {
             return Some(Alert::Stuck(reason.clone()));
         }
         let enough = (self.tally.staged / 100).max(FEWEST_ACCUSING).min(self.tally.staged / 2 + 1);
-        let fallen: Vec<_> = self.count.long_fallen().map(|boat| boat.id).collect();
+        let fallen: Vec<_> = self.standings.long_fallen().map(|boat| boat.id).collect();
         if fallen.len() >= enough && !self.others_show_weather() {
             return Some(Alert::Fallen(fallen));
         }
-        let is_overdue = |boat: &&Boat| self.scene.unheard_s(boat) >= AWAY_AFTER_S;
-        let away = self
-            .scene
-            .boats()
-            .filter(is_overdue)
-            .filter(|boat| self.tally.awaited.binary_search(&boat.id).is_ok());
-        let unheard = first_few(needed.filter(is_overdue).chain(away).map(|boat| boat.id).collect());
-        (unheard.len() >= enough).then_some(Alert::Unheard(unheard))
+        // A shore that hears nobody has a fault of its own, and blames no release for that.
+        let (away, heard): (Vec<&Boat>, Vec<_>) =
+            self.scene.boats().partition(|boat| self.scene.unheard_s(boat) >= AWAY_AFTER_S);
+        let away: Vec<_> =
+            away.iter().map(|boat| boat.id).filter(|&id| self.scene.staging(id).is_some()).collect();
+        (away.len() >= enough && !heard.is_empty()).then_some(Alert::Unheard(away))
     }
 }
 

@@ -21,6 +21,7 @@ mod plain;
 mod plan;
 mod probe;
 mod sentences;
+mod standing;
 
 pub use case::{Boat, Case, Runs};
 pub use draw::{

@@ -229,7 +229,13 @@ impl<'a> Tosses<'a> {
                     return None;
                 };
                 let (log, best) = comparison.in_favour(subject);
-                Some((log - weigh(group, faults).0.max(0.0), best))
+                Some((
+                    log - [faults, Probe::short(subject)]
+                        .map(|probe| weigh(group, probe).0.max(0.0))
+                        .iter()
+                        .sum::<f64>(),
+                    best,
+                ))
             };
             let (logs, best): (Vec<_>, Vec<_>) = ripe.iter().filter_map(favour).unzip();
             if logs.is_empty() {

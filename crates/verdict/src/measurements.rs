@@ -26,7 +26,8 @@ pub struct Measurements {
     pub until: Clock,
     /// How long the boat has run its present version, over all its starts.
     pub ran_s: u32,
-    /// If a metric is a drop worse than before the boat was staged: what `ran_s` was when that began.
+    /// If a metric is a drop worse than before the boat was staged: what `ran_s` was when that began, or zero if it
+    /// began before the boat switched.
     pub(crate) fell_at_s: Option<u32>,
     /// How long ago the detector last loaded a version, and how many of the newest slots have values from since then.
     pub(crate) loaded_s: u16,
@@ -47,6 +48,10 @@ pub(crate) struct Tag([u8; 2]);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SinceStage {
     pub stage: Tag,
+    /// How long after the stage was signed the boat heard of it, and so took its baseline.
+    pub minutes_late: u8,
+    /// Whether the boat kept having faults in the minutes before.
+    pub had_faults: bool,
     /// How often the boat has crashed since it heard of the stage.
     pub crashes: u8,
 }
@@ -130,14 +135,19 @@ impl Measurements {
         self.before(Tag::of_metric(metric), Tag::of_stage(signed_at))
     }
 
+    /// Whether the boat has any recent value of the metric.
+    pub(crate) fn measures(&self, metric: &str) -> bool {
+        self.series(Tag::of_metric(metric)).is_some_and(|series| !series.slots.is_empty())
+    }
+
     pub(crate) fn before(&self, metric: Tag, stage: Tag) -> Option<f64> {
         let series = self.series(metric)?;
         let index = self.stages.iter().position(|since| since.stage == stage)?;
         series.value(*series.baselines.get(index)?)
     }
 
-    pub(crate) fn crashes_since(&self, stage: Tag) -> Option<f64> {
-        self.stages.iter().find(|since| since.stage == stage).map(|since| since.crashes.into())
+    pub(crate) fn since(&self, stage: Tag) -> Option<&SinceStage> {
+        self.stages.iter().find(|since| since.stage == stage)
     }
 
     pub(crate) fn slot_s(&self) -> i64 {
@@ -163,7 +173,14 @@ impl Measurements {
         self.end() - i64::from(self.loaded_s)
     }
 
-    /// Whether the boat measured the metric on the running version from the start of the span.
+    /// The start of the oldest slot that the running version had settled by. A slot that it settled in holds only its
+    /// later samples, and so other weather than the same slot of a neighbour.
+    pub(crate) fn settled_at(&self, settle_s: i64) -> i64 {
+        let whole_slots = (i64::from(self.loaded_s) - settle_s).max(0) / self.slot_s();
+        self.current(whole_slots as u32).start
+    }
+
+    /// Whether the boat measured on the running version from the start of the span.
     pub(crate) fn covers(&self, span: &Range<i64>) -> bool {
         self.current(SLOTS as u32).start <= span.start + self.slot_s() / 2
     }

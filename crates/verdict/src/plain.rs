@@ -8,37 +8,16 @@
 use std::ops::Range;
 
 use crate::{
-    Boat, Change, Evidence, Fault, Measurements, Plan, Reason, Rule, Runs, Tally,
-    case::Scene,
+    Boat, Change, Evidence, Fault, Reason, Rule, Runs,
     constants::{
-        AWAY_AFTER_S, CHANCE, FAULTS_IN_A_FALL, FEWEST_ACCUSING, MOST_OTHERS, NEARLY_ALL, SLOTS, STAY_SLOTS,
-        STEADY_GAIN, WITNESSES,
+        AWAY_AFTER_S, CHANCE, FEWEST_ACCUSING, MOST_OTHERS, NEARLY_ALL, ONE_MAY_FALL_AMONG, SICK_PART,
+        STEADY_GAIN,
     },
     measurements::Tag,
-    odds::chance_of,
+    odds::{chance_of, median},
     probe::Subject,
+    standing::{Staged, Standings, fall_in, stay},
 };
-
-/// The fleet, sorted by what each boat says of itself.
-pub struct Count<'a> {
-    scene: &'a Scene<'a>,
-    staged: Vec<Staged<'a>>,
-    others: Vec<&'a Boat<'a>>,
-}
-
-struct Staged<'a> {
-    boat: &'a Boat<'a>,
-    fall: Option<Fall<'a>>,
-}
-
-#[derive(Clone, Copy)]
-struct Fall<'a> {
-    subject: Subject<'a>,
-    change: Change,
-    /// How long the boat had run the release when it fell, and how long it has been down.
-    at_s: u32,
-    lasted_s: u32,
-}
 
 /// What the rule makes of the falls, if they are enough to matter.
 pub struct Falls<'a> {
@@ -48,252 +27,244 @@ pub struct Falls<'a> {
     pub needed: Vec<&'a Boat<'a>>,
 }
 
-impl<'a> Count<'a> {
-    pub fn new(scene: &'a Scene<'a>) -> Self {
-        let mut count = Self { scene, staged: Vec::new(), others: Vec::new() };
-        let witnesses: Vec<_> =
-            scene.boats().filter(|it| it.measurements.is_some_and(|it| !it.lost.is_empty())).collect();
-        let subjects: Vec<_> = Subject::all(scene.plan).collect();
-        for boat in scene.boats() {
-            match scene.staging(boat.id).map(|stage| Tag::of_stage(stage.plan.signed_at)) {
-                Some(_) if boat.runs == Runs::This && scene.witnesses(boat, &witnesses) >= WITNESSES => {
-                    count.staged.push(Staged { boat, fall: Some(Fall::grave(boat, Fault::Silence)) });
-                }
-                Some(stage) => count.staged.push(Staged { boat, fall: Fall::of(boat, stage, &subjects) }),
-                None => count.others.push(boat),
-            }
-        }
-        count
-    }
+/// The two sides that the rule compares.
+struct Sides<'a, 'b> {
+    fallen: Vec<&'b Staged<'a>>,
+    /// How many boats could have been among the fallen.
+    exposed: usize,
+    /// So many falls are enough, whatever chance could explain.
+    enough: usize,
+    others: Vec<&'a Boat<'a>>,
+}
 
-    pub fn tally(&self) -> Tally {
-        let ids = |test: &dyn Fn(&Staged) -> bool| {
-            self.staged.iter().filter(|it| test(it)).map(|it| it.boat.id).collect()
-        };
-        let stage = Tag::of_stage(self.scene.plan.signed_at);
-        let subjects: Vec<_> = Subject::all(self.scene.plan).collect();
-        let has_fallen = |boat: &&&Boat| {
-            boat.measurements.is_some_and(|it| Fall::measured(it, stage, &subjects).is_some())
-        };
-        Tally {
-            staged: self.staged.len(),
-            soaked: self.staged.iter().filter(|it| it.fall.is_none() && self.has_soaked(it.boat)).count(),
-            fallen: ids(&|it| it.fall.is_some()),
-            awaited: ids(&|it| it.fall.is_none() && !self.has_soaked(it.boat)),
-            others: self.others.len(),
-            others_fallen: self.others.iter().filter(has_fallen).map(|boat| boat.id).collect(),
-            excused: self.scene.case.boats.len() - self.staged.len() - self.others.len(),
-        }
-    }
+/// What both sides are measured by, so that they have had the same weather.
+struct Yardstick<'a> {
+    subject: Subject<'a>,
+    stage: Tag,
+    span: Range<i64>,
+}
 
-    fn has_soaked(&self, boat: &Boat) -> bool {
-        boat.runs == Runs::This && boat.measurements.is_some_and(|it| it.ran_s >= self.scene.plan.soak_s)
-    }
-
-    /// The staged boats, without those that have long been away.
-    fn present(&self) -> impl Iterator<Item = &Staged<'a>> {
-        self.staged.iter().filter(|it| it.fall.is_some() || self.scene.unheard_s(it.boat) < AWAY_AFTER_S)
-    }
-
-    /// The staged boats that have been down for a whole soak.
-    pub fn long_fallen(&self) -> impl Iterator<Item = &'a Boat<'a>> {
-        let has_lasted = |it: &&Staged| {
-            it.fall.is_some_and(|fall| {
-                fall.lasted_s.saturating_add(self.scene.age_s(it.boat)) >= self.scene.plan.soak_s
-            })
-        };
-        self.staged.iter().filter(has_lasted).map(|it| it.boat)
-    }
-
-    /// The staged boats that should have soaked by now, by their last report.
-    pub fn ripe(&self) -> impl Iterator<Item = &'a Boat<'a>> {
-        let is_ripe = |boat: &&Boat| {
-            let ran_s = boat.measurements.filter(|_| boat.runs == Runs::This).map_or(0, |it| it.ran_s);
-            ran_s.saturating_add(self.scene.age_s(boat)) >= self.scene.plan.soak_s
-        };
-        let is_settled = |it: &Staged| self.scene.is_last() && it.fall.is_none() && self.has_soaked(it.boat);
-        self.present().filter(move |it| !is_settled(it)).map(|it| it.boat).filter(is_ripe)
-    }
-
-    /// Whether nearly all the staged boats have soaked, and unless `falls_are_explained`, have soaked well.
-    pub fn clear(&self, falls_are_explained: bool) -> Result<(), Reason> {
-        // A boat speaks when its scores change, so at the last stage its latest report stands, and the fleet is not polled.
-        let is_heard = |it: &&Staged| self.scene.is_last() || self.scene.fresh(it.boat).is_some();
-        let soaked: Vec<_> = self.present().filter(|it| self.has_soaked(it.boat)).filter(is_heard).collect();
-        let is_enough = |count: usize| {
-            let planned = self.scene.stages[self.scene.planned].boats.map_or(usize::MAX, |boats| boats.len());
-            let due = self.present().count().min(planned);
-            count as f64 >= NEARLY_ALL * due as f64 && 2 * count > self.staged.len().min(planned)
-        };
-        if !is_enough(soaked.len()) {
-            let unheard = self.ripe().filter(|boat| self.scene.fresh(boat).is_none()).count();
-            return Err(if unheard > 0 && is_enough(soaked.len() + unheard) {
-                Reason::Unheard
-            } else {
-                Reason::Soaking
-            });
-        }
-        for metric in &self.scene.plan.metrics {
-            let has_value =
-                |it: &&&Staged| it.boat.measurements.is_some_and(|it| it.latest(&metric.name).is_some());
-            if 2 * soaked.iter().filter(has_value).count() <= soaked.len() {
-                return Err(Reason::Unmeasured(metric.name.clone()));
-            }
-        }
-        let is_well = |it: &&&Staged| {
-            it.fall.is_none() && it.boat.measurements.is_some_and(|it| it.fell_at_s.is_none())
-        };
-        let well = soaked.iter().filter(is_well).count();
-        if falls_are_explained || well as f64 >= NEARLY_ALL * soaked.len() as f64 {
-            Ok(())
-        } else {
-            Err(Reason::Inconclusive)
-        }
-    }
-
+impl<'a> Standings<'a> {
     /// Applies the rule to the falls. `None` if they are too few, or if the other boats fell too.
     pub fn falls(&self) -> Option<Falls<'a>> {
-        let mut fallen: Vec<_> = self.staged.iter().filter_map(|it| Some((it.boat, it.fall?))).collect();
-        if fallen.is_empty() {
-            return None;
-        }
-        let waiting = self
-            .staged
-            .iter()
-            .filter(|it| it.boat.runs == Runs::Older && it.fall.is_none())
-            .map(|it| it.boat);
-        let mut others = self.sample(self.others.iter().copied().chain(waiting));
-        let switched = self.staged.iter().filter(|it| it.boat.runs != Runs::Older || it.fall.is_some());
-        let mut switched = switched.count();
-        if others.is_empty() {
-            // Boats that had already soaked when the rest fell are then all that can show the weather.
-            let soak_s = self.scene.plan.soak_s;
-            fallen.retain(|(_, fall)| fall.at_s <= soak_s);
-            let is_veteran = |it: &&Staged| {
-                it.fall.map_or(it.boat.measurements.is_some_and(|it| it.ran_s > 2 * soak_s), |fall| {
-                    fall.at_s > soak_s
-                })
-            };
-            others = self.sample(self.staged.iter().filter(is_veteran).map(|it| it.boat));
-            switched -= self.staged.iter().filter(is_veteran).count();
-        }
-        self.compare(&fallen, switched, &others)
+        self.sides().iter().filter_map(|sides| self.compare(sides)).max_by_key(|falls| falls.is_proven)
     }
 
-    /// Some of these boats that are not away, spread evenly by number.
-    fn sample(&self, boats: impl Iterator<Item = &'a Boat<'a>>) -> Vec<&'a Boat<'a>> {
-        let boats: Vec<_> = boats.collect();
-        let present: Vec<_> =
-            boats.iter().copied().filter(|it| self.scene.unheard_s(it) < AWAY_AFTER_S).collect();
-        let boats = if present.is_empty() { boats } else { present };
-        boats.iter().copied().step_by(boats.len().div_ceil(MOST_OTHERS).max(1)).collect()
-    }
-
-    fn compare(
-        &self,
-        fallen: &[(&'a Boat<'a>, Fall)],
-        switched: usize,
-        others: &[&'a Boat<'a>],
-    ) -> Option<Falls<'a>> {
-        let subject = commonest(fallen, self.scene.plan)?;
+    fn compare(&self, sides: &Sides<'a, '_>) -> Option<Falls<'a>> {
         let matters = |fell: usize, others_fell: usize, others: usize| {
             let is_beyond_chance =
-                || fell >= FEWEST_ACCUSING && chance_of(fell, switched, others_fell, others) < CHANCE;
-            2 * fell > self.present().count() || is_beyond_chance()
+                || fell >= FEWEST_ACCUSING && chance_of(fell, sides.exposed, others_fell, others) < CHANCE;
+            fell >= sides.enough || is_beyond_chance()
         };
-        if !matters(fallen.len(), 0, others.len()) {
+        if !matters(sides.fallen.len(), 0, sides.others.len()) {
             return None;
         }
-        let is_current =
-            |(boat, fall): &&(&Boat, Fall)| self.scene.fresh(boat).is_some() || fall.lasted_s == u32::MAX;
-        let current: Vec<_> = fallen.iter().filter(is_current).collect();
-        // The others must have reported on the time in which the staged boats were down.
-        let mut ends: Vec<_> = current
+        let yardstick = self.yardstick(sides)?;
+        let subject = yardstick.subject;
+        let is_alike = self.heard_with(&sides.fallen, yardstick.stage);
+        let fell: Vec<_> = sides
+            .fallen
             .iter()
-            .filter_map(|(boat, _)| self.scene.fresh(boat))
-            .map(|it| it.last(STAY_SLOTS).start)
+            .filter(|it| is_alike(&it.boat))
+            .filter_map(|it| Some((it.boat.id, self.fall(it, &yardstick)?)))
             .collect();
-        ends.sort_unstable();
-        let since = ends.get(ends.len() / 2).copied().unwrap_or(0);
-        let stage = Tag::of_stage(self.scene.plan.signed_at);
-        let change = |boat: &&Boat<'a>| {
-            let heard = self.scene.fresh(boat).filter(|it| it.end() >= since)?;
-            subject.change(heard, stage, heard.last(window(subject)))
-        };
-        let changes: Vec<_> = others.iter().filter_map(change).collect();
-        let steady = changes.iter().filter(|&&change| is_steady(subject, change)).count();
-        if 4 * (changes.len() - steady) > others.len() {
+        let (boats, changes): (Vec<_>, Vec<_>) = fell.into_iter().unzip();
+        let staged = Change::median(&changes);
+        let others: Vec<_> = sides
+            .others
+            .iter()
+            .filter(|boat| is_alike(boat))
+            .filter_map(|boat| self.change(boat, &yardstick))
+            .collect();
+        let steady = others.iter().filter(|&&other| is_steady(subject, other, staged)).count();
+        let is_behind =
+            |it: &&&Staged| self.scene.fresh(it.boat).is_none_or(|it| it.end() < yardstick.span.end);
+        let may_matter = matters(
+            sides.fallen.len().min(boats.len() + sides.fallen.iter().filter(is_behind).count()),
+            0,
+            sides.others.len(),
+        );
+        if !may_matter || 4 * (others.len() - steady) > sides.others.len() {
             return None;
         }
-        let did_not_fall = others.is_empty() || 2 * steady > others.len();
-        let alike: Vec<_> =
-            fallen.iter().filter(|(_, fall)| fall.subject == subject).map(|it| it.1.change).collect();
+        // One boat that goes silent has more likely sailed out of range.
+        let is_one_silence = boats.len() == 1 && subject.fault() == Some(Fault::Silence);
+        let did_not_fall = sides.others.is_empty() || 2 * steady > sides.others.len();
         Some(Falls {
+            is_proven: did_not_fall
+                && !is_one_silence
+                && matters(boats.len(), others.len() - steady, others.len()),
             evidence: Evidence {
                 rule: Rule::Plain,
                 metric: subject.name(),
                 fault: subject.fault(),
-                boats: fallen.iter().map(|(boat, _)| boat.id).collect(),
-                out_of: switched,
-                staged: Change::median(&alike),
-                others: (!changes.is_empty()).then(|| Change::median(&changes)),
+                boats,
+                out_of: sides.exposed,
+                staged,
+                others: (!others.is_empty()).then(|| Change::median(&others)),
             },
-            is_proven: did_not_fall && matters(current.len(), changes.len() - steady, changes.len()),
-            needed: others.iter().copied().chain(fallen.iter().map(|&(boat, _)| boat)).collect(),
+            needed: sides.others.iter().copied().chain(sides.fallen.iter().map(|it| it.boat)).collect(),
         })
     }
-}
 
-impl<'a> Fall<'a> {
-    fn of(boat: &Boat, stage: Tag, subjects: &[Subject<'a>]) -> Option<Self> {
-        match boat.runs {
-            Runs::Rejected => Some(Self::grave(boat, Fault::Rejection)),
-            Runs::This => Self::measured(boat.measurements?, stage, subjects),
-            // A boat that crashes before it can load the release again still has the faults.
-            Runs::Older => Self::measured(boat.measurements?, stage, &[Subject::Fault(Fault::Recent)]),
-            Runs::Testing | Runs::Excused => None,
+    /// The ways in which the fleet is split in two.
+    fn sides(&self) -> Vec<Sides<'a, '_>> {
+        if self.staged.iter().all(|it| it.fall.is_none()) {
+            return Vec::new();
+        }
+        let planned = self.scene.planned;
+        let (waiting, switched): (Vec<_>, Vec<_>) =
+            self.present().partition(|it| it.boat.runs == Runs::Older && it.fall.is_none());
+        let boats = |side: &[&Staged<'a>]| side.iter().map(|it| it.boat).collect::<Vec<_>>();
+        let mut others = [self.others.clone(), boats(&waiting)].concat();
+        others.retain(self.heard_with(&switched, self.scene.tag(planned)));
+        let most = self.present().count() / 2 + 1;
+        let mut sides = Vec::new();
+        if others.is_empty() {
+            // Every boat runs the release. Weather would strike those that have soaked well too, so they stand in.
+            let is_in_soak = |at_s| (1..=self.scene.plan.soak_s).contains(&at_s);
+            let fell_in_soak = |it: &&Staged| it.fall.is_some_and(|fall| is_in_soak(fall.at_s));
+            let (soaked, young): (Vec<_>, Vec<_>) = switched
+                .iter()
+                .copied()
+                .partition(|it| it.stage < planned && it.has_soaked && !fell_in_soak(it));
+            sides.push(self.side(&young, most, boats(&soaked), is_in_soak));
+            let (fallen, rest): (Vec<_>, Vec<_>) = switched.iter().copied().partition(fell_in_soak);
+            let part = ((switched.len() as f64 * SICK_PART).ceil() as usize).max(2);
+            if fallen.len() >= part && rest.len() >= fallen.len() {
+                sides.push(Sides {
+                    exposed: switched.len(),
+                    ..self.side(&fallen, part, boats(&rest), is_in_soak)
+                });
+            }
+        } else {
+            sides.push(self.side(&switched, most, others.clone(), |_| true));
+        }
+        // A sickness that comes with age strikes the earlier stages first.
+        let (earlier, later): (Vec<_>, Vec<_>) = switched.iter().copied().partition(|it| it.stage < planned);
+        if earlier.len() > 1 && !later.is_empty() {
+            sides.push(self.side(
+                &earlier,
+                earlier.len() / 2 + 1,
+                [others, boats(&later)].concat(),
+                |at_s| at_s > 0,
+            ));
+        }
+        sides
+    }
+
+    /// `counts` says whether a fall counts, from how long the boat had run the release when it fell.
+    fn side<'b>(
+        &self,
+        exposed: &[&'b Staged<'a>],
+        enough: usize,
+        mut others: Vec<&'a Boat<'a>>,
+        counts: impl Fn(u32) -> bool,
+    ) -> Sides<'a, 'b> {
+        let is_present = |boat: &&Boat| self.scene.unheard_s(boat) < AWAY_AFTER_S;
+        if others.iter().any(is_present) {
+            others.retain(is_present);
+        }
+        let step = others.len().div_ceil(MOST_OTHERS).max(1);
+        Sides {
+            fallen: exposed
+                .iter()
+                .copied()
+                .filter(|it| it.fall.is_some_and(|fall| counts(fall.at_s)))
+                .collect(),
+            exposed: exposed.len(),
+            enough,
+            others: others.into_iter().step_by(step).collect(),
         }
     }
 
-    /// The fall of a boat that rejects the release, or has gone silent on it. No later report is needed to confirm it.
-    fn grave(boat: &Boat, fault: Fault) -> Self {
-        let at_s = boat.measurements.filter(|_| boat.runs == Runs::This).map_or(0, |it| it.ran_s);
-        Self { subject: Subject::Fault(fault), change: Change::count(1.0), at_s, lasted_s: u32::MAX }
+    /// A test for whether a boat heard of the stage at about the same time as most of these did. One that heard of it at
+    /// another time took its baseline in other weather.
+    fn heard_with(&self, boats: &[&Staged], stage: Tag) -> impl Fn(&&Boat) -> bool + use<> {
+        let minutes_late = move |boat: &Boat| Some(f64::from(boat.measurements?.since(stage)?.minutes_late));
+        let usual = median(boats.iter().filter_map(|it| minutes_late(it.boat)));
+        move |boat| minutes_late(boat).is_none_or(|it| (it - usual).abs() <= 1.0)
     }
 
-    fn measured(boat: &Measurements, stage: Tag, subjects: &[Subject<'a>]) -> Option<Self> {
-        subjects.iter().find_map(|&subject| {
-            let fell_in =
-                |span: Range<i64>| subject.change(boat, stage, span).filter(|&it| is_fall(subject, it));
-            let whole = boat.last(window(subject));
-            let change = fell_in(whole.clone())?;
-            let mut at_s = boat.ran_s.saturating_sub((whole.end - whole.start) as u32);
-            if let Subject::Metric(..) = subject {
-                let middle = whole.start.midpoint(whole.end);
-                boat.covers(&whole).then_some(())?;
-                fell_in(whole.start..middle).and(fell_in(middle..whole.end))?;
-                at_s = boat.fell_at_s.unwrap_or(at_s);
-            }
-            Some(Self { subject, change, at_s, lasted_s: boat.ran_s.saturating_sub(at_s).min(u32::MAX - 1) })
+    /// The subject and the stage of most of the falls, up to a moment that most boats of each side have reported on.
+    fn yardstick(&self, sides: &Sides<'a, '_>) -> Option<Yardstick<'a>> {
+        let count = |test: &dyn Fn(&Staged) -> bool| sides.fallen.iter().filter(|it| test(it)).count();
+        let subjects = Subject::all(self.scene.plan);
+        let subject =
+            subjects.max_by_key(|&subject| count(&|it| it.fall.is_some_and(|it| it.subject == subject)))?;
+        let stage = (0..self.scene.stages.len()).max_by_key(|&stage| count(&|it| it.stage == stage))?;
+        let fallen: Vec<_> = sides.fallen.iter().filter_map(|it| self.scene.fresh(it.boat)).collect();
+        let others: Vec<_> = sides.others.iter().filter_map(|boat| self.scene.fresh(boat)).collect();
+        let lower_quartile = |side: &[&crate::Measurements]| {
+            let mut ends: Vec<_> = side.iter().map(|it| it.end()).collect();
+            ends.sort_unstable();
+            ends.get(ends.len() / 4).copied()
+        };
+        let end = [&fallen, &others].into_iter().filter_map(|side| lower_quartile(side)).min();
+        let slot_s = median(fallen.iter().chain(&others).map(|it| it.slot_s() as f64)) as i64;
+        Some(Yardstick {
+            subject,
+            stage: self.scene.tag(stage),
+            span: stay(subject, end.unwrap_or(0), slot_s),
         })
     }
+
+    fn fall(&self, staged: &Staged, Yardstick { subject, stage, span }: &Yardstick) -> Option<Change> {
+        if let Some(Fault::Rejection | Fault::Silence) = subject.fault() {
+            return staged.fall.filter(|fall| fall.subject == *subject).map(|_| Change::count(1.0));
+        }
+        let heard = self.scene.fresh(staged.boat).filter(|it| it.end() >= span.end)?;
+        fall_in(*subject, heard, *stage, span.clone())
+    }
+
+    fn change(&self, other: &Boat<'a>, Yardstick { subject, stage, span }: &Yardstick) -> Option<Change> {
+        let heard = self.scene.fresh(other).filter(|it| it.end() >= span.end)?;
+        (subject.fault().is_some() || heard.covers(span))
+            .then(|| subject.change(heard, *stage, span.clone()))?
+    }
+
+    /// Whether nearly all the boats that were planned have soaked, and measure every metric. If not, says why.
+    pub fn soaked(&self) -> Result<(), Reason> {
+        // A boat speaks when its scores change, so at the last stage its latest report stands, and the fleet is not polled.
+        let is_heard = |it: &&Staged| self.scene.is_last() || self.scene.fresh(it.boat).is_some();
+        let soaked: Vec<_> = self.present().filter(|it| it.has_soaked).filter(is_heard).collect();
+        let planned = self.scene.stages[self.scene.planned].boats.map_or(usize::MAX, |boats| boats.len());
+        let is_enough = |count: usize| {
+            count as f64 >= NEARLY_ALL * self.present().count().min(planned) as f64
+                && 2 * count > self.staged.len().min(planned)
+        };
+        if !is_enough(soaked.len()) {
+            let unheard = self.ripe().filter(|boat| self.scene.fresh(boat).is_none()).count();
+            return Err(if is_enough(soaked.len() + unheard) { Reason::Unheard } else { Reason::Soaking });
+        }
+        for metric in &self.scene.plan.metrics {
+            let has_value = |it: &&&Staged| it.boat.measurements.is_some_and(|it| it.measures(&metric.name));
+            if 2 * soaked.iter().filter(has_value).count() <= soaked.len() {
+                return Err(Reason::Unmeasured(metric.name.clone()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether nearly all the staged boats that shore has heard on the release are well.
+    pub fn are_well(&self) -> bool {
+        let heard = self.staged.iter().filter(|it| it.has_soaked || it.fall.is_some()).count();
+        let fallen = self.staged.iter().filter(|it| it.fall.is_some()).count();
+        (heard - fallen) as f64 >= NEARLY_ALL * heard as f64 || fallen == 1 && heard >= ONE_MAY_FALL_AMONG
+    }
+
+    /// The staged boats that should have soaked by now, and whose word a promotion needs.
+    pub fn ripe(&self) -> impl Iterator<Item = &'a Boat<'a>> {
+        let is_needed = |it: &&Staged| !(self.scene.is_last() && it.has_soaked);
+        let boats = self.present().filter(is_needed).map(|it| it.boat);
+        boats.filter(|boat| self.ran_by_now_s(boat) >= self.scene.plan.soak_s)
+    }
 }
 
-fn window(subject: Subject) -> u32 {
-    if let Subject::Metric(..) = subject { 2 * STAY_SLOTS } else { SLOTS as u32 }
-}
-
-/// One fault is too common to be a fall by itself.
-fn is_fall(subject: Subject, change: Change) -> bool {
-    if subject.fault().is_some() { change.now >= FAULTS_IN_A_FALL } else { subject.gain(change) <= -1.0 }
-}
-
-fn is_steady(subject: Subject, change: Change) -> bool {
-    if subject.fault().is_some() { change.now < 1.0 } else { subject.gain(change) > STEADY_GAIN }
-}
-
-/// The subject in which most of these boats fell.
-fn commonest<'a>(fallen: &[(&Boat, Fall<'a>)], plan: &'a Plan) -> Option<Subject<'a>> {
-    Subject::all(plan)
-        .max_by_key(|&subject| fallen.iter().filter(|(_, fall)| fall.subject == subject).count())
+/// Whether one of the other boats did not fall as the `staged` boats did.
+fn is_steady(subject: Subject, other: Change, staged: Change) -> bool {
+    match subject {
+        Subject::Fault(_) => other.now < 1.0,
+        Subject::Metric(..) => subject.gain(other) > STEADY_GAIN.max(subject.gain(staged) + 1.0),
+    }
 }

@@ -59,6 +59,9 @@ pub struct Lots {
     pub draws: Vec<Draw>,
     /// The boats in `turns[k]` let `k + 1` turns pass before they switch.
     pub turns: Vec<BitSet>,
+    /// Whether each of those turns lasts a whole soak. A small fleet has no holdback, and too few boats for a shorter turn
+    /// to show much.
+    pub has_long_turns: bool,
     /// The boats that stay on their old version, although the stage is for everyone.
     pub held: BitSet,
     /// Whether this stage only adds a few boats to the last, because that left a doubt.
@@ -129,6 +132,12 @@ impl Plan {
     /// How long after a load a boat's scores are left out.
     pub fn settle(&self) -> Duration {
         seconds(SETTLE_S.min(self.soak_s / 4).into())
+    }
+
+    /// How long so many turns of this stage take.
+    pub(crate) fn turns_s(&self, turns: usize) -> u32 {
+        let turn_s = if self.lots.has_long_turns { self.soak_s } else { self.turn_s() };
+        turn_s.saturating_mul(turns as u32)
     }
 
     pub(crate) fn turn_s(&self) -> u32 {
@@ -222,8 +231,11 @@ pub fn turn(stages: &[Stage], boat: BoatId) -> Option<Turn> {
         }
         let in_stage = lots.turns.iter().position(|turn| turn.contains(boat.0)).map_or(0, |turn| turn + 1);
         let earlier = stages[..index].iter().filter(|stage| !stage.plan.lots.is_extra).count();
-        let wait = |turns: usize| seconds(u64::from(stage.plan.turn_s()) * turns as u64);
-        Turn { after_staged: wait(in_stage), after_ready: wait(earlier + in_stage) }
+
+        Turn {
+            after_staged: seconds(stage.plan.turns_s(in_stage).into()),
+            after_ready: seconds(u64::from(stage.plan.turn_s()) * (earlier + in_stage) as u64),
+        }
     };
     let turns = stages.iter().enumerate().filter(|(_, stage)| stage.includes(boat)).map(turn_in);
     turns.min_by_key(|turn| turn.after_ready)

@@ -44,7 +44,7 @@ impl<'a> Subject<'a> {
         Some(match self {
             Self::Metric(_, tag) => Change { before: boat.before(tag, stage)?, now: boat.mean(tag, span)? },
             Self::Fault(Fault::Recent) => Change::count(boat.faults(span)),
-            Self::Fault(Fault::Crashes) => Change::count(boat.crashes_since(stage)?),
+            Self::Fault(Fault::Crashes) => Change::count(boat.since(stage)?.crashes.into()),
             Self::Fault(Fault::Rejection | Fault::Silence) => Change::count(0.0),
         })
     }
@@ -66,8 +66,11 @@ impl<'a> Subject<'a> {
 impl<'a> Probe<'a> {
     /// A metric has a short window and a long one.
     pub fn all(plan: &'a Plan) -> impl Iterator<Item = Self> {
-        let short = Subject::metrics(plan).map(|subject| Self { subject, slots: WINDOW_SLOTS[0] });
-        short.chain(Subject::all(plan).map(Self::long))
+        Subject::metrics(plan).map(Self::short).chain(Subject::all(plan).map(Self::long))
+    }
+
+    pub fn short(subject: Subject<'a>) -> Self {
+        Self { subject, slots: WINDOW_SLOTS[0] }
     }
 
     pub fn long(subject: Subject<'a>) -> Self {

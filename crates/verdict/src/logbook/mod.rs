@@ -26,7 +26,7 @@ pub use self::{
 use crate::{
     Clock, MOST_METRICS, Measurements, Stage,
     constants::{BOOT_S, FAULTS_IN_A_FALL, LONGEST_SLOT_S, LOST_AFTER_S, SLOTS, WINDOW_SLOTS},
-    measurements::{MOST_FAULTS_A_SLOT, MOST_LOST, Series, SinceStage, Tag},
+    measurements::{MOST_FAULTS_A_SLOT, MOST_LOST, Series, Tag},
 };
 
 /// The caller tells the logbook what happens, with the `note_` methods, [`follow`](Self::follow) and
@@ -93,9 +93,12 @@ impl Logbook {
             self.said = self.levels(now);
         }
         let known = std::mem::take(&mut self.saved.baselines);
-        for &stage in &self.role.baselines {
-            let fresh = Baseline { stage, means: Vec::new(), is_open: true, crashes: 0 };
-            self.saved.baselines.push(known.iter().find(|it| it.stage == stage).cloned().unwrap_or(fresh));
+        let had_faults = self.fault_counts(now).iter().sum::<u32>() > 1;
+        for &signed_at in &self.role.baselines {
+            let fresh = Baseline::open(signed_at, self.clock.at(now), had_faults);
+            self.saved
+                .baselines
+                .push(known.iter().find(|it| it.stage == fresh.stage).cloned().unwrap_or(fresh));
         }
         self.has_changed |= known != self.saved.baselines;
         self.fill_baselines(now);
@@ -105,7 +108,15 @@ impl Logbook {
     pub fn note_load(&mut self, now: Time, version: u64) {
         self.saved.ran_s = self.ran_s(now);
         if self.saved.version.replace(version).is_some_and(|last| last != version) {
-            self.saved.baselines.iter_mut().for_each(|baseline| baseline.is_open = false);
+            for baseline in &mut self.saved.baselines {
+                // A version that the boat has had to leave may have been sick, and would make the next look well.
+                baseline.is_open = baseline.version > Some(version);
+                if baseline.is_open {
+                    baseline.means.clear();
+                    baseline.had_faults = false;
+                    baseline.crashes = 0;
+                }
+            }
             self.begin_soak();
         }
         self.samples.forget(self.settling());
@@ -115,6 +126,7 @@ impl Logbook {
     /// Begins the soak again, because the operator has ordered a retry.
     pub fn note_retry(&mut self, now: Time) {
         self.saved.baselines.iter_mut().for_each(|baseline| baseline.crashes = 0);
+        self.saved.fell_at_s = None;
         self.begin_soak();
         self.loaded_at = self.loaded_at.map(|_| now);
     }
@@ -241,7 +253,7 @@ impl Logbook {
             current_slots: self.samples.slots_since(self.settled_at(), now, self.slot_s()) as u8,
             slot_s: self.slot_s() as u8,
             faults: self.fault_counts(now).iter().rev().fold(0, |bits, count| bits << 2 | count),
-            stages: baselines.iter().map(|it| SinceStage { stage: it.stage, crashes: it.crashes }).collect(),
+            stages: baselines.iter().map(Baseline::since).collect(),
             series: self.role.metrics.iter().filter_map(series).collect(),
             lost: self.lost.clone(),
         }
@@ -274,7 +286,7 @@ impl Logbook {
 
     fn begin_soak(&mut self) {
         self.saved.ran_s = 0;
-        self.saved.fell_at_s = None;
+        self.saved.fell_at_s = self.saved.fell_at_s.map(|_| 0);
         self.saved.crashes_ago_s.clear();
         self.failures.clear();
         self.has_told_of_soak = false;
@@ -296,6 +308,7 @@ impl Logbook {
         for baseline in self.saved.baselines.iter_mut().filter(|baseline| baseline.is_open) {
             self.has_changed |= is_enough || baseline.means.is_empty();
             baseline.means.clone_from(&means);
+            baseline.version = self.saved.version;
             baseline.is_open = !is_enough;
         }
     }
@@ -307,7 +320,7 @@ impl Logbook {
         let gains =
             gains.filter_map(|((tag, metric), level)| Some(metric.gain(baseline?.mean(*tag)?, (*level)?)));
         let fell_at_s = match gains.reduce(f64::min) {
-            Some(..=-1.0) => self.saved.fell_at_s.or(Some(self.ran_s(now))),
+            Some(..=-1.0) => self.saved.fell_at_s.or(Some(self.ran_s(now).max(1))),
             Some(-0.5..) => None,
             _ => self.saved.fell_at_s,
         };

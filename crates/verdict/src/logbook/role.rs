@@ -5,7 +5,7 @@ use std::time::Duration;
 use driftnet_base::BoatId;
 
 use crate::{
-    MOST_METRICS, Metric, Stage,
+    Clock, MOST_METRICS, Metric, Stage,
     constants::{LONGEST_SLOT_S, WATCHED_STAGE},
     measurements::{MOST_BASELINES, Tag},
     plan::{in_order, newest_planned},
@@ -21,7 +21,7 @@ pub(super) struct Role {
     pub settle: Duration,
     pub soak_s: u32,
     /// The stages to keep a baseline for, the most needed first.
-    pub baselines: Vec<Tag>,
+    pub baselines: Vec<Clock>,
     /// The first stage that includes the boat, of the newest release that has one.
     pub staged_by: Option<Tag>,
     /// The newest stage for which the boat reports unasked, and a number that its whole group shares.
@@ -39,9 +39,9 @@ impl Role {
             metrics: Vec::new(),
             slot_s: newest.map_or(LONGEST_SLOT_S, |plan| plan.slot_s()),
             settle: newest.map_or(Duration::ZERO, |plan| plan.settle()),
-            soak_s: newest.map_or(0, |plan| plan.soak_s),
+            soak_s: newest.map_or(u32::MAX, |plan| plan.soak_s),
             baselines: Vec::new(),
-            staged_by: releases.iter().find_map(|stages| staging(stages, boat)),
+            staged_by: releases.iter().find_map(|stages| staging(stages, boat)).map(Tag::of_stage),
             watched: releases.first().and_then(|stages| watching(stages, boat)),
             mates: Vec::new(),
         };
@@ -63,14 +63,14 @@ impl Role {
         let mut spare = Vec::new();
         for stages in releases {
             needed.extend(staging(stages, boat));
-            needed.extend(stages.last().map(tag));
+            needed.extend(stages.last().map(|stage| stage.plan.signed_at));
             for stage in stages.iter().rev() {
                 let tosses = stage.plan.lots.draws.iter().flat_map(|draw| &draw.tosses);
                 for toss in tosses.filter(|toss| toss.members().any(|member| member == boat)) {
                     self.mates.extend(toss.members().filter(|&member| member != boat));
-                    needed.push(tag(stage));
+                    needed.push(stage.plan.signed_at);
                 }
-                spare.push(tag(stage));
+                spare.push(stage.plan.signed_at);
             }
         }
         self.mates.sort_unstable();
@@ -83,12 +83,8 @@ impl Role {
     }
 }
 
-fn tag(stage: &Stage) -> Tag {
-    Tag::of_stage(stage.plan.signed_at)
-}
-
-fn staging(stages: &[Stage], boat: BoatId) -> Option<Tag> {
-    stages.iter().find(|stage| stage.includes(boat)).map(tag)
+fn staging(stages: &[Stage], boat: BoatId) -> Option<Clock> {
+    stages.iter().find(|stage| stage.includes(boat)).map(|stage| stage.plan.signed_at)
 }
 
 /// Looks at the newest planned stage, and the extra ones since.
@@ -102,6 +98,9 @@ fn watching(stages: &[Stage], boat: BoatId) -> Option<(Tag, u32)> {
             draw.is_watched(index).then_some(index as u32)
         });
         let is_small = stage.boats.is_some_and(|boats| boats.len() <= WATCHED_STAGE);
-        Some((tag(stage), group.or((is_small && stage.includes(boat)).then_some(0))?))
+        Some((
+            Tag::of_stage(stage.plan.signed_at),
+            group.or((is_small && stage.includes(boat)).then_some(0))?,
+        ))
     })
 }

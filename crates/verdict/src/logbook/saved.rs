@@ -2,7 +2,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Clock, Metric, measurements::Tag};
+use crate::{
+    Clock, Metric,
+    measurements::{SinceStage, Tag},
+};
 
 /// What a restart must not cost a boat. It takes about 60 bytes with one metric.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -21,6 +24,11 @@ pub struct Saved {
 pub(super) struct Baseline {
     pub stage: Tag,
     pub means: Vec<(Tag, f32)>,
+    /// The version that the boat then ran.
+    pub version: Option<u64>,
+    /// How long after the stage was signed the boat heard of it.
+    pub minutes_late: u8,
+    pub had_faults: bool,
     /// A boat that has only just started goes on measuring until it has enough samples, or switches.
     pub is_open: bool,
     /// How often the boat has crashed since.
@@ -31,12 +39,32 @@ impl Saved {
     /// For a boat that knows only its score from before the stage that was signed then, and how long it has run a version.
     pub fn from_score(signed_at: Clock, score: f64, version: u64, ran_s: u32) -> Self {
         let means = vec![(Tag::of_metric(Metric::SCORE), score as f32)];
-        let baseline = Baseline { stage: Tag::of_stage(signed_at), means, is_open: false, crashes: 0 };
+        let baseline = Baseline { means, is_open: false, ..Baseline::open(signed_at, signed_at, false) };
         Self { version: Some(version), ran_s, baselines: vec![baseline], ..Self::default() }
     }
 }
 
 impl Baseline {
+    /// One that is still to be measured. Stages from before they had a time are never late.
+    pub fn open(signed_at: Clock, now: Clock, had_faults: bool) -> Self {
+        let late_s = if signed_at == Clock::default() { 0 } else { now.since(signed_at) };
+        let minutes_late = (late_s / 60).try_into().unwrap_or(u8::MAX);
+        Self {
+            stage: Tag::of_stage(signed_at),
+            means: Vec::new(),
+            version: None,
+            minutes_late,
+            had_faults,
+            is_open: true,
+            crashes: 0,
+        }
+    }
+
+    pub fn since(&self) -> SinceStage {
+        let &Self { stage, minutes_late, had_faults, crashes, .. } = self;
+        SinceStage { stage, minutes_late, had_faults, crashes }
+    }
+
     pub fn mean(&self, metric: Tag) -> Option<f64> {
         self.means.iter().find(|(tag, _)| *tag == metric).map(|&(_, mean)| mean.into())
     }

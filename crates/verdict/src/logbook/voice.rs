@@ -63,7 +63,7 @@ impl Voice {
     pub fn next(&self, now: Time, radio: Radio, clock: &ShoreClock, slot_s: u32) -> Option<(Time, Urgency)> {
         let watch = self.watch.filter(|&(since, _)| radio.is_busy || now - since < seconds(WATCH_S.into()));
         let beat = (radio.is_asked || watch.is_some()).then(|| {
-            let period = if radio.is_busy { 3 * slot_s } else { (3 * slot_s).div_ceil(2) };
+            let period = if radio.is_busy { 2 * slot_s } else { (3 * slot_s).div_ceil(2) };
             // Groups take different seconds of the period, so that their reports do not all leave at once.
             let phase = watch.map_or(0, |(_, group)| group % period);
             (clock.next_beat(self.reported_at, period, phase), Urgency::Watched)

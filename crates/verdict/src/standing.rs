@@ -1,0 +1,141 @@
+//! How each boat stands by its own word alone: fallen, soaked, or neither yet.
+
+use std::ops::Range;
+
+use crate::{
+    Boat, Change, Fault, Measurements, Runs, Tally,
+    case::Scene,
+    constants::{AWAY_AFTER_S, FAULTS_IN_A_FALL, FAULTS_STAY_SLOTS, STAY_SLOTS, WITNESSES},
+    measurements::Tag,
+    probe::Subject,
+};
+
+/// The boats that are not excused.
+pub struct Standings<'a> {
+    pub scene: &'a Scene<'a>,
+    pub staged: Vec<Staged<'a>>,
+    pub others: Vec<&'a Boat<'a>>,
+}
+
+pub struct Staged<'a> {
+    pub boat: &'a Boat<'a>,
+    /// The index of the first stage that includes it.
+    pub stage: usize,
+    /// Whether it has run the release for a whole soak, well or not.
+    pub has_soaked: bool,
+    pub fall: Option<Fall<'a>>,
+}
+
+#[derive(Clone, Copy)]
+pub struct Fall<'a> {
+    pub subject: Subject<'a>,
+    /// How long the boat had run the release when it fell. Zero if it was down before it switched.
+    pub at_s: u32,
+}
+
+impl<'a> Standings<'a> {
+    pub fn new(scene: &'a Scene<'a>) -> Self {
+        let mut standings = Self { scene, staged: Vec::new(), others: Vec::new() };
+        let has_lost_some = |boat: &&Boat| boat.measurements.is_some_and(|it| !it.lost.is_empty());
+        let witnesses: Vec<_> = scene.boats().filter(has_lost_some).collect();
+        let subjects: Vec<_> = Subject::all(scene.plan).collect();
+        for boat in scene.boats() {
+            let Some(stage) = scene.stages.iter().position(|stage| stage.includes(boat.id)) else {
+                standings.others.push(boat);
+                continue;
+            };
+            let ran_s = boat.measurements.filter(|_| boat.runs == Runs::This).map_or(0, |it| it.ran_s);
+            let grave = |fault| Some(Fall { subject: Subject::Fault(fault), at_s: ran_s.max(1) });
+            let measured = |subjects| Fall::of(boat.measurements?, scene.tag(stage), subjects);
+            let fall = match boat.runs {
+                Runs::Rejected => grave(Fault::Rejection),
+                Runs::This if scene.witnesses(boat, &witnesses) >= WITNESSES => grave(Fault::Silence),
+                Runs::This => measured(&subjects),
+                Runs::Older | Runs::Testing | Runs::Excused => None,
+            };
+            let has_soaked = boat.runs == Runs::This && ran_s >= scene.plan.soak_s;
+            standings.staged.push(Staged { boat, stage, has_soaked, fall });
+        }
+        standings
+    }
+
+    pub fn tally(&self) -> Tally {
+        let ids = |test: fn(&&Staged) -> bool| self.staged.iter().filter(test).map(|it| it.boat.id).collect();
+        let subjects: Vec<_> = Subject::all(self.scene.plan).collect();
+        let has_fallen = |boat: &&&Boat| {
+            let since = |stage| Fall::of(boat.measurements?, self.scene.tag(stage), &subjects);
+            (0..self.scene.stages.len()).any(|stage| since(stage).is_some())
+        };
+        Tally {
+            staged: self.staged.len(),
+            soaked: self.staged.iter().filter(|it| it.fall.is_none() && it.has_soaked).count(),
+            fallen: ids(|it| it.fall.is_some()),
+            awaited: ids(|it| it.fall.is_none() && !it.has_soaked),
+            others: self.others.len(),
+            others_fallen: self.others.iter().filter(has_fallen).map(|boat| boat.id).collect(),
+            excused: self.scene.case.boats.len() - self.staged.len() - self.others.len(),
+        }
+    }
+
+    /// The staged boats, without those that have long been away and were not down when they went.
+    pub fn present(&self) -> impl Iterator<Item = &Staged<'a>> {
+        self.staged.iter().filter(|it| it.fall.is_some() || self.scene.unheard_s(it.boat) < AWAY_AFTER_S)
+    }
+
+    /// How long the boat has run the release by now, if it has gone on since its last report.
+    pub fn ran_by_now_s(&self, boat: &Boat) -> u32 {
+        let ran_s = boat.measurements.filter(|_| boat.runs == Runs::This).map_or(0, |it| it.ran_s);
+        ran_s.saturating_add(self.scene.age_s(boat))
+    }
+
+    /// The staged boats that have been down for a whole soak, or that reject the release.
+    pub fn long_fallen(&self) -> impl Iterator<Item = &'a Boat<'a>> {
+        let has_lasted = |it: &&Staged| {
+            let lasted_s = it.fall.map(|fall| self.ran_by_now_s(it.boat).saturating_sub(fall.at_s));
+            it.boat.runs == Runs::Rejected || lasted_s >= Some(self.scene.plan.soak_s)
+        };
+        self.staged.iter().filter(has_lasted).map(|it| it.boat)
+    }
+}
+
+impl<'a> Fall<'a> {
+    /// The first of these subjects in which the boat is down at the end of its report.
+    fn of(boat: &Measurements, stage: Tag, subjects: &[Subject<'a>]) -> Option<Self> {
+        subjects.iter().find_map(|&subject| {
+            let span = stay(subject, boat.end(), boat.slot_s());
+            let window_s = (span.end - span.start) as u32;
+            let change = fall_in(subject, boat, stage, span)?;
+            let at_s = match (subject, boat.fell_at_s) {
+                (Subject::Metric(..), Some(at_s)) => at_s,
+                (Subject::Fault(Fault::Crashes), _) => (boat.ran_s / (change.now as u32 + 1)).max(1),
+                _ => boat.ran_s.saturating_sub(window_s).max(1),
+            };
+            Some(Self { subject, at_s })
+        })
+    }
+}
+
+/// The span up to `end` for which a boat must have been down.
+pub fn stay(subject: Subject, end: i64, slot_s: i64) -> Range<i64> {
+    let half = if subject.fault().is_some() { FAULTS_STAY_SLOTS } else { STAY_SLOTS };
+    end - 2 * i64::from(half) * slot_s..end
+}
+
+/// The boat's change since the stage, if it was down in both halves of the span. A burst of faults is no fall, and nor
+/// are the faults of a boat that already had them before the stage.
+pub fn fall_in(subject: Subject, boat: &Measurements, stage: Tag, span: Range<i64>) -> Option<Change> {
+    let change = |span| subject.change(boat, stage, span);
+    let whole = change(span.clone())?;
+    let middle = span.start.midpoint(span.end);
+    let [earlier, later] = [span.start..middle, middle..span.end];
+    let is_down = match subject {
+        Subject::Metric(..) => {
+            let is_low = |half| change(half).is_some_and(|it| subject.gain(it) <= -1.0);
+            boat.covers(&span) && is_low(later) && is_low(earlier)
+        }
+        Subject::Fault(_) if whole.now < FAULTS_IN_A_FALL || boat.since(stage)?.had_faults => false,
+        Subject::Fault(Fault::Crashes) => boat.faults(later) >= 1.0 && whole.now - boat.faults(span) >= 2.0,
+        Subject::Fault(_) => boat.faults(later) >= 1.0 && boat.faults(earlier) >= 1.0,
+    };
+    is_down.then_some(whole)
+}
