@@ -28,7 +28,7 @@ fn model(names: &[&str]) -> MemoryModel {
 fn pairs(base: &MemoryModel, new: &MemoryModel) -> Vec<(char, Width, Option<char>)> {
     let (hints, unparsed) = hints(base, new);
     assert!(unparsed.is_empty(), "{unparsed:?}");
-    let describe = |Hint { range, width, origin }| {
+    let describe = |Hint { range, width, origin, .. }| {
         let letter = |model: &MemoryModel, start| {
             let bytes = model.read(start..start + range.end - range.start).unwrap();
             assert!(bytes.len() >= 16 && bytes.iter().all(|byte| *byte == bytes[0]));

@@ -22,7 +22,7 @@ use super::{
     terminal::bar,
 };
 use crate::{
-    Unfinished, config,
+    Unfinished, anchor, config,
     files::{self, DraftFolder},
     identity::{self, Nameplate, random_seed},
     warn,
@@ -41,7 +41,7 @@ pub struct Enrol {
     #[arg(long, value_name = "FOLDER")]
     out: PathBuf,
     /// The new boats' names
-    #[arg(required_unless_present = "count")]
+    #[arg(required_unless_present = "count", value_parser = super::quantities::name)]
     names: Vec<String>,
     /// Enrol this many boats, named by their numbers: boat0001, boat0002, ...
     #[arg(long, conflicts_with = "names", value_parser = clap::value_parser!(u16).range(1..))]
@@ -175,7 +175,7 @@ impl Enrol {
                 self.fleet.link,
                 |folder| {
                     identity::write_station_key(folder, plate.number, key, root, fleet.trust())?;
-                    identity::write_charter(folder, fleet.trust())?;
+                    anchor::write(folder, fleet.trust(), fleet.ledger.amendments())?;
                     progress.inc(1);
                     plate.write(folder)
                 },

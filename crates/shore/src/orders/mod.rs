@@ -1,0 +1,261 @@
+//! What the operator can ask of shore, and what shore does about it.
+
+mod refusal;
+mod writing;
+
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
+use driftnet_base::{Time, seconds};
+use driftnet_node::{Ledger, Ticket};
+use driftnet_release::{Roster, Stage, Version, Watch};
+use serde::{Deserialize, Serialize};
+
+pub use self::refusal::Refusal;
+pub(crate) use self::writing::REST;
+use crate::{
+    AuditAction, Author, Picks, Plan, Rollout, Shore, Verdict, Widening, a_few_more, cohort_size,
+    signing::{check_percent, published, stageable},
+};
+
+/// How long an order to stage waits for shore to compare records with a boat.
+const ORDER_TIMEOUT: Duration = seconds(30);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Order {
+    /// Sign one stage. Shore watches it, and does not widen it.
+    Stage(Staging),
+    /// Walk these stages. It takes the place of any rollout under way.
+    Begin(Version, Plan),
+    Pause(Version),
+    Resume(Version),
+    /// Sign the rollout's next stage now, whatever the verdict.
+    Promote(Version),
+    /// Roll it back.
+    Abort(Version),
+    /// Have the boats of these names try it once more.
+    Retry(Version, Vec<String>),
+    /// Promote, if all is still as the operator was shown it.
+    PromoteAsShown(Shown),
+}
+
+/// What the operator was asked to confirm.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Shown {
+    pub version: Version,
+    /// Of the rollout's next stage.
+    pub percent: f64,
+    /// On the stage before that.
+    pub verdict: Option<Verdict>,
+}
+
+/// The orders that shore has taken and is not done with. Nothing here outlasts a restart.
+#[derive(Default)]
+pub(crate) struct Desk {
+    /// Who is waiting for the answer to each ticket.
+    pub callers: BTreeMap<Ticket, String>,
+    queue: VecDeque<Queued>,
+    /// The last stage of shore's own that this run has taken from the state to send.
+    stage_sent: Option<Bytes>,
+    /// How many entries in a row were made while the disk took no writes.
+    unsaved: u32,
+}
+
+/// An operator's stage that waits its turn.
+struct Queued {
+    ticket: Ticket,
+    until: Time,
+    wish: Wish,
+}
+
+enum Wish {
+    Stage(Staging),
+    /// The rollout's stage of this percent.
+    Promotion(Version, f64),
+    AsShown(Shown),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Staging {
+    pub version: Version,
+    pub percent: f64,
+    pub watch: Watch,
+    pub picks: Picks,
+}
+
+impl Order {
+    /// The version whose stages it is about. A rollback is about none, and any shore can sign it.
+    fn steers(&self) -> Option<Version> {
+        match *self {
+            Self::Stage(Staging { version, .. })
+            | Self::Begin(version, _)
+            | Self::Pause(version)
+            | Self::Resume(version)
+            | Self::Promote(version)
+            | Self::PromoteAsShown(Shown { version, .. })
+            | Self::Retry(version, _) => Some(version),
+            Self::Abort(_) => None,
+        }
+    }
+}
+
+impl Shore {
+    pub(crate) fn order(&mut self, now: Time, order: Order, who: Option<String>) -> Ticket {
+        self.listen();
+        self.now = now;
+        let ticket = self.node.ticket();
+        self.desk.callers.extend(who.map(|who| (ticket, who)));
+        self.obey(ticket, order).unwrap_or_else(|refusal| self.out.answer(ticket, Err(refusal.to_string())));
+        self.node.review_now(now);
+        ticket
+    }
+
+    /// Call only while nothing is being saved. Returns whether an order has had its turn.
+    pub(crate) fn sign_next_order(&mut self) -> bool {
+        let is_due = |order: &Queued| self.recovery.has_met_a_boat || self.now >= order.until;
+        if !self.desk.queue.front().is_some_and(is_due) {
+            return false;
+        }
+        let order = self.desk.queue.pop_front().expect("one is due");
+        let ticket = order.ticket;
+        let result = self.staging(order).and_then(|staging| self.stage(ticket, &staging, Author::Operator));
+        result.unwrap_or_else(|refusal| self.out.answer(ticket, Err(refusal.to_string())));
+        true
+    }
+
+    /// A stage that waited for a hung disk must not be signed after its command has given up.
+    pub(crate) fn refuse_overdue_orders(&mut self) {
+        let overdue = self.desk.queue.partition_point(|order| self.now >= order.until);
+        for Queued { ticket, .. } in self.desk.queue.drain(..overdue) {
+            self.out.answer(ticket, Err(Refusal::DiskHangs.to_string()));
+        }
+    }
+
+    fn obey(&mut self, ticket: Ticket, order: Order) -> Result<(), Refusal> {
+        if order.steers().is_some_and(|version| self.second_shore.is_in_charge_of(version)) {
+            return Err(Refusal::StandingBy);
+        }
+        if let Order::Stage(Staging { version, .. }) | Order::Begin(version, _) = order {
+            self.check_not_cleared(version)?;
+        }
+        let (ledger, rollout) = (self.node.ledger(), self.state.rollout());
+        let under_way =
+            |version| rollout.filter(|it| it.version == version).ok_or(Refusal::NoRollout(version));
+        match order {
+            Order::Stage(staging) => self.queue(ticket, Wish::Stage(staging)),
+            Order::Begin(version, plan) => {
+                check_plan(ledger, &self.credentials.roster(ledger), version, &plan)?;
+                self.audit(version, AuditAction::Began(plan), Some(ticket));
+            }
+            Order::Pause(version) => {
+                self.audit(under_way(version)?.version, AuditAction::Paused, Some(ticket))
+            }
+            Order::Resume(version) => {
+                self.audit(under_way(version)?.version, AuditAction::Resumed, Some(ticket))
+            }
+            Order::Promote(version) => {
+                self.queue(ticket, Wish::Promotion(version, self.next_stage(version)?.percent))
+            }
+            Order::PromoteAsShown(shown) => self.queue(ticket, Wish::AsShown(shown)),
+            Order::Abort(version) => self.roll_back(ticket, version, Author::Operator)?,
+            Order::Retry(version, boats) => self.retry(ticket, version, &boats)?,
+        }
+        Ok(())
+    }
+
+    fn queue(&mut self, ticket: Ticket, wish: Wish) {
+        self.desk.queue.push_back(Queued { ticket, until: self.now + ORDER_TIMEOUT, wish });
+    }
+
+    /// Ask at the moment of signing, since the rollout and the verdict may have changed while the order waited.
+    fn staging(&self, Queued { wish, .. }: Queued) -> Result<Staging, Refusal> {
+        let (version, percent) = match wish {
+            Wish::Stage(staging) => return Ok(staging),
+            Wish::AsShown(shown) if shown.verdict != self.verdict_shown(shown.version) => {
+                return Err(Refusal::NotAsShown);
+            }
+            Wish::Promotion(version, percent) | Wish::AsShown(Shown { version, percent, .. }) => {
+                (version, percent)
+            }
+        };
+        let next = self.next_stage(version)?;
+        if next.percent == percent { Ok(self.for_present_fleet(next)) } else { Err(Refusal::NotAsShown) }
+    }
+
+    /// A plan's names were checked when it began, so any that the fleet now lacks is of a boat that has been revoked.
+    pub(crate) fn for_present_fleet(&self, mut staging: Staging) -> Staging {
+        let roster = self.credentials.roster(self.node.ledger());
+        for names in [&mut staging.picks.pin, &mut staging.picks.exclude] {
+            names.retain(|name| roster.boats.iter().any(|boat| boat.name == *name));
+        }
+        staging
+    }
+
+    fn verdict_shown(&self, version: Version) -> Option<Verdict> {
+        Some(self.view(self.now).trial.filter(|trial| trial.version == version)?.finding?.verdict)
+    }
+
+    fn next_stage(&self, version: Version) -> Result<Staging, Refusal> {
+        let (ledger, rollout) = (self.node.ledger(), self.state.rollout());
+        let staged = ledger.staged_percent(published(ledger, version)?);
+        let rollout = rollout.filter(|it| it.version == version).ok_or(Refusal::NoRollout(version))?;
+        rollout.next(staged).ok_or(Refusal::LastStage(version))
+    }
+}
+
+impl Rollout {
+    /// Whether shore may sign a stage after this one without the operator.
+    pub(crate) fn is_free_after(&self, stage: &Stage) -> bool {
+        self.version == stage.version && !self.paused && !self.plan.gate
+    }
+
+    /// This stage with a few more boats, if there is room for them.
+    pub(crate) fn widened(&self, stage: &Stage, fleet: usize) -> Option<Staging> {
+        let next = self.next(stage.percent)?;
+        let planned = self.plan.stages.iter().copied().rfind(|&planned| planned <= stage.percent);
+        let percent = a_few_more(fleet, stage.percent, planned.unwrap_or(0.0), next.percent)?;
+        Some(Staging { percent, ..next })
+    }
+
+    pub(crate) fn widening(&self, stage: &Stage, fleet: usize) -> Widening {
+        let is_last = self.version == stage.version && self.next(stage.percent).is_none();
+        match self.widened(stage, fleet) {
+            _ if !self.is_free_after(stage) && !is_last => Widening::Manual,
+            Some(_) => Widening::Possible,
+            None => Widening::NoRoom,
+        }
+    }
+
+    /// The stage that follows `percent`.
+    pub(crate) fn next(&self, percent: f64) -> Option<Staging> {
+        let Plan { stages, watch, picks, .. } = &self.plan;
+        let percent = stages.iter().copied().find(|&stage| stage > percent)?;
+        Some(Staging { version: self.version, percent, watch: *watch, picks: picks.clone() })
+    }
+}
+
+/// Finds now what would otherwise stop the rollout in the night.
+fn check_plan(ledger: &Ledger, roster: &Roster, version: Version, plan: &Plan) -> Result<(), Refusal> {
+    stageable(ledger, version)?;
+    if let Some((newer, _)) = ledger.on_trial().filter(|(staged, _)| staged.version > version) {
+        return Err(Refusal::Superseded { version, newer: newer.version });
+    }
+    if plan.stages.is_empty() || !plan.stages.is_sorted_by(|a, b| a < b) {
+        return Err(Refusal::StagesDoNotRise);
+    }
+    let [pinned, excluded] = plan.picks.resolve(roster)?;
+    for &percent in &plan.stages {
+        check_percent(percent)?;
+        let size = cohort_size(roster.boats.len(), percent);
+        if pinned.len() > size {
+            return Err(Refusal::Overfull { size, chosen: pinned.len() });
+        }
+        if percent < 100.0 && size + excluded.len() > roster.boats.len() {
+            return Err(Refusal::TooFewLeft { size });
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,80 @@
+//! Versions that will reach no more boats unless the operator acts.
+
+use std::time::Duration;
+
+use driftnet_base::seconds;
+use driftnet_release::{Member, Release, Version};
+
+use crate::{Alert, AuditAction, Author, Entry, Refusal, Shore, signing::stageable};
+
+/// Time for a shore that is new to hear from the boats.
+const LOST_AFTER: Duration = seconds(300);
+
+/// The widest stage of this version that these entries show to have been signed here, or zero.
+pub fn staged_here<'a>(entries: impl DoubleEndedIterator<Item = &'a Entry>, version: Version) -> f64 {
+    let percent = |entry: &Entry| match entry.action {
+        AuditAction::Staged { percent, by: Author::Shore | Author::Operator } => percent,
+        _ => 0.0,
+    };
+    let entries = entries.rev().filter(|entry| entry.version == version);
+    entries
+        .take_while(|entry| !matches!(entry.action, AuditAction::Withdrawn { .. }))
+        .map(percent)
+        .fold(0.0, f64::max)
+}
+
+impl Shore {
+    /// Whether shore has the model, or a boat has said that it runs it. Either can then serve it.
+    fn is_known_to_exist(&self, release: &Release) -> bool {
+        let runs_it = |boat: &Member| {
+            self.reports.report(boat.id).is_some_and(|it| it.state.running == Some(release.version))
+        };
+        self.node.has_at_hand(release)
+            || self.credentials.roster(self.node.ledger()).boats.iter().any(runs_it)
+    }
+
+    /// Call at each look.
+    pub(crate) fn watch_for_lost_bytes(&mut self) {
+        let ledger = self.node.ledger();
+        let on_trial = ledger.on_trial().map(|(release, _)| release);
+        // The boats outside that stage are to run this one.
+        let for_all = ledger.live().find(|release| ledger.staged_percent(release) == 100.0);
+        // Every boat has the factory version.
+        let damaged = ledger.live().filter(|it| it.version != Version::FACTORY && self.node.is_damaged(it));
+        let needed = on_trial.into_iter().chain(for_all).chain(damaged);
+        let lacking = needed.filter(|release| !self.is_known_to_exist(release));
+        let since = |version| self.troubles.lacking.get(&version).copied().unwrap_or(self.now);
+        self.troubles.lacking = lacking.map(|release| (release.version, since(release.version))).collect();
+    }
+
+    pub(crate) fn lost_bytes(&self) -> impl Iterator<Item = Alert> {
+        let lost = self.troubles.lacking.iter().filter(|&(_, &since)| self.now - since >= LOST_AFTER);
+        lost.map(|(&version, _)| Alert::BytesLost(version))
+    }
+
+    /// For an order that would have boats fetch this version. Any other fault in it is found later.
+    pub(crate) fn check_not_cleared(&self, version: Version) -> Result<(), Refusal> {
+        match stageable(self.node.ledger(), version) {
+            Ok(_) if self.node.awaits_spares() => Ok(()),
+            Ok(release) if !self.node.is_in_demand(release) && !self.is_known_to_exist(release) => {
+                Err(Refusal::ClearedAway(version))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// A rotation keeps only the stages in the export that it was made from, and shore may have gone on since. It does
+    /// not sign them again by itself: the rotation may be meant to stop whoever ordered them.
+    pub(crate) fn voided_stage(&self) -> Option<Alert> {
+        let ledger = self.node.ledger();
+        let on_trial = ledger.on_trial().map(|(release, _)| release.version);
+        let is_narrowed = |release: &&Release| {
+            let facts = self.state.releases.of(release.version);
+            release.epoch < ledger.trust().epoch()
+                && facts.is_some_and(|it| it.staged_here_before_amendment > ledger.staged_percent(release))
+        };
+        let mut newest =
+            ledger.live().take_while(|it| Some(it.version) >= on_trial && ledger.is_recent(it.version));
+        newest.find(is_narrowed).map(|release| Alert::StageVoided(release.version))
+    }
+}
