@@ -48,7 +48,7 @@ pub const DECISIVE_POWER: f64 = 2.0;
 pub const CHANCE: f64 = 0.002;
 /// Once every boat runs the release, falls within the soak on this share of them are more than chance explains, if the
 /// rest of the boats are steady. Tuned.
-pub const SICK_PART: f64 = 0.2;
+pub const SICK_PART: f64 = 1.0 / 6.0;
 /// Fewer faults than this are too common to count as a fall. A guess.
 pub const FAULTS_IN_A_FALL: f64 = 3.0;
 /// A boat stays down if it is a drop low in each of two windows of this many slots. Tuned.

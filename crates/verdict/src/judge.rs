@@ -27,11 +27,7 @@ pub fn judge(case: &Case) -> Finding {
     let judge = Judge { scene: &scene, tosses: &tosses, standings: &standings, tally: &tally, lots_decide };
     if let Some(falls) = (!lots_decide).then(|| standings.falls()).flatten() {
         charge.suspects.extend(falls.needed);
-        // Two boats may both be captured. If they are gainsaid and more can be drawn, more are.
-        let Evidence { boats, out_of, .. } = &falls.evidence;
-        let is_thin =
-            boats.len() < FEWEST_ACCUSING.min(*out_of) && judge.widening(BitSet::default()).is_some();
-        if falls.is_proven && !is_thin {
+        if falls.is_proven && !judge.can_be_confirmed(&falls.evidence) {
             charge.recall.get_or_insert(falls.evidence);
         } else {
             charge.doubt.get_or_insert((falls.evidence, BitSet::default()));
@@ -92,6 +88,16 @@ impl<'a> Judge<'a, '_> {
                 }
             }
         }
+    }
+
+    /// Whether the plain rule rests on so few boats that they may be captured, and more can be drawn to find out.
+    /// A lone canary is believed only if the next stage is the whole fleet.
+    fn can_be_confirmed(&self, Evidence { boats, out_of, .. }: &Evidence) -> bool {
+        let is_thin = match boats.len() {
+            1 => *out_of > 1 || self.scene.case.next_size < Some(self.scene.case.boats.len()),
+            fell => fell < FEWEST_ACCUSING.min(*out_of),
+        };
+        is_thin && self.widening(BitSet::default()).is_some()
     }
 
     fn clear(&self) -> Result<(), Reason> {
@@ -163,7 +169,9 @@ impl<'a> Judge<'a, '_> {
         let planned = size(self.scene.planned)?;
         let staged = size(self.scene.stages.len() - 1)?;
         let at_once = planned.clamp(FEWEST_ACCUSING, MOST_ADDED);
-        let most = (planned + 2 * at_once).min(self.scene.case.next_size?.saturating_sub(1));
+        // A stage never grows into the next one, but a lone canary may always have a second beside it.
+        let room = self.scene.case.next_size?.saturating_sub(1).max(self.scene.case.next_size?.min(2));
+        let most = (planned + 2 * at_once).min(room).min(self.scene.case.boats.len().saturating_sub(1));
         let added =
             if among.is_empty() { at_once } else { at_once.min((among.len() / 5).max(FEWEST_ACCUSING)) };
         let size = most.min(staged + added);
