@@ -34,7 +34,7 @@ pub const MISSING_TOSS: f64 = -1.0;
 pub const ODDS_TO_PASS: f64 = 1000.0;
 /// A boat's first fault counts as this many drops, and more faults as the square root of their number, which keeps the
 /// noise of a count the same however high it is. Tuned.
-pub const FIRST_FAULT: f64 = 0.7;
+pub const FIRST_FAULT: f64 = 0.6;
 /// A boat that rejects the release, or has gone silent, counts as this many drops, which is the greatest weight.
 pub const GRAVE_FAULT: f64 = 2.0;
 /// So many group mates must have lost a boat before its silence is a fault, so that one captured relay never suffices.
@@ -52,7 +52,7 @@ pub const SICK_PART: f64 = 1.0 / 6.0;
 /// Fewer faults than this are too common to count as a fall. A guess.
 pub const FAULTS_IN_A_FALL: f64 = 3.0;
 /// A boat stays down if it is a drop low in each of two windows of this many slots. Tuned.
-pub const STAY_SLOTS: u32 = 2;
+pub const STAY_SLOTS: u32 = 1;
 /// For faults, which are rarer than scores, each window has this many. A guess.
 pub const FAULTS_STAY_SLOTS: u32 = 5;
 /// One of the other boats has not fallen if its gain is above this. Tuned.
@@ -97,8 +97,8 @@ pub const SLOTS: usize = 15;
 pub const LONGEST_SLOT_S: u32 = 20;
 /// Scores are left out for this long after a load, since a detector may start cold. From an earlier study.
 pub const SETTLE_S: u32 = 30;
-/// One turn of the last stage is long enough for a gross fall to show. From an earlier study.
-pub const TURN_S: u32 = 90;
+/// One turn of the last stage is long enough to give a minute of whole slots after the load has settled.
+pub const TURN_S: u32 = 120;
 /// Boats are compared over the last minute, which finds a gross fall soon, and the last four, which finds a slight one.
 pub const WINDOW_SLOTS: [u32; 2] = [3, 12];
 
@@ -111,6 +111,8 @@ pub const ASK_AFTER_S: u32 = 45;
 pub const ASK_WATCHED_AFTER_S: u32 = 100;
 /// A group is compared without a member whose report is this much older than the drawn boat's: two lost reports.
 pub const STRAGGLER_S: u32 = 90;
+/// A toss counts as missing if its reports are this much older than those of the tosses that accuse. Tuned.
+pub const LAGGING_S: u32 = 60;
 /// A boat has lost a group mate that its radio has not heard for this long. From an earlier study.
 pub const LOST_AFTER_S: u32 = 120;
 /// A boat is away once it has missed two heartbeats, which come about every ten minutes.

@@ -25,7 +25,7 @@ pub struct Group<'a> {
     /// The drawn boat first.
     members: SmallVec<[Member<'a>; 8]>,
     /// The latest moment that every heard member has reported on.
-    end: i64,
+    pub end: i64,
 }
 
 #[derive(Clone, Copy)]
@@ -174,7 +174,7 @@ impl<'a> Group<'a> {
     fn followed_at(&self) -> Option<i64> {
         let switched = self.members[1..].iter().filter(|member| member.boat.runs == Runs::This);
         let mut times: SmallVec<[_; 8]> =
-            switched.filter_map(Member::heard).map(Measurements::loaded_at).collect();
+            switched.filter_map(Member::heard).map(Measurements::left_at).collect();
         times.sort_unstable();
         times.get((self.members.len() - 1) / 2).copied()
     }
@@ -187,20 +187,17 @@ impl<'a> Group<'a> {
         span: Range<i64>,
     ) -> Option<Change> {
         let runs = self.members[index].boat.runs;
-        let is_switcher = self.must_have_switched(index);
-        // A member that covers only part of the span had other weather, and less time for faults. That would follow
-        // the lot, since controls switch later than the drawn boat.
+
+        // A member that covers only part of the span had other weather. That would follow the lot, since controls switch
+        // later than the drawn boat.
+        let covers = || heard.settled_at(self.settle_s) <= span.start;
         let is_comparable = match subject {
-            Subject::Metric(..) if is_switcher => runs == Runs::This && heard.covers(&span),
-            Subject::Metric(_, tag) => heard.covers(&span) || heard.covered_earlier(tag, &span),
-            Subject::Fault(Fault::Recent) => {
-                let switched_at = heard.end() - i64::from(heard.ran_s);
-                is_switcher || runs != Runs::This || switched_at + heard.slot_s() <= span.start
-            }
+            Subject::Metric(..) if self.must_have_switched(index) => runs == Runs::This && covers(),
+            Subject::Metric(_, tag) => covers() || heard.covered_earlier(tag, &span),
             Subject::Fault(Fault::Rejection) => {
                 return Some(Change::count(f64::from(runs == Runs::Rejected)));
             }
-            Subject::Fault(Fault::Crashes | Fault::Silence) => true,
+            Subject::Fault(_) => true,
         };
         is_comparable.then(|| subject.change(heard, self.stage, span))?
     }
@@ -222,11 +219,10 @@ impl<'a> Group<'a> {
     pub fn hunch(&self, subject: Subject) -> f64 {
         let gain = |(index, member): (usize, &Member)| {
             let latest = |heard: &Measurements| {
-                let span = if subject.fault().is_some() {
-                    heard.last(WINDOW_SLOTS[1])
-                } else {
-                    heard.current(WINDOW_SLOTS[0])
-                };
+                let mut span = heard.last(WINDOW_SLOTS[1]);
+                if subject.fault().is_none() {
+                    span.start = heard.settled_at(self.settle_s).max(heard.last(WINDOW_SLOTS[0]).start);
+                }
                 self.change(subject, index, heard, span)
             };
             let change = if subject == Subject::Fault(Fault::Silence) {

@@ -8,11 +8,11 @@ use crate::{
     Boat, Change, Evidence, Fault, Reason, Rule, Runs,
     case::Scene,
     constants::{
-        ACCUSING, DECISIVE_POWER, DOUBT_POWER, FEWEST_ACCUSING, GREATEST_WEIGHT, HUNCH_POWER, MISSING_TOSS,
-        ODDS_TO_PASS,
+        ACCUSING, DECISIVE_POWER, DOUBT_POWER, FEWEST_ACCUSING, GREATEST_WEIGHT, HUNCH_POWER, LAGGING_S,
+        MISSING_TOSS, ODDS_TO_PASS,
     },
     group::{Group, Reading},
-    odds::{bar, discounted, lone_factor, trimmed_sum, worst_run},
+    odds::{bar, discounted, lone_factor, median, trimmed_sum, worst_run},
     probe::{Probe, Subject},
 };
 
@@ -96,6 +96,7 @@ impl<'a> Tosses<'a> {
         for probe in Probe::all(self.scene.plan) {
             let (logs, guesses): (Vec<_>, Vec<_>) =
                 self.groups.iter().map(|group| weigh(group, probe)).unzip();
+            let logs = self.without_laggards(logs);
             runs.extend(self.lines.iter().filter_map(|line| self.worst_run(probe, line, &logs)));
             hunches.extend(self.lines.iter().filter_map(|line| self.worst_run(probe, line, &guesses)));
         }
@@ -111,6 +112,19 @@ impl<'a> Tosses<'a> {
             doubt: doubt.map(|run| (self.evidence(run), self.boats_about(run.groups))),
             suspects: hunches.iter().flat_map(|run| self.boats(run.groups)).collect(),
         }
+    }
+
+    /// Counts a toss as missing if it has not reported on the time in which the others accuse. A relay could otherwise
+    /// hold back the news of a storm from the tosses that would clear the release.
+    fn without_laggards(&self, mut logs: Vec<f64>) -> Vec<f64> {
+        let accusing = self.groups.iter().zip(&logs).filter(|&(_, &log)| log > ACCUSING);
+        let since = median(accusing.map(|(group, _)| group.end as f64)) - f64::from(LAGGING_S);
+        for (group, log) in self.groups.iter().zip(&mut logs) {
+            if (group.end as f64) < since && *log <= ACCUSING {
+                *log = log.min(MISSING_TOSS);
+            }
+        }
+        logs
     }
 
     /// `None` unless two tosses accuse, so that one boat cannot even raise a doubt.

@@ -169,8 +169,9 @@ impl Measurements {
         self.last(slots.min(self.current_slots.into()))
     }
 
-    pub(crate) fn loaded_at(&self) -> i64 {
-        self.end() - i64::from(self.loaded_s)
+    /// The end of the last slot that is sure to lie wholly before the load.
+    pub(crate) fn left_at(&self) -> i64 {
+        self.end() - i64::from(self.loaded_s) - self.slot_s()
     }
 
     /// The start of the oldest slot that the running version had settled by. A slot that it settled in holds only its
@@ -188,7 +189,7 @@ impl Measurements {
     /// Whether it measured the metric on the version before, throughout the span.
     pub(crate) fn covered_earlier(&self, metric: Tag, span: &Range<i64>) -> bool {
         let oldest = self.last(self.series(metric).map_or(0, |series| series.slots.len() as u32)).start;
-        oldest <= span.start + self.slot_s() / 2 && span.end <= self.loaded_at()
+        oldest <= span.start + self.slot_s() / 2 && span.end <= self.left_at()
     }
 
     /// The mean of a metric over a span of shore's clock, if the boat has any value in it.

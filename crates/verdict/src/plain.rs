@@ -186,13 +186,14 @@ impl<'a> Standings<'a> {
         move |boat| minutes_late(boat).is_none_or(|it| (it - usual).abs() <= 1.0)
     }
 
-    /// The subject and the stage of most of the falls, up to a moment that most boats of each side have reported on.
+    /// The subject of most of the falls, up to a moment that most boats of each side have reported on.
     fn yardstick(&self, sides: &Sides<'a, '_>) -> Option<Yardstick<'a>> {
         let count = |test: &dyn Fn(&Staged) -> bool| sides.fallen.iter().filter(|it| test(it)).count();
         let subjects = Subject::all(self.scene.plan);
         let subject =
             subjects.max_by_key(|&subject| count(&|it| it.fall.is_some_and(|it| it.subject == subject)))?;
-        let stage = (0..self.scene.stages.len()).max_by_key(|&stage| count(&|it| it.stage == stage))?;
+        // Every fallen boat still ran its old version when it heard of the earliest of their stages.
+        let stage = sides.fallen.iter().map(|it| it.stage).min()?;
         let fallen: Vec<_> = sides.fallen.iter().filter_map(|it| self.scene.fresh(it.boat)).collect();
         let others: Vec<_> = sides.others.iter().filter_map(|boat| self.scene.fresh(boat)).collect();
         let lower_quartile = |side: &[&crate::Measurements]| {

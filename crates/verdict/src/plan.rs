@@ -141,7 +141,7 @@ impl Plan {
     }
 
     pub(crate) fn turn_s(&self) -> u32 {
-        TURN_S.min(self.soak_s / 3)
+        TURN_S.min(self.soak_s / 2)
     }
 }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use crate::{
     Boat, Change, Fault, Measurements, Runs, Tally,
     case::Scene,
-    constants::{AWAY_AFTER_S, FAULTS_IN_A_FALL, FAULTS_STAY_SLOTS, STAY_SLOTS, WITNESSES},
+    constants::{AWAY_AFTER_S, FAULTS_IN_A_FALL, FAULTS_STAY_SLOTS, SLOTS, STAY_SLOTS, WITNESSES},
     measurements::Tag,
     probe::Subject,
 };
@@ -31,6 +31,8 @@ pub struct Fall<'a> {
     pub subject: Subject<'a>,
     /// How long the boat had run the release when it fell. Zero if it was down before it switched.
     pub at_s: u32,
+    /// Whether it is only a few recent faults, which any large fleet has on some boat.
+    is_slight: bool,
 }
 
 impl<'a> Standings<'a> {
@@ -45,7 +47,8 @@ impl<'a> Standings<'a> {
                 continue;
             };
             let ran_s = boat.measurements.filter(|_| boat.runs == Runs::This).map_or(0, |it| it.ran_s);
-            let grave = |fault| Some(Fall { subject: Subject::Fault(fault), at_s: ran_s.max(1) });
+            let grave =
+                |fault| Some(Fall { subject: Subject::Fault(fault), at_s: ran_s.max(1), is_slight: false });
             let measured = |subjects| Fall::of(boat.measurements?, scene.tag(stage), subjects);
             let fall = match boat.runs {
                 Runs::Rejected => grave(Fault::Rejection),
@@ -91,7 +94,10 @@ impl<'a> Standings<'a> {
     /// The staged boats that have been down for a whole soak, or that reject the release.
     pub fn long_fallen(&self) -> impl Iterator<Item = &'a Boat<'a>> {
         let has_lasted = |it: &&Staged| {
-            let lasted_s = it.fall.map(|fall| self.ran_by_now_s(it.boat).saturating_sub(fall.at_s));
+            let lasted_s = it
+                .fall
+                .filter(|fall| !fall.is_slight)
+                .map(|fall| self.ran_by_now_s(it.boat).saturating_sub(fall.at_s));
             it.boat.runs == Runs::Rejected || lasted_s >= Some(self.scene.plan.soak_s)
         };
         self.staged.iter().filter(has_lasted).map(|it| it.boat)
@@ -110,7 +116,8 @@ impl<'a> Fall<'a> {
                 (Subject::Fault(Fault::Crashes), _) => (boat.ran_s / (change.now as u32 + 1)).max(1),
                 _ => boat.ran_s.saturating_sub(window_s).max(1),
             };
-            Some(Self { subject, at_s })
+            let is_slight = subject.fault() == Some(Fault::Recent) && change.now < 2.0 * FAULTS_IN_A_FALL;
+            Some(Self { subject, at_s, is_slight })
         })
     }
 }
@@ -134,7 +141,9 @@ pub fn fall_in(subject: Subject, boat: &Measurements, stage: Tag, span: Range<i6
             boat.covers(&span) && is_low(later) && is_low(earlier)
         }
         Subject::Fault(_) if whole.now < FAULTS_IN_A_FALL || boat.since(stage)?.had_faults => false,
-        Subject::Fault(Fault::Crashes) => boat.faults(later) >= 1.0 && whole.now - boat.faults(span) >= 2.0,
+        Subject::Fault(Fault::Crashes) => {
+            boat.faults(span) >= 1.0 && whole.now - boat.faults(boat.last(SLOTS as u32)) >= 2.0
+        }
         Subject::Fault(_) => boat.faults(later) >= 1.0 && boat.faults(earlier) >= 1.0,
     };
     is_down.then_some(whole)

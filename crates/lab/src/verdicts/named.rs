@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use driftnet_verdict::cohort_size;
 use rand::RngExt;
 
 use super::story::{
@@ -65,13 +66,9 @@ const TROUBLES: &[Named] = &[
         it.restarts = (Canaries(usize::MAX), vec![1500]);
         it.boot_s = 120;
     }),
-    ("Good; later, the canaries revert to it and recover slowly", &[900, 12], |it, _| {
-        it.restarts = (Canaries(usize::MAX), vec![1560]);
-        it.storms.push(Storm {
-            ramp_s: 100.0,
-            over: Canaries(usize::MAX),
-            ..Storm::sudden(1460..1760, 0.45)
-        });
+    ("Good; later, a newer release's canaries revert to it and recover slowly", &[900, 12], |it, _| {
+        let canaries = Scattered(cohort_size(it.boats, it.stages[0]));
+        it.storms.push(Storm { ramp_s: 100.0, over: canaries, ..Storm::sudden(1460..1760, 0.45) });
     }),
     ("Good; one canary is cut off", &[100, 12, 3], |it, dice| cut_off(it, Canaries(1), dice)),
     ("Good; a third are cut off", &[900, 30], |it, dice| cut_off(it, Scattered(it.boats / 3), dice)),

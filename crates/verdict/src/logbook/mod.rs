@@ -127,6 +127,8 @@ impl Logbook {
     pub fn note_retry(&mut self, now: Time) {
         self.saved.baselines.iter_mut().for_each(|baseline| baseline.crashes = 0);
         self.saved.fell_at_s = None;
+        self.saved.crashes_ago_s.clear();
+        self.failures.clear();
         self.begin_soak();
         self.loaded_at = self.loaded_at.map(|_| now);
     }
@@ -287,8 +289,7 @@ impl Logbook {
     fn begin_soak(&mut self) {
         self.saved.ran_s = 0;
         self.saved.fell_at_s = self.saved.fell_at_s.map(|_| 0);
-        self.saved.crashes_ago_s.clear();
-        self.failures.clear();
+
         self.has_told_of_soak = false;
         self.has_changed = true;
         self.voice.note_switch();
