@@ -21,7 +21,7 @@ pub const ACCUSING: f64 = 0.3;
 /// A recall by lots takes this many accusing tosses, so that two captured boats never suffice.
 pub const FEWEST_ACCUSING: usize = 3;
 /// A recall takes these odds for each boat of the fleet, since a larger fleet has more runs to look at. Tuned.
-pub const ODDS_PER_BOAT: f64 = 2.0;
+pub const ODDS_PER_BOAT: f64 = 1.0;
 /// After this long the odds that a recall takes grow with the square of the time, to pay for looking again and again.
 pub const BAR_GROWS_AFTER_S: f64 = 600.0;
 /// Odds that reach those of a recall to this power are a doubt, which stops a promotion. From an earlier study.
@@ -111,8 +111,8 @@ pub const ASK_AFTER_S: u32 = 45;
 pub const ASK_WATCHED_AFTER_S: u32 = 100;
 /// A group is compared without a member whose report is this much older than the drawn boat's: two lost reports.
 pub const STRAGGLER_S: u32 = 90;
-/// A toss counts as missing if its reports are this much older than those of the tosses that accuse. Tuned.
-pub const LAGGING_S: u32 = 60;
+/// In a storm, a toss counts as missing if its reports are this much older than those of the tosses that accuse. Tuned.
+pub const LAGGING_S: u32 = 30;
 /// A boat has lost a group mate that its radio has not heard for this long. From an earlier study.
 pub const LOST_AFTER_S: u32 = 120;
 /// A boat is away once it has missed two heartbeats, which come about every ten minutes.

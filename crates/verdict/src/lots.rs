@@ -96,7 +96,7 @@ impl<'a> Tosses<'a> {
         for probe in Probe::all(self.scene.plan) {
             let (logs, guesses): (Vec<_>, Vec<_>) =
                 self.groups.iter().map(|group| weigh(group, probe)).unzip();
-            let logs = self.without_laggards(logs);
+            let logs = self.without_laggards(probe, logs);
             runs.extend(self.lines.iter().filter_map(|line| self.worst_run(probe, line, &logs)));
             hunches.extend(self.lines.iter().filter_map(|line| self.worst_run(probe, line, &guesses)));
         }
@@ -114,11 +114,21 @@ impl<'a> Tosses<'a> {
         }
     }
 
-    /// Counts a toss as missing if it has not reported on the time in which the others accuse. A relay could otherwise
-    /// hold back the news of a storm from the tosses that would clear the release.
-    fn without_laggards(&self, mut logs: Vec<f64>) -> Vec<f64> {
-        let accusing = self.groups.iter().zip(&logs).filter(|&(_, &log)| log > ACCUSING);
-        let since = median(accusing.map(|(group, _)| group.end as f64)) - f64::from(LAGGING_S);
+    /// In a storm, counts a toss as missing if it has not reported on the time in which the others accuse. A relay could
+    /// otherwise hold back the news of the storm from the tosses that would clear the release.
+    fn without_laggards(&self, probe: Probe, mut logs: Vec<f64>) -> Vec<f64> {
+        let accusing =
+            || self.groups.iter().zip(&logs).filter(|&(_, &log)| log > ACCUSING).map(|(group, _)| group);
+        let weather = |group: &Group| match group.read(probe) {
+            Reading::Compared(comparison) => {
+                probe.subject.gain(comparison.sides()[usize::from(!group.is_held)]).abs()
+            }
+            Reading::Missing | Reading::Blank => 0.0,
+        };
+        if median(accusing().map(weather)) < 1.0 {
+            return logs;
+        }
+        let since = median(accusing().map(|group| group.end as f64)) - f64::from(LAGGING_S);
         for (group, log) in self.groups.iter().zip(&mut logs) {
             if (group.end as f64) < since && *log <= ACCUSING {
                 *log = log.min(MISSING_TOSS);

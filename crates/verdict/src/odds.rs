@@ -84,3 +84,48 @@ pub fn chance_of(fell: usize, staged: usize, others_fell: usize, others: usize) 
     let ways = |fell: usize| ln_choose(staged, fell) + ln_choose(others, falls - fell);
     (fell..=falls.min(staged)).map(|fell| (ways(fell) - all_ways).exp()).sum()
 }
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    /// The mean of a function of the gains, over every member that the lot could have picked.
+    fn mean_over_the_lot(gains: &[f64], of: impl Fn(&[f64]) -> f64) -> f64 {
+        let picks = (0..gains.len()).map(|pick| of(&[&gains[pick..], &gains[..pick]].concat()));
+        picks.sum::<f64>() / gains.len() as f64
+    }
+
+    proptest! {
+        #[test]
+        fn the_factor_averages_one_in_any_weather(gains in prop::collection::vec(-50.0..50.0, 2..40)) {
+            prop_assert!((mean_over_the_lot(&gains, factor) - 1.0).abs() < 1e-9);
+        }
+
+        #[test]
+        fn weather_that_strikes_all_alike_changes_nothing(gains in prop::collection::vec(-5.0..5.0, 2..40), storm in -9.0..9.0) {
+            let in_storm: Vec<f64> = gains.iter().map(|gain| gain + storm).collect();
+            prop_assert!((factor(&gains) - factor(&in_storm)).abs() < 1e-6);
+        }
+
+        #[test]
+        fn no_gains_give_more_than_a_lone_fall(gains in prop::collection::vec(-1e9..1e9, 2..40)) {
+            prop_assert!(factor(&gains) <= lone_factor(GREATEST_WEIGHT, gains.len()) + 1e-9);
+        }
+
+        #[test]
+        fn no_run_is_worse_than_the_worst(logs in prop::collection::vec(-2.0..2.0, 0..30)) {
+            let worst: f64 = logs[worst_run(&logs)].iter().sum();
+            for end in 0..=logs.len() {
+                prop_assert!((0..end).all(|start| logs[start..end].iter().sum::<f64>() <= worst + 1e-9));
+            }
+        }
+    }
+
+    #[test]
+    fn fishers_test_gives_the_odds_of_the_lady_tasting_tea() {
+        assert!((chance_of(4, 4, 0, 4) - 1.0 / 70.0).abs() < 1e-12);
+        assert!((chance_of(3, 4, 1, 4) - 17.0 / 70.0).abs() < 1e-12);
+    }
+}

@@ -1,0 +1,120 @@
+//! A fleet whose boats all keep a logbook, switch as soon as they are staged, and are heard at once.
+
+use driftnet_base::{BitSet, BoatId, Rng, Time, seconds};
+use driftnet_verdict::*;
+
+pub const WELL: f64 = 0.95;
+const START: u32 = 1_000_000;
+
+pub struct Fleet {
+    pub now: u32,
+    pub metrics: Vec<Metric>,
+    pub next_size: Option<usize>,
+    pub stages: Vec<(Option<BitSet>, Plan)>,
+    pub boats: Vec<Member>,
+    rng: Rng,
+}
+
+pub struct Member {
+    pub id: BoatId,
+    pub runs: Runs,
+    pub logbook: Logbook,
+    /// Whether shore gets its reports.
+    pub is_heard: bool,
+    report: Option<(Runs, Measurements)>,
+}
+
+pub fn time(second: u32) -> Time {
+    Time::default() + seconds(second.into())
+}
+
+pub fn tour(size: usize) -> Vec<Candidate> {
+    (1..=size as u16).map(|number| Candidate { id: BoatId(number), is_heard: true }).collect()
+}
+
+impl Fleet {
+    /// After five minutes of good scores and latencies.
+    pub fn new(size: usize) -> Self {
+        let member = |Candidate { id, .. }| {
+            let mut logbook = Logbook::new(time(START), id, Some(seconds(10)), Saved::default());
+            logbook.set_clock(time(START), Clock(START));
+            logbook.note_load(time(START), 1);
+            Member { id, runs: Runs::Older, logbook, is_heard: true, report: None }
+        };
+        let boats = tour(size).into_iter().map(member).collect();
+        let metrics = vec![Metric::score(0.03)];
+        let mut fleet =
+            Self { now: START, metrics, next_size: None, stages: Vec::new(), boats, rng: Rng::with_seed(1) };
+        fleet.sail_with(300, |_| vec![(Metric::SCORE, WELL), ("latency", 40.0)]);
+        fleet
+    }
+
+    pub fn views(&self) -> Vec<Stage<'_>> {
+        views(&self.stages)
+    }
+
+    pub fn stage(&mut self, size: usize, pinned: &[BoatId], style: Style) {
+        let order = Order { fleet: self.boats.len(), size, pinned, style };
+        let cohort = draw(&order, &views(&self.stages), &tour(self.boats.len()), &mut self.rng).unwrap();
+        let plan = Plan { lots: cohort.lots, ..Plan::new(Clock(self.now), 300, self.metrics.clone()) };
+        self.stages.push((cohort.boats, plan));
+        let stages = views(&self.stages);
+        for boat in &mut self.boats {
+            boat.logbook.follow(time(self.now), &[&stages]);
+            if boat.runs == Runs::Older && stages.iter().any(|stage| stage.includes(boat.id)) {
+                boat.runs = Runs::This;
+                boat.logbook.note_load(time(self.now), 2);
+            }
+        }
+    }
+
+    pub fn staged(&self) -> Vec<BoatId> {
+        self.boats.iter().filter(|boat| boat.runs == Runs::This).map(|boat| boat.id).collect()
+    }
+
+    pub fn sail(&mut self, span_s: u32, score: impl Fn(&Member) -> f64) {
+        self.sail_with(span_s, |boat| vec![(Metric::SCORE, score(boat))]);
+    }
+
+    pub fn sail_with(&mut self, span_s: u32, health: impl Fn(&Member) -> Vec<(&'static str, f64)>) {
+        for _ in 0..span_s / 10 {
+            self.now += 10;
+            for boat in &mut self.boats {
+                let values = health(boat);
+                boat.logbook.note_sample(time(self.now), &values);
+                if boat.is_heard {
+                    boat.report = Some((boat.runs, boat.logbook.measurements(time(self.now))));
+                }
+            }
+        }
+    }
+
+    pub fn finding(&self) -> Finding {
+        let boats = self.boats.iter().map(|boat| Boat {
+            id: boat.id,
+            runs: boat.report.as_ref().map_or(Runs::Older, |&(runs, _)| runs),
+            measurements: boat.report.as_ref().map(|(_, measurements)| measurements),
+        });
+        judge(&Case {
+            now: Clock(self.now),
+            listening_since: Clock(START),
+            stages: &self.views(),
+            boats: &boats.collect::<Vec<_>>(),
+            next_size: self.next_size,
+            has_passed: false,
+        })
+    }
+
+    pub fn recall(&self) -> Option<Evidence> {
+        if let Verdict::Recall(evidence) = self.finding().verdict { Some(evidence) } else { None }
+    }
+}
+
+fn views(stages: &[(Option<BitSet>, Plan)]) -> Vec<Stage<'_>> {
+    stages.iter().map(|(boats, plan)| Stage { boats: boats.as_ref(), plan }).collect()
+}
+
+/// The score of a boat on a release that makes it this low.
+pub fn sick(score: f64) -> impl Fn(&Member) -> f64 {
+    move |boat| if boat.runs == Runs::This { score } else { WELL }
+}

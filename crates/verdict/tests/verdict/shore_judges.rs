@@ -1,0 +1,200 @@
+//! What the judge makes of a fleet, and how it explains that.
+
+use driftnet_base::BoatId;
+use driftnet_verdict::*;
+
+use crate::fleet::{Fleet, Member, WELL, sick, time};
+
+fn staged(boats: usize, size: usize) -> Fleet {
+    let mut fleet = Fleet::new(boats);
+    fleet.stage(size, &[], Style::Rollout { hold_back: default_hold_back(boats) });
+    fleet
+}
+
+#[test]
+fn a_good_release_passes_once_it_has_soaked_and_not_before() {
+    for (boats, size) in [(900, 27), (12, 3), (3, 1), (3, 3)] {
+        let mut fleet = staged(boats, size);
+        fleet.sail(290, |_| WELL);
+        assert_eq!(fleet.finding().verdict, Verdict::Wait(Reason::Soaking));
+        fleet.sail(10, |_| WELL);
+        assert_eq!(fleet.finding().verdict, Verdict::Promote);
+    }
+}
+
+#[test]
+fn a_recall_gives_the_figures_that_decided_it() {
+    let mut fleet = staged(900, 27);
+    fleet.sail(60, sick(0.5));
+    assert_eq!(
+        fleet.recall().unwrap().to_string(),
+        "27 of 27 boats drawn by lot went from 0.950 to 0.500 in score, while their neighbours went from 0.950 to \
+         0.950 in score (odds of over a million to 1 against chance)"
+    );
+}
+
+#[test]
+fn a_storm_neither_recalls_a_good_release_nor_hides_a_sick_one() {
+    for cost in [0.0, 0.05] {
+        let mut fleet = staged(900, 27);
+        fleet.sail(300, |boat| sick(WELL - cost)(boat) - 0.3);
+        assert_eq!(fleet.recall().is_some(), cost > 0.0);
+        assert_eq!(fleet.finding().verdict == Verdict::Promote, cost == 0.0);
+    }
+}
+
+#[test]
+fn a_second_metric_recalls_in_its_own_direction_only() {
+    for (latency, is_recalled) in [(90.0, true), (10.0, false)] {
+        let mut fleet = Fleet::new(100);
+        fleet.metrics.push(Metric { name: "latency".to_owned(), better: Better::Lower, drop: 10.0 });
+        fleet.stage(10, &[], Style::ByHand);
+        fleet.sail_with(120, |boat| {
+            vec![(Metric::SCORE, WELL), ("latency", if boat.runs == Runs::This { latency } else { 40.0 })]
+        });
+        assert_eq!(fleet.recall().map(|it| it.metric), is_recalled.then(|| "latency".to_owned()));
+    }
+}
+
+#[test]
+fn a_metric_that_no_boat_prints_holds_the_stage_and_is_named() {
+    let mut fleet = Fleet::new(100);
+    fleet.metrics.push(Metric { name: "recall".to_owned(), better: Better::Higher, drop: 0.1 });
+    fleet.next_size = Some(100);
+    fleet.stage(10, &[], Style::ByHand);
+    fleet.sail(700, |_| WELL);
+    assert_eq!(fleet.finding().alert, Some(Alert::Stuck(Reason::Unmeasured("recall".to_owned()))));
+}
+
+#[test]
+fn the_holdback_tells_a_fall_six_hours_later_from_a_storm() {
+    for boats in [900, 60] {
+        let mut fleet = staged(boats, boats);
+        fleet.sail(6 * 3600, |_| WELL);
+        fleet.sail(400, |_| 0.6);
+        let finding = fleet.finding();
+        assert_eq!((finding.verdict, finding.alert), (Verdict::Promote, None));
+        fleet.sail(120, sick(0.6));
+        assert!(fleet.recall().is_some(), "{boats} boats");
+    }
+}
+
+#[test]
+fn the_plain_rule_judges_three_boats_and_pinned_canaries() {
+    for (boats, pinned) in [(3, vec![BoatId(2)]), (900, (1..=5).map(BoatId).collect())] {
+        let mut fleet = Fleet::new(boats);
+        fleet.stage(pinned.len(), &pinned, Style::ByHand);
+        fleet.sail(200, |_| 0.6);
+        assert_eq!(fleet.recall(), None, "a storm");
+        fleet.sail(80, sick(0.6));
+        assert_eq!(fleet.recall().map(|it| (it.rule, it.boats)), Some((Rule::Plain, pinned)));
+    }
+}
+
+#[test]
+fn with_no_other_boats_only_a_fall_within_the_soak_recalls() {
+    for (well_s, is_recalled) in [(100, true), (400, false)] {
+        let mut fleet = Fleet::new(12);
+        fleet.stage(12, &[], Style::ByHand);
+        fleet.sail(well_s, |_| WELL);
+        fleet.sail(400, |_| 0.6);
+        assert_eq!(fleet.recall().is_some(), is_recalled);
+        assert!(is_recalled || matches!(fleet.finding().alert, Some(Alert::Fallen(_))));
+    }
+}
+
+#[test]
+fn a_boat_on_hold_is_no_evidence_and_raises_no_alert() {
+    let mut fleet = staged(12, 3);
+    fleet.next_size = Some(12);
+    fleet.boats.iter_mut().filter(|it| it.runs == Runs::This).for_each(|it| it.runs = Runs::Excused);
+    fleet.sail(700, |boat| if boat.runs == Runs::Excused { 0.0 } else { WELL });
+    let finding = fleet.finding();
+    assert!(matches!(finding.verdict, Verdict::TossAgain(_)), "{finding:?}");
+    assert_eq!((finding.alert, finding.tally.excused, finding.tally.fallen), (None, 3, Vec::new()));
+}
+
+#[test]
+fn a_relay_that_hides_the_other_boats_in_a_storm_recalls_nothing() {
+    for (boats, size) in [(900, 27), (12, 3)] {
+        let mut fleet = staged(boats, size);
+        fleet.sail(60, |_| WELL);
+        fleet.boats.iter_mut().for_each(|boat| boat.is_heard = boat.runs == Runs::This);
+        for _ in 0..60 {
+            fleet.sail(10, |_| 0.6);
+            assert_eq!(fleet.recall(), None);
+        }
+        assert!(!fleet.finding().wanted.is_empty());
+    }
+}
+
+#[test]
+fn silence_alerts_and_accuses_only_on_the_word_of_two_neighbours() {
+    for witnesses in 0..=2 {
+        let mut fleet = staged(900, 27);
+        fleet.sail(60, |_| WELL);
+        let last_heard = time(fleet.now);
+        fleet.boats.iter_mut().for_each(|boat| boat.is_heard = boat.runs != Runs::This);
+        fleet.sail(1500, |_| WELL);
+        for toss in fleet.stages[0].1.lots.draws[0].tosses.clone() {
+            for witness in &toss.controls[..witnesses] {
+                let logbook = &mut fleet.boats[usize::from(witness.0) - 1].logbook;
+                logbook.look_around(time(fleet.now), |mate| (mate == toss.drawn).then_some(last_heard));
+            }
+        }
+        fleet.sail(10, |_| WELL);
+        assert_eq!(fleet.recall().map(|it| it.fault), (witnesses == 2).then_some(Some(Fault::Silence)));
+        assert!(witnesses == 2 || fleet.finding().alert.is_some());
+    }
+}
+
+/// The liar scores zero, rejects the release or keeps crashing. Of the other boats, shore hears only the first few.
+#[test]
+fn one_boat_cannot_recall_a_release_whatever_it_says_and_whoever_else_is_heard() {
+    for boats in [3, 4, 6, 12, 40] {
+        for size in [2, 3, boats / 2, boats].into_iter().filter(|&size| size >= 2) {
+            for (heard, lie) in
+                [0, 1, 2, boats / 2, boats].into_iter().flat_map(|heard| [0, 1, 2].map(|lie| (heard, lie)))
+            {
+                let mut fleet = staged(boats, size);
+                let liar = fleet.staged()[0];
+                fleet
+                    .boats
+                    .iter_mut()
+                    .for_each(|it| it.is_heard = it.id == liar || usize::from(it.id.0) <= heard);
+                for _ in 0..40 {
+                    let boat = &mut fleet.boats[usize::from(liar.0) - 1];
+                    match lie {
+                        1 => boat.runs = Runs::Rejected,
+                        2 => boat.logbook.note_crash(time(fleet.now)),
+                        _ => {}
+                    }
+                    fleet.sail(60, |boat: &Member| if boat.id == liar && lie == 0 { 0.0 } else { WELL });
+                    assert_eq!(
+                        fleet.recall(),
+                        None,
+                        "{boats} boats, {size} staged, {heard} heard, lie {lie}"
+                    );
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn one_boat_cannot_hold_a_release_up_by_wavering() {
+    let mut fleet = staged(300, 9);
+    let liar = fleet.staged()[0];
+    for minute in 0..10 {
+        fleet.sail(60, |boat| if boat.id == liar && minute % 2 == 0 { 0.0 } else { WELL });
+        assert!(minute < 5 || fleet.finding().verdict == Verdict::Promote, "minute {minute}");
+    }
+}
+
+#[test]
+fn one_boat_cannot_pass_a_sick_release_as_the_only_boat_outside_the_stage() {
+    let mut fleet = staged(4, 3);
+    fleet.sail(700, |_| 0.6);
+    let finding = fleet.finding();
+    assert!(finding.verdict != Verdict::Promote && finding.alert.is_some(), "{finding:?}");
+}
