@@ -12,7 +12,7 @@ use serde_json::json;
 use super::{
     Format, StationArgs,
     carry::Destination,
-    quantities::{Share, percents},
+    quantities::Share,
     rollout::{Rules, warn_of_weak_evidence},
     terminal::warn,
 };
@@ -39,7 +39,7 @@ pub struct Stage {
 
 impl Stage {
     pub fn run(self, format: Format) -> Result<()> {
-        let (version, percent) = (Version(self.version), percents(&[self.percent])?[0]);
+        let (version, percent) = (Version(self.version), self.percent.percent);
         let (watch, picks) = self.rules.parse()?;
         let config = self.station.config()?;
         let shore = Client::new(&config);

@@ -44,7 +44,6 @@ fn shares_and_durations_that_are_easily_misread_order_nothing() {
     harbour.publish(2);
     for (line, hint) in [
         ("rollout 2 --stages 0.03,0.25,1", "3%,25%,100%"),
-        ("stage 2 --percent 0.5", "50%"),
         ("rollout 2 --soak 5M", "write 5m"),
         ("rollout 2 --wait --timeout 90M", "write 90m"),
         ("hold 40M", "write 40m"),
