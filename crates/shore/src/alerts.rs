@@ -73,7 +73,7 @@ impl Shore {
             .into_iter()
             .flatten()
             .chain(self.lost_bytes())
-            .chain(self.older_in_doubt().map(Alert::OlderInDoubt))
+            .chain(self.judging.older_in_doubt().map(Alert::OlderInDoubt))
             .chain(cloned)
             .collect()
     }

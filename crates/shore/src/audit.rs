@@ -8,12 +8,12 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use driftnet_release::{Version, Watch};
+use driftnet_release::Version;
 use driftnet_store::Volume;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Alert, Finding, PastVerdict, Picks, Sample, Timing, WithoutFallback,
+    Alert, Finding, PastVerdict, Plan, Rollout, Sample, Timing, WithoutFallback,
     steering::{self, Steered},
 };
 
@@ -145,29 +145,6 @@ pub enum Ending {
     Twins,
     /// Another shore leads, and any rollout is that one's.
     SecondShore,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Plan {
-    /// In percent, rising.
-    pub stages: Vec<f64>,
-    pub watch: Watch,
-    /// Whether each stage after the first waits for the operator.
-    pub gate: bool,
-    pub picks: Picks,
-}
-
-impl Default for Plan {
-    fn default() -> Self {
-        Self { stages: vec![3.0, 25.0, 100.0], watch: Watch::default(), gate: false, picks: Picks::default() }
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Rollout {
-    pub version: Version,
-    pub plan: Plan,
-    pub paused: bool,
 }
 
 #[derive(Default)]

@@ -188,7 +188,7 @@ impl Shore {
         let mut entry = self.writer.next_entry(self.now, version, action);
         entry.who = ticket.and_then(|ticket| self.callers.get(&ticket).cloned());
         if let AuditAction::RolledBack { .. } = entry.action {
-            entry.scores = self.scores.of(version);
+            entry.scores = self.judging.scores.of(version);
         }
         entry
     }

@@ -5,29 +5,20 @@
 //! - A disk that hangs holds up neither judging nor a rollback.
 //! - It cannot tell that its disk is old. So after every start it signs only rollbacks, until it has compared
 //!   records with a boat.
-//! - Only a healthy version goes on to the plan's next stage. One in doubt gets a few more boats.
-//! - A pause or a gate stops stages, never a rollback.
 
 use std::time::Duration;
 
 use driftnet_base::seconds;
 use driftnet_node::Ticket;
-use driftnet_release::{Content, Stage, Version};
+use driftnet_release::Version;
 
-use crate::{
-    AuditAction, Author, Doubt, Ending, Event, Refusal, Shore, Staging, Verdict,
-    signing::{self, has_twin},
-};
+use crate::{AuditAction, Author, Refusal, Shore, signing};
 
 const LOOK_EVERY: Duration = seconds(1);
 /// After a start, how long to listen to the first boat; and how long boats that only claim to know more can
 /// hold shore up.
 const LISTEN: Duration = seconds(2);
 const DOUBT_LIMIT: Duration = seconds(120);
-/// How long to wait after the disk has refused a stage.
-const REST: Duration = seconds(10);
-/// After a start, how long a rollout waits for a second place that has not answered. It is then paused.
-const SECOND_PLACE_PATIENCE: Duration = seconds(30);
 /// How long judging, and so a recall, waits for the disk.
 const DISK_PATIENCE: Duration = seconds(2);
 
@@ -58,7 +49,7 @@ impl Shore {
         {
             let ticket = order.ticket;
             let result =
-                self.staging(order).and_then(|staging| self.stage(ticket, &staging, Author::Operator));
+                self.step(order).and_then(|step| self.stage(ticket, &step, Author::Operator));
             return result.unwrap_or_else(|refusal| self.out.answer(ticket, Err(refusal.to_string())));
         }
         if self.watch_if_due() {
@@ -82,11 +73,10 @@ impl Shore {
         let stands_by = self.stands_by();
         self.sum_up_rollbacks();
         if stands_by {
-            (self.trial, self.other_trials) = (None, Vec::new());
+            self.judging.stop();
             self.repeat_missing_list();
         } else {
             self.judge();
-            self.note_scores();
             self.call_missing_list();
         }
         true
@@ -98,61 +88,6 @@ impl Shore {
             && let Some(summary) = ledger.summary_due()
         {
             self.node.spread_summary(&summary.sign(key, ledger.trust()));
-        }
-    }
-
-    /// Returns whether any version is sick.
-    fn recall_if_sick(&mut self) -> bool {
-        let Some(version) = self.take_sick() else { return false };
-        let ticket = self.node.ticket();
-        self.roll_back(ticket, version, Author::Shore)
-            .unwrap_or_else(|why| self.out.event(Event::CannotSign { reason: why.to_string() }));
-        true
-    }
-
-    /// Takes the one step, if any, that the verdict and the plan call for.
-    fn steer(&mut self) {
-        let stage = self.node.ledger().on_trial().map(|(_, stage)| stage);
-        let on_trial = stage.map(|stage| (stage.version, stage.percent));
-        let Some(rollout) = self.writer.audit.rollout.as_ref().filter(|_| self.recovered) else { return };
-        let version = rollout.version;
-        let percent = on_trial.filter(|&(staged, _)| staged == version).map_or(0.0, |(_, percent)| percent);
-        let verdict = self.verdict().filter(|_| percent > 0.0);
-        let free = stage.filter(|stage| rollout.is_free_after(stage));
-        let has_passed = free.is_some() && verdict == Some(Verdict::Healthy);
-        let release = self.node.ledger().live().find(|release| release.version == version);
-        let ending = match rollout.next(percent) {
-            _ if release.is_none_or(|release| self.came_after_the_rollout(release)) => Ending::RolledBack,
-            _ if release.is_some_and(|release| has_twin(self.node.ledger(), release)) => Ending::Twins,
-            _ if on_trial.is_some_and(|(staged, _)| staged > version) => Ending::Superseded,
-            _ if self.second_shore.is_in_charge_of(version) => Ending::SecondShore,
-            None if verdict == Some(Verdict::Healthy) => Ending::Complete,
-            Some(next) if !rollout.paused && (percent == 0.0 || has_passed) => {
-                return self.advance(&next);
-            }
-            Some(_) if verdict == Some(Verdict::NotEnoughEvidence(Doubt::Inconclusive)) => {
-                let fleet = self.credentials.roster(self.node.ledger()).boats.len();
-                let Some(wider) = free.and_then(|stage| rollout.widened(stage, fleet)) else { return };
-                return self.advance(&wider);
-            }
-            _ => return,
-        };
-        self.audit(version, AuditAction::Ended(ending), None);
-    }
-
-    fn advance(&mut self, staging: &Staging) {
-        let is_retry = |stage: &Stage| (stage.version, stage.percent) == (staging.version, staging.percent);
-        if self.signed.as_ref().is_some_and(|(stage, at)| is_retry(stage) && self.now - *at < REST) {
-            return;
-        }
-        let ticket = self.node.ticket();
-        let result = match self.writer.unsure_since {
-            Some(since) if self.now - since < SECOND_PLACE_PATIENCE => return,
-            Some(_) => Err(Refusal::SecondPlaceUnread),
-            None => self.stage(ticket, &self.for_present_fleet(staging.clone()), Author::Shore),
-        };
-        if let Err(why) = result {
-            self.pause(staging.version, &why);
         }
     }
 
@@ -170,20 +105,9 @@ impl Shore {
         }
     }
 
-    fn pause(&mut self, version: Version, why: &Refusal) {
+    pub(crate) fn pause(&mut self, version: Version, why: &Refusal) {
         self.audit(version, AuditAction::CannotSign(why.to_string()), None);
         self.audit(version, AuditAction::Paused, None);
-    }
-
-    fn stage(&mut self, ticket: Ticket, staging: &Staging, by: Author) -> Result<(), Refusal> {
-        if !self.recovered {
-            return Err(Refusal::NotRecovered);
-        }
-        let record = self.credentials.stage(self.node.ledger(), staging, &self.reports, self.now)?;
-        let Content::Stage(stage) = &record.content else { unreachable!("a stage was signed") };
-        self.signed = Some((stage.clone(), self.now));
-        self.issue(record, by, ticket);
-        Ok(())
     }
 
     pub(crate) fn roll_back(&mut self, ticket: Ticket, version: Version, by: Author) -> Result<(), Refusal> {

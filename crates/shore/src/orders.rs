@@ -3,13 +3,12 @@
 use std::time::Duration;
 
 use driftnet_base::{Time, seconds};
-use driftnet_node::{Ledger, Ticket};
-use driftnet_release::{Roster, Stage, Version, Watch};
+use driftnet_node::Ticket;
+use driftnet_release::Version;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    AuditAction, Author, Picks, Plan, Refusal, Rollout, Shore, Verdict, Widening, a_few_more, cohort_size,
-    signing::{check_percent, published, stageable},
+    AuditAction, Author, Plan, Refusal, Shore, Staging, Verdict, rollout::Step, signing::published,
 };
 
 /// How long an order to stage waits for shore to compare records with a boat.
@@ -55,14 +54,6 @@ enum Wish {
     /// The rollout's stage of this percent.
     Promotion(Version, f64),
     AsShown(Shown),
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Staging {
-    pub version: Version,
-    pub percent: f64,
-    pub watch: Watch,
-    pub picks: Picks,
 }
 
 impl Order {
@@ -113,7 +104,7 @@ impl Shore {
         match order {
             Order::Stage(staging) => self.queue(ticket, Wish::Stage(staging)),
             Order::Begin(version, plan) => {
-                check_plan(ledger, &self.credentials.roster(ledger), version, &plan)?;
+                plan.check(ledger, &self.credentials.roster(ledger), version)?;
                 self.audit(version, AuditAction::Began(plan), Some(ticket));
             }
             Order::Pause(version) => {
@@ -123,7 +114,7 @@ impl Shore {
                 self.audit(under_way(version)?.version, AuditAction::Resumed, Some(ticket))
             }
             Order::Promote(version) => {
-                self.queue(ticket, Wish::Promotion(version, self.next_stage(version)?.percent))
+                self.queue(ticket, Wish::Promotion(version, self.next_stage(version)?.staging.percent))
             }
             Order::PromoteAsShown(shown) => self.queue(ticket, Wish::AsShown(shown)),
             Order::Abort(version) => self.roll_back(ticket, version, Author::Operator)?,
@@ -137,9 +128,9 @@ impl Shore {
     }
 
     /// Ask at the moment of signing, since the rollout and the verdict may have changed while the order waited.
-    pub(crate) fn staging(&self, Queued { wish, .. }: Queued) -> Result<Staging, Refusal> {
+    pub(crate) fn step(&self, Queued { wish, .. }: Queued) -> Result<Step, Refusal> {
         let (version, percent) = match wish {
-            Wish::Stage(staging) => return Ok(staging),
+            Wish::Stage(staging) => return Ok(Step::by_hand(staging)),
             Wish::AsShown(shown) if shown.verdict != self.verdict_shown(shown.version) => {
                 return Err(Refusal::NotAsShown);
             }
@@ -148,80 +139,17 @@ impl Shore {
             }
         };
         let next = self.next_stage(version)?;
-        if next.percent == percent { Ok(self.for_present_fleet(next)) } else { Err(Refusal::NotAsShown) }
-    }
-
-    /// A plan's names were checked when it began, so any that the fleet now lacks is of a boat that has been revoked.
-    pub(crate) fn for_present_fleet(&self, mut staging: Staging) -> Staging {
-        let roster = self.credentials.roster(self.node.ledger());
-        for names in [&mut staging.picks.pin, &mut staging.picks.exclude] {
-            names.retain(|name| roster.boats.iter().any(|boat| boat.name == *name));
-        }
-        staging
+        if next.staging.percent == percent { Ok(next) } else { Err(Refusal::NotAsShown) }
     }
 
     fn verdict_shown(&self, version: Version) -> Option<Verdict> {
         Some(self.view(self.now).trial.filter(|trial| trial.version == version)?.finding?.verdict)
     }
 
-    fn next_stage(&self, version: Version) -> Result<Staging, Refusal> {
+    fn next_stage(&self, version: Version) -> Result<Step, Refusal> {
         let (ledger, rollout) = (self.node.ledger(), self.writer.audit.rollout.as_ref());
         let staged = ledger.staged_percent(published(ledger, version)?);
         let rollout = rollout.filter(|it| it.version == version).ok_or(Refusal::NoRollout(version))?;
-        rollout.next(staged).ok_or(Refusal::LastStage(version))
+        rollout.step_after(staged, &self.credentials.roster(ledger)).ok_or(Refusal::LastStage(version))
     }
-}
-
-impl Rollout {
-    /// Whether shore may sign a stage after this one without the operator.
-    pub(crate) fn is_free_after(&self, stage: &Stage) -> bool {
-        self.version == stage.version && !self.paused && !self.plan.gate
-    }
-
-    /// This stage with a few more boats, if there is room for them.
-    pub(crate) fn widened(&self, stage: &Stage, fleet: usize) -> Option<Staging> {
-        let next = self.next(stage.percent)?;
-        let planned = self.plan.stages.iter().copied().rfind(|&planned| planned <= stage.percent);
-        let percent = a_few_more(fleet, stage.percent, planned.unwrap_or(0.0), next.percent)?;
-        Some(Staging { percent, ..next })
-    }
-
-    pub(crate) fn widening(&self, stage: &Stage, fleet: usize) -> Widening {
-        let is_last = self.version == stage.version && self.next(stage.percent).is_none();
-        match self.widened(stage, fleet) {
-            _ if !self.is_free_after(stage) && !is_last => Widening::Manual,
-            Some(_) => Widening::Possible,
-            None => Widening::NoRoom,
-        }
-    }
-
-    /// The stage that follows `percent`.
-    pub(crate) fn next(&self, percent: f64) -> Option<Staging> {
-        let Plan { stages, watch, picks, .. } = &self.plan;
-        let percent = stages.iter().copied().find(|&stage| stage > percent)?;
-        Some(Staging { version: self.version, percent, watch: *watch, picks: picks.clone() })
-    }
-}
-
-/// Finds now what would otherwise stop the rollout in the night.
-fn check_plan(ledger: &Ledger, roster: &Roster, version: Version, plan: &Plan) -> Result<(), Refusal> {
-    stageable(ledger, version)?;
-    if let Some((newer, _)) = ledger.on_trial().filter(|(staged, _)| staged.version > version) {
-        return Err(Refusal::Superseded { version, newer: newer.version });
-    }
-    if plan.stages.is_empty() || !plan.stages.is_sorted_by(|a, b| a < b) {
-        return Err(Refusal::StagesDoNotRise);
-    }
-    let [pinned, excluded] = plan.picks.resolve(roster)?;
-    for &percent in &plan.stages {
-        check_percent(percent)?;
-        let size = cohort_size(roster.boats.len(), percent);
-        if pinned.len() > size {
-            return Err(Refusal::Overfull { size, chosen: pinned.len() });
-        }
-        if percent < 100.0 && size + excluded.len() > roster.boats.len() {
-            return Err(Refusal::TooFewLeft { size });
-        }
-    }
-    Ok(())
 }

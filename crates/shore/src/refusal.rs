@@ -28,6 +28,10 @@ pub enum Refusal {
          model again"
     )]
     ClearedAway(Version),
+    #[error("{0}")]
+    BadMetrics(&'static str),
+    #[error("a rollout can hold back at most {most}% of the fleet")]
+    BadHoldBack { most: f64 },
     #[error("stages must rise, as in 3,25,100")]
     StagesDoNotRise,
     #[error("version {newer} is staged already, so version {version} has no more boats to go to")]
@@ -42,7 +46,7 @@ pub enum Refusal {
     PinnedAndExcluded(String),
     #[error("the stage has room for {size} boats, but {chosen} are pinned or staged; pin fewer, or widen it")]
     Overfull { size: usize, chosen: usize },
-    #[error("too few boats are left for a stage of {size}; exclude fewer")]
+    #[error("too few boats are left for a stage of {size}; exclude fewer, or pin some that an earlier stage excluded")]
     TooFewLeft { size: usize },
     #[error("no rollout of version {0} is under way; `driftnet rollout {0}` begins one")]
     NoRollout(Version),

@@ -7,12 +7,9 @@ use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_base::Recent;
 use driftnet_base::seconds;
-use driftnet_release::{BoatId, Report, Score, Stamp, Verified, Version};
+use driftnet_release::{BoatId, Report, Stamp, Verified, Version};
 
-use crate::{
-    Restarting, Restarts,
-    boots::{Boots, KEPT, Span},
-};
+use crate::boots::{Boots, Span};
 use driftnet_node::{HEARTBEAT, Time};
 
 /// A boat that is silent for longer has missed a heartbeat.
@@ -43,8 +40,6 @@ pub struct ReportTable {
     /// When each of the latest was signed.
     signed: Recent<(Stamp, Time), LISTS_KEPT>,
     rows: BTreeMap<BoatId, Row>,
-    /// What will be in the rows of boats that have sent only start notices.
-    unreported: BTreeMap<BoatId, (Recent<u16, KEPT>, Restarts)>,
 }
 
 struct Row {
@@ -55,14 +50,9 @@ struct Row {
     /// Shore's stamp when a new report last came, of any boot.
     heard_under: Stamp,
     boots: Boots,
-    /// The boots that were counted as restarts on their start notices.
-    announced: Recent<u16, KEPT>,
     /// Another boot's report has come since, which may be the newer or the older.
     is_contested: bool,
-    unhealthy_already: bool,
-    restarts: Restarts,
-    /// The newest trial that it has told of, and the last score before that, with the version that it was of.
-    before: Option<(Version, Score, Version)>,
+    last_ran: Option<Version>,
     /// When the first came of an unbroken run of reports that name no model.
     unconfirmed_since: Option<Time>,
     /// That time has been set back once in this run.
@@ -70,23 +60,8 @@ struct Row {
 }
 
 impl Row {
-    /// A boat that has just started shows no fall. So its notice counts only for restarts, and changes nothing else.
-    fn note_start(&mut self, now: Time, notice: &Report) {
-        let is_new = self.boots.is_successor(notice.boot) && !self.has_announced(notice.boot);
-        if is_new && notice.state.running >= self.restarts.version() {
-            self.announced.push(notice.boot);
-            // One that was held up on its way tells of starts from before the report.
-            let starts = if notice.stamp < self.report.stamp { 0 } else { notice.starts() };
-            self.restarts.note_start(now, &notice.state, starts);
-        }
-    }
-
     fn is_unproven(&self) -> bool {
         self.is_contested || !self.boots.has_outlived_every_start(self.report.boot)
-    }
-
-    fn has_announced(&self, boot: u16) -> bool {
-        self.announced.iter().any(|&it| it == boot)
     }
 
     fn is_unconfirmed_until(&self, time: Time) -> bool {
@@ -104,14 +79,6 @@ impl Row {
             since => (since.or(Some(now)), self.was_away),
         };
     }
-
-    fn note_trial(&mut self, report: &Report) {
-        let Report { state, health, .. } = &*self.report;
-        let known = health.trial.max(self.before.map(|(trial, ..)| trial));
-        if let Some(trial) = report.health.trial.filter(|&trial| Some(trial) > known) {
-            self.before = health.score.zip(state.running).map(|(score, on)| (trial, score, on));
-        }
-    }
 }
 
 impl ReportTable {
@@ -121,7 +88,6 @@ impl ReportTable {
             stamp: Stamp { number: 0, shore_boot: boot },
             signed: Recent::default(),
             rows: BTreeMap::new(),
-            unreported: BTreeMap::new(),
         }
     }
 
@@ -145,36 +111,20 @@ impl ReportTable {
     }
 
     /// Ignores a report that is a repeat, or was overtaken on its way.
-    pub fn enter(&mut self, now: Time, report: Verified<Report>, staged: bool) {
+    pub fn enter(&mut self, now: Time, report: Verified<Report>) {
         let signs_lists = self.stamp.shore_boot == self.boot;
         let is_current = report.stamp.shore_boot == self.boot;
         if signs_lists && !is_current && self.current(report.boat).is_some() {
             return;
         }
-        if report.serial == Report::START_NOTICE {
-            if let Some(row) = self.rows.get_mut(&report.boat) {
-                row.note_start(now, &report);
-            } else if is_current {
-                let (announced, restarts) = self.unreported.entry(report.boat).or_default();
-                if !announced.contains(&report.boot) && report.state.running >= restarts.version() {
-                    announced.push(report.boot);
-                    restarts.note_start(now, &report.state, report.starts());
-                }
-            }
-            return;
-        }
-        let (announced, restarts) = self.unreported.remove(&report.boat).unwrap_or_default();
         let new = || Row {
             report: report.clone(),
             is_current,
             heard_at: now,
             heard_under: self.stamp,
             boots: Boots::default(),
-            announced,
             is_contested: false,
-            unhealthy_already: false,
-            restarts,
-            before: None,
+            last_ran: None,
             unconfirmed_since: None,
             was_away: false,
         };
@@ -184,7 +134,6 @@ impl ReportTable {
         let named = if is_dated { report.stamp.number } else { 0 };
         // Of all the reports that follow a question, only the answer names it.
         let named = if signs_lists { named } else { named.max(row.boots.ran_until(report.boot)) };
-        let restarted = row.boots.is_successor(report.boot);
         let is_latest = row.boots.is_latest(report.boot, named, row.report.boot);
         if signs_lists {
             row.boots.forget_namesake(&report, named);
@@ -194,19 +143,12 @@ impl ReportTable {
         if !row.boots.enter(now, &report, named, self.stamp.number, span) {
             return;
         }
-        // Whichever of two boots came first, there was a restart between them.
-        if is_latest || restarted && report.state.running.is_none_or(|it| Some(it) == row.restarts.version())
-        {
-            let is_uncounted = restarted && !row.has_announced(report.boot);
-            row.restarts.note(now, &report.state, &report.health, is_uncounted);
-        }
         (row.is_contested, row.heard_under) = (!is_latest, self.stamp);
         if row.is_contested {
             return;
         }
-        row.unhealthy_already = report.is_unhealthy() && (row.unhealthy_already || !staged);
+        row.last_ran = report.state.running.or(row.last_ran);
         row.note_model(now, &report);
-        row.note_trial(&report);
         (row.report, row.is_current, row.heard_at) = (report, is_current, now);
     }
 
@@ -225,20 +167,9 @@ impl ReportTable {
         self.current(boat).or(row.map(|row| &*row.report))
     }
 
-    /// Whether it has been unhealthy since before any stage included it.
-    pub fn was_unhealthy_already(&self, boat: BoatId) -> bool {
-        self.rows.get(&boat).is_some_and(|row| row.unhealthy_already)
-    }
-
     /// Whether only a new report from the boat can show that its row is the latest.
     pub(crate) fn is_contested(&self, boat: BoatId) -> bool {
         self.rows.get(&boat).is_some_and(|row| row.is_contested)
-    }
-
-    /// Its last score before it told of this version's trial, and the version that it ran then.
-    pub fn score_before(&self, boat: BoatId, version: Version) -> Option<(Score, Version)> {
-        let (trial, score, on) = self.rows.get(&boat)?.before?;
-        (trial == version).then_some((score, on))
     }
 
     /// The boats of which two are running.
@@ -281,21 +212,9 @@ impl ReportTable {
         self.rows.iter().filter(move |(_, row)| is_due(row)).map(|(&boat, _)| boat)
     }
 
-    pub fn restarting(&self, boat: BoatId, now: Time) -> Restarting {
-        self.rows.get(&boat).map_or(Restarting::No, |row| row.restarts.at(now))
-    }
-
-    /// A boat that has just started may not know what it runs.
+    /// The last version that the boat has said that it runs. Just after a start, its report names none.
     pub fn last_ran(&self, boat: BoatId) -> Option<Version> {
-        self.rows.get(&boat)?.restarts.version()
-    }
-
-    pub fn last_restart(&self, boat: BoatId) -> Option<Time> {
-        self.rows.get(&boat)?.restarts.latest()
-    }
-
-    pub fn restarts_on(&self, boat: BoatId, version: Version) -> usize {
-        self.rows.get(&boat).map_or(0, |row| row.restarts.on(version))
+        self.rows.get(&boat)?.last_ran
     }
 
     /// From any boat.

@@ -3,13 +3,13 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use driftnet_node::{Node, Notice, Output, Outputs, Settings, Ticket, Time};
-use driftnet_release::{Epoch, Report, Stage, Version};
+use driftnet_release::{Epoch, Report, Version};
 use driftnet_store::Contents;
 
 use crate::{
     Alert, Credentials, Event, ReportTable, audit_writer::AuditWriter, delivery::Tracker,
-    missing_lists::MissingLists, orders::Queued, questions::Questions, scores::Scores,
-    second_shore::SecondShore, trial::Trial, verdict::Since,
+    missing_lists::MissingLists, orders::Queued, questions::Questions, rollout::Judging,
+    second_shore::SecondShore, since::Since,
 };
 
 pub struct Shore {
@@ -21,15 +21,10 @@ pub struct Shore {
     pub(crate) questions: Questions,
     pub(crate) writer: AuditWriter,
     pub(crate) reports: ReportTable,
-    pub(crate) trial: Option<Trial>,
-    /// Of older versions that boats still run, and of narrower stages whose recall is pending.
-    pub(crate) other_trials: Vec<Trial>,
+    pub(crate) judging: Judging,
     /// Since when the summary has named a release that no record forbids.
     pub(crate) unrecorded_since: Option<Time>,
-    /// Nothing has been judged since the start.
-    pub(crate) is_first_look: bool,
     pub(crate) tracker: Option<Tracker>,
-    pub(crate) scores: Scores,
     /// Who is waiting for the answer to each ticket.
     pub(crate) callers: BTreeMap<Ticket, String>,
     /// Whether it has compared records with a boat since the start.
@@ -42,8 +37,6 @@ pub struct Shore {
     /// Since when something has always been on its way to the disk.
     pub(crate) saving: Since,
     pub(crate) orders: VecDeque<Queued>,
-    /// The last stage signed, and when. The disk may have refused it.
-    pub(crate) signed: Option<(Stage, Time)>,
     pub(crate) look_at: Time,
     pub(crate) started: Time,
     /// When a standing trouble was last written down.
@@ -75,19 +68,15 @@ impl Shore {
             out: Outputs::default(),
             credentials,
             writer,
-            trial: None,
-            other_trials: Vec::new(),
+            judging: Judging::new(now, unix_s),
             unrecorded_since: None,
-            is_first_look: true,
             tracker: None,
-            scores: Scores::default(),
             callers: BTreeMap::new(),
             recovered: false,
             alerted: Vec::new(),
             met: Since::default(),
             saving: Since::default(),
             orders: VecDeque::new(),
-            signed: None,
             look_at: now,
             started: now,
             standing_at: None,
@@ -131,9 +120,7 @@ impl Shore {
                 let Ok(report) = Report::verify(&bytes, &self.credentials.roster, ledger.trust()) else {
                     return;
                 };
-                let staged =
-                    ledger.on_trial().is_some_and(|(release, _)| ledger.allows(release, report.boat));
-                self.reports.enter(self.now, report, staged);
+                self.reports.enter(self.now, report);
             }
             Notice::Saving(records, ticket) => self.annotate(records, ticket),
             Notice::StageSaved(stage) => {

@@ -1,9 +1,9 @@
 //! What may be signed, given the records so far.
 
-use driftnet_release::{Record, Release, Rollback, Roster, Secret, Stage, Verified, Version, role};
+use driftnet_release::{Record, Release, Rollback, Roster, Secret, Verified, Version, role};
 
-use crate::{Refusal, ReportTable, Staging, cohort::Draw};
-use driftnet_node::{Ledger, LedgerError, Time};
+use crate::Refusal;
+use driftnet_node::{Ledger, LedgerError};
 
 /// What makes a station shore: the rollout key and the roster.
 #[derive(Clone)]
@@ -27,36 +27,6 @@ impl Credentials {
     pub fn key(&self, ledger: &Ledger) -> Result<&Secret<role::Rollout>, Refusal> {
         let wanted = ledger.trust().keys().rollout;
         self.keys.iter().find(|key| key.public() == wanted).ok_or(Refusal::RetiredKey(wanted.fingerprint()))
-    }
-
-    /// Includes every boat of the version's earlier stages.
-    pub(crate) fn stage(
-        &self,
-        ledger: &Ledger,
-        &Staging { version, percent, watch, ref picks }: &Staging,
-        reports: &ReportTable,
-        now: Time,
-    ) -> Result<Verified<Record>, Refusal> {
-        let release = stageable(ledger, version)?;
-        check_percent(percent)?;
-        if percent < ledger.staged_percent(release) {
-            return Err(Refusal::Narrower { version, percent: ledger.staged_percent(release) });
-        }
-        let earlier = ledger.stages(release).iter();
-        let earlier = earlier.flat_map(|stage| &stage.boats).flat_map(|boats| boats.iter()).collect();
-        let secret = self.key(ledger)?.lottery(&release.id().0.0);
-        let draw = Draw { secret, roster: &self.roster(ledger), reports, now };
-        let boats = (percent < 100.0).then(|| draw.cohort(percent, earlier, picks)).transpose()?;
-        let stage = Stage {
-            release: release.id(),
-            version,
-            epoch: ledger.trust().epoch(),
-            percent,
-            boats,
-            watch,
-            retry: 0,
-        };
-        Ok(stage.sign(self.key(ledger)?, ledger.trust())?)
     }
 }
 

@@ -4,7 +4,7 @@
 use driftnet_release::{BoatId, Stage, Version, Waiting};
 use serde::{Deserialize, Serialize};
 
-use crate::{Alert, AuditAction, Author, Doubt, Shore, Verdict, audit::Audit};
+use crate::{Alert, AuditAction, Author, Shore, audit::Audit};
 
 /// The boats that last said that they had found no fallback.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -92,32 +92,6 @@ impl Audit {
             _ => None,
         });
         latest == Some(true)
-    }
-
-    /// Whether a storm, or scores below the other boats', has held the version since it was last healthy.
-    pub fn doubted_scores(&self, version: Version) -> bool {
-        let verdicts = self.actions(version).filter_map(|action| match action {
-            AuditAction::Judged { finding, .. } => Some(finding.verdict),
-            _ => None,
-        });
-        verdicts.fold(false, |doubted, verdict| match verdict {
-            Verdict::Healthy => false,
-            Verdict::NotEnoughEvidence(Doubt::Weather | Doubt::Lower) => true,
-            _ => doubted,
-        })
-    }
-
-    /// The stages, by version and percent, that looked sick when they were last judged.
-    pub fn pending_recalls(&self) -> Vec<(Version, f64)> {
-        let mut pending = Vec::new();
-        for entry in self.entries() {
-            if let AuditAction::Judged { percent, finding } = &entry.action {
-                let stage = (entry.version, *percent);
-                pending.retain(|&it| it != stage);
-                pending.extend(finding.verdict.looks_sick().then_some(stage));
-            }
-        }
-        pending
     }
 
     /// The version of the rollout under way, if shore paused that by itself.

@@ -1,9 +1,9 @@
 //! All that shore knows of the fleet, as one value for the operator's tools.
 
-use driftnet_release::{BoatId, Report, Version, Waiting, Watch};
+use driftnet_release::{BoatId, Report, Version, Waiting};
 use serde::{Deserialize, Serialize};
 
-use crate::{Alert, Delivery, Entry, Finding, Restarting, Rollout, Shore};
+use crate::{Alert, Delivery, Entry, Finding, Rollout, Shore, Watch};
 use driftnet_node::Time;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -31,6 +31,12 @@ pub struct TrialView {
     pub watch: Watch,
     /// `None` in the second after the stage is signed.
     pub finding: Option<Finding>,
+    /// The boats that the operator has left out of the stages below 100%. The stage of 100% has taken them in.
+    pub excluded: Vec<BoatId>,
+    /// The boats that stay on their old version after the stage of 100%, as a comparison.
+    pub held_back: Vec<BoatId>,
+    /// How much longer they stay. At zero they wait for the version to be found healthy.
+    pub held_for_s: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,7 +50,7 @@ pub struct BoatView {
     pub heard_s_ago: Option<u64>,
     /// The same, or with no report the time since shore started.
     pub quiet_s: u64,
-    /// By its own word, or because it keeps restarting.
+    /// Whether a watched metric has fallen, or the version on trial would not load.
     pub unhealthy: bool,
     /// [`Waiting::Stopped`] or [`Waiting::StopFailed`], if that was its last word. This outlasts a restart of shore.
     pub no_fallback: Option<Waiting>,
@@ -57,6 +63,7 @@ impl Shore {
         let ledger = self.node.ledger();
         let on_trial = ledger.on_trial();
         let logged = self.writer.audit.without_fallback();
+        let fallen = self.judging.fallen();
         let boats = self.credentials.roster(ledger).boats.into_iter().map(|member| {
             let (id, reports) = (member.id, &self.reports);
             let (silence, no_fallback) = (reports.silence(id, now), self.no_fallback(id, &logged));
@@ -67,18 +74,19 @@ impl Shore {
                 report: reports.report(id).cloned(),
                 heard_s_ago: silence.map(|silence| silence.as_secs()),
                 quiet_s: silence.unwrap_or(now - self.started).as_secs(),
-                unhealthy: reports.report(id).is_some_and(Report::is_unhealthy)
-                    || reports.restarting(id, now) != Restarting::No,
+                unhealthy: fallen.contains(&id),
                 no_fallback,
                 no_model: no_fallback.is_some() || reports.is_long_unconfirmed(id),
             }
         });
-        let judged = |stage| self.trial.as_ref().filter(|trial| trial.is_of(stage));
         let trial = on_trial.map(|(_, stage)| TrialView {
             version: stage.version,
             percent: stage.percent,
-            watch: stage.watch,
-            finding: judged(stage).and_then(|trial| trial.finding.clone()),
+            watch: Watch::of(&stage.plan),
+            finding: self.judging.trial(stage).map(|trial| trial.finding.clone()),
+            excluded: stage.excluded.iter().map(BoatId).collect(),
+            held_back: stage.plan.lots.held.iter().map(BoatId).collect(),
+            held_for_s: self.hold_back_left_s(stage),
         });
         FleetView {
             recovered: self.recovered,

@@ -4,7 +4,7 @@
 use driftnet_release::Version;
 use serde::{Deserialize, Serialize};
 
-use crate::{Group, Shore};
+use super::{Evidence, Group};
 
 /// With more, the older half is thinned out: the last moments matter most.
 const MOST_SAMPLES: usize = 64;
@@ -29,6 +29,10 @@ impl Scores {
         if self.version == Some(version) { self.samples.clone() } else { Vec::new() }
     }
 
+    pub(super) fn note(&mut self, version: Version, unix_s: u64, evidence: &Evidence) {
+        self.add(version, Sample { unix_s, staged: evidence.staged, others: evidence.others });
+    }
+
     fn add(&mut self, version: Version, sample: Sample) {
         if self.version.replace(version) != Some(version) {
             self.samples.clear();
@@ -41,16 +45,6 @@ impl Scores {
             self.samples = older.iter().step_by(2).chain(newer).copied().collect();
         }
         self.samples.push(sample);
-    }
-}
-
-impl Shore {
-    pub(crate) fn note_scores(&mut self) {
-        let Some(trial) = &self.trial else { return };
-        let Some(evidence) = trial.finding.as_ref().map(|finding| &finding.evidence) else { return };
-        let unix_s = self.writer.unix_s(self.now);
-        self.scores
-            .add(trial.stage.version, Sample { unix_s, staged: evidence.staged, others: evidence.others });
     }
 }
 

@@ -1,0 +1,133 @@
+//! The options that `rollout` and `stage` share: whom a stage includes, and how it is judged.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use clap::Args;
+use driftnet_release::{BoatId, Score};
+use driftnet_shore::{FleetView, Picks, Watch};
+use driftnet_verdict::{Better, Metric, cohort_size};
+
+use super::{
+    list,
+    quantities::{duration, name, whole_seconds},
+};
+use crate::{control::Client, warn};
+
+/// With fewer canaries than this, the verdict has little margin for faulty or captured ones.
+const FEWEST_CANARIES: usize = 9;
+
+#[derive(Args)]
+pub struct Rules {
+    /// How long the boats of each stage must run the version [default: 5m]
+    #[arg(long, value_name = "TIME", value_parser = duration)]
+    soak: Option<Duration>,
+    /// The smallest fall in a boat's health score that matters [default: 0.03]
+    #[arg(long, value_name = "SCORE")]
+    drop: Option<f64>,
+    /// Also watch a metric that `health` prints, as in latency_ms:lower:20. Say whether higher or lower is better, and
+    /// the smallest change for the worse that matters
+    #[arg(long, value_name = "NAME:BETTER:DROP", value_delimiter = ',', value_parser = metric)]
+    metric: Vec<Metric>,
+    /// Let a boat whose own metrics have fallen try its previous version, even with no shore in reach
+    #[arg(long)]
+    step_back: bool,
+    /// Boats that must be among the canaries
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', value_parser = name)]
+    pin: Vec<String>,
+    /// Boats that get the version only at 100%. Later stages remember them
+    #[arg(long, value_name = "NAMES", value_delimiter = ',', value_parser = name)]
+    exclude: Vec<String>,
+}
+
+fn metric(text: &str) -> Result<Metric> {
+    let [name, better, drop] = text.split(':').map(str::trim).collect::<Vec<_>>()[..] else {
+        bail!("give a name, `higher` or `lower` for what is better, and a drop, as in latency_ms:lower:20");
+    };
+    let better = match better.to_lowercase().as_str() {
+        "higher" => Better::Higher,
+        "lower" => Better::Lower,
+        _ => bail!("say whether `higher` or `lower` is better, not {better:?}"),
+    };
+    let drop = drop.parse().ok().context("the drop is a plain number, in the unit that `health` prints")?;
+    let metric = Metric { name: name.to_owned(), better, drop };
+    metric.check().map_err(anyhow::Error::msg)?;
+    Ok(metric)
+}
+
+impl Rules {
+    pub fn parse(self, shore: &Client) -> Result<(Watch, Picks)> {
+        let Self { soak, mut drop, metric: mut metrics, step_back, pin, exclude } = self;
+        let usual = Watch::default();
+        let soak_s = soak.map_or(Ok(usual.soak_s), |soak| whole_seconds(soak, "--soak"))?;
+        if let Some(at) = metrics.iter().position(|metric| metric.name == Metric::SCORE) {
+            let score = metrics.remove(at);
+            ensure!(score.better == Better::Higher, "a higher score is always better; give that metric another name");
+            ensure!(drop.replace(score.drop).is_none(), "the score's drop is given twice");
+        }
+        for (at, metric) in metrics.iter().enumerate() {
+            ensure!(metrics[..at].iter().all(|it| it.name != metric.name), "{} is given twice", metric.name);
+        }
+        ensure!(
+            drop.is_none_or(|drop| (0.001..=1.0).contains(&drop)),
+            "the score's drop must be from 0.001 to 1; three points in a hundred are 0.03"
+        );
+        let drop = match drop {
+            Some(drop) => Some(Score::new(drop)),
+            // A `health` that prints only other metrics has no score to wait for.
+            None if !metrics.is_empty() && shore.status()?.fleet.as_ref().is_some_and(gives_no_score) => None,
+            None => usual.drop,
+        };
+        Ok((Watch { soak_s, drop, metrics, step_back }, Picks { pin, exclude }))
+    }
+}
+
+/// Whether boats have reported, and none of them with a score.
+fn gives_no_score(fleet: &FleetView) -> bool {
+    let mut reports = fleet.boats.iter().filter_map(|boat| boat.report.as_ref()).peekable();
+    reports.peek().is_some() && reports.all(|report| report.health.score.is_none())
+}
+
+pub fn warn_of_weak_evidence(fleet: &FleetView, percent: f64, watch: &Watch) {
+    let canaries = cohort_size(fleet.boats.len(), percent);
+    if canaries < FEWEST_CANARIES && percent < 100.0 {
+        warn(format_args!(
+            "Warning: {percent}% is only {canaries} of the boats. Among fewer than {FEWEST_CANARIES} canaries, \
+             faulty or captured ones can stop a good version or hide a bad one."
+        ));
+    }
+    if watch.drop.is_some() && gives_no_score(fleet) {
+        warn(
+            "Warning: no boat has reported a score. Without a `health` command in their configs, no stage is ever \
+             found healthy. If it prints other metrics, name them with --metric.",
+        );
+    }
+}
+
+/// A sentence on the boats that earlier stages excluded, if the stage that was just signed takes them in.
+pub fn taken_in(fleet: &FleetView) -> String {
+    match fleet.trial.as_ref().filter(|trial| trial.percent == 100.0 && !trial.excluded.is_empty()) {
+        Some(trial) => format!(" It takes in the boats that were excluded: {}.", names(fleet, &trial.excluded)),
+        None => String::new(),
+    }
+}
+
+/// `boats` must be in order.
+pub fn names(fleet: &FleetView, boats: &[BoatId]) -> String {
+    let named = fleet.boats.iter().filter(|boat| boats.binary_search(&boat.id).is_ok());
+    list(&named.map(|boat| boat.name.clone()).collect::<Vec<_>>())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_metric_has_a_name_a_direction_and_a_drop() {
+        let latency = Metric { name: "latency_ms".into(), better: Better::Lower, drop: 20.0 };
+        assert_eq!(metric(" latency_ms : Lower : 20").unwrap(), latency);
+        for wrong in ["latency", "latency:20", "latency:up:20", "latency:lower:20ms", "a:lower:0", "a b:lower:1"] {
+            assert!(metric(wrong).is_err(), "{wrong}");
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! Which boats a stage includes.
+//!
+//! A cohort has exactly the share that was asked for, rounded up, and every boat of the earlier ones. The verdict draws
+//! the rest along a tour of the mesh, on which neighbours lie together. Each release has its own tour, so the same boats
+//! are not always the canaries. A boat chooses its place on the tour by the neighbour that it names, so the lots come
+//! from a secret: no boat can know which places will be drawn.
+
+use driftnet_base::{Rng, UNREACHABLE};
+use driftnet_release::{BitSet, BoatId, Hash, Record, Roster, Stage, Verified};
+use driftnet_verdict::{Candidate, Clock, Order, Style, TooFewBoats, cohort_size, draw};
+
+use super::{Picks, Step, case};
+use crate::{
+    Heard, Refusal, Shore,
+    signing::{check_percent, stageable},
+};
+
+/// The operator's picks for one stage, together with what earlier stages have settled.
+pub(super) struct Wishes {
+    pinned: Vec<BoatId>,
+    /// An exclusion lasts through every stage below 100%, unless the operator pins the boat.
+    excluded: BitSet,
+    staged: BitSet,
+}
+
+impl Wishes {
+    pub fn of(picks: &Picks, roster: &Roster, earlier: &[Stage]) -> Result<Self, Refusal> {
+        let [pinned, newly_excluded] = picks.resolve(roster)?;
+        let boats = || roster.boats.iter().map(|member| member.id);
+        let is_staged = |boat| earlier.iter().any(|stage| stage.includes(boat));
+        let is_excluded =
+            |boat| newly_excluded.contains(&boat) || earlier.iter().any(|it| it.excluded.contains(boat.0));
+        let excluded = boats().filter(|&boat| is_excluded(boat) && !pinned.contains(&boat) && !is_staged(boat));
+        Ok(Self {
+            excluded: excluded.map(|boat| boat.0).collect(),
+            staged: boats().filter(|&boat| is_staged(boat)).map(|boat| boat.0).collect(),
+            pinned: pinned.into_iter().collect(),
+        })
+    }
+
+    pub fn check_room(&self, roster: &Roster, percent: f64) -> Result<(), Refusal> {
+        let (fleet, size) = (roster.boats.len(), cohort_size(roster.boats.len(), percent));
+        let newly_pinned = self.pinned.iter().filter(|boat| !self.staged.contains(boat.0)).count();
+        let chosen = self.staged.len() + newly_pinned;
+        if newly_pinned > 0 && chosen > size {
+            return Err(Refusal::Overfull { size, chosen });
+        }
+        if percent < 100.0 && size + self.excluded.len() > fleet {
+            return Err(Refusal::TooFewLeft { size });
+        }
+        Ok(())
+    }
+}
+
+impl Shore {
+    /// Draws and signs a stage. It is not yet saved, or sent.
+    pub(crate) fn sign_stage(&self, step: &Step) -> Result<Verified<Record>, Refusal> {
+        let (ledger, version, percent) = (self.node.ledger(), step.staging.version, step.staging.percent);
+        let release = stageable(ledger, version)?;
+        check_percent(percent)?;
+        if percent < ledger.staged_percent(release) {
+            return Err(Refusal::Narrower { version, percent: ledger.staged_percent(release) });
+        }
+        let (key, roster) = (self.credentials.key(ledger)?, self.credentials.roster(ledger));
+        let earlier = ledger.stages(release);
+        let wishes = Wishes::of(&step.staging.picks, &roster, earlier)?;
+        wishes.check_room(&roster, percent)?;
+
+        let secret = key.lottery(&release.id().0.0);
+        let fleet = roster.boats.len();
+        let size = match &step.style {
+            Style::Again(widening) => widening.size,
+            _ => cohort_size(fleet, percent),
+        };
+        let may_be_drawn = |boat: &BoatId| percent == 100.0 || !wishes.excluded.contains(boat.0);
+        let tour = self.tour(roster.boats.iter().map(|member| member.id).filter(may_be_drawn), secret);
+        let order = Order { fleet, size, pinned: &wishes.pinned, style: step.style.clone() };
+        let mut rng = Rng::with_seed(lot(secret, &(size as u64).to_le_bytes()));
+        let cohort = draw(&order, &case::drawn_stages(earlier), &tour, &mut rng)
+            .map_err(|TooFewBoats| Refusal::TooFewLeft { size })?;
+
+        let after_the_last = earlier.iter().map(|stage| Clock(stage.plan.signed_at.0.saturating_add(1)));
+        let signed_at = after_the_last.fold(self.clock(), Clock::max);
+        // A stage below 100% names its boats even if they are the whole fleet, so that it takes in no later enrolments.
+        let named = || roster.boats.iter().map(|member| member.id.0).collect();
+        let stage = Stage {
+            release: release.id(),
+            version,
+            epoch: ledger.trust().epoch(),
+            percent,
+            boats: (percent < 100.0).then(|| cohort.boats.unwrap_or_else(named)),
+            plan: driftnet_verdict::Plan { lots: cohort.lots, ..step.staging.watch.to_plan(signed_at)? },
+            excluded: wishes.excluded,
+            hold_back_s: step.hold_back_s,
+            retry: 0,
+        };
+        Ok(stage.sign(key, ledger.trust())?)
+    }
+
+    /// The boats in an order in which those behind one strait lie together. A boat on `hold` would not switch, so it is
+    /// drawn as late as one that shore cannot hear.
+    fn tour(&self, boats: impl Iterator<Item = BoatId>, secret: [u8; 32]) -> Vec<Candidate> {
+        let candidate = |id| {
+            let is_on_hold = self.reports.report(id).is_some_and(case::is_on_hold);
+            Candidate { id, is_heard: self.reports.heard(id, self.now) == Heard::Lately && !is_on_hold }
+        };
+        let mut tour: Vec<_> = boats.map(candidate).collect();
+        tour.sort_by_cached_key(|candidate| self.way_out(candidate.id, secret));
+        tour
+    }
+
+    /// The lots of the boats from shore out to this one.
+    fn way_out(&self, boat: BoatId, secret: [u8; 32]) -> Vec<u64> {
+        let inward = |&boat: &BoatId| self.reports.report(boat)?.neighbours.first().copied();
+        let way = std::iter::successors(Some(boat), inward).take(UNREACHABLE.into());
+        let mut lots: Vec<_> = way.map(|boat| lot(secret, &boat.0.to_le_bytes())).collect();
+        lots.reverse();
+        lots
+    }
+}
+
+fn lot(secret: [u8; 32], subject: &[u8]) -> u64 {
+    Hash::of(&[&secret[..], subject].concat()).short()
+}

@@ -1,0 +1,145 @@
+//! The steps that shore takes by itself.
+//!
+//! - A sick version is recalled. A pause or a gate stops stages, and never that.
+//! - Only a healthy version goes on to the plan's next stage. One in doubt gets the few more boats that the verdict asks for.
+//! - Boats that were held back get the version once their time is up, or a newer rollout begins, if it is still healthy.
+
+use std::time::Duration;
+
+use driftnet_base::seconds;
+use driftnet_node::Ticket;
+use driftnet_release::{Stage, Version};
+use driftnet_verdict as verdict;
+
+use super::{Picks, Rollout, Staging, Step, Verdict, Watch};
+use crate::{AuditAction, Author, Ending, Event, Refusal, Shore, signing::has_twin};
+
+/// How long to wait after the disk has refused a stage.
+const REST: Duration = seconds(10);
+/// After a start, how long a rollout waits for a second place that has not answered. It is then paused.
+const SECOND_PLACE_PATIENCE: Duration = seconds(30);
+
+enum Move {
+    Sign(Step),
+    End(Ending),
+}
+
+impl Shore {
+    /// Returns whether any version is sick.
+    pub(crate) fn recall_if_sick(&mut self) -> bool {
+        let Some(version) = self.take_sick() else { return false };
+        let ticket = self.node.ticket();
+        self.roll_back(ticket, version, Author::Shore)
+            .unwrap_or_else(|why| self.out.event(Event::CannotSign { reason: why.to_string() }));
+        true
+    }
+
+    /// Takes the one step, if any, that the verdicts and the plan call for.
+    pub(crate) fn steer(&mut self) {
+        if !self.recovered {
+            return;
+        }
+        // A holdback that cannot be ended now holds nothing up, and is tried again.
+        if self.end_of_holdback().is_some_and(|step| self.advance(&step) == Ok(true)) {
+            return;
+        }
+        let Some(rollout) = &self.writer.audit.rollout else { return };
+        let version = rollout.version;
+        match self.next_move(rollout) {
+            Some(Move::End(ending)) => self.audit(version, AuditAction::Ended(ending), None),
+            Some(Move::Sign(step)) => {
+                if let Err(why) = self.advance(&step) {
+                    self.pause(version, &why);
+                }
+            }
+            None => {}
+        }
+    }
+
+    fn next_move(&self, rollout: &Rollout) -> Option<Move> {
+        if let Some(ending) = self.cut_short(rollout.version) {
+            return Some(Move::End(ending));
+        }
+        let ledger = self.node.ledger();
+        let step_after = |percent| rollout.step_after(percent, &self.credentials.roster(ledger));
+        let Some((_, stage)) = ledger.on_trial().filter(|(staged, _)| staged.version == rollout.version) else {
+            return if rollout.paused { None } else { step_after(0.0).map(Move::Sign) };
+        };
+        let trial = self.judging.trial(stage).filter(|trial| trial.verdict().is_some())?;
+        match &trial.answer.verdict {
+            verdict::Verdict::Promote if rollout.percent_after(stage.percent).is_none() => {
+                Some(Move::End(Ending::Complete))
+            }
+            _ if !rollout.runs_itself() => None,
+            verdict::Verdict::Promote => step_after(stage.percent).map(Move::Sign),
+            verdict::Verdict::TossAgain(widening) => {
+                Some(Move::Sign(rollout.extra_step(widening, &self.credentials.roster(ledger))))
+            }
+            _ => None,
+        }
+    }
+
+    /// Why the rollout of this version cannot go on, whatever its verdict.
+    fn cut_short(&self, version: Version) -> Option<Ending> {
+        let ledger = self.node.ledger();
+        let release = ledger.live().find(|release| release.version == version);
+        let Some(release) = release.filter(|release| !self.came_after_the_rollout(release)) else {
+            return Some(Ending::RolledBack);
+        };
+        if has_twin(ledger, release) {
+            Some(Ending::Twins)
+        } else if ledger.on_trial().is_some_and(|(staged, _)| staged.version > version) {
+            Some(Ending::Superseded)
+        } else {
+            self.second_shore.is_in_charge_of(version).then_some(Ending::SecondShore)
+        }
+    }
+
+    /// The stage that takes in the boats that a version has held back, if that is due.
+    fn end_of_holdback(&self) -> Option<Step> {
+        let under_way = self.writer.audit.rollout.as_ref().map(|rollout| rollout.version);
+        let is_due = |stage: &&Stage| {
+            let is_over = self.hold_back_left_s(stage) == Some(0) || under_way > Some(stage.version);
+            let finding = self.judging.trial(stage).map(|trial| (trial.finding.verdict, trial.finding.alert));
+            !stage.plan.lots.held.is_empty()
+                && is_over
+                && under_way != Some(stage.version)
+                && finding == Some((Verdict::Healthy, false))
+        };
+        let stage = self.node.ledger().staged().map(|(_, stage)| stage).find(is_due)?;
+        let watch = Watch::of(&stage.plan);
+        Some(Step::by_hand(Staging { version: stage.version, percent: 100.0, watch, picks: Picks::default() }))
+    }
+
+    /// How much longer a release's newest stage holds boats back. `None` if it holds none.
+    pub(crate) fn hold_back_left_s(&self, stage: &Stage) -> Option<u32> {
+        let until = stage.plan.signed_at.0.saturating_add(stage.hold_back_s);
+        (!stage.plan.lots.held.is_empty()).then(|| until.saturating_sub(self.clock().0))
+    }
+
+    /// Signs a stage of shore's own, unless that must wait. Returns whether it did.
+    fn advance(&mut self, step: &Step) -> Result<bool, Refusal> {
+        let attempt = (step.staging.version, step.staging.percent);
+        if self.judging.attempt.is_some_and(|(last, at)| last == attempt && self.now - at < REST) {
+            return Ok(false);
+        }
+        match self.writer.unsure_since {
+            Some(since) if self.now - since < SECOND_PLACE_PATIENCE => return Ok(false),
+            Some(_) => return Err(Refusal::SecondPlaceUnread),
+            None => {}
+        }
+        let ticket = self.node.ticket();
+        self.stage(ticket, step, Author::Shore)?;
+        self.judging.attempt = Some((attempt, self.now));
+        Ok(true)
+    }
+
+    pub(crate) fn stage(&mut self, ticket: Ticket, step: &Step, by: Author) -> Result<(), Refusal> {
+        if !self.recovered {
+            return Err(Refusal::NotRecovered);
+        }
+        let record = self.sign_stage(step)?;
+        self.issue(record, by, ticket);
+        Ok(())
+    }
+}
