@@ -1,5 +1,4 @@
-//! The part of a report that says why a boat is stuck. It is for people. A verdict takes only one thing from it:
-//! that a boat has no score because its `health` command cannot be run.
+//! The part of a report that says why a boat is stuck. It is for people, and no verdict reads it.
 
 use serde::{Deserialize, Serialize};
 
@@ -11,8 +10,13 @@ pub struct Diagnosis {
     pub daemon: [u8; 3],
     /// How many runs of the daemon in a row, just before this one, were short.
     pub short_runs: u8,
+    /// The config has no `activate`, so nothing confirms that the detector has loaded what `current` points at.
+    pub no_activate: bool,
+    /// The config has no `health`, so the boat has no metrics.
+    pub no_health: bool,
     pub disk: Option<DiskTrouble>,
-    /// The detector's last, unless it has done better since.
+    /// The detector's last, unless it has done better since. A metric that `health` leaves out, or prints unreadably,
+    /// is such a failure with an exit status of 0.
     pub failure: Option<HookFailure>,
 }
 

@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amendment, BitSet, BoatId, Change, Epoch, Hash, Health, Manifest, Release, ReleaseId, Secret, State,
-    Trust, Verified, VerifyError, Version, Watch, role,
+    Amendment, Change, Epoch, Hash, Manifest, Release, Secret, Stage, Trust, Verified, VerifyError, Version,
+    role,
     signed::{self, Statement, kind},
 };
 
@@ -16,44 +16,6 @@ pub const MAX_RECORD_SIZE: usize = 300_000;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct RecordId(pub Hash);
-
-/// Lets these boats activate a release. Stages add up, so their order never matters.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Stage {
-    pub release: ReleaseId,
-    pub version: Version,
-    /// The signer's, which may be later than the release's.
-    pub epoch: Epoch,
-    /// What the operator asked for. Only `boats` decides.
-    pub percent: f64,
-    /// By boat number. `None` is every boat, those enrolled later too.
-    pub boats: Option<BitSet>,
-    pub watch: Watch,
-    /// Unless it is zero, this is the operator's order that these boats, which are staged already, try the release once
-    /// more if it has failed. Within an epoch, each order for a release has a higher number.
-    pub retry: u16,
-}
-
-/// Names one order to try a release again. Of two, the greater is the later.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct RetryOrder(Epoch, u16);
-
-impl Stage {
-    pub fn retry_order(&self) -> Option<RetryOrder> {
-        (self.retry > 0).then_some(RetryOrder(self.epoch, self.retry))
-    }
-
-    pub fn includes(&self, boat: BoatId) -> bool {
-        boat != BoatId::SHORE && self.boats.as_ref().is_none_or(|boats| boats.contains(boat.0))
-    }
-
-    /// Whether a boat that says this has run the version for a whole soak.
-    pub fn is_soaked(&self, state: &State, health: &Health) -> bool {
-        state.running == Some(self.version)
-            && health.watched_s >= self.watch.soak_s
-            && !self.watch.is_sagging(health)
-    }
-}
 
 /// Forbids a version for good, whatever any stage says.
 ///
@@ -80,11 +42,6 @@ impl Rollback {
     pub fn forbids(&self, release: &Release) -> bool {
         self.version == release.version && self.epoch >= release.epoch
     }
-}
-
-impl Statement for Stage {
-    const KIND: u8 = kind::STAGE;
-    type Signer = role::Rollout;
 }
 
 impl Statement for Rollback {
@@ -128,12 +85,6 @@ pub struct Record {
 
 impl Manifest {
     pub fn sign(&self, key: &Secret<role::Release>, trust: &Trust) -> Result<Verified<Record>, VerifyError> {
-        trust.verify(signed::sign(self, key, trust.fleet()))
-    }
-}
-
-impl Stage {
-    pub fn sign(&self, key: &Secret<role::Rollout>, trust: &Trust) -> Result<Verified<Record>, VerifyError> {
         trust.verify(signed::sign(self, key, trust.fleet()))
     }
 }

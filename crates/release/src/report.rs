@@ -1,9 +1,10 @@
 //! What a boat tells shore about itself. It is signed by the boat, so relays can neither alter nor invent one.
 
-use std::{fmt, time::Duration};
+use std::fmt;
 
 use bytes::Bytes;
 use driftnet_base::Position;
+use driftnet_verdict::{Measurements, Runs};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -11,15 +12,17 @@ use crate::{
     signed::{self, Statement, kind},
 };
 
-/// Twice the usual size.
-pub const MAX_REPORT_SIZE: usize = 200;
+/// Room for the most metrics that a stage can name. A report with one is about half of this.
+pub const MAX_REPORT_SIZE: usize = 400;
+/// The diagnosis's line is cut so that the rest of a report, but for its measurements, takes no more than this.
+const MAX_WITHOUT_MEASUREMENTS: usize = 200;
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
     pub boat: BoatId,
     /// Drawn at each start of the daemon. No counter on a disk could be trusted never to go back.
     pub boot: u16,
-    /// Rises within one boot, and keeps up with the seconds since that began. An older program only counts its reports.
+    /// Rises within one boot, and keeps up with the seconds since that began.
     pub serial: u32,
     pub state: State,
     /// From when it heard of the newest release until it held as much as it does. Zero if it has gained none since it started.
@@ -63,22 +66,37 @@ pub enum Waiting {
     Stopped,
     /// The same, but `stop` failed, so the rolled-back version may still run.
     StopFailed,
+    /// A stage includes it, but other boats are to switch first.
+    Turn,
+    /// The stage for everyone leaves it out for a while, so that shore has boats to compare the others with.
+    HeldBack,
+    /// It has gone back to its previous version, as the stage allows.
+    SteppedBack,
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// What a boat has measured. The boat draws no conclusion about the version from it: shore does.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Health {
-    /// The mean of its latest samples of the running version. If it is unhealthy, only of those since the fall began.
+    /// For people: the mean of its latest scores on the running version.
     pub score: Option<Score>,
-    /// The newest staged version in whose trial its score has fallen, or else the newest that it knows of. The rest is
-    /// about that version's rollout.
-    pub trial: Option<Version>,
-    /// Its mean on an older version, when the trial began or since it last rose.
-    pub baseline: Option<Score>,
-    /// How long its samples of the running version cover.
+    /// For people: how long it has run that version, over all its starts.
     pub watched_s: u32,
-    /// If its score has fallen, and is low still: what `watched_s` was when it fell, or just more than a soak that it had ended well
-    /// before a restart. Zero if it fell on an earlier version; see also [`Health::carried_over`].
-    pub fell_at_s: Option<u32>,
+    /// The version that it ran last, while [`State::running`] is not known.
+    pub last_ran: Option<Version>,
+    /// Whether it runs a staged version and has got worse. Shore's lists repeat this, as a receipt for the alarm.
+    pub is_low: bool,
+    /// Whether its crew has put it on `hold`.
+    pub is_held: bool,
+    pub stepped_back: Option<SteppedBack>,
+    pub measurements: Measurements,
+}
+
+/// A boat whose own scores fell has gone back to its previous version.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SteppedBack {
+    pub from: Version,
+    /// Whether that has clearly helped, so that the boat stays back. Until then it tries the two versions in turn.
+    pub has_helped: bool,
 }
 
 /// What the `health` command prints, from 0 to 1, in steps of 0.0001.
@@ -87,6 +105,7 @@ pub struct Score(u16);
 
 impl Score {
     const STEPS: f64 = 10_000.0;
+    pub const SMALLEST_STEP: Self = Self(1);
 
     pub fn new(value: f64) -> Self {
         Self((value.clamp(0.0, 1.0) * Self::STEPS).round() as u16)
@@ -103,86 +122,19 @@ impl fmt::Display for Score {
     }
 }
 
-/// How a stage is judged. Boats know it too, so that they need speak only when they have something to say.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Watch {
-    /// How long each boat of the stage is watched.
-    pub soak_s: u32,
-    /// The smallest fall in a boat's score that matters.
-    pub drop: Score,
-}
-
-impl Watch {
-    pub fn soak(&self) -> Duration {
-        Duration::from_secs(self.soak_s.into())
-    }
-
-    /// Whether the second score is more than the drop below the first.
-    pub fn is_drop(&self, from: Score, to: Score) -> bool {
-        from.0.saturating_sub(to.0) > self.drop.0
-    }
-
-    /// Whether a fall may be under way, though it has not yet added up to one.
-    pub fn is_sagging(&self, health: &Health) -> bool {
-        let is_low = health.baseline.zip(health.score).is_some_and(|(from, to)| self.is_drop(from, to));
-        is_low && health.fell_at_s.is_none()
-    }
-}
-
-impl Default for Watch {
-    /// The drop lies well above the noise in a mean of a dozen samples, and well under the 0.05 that must be
-    /// caught. journal/18 has the measurements.
-    fn default() -> Self {
-        Self { soak_s: 300, drop: Score::new(0.03) }
-    }
-}
-
 impl Statement for Report {
     const KIND: u8 = kind::REPORT;
     type Signer = role::Boat;
 }
 
 impl Health {
-    /// Its score has fallen, or the version on trial would not load.
+    /// Whether the boat has got worse on a staged version, has left one for good, or could not load the one on trial.
     pub fn is_unhealthy(&self, state: &State) -> bool {
-        self.fell_at_s.is_some() || state.refused.is_some()
-    }
-
-    /// The form of a fall that the running version cannot be blamed for, because the boat has not been well since a
-    /// revert or a restart: from before the version, and from no baseline.
-    pub fn carried_over(self) -> Self {
-        Self { baseline: None, fell_at_s: Some(0), ..self }
-    }
-
-    pub fn is_carried_over(&self) -> bool {
-        *self == self.carried_over()
-    }
-
-    /// What it says of one version's trial. A fall since a newer one was staged is also a fall since this one was.
-    pub fn about(self, version: Version) -> Self {
-        if self.trial >= Some(version) {
-            Self { trial: Some(version), ..self }
-        } else {
-            Self { fell_at_s: None, ..self }
-        }
+        self.is_low || self.stepped_back.is_some_and(|it| it.has_helped) || state.refused.is_some()
     }
 }
 
 impl Report {
-    /// The serial number of a start notice. It only says that this boot has begun, and what the boat last ran.
-    pub const START_NOTICE: u32 = 0;
-
-    /// `starts` is this one and those just before it that ended before they had reported what they ran. A notice
-    /// tells of no download, so the count has that field.
-    pub fn start_notice(boat: BoatId, last_ran: State, starts: u32) -> Self {
-        Self { serial: Self::START_NOTICE, download_ms: starts, ..Self::new(boat, last_ran) }
-    }
-
-    /// Of a start notice. Earlier programs give none, which reads as zero.
-    pub fn starts(&self) -> u32 {
-        self.download_ms
-    }
-
     /// The first report of a boat next to shore, with nothing to say beyond its state.
     pub fn new(boat: BoatId, state: State) -> Self {
         Self {
@@ -204,18 +156,41 @@ impl Report {
         self.health.is_unhealthy(&self.state)
     }
 
+    /// What the boat runs, as the verdict on this version sees it.
+    pub fn runs(&self, version: Version) -> Runs {
+        // A boat that has just started does not yet know what runs, and must still answer for its crashes.
+        let running = self.state.running.or(self.health.last_ran);
+        match self.health.stepped_back.filter(|it| it.from == version) {
+            _ if running > Some(version) => Runs::Excused,
+            Some(SteppedBack { has_helped: true, .. }) => Runs::Rejected,
+            Some(_) => Runs::Testing,
+            None if self.state.refused == Some(version) => Runs::Rejected,
+            None if running == Some(version) => Runs::This,
+            None if self.health.is_held => Runs::Excused,
+            None => Runs::Older,
+        }
+    }
+
     /// Cuts the diagnosis's line, if the report would be too large with all of it.
     pub fn sign(&self, key: &Secret<role::Boat>, trust: &Trust) -> Bytes {
         let mut report = self.clone();
-        report.diagnosis.shorten(signed::size(self).saturating_sub(MAX_REPORT_SIZE));
+        let size = signed::size(self);
+        let measured =
+            postcard::experimental::serialized_size(&self.health.measurements).expect("plain data");
+        report
+            .diagnosis
+            .shorten(size.saturating_sub(MAX_REPORT_SIZE.min(MAX_WITHOUT_MEASUREMENTS + measured)));
         signed::sign(&report, key, trust.fleet())
     }
 
     /// What the bytes say, true or not. It spares checking a signature twice.
     pub fn claimed(bytes: &[u8]) -> Result<Self, VerifyError> {
-        signed::peek(
-            Some(bytes).filter(|bytes| bytes.len() <= MAX_REPORT_SIZE).ok_or(VerifyError::Malformed)?,
-        )
+        if bytes.len() > MAX_REPORT_SIZE {
+            return Err(VerifyError::Malformed);
+        }
+        let report: Self = signed::peek(bytes)?;
+        report.health.measurements.check().map_err(VerifyError::Invalid)?;
+        Ok(report)
     }
 
     /// For a boat, which has no roster.
@@ -224,6 +199,7 @@ impl Report {
         licence: &[u8],
         trust: &Trust,
     ) -> Result<Verified<Self>, VerifyError> {
+        Self::claimed(bytes)?;
         let licence = Licence::verify(licence, trust)?;
         let (report, _) = signed::verify::<Self>(bytes, &licence.key, trust.fleet())?;
         let own = report.boat == licence.station;

@@ -52,16 +52,18 @@ pub(crate) mod kind {
     pub const CHARTER: u8 = 1;
     pub const ROSTER: u8 = 2;
     pub const MANIFEST: u8 = 3;
-    pub const STAGE: u8 = 4;
+    pub const PLAIN_STAGE: u8 = 4;
     pub const ROLLBACK: u8 = 5;
     pub const AMENDMENT: u8 = 16;
-    pub const REPORT: u8 = 17;
+    // 17 was the first kind of report.
     pub const LICENCE: u8 = 18;
     pub const VOUCHER: u8 = 19;
     pub const MISSING_LIST: u8 = 20;
     pub const TALK: u8 = 21;
     pub const SUMMARY: u8 = 22;
     pub const QUESTION: u8 = 23;
+    pub const STAGE: u8 = 24;
+    pub const REPORT: u8 = 25;
 }
 
 pub(crate) trait Statement: Serialize + DeserializeOwned {

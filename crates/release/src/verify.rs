@@ -19,7 +19,7 @@ impl Trust {
     pub fn verify(&self, bytes: Bytes) -> Result<Verified<Record>, VerifyError> {
         let (content, name) = match bytes.first().filter(|_| bytes.len() <= MAX_RECORD_SIZE) {
             Some(&kind::MANIFEST) => self.verify_manifest(&bytes)?,
-            Some(&kind::STAGE) => self.verify_stage(&bytes)?,
+            Some(&(kind::STAGE | kind::PLAIN_STAGE)) => self.verify_stage(&bytes)?,
             Some(&kind::ROLLBACK) => self.verify_rollback(&bytes)?,
             Some(&kind::AMENDMENT) => self.verify_amendment(&bytes)?,
             _ => return Err(VerifyError::Malformed),
@@ -100,12 +100,7 @@ impl Trust {
     }
 
     fn verify_stage(&self, bytes: &[u8]) -> Result<(Content, Hash), VerifyError> {
-        let keys = self.known_keys(signed::peek::<Stage>(bytes)?.epoch)?;
-        let (stage, name) = signed::verify::<Stage>(bytes, &keys.rollout, self.fleet())?;
-        // Stages are ranked and compared by it, and a NaN equals not even itself.
-        if !(stage.percent > 0.0 && stage.percent <= 100.0) {
-            return Err(VerifyError::Invalid("a stage is more than 0% and at most 100% of the fleet"));
-        }
+        let (stage, name) = Stage::verify(bytes, self.fleet(), |epoch| Ok(self.known_keys(epoch)?.rollout))?;
         Ok((Content::Stage(stage), name))
     }
 

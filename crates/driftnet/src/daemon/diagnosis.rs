@@ -14,7 +14,7 @@ use rustix::fs::{StatVfsMountFlags, statvfs};
 use serde::{Deserialize, Serialize};
 
 use super::inbox::{Input, Post};
-use crate::{files, supervisor::Failure};
+use crate::{config::Config, files, supervisor::Failure};
 
 const FILE: &str = "diagnosis.json";
 const LOOK_EVERY: Duration = Duration::from_secs(10);
@@ -43,9 +43,17 @@ struct Saved {
 }
 
 impl Symptoms {
-    pub fn start(data: &Path, post: Post) -> io::Result<Self> {
-        let ((sender, symptoms), data) = (mpsc::sync_channel(64), data.to_owned());
-        thread::Builder::new().name("diagnosis".into()).spawn(move || serve(data, &symptoms, &post))?;
+    pub fn start(config: &Config, post: Post) -> io::Result<Self> {
+        let ((sender, symptoms), data) = (mpsc::sync_channel(64), config.data.clone());
+        let fixed = Diagnosis {
+            daemon: own_version(),
+            no_activate: config.detector.activate.is_none(),
+            no_health: config.detector.health.is_none(),
+            ..Diagnosis::default()
+        };
+        thread::Builder::new()
+            .name("diagnosis".into())
+            .spawn(move || serve(data, &fixed, &symptoms, &post))?;
         Ok(Self(Some(sender)))
     }
 
@@ -54,7 +62,8 @@ impl Symptoms {
     }
 }
 
-fn serve(data: PathBuf, symptoms: &mpsc::Receiver<Symptom>, post: &Post) {
+/// `fixed` has what cannot change while the daemon runs.
+fn serve(data: PathBuf, fixed: &Diagnosis, symptoms: &mpsc::Receiver<Symptom>, post: &Post) {
     let (file, started) = (data.join(FILE), Instant::now());
     let mut saved: Saved = serde_json::from_slice(&fs::read(&file).unwrap_or_default()).unwrap_or_default();
     let Saved { short_runs, mut failure } = saved.clone();
@@ -63,10 +72,10 @@ fn serve(data: PathBuf, symptoms: &mpsc::Receiver<Symptom>, post: &Post) {
         let is_young = started.elapsed() < STEADY;
         let lately = error.filter(|(_, at)| at.elapsed() < ERROR_LASTS).map(|(trouble, _)| trouble);
         let diagnosis = Diagnosis {
-            daemon: own_version(),
             short_runs: if is_young { short_runs } else { 0 },
             disk: look_at_disk(&data).or(lately),
             failure: failure.clone(),
+            ..fixed.clone()
         };
         if posted.replace(diagnosis.clone()).as_ref() != Some(&diagnosis) {
             post.send(Input::Diagnosis(diagnosis));

@@ -147,7 +147,7 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
         addresses: Addresses::new(config.radio.neighbours.clone()),
         workers: Workers::start(store, &post)?,
         symptoms: match role {
-            Role::Boat => Symptoms::start(&config.data, post.clone())?,
+            Role::Boat => Symptoms::start(config, post.clone())?,
             Role::Shore => Symptoms::default(),
         },
         detector: Detector::new(config, &name, post.clone())?,

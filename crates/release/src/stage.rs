@@ -1,0 +1,149 @@
+//! A stage: the signed record that lets some boats activate a release, and says how the release is judged.
+
+use std::time::Duration;
+
+use driftnet_verdict::{self as verdict, Clock, Metric, Plan};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    BitSet, BoatId, Epoch, FleetId, Hash, Public, Record, ReleaseId, Score, Secret, Trust, Verified,
+    VerifyError, Version, role,
+    signed::{self, Statement, kind},
+};
+
+/// Lets these boats activate a release. Stages add up, so their order never matters.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Stage {
+    pub release: ReleaseId,
+    pub version: Version,
+    /// The signer's, which may be later than the release's.
+    pub epoch: Epoch,
+    /// What the operator asked for. Only `boats` and the plan's holdback decide.
+    pub percent: f64,
+    /// By boat number. `None` is every boat that is not held back, those enrolled later too.
+    pub boats: Option<BitSet>,
+    /// Unless it is zero, this is the operator's order that these boats, which are staged already, try the release once
+    /// more if it has failed. Within an epoch, each order for a release has a higher number.
+    pub retry: u16,
+    pub plan: Plan,
+    /// The boats that the operator has excluded so far. Boats ignore this: it lets any shore draw the next stage.
+    pub excluded: BitSet,
+    /// How long shore leaves the held-back boats out. Boats ignore this too, and wait for a stage that includes them.
+    pub hold_back_s: u32,
+}
+
+/// Names one order to try a release again. Of two, the greater is the later.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RetryOrder(Epoch, u16);
+
+impl Statement for Stage {
+    const KIND: u8 = kind::STAGE;
+    type Signer = role::Rollout;
+}
+
+impl Stage {
+    /// A stage for every boat, judged by its score with the default soak and drop.
+    pub fn for_all(release: ReleaseId, version: Version, epoch: Epoch) -> Self {
+        Self {
+            release,
+            version,
+            epoch,
+            percent: 100.0,
+            boats: None,
+            retry: 0,
+            plan: Watch::default().plan(),
+            excluded: BitSet::default(),
+            hold_back_s: 0,
+        }
+    }
+
+    pub fn retry_order(&self) -> Option<RetryOrder> {
+        (self.retry > 0).then_some(RetryOrder(self.epoch, self.retry))
+    }
+
+    pub fn includes(&self, boat: BoatId) -> bool {
+        self.for_verdict().includes(boat)
+    }
+
+    pub fn for_verdict(&self) -> verdict::Stage<'_> {
+        verdict::Stage { boats: self.boats.as_ref(), plan: &self.plan }
+    }
+
+    /// Signing goes back through `verify`, so nothing can be signed that the boats would refuse.
+    pub fn sign(&self, key: &Secret<role::Rollout>, trust: &Trust) -> Result<Verified<Record>, VerifyError> {
+        trust.verify(signed::sign(self, key, trust.fleet()))
+    }
+
+    /// Reads a stage of either kind, and returns it with its name. `key_of` gives an epoch's rollout key.
+    pub(crate) fn verify(
+        bytes: &[u8],
+        fleet: FleetId,
+        key_of: impl Fn(Epoch) -> Result<Public<role::Rollout>, VerifyError>,
+    ) -> Result<(Self, Hash), VerifyError> {
+        let (stage, name) = if bytes.first() == Some(&kind::PLAIN_STAGE) {
+            let key = key_of(signed::peek::<PlainStage>(bytes)?.epoch)?;
+            let (plain, name) = signed::verify::<PlainStage>(bytes, &key, fleet)?;
+            (plain.into(), name)
+        } else {
+            signed::verify::<Self>(bytes, &key_of(signed::peek::<Self>(bytes)?.epoch)?, fleet)?
+        };
+        // Stages are ranked and compared by their percent, and a NaN equals not even itself.
+        if !(stage.percent > 0.0 && stage.percent <= 100.0) {
+            return Err(VerifyError::Invalid("a stage is more than 0% and at most 100% of the fleet"));
+        }
+        stage.plan.check().map_err(VerifyError::Invalid)?;
+        Ok((stage, name))
+    }
+}
+
+/// The first kind of stage, which has no lots. Nothing signs one any more, but a signature cannot be migrated, so those
+/// that stations have stored stay valid.
+#[derive(Serialize, Deserialize)]
+struct PlainStage {
+    release: ReleaseId,
+    version: Version,
+    epoch: Epoch,
+    percent: f64,
+    boats: Option<BitSet>,
+    watch: Watch,
+    retry: u16,
+}
+
+impl Statement for PlainStage {
+    const KIND: u8 = kind::PLAIN_STAGE;
+    type Signer = role::Rollout;
+}
+
+impl From<PlainStage> for Stage {
+    fn from(PlainStage { release, version, epoch, percent, boats, watch, retry }: PlainStage) -> Self {
+        Self { percent, boats, retry, plan: watch.plan(), ..Self::for_all(release, version, epoch) }
+    }
+}
+
+/// A soak, and a drop in the one metric `score`. The first kind of stage has this in place of a plan.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Watch {
+    /// How long each boat of the stage is watched.
+    pub soak_s: u32,
+    /// The smallest fall in a boat's score that matters.
+    pub drop: Score,
+}
+
+impl Watch {
+    pub fn soak(&self) -> Duration {
+        Duration::from_secs(self.soak_s.into())
+    }
+
+    /// A drop of zero meant that any fall matters, and becomes the smallest step of a score.
+    pub fn plan(&self) -> Plan {
+        let drop = self.drop.max(Score::SMALLEST_STEP);
+        Plan::new(Clock(0), self.soak_s, vec![Metric::score(drop.value())])
+    }
+}
+
+impl Default for Watch {
+    /// The drop lies well above the noise in a mean of a dozen samples, and well under the 0.05 that must be caught.
+    fn default() -> Self {
+        Self { soak_s: 300, drop: Score::new(0.03) }
+    }
+}
