@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_base::Recent;
 use driftnet_base::seconds;
-use driftnet_release::{BoatId, Report, Stamp, Verified, Version};
+use driftnet_release::{BoatId, Report, Stamp, Verified};
 
 use crate::boots::{Boots, Span};
 use driftnet_node::{HEARTBEAT, Time};
@@ -52,7 +52,6 @@ struct Row {
     boots: Boots,
     /// Another boot's report has come since, which may be the newer or the older.
     is_contested: bool,
-    last_ran: Option<Version>,
     /// When the first came of an unbroken run of reports that name no model.
     unconfirmed_since: Option<Time>,
     /// That time has been set back once in this run.
@@ -124,7 +123,6 @@ impl ReportTable {
             heard_under: self.stamp,
             boots: Boots::default(),
             is_contested: false,
-            last_ran: None,
             unconfirmed_since: None,
             was_away: false,
         };
@@ -147,7 +145,6 @@ impl ReportTable {
         if row.is_contested {
             return;
         }
-        row.last_ran = report.state.running.or(row.last_ran);
         row.note_model(now, &report);
         (row.report, row.is_current, row.heard_at) = (report, is_current, now);
     }
@@ -210,11 +207,6 @@ impl ReportTable {
                 && now - row.heard_at < LATELY
         };
         self.rows.iter().filter(move |(_, row)| is_due(row)).map(|(&boat, _)| boat)
-    }
-
-    /// The last version that the boat has said that it runs. Just after a start, its report names none.
-    pub fn last_ran(&self, boat: BoatId) -> Option<Version> {
-        self.rows.get(&boat)?.last_ran
     }
 
     /// From any boat.

@@ -4,7 +4,7 @@
 use driftnet_release::{BoatId, Stage, Version, Waiting};
 use serde::{Deserialize, Serialize};
 
-use crate::{Alert, AuditAction, Author, Shore, audit::Audit};
+use crate::{Alert, AuditAction, Author, Finding, Shore, audit::Audit};
 
 /// The boats that last said that they had found no fallback.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -82,16 +82,14 @@ impl Audit {
         latest == Some(true)
     }
 
-    /// Whether the last verdict on its version was of this stage and alerted, with no stage or rollback signed since.
-    pub fn last_alerted(&self, stage: &Stage) -> bool {
-        let latest = self.entries().rev().find_map(|entry| match &entry.action {
-            AuditAction::Judged { percent, finding } if entry.version == stage.version => {
-                Some(*percent == stage.percent && finding.alert)
-            }
-            AuditAction::Staged { .. } | AuditAction::RolledBack { .. } => Some(false),
+    /// The last verdict on this stage, unless its version has been staged again since.
+    pub fn last_finding(&self, stage: &Stage) -> Option<&Finding> {
+        let mut entries = self.entries().rev().filter(|entry| entry.version == stage.version);
+        entries.find_map(|entry| match &entry.action {
+            AuditAction::Judged { percent, finding } => Some((*percent == stage.percent).then_some(&**finding)),
+            AuditAction::Staged { .. } => Some(None),
             _ => None,
-        });
-        latest == Some(true)
+        })?
     }
 
     /// The version of the rollout under way, if shore paused that by itself.

@@ -16,6 +16,7 @@ mod restored;
 mod retry;
 mod review;
 mod rollout;
+mod rules;
 mod stage;
 mod station;
 mod terminal;

@@ -51,6 +51,13 @@ pub fn duration(text: &str) -> Result<Duration> {
     Ok(parsed)
 }
 
+/// A duration in the form that a stage carries it.
+pub fn whole_seconds(time: Duration, option: &str) -> Result<u32> {
+    const YEAR_S: u64 = 366 * 24 * 3600;
+    ensure!((1..=YEAR_S).contains(&time.as_secs()), "{option} must be from a second to a year");
+    Ok(time.as_secs() as u32)
+}
+
 /// A boat's name in a list, where a space often follows the comma.
 pub fn name(text: &str) -> Result<String> {
     ensure!(!text.trim().is_empty(), "a name in the list is empty");

@@ -1,17 +1,17 @@
 //! A rollout that runs itself, and the operator's hand on it.
 
-use std::{process::ExitCode, time::Duration};
+use std::{collections::BTreeSet, process::ExitCode, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
-use driftnet_release::{Score, Version, Watch};
-use driftnet_shore::{FEWEST_CANARIES, FleetView, Order, Picks, Plan, cohort_size};
+use driftnet_release::{Version, verdict::cohort_size};
+use driftnet_shore::{BoatView, FleetView, HoldBack, Order, Plan, Watch};
 use humantime::format_duration;
 use serde_json::json;
 
 use super::{
     Format, StationArgs,
-    quantities::{Share, duration, name, percents},
+    list, quantities::{Share, duration, percents, whole_seconds}, rules::{Rules, taken_in, warn_of_weak_evidence},
     stage::warn_unless_shared,
     wait::wait,
 };
@@ -24,7 +24,7 @@ const TIME_TO_CONFIRM: Duration = Duration::from_secs(10);
 pub struct Rollout {
     version: u32,
     /// What to do with the rollout that is under way [default: begin one]
-    #[arg(conflicts_with_all = ["stages", "gate", "soak", "drop", "pin", "exclude"])]
+    #[arg(conflicts_with_all = ["stages", "gate", "Rules", "HoldBackArgs"])]
     action: Option<Action>,
     /// Shares of the fleet, in percent, as in 3,25,100 or 3%,25%
     #[arg(long, value_delimiter = ',', default_value = "3,25,100")]
@@ -40,6 +40,8 @@ pub struct Rollout {
     timeout: Option<Duration>,
     #[command(flatten)]
     rules: Rules,
+    #[command(flatten)]
+    hold_back: HoldBackArgs,
     #[command(flatten)]
     station: StationArgs,
 }
@@ -57,31 +59,24 @@ enum Action {
     Wait,
 }
 
-/// Whom a stage includes, and how it is judged.
+/// How many boats stay behind after the last stage, and for how long.
 #[derive(Args)]
-pub struct Rules {
-    /// How long each boat of a stage is watched [default: 5m]
+struct HoldBackArgs {
+    /// The share that stays on the old version after the stage of 100%, so that a late fall can be told from weather.
+    /// 0 holds none back [default: 2%, from 6 to 32 boats, in fleets of 60 or more]
+    #[arg(long, value_name = "SHARE")]
+    hold_back: Option<Share>,
+    /// How long those boats stay [default: 24h]
     #[arg(long, value_name = "TIME", value_parser = duration)]
-    soak: Option<Duration>,
-    /// The smallest fall in a boat's health score that matters
-    #[arg(long, value_name = "SCORE", default_value_t = Watch::default().drop.value())]
-    drop: f64,
-    /// Boats that must be among the canaries
-    #[arg(long, value_name = "NAMES", value_delimiter = ',', value_parser = name)]
-    pin: Vec<String>,
-    /// Boats that get the version only at 100%
-    #[arg(long, value_name = "NAMES", value_delimiter = ',', value_parser = name)]
-    exclude: Vec<String>,
+    hold_back_for: Option<Duration>,
 }
 
-impl Rules {
-    pub fn parse(self) -> Result<(Watch, Picks)> {
-        let Self { soak, drop, pin, exclude } = self;
-        ensure!((0.001..=1.0).contains(&drop), "--drop must be from 0.001 to 1");
-        let soak_s =
-            soak.map_or(Watch::default().soak_s, |soak| soak.as_secs().try_into().unwrap_or(u32::MAX));
-        ensure!(soak_s > 0, "--soak must be a second or more; `driftnet stage` needs no soak");
-        Ok((Watch { soak_s, drop: Score::new(drop) }, Picks { pin, exclude }))
+impl HoldBackArgs {
+    fn parse(self) -> Result<Option<HoldBack>> {
+        let percent = self.hold_back.map(|share| percents(&[share])).transpose()?.map(|it| it[0]);
+        let for_s = self.hold_back_for.map(|time| whole_seconds(time, "--hold-back-for")).transpose()?;
+        let hold_back = HoldBack { percent, for_s: for_s.unwrap_or(HoldBack::default().for_s) };
+        Ok(Some(hold_back).filter(|_| percent != Some(0.0)))
     }
 }
 
@@ -117,19 +112,51 @@ impl Rollout {
             Some(Action::Resume) => (Order::Resume(version), "goes on"),
             Some(Action::Promote) => (Order::Promote(version), "has moved to its next stage"),
             Some(Action::Abort) => (Order::Abort(version), "is over, and the version is rolled back"),
-            None => {
-                let ((watch, picks), stages) = (self.rules.parse()?, percents(&self.stages)?);
-                let plan = Plan { stages: stages.clone(), watch, gate: self.gate, picks };
-                let fleet = shore.order(Order::Begin(version, plan))?;
-                warn_of_weak_evidence(&fleet, stages[0]);
-                warn_of_odd_stages(&fleet, version, &stages);
-                warn_of_another_soak(&fleet, version, watch);
-                let next = "`driftnet status --watch` shows how it goes";
-                return Ok((fleet, format!("The rollout of version {version} has begun. {next}.")));
-            }
+            None => return self.begin(shore, version),
         };
-        Ok((shore.order(order)?, format!("The rollout of version {version} {outcome}.")))
+        let fleet = shore.order(order)?;
+        let taken_in = matches!(self.action, Some(Action::Promote)).then(|| taken_in(&fleet, version));
+        Ok((fleet, format!("The rollout of version {version} {outcome}.{}", taken_in.unwrap_or_default())))
     }
+
+    fn begin(self, shore: &Client, version: Version) -> Result<(FleetView, String)> {
+        let (stages, hold_back) = (percents(&self.stages)?, self.hold_back.parse()?);
+        let (watch, picks) = self.rules.parse(shore)?;
+        let plan = Plan { stages, watch, gate: self.gate, picks, hold_back };
+        let fleet = shore.order(Order::Begin(version, plan.clone()))?;
+        warn_of_weak_evidence(&fleet, plan.stages[0], &plan.watch);
+        warn_of_odd_stages(&fleet, version, &plan.stages);
+        warn_of_other_rules(&fleet, version, &plan.watch);
+        let text = format!(
+            "The rollout of version {version} has begun.{} `driftnet status --watch` shows how it goes.",
+            about_the_last_stage(&fleet, version, &plan)
+        );
+        Ok((fleet, text))
+    }
+}
+
+/// Whom the stage of 100% will take in against an exclusion, and whom it will leave out.
+fn about_the_last_stage(fleet: &FleetView, version: Version, plan: &Plan) -> String {
+    let trial = fleet.trial.as_ref().filter(|trial| trial.version == version);
+    if plan.stages.last() != Some(&100.0) {
+        return String::new();
+    }
+    let was_excluded = |boat: &BoatView| trial.is_some_and(|it| it.excluded.binary_search(&boat.id).is_ok());
+    let earlier = fleet.boats.iter().filter(|boat| was_excluded(boat)).map(|boat| &boat.name);
+    let mut excluded: BTreeSet<_> = earlier.chain(&plan.picks.exclude).collect();
+    plan.picks.pin.iter().for_each(|name| _ = excluded.remove(name));
+    let mut text = String::new();
+    if !excluded.is_empty() {
+        text += &format!(" The stage of 100% will take in the boats that are excluded: {}.", list(excluded));
+    }
+    if let Some(held) = plan.hold_back.filter(|held| held.boats(fleet.boats.len()) > 0) {
+        text += &format!(
+            " After the last stage, {} of the boats stay on their old version for {}, as a comparison.",
+            held.boats(fleet.boats.len()),
+            format_duration(Duration::from_secs(held.for_s.into()))
+        );
+    }
+    text
 }
 
 /// A plan with no canaries, or one that leaves boats out, may be meant. The operator should still know.
@@ -152,32 +179,13 @@ fn warn_of_odd_stages(fleet: &FleetView, version: Version, stages: &[f64]) {
 }
 
 /// A stage that is signed already keeps the rules that it was signed with.
-fn warn_of_another_soak(fleet: &FleetView, version: Version, watch: Watch) {
-    if let Some(trial) = fleet.trial.as_ref().filter(|trial| trial.version == version && trial.watch != watch)
-    {
+fn warn_of_other_rules(fleet: &FleetView, version: Version, watch: &Watch) {
+    if let Some(trial) = fleet.trial.as_ref().filter(|trial| trial.version == version && trial.watch != *watch) {
         warn(format_args!(
-            "Warning: the stage of {}% keeps its soak of {} and its drop of {}. The new ones apply from the next \
-             stage, which `driftnet rollout {version} promote` signs now.",
+            "Warning: the stage of {}% keeps its soak of {}, and the metrics and drops that it was signed with. The \
+             new ones apply from the next stage, which `driftnet rollout {version} promote` signs now.",
             trial.percent,
             format_duration(trial.watch.soak()),
-            trial.watch.drop
-        ));
-    }
-}
-
-pub fn warn_of_weak_evidence(fleet: &FleetView, percent: f64) {
-    let canaries = cohort_size(fleet.boats.len(), percent);
-    if canaries < FEWEST_CANARIES && percent < 100.0 {
-        warn(format_args!(
-            "Warning: {percent}% is only {canaries} of the boats. Among fewer than {FEWEST_CANARIES} canaries, \
-             faulty or captured ones can stop a good version or hide a bad one."
-        ));
-    }
-    let mut reports = fleet.boats.iter().filter_map(|boat| boat.report.as_ref()).peekable();
-    if reports.peek().is_some() && reports.all(|report| report.health.score.is_none()) {
-        warn(format_args!(
-            "Warning: no boat has reported a score. Without a `health` command in their configs, no stage is \
-             ever found healthy."
         ));
     }
 }

@@ -4,9 +4,8 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use driftnet_release::{BoatId, Score};
-use driftnet_shore::{FleetView, Picks, Watch};
-use driftnet_verdict::{Better, Metric, cohort_size};
+use driftnet_release::{BoatId, Score, Version, verdict::{Better, Metric, cohort_size}};
+use driftnet_shore::{FleetView, Picks, TrialView, Watch};
 
 use super::{
     list,
@@ -104,9 +103,10 @@ pub fn warn_of_weak_evidence(fleet: &FleetView, percent: f64, watch: &Watch) {
     }
 }
 
-/// A sentence on the boats that earlier stages excluded, if the stage that was just signed takes them in.
-pub fn taken_in(fleet: &FleetView) -> String {
-    match fleet.trial.as_ref().filter(|trial| trial.percent == 100.0 && !trial.excluded.is_empty()) {
+/// A sentence on the boats that earlier stages excluded, if the version's newest stage takes them in.
+pub fn taken_in(fleet: &FleetView, version: Version) -> String {
+    let is_last = |trial: &&TrialView| trial.version == version && trial.percent == 100.0;
+    match fleet.trial.as_ref().filter(is_last).filter(|trial| !trial.excluded.is_empty()) {
         Some(trial) => format!(" It takes in the boats that were excluded: {}.", names(fleet, &trial.excluded)),
         None => String::new(),
     }
@@ -114,8 +114,7 @@ pub fn taken_in(fleet: &FleetView) -> String {
 
 /// `boats` must be in order.
 pub fn names(fleet: &FleetView, boats: &[BoatId]) -> String {
-    let named = fleet.boats.iter().filter(|boat| boats.binary_search(&boat.id).is_ok());
-    list(&named.map(|boat| boat.name.clone()).collect::<Vec<_>>())
+    list(fleet.boats.iter().filter(|boat| boats.binary_search(&boat.id).is_ok()).map(|boat| &boat.name))
 }
 
 #[cfg(test)]

@@ -13,7 +13,7 @@ use super::{
     Format, StationArgs,
     carry::Destination,
     quantities::Share,
-    rollout::{Rules, warn_of_weak_evidence},
+    rules::{Rules, taken_in, warn_of_weak_evidence},
     terminal::warn,
 };
 use crate::{
@@ -40,16 +40,18 @@ pub struct Stage {
 impl Stage {
     pub fn run(self, format: Format) -> Result<()> {
         let (version, percent) = (Version(self.version), self.percent.percent);
-        let (watch, picks) = self.rules.parse()?;
         let config = self.station.config()?;
         let shore = Client::new(&config);
-        let fleet = shore.order(Order::Stage(Staging { version, percent, watch, picks }))?;
-        warn_of_weak_evidence(&fleet, percent);
+        let (watch, picks) = self.rules.parse(&shore)?;
+        let fleet = shore.order(Order::Stage(Staging { version, percent, watch: watch.clone(), picks }))?;
+        warn_of_weak_evidence(&fleet, percent, &watch);
+        let taken_in = taken_in(&fleet, version);
         let ledger = shore.ledger().context(Unanswered)?;
         let stages = ledger.release(version).map_or(&[][..], |release| ledger.stages(release));
         let included =
             fleet.boats.into_iter().filter(|boat| stages.iter().any(|stage| stage.includes(boat.id)));
-        format.print(&Staged { version, percent, boats: included.map(|boat| boat.name).collect() })
+        let staged = Staged { version, percent, boats: included.map(|boat| boat.name).collect() };
+        format.tell(&staged, format_args!("{staged}{taken_in}"))
     }
 }
 

@@ -14,7 +14,7 @@ use driftnet_shore::{Alert, AuditAction, Ending, FleetView};
 use serde::Serialize;
 use serde_json::json;
 
-use super::{Format, restored::Behind};
+use super::{Format, restored::Behind, rules::names};
 use crate::{
     control::Client,
     status::{Recall, StationStatus, words},
@@ -102,7 +102,7 @@ fn ending(station: &StationStatus, fleet: &FleetView, version: Version) -> Resul
         }
         Some(AuditAction::Ended(Ending::Complete)) => (
             Outcome::Done,
-            format!("The rollout of version {version} is complete: {}.", counts(fleet, version)),
+            format!("The rollout of version {version} is complete: {}.{}", counts(fleet, version), held_back(fleet, version)),
         ),
         Some(AuditAction::Began(_)) => {
             (Outcome::Replaced, format!("Another rollout has taken the place of version {version}'s."))
@@ -126,6 +126,13 @@ fn standing(fleet: &FleetView, version: Version) -> String {
         format!("At {}%: {verdict}", trial.percent)
     });
     stage + paused
+}
+
+fn held_back(fleet: &FleetView, version: Version) -> String {
+    match fleet.trial.as_ref().filter(|trial| trial.version == version && !trial.held_back.is_empty()) {
+        Some(trial) => format!(" Held back for now, as a comparison: {}.", names(fleet, &trial.held_back)),
+        None => String::new(),
+    }
 }
 
 fn counts(fleet: &FleetView, version: Version) -> String {

@@ -1,43 +1,47 @@
 //! Turns the ledger and the boats' latest reports into the case that the verdict judges.
 
-use driftnet_release::{Hook, Release, Report, Roster, Score, Stage, Waiting};
-use driftnet_verdict::{self as verdict, Boat, Case, Clock, Metric, Reason, Runs, cohort_size};
+use driftnet_release::{Release, Report, Roster, Score, Stage};
+use driftnet_release::verdict::{self, Boat, Case, Clock, Metric, Reason, Runs, cohort_size};
 
 use super::{Finding, Group};
 use crate::Shore;
+
+/// What depends on the verdict about a release's newest stage.
+#[derive(Clone, Copy)]
+pub(super) struct Prospect {
+    /// The share of the stage that shore would go on to by itself.
+    pub next_percent: Option<f64>,
+    /// The stage was found healthy before, and nothing waits for it to be found so again.
+    pub has_passed: bool,
+}
 
 /// The stages that added boats. An order to retry is signed as a stage too, and adds none.
 pub(super) fn drawn_stages(stages: &[Stage]) -> Vec<verdict::Stage<'_>> {
     stages.iter().filter(|stage| stage.retry == 0).map(Stage::for_verdict).collect()
 }
 
-pub(super) fn is_on_hold(report: &Report) -> bool {
-    report.state.waiting == Some(Waiting::Held)
-}
-
 impl Shore {
-    /// The verdict's answer about a release whose newest stage is `stage`, and the same in the form that is stored.
+    /// The verdict's answer about a release, and the same in the form that is stored.
     pub(super) fn try_case(
         &self,
         release: &Release,
-        stage: &Stage,
+        prospect: Prospect,
         roster: &Roster,
     ) -> (verdict::Finding, Finding) {
         let stages = drawn_stages(self.node.ledger().stages(release));
         let boat = |id| {
             let report = self.reports.current(id);
             let runs = report.map_or(Runs::Older, |report| self.runs(release, report));
-            Boat { id, runs, measurements: report.map(|report| &report.measurements) }
+            Boat { id, runs, measurements: report.map(|report| &report.health.measurements) }
         };
         let boats: Vec<_> = roster.boats.iter().map(|member| boat(member.id)).collect();
-        let rollout = self.writer.audit.rollout.as_ref().filter(|it| it.version == release.version);
-        let next = rollout.filter(|it| it.runs_itself()).and_then(|it| it.percent_after(stage.percent));
         let answer = verdict::judge(&Case {
             now: self.clock(),
             listening_since: self.judging.clock.at_start(),
             stages: &stages,
             boats: &boats,
-            next_size: next.map(|percent| cohort_size(boats.len(), percent)),
+            next_size: prospect.next_percent.map(|percent| cohort_size(boats.len(), percent)),
+            has_passed: prospect.has_passed,
         });
         let cause = self.cause_of_missing_metric(&answer, release, roster);
         let finding = Finding::new(&answer, groups(&stages, &boats), cause);
@@ -46,20 +50,11 @@ impl Shore {
 
     fn runs(&self, release: &Release, report: &Report) -> Runs {
         let ledger = self.node.ledger();
-        // A boat that has just started does not yet know what its detector runs.
-        let running = report.state.running.or(self.reports.last_ran(report.boat));
+        let running = report.state.running.and_then(|version| ledger.release(version));
         // What a rolled-back version scores tells nothing of the weather.
-        let is_rolled_back = running.and_then(|it| ledger.release(it)).is_some_and(|it| ledger.is_rolled_back(it));
-        if running > Some(release.version) || is_rolled_back {
-            Runs::Excused
-        } else if report.state.refused == Some(release.version) {
-            Runs::Rejected
-        } else if running == Some(release.version) {
-            Runs::This
-        } else if is_on_hold(report) {
-            Runs::Excused
-        } else {
-            Runs::Older
+        match report.runs(release.version) {
+            Runs::Older if running.is_some_and(|it| ledger.is_rolled_back(it)) => Runs::Excused,
+            runs => runs,
         }
     }
 
@@ -76,8 +71,11 @@ impl Shore {
             _ => return None,
         }
         roster.boats.iter().find_map(|member| {
-            let failure = self.reports.current(member.id)?.diagnosis.failure.as_ref()?;
-            (failure.version == release.version).then(|| format!("On {}: {failure}.", member.name))
+            let report = self.reports.current(member.id).filter(|it| it.runs(release.version) != Runs::Older)?;
+            match report.diagnosis.failure.as_ref().filter(|failure| failure.version == release.version) {
+                Some(failure) => Some(format!("On {}, {failure}.", member.name)),
+                None => report.diagnosis.no_health.then(|| format!("{} has no `health` command.", member.name)),
+            }
         })
     }
 }

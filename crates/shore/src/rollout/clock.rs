@@ -7,7 +7,7 @@
 use driftnet_base::Time;
 use driftnet_node::Ledger;
 use driftnet_release::Epoch;
-use driftnet_verdict::Clock;
+use driftnet_release::verdict::Clock;
 
 pub(super) struct ShoreClock {
     started: Time,

@@ -7,7 +7,7 @@
 
 use driftnet_base::{Rng, UNREACHABLE};
 use driftnet_release::{BitSet, BoatId, Hash, Record, Roster, Stage, Verified};
-use driftnet_verdict::{Candidate, Clock, Order, Style, TooFewBoats, cohort_size, draw};
+use driftnet_release::verdict::{Candidate, Clock, Order, Plan, Style, TooFewBoats, cohort_size, draw};
 
 use super::{Picks, Step, case};
 use crate::{
@@ -89,7 +89,7 @@ impl Shore {
             epoch: ledger.trust().epoch(),
             percent,
             boats: (percent < 100.0).then(|| cohort.boats.unwrap_or_else(named)),
-            plan: driftnet_verdict::Plan { lots: cohort.lots, ..step.staging.watch.to_plan(signed_at)? },
+            plan: Plan { lots: cohort.lots, ..step.staging.watch.to_plan(signed_at)? },
             excluded: wishes.excluded,
             hold_back_s: step.hold_back_s,
             retry: 0,
@@ -101,7 +101,7 @@ impl Shore {
     /// drawn as late as one that shore cannot hear.
     fn tour(&self, boats: impl Iterator<Item = BoatId>, secret: [u8; 32]) -> Vec<Candidate> {
         let candidate = |id| {
-            let is_on_hold = self.reports.report(id).is_some_and(case::is_on_hold);
+            let is_on_hold = self.reports.report(id).is_some_and(|report| report.health.is_held);
             Candidate { id, is_heard: self.reports.heard(id, self.now) == Heard::Lately && !is_on_hold }
         };
         let mut tour: Vec<_> = boats.map(candidate).collect();

@@ -1,4 +1,4 @@
-//! Rollouts: shore asks [`driftnet_verdict`] about every staged version, and signs what the answer calls for.
+//! Rollouts: shore asks the [verdict](driftnet_release::verdict) about every staged version, and signs what the answer calls for.
 //!
 //! The verdict keeps no state, and all that it needs is in the signed stages and the boats' latest reports. So a shore
 //! that restarts carries on as soon as the boats have reported again.

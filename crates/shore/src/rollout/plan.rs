@@ -7,7 +7,7 @@ use std::{
 
 use driftnet_node::Ledger;
 use driftnet_release::{BoatId, Roster, Score, Version};
-use driftnet_verdict::{self as verdict, Clock, Metric, Style, Widening, cohort_size, default_hold_back};
+use driftnet_release::verdict::{self, Clock, Metric, Style, Widening, cohort_size, default_hold_back};
 use serde::{Deserialize, Serialize};
 
 use super::cohort::Wishes;

@@ -1,12 +1,14 @@
 //! The operator's order that some boats try a version again.
 
+use std::collections::BTreeMap;
+
 use driftnet_node::Ticket;
-use driftnet_release::{BitSet, Stage, Version};
+use driftnet_release::{BitSet, Stage, Version, verdict::{Lots, Plan}};
 
 use crate::{Author, Refusal, Shore, signing::stageable};
 
 impl Shore {
-    /// It is signed as a stage, of boats that are staged already, so it lets no boat run what it could not before.
+    /// The order is signed as a stage, of boats that are staged already, so it lets no boat run what it could not before.
     pub(crate) fn retry(
         &mut self,
         ticket: Ticket,
@@ -18,18 +20,20 @@ impl Shore {
         }
         let ledger = self.node.ledger();
         let (release, roster) = (stageable(ledger, version)?, self.credentials.roster(ledger));
-        let number = |name: &String| match roster.boats.iter().find(|boat| boat.name == *name) {
-            Some(boat) if ledger.allows(release, boat.id) => Ok(boat.id.0),
+        let ids: BTreeMap<_, _> = roster.boats.iter().map(|boat| (&boat.name, boat.id)).collect();
+        let number = |name: &String| match ids.get(name) {
+            Some(&boat) if ledger.allows(release, boat) => Ok(boat.0),
             Some(_) => Err(Refusal::NotStaged { version, name: name.clone() }),
             None => Err(Refusal::NoSuchBoat(name.clone())),
         };
         let boats: BitSet = names.iter().map(number).collect::<Result<_, _>>()?;
         let (stages, epoch) = (ledger.stages(release), ledger.trust().epoch());
-        let widest = stages.iter().max_by_key(|stage| stage.percent.to_bits()).filter(|_| !boats.is_empty());
+        let widest = stages.iter().max_by_key(|stage| (stage.percent.to_bits(), stage.plan.signed_at)).filter(|_| !boats.is_empty());
         let widest = widest.ok_or(Refusal::NobodyToRetry)?;
         let earlier = stages.iter().filter(|stage| stage.epoch == epoch).map(|stage| stage.retry);
         let retry = earlier.max().unwrap_or(0).saturating_add(1);
-        let stage = Stage { epoch, boats: Some(boats), retry, ..widest.clone() };
+        let plan = Plan { lots: Lots::default(), ..widest.plan.clone() };
+        let stage = Stage { epoch, boats: Some(boats), plan, excluded: BitSet::default(), retry, ..widest.clone() };
         let record = stage.sign(self.credentials.key(ledger)?, ledger.trust())?;
         self.issue(record, Author::Operator, ticket);
         Ok(())

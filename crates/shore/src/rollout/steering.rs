@@ -9,7 +9,7 @@ use std::time::Duration;
 use driftnet_base::seconds;
 use driftnet_node::Ticket;
 use driftnet_release::{Stage, Version};
-use driftnet_verdict as verdict;
+use driftnet_release::verdict;
 
 use super::{Picks, Rollout, Staging, Step, Verdict, Watch};
 use crate::{AuditAction, Author, Ending, Event, Refusal, Shore, signing::has_twin};
@@ -70,7 +70,8 @@ impl Shore {
             verdict::Verdict::Promote if rollout.percent_after(stage.percent).is_none() => {
                 Some(Move::End(Ending::Complete))
             }
-            _ if !rollout.runs_itself() => None,
+            // A verdict from before a `resume` may rest on old reports.
+            _ if !rollout.runs_itself() || trial.prospect.next_percent.is_none() => None,
             verdict::Verdict::Promote => step_after(stage.percent).map(Move::Sign),
             verdict::Verdict::TossAgain(widening) => {
                 Some(Move::Sign(rollout.extra_step(widening, &self.credentials.roster(ledger))))

@@ -3,13 +3,13 @@
 //! Shore judges the newest staged release, and every older live one that a boat in contact still runs. It acts on a
 //! verdict only once that is in the log, so the log explains every stage and every recall.
 
-use std::{collections::BTreeSet, mem, time::Duration};
+use std::{collections::BTreeSet, time::Duration};
 
 use driftnet_base::Time;
-use driftnet_release::{BoatId, Release, ReleaseId, Roster, Stage, Version};
-use driftnet_verdict::{self as verdict, Clock};
+use driftnet_release::{BoatId, Release, ReleaseId, Report, Roster, Stage, Version};
+use driftnet_release::verdict::{self, Clock};
 
-use super::{Finding, Verdict, clock::ShoreClock, scores::Scores};
+use super::{Finding, Verdict, case::Prospect, clock::ShoreClock, scores::Scores};
 use crate::{AuditAction, Heard, LATELY, Shore, audit_writer::REST};
 
 /// How many releases with one number are judged. A thief can sign thousands, and a rollback takes them all.
@@ -29,11 +29,14 @@ pub(crate) struct Judging {
 pub(crate) struct Trial {
     release: ReleaseId,
     version: Version,
-    /// The date of the release's newest stage.
+    /// The date and the share of the release's newest stage.
     signed_at: Clock,
+    percent: f64,
+    pub(super) prospect: Prospect,
     pub(super) answer: verdict::Finding,
     pub finding: Finding,
     logged: Option<Logged>,
+    was_healthy: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -79,7 +82,7 @@ impl Judging {
 
 impl Trial {
     fn is_of(&self, stage: &Stage) -> bool {
-        (self.release, self.signed_at) == (stage.release, stage.plan.signed_at)
+        (self.release, self.signed_at, self.percent) == (stage.release, stage.plan.signed_at, stage.percent)
     }
 
     /// The verdict to act on: the present one, once it is in the log.
@@ -108,46 +111,59 @@ impl Shore {
     /// Takes a new look at every release that is watched.
     pub(crate) fn judge(&mut self) {
         self.judging.clock.keep_up_with(self.node.ledger(), self.now);
-        let (before, roster) = (mem::take(&mut self.judging.trials), self.credentials.roster(self.node.ledger()));
-        let mut entries = Vec::new();
-        let mut trials = Vec::new();
-        for (release, stage) in self.watched(&roster) {
-            let (answer, mut finding) = self.try_case(release, stage, &roster);
-            finding.alert |= self.is_still_alerting(stage, &finding);
-            let logged = before.iter().find(|trial| trial.is_of(stage)).and_then(|trial| trial.logged);
-            let (version, signed_at) = (release.version, stage.plan.signed_at);
-            let mut trial = Trial { release: stage.release, version, signed_at, answer, finding, logged };
-            if trial.is_news(self.now, trials.is_empty(), self.audit_rest()) {
+        let roster = self.credentials.roster(self.node.ledger());
+        let mut trials: Vec<_> =
+            self.watched(&roster).into_iter().map(|(release, stage)| self.look(release, stage, &roster)).collect();
+        for (place, trial) in trials.iter_mut().enumerate() {
+            if trial.is_news(self.now, place == 0, self.audit_rest()) {
                 let finding = Box::new(trial.finding.clone());
                 trial.logged = Some(Logged { verdict: finding.verdict, alert: finding.alert, at: self.now });
-                entries.push((version, AuditAction::Judged { percent: stage.percent, finding }));
+                self.audit(trial.version, AuditAction::Judged { percent: trial.percent, finding }, None);
             }
-            trials.push(trial);
         }
         if let Some(newest) = trials.first() {
             self.judging.scores.note(newest.version, self.writer.unix_s(self.now), &newest.finding.evidence);
         }
         self.judging.trials = trials;
-        entries.into_iter().for_each(|(version, action)| self.audit(version, action, None));
+    }
+
+    fn look(&self, release: &Release, stage: &Stage, roster: &Roster) -> Trial {
+        let (before, in_log) = (self.judging.trial(stage), self.writer.audit.last_finding(stage));
+        let was_healthy = match before {
+            Some(before) => before.was_healthy || before.verdict() == Some(Verdict::Healthy),
+            None => in_log.is_some_and(|finding| finding.verdict == Verdict::Healthy),
+        };
+        let rollout = self.writer.audit.rollout.as_ref().filter(|it| it.version == release.version);
+        let next_percent = rollout.filter(|it| it.runs_itself()).and_then(|it| it.percent_after(stage.percent));
+        let prospect = Prospect { next_percent, has_passed: was_healthy && next_percent.is_none() };
+        let (answer, mut finding) = self.try_case(release, prospect, roster);
+        // A restart loses the reports that an alert rested on. Until every boat has had time to report again, only a
+        // healthy verdict ends that alert.
+        finding.alert |= self.now - self.started < LATELY
+            && matches!(finding.verdict, Verdict::NotEnoughEvidence(_))
+            && in_log.is_some_and(|finding| finding.alert);
+        Trial {
+            release: stage.release,
+            version: stage.version,
+            signed_at: stage.plan.signed_at,
+            percent: stage.percent,
+            prospect,
+            answer,
+            finding,
+            logged: before.and_then(|trial| trial.logged),
+            was_healthy,
+        }
     }
 
     /// The releases to judge, newest first, each with its newest stage.
     fn watched(&self, roster: &Roster) -> Vec<(&Release, &Stage)> {
         let heard = roster.boats.iter().filter(|it| self.reports.heard(it.id, self.now) == Heard::Lately);
-        let in_use: BTreeSet<_> = heard.filter_map(|it| self.reports.last_ran(it.id)).collect();
+        let in_use: BTreeSet<_> = heard.filter_map(|it| self.reports.report(it.id)).flat_map(versions_in_use).collect();
         let mut staged = self.node.ledger().staged();
         let newest = staged.next();
         let watched: Vec<_> = newest.into_iter().chain(staged.filter(|(it, _)| in_use.contains(&it.version))).collect();
         let twins = watched.chunk_by(|(one, _), (other, _)| one.version == other.version);
         twins.flat_map(|twins| twins.iter().copied().take(MOST_TWINS)).collect()
-    }
-
-    /// A restart loses the reports that an alert rested on. Until every boat has had time to report again, only a
-    /// healthy verdict ends that alert.
-    fn is_still_alerting(&self, stage: &Stage, finding: &Finding) -> bool {
-        self.now - self.started < LATELY
-            && matches!(finding.verdict, Verdict::NotEnoughEvidence(_))
-            && self.writer.audit.last_alerted(stage)
     }
 
     /// A live version that has been found sick. Its trial ends, so that it is judged afresh should signing fail.
@@ -158,4 +174,10 @@ impl Shore {
         trials.retain(|trial| trial.version != version);
         Some(version)
     }
+}
+
+/// The versions that a boat runs, or has stepped back from.
+fn versions_in_use(report: &Report) -> impl Iterator<Item = Version> {
+    let running = report.state.running.or(report.health.last_ran);
+    running.into_iter().chain(report.health.stepped_back.map(|it| it.from))
 }
