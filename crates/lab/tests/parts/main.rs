@@ -3,10 +3,12 @@
 #[path = "../../../store/tests/common/mod.rs"]
 mod common;
 mod faulty;
+mod sea;
 mod shore_alone;
 
+mod a_few_boats_decide_nothing;
 mod a_race_shows_every_run;
-mod a_start_notice_is_only_a_restart;
+mod a_rollout_keeps_to_its_plan;
 mod a_version_that_keeps_health_from_starting;
 mod checker_catches_broken_promises;
 mod doubt_is_not_forgotten;

@@ -14,10 +14,6 @@ fn sick(test: impl Fn(u16) -> bool) -> impl Fn(&mut Report) {
     }
 }
 
-fn storm(report: &mut Report) {
-    report.health.fell_at_s = Some(900);
-}
-
 fn stage(percent: f64, picks: Picks) -> Order {
     Order::Stage(Staging { version: NEW, percent, watch: Watch::default(), picks })
 }
@@ -38,13 +34,6 @@ fn canaries(shore: &ShoreAlone) -> Vec<u16> {
 
 fn verdict(shore: &ShoreAlone) -> Verdict {
     shore.view().trial.unwrap().finding.unwrap().verdict
-}
-
-/// It says so in its status, and in its audit log.
-fn has_alerted(shore: &ShoreAlone) -> bool {
-    let is_alert =
-        |entry: &Entry| matches!(&entry.action, AuditAction::Judged { finding, .. } if finding.alert);
-    shore.view().trial.unwrap().finding.unwrap().alert && shore.view().audit.iter().any(is_alert)
 }
 
 #[test]
@@ -76,181 +65,6 @@ fn the_operator_pins_and_excludes_boats() {
 }
 
 #[test]
-fn silence_and_half_a_soak_never_promote() {
-    let mut shore = rolling_out(Plan::default());
-    let canaries = canaries(&shore);
-    shore.hear(1..=BOATS, |report| report.health.watched_s = 299);
-    shore.hear(canaries[..6].to_vec(), well);
-    shore.wait(600);
-    assert_eq!(shore.percent(), 4.5);
-    let awaited = shore.view().trial.unwrap().finding.unwrap().evidence.awaited;
-    assert!(awaited.iter().map(|boat| boat.0).eq(canaries[6..].iter().copied()));
-    shore.hear([canaries[6]], well);
-    assert_eq!(shore.percent(), 25.0);
-}
-
-#[test]
-fn two_liars_among_nine_neither_veto_a_release_nor_hide_one() {
-    let mut shore = rolling_out(Plan::default());
-    let liars = canaries(&shore)[..2].to_vec();
-    shore.hear(1..=BOATS, sick(|boat| liars.contains(&boat)));
-    assert_eq!(shore.percent(), 25.0);
-
-    let mut shore = rolling_out(Plan::default());
-    shore.hear(1..=BOATS, sick(|boat| !liars.contains(&boat)));
-    shore.wait(20);
-    assert!(shore.is_rolled_back() && shore.percent() == 4.5);
-    let evidence = shore.view().audit.into_iter().find_map(|entry| match entry.action {
-        AuditAction::Judged { finding, .. } if finding.verdict == Verdict::Sick => Some(finding.evidence),
-        _ => None,
-    });
-    assert_eq!(evidence.unwrap().unhealthy.len(), 7);
-}
-
-#[test]
-fn two_liars_gain_nothing_by_silencing_the_other_canaries() {
-    let mut shore = rolling_out(Plan::default());
-    let canaries = canaries(&shore);
-    let (liars, silenced) = canaries.split_at(2);
-    // Shore forgets every report.
-    shore.restart();
-    shore.hear(liars.to_vec(), sick(|_| true));
-    shore.wait(60);
-    shore.hear((1..=BOATS).filter(|boat| !silenced.contains(boat)), sick(|boat| liars.contains(&boat)));
-    shore.wait(60);
-    assert!(!shore.is_rolled_back() && shore.percent() == 4.5);
-}
-
-#[test]
-fn two_liars_gain_nothing_from_a_stage_that_adds_few_boats() {
-    let mut shore = ShoreAlone::new();
-    shore.hear(1..=BOATS, well);
-    for percent in [4.0, 5.0] {
-        assert_eq!(shore.order(stage(percent, Picks::default())), Some(Ok(())));
-    }
-    let (liars, staged) = (canaries(&shore)[..2].to_vec(), shore.cohorts[1].1.clone());
-    shore.restart();
-    let heard = (1..=BOATS).filter(|boat| liars.contains(boat) || !staged.contains(&BoatId(*boat)));
-    shore.hear(heard, sick(|_| true));
-    shore.wait(600);
-    assert!(!shore.is_rolled_back());
-}
-
-#[test]
-fn boats_that_are_down_on_any_version_do_not_hold_a_rollout() {
-    let mut shore = rolling_out(Plan::default());
-    let canaries = canaries(&shore);
-    shore.hear(1..=BOATS, |report| report.health.watched_s = 100);
-    let liars: Vec<_> = (1..=BOATS).filter(|boat| !canaries.contains(boat)).take(4).collect();
-    let lie = |report: &mut Report| report.health.fell_at_s = liars.contains(&report.boat.0).then_some(1);
-    shore.hear(liars.clone(), lie);
-    let pin = liars[..3].iter().map(|boat| format!("boat{boat}")).collect();
-    assert_eq!(shore.order(stage(25.0, Picks { pin, exclude: Vec::new() })), Some(Ok(())));
-    shore.hear(1..=BOATS, lie);
-    shore.wait(6);
-    assert_eq!(shore.percent(), 100.0);
-}
-
-#[test]
-fn one_silent_canary_of_three_costs_a_few_more_boats_and_never_the_next_stage() {
-    for next in [25.0, 100.0] {
-        let mut shore = ShoreAlone::new();
-        shore.hear(1..=BOATS, well);
-        shore.order(Order::Begin(NEW, Plan { stages: vec![1.5, next], ..Plan::default() }));
-        shore.wait(2);
-        let silent = canaries(&shore)[0];
-        let rest = || (1..=BOATS).filter(|&boat| boat != silent);
-        shore.hear(rest(), well);
-        shore.wait(200);
-        assert_eq!(shore.percent(), 1.5);
-        shore.wait(60);
-        assert_eq!(shore.percent(), 2.0);
-        shore.hear(rest(), well);
-        shore.wait(240);
-        assert_eq!(shore.percent(), 3.0);
-        shore.hear(rest(), well);
-        assert_eq!(shore.percent(), next);
-    }
-}
-
-/// With three canaries staged, of which two say that they are down.
-fn split(plan: Plan) -> (ShoreAlone, Vec<u16>) {
-    let mut shore = ShoreAlone::new();
-    shore.hear(1..=BOATS, well);
-    shore.order(Order::Begin(NEW, Plan { stages: vec![1.5, 25.0, 100.0], ..plan }));
-    shore.wait(2);
-    let canaries = canaries(&shore);
-    shore.hear(1..=BOATS, sick(|boat| canaries[..2].contains(&boat)));
-    (shore, canaries)
-}
-
-#[test]
-fn two_liars_of_three_canaries_are_outvoted_by_fresh_ones() {
-    let (mut shore, canaries) = split(Plan::default());
-    for _ in 0..4 {
-        shore.wait(240);
-        shore.hear(1..=BOATS, sick(|boat| canaries[..2].contains(&boat)));
-    }
-    assert!(!shore.is_rolled_back() && shore.percent() == 100.0);
-    assert!(shore.cohorts.iter().map(|(_, boats)| boats.len()).eq([3, 4, 6, 9, 50, 200]));
-}
-
-#[test]
-fn a_third_canary_that_flatters_or_wavers_costs_one_more_boat() {
-    for wavers in [false, true] {
-        let (mut shore, canaries) = split(Plan::default());
-        for turn in 0..48 {
-            shore.hear([canaries[2]], sick(|_| wavers && turn % 2 == 0));
-        }
-        shore.hear(1..=BOATS, sick(|boat| boat != canaries[2]));
-        shore.wait(20);
-        assert!(shore.is_rolled_back() && shore.percent() == 2.0);
-    }
-}
-
-#[test]
-fn two_canaries_of_three_are_believed_if_shore_may_not_ask_a_fourth() {
-    let (mut shore, _) = split(Plan { gate: true, ..Plan::default() });
-    shore.wait(20);
-    assert!(shore.is_rolled_back() && shore.percent() == 1.5);
-}
-
-#[test]
-fn liars_all_over_the_fleet_do_not_hold_a_stage_that_has_a_few_more_than_its_share() {
-    let mut shore = rolling_out(Plan::default());
-    shore.hear(1..=BOATS, well);
-    let (inside, outside): (Vec<_>, Vec<_>) =
-        (1..=BOATS).partition(|&boat| shore.cohorts[1].1.contains(&BoatId(boat)));
-    let liars = [&inside[..4], &outside[..5]].concat();
-    shore.hear(1..=BOATS, |report| report.health.fell_at_s = liars.contains(&report.boat.0).then_some(1));
-    assert_eq!(shore.percent(), 100.0);
-}
-
-#[test]
-fn a_relay_that_passes_on_only_the_canaries_alarms_in_a_storm_recalls_nothing() {
-    let mut shore = rolling_out(Plan::default());
-    let canaries = canaries(&shore);
-    shore.reports.clear();
-    shore.hear(canaries, storm);
-    shore.wait(180);
-    assert_eq!(verdict(&shore), Verdict::NotEnoughEvidence(Doubt::Confirming));
-    assert_eq!(shore.missing_list.unhealthy.len(), 9);
-    // The others see from the missing-report list that shore takes them for well, and flood.
-    shore.hear(1..=BOATS, storm);
-    shore.wait(600);
-    assert!(!shore.is_rolled_back());
-}
-
-#[test]
-fn silence_of_the_other_boats_only_delays_a_rollback() {
-    let mut shore = rolling_out(Plan::default());
-    shore.reports.clear();
-    shore.hear(canaries(&shore), sick(|_| true));
-    shore.wait(240);
-    assert!(shore.is_rolled_back());
-}
-
-#[test]
 fn reports_from_before_a_restart_are_no_evidence() {
     for were_down in [false, true] {
         let mut shore = rolling_out(Plan { gate: true, ..Plan::default() });
@@ -263,124 +77,6 @@ fn reports_from_before_a_restart_are_no_evidence() {
         assert_eq!(verdict(&shore), Verdict::NotEnoughEvidence(Doubt::Soaking));
         assert_eq!(shore.missing_list.awaited.len(), usize::from(BOATS));
     }
-}
-
-#[test]
-fn after_a_restart_shore_waits_for_the_last_few_who_may_be_the_sick_ones() {
-    let mut shore = rolling_out(Plan::default());
-    shore.hear(1..=BOATS, well);
-    let far: Vec<_> = shore.cohorts[1].1.iter().rev().take(6).map(|boat| boat.0).collect();
-    shore.restart();
-    shore.hear((1..=BOATS).filter(|boat| !far.contains(boat)), well);
-    shore.wait(180);
-    shore.hear(far, sick(|_| true));
-    shore.wait(20);
-    assert!(shore.is_rolled_back() && shore.percent() == 25.0);
-}
-
-#[test]
-fn a_fall_in_the_last_soak_counts_though_shore_was_down_until_its_end() {
-    let mut shore = rolling_out(Plan::default());
-    (0..2).for_each(|_| shore.hear(1..=BOATS, well));
-    let old_hands = shore.cohorts[1].1.clone();
-    shore.restart();
-    shore.hear(1..=BOATS, sick(|boat| !old_hands.contains(&BoatId(boat))));
-    shore.wait(20);
-    assert!(shore.is_rolled_back());
-}
-
-#[test]
-fn scores_with_nothing_to_compare_them_to_never_promote() {
-    let mut shore = rolling_out(Plan::default());
-    let canaries = canaries(&shore);
-    // A canary that restarts loses its baseline, and a shore that restarts the scores of the other boats.
-    let restarted = |report: &mut Report| {
-        (report.health.baseline, report.health.score) = (None, Some(Score::new(0.5)));
-    };
-    shore.restart();
-    shore.hear(canaries.clone(), restarted);
-    assert_eq!(shore.percent(), 4.5);
-    shore.hear((1..=BOATS).filter(|boat| !canaries.contains(boat)), well);
-    shore.wait(30);
-    assert!(shore.is_rolled_back());
-}
-
-#[test]
-fn a_few_sick_canaries_are_settled_by_a_few_more_boats() {
-    let mut shore = rolling_out(Plan::default());
-    let spared = canaries(&shore)[3..].to_vec();
-    let island = sick(|boat| !spared.contains(&boat) && boat <= 2 * ISLAND);
-    for _ in 0..3 {
-        shore.hear(1..=BOATS, &island);
-        shore.wait(240);
-    }
-    assert!(shore.is_rolled_back() && shore.percent() <= 9.0, "{}", shore.percent());
-}
-
-#[test]
-fn doubt_that_more_boats_do_not_settle_alerts_and_never_signs_the_next_stage() {
-    let mut shore = rolling_out(Plan::default());
-    let liars = canaries(&shore)[..3].to_vec();
-    for _ in 0..8 {
-        shore.hear(1..=BOATS, sick(|boat| liars.contains(&boat)));
-        shore.wait(240);
-    }
-    assert!(shore.cohorts.iter().map(|(_, boats)| boats.len()).eq([9, 13, 18]));
-    assert!(!shore.is_rolled_back() && has_alerted(&shore));
-}
-
-#[test]
-fn a_soak_that_never_ends_and_a_storm_that_never_passes_alert() {
-    for stormy in [false, true] {
-        let mut shore = rolling_out(Plan::default());
-        shore.hear((1..=BOATS).filter(|_| stormy), storm);
-        shore.wait(800);
-        assert!(!has_alerted(&shore));
-        shore.wait(450);
-        assert!(has_alerted(&shore) && shore.percent() == 4.5);
-    }
-}
-
-#[test]
-fn canaries_that_were_well_and_fell_silent_do_not_outvote_those_that_are_down() {
-    let mut shore = rolling_out(Plan { gate: true, ..Plan::default() });
-    let canaries = canaries(&shore);
-    shore.hear(1..=BOATS, |report| report.health.watched_s = 30);
-    shore.reports.retain(|boat, _| !canaries[3..].contains(&boat.0));
-    shore.hear(canaries[..3].to_vec(), sick(|_| true));
-    shore.wait(240);
-    assert!(!shore.is_rolled_back());
-    shore.wait(240);
-    assert!(shore.is_rolled_back());
-}
-
-#[test]
-fn one_boat_outside_the_stage_cannot_pass_a_sick_release_off_as_weather() {
-    let mut shore = ShoreAlone::new();
-    shore.hear(1..=BOATS, well);
-    assert_eq!(shore.order(stage(1.5, Picks::default())), Some(Ok(())));
-    let canaries = canaries(&shore);
-    shore.restart();
-    let others: Vec<_> = (1..=BOATS).filter(|boat| !canaries.contains(boat)).take(3).collect();
-    shore.hear([others[0]], storm);
-    shore.hear([&canaries, &others[1..]].concat(), sick(|_| true));
-    shore.wait(300);
-    assert!(shore.is_rolled_back());
-}
-
-#[test]
-fn a_shore_that_is_cut_off_does_not_take_the_well_canaries_for_silent() {
-    let mut shore = rolling_out(Plan { gate: true, ..Plan::default() });
-    let liars = canaries(&shore)[..3].to_vec();
-    shore.hear(1..=BOATS, sick(|boat| liars.contains(&boat)));
-    shore.reports.clear();
-    shore.wait(1200);
-    // The liars are the first to get through again.
-    shore.hear(liars.clone(), sick(|_| true));
-    shore.wait(200);
-    shore.hear(1..=BOATS, sick(|boat| liars.contains(&boat)));
-    shore.wait(300);
-    assert!(!shore.is_rolled_back());
 }
 
 #[test]
@@ -397,43 +93,6 @@ fn forged_and_replayed_reports_count_for_nothing() {
     replays.into_iter().for_each(|report| shore.deliver(report));
     shore.wait(60);
     assert_eq!(verdict(&shore), Verdict::Healthy);
-}
-
-#[test]
-fn a_storm_holds_a_rollout_and_after_the_last_soak_only_alerts() {
-    let mut shore = rolling_out(Plan::default());
-    shore.hear(1..=BOATS, storm);
-    shore.wait(60);
-    assert_eq!(verdict(&shore), Verdict::NotEnoughEvidence(Doubt::Weather));
-    shore.hear(1..=BOATS, well);
-    shore.wait(110);
-    assert_eq!(shore.percent(), 4.5, "the other boats' scores may still be the storm's");
-    (0..3).for_each(|_| shore.hear(1..=BOATS, well));
-    assert_eq!((shore.percent(), shore.view().rollout), (100.0, None));
-
-    shore.restart();
-    for island in 0..4 {
-        shore.hear(island * ISLAND + 1..=(island + 1) * ISLAND, storm);
-        shore.wait(60);
-    }
-    assert_eq!(verdict(&shore), Verdict::NotEnoughEvidence(Doubt::FleetWideDrop));
-    assert!(!shore.is_rolled_back());
-}
-
-#[test]
-fn in_the_last_soak_the_old_hands_tell_a_storm_from_a_late_sickness() {
-    for late_sickness in [false, true] {
-        let mut shore = rolling_out(Plan::default());
-        (0..2).for_each(|_| shore.hear(1..=BOATS, well));
-        let old_hands = shore.cohorts[1].1.clone();
-        shore.hear(1..=BOATS, |report| {
-            let old_hand = old_hands.contains(&report.boat);
-            report.health.watched_s = if old_hand { 500 } else { 100 };
-            report.health.fell_at_s = (old_hand || !late_sickness).then_some(report.health.watched_s);
-        });
-        shore.wait(60);
-        assert_eq!((shore.percent(), shore.is_rolled_back()), (100.0, late_sickness));
-    }
 }
 
 #[test]
@@ -599,38 +258,6 @@ fn an_order_that_the_disk_hangs_on_takes_effect_and_those_behind_it_are_refused_
     shore.wait(15);
     shore.restart();
     assert_eq!((shore.percent(), stages_audited(&shore)), (10.0, 2));
-}
-
-#[test]
-fn canaries_that_have_lost_their_baselines_never_promote() {
-    let mut shore = rolling_out(Plan::default());
-    shore.hear(canaries(&shore), |report| report.health.baseline = None);
-    shore.wait(60);
-    assert_eq!(shore.percent(), 4.5);
-}
-
-#[test]
-fn the_earlier_stages_falling_late_is_no_recall_if_the_last_is_in_the_same_storm_unheard() {
-    let mut shore = rolling_out(Plan::default());
-    (0..3).for_each(|_| shore.hear(1..=BOATS, well));
-    shore.reports.values_mut().for_each(storm);
-    shore.hear(shore.cohorts[1].1.clone().iter().map(|boat| boat.0), storm);
-    shore.wait(120);
-    assert!(!shore.is_rolled_back());
-}
-
-/// Shore looks for as long as the version is the newest, so sooner or later chance alone puts a few falls together.
-#[test]
-fn after_the_last_soak_it_takes_most_of_the_canaries_or_of_the_earlier_stages() {
-    for (of_canaries, of_second, is_recalled) in [(4, 12, false), (5, 0, true), (0, 26, true)] {
-        let mut shore = rolling_out(Plan::default());
-        (0..3).for_each(|_| shore.hear(1..=BOATS, well));
-        let (first, second) = (&shore.cohorts[0].1, &shore.cohorts[1].1);
-        let fallen = first.iter().take(of_canaries).chain(second.difference(first).take(of_second));
-        shore.hear(fallen.map(|boat| boat.0).collect::<Vec<_>>(), storm);
-        shore.wait(40);
-        assert_eq!(shore.is_rolled_back(), is_recalled, "{of_canaries} and {of_second}");
-    }
 }
 
 #[test]

@@ -1,0 +1,173 @@
+//! Soaks, turns, the holdback, exclusions and boats on `hold`, from the first stage until the last boat has the version.
+
+use driftnet_release::{BoatId, Version};
+use driftnet_shore::*;
+
+use crate::sea::{
+    fleet::{noise, one_file},
+    *,
+};
+
+const HOLD_BACK_S: u64 = 3600;
+
+fn holding_back() -> Sea {
+    let hold_back = Some(HoldBack { percent: None, for_s: HOLD_BACK_S as u32 });
+    let sea = Sea::complete(Plan { hold_back, ..plan(NINE_CANARIES) });
+    assert_eq!(sea.trial().held_back.len(), 6);
+    sea
+}
+
+fn is_everywhere(sea: &Sea) -> bool {
+    sea.running(NEW).len() == BOATS.into()
+}
+
+fn staging(percent: f64, pin: &[u16], exclude: &[u16]) -> Order {
+    let picks = Picks { pin: names(pin), exclude: names(exclude) };
+    Order::Stage(Staging { version: NEW, percent, watch: Watch::default(), picks })
+}
+
+fn publish_a_third(sea: &mut Sea) -> Version {
+    let third = FLEET.publish(&RELEASE, one_file(&noise(3, 2000)));
+    sea.shore.publish(&third);
+    third.release.version
+}
+
+#[test]
+fn each_stage_serves_the_soak_and_keeps_to_its_share() {
+    let mut sea = Sea::rolling_out(plan(NINE_CANARIES));
+    for percent in [25.0, 100.0] {
+        let took = sea.sail_until(10 * MINUTE, well, |sea| sea.percent() >= percent);
+        check!(sea, took.is_some_and(|took| (300..420).contains(&took)), took);
+    }
+    check!(sea, sea.sail_until(10 * MINUTE, well, Sea::is_complete).is_some_and(|took| took >= 300));
+    assert!(sea.shore.cohorts.iter().map(|(_, boats)| boats.len()).eq([9, 50, 200]));
+}
+
+#[test]
+fn a_rollout_ends_in_turns_and_a_stage_by_hand_acts_at_once() {
+    let mut sea = Sea::rolling_out(plan(&[100.0]));
+    for running in [50, 100, 200] {
+        sea.sail(45, well);
+        assert_eq!(sea.running(NEW).len(), running);
+        sea.sail(45, well);
+    }
+    let mut sea = Sea::calm();
+    sea.stage(NEW, 100.0);
+    sea.sail(1, well);
+    assert!(is_everywhere(&sea) && sea.trial().held_back.is_empty());
+}
+
+#[test]
+fn held_back_boats_get_the_version_when_their_time_is_up_whatever_restarts_come_between() {
+    let mut sea = holding_back();
+    let held: Vec<_> = sea.trial().held_back.iter().map(|boat| boat.0).collect();
+    let left_s = u64::from(sea.trial().held_for_s.unwrap());
+    assert!((HOLD_BACK_S - 900..HOLD_BACK_S).contains(&left_s), "{left_s}");
+    sea.sail(left_s / 2, well);
+    sea.shore.restart();
+    sea.sail(left_s / 2 - 10, well);
+    assert_eq!(sea.running(Version::FACTORY), held);
+    check!(sea, sea.sail_until(MINUTE, well, is_everywhere).is_some());
+    sea.sail(20 * MINUTE, well);
+    check!(sea, sea.trial().held_back.is_empty() && !sea.has_alerted());
+}
+
+#[test]
+fn a_boat_that_is_enrolled_during_a_holdback_is_staged() {
+    let sea = holding_back();
+    assert!(sea.shore.node.ledger().allows(&RELEASE.release, BoatId(BOATS + 1)));
+}
+
+#[test]
+fn a_holdback_tells_a_late_sickness_from_a_storm() {
+    for is_sickness in [false, true] {
+        let mut sea = holding_back();
+        sea.sail(20 * MINUTE, well);
+        let on_old = if is_sickness { FAIR } else { SICK };
+        check!(sea, sea.recalls(10 * MINUTE, scores(on_old, SICK)) == is_sickness, is_sickness);
+    }
+}
+
+#[test]
+fn a_newer_rollout_or_a_stage_by_hand_ends_a_holdback() {
+    let mut sea = holding_back();
+    let third = publish_a_third(&mut sea);
+    sea.order(Order::Begin(third, gated(NINE_CANARIES)));
+    sea.sail(30, well);
+    check!(sea, sea.running(Version::FACTORY).is_empty() && sea.running(third).len() == 9);
+
+    let mut sea = holding_back();
+    sea.stage(NEW, 100.0);
+    check!(sea, sea.sail_until(5, well, is_everywhere).is_some());
+}
+
+/// Every boat on the version has fallen, and shore cannot hear the ones that would tell why.
+#[test]
+fn nothing_ends_the_holdback_of_a_version_that_is_in_doubt() {
+    let mut sea = holding_back();
+    let held = sea.running(Version::FACTORY);
+    sea.unheard = set(&held);
+    sea.sail(HOLD_BACK_S - 20 * MINUTE, scores(FAIR, SICK));
+    sea.sail(30 * MINUTE, scores(FAIR, SICK));
+    check!(sea, sea.alerts() && sea.trial().held_for_s == Some(0));
+    let third = publish_a_third(&mut sea);
+    sea.order(Order::Begin(third, gated(NINE_CANARIES)));
+    sea.sail(MINUTE, scores(FAIR, SICK));
+    check!(sea, held.iter().all(|&boat| !sea.shore.node.ledger().allows(&RELEASE.release, BoatId(boat))));
+    check!(sea, sea.running(third).len() == 9);
+}
+
+#[test]
+fn an_exclusion_lasts_through_every_stage_below_the_last_unless_the_boat_is_pinned() {
+    let (mut sea, excluded) = (Sea::calm(), Vec::from_iter(1..=40));
+    sea.order(staging(3.0, &[], &excluded));
+    sea.shore.restart();
+    sea.sail(10, well);
+    sea.order(staging(50.0, &[40], &[]));
+    let mut sea = sea.begin(gated(&[80.0, 100.0]));
+    sea.order(Order::Promote(NEW));
+    assert!(sea.cohort(2).len() == 160 && sea.cohort(2)[0] == 40);
+    assert!(sea.shore.order(staging(90.0, &[], &[])).unwrap().unwrap_err().contains("exclude"));
+    sea.order(Order::Promote(NEW));
+    assert!(sea.cohort(3).len() == 200 && sea.trial().excluded.into_iter().eq((1..40).map(BoatId)));
+}
+
+#[test]
+fn boats_on_hold_are_not_drawn_and_raise_no_alert() {
+    let mut sea = Sea::after(&[]);
+    sea.on_hold = (1..=BOATS).filter(|boat| boat % 4 == 0).collect();
+    sea.sail(6 * MINUTE, well);
+    let mut sea = sea.begin(plan(NINE_CANARIES));
+    assert!(sea.canaries().iter().all(|boat| !sea.on_hold.contains(boat)));
+    check!(sea, sea.sail_until(25 * MINUTE, well, Sea::is_complete).is_some());
+    sea.sail(40 * MINUTE, well);
+    check!(sea, !sea.has_alerted() && sea.shore.view().boats.iter().all(|boat| !boat.unhealthy));
+}
+
+#[test]
+fn canaries_that_go_on_hold_are_replaced_and_pass_no_stage() {
+    let mut sea = Sea::rolling_out(plan(NINE_CANARIES));
+    sea.on_hold = set(&sea.canaries());
+    check!(sea, sea.sail_until(15 * MINUTE, well, |sea| !sea.running(NEW).is_empty()).is_some());
+    check!(sea, !sea.reaches(25.0, 290, well));
+    check!(sea, sea.reaches(25.0, 15 * MINUTE, well) && !sea.has_alerted());
+}
+
+#[test]
+fn boats_that_cannot_load_a_version_have_not_soaked() {
+    let mut sea = Sea::calm();
+    sea.refusing = all_but(&[]);
+    let mut sea = sea.begin(plan(NINE_CANARIES));
+    check!(sea, sea.recalls(3 * MINUTE, well));
+    let soaked = |it: &AuditAction| matches!(it, AuditAction::Judged { finding, .. } if finding.evidence.soaked > 0);
+    check!(sea, !sea.shore.has_logged(soaked));
+}
+
+#[test]
+fn a_recall_keeps_the_fall_that_decided_it_though_most_canaries_are_well() {
+    let mut sea = Sea::rolling_out(plan(&[25.0, 100.0]));
+    check!(sea, sea.recalls(5 * MINUTE, sick(|boat| boat % 3 == 0)));
+    sea.shore.restart();
+    let fall = sea.shore.last_finding().comparison.unwrap().staged;
+    assert!((fall.before - FAIR).abs() < 0.05 && (fall.now - SICK).abs() < 0.05, "{fall:?}");
+}
