@@ -1,0 +1,179 @@
+//! One boat's test of one version against the version before it. Every level is in units of the metric's drop.
+//!
+//! ```text
+//!             scores fall              the old version is better
+//! Watching ---------------> OnOld -------------------------------> OnNew
+//!    ^  ^                   |  | ^                                  |  |
+//!    |  +-------------------+  | +----------------------------------+  |
+//!    |     it is no better     |       the new version is worse        |
+//!    |                         +--> Rejected, after enough clear wins  |
+//!    +-----------------------------------------------------------------+
+//!                                      it is no worse
+//! ```
+//!
+//! A storm can end just as the boat steps back. So the boat tries the new version again, at moments drawn by lot, and
+//! rejects it only if it is clearly worse than the old one just before and just after, every time.
+
+use std::time::Duration;
+
+use driftnet_base::{Rng, Time, backoff, seconds};
+use serde::{Deserialize, Serialize};
+
+use super::samples::{Gauge, View, WINDOWS_KEPT};
+use crate::Metric;
+
+/// A smaller difference between two levels is noise.
+const TRIFLE: f64 = 1.0 / 3.0;
+/// The least gap between the versions that is a clear win for the old one.
+const CLEAR: f64 = 0.5;
+/// A gap this wide shows in a third of a window, so the boat can afford twice as many rounds.
+const GROSS: f64 = 3.0;
+/// How many windows' worth of clear wins reject a version. With the default times and a 600 MB model, the boat has then
+/// been sick for about eight minutes.
+const WINS_NEEDED: f64 = 3.0;
+/// After a test that did not help, only a further fall begins another for this long. The time doubles with each test.
+const FIRST_REST: Duration = seconds(300);
+const LONGEST_REST: Duration = seconds(24 * 3600);
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Trial {
+    pub metrics: Vec<Metric>,
+    /// For each gauge, the best that the boat has kept up since it heard of the version.
+    best: Vec<Option<f64>>,
+    pub phase: Phase,
+    #[serde(skip)]
+    rest: Option<Rest>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) enum Phase {
+    Watching,
+    /// `before` is the old version's level just before the last turn of the new one, if it has had a turn.
+    OnOld { test: Test, new: f64, before: Option<f64>, samples: usize },
+    OnNew { test: Test, before: f64 },
+    Rejected,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(super) struct Test {
+    gauge: Gauge,
+    wins: f64,
+    /// Whether the latest turn of the new version is a short one.
+    is_short: bool,
+}
+
+/// Stepping back did not help at these levels, so the weather is to blame for them.
+#[derive(Clone, Debug, PartialEq)]
+struct Rest {
+    levels: Vec<Option<f64>>,
+    until: Time,
+    tests: u32,
+}
+
+impl Trial {
+    pub fn new(metrics: &[Metric]) -> Self {
+        let best = vec![None; metrics.len() + 1];
+        Self { metrics: metrics.to_vec(), best, phase: Phase::Watching, rest: None }
+    }
+
+    pub fn is_set_aside(&self) -> bool {
+        matches!(self.phase, Phase::OnOld { .. } | Phase::Rejected)
+    }
+
+    /// A best level rises only by more than a trifle, so that noise neither lifts it nor wears the disk.
+    pub fn raise_best(&mut self, view: &View) {
+        let span = WINDOWS_KEPT * view.window;
+        for (gauge, best) in view.gauges().zip(&mut self.best) {
+            let Some(level) = view.latest(gauge, span) else { continue };
+            if best.is_none_or(|best| view.count() >= span && level > best + 2.0 * TRIFLE) {
+                *best = Some(level - if best.is_some() { TRIFLE } else { 0.0 });
+            }
+        }
+    }
+
+    /// Takes a sample of the version on trial. A test begins, or goes on, only if the boat `may_leave` that version.
+    pub fn sample_new(&mut self, now: Time, view: &View, may_leave: bool, rng: &mut Rng) {
+        let samples = rng.usize(2 * view.window..=4 * view.window);
+        match self.phase {
+            Phase::Watching if may_leave && view.settled >= 2 * view.window => {
+                if let Some((gauge, new)) = self.worst_fall(now, view) {
+                    let test = Test { gauge, wins: 0.0, is_short: false };
+                    self.phase = Phase::OnOld { test, new, before: None, samples };
+                }
+            }
+            Phase::OnNew { test, before } if view.settled >= test.samples_on_new(view) => {
+                match view.latest(test.gauge, test.samples_on_new(view)) {
+                    Some(new) if before - new < TRIFLE => self.give_up(now, view),
+                    Some(new) if may_leave => {
+                        self.phase = Phase::OnOld { test, new, before: Some(before), samples }
+                    }
+                    Some(_) => {}
+                    None => self.give_up(now, view),
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Takes a sample of an older version.
+    pub fn sample_old(&mut self, now: Time, view: &View) {
+        let Phase::OnOld { mut test, new, before, samples } = self.phase else { return };
+        let (length, span) = (samples.min(WINDOWS_KEPT * view.window), 2 * view.window);
+        if view.settled < length {
+            return;
+        }
+        let first = view.mean(test.gauge, length.saturating_sub(span)..length);
+        let Some((after, latest)) = first.zip(view.latest(test.gauge, span)) else {
+            return self.give_up(now, view);
+        };
+        if after.level - new < TRIFLE {
+            return self.give_up(now, view);
+        }
+        if let Some(before) = before {
+            // The gap must exceed both the change in the weather meanwhile and twice its own standard error.
+            let error = after.noise * (1.0 / test.samples_on_new(view) as f64 + 1.0 / span as f64).sqrt();
+            let margin = CLEAR.max((before - after.level).abs()).max(2.0 * error);
+            if before.min(after.level) - new >= margin {
+                test.wins += if test.is_short { 0.5 } else { 1.0 };
+            }
+        }
+        test.is_short = after.level - new >= GROSS;
+        self.phase =
+            if test.wins >= WINS_NEEDED { Phase::Rejected } else { Phase::OnNew { test, before: latest } };
+    }
+
+    /// Returns to the version on trial, and rests.
+    pub fn give_up(&mut self, now: Time, view: &View) {
+        let tests = self.rest.as_ref().map_or(0, |rest| rest.tests);
+        let levels = view.gauges().map(|gauge| view.latest(gauge, view.window)).collect();
+        let until = now + backoff(FIRST_REST, tests, LONGEST_REST);
+        self.rest = Some(Rest { levels, until, tests: tests + 1 });
+        self.phase = Phase::Watching;
+    }
+
+    /// The gauge that is furthest down, with its level, if it has been more than a drop down in each of two windows.
+    fn worst_fall(&mut self, now: Time, view: &View) -> Option<(Gauge, f64)> {
+        let window = view.window;
+        let is_well = |(gauge, best): (Gauge, &Option<f64>)| {
+            best.zip(view.latest(gauge, WINDOWS_KEPT * window)).is_none_or(|(best, it)| it > best - TRIFLE)
+        };
+        if self.best.iter().enumerate().all(is_well) {
+            self.rest = None;
+        }
+        let rest = self.rest.as_ref().filter(|rest| now < rest.until);
+        let falls = self.best.iter().enumerate().filter_map(|(gauge, best)| {
+            let excused = rest.and_then(|rest| rest.levels[gauge]);
+            let usual = (*best)?.min(excused.unwrap_or(f64::INFINITY));
+            let higher = view.latest(gauge, window)?.max(view.mean(gauge, window..2 * window)?.level);
+            (usual - higher > 1.0).then_some((usual - higher, gauge))
+        });
+        let (_, gauge) = falls.max_by(|a, b| a.0.total_cmp(&b.0))?;
+        Some((gauge, view.latest(gauge, 2 * window)?))
+    }
+}
+
+impl Test {
+    fn samples_on_new(&self, view: &View) -> usize {
+        if self.is_short { (view.window / 3).max(2) } else { view.window }
+    }
+}
