@@ -1,31 +1,23 @@
 //! The scores of a track's detector, and the reports that tell shore of them.
 
-use driftnet_base::Time;
-use driftnet_release::{Diagnosis, State};
+use driftnet_release::Diagnosis;
 
 use super::{Shared, Track};
-use crate::{
-    link::Link,
-    reports::{self, Reporter},
-    routing::Router,
-};
+use crate::reports::{self, Reporter};
 
 impl Track {
-    /// The `health` command has ended, with a score unless it failed or hung.
-    pub fn handle_sample(&mut self, now: Time, score: Option<f64>) {
+    /// The `health` command has ended. `metrics` is empty if it failed or hung, and `None` if it could not be run.
+    pub fn handle_sample(&mut self, shared: &mut Shared, metrics: Option<&[(&str, f64)]>) {
+        let Self { installed, activator, monitor: Some(monitor), .. } = self else { return };
+        let Shared { link, ledger, .. } = shared;
         // A sample that a change of version broke into says nothing about the detector.
-        if !self.activator.is_changing() {
-            self.retries.unscored = score.is_none();
-            self.activator.handle_sample(now, score.is_some());
+        if let Some(metrics) = metrics.filter(|_| !activator.is_changing()) {
+            self.retries.unscored = metrics.is_empty();
+            activator.handle_sample(link.now, !metrics.is_empty());
         }
-        if let Some(reporter) = &mut self.reporter {
-            reporter.handle_sample(now, &self.activator, score);
-        }
-    }
-
-    /// The `health` command could not be run.
-    pub fn handle_no_sample(&mut self) {
-        self.reporter.iter_mut().for_each(|reporter| _ = reporter.end_sample());
+        let has_way_back = activator.running().is_some_and(|running| installed.has_way_back(ledger, running));
+        let may_leave = has_way_back && activator.held_for(link.now).is_zero();
+        monitor.handle_sample(link, activator, metrics, may_leave);
     }
 
     pub fn set_diagnosis(&mut self, diagnosis: Diagnosis) {
@@ -39,30 +31,27 @@ impl Track {
         self.reporter.as_ref().is_some_and(Reporter::is_in_a_hurry)
     }
 
-    pub fn owes_start_notice(&self, link: &Link, router: &Router) -> bool {
-        self.reporter.as_ref().is_some_and(|reporter| reporter.owes_start_notice(link, router))
-    }
-
     /// Takes a sample, and sends a report, if either is due.
     pub fn review_health(&mut self, shared: &mut Shared) {
-        let Self { installed, activator, reporter: Some(reporter), .. } = self else { return };
-        let Shared { link, out, ledger, gossip, table, router } = shared;
-        reporter.sample(link.now, out, ledger, activator);
-        // Ahead of any report, since an early one does not say which version the restart was on.
-        if reporter.owes_start_notice(link, router) {
-            let last_ran = installed.last_known_good(ledger).map(|release| release.version);
-            let state = reports::state(link.now, link.id, ledger, installed, table, activator);
-            let state = State { running: last_ran, ..state };
-            reporter.tell_of_start(link, ledger, state, router);
-        }
-        // The version on trial may restart the boat before the wait for its first load is over, time after time.
-        let is_on_trial = || {
-            ledger.on_trial().is_some_and(|(release, _)| installed.last_known_good(ledger) == Some(release))
+        let Self { installed, activator, monitor: Some(monitor), reporter: Some(reporter), .. } = self else {
+            return;
         };
-        let is_early = gossip.awake() && !activator.may_load() && is_on_trial();
-        if is_early || activator.may_load() && !activator.is_at_first_load(link.now) {
-            let state = reports::state(link.now, link.id, ledger, installed, table, activator);
-            reporter.report(link, ledger, state, router, is_early);
+        let Shared { link, out, ledger, gossip, table, router } = shared;
+        monitor.review(link, out, activator);
+        activator.running().into_iter().for_each(|running| reporter.note_running(out, running.version));
+        // A report usually waits for the first load, or it would say only that nothing is known to run. But the version
+        // on trial may restart the boat before then, time after time.
+        let last_ran = installed.last_known_good(ledger);
+        let is_on_trial = || ledger.on_trial().is_some_and(|(release, _)| last_ran == Some(release));
+        let is_due = match activator.may_load() {
+            _ if reporter.is_restarting() && Reporter::has_way(link, router) => true,
+            true => !activator.is_at_first_load(link.now),
+            false => gossip.awake() && is_on_trial(),
+        };
+        if is_due {
+            let state = reports::state(link, ledger, installed, table, activator, monitor);
+            let health = monitor.health(link.now, activator, last_ran.map(|release| release.version));
+            reporter.report(link, ledger, router, monitor, state, health);
         }
     }
 }

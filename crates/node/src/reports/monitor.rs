@@ -1,0 +1,224 @@
+//! Measures the detector's health, and acts on the little that a boat decides for itself: when its turn has come, and
+//! whether to step back.
+
+use std::time::Duration;
+
+use driftnet_base::{BoatId, BoatMap, Time};
+use driftnet_release::{
+    Health, Release, ReleaseId, Stage, SteppedBack, Version,
+    verdict::{self, Logbook, StepBack},
+};
+use driftnet_store::Contents;
+
+use super::{
+    sampler::Sampler,
+    saved::{Saved, Saver},
+    staged::Staged,
+    turns::Turns,
+};
+use crate::{
+    install::{Activator, Installed},
+    ledger::Ledger,
+    link::Link,
+    output::{Event, Outputs},
+};
+
+pub(crate) struct Monitor {
+    boat: BoatId,
+    sampler: Sampler,
+    pub(super) logbook: Logbook,
+    step_back: StepBack,
+    turns: Turns,
+    /// The releases that those three were last told of, each with the number of its stages.
+    followed: Vec<(ReleaseId, usize)>,
+    /// What the detector ran at the last review.
+    loaded: Option<Version>,
+    /// When each group mate was last heard. The table of neighbours forgets a silent boat too soon for that.
+    mates_heard: BoatMap<Time>,
+    /// The outcome of stepping back that was last logged.
+    logged: Option<SteppedBack>,
+    saved: Saved,
+    saver: Saver,
+}
+
+impl Monitor {
+    pub fn new(link: &Link, sample_every: Option<Duration>, ledger: &Ledger, contents: &Contents) -> Self {
+        let (now, saved) = (link.now, Saved::open(contents));
+        let has_crashed = saved.is_running;
+        let mut monitor = Self {
+            boat: link.id,
+            sampler: Sampler::new(now, sample_every),
+            logbook: Logbook::new(now, link.id, sample_every, saved.logbook.clone()),
+            step_back: StepBack::new(now, sample_every.unwrap_or(Duration::MAX), saved.trials.clone()),
+            turns: Turns::new(now, saved.waited.clone()),
+            followed: Vec::new(),
+            loaded: None,
+            mates_heard: BoatMap::default(),
+            logged: None,
+            saved: Saved { is_running: true, ..saved },
+            saver: Saver::default(),
+        };
+        monitor.follow_stages(now, ledger);
+        if has_crashed {
+            monitor.logbook.note_crash(now);
+        }
+        monitor
+    }
+
+    /// Call before the activator chooses a version. `is_ready` says whether the boat has a release's bytes.
+    pub fn steer(
+        &mut self,
+        now: Time,
+        ledger: &Ledger,
+        installed: &mut Installed,
+        is_ready: impl Fn(&Release, &Installed) -> bool,
+    ) {
+        self.turns.count(now, |version| ledger.release(version).is_some_and(|it| is_ready(it, installed)));
+        if !self.followed.iter().copied().eq(stage_counts(ledger)) {
+            self.follow_stages(now, ledger);
+        }
+        installed.set_aside(self.set_aside());
+    }
+
+    pub fn set_aside(&self) -> impl Iterator<Item = Version> {
+        self.step_back.set_aside().map(Version)
+    }
+
+    fn follow_stages(&mut self, now: Time, ledger: &Ledger) {
+        self.followed = stage_counts(ledger).collect();
+        let staged = Staged::newest(ledger);
+        let stages: Vec<_> = staged.iter().map(Staged::for_verdict).collect();
+        self.logbook.follow(now, &Vec::from_iter(stages.iter().map(Vec::as_slice)));
+        self.step_back.follow(staged.iter().map(|it| (it.release.version.0, it.plan_for(self.boat))));
+        let turns = stages.iter().map(|stages| verdict::turn(stages, self.boat));
+        self.turns.follow(staged.iter().map(|it| it.release.version).zip(turns));
+    }
+
+    /// For a stage that has just entered the ledger.
+    pub fn handle_stage(&mut self, now: Time, stage: &Stage) {
+        if stage.retry_order().is_some() && stage.includes(self.boat) {
+            self.step_back.note_retry(stage.version.0);
+            if self.loaded.is_none_or(|loaded| loaded <= stage.version) {
+                self.logbook.note_retry(now);
+            }
+        }
+    }
+
+    pub fn is_waiting_its_turn(&self, version: Version) -> bool {
+        self.turns.is_waiting(version)
+    }
+
+    /// Whether the boat should put off its first switch to this version: its turn has not come, or it has yet to
+    /// measure what the version is to be compared with.
+    pub fn delays(&self, now: Time, version: Version) -> bool {
+        self.turns.is_waiting(version) || self.logbook.needs_baseline(now)
+    }
+
+    /// Follows what the detector runs, takes a sample if one is due, and saves what has changed.
+    pub fn review(&mut self, link: &Link, out: &mut Outputs, activator: &Activator) {
+        let (now, running) = (link.now, activator.running().map(|release| release.version));
+        if let Some(version) = running.filter(|_| running != self.loaded) {
+            self.logbook.note_load(now, version.0.into());
+            self.step_back.note_load(now, version.0);
+        }
+        self.loaded = running;
+        // A model that runs badly is better than none.
+        if let Some(version) = self.step_back.set_aside().next().filter(|_| activator.refuses_any()) {
+            self.step_back.note_no_way_back(now, version);
+        }
+        self.log_stepping_back(out);
+        self.listen_for_mates(link);
+        self.sampler.poll(now, out, activator);
+        self.save(now, out);
+    }
+
+    fn log_stepping_back(&mut self, out: &mut Outputs) {
+        let outcome = self.stepped_back();
+        match (std::mem::replace(&mut self.logged, outcome), outcome) {
+            (before, after) if before == after => {}
+            (_, Some(SteppedBack { from, has_helped })) => out.event(Event::SteppedBack { version: from, has_helped }),
+            (before, None) => before.into_iter().for_each(|it| out.event(Event::StepBackEnded { version: it.from })),
+        }
+    }
+
+    fn listen_for_mates(&mut self, link: &Link) {
+        for &mate in self.logbook.group_mates() {
+            if let Some(neighbour) = link.neighbours.get(mate) {
+                self.mates_heard.insert(mate, neighbour.heard_at);
+            }
+        }
+        self.logbook.look_around(link.now, |mate| self.mates_heard.get(mate).copied());
+    }
+
+    /// The `health` command has ended. `metrics` is empty if it failed, and `None` if it could not be run at all.
+    /// `may_leave` says whether the boat is free to step back.
+    pub fn handle_sample(
+        &mut self,
+        link: &mut Link,
+        activator: &Activator,
+        metrics: Option<&[(&str, f64)]>,
+        may_leave: bool,
+    ) {
+        let values = metrics.unwrap_or_default();
+        if !self.sampler.finish(link.now, activator, values) {
+            return;
+        }
+        match metrics {
+            None => {}
+            Some([]) => self.logbook.note_failed_sample(link.now),
+            Some(values) => self.logbook.note_sample(link.now, values),
+        }
+        self.step_back.note_sample(link.now, values, may_leave, &mut link.rng);
+    }
+
+    /// `last_ran` is the version that the boat would start on.
+    pub fn health(&self, now: Time, activator: &Activator, last_ran: Option<Version>) -> Health {
+        let running = activator.running().map(|release| release.version);
+        Health {
+            score: self.sampler.score(now, running),
+            last_ran: last_ran.filter(|_| running.is_none()),
+            is_low: self.logbook.has_fallen(),
+            is_held: !activator.held_for(now).is_zero(),
+            stepped_back: self.stepped_back(),
+            ..Health::default()
+        }
+    }
+
+    fn stepped_back(&self) -> Option<SteppedBack> {
+        self.step_back.outcome().map(|(from, has_helped)| SteppedBack { from: Version(from), has_helped })
+    }
+
+    /// The daemon has been told to end, so the next start follows no crash.
+    pub fn end(&mut self) {
+        self.saved.is_running = false;
+    }
+
+    fn save(&mut self, now: Time, out: &mut Outputs) {
+        if let Some(logbook) = self.logbook.take_unsaved(now) {
+            self.saved.logbook = logbook;
+        }
+        self.saved.trials.clone_from(self.step_back.trials());
+        self.saved.waited = self.turns.waited();
+        self.saver.save(now, out, &self.saved);
+    }
+
+    pub fn handle_saved(&mut self, now: Time, out: &mut Outputs, is_saved: bool) {
+        self.saver.handle_saved(now, is_saved);
+        self.save(now, out);
+    }
+
+    pub fn is_saving(&self) -> bool {
+        self.saver.is_writing()
+    }
+}
+
+/// Changes whenever [`Staged::newest`] does, and is much quicker to work out.
+fn stage_counts(ledger: &Ledger) -> impl Iterator<Item = (ReleaseId, usize)> {
+    Staged::releases(ledger).map(|release| (release.id(), ledger.stages(release).len()))
+}
+
+/// The metrics that the stages of this version, and of newer ones, are judged by.
+pub(crate) fn wanted_metrics(ledger: &Ledger, boat: BoatId, version: Version) -> Vec<&str> {
+    let staged = Staged::newest(ledger).into_iter().filter(|it| it.release.version >= version);
+    staged.flat_map(|it| &it.plan_for(boat).metrics).map(|metric| metric.name.as_str()).collect()
+}

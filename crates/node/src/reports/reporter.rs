@@ -1,0 +1,318 @@
+//! Decides when shore needs to hear from this boat, and writes its reports.
+//!
+//! A thousand reports pass through one strait, so a boat speaks when something has changed and seldom
+//! otherwise. A report is written only at the moment that it can leave, so none grows stale at its source.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use driftnet_base::{BoatId, Time, UNREACHABLE, backoff, seconds};
+use driftnet_release::{
+    Diagnosis, Health, Report, Secret, Stage, Stamp, State, SteppedBack, Version, Waiting, role,
+    verdict::{Clock, Logbook, Radio, Urgency},
+};
+use driftnet_store::Job;
+
+use super::{Monitor, flood_timer::FloodTimer, progress::Download};
+use crate::{
+    ledger::Ledger,
+    link::Link,
+    output::Outputs,
+    routing::{Router, is_busy},
+    wire::{Envelope, FloodedReport, Priority},
+};
+
+/// A change is reported after a random wait between these, since it often comes to the whole fleet at once.
+/// The least leaves the air to a rollback.
+const SOONEST: Duration = seconds(5);
+const LATEST: Duration = seconds(20);
+/// A report may be lost with a relay, so one that a verdict rests on is repeated, at intervals that double.
+/// A canary's do not, so that the operator sees its scores.
+const FIRST_REPEAT: Duration = seconds(60);
+/// The time between reports when there is no news. A round of 1,000 reports holds the air near shore for about two
+/// seconds.
+pub const HEARTBEAT: Duration = seconds(600);
+/// A change in the diagnosis alone brings a report forward at most this often, since a command may fail by turns.
+const DIAGNOSE_EVERY: Duration = seconds(300);
+/// So many short starts in a row make a boat hurry to find its way to shore. Fewer may be a flicker of power.
+const HURRIED_AFTER: u32 = 16;
+/// The boats of a stage are canaries if they are at most this many, or at most this share of the fleet. Canaries may
+/// report while a release is moving.
+const MOST_CANARIES: usize = 64;
+const MOST_CANARY_PERCENT: f64 = 5.0;
+/// Neighbours named in a report. They are drawn from this many of the nearest to shore.
+const NAMED: usize = 3;
+const NAMED_AMONG: usize = 12;
+
+pub(crate) struct Reporter {
+    key: Secret<role::Boat>,
+    licence: Bytes,
+    boot: u16,
+    booted_at: Time,
+    serial: u32,
+    starts: Starts,
+    /// The list from which the logbook last took shore's time.
+    clock_from: Stamp,
+    news: Option<News>,
+    /// The next report, and the wait for the one after.
+    due: (Time, Priority),
+    repeat: Duration,
+    flood_timer: FloodTimer,
+    pub diagnosis: Diagnosis,
+    /// The last report's diagnosis without its line of text, and when a change in it may next bring a report forward.
+    diagnosed: (Diagnosis, Time),
+    download: Download,
+}
+
+/// What a boat must know of its restarts, so that shore hears of them however short they are.
+#[derive(Default)]
+struct Starts {
+    /// This start and the short ones just before it, all on one version. Zero once this one is not short.
+    count: u32,
+    began_on: Option<Version>,
+    /// Whether a report that shore can use has been written since the start, and one that names a running version.
+    has_reported: bool,
+    has_named_version: bool,
+}
+
+/// Shore is told whenever any of this changes. The logbook has news of its own.
+#[derive(Clone, Copy, PartialEq)]
+struct News {
+    state: State,
+    unhealthy: bool,
+    /// A report may leave before the first sample of a version, and a score may lapse.
+    scored: bool,
+    /// A hold matters to shore only while the boat has a version to move to.
+    held: bool,
+    stepped_back: Option<SteppedBack>,
+    prompts: u32,
+}
+
+/// What a report would say if it were written now, but for its measurements.
+struct Draft<'a> {
+    state: State,
+    health: Health,
+    logbook: &'a mut Logbook,
+    ledger: &'a Ledger,
+}
+
+impl Reporter {
+    pub fn new(now: Time, boot: u16, key: Secret<role::Boat>, licence: Bytes) -> Self {
+        Self {
+            key,
+            licence,
+            boot,
+            booted_at: now,
+            serial: 0,
+            starts: Starts::default(),
+            clock_from: Stamp::default(),
+            news: None,
+            due: (Time::NEVER, Priority::Whenever),
+            repeat: HEARTBEAT,
+            flood_timer: FloodTimer::default(),
+            diagnosis: Diagnosis::default(),
+            diagnosed: (Diagnosis::default(), now),
+            download: Download::default(),
+        }
+    }
+
+    /// `before` is the number of short starts that came just before this one.
+    pub fn count_start(&mut self, out: &mut Outputs, before: u32, last_ran: Option<Version>) {
+        self.starts = Starts { count: before.saturating_add(1), began_on: last_ran, ..Starts::default() };
+        out.job(Job::SaveStarts(self.starts.count));
+    }
+
+    /// A start is not short once shore has been told what it runs, or it has switched.
+    pub fn note_running(&mut self, out: &mut Outputs, version: Version) {
+        let has_lasted = self.starts.has_named_version || Some(version) != self.starts.began_on;
+        if has_lasted && std::mem::take(&mut self.starts.count) > 0 {
+            out.job(Job::SaveStarts(0));
+        }
+    }
+
+    /// Whether the last start was short, so that this one should report without waiting for its first load.
+    pub fn is_restarting(&self) -> bool {
+        self.starts.count > 1
+    }
+
+    /// Its last few starts were short, so this one may end before the usual hellos have shown it a way to shore.
+    pub fn is_in_a_hurry(&self) -> bool {
+        self.starts.count > HURRIED_AFTER && !self.starts.has_reported
+    }
+
+    /// Whether a report that shore can use could leave now.
+    pub fn has_way(link: &Link, router: &Router) -> bool {
+        router.flood.list().is_some() && router.relay.has_way(link, Priority::Urgent)
+    }
+
+    /// Sends whatever is due: a report by way of the relays, a flooded one, or the answer to a question.
+    pub fn report(
+        &mut self,
+        link: &mut Link,
+        ledger: &Ledger,
+        router: &mut Router,
+        monitor: &mut Monitor,
+        state: State,
+        health: Health,
+    ) {
+        let draft = Draft { state, health, logbook: &mut monitor.logbook, ledger };
+        if let Some(list) = router.flood.list().filter(|list| list.stamp != self.clock_from) {
+            self.clock_from = list.stamp;
+            draft.logbook.set_clock(link.now, Clock(list.clock));
+        }
+        let stage = ledger.on_trial().map(|(_, stage)| stage).filter(|stage| stage.includes(link.id));
+        let is_canary = stage.is_some_and(is_of_canaries);
+        let is_unhealthy = draft.health.is_unhealthy(&state);
+        // A verdict may wait on hundreds of alarms at once. So a diagnosis adds none, and its line waits for a repeat.
+        let in_a_crowd = is_unhealthy && !is_canary;
+        let priority = self.priority(link, router, &draft, stage);
+        self.plan_news(link, router, &draft, stage, priority);
+        self.plan_measurements(link, router, &draft);
+        if !in_a_crowd {
+            self.plan_diagnosis(link);
+        }
+        if self.download.follow(link, &state) {
+            self.due = (link.now, priority.min(Priority::Urgent));
+        }
+        if link.now >= self.due.0 && router.relay.has_way(link, self.due.1) {
+            let has_line = !(in_a_crowd && self.repeat == FIRST_REPEAT);
+            let report = self.write(link, router, &draft, has_line);
+            router.relay.post(link, Envelope { priority: self.due.1, report });
+            draft.logbook.note_reported(link.now);
+            self.diagnosed.0 = self.diagnosis.clone().without_line();
+            let priority = if self.repeat < HEARTBEAT { priority } else { Priority::Whenever };
+            self.due = (link.between(self.repeat * 2 / 3, self.repeat * 4 / 3), priority);
+            self.repeat = backoff(self.repeat, (!is_canary).into(), HEARTBEAT);
+        }
+        if self.flood_timer.runs_out(link, priority, &state) {
+            let report = self.write(link, router, &draft, false);
+            let flooded = FloodedReport { licence: self.licence.clone(), report };
+            router.flood.handle_report(link, ledger.trust(), &flooded);
+        }
+        // An answer stands in for no other report, since a shore that has the rollout key would ignore it.
+        if let Some(stamp) = router.questions.take_owed(link.now) {
+            let report = self.sign(link, &draft, stamp, true);
+            router.relay.post(link, Envelope { priority: Priority::Soon, report });
+        }
+    }
+
+    /// The priority of news from this boat. `stage` is the one on trial, if it includes the boat.
+    fn priority(&self, link: &Link, router: &Router, draft: &Draft, stage: Option<&Stage>) -> Priority {
+        // The version on trial may be what restarted the boat, and may do so again before a routine report leaves.
+        let ran = draft.state.running.or(draft.health.last_ran);
+        let may_restart = self.is_restarting() || stage.is_some_and(|stage| ran == Some(stage.version));
+        match () {
+            () if draft.health.is_unhealthy(&draft.state) => Priority::Alarm,
+            () if stage.is_some_and(is_of_canaries) || is_polled(link, router) => Priority::Urgent,
+            () if may_restart && !self.starts.has_named_version => Priority::Urgent,
+            () => Priority::Soon,
+        }
+    }
+
+    /// Brings the next report forward if the boat has news, or shore's list shows that its last report is missing.
+    fn plan_news(
+        &mut self,
+        link: &mut Link,
+        router: &Router,
+        Draft { state, health, .. }: &Draft,
+        stage: Option<&Stage>,
+        priority: Priority,
+    ) {
+        let news = News::new(*state, health, router.prompts());
+        let missed_by = router.flood.list().filter(|list| list.misses(link.id, news.unhealthy));
+        let is_missed = self.flood_timer.notice(link.now, missed_by.map(|list| list.stamp));
+        if self.news.replace(news) != Some(news) || is_missed {
+            self.due.1 = priority;
+            self.bring_forward(link, priority);
+            let is_in_cohort = stage.is_some_and(|stage| stage.boats.is_some());
+            let on_trial = is_in_cohort && state.waiting != Some(Waiting::Downloading);
+            let stopped = matches!(state.waiting, Some(Waiting::Stopped | Waiting::StopFailed));
+            self.repeat = if news.unhealthy || on_trial || stopped { FIRST_REPEAT } else { HEARTBEAT };
+        }
+    }
+
+    fn plan_measurements(&mut self, link: &mut Link, router: &Router, draft: &Draft) {
+        let radio = Radio { is_asked: is_polled(link, router), is_busy: is_busy(link) };
+        match draft.logbook.report_due(link.now, radio) {
+            Some(Urgency::Alarm) => self.bring_forward(link, Priority::Alarm),
+            Some(Urgency::Watched) => self.bring_forward(link, Priority::Urgent),
+            Some(Urgency::News) if self.due.0 > link.now + LATEST => self.bring_forward(link, Priority::Soon),
+            Some(Urgency::News) | None => {}
+        }
+    }
+
+    fn plan_diagnosis(&mut self, link: &mut Link) {
+        let is_news = link.now >= self.diagnosed.1 && self.diagnosis.clone().without_line() != self.diagnosed.0;
+        if is_news && self.due.0 > link.now + LATEST {
+            self.bring_forward(link, Priority::Soon);
+            self.diagnosed.1 = link.now + DIAGNOSE_EVERY;
+        }
+    }
+
+    fn bring_forward(&mut self, link: &mut Link, priority: Priority) {
+        let at = if priority <= Priority::Urgent { link.now } else { link.between(SOONEST, LATEST) };
+        self.due = (self.due.0.min(at), self.due.1.min(priority));
+    }
+
+    /// A report that names shore's latest list.
+    fn write(&mut self, link: &mut Link, router: &Router, draft: &Draft, has_line: bool) -> Bytes {
+        let stamp = router.flood.list().map(|list| list.stamp);
+        self.starts.has_reported |= stamp.is_some();
+        self.starts.has_named_version |= stamp.is_some() && draft.state.running.is_some();
+        self.sign(link, draft, stamp.unwrap_or_default(), has_line)
+    }
+
+    fn sign(&mut self, link: &mut Link, draft: &Draft, stamp: Stamp, has_line: bool) -> Bytes {
+        self.serial = (self.serial + 1).max((link.now - self.booted_at).as_secs() as u32);
+        let (measurements, diagnosis) = (draft.logbook.measurements(link.now), self.diagnosis.clone());
+        let report = Report {
+            boat: link.id,
+            boot: self.boot,
+            serial: self.serial,
+            state: draft.state,
+            download_ms: self.download.took_ms(),
+            health: Health { watched_s: measurements.ran_s, measurements, ..draft.health.clone() },
+            hops: link.neighbours.hops(),
+            position: link.position(),
+            neighbours: named_neighbours(link),
+            stamp,
+            diagnosis: if has_line { diagnosis } else { diagnosis.without_line() },
+        };
+        report.sign(&self.key, draft.ledger.trust())
+    }
+}
+
+impl News {
+    fn new(state: State, health: &Health, prompts: u32) -> Self {
+        Self {
+            // A download is news by the quarter.
+            state: State { held_percent: state.held_percent / 25, ..state },
+            unhealthy: health.is_unhealthy(&state),
+            scored: health.score.is_some(),
+            held: health.is_held && state.waiting.is_some(),
+            stepped_back: health.stepped_back,
+            prompts,
+        }
+    }
+}
+
+fn is_of_canaries(stage: &Stage) -> bool {
+    stage.boats.as_ref().is_some_and(|boats| boats.len() <= MOST_CANARIES || stage.percent <= MOST_CANARY_PERCENT)
+}
+
+fn is_polled(link: &Link, router: &Router) -> bool {
+    router.flood.list().is_some_and(|list| list.polled.contains(&link.id))
+}
+
+/// A few neighbours, for shore's map. The first is the nearest to shore with the lowest number, which the boats around
+/// will mostly name too.
+fn named_neighbours(link: &mut Link) -> Vec<BoatId> {
+    let mut nearest: Vec<_> = link.neighbours.iter().map(|(boat, it)| (it.hops, boat)).collect();
+    nearest.retain(|&(hops, _)| hops < UNREACHABLE);
+    nearest.sort_unstable();
+    nearest.truncate(NAMED_AMONG);
+    if let [_, others @ ..] = &mut nearest[..] {
+        link.rng.shuffle(others);
+    }
+    nearest.iter().take(NAMED).map(|&(_, boat)| boat).collect()
+}

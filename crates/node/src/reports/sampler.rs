@@ -1,0 +1,70 @@
+//! Runs the `health` command on time, and tells which of its answers count.
+
+use std::time::Duration;
+
+use driftnet_base::{Recent, Time, seconds};
+use driftnet_release::{Score, Version, verdict::Metric};
+use driftnet_store::version_folder;
+
+use crate::{
+    install::Activator,
+    output::{DetectorCall, Hook, Output, Outputs},
+};
+
+/// The score that people see is the mean of this many samples.
+const SHOWN: usize = 6;
+/// A score is shown for this long after its last sample, or for three periods if they are longer.
+const SCORE_LIFE: Duration = seconds(30);
+
+pub(super) struct Sampler {
+    /// `None` if the detector has no `health` command.
+    every: Option<Duration>,
+    next_at: Time,
+    /// The version that the command is now being asked about.
+    asked: Option<Version>,
+    /// The latest scores, the version that they are of, and when they stop being current.
+    scores: Recent<f64, SHOWN>,
+    scored: Option<(Version, Time)>,
+}
+
+impl Sampler {
+    pub fn new(now: Time, every: Option<Duration>) -> Self {
+        Self { every, next_at: now, asked: None, scores: Recent::default(), scored: None }
+    }
+
+    /// Runs the command if it is due, and the detector is settled on a version.
+    pub fn poll(&mut self, now: Time, out: &mut Outputs, activator: &Activator) {
+        if let (Some(period), Some(release)) = (self.every, activator.running())
+            && now >= self.next_at
+            && self.asked.is_none()
+            && !activator.is_changing()
+        {
+            // This keeps to the period on average, but never makes up for a pause.
+            self.next_at = (self.next_at + period).max(now + period / 2);
+            self.asked = Some(release.version);
+            let folder = version_folder(release);
+            out.push(Output::Sample(DetectorCall { hook: Hook::Health, version: release.version, folder }));
+        }
+    }
+
+    /// The command has ended with these metrics. Returns whether they count: a sample that a change of version
+    /// overtook says nothing about either version.
+    pub fn finish(&mut self, now: Time, activator: &Activator, metrics: &[(&str, f64)]) -> bool {
+        let running = activator.running().filter(|_| !activator.is_changing()).map(|release| release.version);
+        let Some(version) = self.asked.take().filter(|&asked| Some(asked) == running) else { return false };
+        if let Some(&(_, score)) = metrics.iter().find(|(name, _)| *name == Metric::SCORE) {
+            if self.scored.is_some_and(|(of, _)| of != version) {
+                self.scores.clear();
+            }
+            self.scores.push(score);
+            self.scored = Some((version, now + SCORE_LIFE.max(self.every.unwrap_or_default() * 3)));
+        }
+        true
+    }
+
+    /// `None` unless this version has had a score lately.
+    pub fn score(&self, now: Time, running: Option<Version>) -> Option<Score> {
+        let is_current = self.scored.is_some_and(|(of, until)| running == Some(of) && now < until);
+        is_current.then(|| Score::new(self.scores.iter().sum::<f64>() / self.scores.len() as f64))
+    }
+}

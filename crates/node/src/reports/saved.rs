@@ -1,0 +1,74 @@
+//! What a boat has measured that a restart must not cost it, and its way to the disk.
+//!
+//! The file is replaced whole. A boat that cannot read or write it carries on, and measures again.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use driftnet_base::{Time, seconds};
+use driftnet_release::{Hash, verdict};
+use driftnet_store::{Contents, Job};
+use serde::{Deserialize, Serialize};
+
+use super::turns::Waited;
+use crate::output::Outputs;
+
+/// The first byte of the file. A hash of the rest follows it.
+const FORMAT: u8 = 1;
+/// How long to wait after the disk has refused a write.
+const WRITE_AGAIN: Duration = seconds(60);
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Saved {
+    /// An orderly end clears this, so a start that finds it set follows a crash.
+    pub is_running: bool,
+    pub logbook: verdict::Saved,
+    pub trials: verdict::Trials,
+    pub waited: Waited,
+}
+
+impl Saved {
+    pub fn open(contents: &Contents) -> Self {
+        contents.measurements.as_deref().and_then(Self::decode).unwrap_or_default()
+    }
+
+    fn decode(file: &[u8]) -> Option<Self> {
+        let (hash, body) = file.strip_prefix(&[FORMAT])?.split_first_chunk()?;
+        postcard::from_bytes(body).ok().filter(|_| Hash::of(body) == Hash(*hash))
+    }
+}
+
+/// Writes one version of the file at a time, so that a slow disk gets no queue of them.
+#[derive(Default)]
+pub(super) struct Saver {
+    /// The body that is on the disk, or on its way there.
+    written: Vec<u8>,
+    is_writing: bool,
+    rests_until: Time,
+}
+
+impl Saver {
+    /// Does nothing if the disk has this already.
+    pub fn save(&mut self, now: Time, out: &mut Outputs, saved: &Saved) {
+        if self.is_writing || now < self.rests_until {
+            return;
+        }
+        let body = postcard::to_stdvec(saved).expect("a Vec always has room");
+        if body != self.written {
+            out.job(Job::SaveMeasurements(Bytes::from([&[FORMAT], &Hash::of(&body).0[..], &body].concat())));
+            (self.written, self.is_writing) = (body, true);
+        }
+    }
+
+    pub fn handle_saved(&mut self, now: Time, is_saved: bool) {
+        self.is_writing = false;
+        if !is_saved {
+            self.written.clear();
+            self.rests_until = now + WRITE_AGAIN;
+        }
+    }
+
+    pub fn is_writing(&self) -> bool {
+        self.is_writing
+    }
+}

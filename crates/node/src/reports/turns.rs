@@ -1,0 +1,79 @@
+//! Makes a staged boat wait for its turn to switch. A turn only delays what a stage allows, and never a rollback.
+//!
+//! The waits are counted on the boat's own clock and add up over its starts, so a boat that keeps restarting still gets
+//! its turn.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use driftnet_base::{Time, seconds};
+use driftnet_release::{Version, verdict::Turn};
+use serde::{Deserialize, Serialize};
+
+/// Time waited is saved in steps of this many seconds, which is the most that a restart costs.
+const SAVE_STEP_S: u64 = 15;
+/// No honest turn is this long after a boat is ready. A boat that is not staged stops counting here, and so stops saving.
+const LONGEST_WAIT: Duration = seconds(900);
+
+/// For each version, the seconds waited since the boat was staged, and since it was ready.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(super) struct Waited(BTreeMap<Version, [u64; 2]>);
+
+pub(super) struct Turns {
+    waits: BTreeMap<Version, Wait>,
+    counted_until: Time,
+}
+
+#[derive(Default)]
+struct Wait {
+    /// `None` while no stage includes the boat.
+    turn: Option<Turn>,
+    since_staged: Duration,
+    since_ready: Duration,
+}
+
+impl Turns {
+    pub fn new(now: Time, Waited(waited): Waited) -> Self {
+        let resume = |[staged, ready]: [u64; 2]| Wait {
+            turn: None,
+            since_staged: seconds(staged),
+            since_ready: seconds(ready),
+        };
+        Self { waits: waited.into_iter().map(|(version, it)| (version, resume(it))).collect(), counted_until: now }
+    }
+
+    /// Takes the boat's turn for each staged version, and forgets all others.
+    pub fn follow(&mut self, turns: impl IntoIterator<Item = (Version, Option<Turn>)>) {
+        let mut before = std::mem::take(&mut self.waits);
+        for (version, turn) in turns {
+            self.waits.insert(version, Wait { turn, ..before.remove(&version).unwrap_or_default() });
+        }
+    }
+
+    /// Counts the time since the last call. `is_ready` says whether the boat has a version's bytes.
+    pub fn count(&mut self, now: Time, is_ready: impl Fn(Version) -> bool) {
+        let elapsed = now - std::mem::replace(&mut self.counted_until, now);
+        for (&version, wait) in self.waits.iter_mut().filter(|(_, wait)| !wait.is_over()) {
+            wait.since_staged += if wait.turn.is_some() { elapsed } else { Duration::ZERO };
+            if wait.since_ready < LONGEST_WAIT && is_ready(version) {
+                wait.since_ready += elapsed;
+            }
+        }
+    }
+
+    /// Whether a stage includes the boat, and its turn is still to come.
+    pub fn is_waiting(&self, version: Version) -> bool {
+        self.waits.get(&version).is_some_and(|wait| wait.turn.is_some() && !wait.is_over())
+    }
+
+    pub fn waited(&self) -> Waited {
+        let in_steps = |waited: Duration| waited.as_secs() / SAVE_STEP_S * SAVE_STEP_S;
+        let waited = |wait: &Wait| [wait.since_staged, wait.since_ready].map(in_steps);
+        Waited(self.waits.iter().map(|(&version, wait)| (version, waited(wait))).collect())
+    }
+}
+
+impl Wait {
+    fn is_over(&self) -> bool {
+        self.turn.is_some_and(|turn| self.since_staged >= turn.after_staged && self.since_ready >= turn.after_ready.min(LONGEST_WAIT))
+    }
+}
