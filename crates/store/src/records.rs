@@ -59,8 +59,6 @@ pub(crate) struct Records {
     log: Log,
     marks: BTreeMap<ReleaseId, (u64, Option<Mark>)>,
     offered: Offered,
-    /// The highest serial number of any checkpoint.
-    checkpoints: u64,
     pub offers: Offers,
     pub summary: Option<Bytes>,
     /// Whether the detector has loaded a version since the log was opened.
@@ -136,14 +134,12 @@ impl Records {
         let from_second =
             records.iter().filter(|record| only_there.contains(&record.bytes)).cloned().collect();
         checkpoints.sort_by_key(|&(serial, _, it)| (serial, it.soaked_s, it.baseline, it.samples));
-        let serial = checkpoints.last().map_or(0, |&(serial, ..)| serial);
         let checkpoints = checkpoints.into_iter().map(|(_, release, it)| (release, it)).collect();
         summaries.sort_by_cached_key(|it| Summary::claimed(it).map(|it| it.edition));
         let proofs = proofs.into_iter().filter(|it| Summary::verify(it, trust).is_ok()).collect();
         let summary = summaries.into_iter().rfind(|it| Summary::verify(it, trust).is_ok());
         let offers = Offers::default();
-        let mut log =
-            Self { log, marks, offered, checkpoints: serial, offers, summary, has_seen_a_load: false };
+        let mut log = Self { log, marks, offered, offers, summary, has_seen_a_load: false };
         log.list_offers();
         if !lost_notes.is_empty() {
             or_later(log.append(lost_notes.iter().cloned().map(Entry::Note)));
@@ -175,11 +171,6 @@ impl Records {
         let unsettles = !self.has_seen_a_load && records.any(|record| Kept::of(record).is_some());
         self.offered.serial += u64::from(unsettles && self.offered.releases.insert(ANY_VERSION));
         unsettles.then(|| Entry::Offered(self.offered.clone()))
-    }
-
-    pub fn save_checkpoint(&mut self, release: ReleaseId, checkpoint: Checkpoint) -> io::Result<()> {
-        self.checkpoints += 1;
-        self.append([Entry::Checkpoint { serial: self.checkpoints, release, checkpoint }].into_iter())
     }
 
     pub fn save_summary(&mut self, summary: Bytes) -> io::Result<()> {

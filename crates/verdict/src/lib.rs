@@ -21,6 +21,7 @@ mod plain;
 mod plan;
 mod probe;
 mod sentences;
+mod step_back;
 
 pub use case::{Boat, Case, Runs};
 pub use draw::{
@@ -31,3 +32,4 @@ pub use judge::judge;
 pub use logbook::{Logbook, Radio, Saved, Urgency};
 pub use measurements::Measurements;
 pub use plan::{Better, Clock, Draw, Lots, MOST_METRICS, Metric, Plan, Stage, Toss, Turn, turn};
+pub use step_back::{StepBack, Trials};

@@ -12,7 +12,7 @@ use std::{
 use driftnet_node::{
     BundlePart, Frame, Ledger, Output, Retention, Settings, Time, Unconfirmed, wire::Unsealed,
 };
-use driftnet_release::{BoatId, Version};
+use driftnet_release::{BoatId, Version, verdict::Metric};
 use driftnet_shore::{Event, Order};
 use driftnet_store::{Done, Store};
 use rand::RngExt;
@@ -417,9 +417,9 @@ impl Boat {
                     daemon.await_detector(self.awake(), self.stand_in.call(call, &self.disk, world))
                 }
                 Output::AbortDetector => daemon.abort_detector(),
-                Output::Sample(call) => {
-                    daemon.node.handle_sample(self.time(), Some(self.score(call.version, world)))
-                }
+                Output::Sample(call) => daemon
+                    .node
+                    .handle_sample(self.time(), &[(Metric::SCORE, self.score(call.version, world))]),
                 Output::Submitted { ticket, result } => {
                     if daemon.errand.take_if(|errand| *errand == ticket).is_some() {
                         let version = self.errands.pop_front().and_then(|errand| errand.publishes());

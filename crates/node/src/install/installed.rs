@@ -31,6 +31,8 @@ pub(crate) struct Installed {
     orders: BTreeMap<ReleaseId, RetryOrder>,
     /// How many earlier runs of the daemon ended while the detector had this version.
     tried: BTreeMap<ReleaseId, u8>,
+    /// The versions that the boat has stepped back from, as their stages allow.
+    set_aside: Vec<Version>,
     /// How many fallbacks to keep, the running one among them, besides the factory version.
     kept: usize,
     /// The most urgent version that found no place since the last [`clear_out`](Self::clear_out).
@@ -74,6 +76,10 @@ impl Built {
     fn new(release: &Release, made_at: Option<Time>) -> Self {
         let release = release.clone();
         Self { release, loaded: false, damaged: false, needs_help: false, passed_over: None, made_at }
+    }
+
+    fn is_usable(&self) -> bool {
+        !self.damaged && self.passed_over.is_none()
     }
 }
 
@@ -191,18 +197,36 @@ impl Installed {
         self.built.get(&key(release))?.made_at
     }
 
-    /// The newest version that loaded on this boat, is not rolled back, and is not known to be damaged.
+    /// The newest version that loaded on this boat, is not rolled back, and is not known to be damaged. One that is
+    /// set aside counts only if the boat has no way back from it.
     pub fn last_known_good(&self, ledger: &Ledger) -> Option<&Release> {
-        self.fallbacks(ledger)
-            .find(|built| !built.damaged && built.passed_over.is_none())
+        let usable = self.fallbacks(ledger).filter(|built| built.is_usable());
+        usable
             .map(|built| &built.release)
+            .find(|it| !(self.is_set_aside(it) && self.has_way_back(ledger, it)))
+    }
+
+    /// Takes the versions that the boat has stepped back from, in place of any earlier ones.
+    pub fn set_aside(&mut self, versions: impl Iterator<Item = Version>) {
+        self.set_aside = versions.collect();
+    }
+
+    /// Whether the previous live version that loaded here, and is not set aside itself, could run.
+    pub fn has_way_back(&self, ledger: &Ledger, from: &Release) -> bool {
+        let mut older = self.fallbacks(ledger).filter(|built| built.release.version < from.version);
+        older.find(|built| !self.is_set_aside(&built.release)).is_some_and(Built::is_usable)
+    }
+
+    fn is_set_aside(&self, release: &Release) -> bool {
+        self.set_aside.contains(&release.version)
     }
 
     /// The versions that the boat may move forward to, newest first.
     pub fn targets<'a>(&self, ledger: &'a Ledger, boat: BoatId) -> impl Iterator<Item = &'a Release> {
         let floor = self.last_known_good(ledger).map(|release| release.version);
         let newer = ledger.live().take_while(move |release| Some(release.version) > floor);
-        newer.filter(move |release| ledger.allows(release, boat) && !self.is_given_up(release))
+        let wanted = newer.filter(|release| !self.is_given_up(release) && !self.is_set_aside(release));
+        wanted.filter(move |release| ledger.allows(release, boat))
     }
 
     /// The newest model that the boat may run and never has, since it built it only as a base or for a neighbour. It is
@@ -362,7 +386,10 @@ impl Installed {
         ingredients: &[Release],
     ) {
         let waiting = self.waiting.take();
-        let fallbacks = self.fallbacks(ledger).take(self.kept).map(|built| &built.release);
+        let all = || self.fallbacks(ledger).map(|built| &built.release);
+        // A version that is set aside takes no fallback's place.
+        let fallbacks =
+            all().take(self.kept).chain(all().filter(|it| !self.is_set_aside(it)).take(self.kept));
         let mut kept: BTreeSet<_> =
             fallbacks.chain(in_use.iter().copied()).chain([ledger.trust().factory()]).map(key).collect();
         for release in ingredients {

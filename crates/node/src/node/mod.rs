@@ -24,7 +24,7 @@ use crate::{
     ledger::Ledger,
     link::{Link, Prover, Signer},
     output::{Answer, Hook, Notice, Output, Outputs},
-    reports::Reporter,
+    reports::{Reporter, wanted_metrics},
     retention::Retention,
     routing::Router,
     saves::{Save, Saves, Urgency},
@@ -93,16 +93,22 @@ impl Node {
         let at_shore = settings.id == BoatId::SHORE;
         let boot = if at_shore { link.rng.u32(1..) } else { 0 };
         let (key, licence) = (settings.key.clone(), settings.licence.clone());
-        let (sample_every, checkpoints) = (settings.sample_every, contents.checkpoints.clone());
-        let reporter = (!at_shore)
-            .then(|| Reporter::new(now, link.rng.u16(..), key, licence, sample_every, checkpoints));
+        let reporter = (!at_shore).then(|| Reporter::new(now, link.rng.u16(..), key, licence));
         let second = Second::new(&contents, at_shore);
         let mut ledger = Ledger::with_records(contents.trust.clone(), contents.records.iter().cloned());
         if !at_shore {
             ledger.heed_summaries();
         }
         contents.proofs.iter().chain(&contents.summary).for_each(|summary| _ = ledger.take_summary(summary));
-        let track = Track::new(&link, &mut out, &ledger, &contents, settings.retention, reporter);
+        let track = Track::new(
+            &link,
+            &mut out,
+            &ledger,
+            &contents,
+            settings.retention,
+            settings.sample_every,
+            reporter,
+        );
         // A kill may have come between the save and the saying so.
         contents.records.iter().for_each(|record| announce(&mut out, settings.id, record));
         let mut table = ChunkTable::new(settings.strategy.moves_one_stream_at_a_time());
@@ -188,7 +194,7 @@ impl Node {
                 self.keyring()
                     .heeded(frame, messages)
                     .for_each(|message| self.handle_message(from, is_believed, is_proven, message));
-                if self.track.is_in_a_hurry() && self.track.owes_start_notice(&self.link, &self.router) {
+                if self.track.is_in_a_hurry() && Reporter::has_way(&self.link, &self.router) {
                     // The boats behind it may be as short of time, and need its way to shore.
                     self.gossip.greet_soon(&mut self.link);
                     self.review_at = now;
@@ -213,7 +219,7 @@ impl Node {
             Message::Summary(summary) => self.hear_summary(summary),
             Message::Search(adverts) => self.track.search.handle(link, ledger, from, adverts, is_proven),
             _ => {
-                self.router.handle(link, out, ledger.trust(), from, message);
+                self.router.handle(link, out, ledger, from, message);
                 if let Some(record) = self.gossip.handle(link, ledger, from, message) {
                     self.hear(record);
                 }
@@ -312,17 +318,22 @@ impl Node {
         self.review();
     }
 
-    /// The `health` command has ended, with a score unless it failed or hung.
-    pub fn handle_sample(&mut self, now: Time, score: Option<f64>) {
+    /// The `health` command has ended, with the metrics that it gave: none if it failed or hung.
+    pub fn handle_sample(&mut self, now: Time, metrics: &[(&str, f64)]) {
         self.link.now = now;
-        self.track.handle_sample(now, score);
+        self.with_track(|track, shared| track.handle_sample(shared, Some(metrics)));
         self.review();
+    }
+
+    /// The names of the metrics that the stages want from `health`, while it runs on this version.
+    pub fn wanted_metrics(&self, version: Version) -> Vec<&str> {
+        wanted_metrics(&self.ledger, self.link.id, version)
     }
 
     /// The `health` command could not be run. That says nothing of the version: it is no score, and no failure.
     pub fn handle_no_sample(&mut self, now: Time) {
         self.link.now = now;
-        self.track.handle_no_sample();
+        self.with_track(|track, shared| track.handle_sample(shared, None));
         self.review();
     }
 

@@ -14,9 +14,11 @@ use super::{
     sampler::Sampler,
     saved::{Saved, Saver},
     staged::Staged,
+    state::held_percent,
     turns::Turns,
 };
 use crate::{
+    chunks::ChunkTable,
     install::{Activator, Installed},
     ledger::Ledger,
     link::Link,
@@ -42,14 +44,20 @@ pub(crate) struct Monitor {
 }
 
 impl Monitor {
-    pub fn new(link: &Link, sample_every: Option<Duration>, ledger: &Ledger, contents: &Contents) -> Self {
-        let (now, saved) = (link.now, Saved::open(contents));
+    pub fn new(
+        link: &Link,
+        sample_every: Option<Duration>,
+        ledger: &Ledger,
+        contents: &Contents,
+        installed: &mut Installed,
+    ) -> Self {
+        let (now, saved) = (link.now, Saved::open(contents, ledger, installed));
         let has_crashed = saved.is_running;
         let mut monitor = Self {
             boat: link.id,
             sampler: Sampler::new(now, sample_every),
             logbook: Logbook::new(now, link.id, sample_every, saved.logbook.clone()),
-            step_back: StepBack::new(now, sample_every.unwrap_or(Duration::MAX), saved.trials.clone()),
+            step_back: StepBack::new(now, sample_every, saved.trials.clone()),
             turns: Turns::new(now, saved.waited.clone()),
             followed: Vec::new(),
             loaded: None,
@@ -62,18 +70,14 @@ impl Monitor {
         if has_crashed {
             monitor.logbook.note_crash(now);
         }
+        installed.set_aside(monitor.set_aside());
         monitor
     }
 
-    /// Call before the activator chooses a version. `is_ready` says whether the boat has a release's bytes.
-    pub fn steer(
-        &mut self,
-        now: Time,
-        ledger: &Ledger,
-        installed: &mut Installed,
-        is_ready: impl Fn(&Release, &Installed) -> bool,
-    ) {
-        self.turns.count(now, |version| ledger.release(version).is_some_and(|it| is_ready(it, installed)));
+    /// Call before the activator chooses a version.
+    pub fn steer(&mut self, now: Time, ledger: &Ledger, table: &ChunkTable, installed: &mut Installed) {
+        let is_ready = |release: &Release| held_percent(installed, table, release) == 100;
+        self.turns.count(now, |version| ledger.release(version).is_some_and(is_ready));
         if !self.followed.iter().copied().eq(stage_counts(ledger)) {
             self.follow_stages(now, ledger);
         }
@@ -123,7 +127,8 @@ impl Monitor {
         }
         self.loaded = running;
         // A model that runs badly is better than none.
-        if let Some(version) = self.step_back.set_aside().next().filter(|_| activator.refuses_any()) {
+        let oldest_set_aside = self.step_back.set_aside().next();
+        if let Some(version) = oldest_set_aside.filter(|_| activator.refuses_any()) {
             self.step_back.note_no_way_back(now, version);
         }
         self.log_stepping_back(out);
@@ -136,8 +141,12 @@ impl Monitor {
         let outcome = self.stepped_back();
         match (std::mem::replace(&mut self.logged, outcome), outcome) {
             (before, after) if before == after => {}
-            (_, Some(SteppedBack { from, has_helped })) => out.event(Event::SteppedBack { version: from, has_helped }),
-            (before, None) => before.into_iter().for_each(|it| out.event(Event::StepBackEnded { version: it.from })),
+            (_, Some(SteppedBack { from, has_helped })) => {
+                out.event(Event::SteppedBack { version: from, has_helped })
+            }
+            (before, None) => {
+                before.into_iter().for_each(|it| out.event(Event::StepBackEnded { version: it.from }))
+            }
         }
     }
 
@@ -177,7 +186,7 @@ impl Monitor {
         Health {
             score: self.sampler.score(now, running),
             last_ran: last_ran.filter(|_| running.is_none()),
-            is_low: self.logbook.has_fallen(),
+            is_low: self.logbook.is_low(now),
             is_held: !activator.held_for(now).is_zero(),
             stepped_back: self.stepped_back(),
             ..Health::default()

@@ -187,7 +187,7 @@ impl Reporter {
         if self.flood_timer.runs_out(link, priority, &state) {
             let report = self.write(link, router, &draft, false);
             let flooded = FloodedReport { licence: self.licence.clone(), report };
-            router.flood.handle_report(link, ledger.trust(), &flooded);
+            router.flood.handle_report(link, ledger, &flooded);
         }
         // An answer stands in for no other report, since a shore that has the rollout key would ignore it.
         if let Some(stamp) = router.questions.take_owed(link.now) {
@@ -242,7 +242,8 @@ impl Reporter {
     }
 
     fn plan_diagnosis(&mut self, link: &mut Link) {
-        let is_news = link.now >= self.diagnosed.1 && self.diagnosis.clone().without_line() != self.diagnosed.0;
+        let is_news =
+            link.now >= self.diagnosed.1 && self.diagnosis.clone().without_line() != self.diagnosed.0;
         if is_news && self.due.0 > link.now + LATEST {
             self.bring_forward(link, Priority::Soon);
             self.diagnosed.1 = link.now + DIAGNOSE_EVERY;
@@ -297,7 +298,10 @@ impl News {
 }
 
 fn is_of_canaries(stage: &Stage) -> bool {
-    stage.boats.as_ref().is_some_and(|boats| boats.len() <= MOST_CANARIES || stage.percent <= MOST_CANARY_PERCENT)
+    stage
+        .boats
+        .as_ref()
+        .is_some_and(|boats| boats.len() <= MOST_CANARIES || stage.percent <= MOST_CANARY_PERCENT)
 }
 
 fn is_polled(link: &Link, router: &Router) -> bool {

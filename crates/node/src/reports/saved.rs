@@ -11,7 +11,7 @@ use driftnet_store::{Contents, Job};
 use serde::{Deserialize, Serialize};
 
 use super::turns::Waited;
-use crate::output::Outputs;
+use crate::{install::Installed, ledger::Ledger, output::Outputs};
 
 /// The first byte of the file. A hash of the rest follows it.
 const FORMAT: u8 = 1;
@@ -28,14 +28,30 @@ pub(super) struct Saved {
 }
 
 impl Saved {
-    pub fn open(contents: &Contents) -> Self {
-        contents.measurements.as_deref().and_then(Self::decode).unwrap_or_default()
+    pub fn open(contents: &Contents, ledger: &Ledger, installed: &Installed) -> Self {
+        let Some(file) = &contents.measurements else {
+            return Self {
+                logbook: from_checkpoint(contents, ledger, installed).unwrap_or_default(),
+                ..Self::default()
+            };
+        };
+        Self::decode(file).unwrap_or_default()
     }
 
     fn decode(file: &[u8]) -> Option<Self> {
         let (hash, body) = file.strip_prefix(&[FORMAT])?.split_first_chunk()?;
         postcard::from_bytes(body).ok().filter(|_| Hash::of(body) == Hash(*hash))
     }
+}
+
+/// A boat that is upgraded in the middle of a rollout keeps its baseline, which it could not measure again.
+fn from_checkpoint(contents: &Contents, ledger: &Ledger, installed: &Installed) -> Option<verdict::Saved> {
+    let ((release, stage), running) = (ledger.on_trial()?, installed.last_known_good(ledger)?);
+    let is_live = |version| ledger.live().any(|release| release.version == version);
+    let checkpoint =
+        contents.checkpoints.get(&release.id()).filter(|it| it.measured_on.is_none_or(is_live))?;
+    let (score, ran_s) = (checkpoint.baseline.value(), checkpoint.soaked_s);
+    Some(verdict::Saved::from_score(stage.plan.signed_at, score, running.version.0.into(), ran_s))
 }
 
 /// Writes one version of the file at a time, so that a slow disk gets no queue of them.

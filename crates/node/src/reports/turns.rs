@@ -38,7 +38,10 @@ impl Turns {
             since_staged: seconds(staged),
             since_ready: seconds(ready),
         };
-        Self { waits: waited.into_iter().map(|(version, it)| (version, resume(it))).collect(), counted_until: now }
+        Self {
+            waits: waited.into_iter().map(|(version, it)| (version, resume(it))).collect(),
+            counted_until: now,
+        }
     }
 
     /// Takes the boat's turn for each staged version, and forgets all others.
@@ -74,6 +77,8 @@ impl Turns {
 
 impl Wait {
     fn is_over(&self) -> bool {
-        self.turn.is_some_and(|turn| self.since_staged >= turn.after_staged && self.since_ready >= turn.after_ready.min(LONGEST_WAIT))
+        self.turn.is_some_and(|turn| {
+            self.since_staged >= turn.after_staged && self.since_ready >= turn.after_ready.min(LONGEST_WAIT)
+        })
     }
 }

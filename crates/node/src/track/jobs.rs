@@ -5,10 +5,10 @@ use driftnet_release::Part;
 use driftnet_store::{ChunkRef, Done, JobError, Lacks, Mark, Scrub};
 
 use super::{Shared, Track};
-use crate::{install::Damage, reports::Reporter};
+use crate::install::Damage;
 
 impl Track {
-    /// For the jobs that a track gave out: those on its versions, its `current` link and its checkpoints. Returns
+    /// For the jobs that a track gave out: those on its versions, its `current` link and its measurements. Returns
     /// whether anything waits for this one, so that a review should follow.
     pub fn handle_done(&mut self, shared: &mut Shared, done: Done) -> bool {
         let Self { installed, builder, activator, .. } = self;
@@ -34,9 +34,10 @@ impl Track {
                 result.unwrap_or_else(|error| out.disk_error(&error));
             }
             Done::Scrub(scrub, result) => self.handle_scrubbed(shared, scrub, result),
-            Done::SaveCheckpoint(result) => {
-                self.reporter.iter_mut().for_each(Reporter::handle_checkpoint_saved);
-                result.unwrap_or_else(|error| out.disk_error(&error));
+            // A write error is not logged, because the boat only has to measure again after a restart.
+            Done::SaveMeasurements(result) => {
+                self.monitor.iter_mut().for_each(|monitor| monitor.handle_saved(now, out, result.is_ok()));
+                return false;
             }
             Done::KeepParity(release, result) => {
                 self.handle_parity_kept(shared, release, result);

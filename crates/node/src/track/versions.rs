@@ -23,6 +23,7 @@ impl Track {
         let Self { retention, installed, builder, search, activator, .. } = self;
         let (link, out, ledger, table) = (&mut *shared.link, &mut *shared.out, shared.ledger, &*shared.table);
         self.retries.review(link.now, out, installed, activator);
+        self.monitor.iter_mut().for_each(|monitor| monitor.steer(link.now, ledger, table, installed));
         let stock = Stock {
             now: link.now,
             boat: link.id,
@@ -46,8 +47,12 @@ impl Track {
             }
             let goals = Goals::of(installed, &stock, builder.is_starving());
             let gossip = &mut *shared.gossip;
-            let unscored = self.reporter.as_ref().is_some_and(|it| it.awaits_first_sample(activator));
-            let next = goals.next.as_ref().filter(|_| gossip.waking.may_advance() && !unscored);
+            // Neither a boat whose detector is stopped, nor one that returns to a version, waits for a turn.
+            let is_delayed = |next: &Release| {
+                let is_first_switch = activator.stop().is_none() && !installed.has_loaded(next);
+                is_first_switch && self.monitor.as_ref().is_some_and(|it| it.delays(link.now, next.version))
+            };
+            let next = goals.next.as_ref().filter(|next| gossip.waking.may_advance() && !is_delayed(next));
             let in_doubt = next.is_some() && gossip.in_doubt(link);
             let is_behind = next.is_some_and(|next| gossip.is_behind(link, next));
             if gossip.awake() {

@@ -33,7 +33,8 @@ pub struct StepBack {
 pub struct Trials(BTreeMap<u32, Trial>);
 
 impl StepBack {
-    pub fn new(now: Time, sample_every: Duration, trials: Trials) -> Self {
+    /// `sample_every` is how often `health` runs, if the detector has that command.
+    pub fn new(now: Time, sample_every: Option<Duration>, trials: Trials) -> Self {
         Self { samples: Samples::new(now, sample_every), trials, terms: BTreeMap::new(), loaded: None }
     }
 

@@ -49,8 +49,8 @@ pub(super) struct Mean {
 }
 
 impl Samples {
-    pub fn new(now: Time, every: Duration) -> Self {
-        Self { every, runs: VecDeque::new(), loaded_at: now }
+    pub fn new(now: Time, every: Option<Duration>) -> Self {
+        Self { every: every.unwrap_or(LONGEST_WINDOW), runs: VecDeque::new(), loaded_at: now }
     }
 
     pub fn note_load(&mut self, now: Time) {

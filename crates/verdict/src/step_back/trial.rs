@@ -49,8 +49,16 @@ pub(super) struct Trial {
 pub(super) enum Phase {
     Watching,
     /// `before` is the old version's level just before the last turn of the new one, if it has had a turn.
-    OnOld { test: Test, new: f64, before: Option<f64>, samples: usize },
-    OnNew { test: Test, before: f64 },
+    OnOld {
+        test: Test,
+        new: f64,
+        before: Option<f64>,
+        samples: usize,
+    },
+    OnNew {
+        test: Test,
+        before: f64,
+    },
     Rejected,
 }
 
