@@ -156,6 +156,13 @@ impl Report {
         self.health.is_unhealthy(&self.state)
     }
 
+    /// The version that the report is an alarm about, if it is one.
+    pub fn accused(&self) -> Option<Version> {
+        let Self { state, health, .. } = self;
+        let left = health.stepped_back.filter(|it| it.has_helped).map(|it| it.from);
+        state.refused.or(left).or(state.running.or(health.last_ran).filter(|_| health.is_low))
+    }
+
     /// What the boat runs, as the verdict on this version sees it.
     pub fn runs(&self, version: Version) -> Runs {
         // A boat that has just started does not yet know what runs, and must still answer for its crashes.

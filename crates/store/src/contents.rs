@@ -31,7 +31,10 @@ pub struct Contents {
     /// This folder may be older than the detector's model, and that model may be forbidden: a rollback or an amendment came
     /// before the first load of an earlier run, and none has loaded since, or only the second place has it.
     pub is_unsettled: bool,
+    /// What the first release of the program had measured. Nothing writes these any more.
     pub checkpoints: BTreeMap<ReleaseId, Checkpoint>,
+    /// What a boat has measured of its detector, in the node's own format. `None` if that cannot be read.
+    pub measurements: Option<Bytes>,
     /// The latest summary of the rollbacks that the key in force has signed.
     pub summary: Option<Bytes>,
     /// Summaries under that key which were once a boat's only proof of a rollback. No later one replaces them.

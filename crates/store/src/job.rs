@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use driftnet_release::{BadChunk, BitSet, Chunk, Part, Record, Release, Symbol, Verified, XorSet};
 
-use crate::{Checkpoint, Kept, Mark, Past, SecondChange, SpareDelta, Spared, Volume};
+use crate::{Kept, Mark, Past, SecondChange, SpareDelta, Spared, Volume};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChunkRef {
@@ -67,8 +67,6 @@ pub enum Job {
     Unlink(Release),
     /// Needs no new space.
     Mark(Release, Mark),
-    /// Needs no new space. It has the lane of records, so on a slow disk the version may run before it is saved.
-    SaveCheckpoint(Release, Checkpoint),
     /// A signed summary of the rollbacks, in place of any earlier one. Needs no new space.
     SaveSummary(Bytes),
     /// One of [`Contents::proofs`](crate::Contents::proofs). Needs no new space either.
@@ -77,6 +75,8 @@ pub enum Job {
     SaveStarts(u32),
     /// The same for [`Contents::slowest_load_s`](crate::Contents::slowest_load_s).
     SaveSlowestLoad(u32),
+    /// Replaces [`Contents::measurements`](crate::Contents::measurements). No record or revert waits for it.
+    SaveMeasurements(Bytes),
     /// Removes the version's folder with its `Loaded` mark, its index and any blocks fetched for it. Never
     /// the factory version. Needs no new space.
     RemoveVersion(Release),
@@ -149,7 +149,6 @@ impl Job {
         match self {
             Self::SaveRecords(_)
             | Self::SaveOrders { .. }
-            | Self::SaveCheckpoint(..)
             | Self::SaveSummary(_)
             | Self::SaveProof(_)
             | Self::Archive(_)
@@ -167,7 +166,7 @@ impl Job {
             Self::SaveSecond(_) => Lane::Second,
             Self::SpareDelta(_) | Self::SpareAudit(_) => Lane::Spares,
             // Only a boat asks for it, which has no other use for this lane. A start must count even in a revert.
-            Self::SaveStarts(_) => Lane::Spares,
+            Self::SaveStarts(_) | Self::SaveMeasurements(_) => Lane::Spares,
         }
     }
 
@@ -193,10 +192,10 @@ pub enum Done {
     Swap(Release, Result<(), JobError>),
     Unlink(Release, Result<(), JobError>),
     Mark(Release, Mark, Result<(), JobError>),
-    SaveCheckpoint(Result<(), JobError>),
     SaveSummary(Result<(), JobError>),
     SaveProof(Bytes, Result<(), JobError>),
     SaveStarts(Result<(), JobError>),
+    SaveMeasurements(Result<(), JobError>),
     SaveSlowestLoad(Result<(), JobError>),
     RemoveVersion(Release, Result<(), JobError>),
     RemoveDelta(Release, Result<(), JobError>),

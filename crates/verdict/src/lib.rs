@@ -8,12 +8,20 @@
 //! [`judge`], which remembers nothing between calls.
 
 mod case;
+mod constants;
 mod draw;
 mod finding;
+mod group;
 mod judge;
 mod logbook;
+mod lots;
 mod measurements;
+mod odds;
+mod plain;
 mod plan;
+mod probe;
+mod sentences;
+mod step_back;
 
 pub use case::{Boat, Case, Runs};
 pub use draw::{
@@ -24,3 +32,4 @@ pub use judge::judge;
 pub use logbook::{Logbook, Radio, Saved, Urgency};
 pub use measurements::Measurements;
 pub use plan::{Better, Clock, Draw, Lots, MOST_METRICS, Metric, Plan, Stage, Toss, Turn, turn};
+pub use step_back::{StepBack, Trials};
