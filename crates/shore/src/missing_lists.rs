@@ -1,11 +1,11 @@
 //! What shore's missing-report lists say, and when it signs one.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
 use driftnet_base::{backoff, seconds};
-use driftnet_release::{BoatId, MissingList, Page, Public, Report, Roster, Stage, Stamp, role};
+use driftnet_release::{BoatId, MissingList, Page, Public, Report, Roster, Stamp, role};
 
-use crate::{Heard, ReportTable, Shore, second_shore::REMIND_EVERY, trial::Trial};
+use crate::{Heard, ReportTable, Shore, second_shore::REMIND_EVERY};
 use driftnet_node::{HEARTBEAT, Time};
 
 /// The least time between missing-report lists, however fast the news comes. One costs a neighbourhood about 40 ms of air.
@@ -13,6 +13,8 @@ const SOONEST: Duration = seconds(10);
 /// A boat floods its report once for each missing-report list, so shore signs one even with no news: after this, then
 /// ever more rarely.
 const FIRST_REPEAT: Duration = seconds(60);
+/// The longest between lists while a verdict waits for some boat. One that has restarted takes its clock from them.
+const REPEAT_FOR_A_VERDICT: Duration = seconds(30);
 /// Boats that are polled at once, and of them those that may have a clone. A missing-report list must fit in one frame.
 const MOST_POLLED: usize = 20;
 const MOST_RESTARTED: usize = 8;
@@ -64,6 +66,7 @@ impl Shore {
     pub(crate) fn call_missing_list(&mut self) {
         let (ledger, (_, at_sea)) = (self.node.ledger(), self.node.latest_list());
         let Ok(key) = self.credentials.key(ledger) else { return self.ask_which_starts_run() };
+        let (clock, is_wanted) = (self.clock().0, self.judging.wanted().next().is_some());
         let lists = &mut self.missing_lists;
         // After a start, the boats hold a missing-report list of an earlier boot, and heed only a higher number.
         let standing = lists.last.as_ref().filter(|last| last.stamp == at_sea);
@@ -71,24 +74,17 @@ impl Shore {
         if standing.is_some() && waited < SOONEST {
             return;
         }
-        let stages: Vec<_> = ledger.staged().map(|(_, stage)| stage).collect();
         let roster = self.credentials.roster(ledger);
-        let mut list = draw_up(&roster, &stages, &self.reports, self.now);
-        let trials = || self.trial.iter().chain(&self.other_trials);
-        let called = || trials().flat_map(Trial::called).copied();
-        called().for_each(|boat| _ = list.awaited.insert(boat.0));
-        let for_a_recall = trials().flat_map(|trial| trial.polled(&self.reports));
-        let restarted = self.reports.restarted(self.now).take(MOST_RESTARTED);
-        let others = restarted.chain(called()).chain(self.reports.to_confirm(self.now));
-        list.polled = for_a_recall.chain(others).take(MOST_POLLED).collect();
-        list.signer = self.second_shore.signer();
+        let mut list = draw_up(&roster, &self.reports, self.judging.wanted().collect(), self.now);
+        (list.signer, list.clock) = (self.second_shore.signer(), clock);
         let pages = pages_in_turn(&roster, lists.last.as_ref());
         let changed = pages.iter().find(|&&page| standing.is_none_or(|last| !last.agrees_on(page, &list)));
         list.page = changed.or(pages.first()).copied().unwrap_or_default();
         let is_repeat = |last: &MissingList| {
             changed.is_none() && (&last.polled, last.signer) == (&list.polled, list.signer)
         };
-        lists.repeat = match standing.filter(|_| !self.reports.suspects_a_clone()) {
+        let is_urgent = self.reports.suspects_a_clone() || is_wanted && waited >= REPEAT_FOR_A_VERDICT;
+        lists.repeat = match standing.filter(|_| !is_urgent) {
             Some(last) if is_repeat(last) && waited < lists.repeat => return,
             Some(last) if is_repeat(last) => backoff(lists.repeat, 1, HEARTBEAT),
             _ => FIRST_REPEAT,
@@ -116,26 +112,21 @@ fn pages_in_turn(roster: &Roster, last: Option<&MissingList>) -> Vec<Page> {
     pages
 }
 
-/// `stages` are the widest of each staged version, newest first.
-fn draw_up(roster: &Roster, stages: &[&Stage], reports: &ReportTable, now: Time) -> MissingList {
+/// `wanted` are the boats that a verdict is waiting for. All are awaited, and the longest unheard are polled too.
+fn draw_up(roster: &Roster, reports: &ReportTable, mut wanted: Vec<BoatId>, now: Time) -> MissingList {
     let boats = || roster.boats.iter().map(|member| member.id);
-    let stage = stages.first();
-    let is_current =
-        |trial| trial == stage.map(|it| it.version) || stages.iter().any(|it| trial == Some(it.version));
-    let is_unhealthy = |report: &Report| report.is_unhealthy() && is_current(report.health.trial);
-    let is_awaited = |&boat: &BoatId| {
-        let Some(report) = reports.current(boat) else { return true };
-        reports.heard(boat, now) != Heard::Lately
-            || reports.is_contested(boat)
-            || stage
-                .is_some_and(|stage| stage.includes(boat) && !stage.is_soaked(&report.state, &report.health))
+    let is_unhealthy = |&boat: &BoatId| reports.current(boat).is_some_and(Report::is_unhealthy);
+    let is_missed = |&boat: &BoatId| {
+        reports.current(boat).is_none() || reports.heard(boat, now) != Heard::Lately || reports.is_contested(boat)
     };
+    let awaited = boats().filter(is_missed).chain(wanted.iter().copied()).map(|boat| boat.0).collect();
+    wanted.retain(|boat| !is_missed(boat));
+    wanted.sort_by_key(|&boat| Reverse(reports.silence(boat, now)));
+    let polled = reports.restarted(now).take(MOST_RESTARTED).chain(wanted).chain(reports.to_confirm(now));
     MissingList {
-        unhealthy: boats()
-            .filter(|&boat| reports.current(boat).is_some_and(is_unhealthy))
-            .map(|boat| boat.0)
-            .collect(),
-        awaited: boats().filter(is_awaited).map(|boat| boat.0).collect(),
+        unhealthy: boats().filter(is_unhealthy).map(|boat| boat.0).collect(),
+        awaited,
+        polled: polled.take(MOST_POLLED).collect(),
         ..MissingList::default()
     }
 }

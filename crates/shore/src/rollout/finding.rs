@@ -75,17 +75,22 @@ impl Finding {
             (verdict::Verdict::Recall(evidence), _) => evidence.to_string(),
             (_, Some(alert)) => alert.to_string(),
             (verdict::Verdict::Wait(reason), None) => reason.to_string(),
-            (verdict::Verdict::TossAgain(_), None) => "More boats are needed to settle it.".into(),
-            (verdict::Verdict::Promote, None) => "The staged boats have soaked, and show no fall.".into(),
+            (verdict::Verdict::TossAgain(_), None) => "more boats are needed to settle it".into(),
+            (verdict::Verdict::Promote, None) => "the staged boats have soaked, and show no fall".into(),
         };
         Self {
             verdict,
             alert: found.alert.is_some() && verdict != Verdict::Sick,
-            reason: [reason].into_iter().chain(cause).collect::<Vec<_>>().join(" "),
+            reason: [sentence(&reason)].into_iter().chain(cause).collect::<Vec<_>>().join(" "),
             comparison,
             evidence: Evidence::new(&found.tally, groups),
         }
     }
+}
+
+fn sentence(clause: &str) -> String {
+    let (first, rest) = clause.split_at_checked(1).unwrap_or(("", clause));
+    format!("{}{rest}.", first.to_uppercase())
 }
 
 fn classify(verdict: &verdict::Verdict) -> (Verdict, Option<verdict::Evidence>) {
