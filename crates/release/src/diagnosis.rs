@@ -1,5 +1,7 @@
 //! The part of a report that says why a boat is stuck. It is for people, and no verdict reads it.
 
+use std::fmt;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{Hook, Version};
@@ -82,6 +84,25 @@ impl TryFrom<String> for Line {
 
 fn is_printable(c: char) -> bool {
     matches!(c, ' '..='~')
+}
+
+/// The boat's own words are quoted and escaped, so that they cannot pass for shore's.
+impl fmt::Display for HookFailure {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let hook = match self.hook {
+            Hook::Check => "check",
+            Hook::Activate => "activate",
+            Hook::ActivateFolder => "activate_folder",
+            Hook::Health => "health",
+            Hook::Stop => "stop",
+        };
+        write!(f, "`{hook}` of version {} ", self.version)?;
+        match self.exit_status {
+            None => write!(f, "failed")?,
+            Some(status) => write!(f, "exited with status {status}")?,
+        }
+        if self.line.as_str().is_empty() { Ok(()) } else { write!(f, ": {:?}", self.line.as_str()) }
+    }
 }
 
 impl Diagnosis {

@@ -4,61 +4,50 @@
 //! which is either.
 //!
 //! - `shore`, `station`, `event`: the wrapping, and shore's own events.
-//! - `signing`, `refusal`: what may be signed, and why not.
+//! - `signing`: what may be signed.
 //! - `report_table`, `boots`, `missing_lists`: what the boats have reported, and telling them so.
 //! - `rollout`: drawing stages, judging them, and the steps that follow from a verdict.
-//! - `delivery`, `pace`: how far the newest release has come, and when it will have arrived.
-//! - `orders`, `autopilot`, `draft`: what the operator asks for, and the steps that shore takes by itself.
-//! - `audit`, `audit_writer`, `steering`, `restore`, `view`: the record of it all, and the picture for the operator.
-//! - `alerts`, `standing`, `stranded`, `second_shore`: what needs the operator, and how two shores keep out of each other's way.
+//! - `delivery`: how far the newest release has come, and when it will have arrived.
+//! - `orders`, `autopilot`: what the operator asks for, and the steps that shore takes by itself.
+//! - `log`, `state`: the ordered log of it all, and what that adds up to. Only these outlast a restart.
+//! - `recovery`: what shore does after a start, a restore or a rotation, while it may know less than it did.
+//! - `view`: the picture for the operator.
+//! - `alerts`, `troubles`, `second_shore`: what needs the operator, and how two shores keep out of each other's way.
 
 mod alerts;
-mod audit;
-mod audit_writer;
 mod autopilot;
 mod boots;
 mod delivery;
-mod draft;
 mod event;
-pub mod forecast;
+mod log;
 mod missing_lists;
-mod note;
 mod orders;
-mod pace;
-mod past_verdict;
 mod questions;
-mod refusal;
+mod recovery;
 mod report_table;
-mod restore;
 mod rollout;
 mod second_shore;
 mod shore;
 mod signing;
-mod since;
-mod standing;
+mod state;
 mod station;
-mod steering;
-mod stranded;
+mod troubles;
 mod view;
-mod withdrawals;
 
-use self::report_table::ReportTable;
 pub use self::{
     alerts::Alert,
-    audit::{AuditAction, Author, Basis, Ending, Entry, Heading},
-    delivery::{Delivery, Point},
+    delivery::{Delivery, Point, Timing, forecast},
     event::Event,
-    orders::{Order, Shown},
-    pace::Timing,
-    past_verdict::{PastGroup, PastVerdict},
-    refusal::Refusal,
+    log::{AuditAction, Author, Basis, Ending, Entry, Heading, PastGroup, PastVerdict},
+    orders::{Order, Refusal, Shown},
+    recovery::notes_of_restore,
     report_table::{Heard, LATELY},
-    restore::notes_of_restore,
     rollout::{Doubt, Evidence, Finding, Group, HoldBack, Picks, Plan, Rollout, Sample, Staging, Verdict, Watch},
     shore::Shore,
     signing::{Credentials, rollback},
-    standing::WithoutFallback,
+    state::LastRollback,
     station::Station,
-    stranded::staged_here,
+    troubles::{WithoutFallback, staged_here},
     view::{BoatView, FleetView, TrialView},
 };
+use self::{report_table::ReportTable, state::State};

@@ -28,11 +28,13 @@ pub(crate) struct MissingLists {
     key: Option<Public<role::Rollout>>,
     called_at: Time,
     repeat: Duration,
+    /// While another shore leads: the clock in its latest list, and when that was heard.
+    leaders_clock: (u32, Time),
 }
 
 impl MissingLists {
     pub fn new(now: Time) -> Self {
-        Self { last: None, key: None, called_at: now, repeat: FIRST_REPEAT }
+        Self { last: None, key: None, called_at: now, repeat: FIRST_REPEAT, leaders_clock: (0, now) }
     }
 
     pub fn stamp(&self) -> Stamp {
@@ -43,7 +45,7 @@ impl MissingLists {
 impl Shore {
     /// Finds out whether another shore is running. Returns whether this one stands by for it.
     pub(crate) fn stands_by(&mut self) -> bool {
-        self.second_shore.review(self.now, self.node.latest_list().0, self.writer.audit.newest_ordered());
+        self.second_shore.review(self.now, self.node.latest_list().0, self.state.newest_ordered);
         self.node.stand_by(self.second_shore.leads());
         self.second_shore.leads()
     }
@@ -52,11 +54,18 @@ impl Shore {
     /// change.
     pub(crate) fn repeat_missing_list(&mut self) {
         let (ledger, (latest, at_sea)) = (self.node.ledger(), self.node.latest_list());
+        let (read, read_at) = &mut self.missing_lists.leaders_clock;
+        if let Some(leaders) = latest.filter(|list| list.signer.boot != self.second_shore.signer().boot)
+            && leaders.clock != *read
+        {
+            (*read, *read_at) = (leaders.clock, self.now);
+        }
+        let clock = read.saturating_add((self.now - *read_at).as_secs() as u32);
         if self.now - self.missing_lists.called_at >= REMIND_EVERY
             && let (Ok(key), Some(latest)) = (self.credentials.key(ledger), latest)
         {
             let stamp = Stamp { number: at_sea.number.saturating_add(1), ..latest.stamp };
-            let list = MissingList { stamp, signer: self.second_shore.signer(), ..latest.clone() };
+            let list = MissingList { stamp, clock, signer: self.second_shore.signer(), ..latest.clone() };
             self.node.flood_list(&list.sign(key, ledger.trust()));
             self.missing_lists.called_at = self.now;
         }
@@ -66,7 +75,7 @@ impl Shore {
     pub(crate) fn call_missing_list(&mut self) {
         let (ledger, (_, at_sea)) = (self.node.ledger(), self.node.latest_list());
         let Ok(key) = self.credentials.key(ledger) else { return self.ask_which_starts_run() };
-        let (clock, is_wanted) = (self.clock().0, self.judging.wanted().next().is_some());
+        let (clock, is_wanted) = (self.verdict_clock().0, self.judging.wanted().next().is_some());
         let lists = &mut self.missing_lists;
         // After a start, the boats hold a missing-report list of an earlier boot, and heed only a higher number.
         let standing = lists.last.as_ref().filter(|last| last.stamp == at_sea);

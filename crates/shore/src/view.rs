@@ -62,11 +62,10 @@ impl Shore {
     pub(crate) fn view(&self, now: Time) -> FleetView {
         let ledger = self.node.ledger();
         let on_trial = ledger.on_trial();
-        let logged = self.writer.audit.without_fallback();
         let fallen = self.judging.fallen();
         let boats = self.credentials.roster(ledger).boats.into_iter().map(|member| {
             let (id, reports) = (member.id, &self.reports);
-            let (silence, no_fallback) = (reports.silence(id, now), self.no_fallback(id, &logged));
+            let (silence, no_fallback) = (reports.silence(id, now), self.no_fallback(id));
             BoatView {
                 id,
                 name: member.name,
@@ -89,14 +88,14 @@ impl Shore {
             held_for_s: self.hold_back_left_s(stage),
         });
         FleetView {
-            recovered: self.recovered,
+            recovered: self.recovery.has_met_a_boat,
             restored: self.is_behind(),
             alerts: self.alerts(now),
-            rollout: self.writer.audit.rollout.clone(),
+            rollout: self.state.rollout().cloned(),
             trial,
             delivery: self.tracker.as_ref().map(|tracker| tracker.delivery.clone()),
             boats: boats.collect(),
-            audit: self.writer.audit.shown(),
+            audit: self.log.entries().to_vec(),
         }
     }
 }

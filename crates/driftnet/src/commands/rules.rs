@@ -106,10 +106,12 @@ pub fn warn_of_weak_evidence(fleet: &FleetView, percent: f64, watch: &Watch) {
 /// A sentence on the boats that earlier stages excluded, if the version's newest stage takes them in.
 pub fn taken_in(fleet: &FleetView, version: Version) -> String {
     let is_last = |trial: &&TrialView| trial.version == version && trial.percent == 100.0;
-    match fleet.trial.as_ref().filter(is_last).filter(|trial| !trial.excluded.is_empty()) {
-        Some(trial) => format!(" It takes in the boats that were excluded: {}.", names(fleet, &trial.excluded)),
-        None => String::new(),
+    let Some(trial) = fleet.trial.as_ref().filter(is_last) else { return String::new() };
+    let taken_in: Vec<_> = trial.excluded.iter().copied().filter(|it| !trial.held_back.contains(it)).collect();
+    if taken_in.is_empty() {
+        return String::new();
     }
+    format!(" It takes in the boats that were excluded: {}.", names(fleet, &taken_in))
 }
 
 /// `boats` must be in order.

@@ -36,7 +36,7 @@ impl Shore {
         };
         let boats: Vec<_> = roster.boats.iter().map(|member| boat(member.id)).collect();
         let answer = verdict::judge(&Case {
-            now: self.clock(),
+            now: self.verdict_clock(),
             listening_since: self.judging.clock.at_start(),
             stages: &stages,
             boats: &boats,

@@ -11,7 +11,7 @@ use driftnet_release::verdict::{Candidate, Clock, Order, Plan, Style, TooFewBoat
 
 use super::{Picks, Step, case};
 use crate::{
-    Heard, Refusal, Shore,
+    AuditAction, Event, Heard, Refusal, Shore,
     signing::{check_percent, stageable},
 };
 
@@ -80,7 +80,7 @@ impl Shore {
             .map_err(|TooFewBoats| Refusal::TooFewLeft { size })?;
 
         let after_the_last = earlier.iter().map(|stage| Clock(stage.plan.signed_at.0.saturating_add(1)));
-        let signed_at = after_the_last.fold(self.clock(), Clock::max);
+        let signed_at = after_the_last.fold(self.verdict_clock(), Clock::max);
         // A stage below 100% names its boats even if they are the whole fleet, so that it takes in no later enrolments.
         let named = || roster.boats.iter().map(|member| member.id.0).collect();
         let stage = Stage {
@@ -95,6 +95,19 @@ impl Shore {
             retry: 0,
         };
         Ok(stage.sign(key, ledger.trust())?)
+    }
+
+    /// Tells the station's log whom a new stage includes, and the audit log if that ends an exclusion.
+    pub(crate) fn announce_cohort(&mut self, stage: &Stage) {
+        let mut included = self.credentials.roster(self.node.ledger()).boats;
+        included.retain(|member| stage.includes(member.id));
+        let boats = included.iter().map(|member| member.id).collect();
+        self.out.event(Event::Cohort { version: stage.version, percent: stage.percent, boats });
+        included.retain(|member| stage.excluded.contains(member.id.0));
+        if !included.is_empty() {
+            let names = included.into_iter().map(|member| member.name).collect();
+            self.audit(stage.version, AuditAction::TookIn(names), None);
+        }
     }
 
     /// The boats in an order in which those behind one strait lie together. A boat on `hold` would not switch, so it is

@@ -16,8 +16,6 @@ use crate::{AuditAction, Author, Ending, Event, Refusal, Shore, signing::has_twi
 
 /// How long to wait after the disk has refused a stage.
 const REST: Duration = seconds(10);
-/// After a start, how long a rollout waits for a second place that has not answered. It is then paused.
-const SECOND_PLACE_PATIENCE: Duration = seconds(30);
 
 enum Move {
     Sign(Step),
@@ -36,14 +34,14 @@ impl Shore {
 
     /// Takes the one step, if any, that the verdicts and the plan call for.
     pub(crate) fn steer(&mut self) {
-        if !self.recovered {
+        if !self.recovery.has_met_a_boat {
             return;
         }
         // A holdback that cannot be ended now holds nothing up, and is tried again.
         if self.end_of_holdback().is_some_and(|step| self.advance(&step) == Ok(true)) {
             return;
         }
-        let Some(rollout) = &self.writer.audit.rollout else { return };
+        let Some(rollout) = self.state.rollout() else { return };
         let version = rollout.version;
         match self.next_move(rollout) {
             Some(Move::End(ending)) => self.audit(version, AuditAction::Ended(ending), None),
@@ -98,7 +96,7 @@ impl Shore {
 
     /// The stage that takes in the boats that a version has held back, if that is due.
     fn end_of_holdback(&self) -> Option<Step> {
-        let under_way = self.writer.audit.rollout.as_ref().map(|rollout| rollout.version);
+        let under_way = self.state.rollout().map(|rollout| rollout.version);
         let is_due = |stage: &&Stage| {
             let is_over = self.hold_back_left_s(stage) == Some(0) || under_way > Some(stage.version);
             let finding = self.judging.trial(stage).map(|trial| (trial.finding.verdict, trial.finding.alert));
@@ -115,7 +113,7 @@ impl Shore {
     /// How much longer a release's newest stage holds boats back. `None` if it holds none.
     pub(crate) fn hold_back_left_s(&self, stage: &Stage) -> Option<u32> {
         let until = stage.plan.signed_at.0.saturating_add(stage.hold_back_s);
-        (!stage.plan.lots.held.is_empty()).then(|| until.saturating_sub(self.clock().0))
+        (!stage.plan.lots.held.is_empty()).then(|| until.saturating_sub(self.verdict_clock().0))
     }
 
     /// Signs a stage of shore's own, unless that must wait. Returns whether it did.
@@ -124,10 +122,8 @@ impl Shore {
         if self.judging.attempt.is_some_and(|(last, at)| last == attempt && self.now - at < REST) {
             return Ok(false);
         }
-        match self.writer.unsure_since {
-            Some(since) if self.now - since < SECOND_PLACE_PATIENCE => return Ok(false),
-            Some(_) => return Err(Refusal::SecondPlaceUnread),
-            None => {}
+        if !self.knows_its_orders()? {
+            return Ok(false);
         }
         let ticket = self.node.ticket();
         self.stage(ticket, step, Author::Shore)?;
@@ -136,7 +132,7 @@ impl Shore {
     }
 
     pub(crate) fn stage(&mut self, ticket: Ticket, step: &Step, by: Author) -> Result<(), Refusal> {
-        if !self.recovered {
+        if !self.recovery.has_met_a_boat {
             return Err(Refusal::NotRecovered);
         }
         let record = self.sign_stage(step)?;

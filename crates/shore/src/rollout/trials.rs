@@ -10,7 +10,7 @@ use driftnet_release::{BoatId, Release, ReleaseId, Report, Roster, Stage, Versio
 use driftnet_release::verdict::{self, Clock};
 
 use super::{Finding, Verdict, case::Prospect, clock::ShoreClock, scores::Scores};
-use crate::{AuditAction, Heard, LATELY, Shore, audit_writer::REST};
+use crate::{AuditAction, Heard, LATELY, Shore, orders::REST};
 
 /// How many releases with one number are judged. A thief can sign thousands, and a rollback takes them all.
 const MOST_TWINS: usize = 4;
@@ -104,7 +104,7 @@ impl Trial {
 }
 
 impl Shore {
-    pub(crate) fn clock(&self) -> Clock {
+    pub(crate) fn verdict_clock(&self) -> Clock {
         self.judging.clock.at(self.now)
     }
 
@@ -122,18 +122,18 @@ impl Shore {
             }
         }
         if let Some(newest) = trials.first() {
-            self.judging.scores.note(newest.version, self.writer.unix_s(self.now), &newest.finding.evidence);
+            self.judging.scores.note(newest.version, self.clock.unix_s(self.now), &newest.finding.evidence);
         }
         self.judging.trials = trials;
     }
 
     fn look(&self, release: &Release, stage: &Stage, roster: &Roster) -> Trial {
-        let (before, in_log) = (self.judging.trial(stage), self.writer.audit.last_finding(stage));
+        let (before, in_log) = (self.judging.trial(stage), self.logged_finding(stage));
         let was_healthy = match before {
             Some(before) => before.was_healthy || before.verdict() == Some(Verdict::Healthy),
             None => in_log.is_some_and(|finding| finding.verdict == Verdict::Healthy),
         };
-        let rollout = self.writer.audit.rollout.as_ref().filter(|it| it.version == release.version);
+        let rollout = self.state.rollout().filter(|it| it.version == release.version);
         let next_percent = rollout.filter(|it| it.runs_itself()).and_then(|it| it.percent_after(stage.percent));
         let prospect = Prospect { next_percent, has_passed: was_healthy && next_percent.is_none() };
         let (answer, mut finding) = self.try_case(release, prospect, roster);
@@ -152,6 +152,14 @@ impl Shore {
             finding,
             logged: before.and_then(|trial| trial.logged),
             was_healthy,
+        }
+    }
+
+    /// The last verdict in the log on the stage's version, if that was at the same share.
+    fn logged_finding(&self, stage: &Stage) -> Option<&Finding> {
+        match &self.state.releases.last_verdict(stage.version)?.action {
+            AuditAction::Judged { percent, finding } if *percent == stage.percent => Some(finding),
+            _ => None,
         }
     }
 

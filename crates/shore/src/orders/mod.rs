@@ -1,14 +1,23 @@
 //! What the operator can ask of shore, and what shore does about it.
 
-use std::time::Duration;
+mod refusal;
+mod writing;
 
+use std::{
+    collections::{BTreeMap, VecDeque},
+    time::Duration,
+};
+
+use bytes::Bytes;
 use driftnet_base::{Time, seconds};
 use driftnet_node::Ticket;
 use driftnet_release::Version;
 use serde::{Deserialize, Serialize};
 
+pub use self::refusal::Refusal;
+pub(crate) use self::writing::REST;
 use crate::{
-    AuditAction, Author, Plan, Refusal, Shore, Staging, Verdict, rollout::Step, signing::published,
+    AuditAction, Author, Plan, Shore, Staging, Verdict, rollout::Step, signing::published,
 };
 
 /// How long an order to stage waits for shore to compare records with a boat.
@@ -42,10 +51,22 @@ pub struct Shown {
     pub verdict: Option<Verdict>,
 }
 
+/// The orders that shore has taken and is not done with. Nothing here outlasts a restart.
+#[derive(Default)]
+pub(crate) struct Desk {
+    /// Who is waiting for the answer to each ticket.
+    pub callers: BTreeMap<Ticket, String>,
+    queue: VecDeque<Queued>,
+    /// The last stage of shore's own that this run has taken from the state to send.
+    stage_sent: Option<Bytes>,
+    /// How many entries in a row were made while the disk took no writes.
+    unsaved: u32,
+}
+
 /// An operator's stage that waits its turn.
-pub(crate) struct Queued {
-    pub ticket: Ticket,
-    pub until: Time,
+struct Queued {
+    ticket: Ticket,
+    until: Time,
     wish: Wish,
 }
 
@@ -77,16 +98,29 @@ impl Shore {
         self.listen();
         self.now = now;
         let ticket = self.node.ticket();
-        self.callers.extend(who.map(|who| (ticket, who)));
+        self.desk.callers.extend(who.map(|who| (ticket, who)));
         self.obey(ticket, order).unwrap_or_else(|refusal| self.out.answer(ticket, Err(refusal.to_string())));
         self.node.review_now(now);
         ticket
     }
 
+    /// Call only while nothing is being saved. Returns whether an order has had its turn.
+    pub(crate) fn sign_next_order(&mut self) -> bool {
+        let is_due = |order: &Queued| self.recovery.has_met_a_boat || self.now >= order.until;
+        if !self.desk.queue.front().is_some_and(is_due) {
+            return false;
+        }
+        let order = self.desk.queue.pop_front().expect("one is due");
+        let ticket = order.ticket;
+        let result = self.step(order).and_then(|step| self.stage(ticket, &step, Author::Operator));
+        result.unwrap_or_else(|refusal| self.out.answer(ticket, Err(refusal.to_string())));
+        true
+    }
+
     /// A stage that waited for a hung disk must not be signed after its command has given up.
     pub(crate) fn refuse_overdue_orders(&mut self) {
-        let overdue = self.orders.partition_point(|order| self.now >= order.until);
-        for Queued { ticket, .. } in self.orders.drain(..overdue) {
+        let overdue = self.desk.queue.partition_point(|order| self.now >= order.until);
+        for Queued { ticket, .. } in self.desk.queue.drain(..overdue) {
             self.out.answer(ticket, Err(Refusal::DiskHangs.to_string()));
         }
     }
@@ -98,7 +132,7 @@ impl Shore {
         if let Order::Stage(Staging { version, .. }) | Order::Begin(version, _) = order {
             self.check_not_cleared(version)?;
         }
-        let (ledger, rollout) = (self.node.ledger(), self.writer.audit.rollout.as_ref());
+        let (ledger, rollout) = (self.node.ledger(), self.state.rollout());
         let under_way =
             |version| rollout.filter(|it| it.version == version).ok_or(Refusal::NoRollout(version));
         match order {
@@ -124,11 +158,11 @@ impl Shore {
     }
 
     fn queue(&mut self, ticket: Ticket, wish: Wish) {
-        self.orders.push_back(Queued { ticket, until: self.now + ORDER_TIMEOUT, wish });
+        self.desk.queue.push_back(Queued { ticket, until: self.now + ORDER_TIMEOUT, wish });
     }
 
     /// Ask at the moment of signing, since the rollout and the verdict may have changed while the order waited.
-    pub(crate) fn step(&self, Queued { wish, .. }: Queued) -> Result<Step, Refusal> {
+    fn step(&self, Queued { wish, .. }: Queued) -> Result<Step, Refusal> {
         let (version, percent) = match wish {
             Wish::Stage(staging) => return Ok(Step::by_hand(staging)),
             Wish::AsShown(shown) if shown.verdict != self.verdict_shown(shown.version) => {
@@ -147,7 +181,7 @@ impl Shore {
     }
 
     fn next_stage(&self, version: Version) -> Result<Step, Refusal> {
-        let (ledger, rollout) = (self.node.ledger(), self.writer.audit.rollout.as_ref());
+        let (ledger, rollout) = (self.node.ledger(), self.state.rollout());
         let staged = ledger.staged_percent(published(ledger, version)?);
         let rollout = rollout.filter(|it| it.version == version).ok_or(Refusal::NoRollout(version))?;
         rollout.step_after(staged, &self.credentials.roster(ledger)).ok_or(Refusal::LastStage(version))
