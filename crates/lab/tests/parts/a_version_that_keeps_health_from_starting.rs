@@ -11,7 +11,7 @@ fn is_recalled_short_of_the_next_stage() {
     for first in [1.5, 4.5, 25.0] {
         let mut sea = Sea::rolling_out(plan(&[first, 100.0]));
         check!(sea, sea.recalls(4 * MINUTE, cannot_run(Boat::is_new)) && sea.percent() < 100.0, first);
-        check!(sea, sea.shore.last_finding().reason.contains("too many open files"));
+        check!(sea, sea.shore.last_finding().cause.is_some_and(|it| it.contains("too many open files")));
     }
 }
 
@@ -29,7 +29,7 @@ fn a_whole_fleet_that_runs_short_recalls_nothing_and_is_told_why() {
         let mut sea = Sea::rolling_out(plan(&[4.5, 100.0]));
         sea.sail(canaries_first * MINUTE, cannot_run(Boat::is_new));
         check!(sea, !sea.recalls(20 * MINUTE, cannot_run(|_| true)), canaries_first);
-        check!(sea, sea.alerts() && sea.finding().reason.contains("too many open files"), canaries_first);
+        check!(sea, sea.alerts() && sea.finding().cause.is_some_and(|it| it.contains("too many open files")), canaries_first);
     }
 }
 

@@ -12,8 +12,10 @@ pub struct Finding {
     pub verdict: Verdict,
     /// Whether an operator should look at it.
     pub alert: bool,
-    /// Why, in whole sentences.
+    /// Why, as a clause that can follow "because".
     pub reason: String,
+    /// If the verdict turns on a missing metric or on faults: a sentence with what one boat has said of the cause.
+    pub cause: Option<String>,
     /// The comparison that decided a recall, or that raises a doubt.
     pub comparison: Option<verdict::Evidence>,
     pub evidence: Evidence,
@@ -68,7 +70,7 @@ pub struct Group {
 }
 
 impl Finding {
-    /// `groups` are the staged boats and the others. `cause` is what boats have said of a `health` that gives no value.
+    /// `groups` are the staged boats and the others.
     pub(super) fn new(found: &verdict::Finding, groups: [Group; 2], cause: Option<String>) -> Self {
         let (verdict, comparison) = classify(&found.verdict);
         let reason = match (&found.verdict, &found.alert) {
@@ -81,16 +83,12 @@ impl Finding {
         Self {
             verdict,
             alert: found.alert.is_some() && verdict != Verdict::Sick,
-            reason: [sentence(&reason)].into_iter().chain(cause).collect::<Vec<_>>().join(" "),
+            reason,
+            cause,
             comparison,
             evidence: Evidence::new(&found.tally, groups),
         }
     }
-}
-
-fn sentence(clause: &str) -> String {
-    let (first, rest) = clause.split_at_checked(1).unwrap_or(("", clause));
-    format!("{}{rest}.", first.to_uppercase())
 }
 
 fn classify(verdict: &verdict::Verdict) -> (Verdict, Option<verdict::Evidence>) {
