@@ -50,8 +50,8 @@ pub fn run(input: &[u8]) {
 pub(crate) fn signed(statement: &[u8]) -> Bytes {
     let seed = match statement.first() {
         Some(3) => 2,
-        Some(4 | 5 | 20 | 22) => 3,
-        Some(17 | 19) => 101,
+        Some(4 | 5 | 24 | 20 | 22) => 3,
+        Some(19 | 25) => 101,
         Some(23) => 100,
         _ => 1,
     };

@@ -25,10 +25,9 @@ static MATH: LazyLock<Arc<SharedMath>> = LazyLock::new(Arc::default);
 static LIFE: LazyLock<Vec<Job>> = LazyLock::new(|| {
     let (second, third) = (&SECOND.release, &THIRD.release);
     let forgotten = vec![THIRD.records[0].clone(), FLEET.stage(third, 100.0)];
-    let baseline = driftnet_release::Score::new(0.9);
     let rest = vec![
         Job::SaveStarts(3),
-        Job::SaveCheckpoint(second.clone(), driftnet_store::Checkpoint::new(300, baseline, 30)),
+        Job::SaveMeasurements("measured".into()),
         Job::SaveRecords(forgotten.clone()),
         Job::SaveDelta(third.clone(), THIRD.chunks.clone()),
         build(&THIRD, Some(&SECOND)),
@@ -156,7 +155,7 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
         Job::SaveStarts(count) => contents.short_starts == *count,
         Job::SaveSlowestLoad(seconds) => contents.slowest_load_s == *seconds,
         Job::SaveProof(it) => contents.proofs.contains(it),
-        Job::SaveCheckpoint(release, it) => contents.checkpoints.get(&release.id()) == Some(it),
+        Job::SaveMeasurements(it) => contents.measurements.as_ref() == Some(it),
         Job::Mark(release, mark) => removing(release) || contents.marks.contains(&(release.clone(), *mark)),
         Job::RemoveVersion(release) => !contents.built.contains(release),
         Job::RemoveDelta(release) => held(release).is_empty(),

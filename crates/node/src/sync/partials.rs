@@ -26,6 +26,7 @@ struct Partial {
     signatures: BTreeMap<[u8; 32], Signature>,
 }
 
+#[expect(clippy::large_enum_variant, reason = "it is only ever returned, never stored")]
 pub(super) enum Gain {
     Piece(RecordTag),
     Record(Verified<Record>),

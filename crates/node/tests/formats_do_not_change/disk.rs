@@ -34,10 +34,7 @@ fn a_data_folder_after_one_release() {
     store.run(Job::Build { release: release(), base: Some(fleet.factory.release.clone()) });
     store.run(Job::Swap(release()));
     store.run(Job::Mark(release(), Mark::Loaded));
-    let (measured_on, usual) = (Some(Version::FACTORY), Some(Score::new(0.99)));
-    let checkpoint =
-        Checkpoint { soaked_s: 300, baseline: Score::new(0.95), samples: 30, measured_on, usual };
-    store.run(Job::SaveCheckpoint(release(), checkpoint));
+    store.run(Job::SaveMeasurements("measured".into()));
     assert_eq!(fs::read(folder.path().join("current/m")).unwrap(), second.model.blocks[0]);
 
     let mut found = Vec::new();
@@ -71,20 +68,23 @@ fn a_record_and_its_note_are_one_entry_and_the_record_outlasts_the_note() {
     assert_eq!((archived.records, archived.notes), (contents.records, Vec::new()));
 }
 
+/// Each entry is a sector of the log, as an earlier program wrote it.
 #[test]
-fn a_checkpoint_of_the_first_form_is_read_until_a_lesser_one_replaces_it() {
+fn a_checkpoint_of_either_form_is_read_and_the_later_form_wins() {
     let (fleet, folder) = (delta::fleet(), tempfile::tempdir().unwrap());
     let (release, disk) = (delta::second(&fleet).release, Arc::new(RealDisk::new(folder.path())));
     Store::provision(&*disk, &fleet.trust, &fleet.factory.model).unwrap();
-    let entry = "444e4c3126000000a3f074af4a7ac15403a64fdf629545336da9b1ae18fadb0ce756032b4932d5062895737500d54738c5ac029c4a1e";
-    let byte =
-        |at: usize| entry.get(2 * at..2 * at + 2).map_or(0, |hex| u8::from_str_radix(hex, 16).unwrap());
-    fs::write(folder.path().join(RECORDS[0]), Vec::from_iter((0..512).map(byte))).unwrap();
-    let open = || Store::open(disk.clone(), Arc::new(Direct)).unwrap();
-    assert_eq!(open().1.checkpoints[&release.id()], Checkpoint::new(300, Score::new(0.95), 30));
-    for baseline in [0.9, 0.8] {
-        let lesser = Checkpoint::new(0, Score::new(baseline), 6);
-        open().0.run(Job::SaveCheckpoint(release.clone(), lesser));
-        assert_eq!(open().1.checkpoints[&release.id()], lesser);
-    }
+    let first = "444e4c3126000000a3f074af4a7ac15403a64fdf629545336da9b1ae18fadb0ce756032b4932d5062895737500d54738c5ac029c4a1e";
+    let second = "444e4c312c0000001113a77cf0d43a050501a64fdf629545336da9b1ae18fadb0ce756032b4932d5062895737500d54738c5ac029c4a1e010101ac4d";
+    let read = |entries: &[&str]| {
+        let sector = |entry: &&str| hex::decode(format!("{entry:0<1024}")).unwrap();
+        for copy in RECORDS {
+            fs::write(folder.path().join(copy), entries.iter().flat_map(sector).collect::<Vec<_>>()).unwrap();
+        }
+        Store::open(disk.clone(), Arc::new(Direct)).unwrap().1.checkpoints[&release.id()]
+    };
+    let plain = Checkpoint::new(300, Score::new(0.95), 30);
+    assert_eq!(read(&[first]), plain);
+    let (measured_on, usual) = (Some(Version::FACTORY), Some(Score::new(0.99)));
+    assert_eq!(read(&[second, first]), Checkpoint { measured_on, usual, ..plain });
 }

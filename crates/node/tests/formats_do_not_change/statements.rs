@@ -19,7 +19,6 @@ fn roster() -> Roster {
 }
 
 fn report() -> Report {
-    let (score, baseline) = (Some(Score::new(0.5)), Some(Score::new(0.9)));
     Report {
         download_ms: 61_500,
         position: Some([1, 2, 3, 4, 5, 6].into()),
@@ -33,13 +32,23 @@ fn report() -> Report {
             waiting: Some(Waiting::Downloading),
             refused: Some(Version(3)),
         },
-        health: Health { score, trial: Some(Version(2)), baseline, watched_s: 200, fell_at_s: Some(20) },
+        health: Health {
+            score: Some(Score::new(0.5)),
+            watched_s: 200,
+            last_ran: None,
+            is_low: true,
+            is_held: false,
+            stepped_back: Some(SteppedBack { from: Version(4), has_helped: false }),
+            measurements: verdict::Measurements::default(),
+        },
         hops: 5,
         neighbours: vec![BoatId(2), BoatId(900)],
         stamp: STAMP,
         diagnosis: Diagnosis {
             daemon: [1, 2, 3],
             short_runs: 4,
+            no_activate: true,
+            no_health: false,
             disk: Some(DiskTrouble::ReadOnly),
             failure: Some(HookFailure {
                 hook: Hook::Activate,
@@ -49,6 +58,38 @@ fn report() -> Report {
             }),
         },
     }
+}
+
+fn plan() -> verdict::Plan {
+    use verdict::*;
+    let latency = Metric { name: "latency_ms".into(), better: Better::Lower, drop: 20.0 };
+    let toss = Toss { drawn: BoatId(1), controls: vec![BoatId(2), BoatId(300)] };
+    let lots = Lots {
+        draws: vec![Draw { tosses: vec![toss] }],
+        turns: vec![[9].into_iter().collect()],
+        held: [5].into_iter().collect(),
+        ..Lots::default()
+    };
+    Plan { step_back: true, lots, ..Plan::new(Clock(1000), 300, vec![Metric::score(0.03), latency]) }
+}
+
+/// The first release of the program signed these bytes, and stations still have such stages on their disks.
+#[test]
+fn a_stage_of_the_first_kind_means_what_it_meant() {
+    let signed = "04a64fdf629545336da9b1ae18fadb0ce756032b4932d5062895737500d54738c50201000000000000084001020202ac02ac0200\
+                  ec02395de167331793e44623176dd61b9662a3bf4d8cc4a4278ac3852f011ac48b50f8a5488edac452c4f166ed6ef332617e0735\
+                  8ac5cca98a8e7159d777d907";
+    let (fleet, mut signed) = (delta::fleet(), hex::decode(signed).unwrap());
+    let expected = Stage {
+        percent: 3.0,
+        boats: Some([1, 9].into_iter().collect()),
+        plan: verdict::Plan::new(verdict::Clock(0), 300, vec![verdict::Metric::score(0.03)]),
+        ..Stage::for_all(delta::second(&fleet).release.id(), Version(2), Epoch::FIRST)
+    };
+    let record = fleet.trust.verify(signed.clone().into()).unwrap();
+    assert_eq!((&record.content, &record.bytes[..]), (&Content::Stage(expected), &signed[..]));
+    signed[45] ^= 1;
+    assert!(fleet.trust.verify(signed.into()).is_err());
 }
 
 #[test]
@@ -61,8 +102,10 @@ fn every_kind_of_signed_statement() {
         epoch: Epoch::FIRST,
         percent: 3.0,
         boats: Some([1, 9].into_iter().collect()),
-        watch: Watch { soak_s: 300, drop: Score::new(0.03) },
         retry: 0,
+        plan: plan(),
+        excluded: [4].into_iter().collect(),
+        hold_back_s: 86_400,
     };
     let stage = stage.sign(&fleet.rollout_key, &fleet.trust).unwrap();
     let auk = Secret::from_seed([11; 32]);

@@ -1,7 +1,9 @@
 //! What a boat's reports say of why it is stuck, and what that may cost.
 
+use std::time::Duration;
+
 use crate::bench::{Bench, FLEET, publish};
-use driftnet_base::{Coordinates, Position};
+use driftnet_base::{Coordinates, Position, Time};
 use driftnet_node::wire::*;
 use driftnet_release::*;
 use driftnet_store::Lane;
@@ -59,6 +61,29 @@ fn in_a_large_stage_the_alarm_goes_first_and_the_line_follows() {
     assert_eq!([&alarms[0].diagnosis, &alarms[1].diagnosis], [&failing(""), &failing("no memory")]);
 }
 
+/// Of a boat that follows many stages, each with the most metrics, and has lost its whole group.
+fn largest_measurements() -> verdict::Measurements {
+    let names = ["a", "b", "c", "d"];
+    let metrics = names.map(|name| verdict::Metric { name: name.into(), ..verdict::Metric::score(1.0) });
+    let toss = verdict::Toss { drawn: BoatId(1), controls: (60_000..60_020).map(BoatId).collect() };
+    let lots = verdict::Lots { draws: vec![verdict::Draw { tosses: vec![toss] }], ..Default::default() };
+    let plan = |at| verdict::Plan { lots: lots.clone(), ..verdict::Plan::new(verdict::Clock(at), 300, metrics.to_vec()) };
+    let plans: Vec<_> = (0..20).map(plan).collect();
+    let stages: Vec<_> = plans.iter().map(|plan| verdict::Stage { boats: None, plan }).collect();
+    let (mut now, every) = (Time(0), Duration::from_secs(10));
+    let mut logbook = verdict::Logbook::new(now, BoatId(1), Some(every), Default::default());
+    logbook.set_clock(now, verdict::Clock(u32::MAX));
+    logbook.follow(now, &[&stages]);
+    logbook.note_load(now, 1);
+    for _ in 0..100 {
+        now += every;
+        logbook.note_sample(now, &names.map(|name| (name, 1.0)));
+        logbook.note_failed_sample(now);
+    }
+    logbook.look_around(now, |_| Some(Time(0)));
+    logbook.measurements(now)
+}
+
 #[test]
 fn the_largest_report_fits_and_a_line_that_could_steer_a_terminal_is_refused() {
     let (version, score) = (Some(Version(u32::MAX)), Some(Score::new(1.0)));
@@ -78,10 +103,11 @@ fn the_largest_report_fits_and_a_line_that_could_steer_a_terminal_is_refused() {
         },
         health: Health {
             score,
-            trial: version,
-            baseline: score,
             watched_s: u32::MAX,
-            fell_at_s: Some(u32::MAX),
+            last_ran: version,
+            stepped_back: Some(SteppedBack { from: Version(u32::MAX), has_helped: true }),
+            measurements: largest_measurements(),
+            ..Health::default()
         },
         hops: 1,
         neighbours: vec![BoatId(u16::MAX); 3],
@@ -89,8 +115,9 @@ fn the_largest_report_fits_and_a_line_that_could_steer_a_terminal_is_refused() {
         diagnosis: failing(&"x".repeat(1000)),
     };
     let mut signed = report.sign(&Secret::from_seed([4; 32]), &FLEET.trust).to_vec();
-    assert_eq!(signed.len(), MAX_REPORT_SIZE);
-    assert!(Report::claimed(&signed).is_ok());
-    signed[MAX_REPORT_SIZE - size_of::<Signature>() - 1] = 0x1b;
+    assert!((300..=MAX_REPORT_SIZE).contains(&signed.len()), "{}", signed.len());
+    assert_eq!(Report::claimed(&signed).unwrap().health, report.health);
+    let end_of_line = signed.len() - size_of::<Signature>() - 1;
+    assert_eq!(std::mem::replace(&mut signed[end_of_line], 0x1b), b'x');
     assert!(Report::claimed(&signed).is_err());
 }

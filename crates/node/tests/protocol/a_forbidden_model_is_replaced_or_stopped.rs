@@ -392,7 +392,7 @@ fn status_names_no_version_once_someone_else_has_stopped_the_detector() {
     let mut boat = Aboard::on(2);
     boat.has = None;
     for _ in 0..12 {
-        boat.bench.node.handle_sample(boat.bench.now, None);
+        boat.bench.node.handle_sample(boat.bench.now, &[]);
         boat.pass(10, obeys);
     }
     assert_eq!(boat.says(), boat.has, "status names a version that is not running");
@@ -401,10 +401,10 @@ fn status_names_no_version_once_someone_else_has_stopped_the_detector() {
 #[test]
 fn and_names_it_again_with_the_next_score() {
     let mut boat = Aboard::on(2);
-    boat.bench.node.handle_sample(boat.bench.now, None);
+    boat.bench.node.handle_sample(boat.bench.now, &[]);
     boat.pass(20, obeys);
     assert_eq!(boat.says(), None);
-    boat.bench.node.handle_sample(boat.bench.now, Some(0.9));
+    boat.bench.node.handle_sample(boat.bench.now, &[("score", 0.9)]);
     assert!(boat.says() == Some(2) && boat.calls.is_empty());
 }
 

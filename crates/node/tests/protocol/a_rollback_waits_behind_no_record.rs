@@ -58,18 +58,18 @@ fn a_boat_with_a_backlog_takes_only_urgent_records_until_that_is_saved() {
 }
 
 #[test]
-fn nor_do_checkpoints_pile_up_before_it() {
+fn nor_do_measurements_pile_up_before_it() {
     let (boat, second) = running_the_second();
     let mut boat = boat.restart_sampling(Duration::from_secs(1));
     boat.pass(30);
-    boat.node.handle_sample(boat.now, Some(0.9));
+    boat.node.handle_sample(boat.now, &[("score", 0.9)]);
     let third = publish(3, &second);
     boat.hear(&third.records[0]);
     hear_stages(&mut boat, &third, 1);
     boat.work(&[Lane::Records]);
     for _ in 0..10 {
         boat.wait(1.0);
-        boat.node.handle_sample(boat.now, Some(0.9));
+        boat.node.handle_sample(boat.now, &[("score", 0.9)]);
     }
     boat.hear(&FLEET.rollback(&second.release));
     for _ in 0..2 {

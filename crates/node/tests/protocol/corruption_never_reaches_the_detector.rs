@@ -134,7 +134,7 @@ fn a_checkpoint_does_not_come_between_a_verification_and_the_load() {
     let (bench, second) = running_second();
     let mut bench = bench.restart_sampling(Duration::from_secs(60));
     bench.pass(30);
-    bench.node.handle_sample(bench.now, Some(0.9));
+    bench.node.handle_sample(bench.now, &[("score", 0.9)]);
     let (third, fourth) = (publish(3, &second), publish(4, &second));
     bench.deliver(&third);
     bench.work(&Lane::ALL);

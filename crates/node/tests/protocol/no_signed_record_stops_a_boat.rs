@@ -86,7 +86,7 @@ fn records_that_contradict_each_other_leave_a_boat_with_a_model() {
                 3..6 => {
                     let watch = Watch { soak_s: pick(&mut dice, &[0, u32::MAX]), drop: Score::new(0.0) };
                     let stage =
-                        Stage { release, version, epoch, percent: 100.0, boats: None, watch, retry: 0 };
+                        Stage { plan: verdict::Plan { step_back: true, ..watch.plan() }, ..Stage::for_all(release, version, epoch) };
                     bench.hear(&stage.sign(&FLEET.rollout_key, &FLEET.trust).unwrap());
                 }
                 6 => {

@@ -32,7 +32,7 @@ fn flooded_report(boat: u8, signer: u8, number: u32, serial: u32) -> Message {
 fn alarm(boat: u8) -> Message {
     let state = State { running: None, newest: Version(1), held_percent: 0, waiting: None, refused: None };
     let mut report = Report { stamp: stamp(1), ..Report::new(BoatId(boat.into()), state) };
-    report.health.fell_at_s = Some(1);
+    report.health.is_low = true;
     signed_by(boat, &report)
 }
 
@@ -213,7 +213,7 @@ fn and_can_be_polled_by_a_list_of_any_page() {
 fn an_alarm_about_a_version_that_is_rolled_back_goes_no_further() {
     let second = crate::bench::publish(2, &FLEET.factory);
     let (mut fell, mut refused) = (report_of(9, Some(Version(2))), report_of(9, Some(Version::FACTORY)));
-    (fell.health.fell_at_s, refused.state.refused) = (Some(1), Some(Version(2)));
+    (fell.health.is_low, refused.state.refused) = (true, Some(Version(2)));
     for (alarm, is_rolled_back, expected) in [(&fell, false, 4), (&fell, true, 0), (&refused, true, 0)] {
         let mut bench = Bench::new();
         bench.hear(&second.records[0]);

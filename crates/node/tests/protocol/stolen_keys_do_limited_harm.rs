@@ -161,15 +161,8 @@ fn a_rotation_fits_whatever_a_thief_of_the_rollout_key_has_signed_and_clears_it_
     let (release, epoch, keys) = (second.release.id(), Epoch::FIRST, &office.keys);
     for serial in 0..10_000 {
         let watch = Watch { soak_s: serial, ..Watch::default() };
-        let stage = Stage {
-            release,
-            version: Version(2),
-            epoch,
-            percent: 100.0,
-            boats: Some(BitSet::full(900)),
-            watch,
-            retry: 0,
-        };
+        let (boats, plan) = (Some(BitSet::full(900)), watch.plan());
+        let stage = Stage { boats, plan, ..Stage::for_all(release, Version(2), epoch) };
         let rollback = keys
             .rollback(&keys.sign(&Manifest { version: Version(serial + 3), ..(*second.release).clone() }).0);
         office.records.extend([stage.sign(&keys.rollout_key, &keys.trust).unwrap(), rollback]);

@@ -1,11 +1,9 @@
 //! Known issues of a boat's, each as an expected failure. journal/bugs tells of each under its number.
 
-use std::time::Duration;
-
 use crate::aboard::{Aboard, CORRUPT, obeys};
 use crate::bench::{Bench, FLEET};
 use driftnet_node::{Answer, Hook, wire::*};
-use driftnet_release::{BoatId, Report, Score, Version};
+use driftnet_release::Version;
 
 /// What the detector has 30 s after a rollback, when nothing on the disk can make the only other version whole.
 fn with_no_sound_model() -> Option<u32> {
@@ -106,40 +104,4 @@ fn a_slow_repair_of_its_fallback_sends_a_revert_no_further_back() {
     boat.roll_back(3);
     boat.pass(40, obeys);
     assert!(boat.has != Some(1), "it fell past its last-known-good");
-}
-
-/// The last report of the next 40 s, in which shore is in range and the detector gives this score.
-fn report_while_scoring(bench: &mut Bench, score: f64) -> Option<Report> {
-    let mut last = None;
-    for _ in 0..40 {
-        let hello = Message::Hello(bench.node.ledger().digest());
-        let advert = Message::GradientAdvert(GradientAdvert { hops: 0, missing_list: Default::default() });
-        bench.receive(BoatId::SHORE, Body::Messages(vec![hello, advert]));
-        bench.pass(1);
-        bench.node.handle_sample(bench.now, Some(score));
-        for message in bench.take_said() {
-            let Message::Reports(Batch { number, envelopes, .. }) = message else { continue };
-            let taken = Message::Taken { from: BoatId(1), number, count: envelopes.len() as u8 };
-            bench.receive(BoatId::SHORE, Body::Messages(vec![taken]));
-            last = Report::claimed(&envelopes[0].report).ok();
-        }
-    }
-    last
-}
-
-#[test]
-fn a_baseline_that_was_measured_on_a_rolled_back_version_stays_dropped_after_a_restart() {
-    let (boat, every) = (Aboard::on(2), Duration::from_secs(10));
-    let (second, third) = (boat.version(2), boat.version(3));
-    let mut bench = boat.bench.restart_sampling(every);
-    report_while_scoring(&mut bench, 0.5);
-    bench.hear(&third.records[0]);
-    bench.hear(&FLEET.stage(&third.release, 100.0));
-    report_while_scoring(&mut bench, 0.5);
-    bench.hear(&FLEET.rollback(&second.release));
-    let Report { state, health, .. } = report_while_scoring(&mut bench, 0.55).unwrap();
-    assert_eq!((state.running, health.trial, health.baseline), (Some(Version(1)), Some(Version(3)), None));
-
-    let baseline = report_while_scoring(&mut bench.restart_sampling(every), 0.55).unwrap().health.baseline;
-    assert!(baseline.is_none_or(|it| it >= Score::new(0.55)), "the dropped baseline is back: {baseline:?}");
 }

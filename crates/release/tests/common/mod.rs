@@ -69,15 +69,7 @@ impl Fleet {
     }
 
     pub fn stage(&self, release: &Release, percent: f64) -> Verified<Record> {
-        let stage = Stage {
-            watch: driftnet_release::Watch::default(),
-            release: release.id(),
-            version: release.version,
-            epoch: self.trust.epoch(),
-            percent,
-            boats: None,
-            retry: 0,
-        };
+        let stage = Stage { percent, ..Stage::for_all(release.id(), release.version, self.trust.epoch()) };
         stage.sign(&self.rollout_key, &self.trust).unwrap()
     }
 

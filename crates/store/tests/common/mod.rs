@@ -68,7 +68,7 @@ pub fn outcome(done: Done) -> Result<(), JobError> {
     match done {
         Done::Encode(_, result) => result.map(drop),
         Done::SaveOrders(result)
-        | Done::SaveCheckpoint(result)
+        | Done::SaveMeasurements(result)
         | Done::SaveSummary(result)
         | Done::SaveStarts(result)
         | Done::SaveProof(_, result)

@@ -110,14 +110,23 @@ impl Bench {
         Self::start(self.folder, self.radio, self.now, Some(every)).in_earshot()
     }
 
+    /// The same, as if the program that had used the folder were the first release, and had left this checkpoint.
+    pub fn upgrade_sampling(self, every: Duration, release: &Release, checkpoint: Checkpoint) -> Self {
+        let edit = |contents: &mut Contents| {
+            contents.measurements = None;
+            contents.checkpoints.insert(release.id(), checkpoint);
+        };
+        Self::start_with(self.folder, self.radio, self.now, Some(every), Default::default(), edit).in_earshot()
+    }
+
     pub fn restart_signing_its_talk(self) -> Self {
         let mut config = transfer::Config::default();
         config.tdma.signed_talk = true;
-        Self::start_with(self.folder, self.radio, self.now, None, config).in_earshot()
+        Self::start_with(self.folder, self.radio, self.now, None, config, |_| {}).in_earshot()
     }
 
     fn start(folder: TempDir, radio: Radio, now: Time, sample_every: Option<Duration>) -> Self {
-        Self::start_with(folder, radio, now, sample_every, transfer::Config::default())
+        Self::start_with(folder, radio, now, sample_every, transfer::Config::default(), |_| {})
     }
 
     fn start_with(
@@ -126,9 +135,11 @@ impl Bench {
         now: Time,
         sample_every: Option<Duration>,
         config: transfer::Config,
+        edit: impl FnOnce(&mut Contents),
     ) -> Self {
-        let (store, contents) =
+        let (store, mut contents) =
             Store::open(Arc::new(RealDisk::new(folder.path())), Arc::new(Direct)).unwrap();
+        edit(&mut contents);
         let node = Node::new(
             Settings {
                 id: BoatId(1),

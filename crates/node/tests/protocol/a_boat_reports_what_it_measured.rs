@@ -1,0 +1,273 @@
+//! What one boat measures, keeps across its restarts and tells shore, and when it switches.
+
+use std::time::Duration;
+
+use driftnet_node::wire::*;
+use driftnet_release::{
+    verdict::{Clock, Lots, Plan, Runs},
+    *,
+};
+use driftnet_store::{Checkpoint, Lane};
+
+use crate::bench::{Bench, FLEET, fleet::Published, publish};
+
+const EVERY: Duration = Duration::from_secs(10);
+const SIGNED_AT: Clock = Clock(1000);
+
+/// A boat beside shore, whose detector scores by the version that it runs.
+struct Boat {
+    bench: Bench,
+    second: Published,
+    /// On version 1 and on version 2.
+    scores: [f64; 2],
+    reports: Vec<(Priority, Report)>,
+    /// The seconds that it has spent on version 2.
+    on_second: u32,
+}
+
+impl Boat {
+    /// It has scored version 1 for five minutes, and holds version 2.
+    fn new(scores: [f64; 2]) -> Self {
+        let (bench, second) = (Bench::new().restart_sampling(EVERY), publish(2, &FLEET.factory));
+        let mut boat = Self { bench, second, scores, reports: Vec::new(), on_second: 0 };
+        boat.bench.hear(&boat.second.records[0]);
+        boat.pass(300);
+        boat.bench.hear_part(&boat.second, Part::Delta);
+        boat
+    }
+
+    fn stage(&mut self, edit: impl FnOnce(&mut Stage)) {
+        let mut stage = Stage::for_all(self.second.release.id(), Version(2), Epoch::FIRST);
+        stage.plan.signed_at = SIGNED_AT;
+        edit(&mut stage);
+        self.bench.hear(&stage.sign(&FLEET.rollout_key, &FLEET.trust).unwrap());
+    }
+
+    fn running(&self) -> Option<u32> {
+        self.bench.node.status().running.map(|version| version.0)
+    }
+
+    fn pass(&mut self, seconds: u32) {
+        for _ in 0..seconds {
+            let hello = Message::Hello(self.bench.node.ledger().digest());
+            let advert = Message::GradientAdvert(GradientAdvert { hops: 0, missing_list: 0 });
+            self.bench.receive(BoatId::SHORE, Body::Messages(vec![hello, advert]));
+            self.bench.pass(1);
+            self.on_second += u32::from(self.running() == Some(2));
+            if let Some(version) = self.running() {
+                self.bench.node.handle_sample(self.bench.now, &[("score", self.scores[version as usize - 1])]);
+            }
+            for message in self.bench.take_said() {
+                let Message::Reports(Batch { number, envelopes, .. }) = message else { continue };
+                let taken = Message::Taken { from: BoatId(1), number, count: envelopes.len() as u8 };
+                self.bench.receive(BoatId::SHORE, Body::Messages(vec![taken]));
+                let read = |it: &Envelope| (it.priority, Report::claimed(&it.report).unwrap());
+                self.reports.extend(envelopes.iter().map(read));
+            }
+        }
+    }
+
+    fn crash(mut self) -> Self {
+        self.bench = self.bench.restart_sampling(EVERY);
+        self
+    }
+
+    fn restart_in_good_order(mut self) -> Self {
+        self.bench.node.end(self.bench.now);
+        self.bench.wait(0.0);
+        assert!(!self.bench.node.may_end());
+        self.bench.work(&Lane::ALL);
+        assert!(self.bench.node.may_end());
+        self.crash()
+    }
+
+    fn report(&self) -> &Report {
+        &self.reports.last().expect("it has reported").1
+    }
+
+    fn baseline(&self) -> Option<Score> {
+        self.report().health.measurements.baseline("score", SIGNED_AT).map(Score::new)
+    }
+}
+
+fn licensed(stage: &mut Stage) {
+    stage.plan.step_back = true;
+}
+
+#[test]
+fn the_score_from_before_a_switch_and_the_time_since_outlast_restarts() {
+    let mut boat = Boat::new([0.9, 0.5]);
+    boat.stage(|_| {});
+    for _ in 0..4 {
+        boat.pass(100);
+        boat = boat.crash();
+    }
+    boat.pass(90);
+    let Report { health, .. } = boat.report();
+    assert_eq!((boat.baseline(), health.score), (Some(Score::new(0.9)), Some(Score::new(0.5))));
+    assert!(health.is_low && health.watched_s >= 300, "{health:?}");
+}
+
+#[test]
+fn a_damaged_file_of_measurements_only_costs_the_baseline() {
+    let mut boat = Boat::new([0.9, 0.5]);
+    boat.stage(|_| {});
+    boat.pass(100);
+    let (path, whole) = (boat.bench.path("measurements"), std::fs::read(boat.bench.path("measurements")).unwrap());
+    for at in [0, 10, whole.len() - 9] {
+        let mut damaged = whole.clone();
+        damaged[at] ^= 1;
+        std::fs::write(&path, damaged).unwrap();
+        boat = boat.crash();
+        boat.pass(120);
+        assert_eq!(boat.running(), Some(2));
+        assert_ne!(boat.baseline(), Some(Score::new(0.9)));
+    }
+}
+
+#[test]
+fn a_checkpoint_of_the_first_release_becomes_the_baseline() {
+    let mut boat = Boat::new([0.9, 0.5]);
+    boat.stage(|_| {});
+    boat.pass(60);
+    let checkpoint = Checkpoint::new(310, Score::new(0.8), 30);
+    boat.bench = boat.bench.upgrade_sampling(EVERY, &boat.second.release, checkpoint);
+    boat.pass(90);
+    assert_eq!(boat.baseline(), Some(Score::new(0.8)));
+    assert!(boat.report().health.is_low && boat.report().health.watched_s > 310);
+}
+
+#[test]
+fn a_baseline_that_was_measured_on_a_rolled_back_version_is_dropped_for_good() {
+    let mut boat = Boat::new([0.55, 0.5]);
+    boat.stage(|stage| stage.plan.signed_at = Clock(1));
+    boat.pass(300);
+    let third = publish(3, &boat.second);
+    boat.bench.hear(&third.records[0]);
+    boat.stage(|stage| (stage.release, stage.version) = (third.release.id(), Version(3)));
+    boat.pass(100);
+    assert_eq!(boat.baseline(), Some(Score::new(0.5)));
+    boat.bench.hear(&FLEET.rollback(&boat.second.release));
+    for _ in 0..2 {
+        boat.pass(100);
+        assert_eq!(boat.running(), Some(1));
+        assert!(boat.baseline().is_none_or(|it| it >= Score::new(0.55)), "{:?}", boat.baseline());
+        boat = boat.crash();
+    }
+}
+
+#[test]
+fn crashes_raise_an_alarm_and_orderly_restarts_do_not() {
+    for is_orderly in [true, false] {
+        let mut boat = Boat::new([0.9, 0.9]);
+        boat.stage(|_| {});
+        for _ in 0..4 {
+            boat.pass(40);
+            boat = if is_orderly { boat.restart_in_good_order() } else { boat.crash() };
+        }
+        boat.pass(40);
+        assert_eq!(boat.reports.iter().any(|(priority, _)| *priority == Priority::Alarm), !is_orderly);
+    }
+}
+
+#[test]
+fn three_hundred_canaries_keep_their_priority_and_a_quarter_of_the_fleet_has_none() {
+    for (percent, is_urgent) in [(3.0, true), (25.0, false)] {
+        let mut boat = Boat::new([0.9, 0.9]);
+        boat.stage(|stage| (stage.percent, stage.boats) = (percent, Some(BitSet::full(301))));
+        boat.pass(1500);
+        assert_eq!(boat.reports.last().unwrap().0 == Priority::Urgent, is_urgent, "{percent}");
+    }
+}
+
+#[test]
+fn a_boat_on_hold_says_so_before_any_stage_includes_it() {
+    let mut boat = Boat::new([0.9, 0.9]);
+    boat.pass(30);
+    boat.bench.node.hold(boat.bench.now, Duration::from_secs(60)).unwrap();
+    boat.pass(30);
+    assert_eq!(boat.report().runs(Version(2)), Runs::Excused);
+    boat.pass(60);
+    assert_eq!(boat.report().runs(Version(2)), Runs::Older);
+}
+
+#[test]
+fn a_boat_waits_for_its_turn_and_restarts_do_not_starve_it() {
+    let lots = Lots { turns: vec![BitSet::default(), BitSet::from_iter([1])], ..Lots::default() };
+    let mut boat = Boat::new([0.9, 0.9]);
+    boat.stage(|stage| stage.plan = Plan { lots, ..stage.plan.clone() });
+    for _ in 0..3 {
+        boat.pass(50);
+        assert_eq!((boat.running(), boat.report().state.waiting), (Some(1), Some(Waiting::Turn)));
+        boat = boat.crash();
+    }
+    for _ in 0..2 {
+        boat.pass(50);
+        boat = boat.crash();
+    }
+    boat.pass(50);
+    assert_eq!(boat.running(), Some(2));
+}
+
+#[test]
+fn a_boat_that_is_held_back_switches_only_on_a_later_stage() {
+    let mut boat = Boat::new([0.9, 0.9]);
+    boat.stage(|stage| (stage.plan.lots.held, stage.hold_back_s) = (BitSet::from_iter([1]), 60));
+    boat.pass(1000);
+    assert_eq!((boat.on_second, boat.report().state.waiting), (0, Some(Waiting::HeldBack)));
+    boat.stage(|stage| stage.plan.signed_at = Clock(2000));
+    boat.pass(30);
+    assert_eq!(boat.running(), Some(2));
+}
+
+#[test]
+fn without_the_licence_a_boat_never_steps_back() {
+    let mut boat = Boat::new([0.9, 0.1]);
+    boat.stage(|_| {});
+    boat.pass(1500);
+    assert!(boat.on_second > 1490 && boat.report().health.stepped_back.is_none());
+}
+
+fn stepped_back() -> Boat {
+    let mut boat = Boat::new([0.9, 0.5]);
+    boat.stage(licensed);
+    boat.pass(2400);
+    assert_eq!((boat.running(), boat.report().runs(Version(2))), (Some(1), Runs::Rejected));
+    assert!(boat.reports.iter().any(|(_, report)| report.runs(Version(2)) == Runs::Testing));
+    assert!(boat.on_second < 600, "{}", boat.on_second);
+    boat.on_second = 0;
+    boat
+}
+
+#[test]
+fn a_boat_that_has_stepped_back_stays_back_across_restarts() {
+    let mut boat = stepped_back().crash();
+    boat.pass(1000);
+    assert_eq!((boat.on_second, boat.report().state.waiting), (0, Some(Waiting::SteppedBack)));
+    assert_eq!(boat.report().accused(), Some(Version(2)));
+}
+
+#[test]
+fn a_retry_or_a_stage_without_the_licence_brings_it_forward_and_a_wider_licence_does_not() {
+    let retry: fn(&mut Stage) = |stage| (stage.retry, stage.plan.step_back) = (1, true);
+    let no_licence: fn(&mut Stage) = |stage| stage.plan.signed_at = Clock(2000);
+    let licence: fn(&mut Stage) = |stage| (stage.plan.signed_at, stage.plan.step_back) = (Clock(2000), true);
+    for (order, version) in [(retry, 2), (no_licence, 2), (licence, 1)] {
+        let mut boat = stepped_back();
+        boat.stage(order);
+        boat.pass(60);
+        assert_eq!(boat.running(), Some(version));
+    }
+}
+
+#[test]
+fn a_hold_puts_off_stepping_back() {
+    let mut boat = Boat::new([0.9, 0.5]);
+    boat.stage(licensed);
+    boat.pass(20);
+    boat.bench.node.hold(boat.bench.now, Duration::from_secs(500)).unwrap();
+    boat.pass(490);
+    assert!(boat.on_second > 500);
+    boat.pass(40);
+    assert_eq!(boat.running(), Some(1));
+}
