@@ -63,7 +63,7 @@ fn report() -> Report {
 fn plan() -> verdict::Plan {
     use verdict::*;
     let latency = Metric { name: "latency_ms".into(), better: Better::Lower, drop: 20.0 };
-    let toss = Toss { drawn: BoatId(1), controls: vec![BoatId(2), BoatId(300)] };
+    let toss = Toss { place: 0, drawn: BoatId(1), controls: vec![BoatId(2), BoatId(300)] };
     let lots = Lots {
         draws: vec![Draw { tosses: vec![toss] }],
         turns: vec![[9].into_iter().collect()],

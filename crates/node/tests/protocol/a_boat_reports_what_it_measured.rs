@@ -55,7 +55,9 @@ impl Boat {
             self.bench.pass(1);
             self.on_second += u32::from(self.running() == Some(2));
             if let Some(version) = self.running() {
-                self.bench.node.handle_sample(self.bench.now, &[("score", self.scores[version as usize - 1])]);
+                self.bench
+                    .node
+                    .handle_sample(self.bench.now, &[("score", self.scores[version as usize - 1])]);
             }
             for message in self.bench.take_said() {
                 let Message::Reports(Batch { number, envelopes, .. }) = message else { continue };
@@ -113,7 +115,8 @@ fn a_damaged_file_of_measurements_only_costs_the_baseline() {
     let mut boat = Boat::new([0.9, 0.5]);
     boat.stage(|_| {});
     boat.pass(100);
-    let (path, whole) = (boat.bench.path("measurements"), std::fs::read(boat.bench.path("measurements")).unwrap());
+    let (path, whole) =
+        (boat.bench.path("measurements"), std::fs::read(boat.bench.path("measurements")).unwrap());
     for at in [0, 10, whole.len() - 9] {
         let mut damaged = whole.clone();
         damaged[at] ^= 1;

@@ -65,9 +65,12 @@ fn in_a_large_stage_the_alarm_goes_first_and_the_line_follows() {
 fn largest_measurements() -> verdict::Measurements {
     let names = ["a", "b", "c", "d"];
     let metrics = names.map(|name| verdict::Metric { name: name.into(), ..verdict::Metric::score(1.0) });
-    let toss = verdict::Toss { drawn: BoatId(1), controls: (60_000..60_020).map(BoatId).collect() };
+    let toss = verdict::Toss { place: 0, drawn: BoatId(1), controls: (60_000..60_020).map(BoatId).collect() };
     let lots = verdict::Lots { draws: vec![verdict::Draw { tosses: vec![toss] }], ..Default::default() };
-    let plan = |at| verdict::Plan { lots: lots.clone(), ..verdict::Plan::new(verdict::Clock(at), 300, metrics.to_vec()) };
+    let plan = |at| verdict::Plan {
+        lots: lots.clone(),
+        ..verdict::Plan::new(verdict::Clock(at), 300, metrics.to_vec())
+    };
     let plans: Vec<_> = (0..20).map(plan).collect();
     let stages: Vec<_> = plans.iter().map(|plan| verdict::Stage { boats: None, plan }).collect();
     let (mut now, every) = (Time(0), Duration::from_secs(10));

@@ -149,7 +149,7 @@ fn a_block_that_cannot_be_read_is_not_tried_again_while_a_record_is_being_saved(
 
 #[test]
 fn a_detector_that_gives_no_score_is_loaded_again_ever_more_seldom() {
-    for (score, expected) in [(Some(0.1), 0), (None, 4)] {
+    for (score, expected) in [(&[("score", 0.1)][..], 0), (&[], 4)] {
         let (mut bench, mut loads) = (on_third().0, 0);
         for _ in 0..360 {
             bench.node.handle_sample(bench.now, score);

@@ -85,8 +85,10 @@ fn records_that_contradict_each_other_leave_a_boat_with_a_model() {
                 ),
                 3..6 => {
                     let watch = Watch { soak_s: pick(&mut dice, &[0, u32::MAX]), drop: Score::new(0.0) };
-                    let stage =
-                        Stage { plan: verdict::Plan { step_back: true, ..watch.plan() }, ..Stage::for_all(release, version, epoch) };
+                    let stage = Stage {
+                        plan: verdict::Plan { step_back: true, ..watch.plan() },
+                        ..Stage::for_all(release, version, epoch)
+                    };
                     bench.hear(&stage.sign(&FLEET.rollout_key, &FLEET.trust).unwrap());
                 }
                 6 => {

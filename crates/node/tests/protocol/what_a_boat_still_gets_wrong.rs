@@ -1,9 +1,7 @@
 //! Known issues of a boat's, each as an expected failure. journal/bugs tells of each under its number.
 
 use crate::aboard::{Aboard, CORRUPT, obeys};
-use crate::bench::{Bench, FLEET};
-use driftnet_node::{Answer, Hook, wire::*};
-use driftnet_release::Version;
+use driftnet_node::{Answer, Hook};
 
 /// What the detector has 30 s after a rollback, when nothing on the disk can make the only other version whole.
 fn with_no_sound_model() -> Option<u32> {

@@ -116,7 +116,8 @@ impl Bench {
             contents.measurements = None;
             contents.checkpoints.insert(release.id(), checkpoint);
         };
-        Self::start_with(self.folder, self.radio, self.now, Some(every), Default::default(), edit).in_earshot()
+        Self::start_with(self.folder, self.radio, self.now, Some(every), Default::default(), edit)
+            .in_earshot()
     }
 
     pub fn restart_signing_its_talk(self) -> Self {
