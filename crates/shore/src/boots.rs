@@ -139,11 +139,6 @@ impl Boots {
         self.ran_until(id) > self.in_doubt_since()
     }
 
-    /// Whether this boot has not been heard before, and some other has.
-    pub fn is_successor(&self, id: u16) -> bool {
-        !self.0.is_empty() && self.0.iter().all(|boot| boot.id != id)
-    }
-
     /// The numbers have begun again, so the old ones date nothing.
     pub fn renumber(&mut self, missing_list: u32) {
         self.0.iter_mut().for_each(|boot| {

@@ -42,7 +42,9 @@ pub use self::{
     orders::{Order, Refusal, Shown},
     recovery::notes_of_restore,
     report_table::{Heard, LATELY},
-    rollout::{Doubt, Evidence, Finding, Group, HoldBack, Picks, Plan, Rollout, Sample, Staging, Verdict, Watch},
+    rollout::{
+        Doubt, Evidence, Finding, Group, HoldBack, Picks, Plan, Rollout, Sample, Staging, Verdict, Watch,
+    },
     shore::Shore,
     signing::{Credentials, rollback},
     state::LastRollback,

@@ -126,7 +126,9 @@ fn draw_up(roster: &Roster, reports: &ReportTable, mut wanted: Vec<BoatId>, now:
     let boats = || roster.boats.iter().map(|member| member.id);
     let is_unhealthy = |&boat: &BoatId| reports.current(boat).is_some_and(Report::is_unhealthy);
     let is_missed = |&boat: &BoatId| {
-        reports.current(boat).is_none() || reports.heard(boat, now) != Heard::Lately || reports.is_contested(boat)
+        reports.current(boat).is_none()
+            || reports.heard(boat, now) != Heard::Lately
+            || reports.is_contested(boat)
     };
     let awaited = boats().filter(is_missed).chain(wanted.iter().copied()).map(|boat| boat.0).collect();
     wanted.retain(|boat| !is_missed(boat));

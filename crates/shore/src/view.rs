@@ -1,6 +1,9 @@
 //! All that shore knows of the fleet, as one value for the operator's tools.
 
-use driftnet_release::{BoatId, Report, Version, Waiting};
+use driftnet_release::{
+    BoatId, Report, Score, Version, Waiting,
+    verdict::{Clock, Metric},
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{Alert, Delivery, Entry, Finding, Rollout, Shore, Watch};
@@ -58,6 +61,8 @@ pub struct BoatView {
     pub quiet_s: u64,
     /// Whether a watched metric has fallen, or the version on trial would not load.
     pub unhealthy: bool,
+    /// Its score before the first stage of the version on trial.
+    pub baseline: Option<Score>,
     /// [`Waiting::Stopped`] or [`Waiting::StopFailed`], if that was its last word. This outlasts a restart of shore.
     pub no_fallback: Option<Waiting>,
     /// That, or its detector has confirmed no model for five minutes.
@@ -68,6 +73,8 @@ impl Shore {
     pub(crate) fn view(&self, now: Time) -> FleetView {
         let ledger = self.node.ledger();
         let on_trial = ledger.on_trial();
+        let first_stage =
+            on_trial.and_then(|(it, _)| ledger.stages(it).iter().map(|it| it.plan.signed_at).min());
         let fallen = self.judging.fallen();
         let rolled_back: Vec<_> = ledger
             .releases()
@@ -90,7 +97,8 @@ impl Shore {
                     .map(|&(version, _)| version)
                     .collect(),
                 quiet_s: silence.unwrap_or(now - self.started).as_secs(),
-                unhealthy: fallen.contains(&id),
+                unhealthy: fallen.contains(&id) || reports.report(id).is_some_and(Report::is_unhealthy),
+                baseline: reports.report(id).zip(first_stage).and_then(|(report, at)| baseline(report, at)),
                 no_fallback,
                 no_model: no_fallback.is_some() || reports.is_long_unconfirmed(id),
             }
@@ -116,4 +124,8 @@ impl Shore {
             audit: self.log.entries().to_vec(),
         }
     }
+}
+
+fn baseline(report: &Report, signed_at: Clock) -> Option<Score> {
+    report.health.measurements.baseline(Metric::SCORE, signed_at).map(Score::new)
 }

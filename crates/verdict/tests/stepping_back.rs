@@ -136,7 +136,8 @@ fn no_storm_strands_a_boat() {
     for period in [200.0, 400.0, 900.0, 2400.0] {
         for depth in [0.06, 0.3] {
             let swell = move |at: f64| depth * (1.0 - (TAU * at.max(0.0) / period).cos()) / 2.0;
-            fleets.push(play(&format!("swell of {depth} every {period} s"), Story { weather: &swell, ..CALM }));
+            fleets
+                .push(play(&format!("swell of {depth} every {period} s"), Story { weather: &swell, ..CALM }));
             let squalls = move |at: f64| if at > 0.0 && at % period < 0.4 * period { depth } else { 0.0 };
             let story = Story { weather: &squalls, ..CALM };
             fleets.push(play(&format!("squalls of {depth} every {period} s"), story));

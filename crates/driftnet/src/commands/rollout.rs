@@ -10,8 +10,9 @@ use humantime::format_duration;
 use serde_json::json;
 
 use super::{
-    Format, StationArgs,
-    list, quantities::{Share, duration, percents, whole_seconds}, rules::{Rules, taken_in, warn_of_weak_evidence},
+    Format, StationArgs, list,
+    quantities::{Share, duration, percents, whole_seconds},
+    rules::{Rules, taken_in, warn_of_weak_evidence},
     stage::warn_unless_shared,
     wait::wait,
 };
@@ -184,7 +185,9 @@ fn warn_of_odd_stages(fleet: &FleetView, version: Version, stages: &[f64]) {
 
 /// A stage that is signed already keeps the rules that it was signed with.
 fn warn_of_other_rules(fleet: &FleetView, version: Version, watch: &Watch) {
-    if let Some(trial) = fleet.trial.as_ref().filter(|trial| trial.version == version && trial.watch != *watch) {
+    if let Some(trial) =
+        fleet.trial.as_ref().filter(|trial| trial.version == version && trial.watch != *watch)
+    {
         warn(format_args!(
             "Warning: the stage of {}% keeps its soak of {}, and the metrics and drops that it was signed with. The \
              new ones apply from the next stage, which `driftnet rollout {version} promote` signs now.",

@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use driftnet_release::{BoatId, Score, Version, verdict::{Better, Metric, cohort_size}};
+use driftnet_release::{
+    BoatId, Score, Version,
+    verdict::{Better, Metric, cohort_size},
+};
 use driftnet_shore::{FleetView, Picks, TrialView, Watch};
 
 use super::{
@@ -61,7 +64,10 @@ impl Rules {
         let soak_s = soak.map_or(Ok(usual.soak_s), |soak| whole_seconds(soak, "--soak"))?;
         if let Some(at) = metrics.iter().position(|metric| metric.name == Metric::SCORE) {
             let score = metrics.remove(at);
-            ensure!(score.better == Better::Higher, "a higher score is always better; give that metric another name");
+            ensure!(
+                score.better == Better::Higher,
+                "a higher score is always better; give that metric another name"
+            );
             ensure!(drop.replace(score.drop).is_none(), "the score's drop is given twice");
         }
         for (at, metric) in metrics.iter().enumerate() {
@@ -107,7 +113,8 @@ pub fn warn_of_weak_evidence(fleet: &FleetView, percent: f64, watch: &Watch) {
 pub fn taken_in(fleet: &FleetView, version: Version) -> String {
     let is_last = |trial: &&TrialView| trial.version == version && trial.percent == 100.0;
     let Some(trial) = fleet.trial.as_ref().filter(is_last) else { return String::new() };
-    let taken_in: Vec<_> = trial.excluded.iter().copied().filter(|it| !trial.held_back.contains(it)).collect();
+    let taken_in: Vec<_> =
+        trial.excluded.iter().copied().filter(|it| !trial.held_back.contains(it)).collect();
     if taken_in.is_empty() {
         return String::new();
     }
@@ -127,7 +134,9 @@ mod tests {
     fn a_metric_has_a_name_a_direction_and_a_drop() {
         let latency = Metric { name: "latency_ms".into(), better: Better::Lower, drop: 20.0 };
         assert_eq!(metric(" latency_ms : Lower : 20").unwrap(), latency);
-        for wrong in ["latency", "latency:20", "latency:up:20", "latency:lower:20ms", "a:lower:0", "a b:lower:1"] {
+        for wrong in
+            ["latency", "latency:20", "latency:up:20", "latency:lower:20ms", "a:lower:0", "a b:lower:1"]
+        {
             assert!(metric(wrong).is_err(), "{wrong}");
         }
     }

@@ -102,7 +102,11 @@ fn ending(station: &StationStatus, fleet: &FleetView, version: Version) -> Resul
         }
         Some(AuditAction::Ended(Ending::Complete)) => (
             Outcome::Done,
-            format!("The rollout of version {version} is complete: {}.{}", counts(fleet, version), held_back(fleet, version)),
+            format!(
+                "The rollout of version {version} is complete: {}.{}",
+                counts(fleet, version),
+                held_back(fleet, version)
+            ),
         ),
         Some(AuditAction::Began(_)) => {
             (Outcome::Replaced, format!("Another rollout has taken the place of version {version}'s."))

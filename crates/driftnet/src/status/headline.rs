@@ -1,8 +1,9 @@
 //! The one release that the operator's mind is on, and how it stands.
 
 use driftnet_node::ReleaseStatus;
+use driftnet_release::verdict::cohort_size;
 use driftnet_release::{Description, Version};
-use driftnet_shore::{AuditAction, Ending, FleetView, Rollout, cohort_size};
+use driftnet_shore::{AuditAction, Ending, FleetView, Rollout};
 use serde::Serialize;
 
 use super::{

@@ -1,6 +1,7 @@
 //! The fleet's health now, by each boat's latest report. What shore saw before a recall belongs to that recall.
 
 use driftnet_release::{Score, Version};
+use driftnet_shore::TrialView;
 use serde::Serialize;
 
 use super::{
@@ -15,7 +16,7 @@ pub struct Health {
     groups: Vec<Group>,
     /// The evidence for the verdict on the version on trial.
     pub grounds: Option<String>,
-    /// Which boats are unhealthy, and which the verdict waits for.
+    /// Which boats are unhealthy, which the verdict waits for, and which are left out.
     pub lists: Vec<String>,
 }
 
@@ -35,13 +36,33 @@ impl Health {
             let names = words::names(boats.iter().filter(|boat| test(boat)).map(|boat| boat.name));
             (!names.is_empty()).then(|| format!("{title}: {names}."))
         };
-        let lists = [list("Unhealthy", |boat| boat.unhealthy), list("Waiting for", |boat| boat.awaited)];
+        let lists = [
+            list("Unhealthy", |boat| boat.unhealthy),
+            list("Waiting for", |boat| boat.awaited),
+            list("Stepped back", |boat| {
+                boat.view.report.as_ref().is_some_and(|it| it.health.stepped_back.is_some())
+            }),
+            facts.fleet.trial.as_ref().and_then(|trial| left_out(trial, boats)),
+        ];
         Self {
             groups: boats::by_version(boats).iter().rev().map(|(&it, boats)| Group::new(it, boats)).collect(),
             grounds: facts.judgement.as_ref().map(|judgement| judgement.grounds.clone()),
             lists: lists.into_iter().flatten().collect(),
         }
     }
+}
+
+/// The boats that the newest stage leaves out on purpose.
+fn left_out(trial: &TrialView, boats: &[Boat]) -> Option<String> {
+    let (title, ids) = match trial.held_for_s {
+        Some(0) => ("Held back until the version is found healthy".into(), &trial.held_back),
+        Some(left_s) => (format!("Held back for {} more", words::span(left_s.into())), &trial.held_back),
+        None if trial.percent < 100.0 => ("Excluded until 100%".into(), &trial.excluded),
+        None => return None,
+    };
+    let named = boats.iter().filter(|boat| ids.binary_search(&boat.view.id).is_ok());
+    let names = words::names(named.map(|boat| boat.name));
+    (!names.is_empty()).then(|| format!("{title}: {names}."))
 }
 
 impl Group {
@@ -52,7 +73,7 @@ impl Group {
             version,
             tone: if unhealthy > 0 { Tone::Trouble } else { Tone::Newest },
             score: median(boats.iter().filter_map(|boat| boat.score)),
-            baseline: median(boats.iter().filter_map(|boat| boat.view.report.as_ref()?.health.baseline)),
+            baseline: median(boats.iter().filter_map(|boat| boat.view.baseline)),
             text: format!(
                 "{unhealthy} of {} unhealthy; oldest report {} old",
                 boats.len(),

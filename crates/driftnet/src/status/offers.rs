@@ -3,7 +3,8 @@
 
 use driftnet_node::ReleaseStatus;
 use driftnet_release::Version;
-use driftnet_shore::{Alert, Order, Rollout, Shown, cohort_size};
+use driftnet_release::verdict::cohort_size;
+use driftnet_shore::{Alert, Order, Rollout, Shown};
 use serde::Serialize;
 
 use super::{

@@ -96,7 +96,9 @@ fn summary(finding: &Finding) -> String {
         Verdict::Sick => "sick".into(),
         _ if finding.alert => format!("ALERT: {reason}; you must decide"),
         Verdict::Healthy => "healthy".into(),
-        Verdict::NotEnoughEvidence(Doubt::Soaking) => "not enough evidence (the soak is not covered yet)".into(),
+        Verdict::NotEnoughEvidence(Doubt::Soaking) => {
+            "not enough evidence (the soak is not covered yet)".into()
+        }
         Verdict::NotEnoughEvidence(_) => format!("not enough evidence ({reason})"),
     }
 }
@@ -109,7 +111,8 @@ fn grounds(finding: &Finding) -> String {
         (_, None) => String::new(),
     };
     // The medians of all the staged boats would hide the fall of a few, which a recall's own figures show.
-    let shown = |it: Group| group(if finding.verdict == Verdict::Sick { Group { score: None, ..it } } else { it });
+    let shown =
+        |it: Group| group(if finding.verdict == Verdict::Sick { Group { score: None, ..it } } else { it });
     let others = (evidence.others.boats > 0).then(|| shown(evidence.others));
     format!(
         "{why}Staged: {}. Others: {}. Soaked: {} of {}.",

@@ -57,6 +57,12 @@ pub fn action(action: &AuditAction) -> String {
             format!("an entry that this program cannot read ({why}); `--json` shows it as it is stored")
         }
         AuditAction::Staged { percent, by } => format!("staged to {percent}% by {}", author(by)),
+        AuditAction::TookIn(boats) => {
+            format!(
+                "the stage of 100% takes in the boats that were excluded: {}",
+                names(boats.iter().map(String::as_str))
+            )
+        }
         AuditAction::RolledBack { by } => format!("rolled back by {}", author(by)),
         AuditAction::Withdrawn { by } => format!("withdrawn by a rotation from {}", author(by)),
         AuditAction::Ended(Ending::Complete) => "rollout complete".into(),
@@ -152,6 +158,9 @@ pub fn state(boat: &BoatView, is_unhealthy: bool) -> String {
         Some(Waiting::NoStage) => format!(", waiting for a stage of {newest}"),
         Some(Waiting::Installing) => format!(", installing {newest}"),
         Some(Waiting::Held) => format!(", holding off {newest}"),
+        Some(Waiting::Turn) => format!(", waiting for its turn to switch to {newest}"),
+        Some(Waiting::HeldBack) => format!(", held back from {newest} as a comparison"),
+        Some(Waiting::SteppedBack) => format!(", stepped back from {newest}"),
         Some(Waiting::LoadFailed) => format!(", could not load {newest}"),
         Some(Waiting::Repairing) => format!(", repairing {newest}"),
         Some(Waiting::Stopped) => return unconfirmed(Some(Stop::Confirmed)).into(),

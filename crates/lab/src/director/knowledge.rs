@@ -112,7 +112,7 @@ impl Knowledge {
             Happening::Audit { version, ref action } => {
                 self.rollout
                     .take_if(|rollout| *rollout == version && matches!(action, AuditAction::Ended(_)));
-                let sick = [Verdict::NotEnoughEvidence(Doubt::Confirming), Verdict::Sick];
+                let sick = [Verdict::NotEnoughEvidence(Doubt::Suspect), Verdict::Sick];
                 self.confirming =
                     matches!(action, AuditAction::Judged { finding, .. } if sick.contains(&finding.verdict));
             }

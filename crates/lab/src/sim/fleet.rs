@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use anyhow::{Context, Result};
 use driftnet_node::Frame;
-use driftnet_release::{Part, Version, Watch};
-use driftnet_shore::{Order, Picks, Plan, Staging};
+use driftnet_release::{Part, Version};
+use driftnet_shore::{Order, Picks, Plan, Staging, Watch};
 use driftnet_store::{Disk, Store};
 use rayon::prelude::*;
 

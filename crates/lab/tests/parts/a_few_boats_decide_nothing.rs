@@ -219,7 +219,10 @@ fn one_boat_outside_the_stage_cannot_pass_a_sick_release_off_as_weather() {
     let others: Vec<_> = all_but(&canaries).into_iter().take(3).collect();
     sea.shore.restart();
     sea.unheard = all_but(&[&canaries[..], &others].concat());
-    check!(sea, sea.recalls(6 * MINUTE, |boat| if boat.is_new() || boat.id == others[0] { SICK } else { FAIR }));
+    check!(
+        sea,
+        sea.recalls(6 * MINUTE, |boat| if boat.is_new() || boat.id == others[0] { SICK } else { FAIR })
+    );
 }
 
 #[test]

@@ -159,7 +159,8 @@ fn boats_that_cannot_load_a_version_have_not_soaked() {
     sea.refusing = all_but(&[]);
     let mut sea = sea.begin(plan(NINE_CANARIES));
     check!(sea, sea.recalls(3 * MINUTE, well));
-    let soaked = |it: &AuditAction| matches!(it, AuditAction::Judged { finding, .. } if finding.evidence.soaked > 0);
+    let soaked =
+        |it: &AuditAction| matches!(it, AuditAction::Judged { finding, .. } if finding.evidence.soaked > 0);
     check!(sea, !sea.shore.has_logged(soaked));
 }
 

@@ -29,7 +29,11 @@ fn a_whole_fleet_that_runs_short_recalls_nothing_and_is_told_why() {
         let mut sea = Sea::rolling_out(plan(&[4.5, 100.0]));
         sea.sail(canaries_first * MINUTE, cannot_run(Boat::is_new));
         check!(sea, !sea.recalls(20 * MINUTE, cannot_run(|_| true)), canaries_first);
-        check!(sea, sea.alerts() && sea.finding().cause.is_some_and(|it| it.contains("too many open files")), canaries_first);
+        check!(
+            sea,
+            sea.alerts() && sea.finding().cause.is_some_and(|it| it.contains("too many open files")),
+            canaries_first
+        );
     }
 }
 

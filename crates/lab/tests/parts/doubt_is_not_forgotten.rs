@@ -31,7 +31,12 @@ fn a_shore_that_hears_nobody_blames_no_version() {
     let mut sea = Sea::complete(plan(NINE_CANARIES));
     sea.away = all_but(&[]);
     check!(sea, !sea.recalls(80 * MINUTE, well));
-    check!(sea, !sea.shore.has_logged(|it| matches!(it, AuditAction::Judged { finding, .. } if finding.comparison.is_some())));
+    check!(
+        sea,
+        !sea.shore.has_logged(
+            |it| matches!(it, AuditAction::Judged { finding, .. } if finding.comparison.is_some())
+        )
+    );
 }
 
 #[test]
@@ -94,7 +99,8 @@ fn a_good_release_is_complete_though_its_canaries_always_score_higher() {
     let (mut sea, canaries) = (Sea::after(&[]), Vec::from_iter((1..=9).map(|boat| boat * 20)));
     let usual = |boat: &Boat| if canaries.contains(&boat.id) { 0.95 } else { 0.88 };
     sea.sail(6 * MINUTE, usual);
-    let mut sea = sea.begin(Plan { picks: Picks { pin: names(&canaries), exclude: Vec::new() }, ..plan(&[4.5, 100.0]) });
+    let mut sea = sea
+        .begin(Plan { picks: Picks { pin: names(&canaries), exclude: Vec::new() }, ..plan(&[4.5, 100.0]) });
     check!(sea, sea.sail_until(30 * MINUTE, usual, Sea::is_complete).is_some());
 }
 

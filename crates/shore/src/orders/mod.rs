@@ -16,9 +16,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::refusal::Refusal;
 pub(crate) use self::writing::REST;
-use crate::{
-    AuditAction, Author, Plan, Shore, Staging, Verdict, rollout::Step, signing::published,
-};
+use crate::{AuditAction, Author, Plan, Shore, Staging, Verdict, rollout::Step, signing::published};
 
 /// How long an order to stage waits for shore to compare records with a boat.
 const ORDER_TIMEOUT: Duration = seconds(30);

@@ -46,7 +46,9 @@ pub enum Refusal {
     PinnedAndExcluded(String),
     #[error("the stage has room for {size} boats, but {chosen} are pinned or staged; pin fewer, or widen it")]
     Overfull { size: usize, chosen: usize },
-    #[error("too few boats are left for a stage of {size}; exclude fewer, or pin some that an earlier stage excluded")]
+    #[error(
+        "too few boats are left for a stage of {size}; exclude fewer, or pin some that an earlier stage excluded"
+    )]
     TooFewLeft { size: usize },
     #[error("no rollout of version {0} is under way; `driftnet rollout {0}` begins one")]
     NoRollout(Version),

@@ -1,7 +1,7 @@
 //! Turns the ledger and the boats' latest reports into the case that the verdict judges.
 
-use driftnet_release::{Release, Report, Roster, Score, Stage};
 use driftnet_release::verdict::{self, Boat, Case, Clock, Metric, Reason, Runs, cohort_size};
+use driftnet_release::{Release, Report, Roster, Score, Stage};
 
 use super::{Finding, Group};
 use crate::Shore;
@@ -71,10 +71,13 @@ impl Shore {
             _ => return None,
         }
         roster.boats.iter().find_map(|member| {
-            let report = self.reports.current(member.id).filter(|it| it.runs(release.version) != Runs::Older)?;
+            let report =
+                self.reports.current(member.id).filter(|it| it.runs(release.version) != Runs::Older)?;
             match report.diagnosis.failure.as_ref().filter(|failure| failure.version == release.version) {
                 Some(failure) => Some(format!("On {}, {failure}.", member.name)),
-                None => report.diagnosis.no_health.then(|| format!("{} has no `health` command.", member.name)),
+                None => {
+                    report.diagnosis.no_health.then(|| format!("{} has no `health` command.", member.name))
+                }
             }
         })
     }

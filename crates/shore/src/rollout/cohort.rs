@@ -6,8 +6,8 @@
 //! from a secret: no boat can know which places will be drawn.
 
 use driftnet_base::{Rng, UNREACHABLE};
-use driftnet_release::{BitSet, BoatId, Hash, Record, Roster, Stage, Verified};
 use driftnet_release::verdict::{Candidate, Clock, Order, Plan, Style, TooFewBoats, cohort_size, draw};
+use driftnet_release::{BitSet, BoatId, Hash, Record, Roster, Stage, Verified};
 
 use super::{Picks, Step, case};
 use crate::{
@@ -30,7 +30,8 @@ impl Wishes {
         let is_staged = |boat| earlier.iter().any(|stage| stage.includes(boat));
         let is_excluded =
             |boat| newly_excluded.contains(&boat) || earlier.iter().any(|it| it.excluded.contains(boat.0));
-        let excluded = boats().filter(|&boat| is_excluded(boat) && !pinned.contains(&boat) && !is_staged(boat));
+        let excluded =
+            boats().filter(|&boat| is_excluded(boat) && !pinned.contains(&boat) && !is_staged(boat));
         Ok(Self {
             excluded: excluded.map(|boat| boat.0).collect(),
             staged: boats().filter(|&boat| is_staged(boat)).map(|boat| boat.0).collect(),

@@ -1,7 +1,7 @@
 //! The verdict in the form that the audit log stores, and that status shows.
 
-use driftnet_release::{BoatId, Score};
 use driftnet_release::verdict::{self, Reason, Tally};
+use driftnet_release::{BoatId, Score};
 use serde::{Deserialize, Serialize};
 
 /// How many boats of each kind a finding names, so that the audit log stays small.

@@ -6,8 +6,8 @@ use std::{
 };
 
 use driftnet_node::Ledger;
-use driftnet_release::{BoatId, Roster, Score, Version};
 use driftnet_release::verdict::{self, Clock, Metric, Style, Widening, cohort_size, default_hold_back};
+use driftnet_release::{BoatId, Roster, Score, Version};
 use serde::{Deserialize, Serialize};
 
 use super::cohort::Wishes;
@@ -185,7 +185,11 @@ impl Rollout {
         let percent = self.percent_after(percent)?;
         let held = self.plan.hold_back.filter(|_| percent == 100.0);
         let style = Style::Rollout { hold_back: held.map_or(0, |held| held.boats(roster.boats.len())) };
-        Some(Step { staging: self.staging(percent, roster), style, hold_back_s: held.map_or(0, |it| it.for_s) })
+        Some(Step {
+            staging: self.staging(percent, roster),
+            style,
+            hold_back_s: held.map_or(0, |it| it.for_s),
+        })
     }
 
     /// A stage with the few more boats that the verdict has asked for.

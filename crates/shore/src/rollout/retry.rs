@@ -3,7 +3,10 @@
 use std::collections::BTreeMap;
 
 use driftnet_node::Ticket;
-use driftnet_release::{BitSet, Stage, Version, verdict::{Lots, Plan}};
+use driftnet_release::{
+    BitSet, Stage, Version,
+    verdict::{Lots, Plan},
+};
 
 use crate::{Author, Refusal, Shore, signing::stageable};
 
@@ -28,12 +31,16 @@ impl Shore {
         };
         let boats: BitSet = names.iter().map(number).collect::<Result<_, _>>()?;
         let (stages, epoch) = (ledger.stages(release), ledger.trust().epoch());
-        let widest = stages.iter().max_by_key(|stage| (stage.percent.to_bits(), stage.plan.signed_at)).filter(|_| !boats.is_empty());
+        let widest = stages
+            .iter()
+            .max_by_key(|stage| (stage.percent.to_bits(), stage.plan.signed_at))
+            .filter(|_| !boats.is_empty());
         let widest = widest.ok_or(Refusal::NobodyToRetry)?;
         let earlier = stages.iter().filter(|stage| stage.epoch == epoch).map(|stage| stage.retry);
         let retry = earlier.max().unwrap_or(0).saturating_add(1);
         let plan = Plan { lots: Lots::default(), ..widest.plan.clone() };
-        let stage = Stage { epoch, boats: Some(boats), plan, excluded: BitSet::default(), retry, ..widest.clone() };
+        let stage =
+            Stage { epoch, boats: Some(boats), plan, excluded: BitSet::default(), retry, ..widest.clone() };
         let record = stage.sign(self.credentials.key(ledger)?, ledger.trust())?;
         self.issue(record, Author::Operator, ticket);
         Ok(())

@@ -8,8 +8,8 @@ use std::time::Duration;
 
 use driftnet_base::seconds;
 use driftnet_node::Ticket;
-use driftnet_release::{Stage, Version};
 use driftnet_release::verdict;
+use driftnet_release::{Stage, Version};
 
 use super::{Picks, Rollout, Staging, Step, Verdict, Watch};
 use crate::{AuditAction, Author, Ending, Event, Refusal, Shore, signing::has_twin};
@@ -60,7 +60,8 @@ impl Shore {
         }
         let ledger = self.node.ledger();
         let step_after = |percent| rollout.step_after(percent, &self.credentials.roster(ledger));
-        let Some((_, stage)) = ledger.on_trial().filter(|(staged, _)| staged.version == rollout.version) else {
+        let Some((_, stage)) = ledger.on_trial().filter(|(staged, _)| staged.version == rollout.version)
+        else {
             return if rollout.paused { None } else { step_after(0.0).map(Move::Sign) };
         };
         let trial = self.judging.trial(stage).filter(|trial| trial.verdict().is_some())?;
@@ -107,7 +108,12 @@ impl Shore {
         };
         let stage = self.node.ledger().staged().map(|(_, stage)| stage).find(is_due)?;
         let watch = Watch::of(&stage.plan);
-        Some(Step::by_hand(Staging { version: stage.version, percent: 100.0, watch, picks: Picks::default() }))
+        Some(Step::by_hand(Staging {
+            version: stage.version,
+            percent: 100.0,
+            watch,
+            picks: Picks::default(),
+        }))
     }
 
     /// How much longer a release's newest stage holds boats back. `None` if it holds none.

@@ -6,8 +6,8 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use driftnet_base::Time;
-use driftnet_release::{BoatId, Release, ReleaseId, Report, Roster, Stage, Version};
 use driftnet_release::verdict::{self, Clock};
+use driftnet_release::{BoatId, Release, ReleaseId, Report, Roster, Stage, Version};
 
 use super::{Finding, Verdict, case::Prospect, clock::ShoreClock, scores::Scores};
 use crate::{AuditAction, Heard, LATELY, Shore, orders::REST};
@@ -48,7 +48,12 @@ struct Logged {
 
 impl Judging {
     pub fn new(now: Time, unix_s: u64) -> Self {
-        Self { clock: ShoreClock::new(now, unix_s), trials: Vec::new(), scores: Scores::default(), attempt: None }
+        Self {
+            clock: ShoreClock::new(now, unix_s),
+            trials: Vec::new(),
+            scores: Scores::default(),
+            attempt: None,
+        }
     }
 
     /// For a shore that leaves the verdict to another.
@@ -112,8 +117,11 @@ impl Shore {
     pub(crate) fn judge(&mut self) {
         self.judging.clock.keep_up_with(self.node.ledger(), self.now);
         let roster = self.credentials.roster(self.node.ledger());
-        let mut trials: Vec<_> =
-            self.watched(&roster).into_iter().map(|(release, stage)| self.look(release, stage, &roster)).collect();
+        let mut trials: Vec<_> = self
+            .watched(&roster)
+            .into_iter()
+            .map(|(release, stage)| self.look(release, stage, &roster))
+            .collect();
         for (place, trial) in trials.iter_mut().enumerate() {
             if trial.is_news(self.now, place == 0, self.audit_rest()) {
                 let finding = Box::new(trial.finding.clone());
@@ -134,7 +142,8 @@ impl Shore {
             None => in_log.is_some_and(|finding| finding.verdict == Verdict::Healthy),
         };
         let rollout = self.state.rollout().filter(|it| it.version == release.version);
-        let next_percent = rollout.filter(|it| it.runs_itself()).and_then(|it| it.percent_after(stage.percent));
+        let next_percent =
+            rollout.filter(|it| it.runs_itself()).and_then(|it| it.percent_after(stage.percent));
         let prospect = Prospect { next_percent, has_passed: was_healthy && next_percent.is_none() };
         let (answer, mut finding) = self.try_case(release, prospect, roster);
         // A restart loses the reports that an alert rested on. Until every boat has had time to report again, only a
@@ -166,10 +175,12 @@ impl Shore {
     /// The releases to judge, newest first, each with its newest stage.
     fn watched(&self, roster: &Roster) -> Vec<(&Release, &Stage)> {
         let heard = roster.boats.iter().filter(|it| self.reports.heard(it.id, self.now) == Heard::Lately);
-        let in_use: BTreeSet<_> = heard.filter_map(|it| self.reports.report(it.id)).flat_map(versions_in_use).collect();
+        let in_use: BTreeSet<_> =
+            heard.filter_map(|it| self.reports.report(it.id)).flat_map(versions_in_use).collect();
         let mut staged = self.node.ledger().staged();
         let newest = staged.next();
-        let watched: Vec<_> = newest.into_iter().chain(staged.filter(|(it, _)| in_use.contains(&it.version))).collect();
+        let watched: Vec<_> =
+            newest.into_iter().chain(staged.filter(|(it, _)| in_use.contains(&it.version))).collect();
         let twins = watched.chunk_by(|(one, _), (other, _)| one.version == other.version);
         twins.flat_map(|twins| twins.iter().copied().take(MOST_TWINS)).collect()
     }

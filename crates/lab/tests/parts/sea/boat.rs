@@ -145,7 +145,10 @@ impl Boat {
         if let Some(&(newest, _)) = releases.last().filter(|(newest, _)| *newest != self.ready.0) {
             self.ready = (newest, now);
         }
-        let mine = releases.iter().rev().find_map(|(version, stages)| Some((*version, turn(stages, BoatId(self.id))?)));
+        let mine = releases
+            .iter()
+            .rev()
+            .find_map(|(version, stages)| Some((*version, turn(stages, BoatId(self.id))?)));
         let (version, turn) = mine.unwrap_or((Version::FACTORY, verdict::Turn::default()));
         if version != self.target.0 {
             let at = (now + turn.after_staged).max(self.ready.1 + turn.after_ready);
@@ -193,9 +196,9 @@ impl Boat {
         let state = State { running, newest: NEW, held_percent: 100, waiting: None, refused: self.refused };
         let is_low = self.logbook.has_fallen() || self.refused.is_some();
         let radio = Radio { is_asked: self.list.asks_for(id), is_busy: false };
-        let is_known = self.said.is_some_and(|(at, said, was_low)| {
-            now - at < HEARTBEAT && (said, was_low) == (state, is_low)
-        });
+        let is_known = self
+            .said
+            .is_some_and(|(at, said, was_low)| now - at < HEARTBEAT && (said, was_low) == (state, is_low));
         if is_known && self.logbook.report_due(now, radio).is_none() {
             return None;
         }

@@ -92,7 +92,18 @@ impl Sea {
         let boats = (1..=BOATS).map(|id| Boat::new(id, shore.time())).collect();
         let (unheard, away, dead, restarting, refusing, on_hold) = Default::default();
         let dice = dice(1, "scores", 0);
-        let mut sea = Self { shore, boats, dice, on_the_air: vec![Time(0); BOATS.into()], unheard, away, dead, restarting, refusing, on_hold };
+        let mut sea = Self {
+            shore,
+            boats,
+            dice,
+            on_the_air: vec![Time(0); BOATS.into()],
+            unheard,
+            away,
+            dead,
+            restarting,
+            refusing,
+            on_hold,
+        };
         for &(score, minutes) in weather {
             sea.sail(minutes * MINUTE, |_| score);
         }
@@ -127,7 +138,12 @@ impl Sea {
     }
 
     pub fn stage(&mut self, version: Version, percent: f64) {
-        self.order(Order::Stage(Staging { version, percent, watch: Watch::default(), picks: Picks::default() }));
+        self.order(Order::Stage(Staging {
+            version,
+            percent,
+            watch: Watch::default(),
+            picks: Picks::default(),
+        }));
     }
 
     pub fn sail<R: Into<Reading>>(&mut self, seconds: u64, health: impl Fn(&Boat) -> R) {
@@ -153,7 +169,12 @@ impl Sea {
     }
 
     /// Whether a stage of this share, or a wider one, is signed within this time.
-    pub fn reaches<R: Into<Reading>>(&mut self, percent: f64, most_s: u64, health: impl Fn(&Boat) -> R) -> bool {
+    pub fn reaches<R: Into<Reading>>(
+        &mut self,
+        percent: f64,
+        most_s: u64,
+        health: impl Fn(&Boat) -> R,
+    ) -> bool {
         self.sail_until(most_s, health, |sea| sea.percent() >= percent).is_some()
     }
 
@@ -228,7 +249,8 @@ impl Sea {
 
     /// Whether status shows an alert about the version on trial, and the audit log has one too.
     pub fn alerts(&self) -> bool {
-        self.shore.view().trial.and_then(|trial| trial.finding).is_some_and(|it| it.alert) && self.has_alerted()
+        self.shore.view().trial.and_then(|trial| trial.finding).is_some_and(|it| it.alert)
+            && self.has_alerted()
     }
 
     pub fn has_alerted(&self) -> bool {
@@ -245,7 +267,11 @@ impl Sea {
             _ => None,
         });
         let lines: Vec<_> = lines.collect();
-        format!("at {} s\n{}", self.shore.time().0 / 1_000_000, lines[lines.len().saturating_sub(8)..].concat())
+        format!(
+            "at {} s\n{}",
+            self.shore.time().0 / 1_000_000,
+            lines[lines.len().saturating_sub(8)..].concat()
+        )
     }
 }
 
