@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     hostile::{Charge, Tactic},
     misbehaviour::Misbehaviour,
-    scenario::{DiskFault, Point, Rot, Version},
+    scenario::{DiskFault, HoldBack, Point, Rot, Version},
     units::{Shift, Size, Span},
 };
 
@@ -44,12 +44,18 @@ pub enum Happening {
         version: Version,
         stages: Vec<f64>,
         soak: Span,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        hold_back: Option<HoldBack>,
+        #[serde(default, skip_serializing_if = "Not::not")]
+        step_back: bool,
     },
     /// Said by shore, once it is synced; and so is a rollback that shore decided on.
     Stage {
         version: Version,
         percent: f64,
         includes: Vec<String>,
+        #[serde(default, skip_serializing_if = "Not::not")]
+        step_back: bool,
     },
     Rollback {
         version: Version,
@@ -151,6 +157,14 @@ pub enum Happening {
         seconds: u64,
     },
     LoadFailed {
+        version: Version,
+    },
+    /// It is testing the version against the one before, or stays back from it once that `has_helped`.
+    SteppedBack {
+        version: Version,
+        has_helped: bool,
+    },
+    StepBackEnded {
         version: Version,
     },
     /// It has found corruption in the version's model or delta.

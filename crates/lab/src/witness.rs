@@ -19,9 +19,9 @@ use crate::{
 /// The history's line for a station's event, if it has one.
 pub fn happening(event: &shore::Event, chart: &Chart) -> Option<Happening> {
     Some(match *event {
-        shore::Event::Cohort { version, percent, ref boats } => {
+        shore::Event::Cohort { version, percent, ref boats, step_back } => {
             let includes = boats.iter().map(|boat| chart.name(boat.0.into()).to_owned()).collect();
-            Happening::Stage { version: version.0, percent, includes }
+            Happening::Stage { version: version.0, percent, includes, step_back }
         }
         shore::Event::Audit { ref entry } => {
             Happening::Audit { version: entry.version.0, action: entry.action.clone() }
@@ -43,6 +43,10 @@ fn node_happening(event: &Event, chart: &Chart) -> Option<Happening> {
         }
         Event::LoadFailed { version, .. } => Happening::LoadFailed { version: version.0 },
         Event::Built { version } if version.0 == FACTORY => Happening::FactoryMended,
+        Event::SteppedBack { version, has_helped } => {
+            Happening::SteppedBack { version: version.0, has_helped }
+        }
+        Event::StepBackEnded { version } => Happening::StepBackEnded { version: version.0 },
         Event::Damaged { version } => Happening::Damaged { version: version.0 },
         _ => return None,
     })

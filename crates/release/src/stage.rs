@@ -1,7 +1,5 @@
 //! A stage: the signed record that lets some boats activate a release, and says how the release is judged.
 
-use std::time::Duration;
-
 use driftnet_verdict::{self as verdict, Clock, Metric, Plan};
 use serde::{Deserialize, Serialize};
 
@@ -42,7 +40,11 @@ impl Statement for Stage {
 }
 
 impl Stage {
-    /// A stage for every boat, judged by its score with the default soak and drop.
+    pub const USUAL_SOAK_S: u32 = 300;
+    /// This lies well above the noise in a mean of a dozen samples, and well under the 0.05 that must be caught.
+    pub const USUAL_DROP: f64 = 0.03;
+
+    /// A stage for every boat, judged by its score with the usual soak and drop.
     pub fn for_all(release: ReleaseId, version: Version, epoch: Epoch) -> Self {
         Self {
             release,
@@ -51,7 +53,7 @@ impl Stage {
             percent: 100.0,
             boats: None,
             retry: 0,
-            plan: Watch::default().plan(),
+            plan: Plan::new(Clock(0), Self::USUAL_SOAK_S, vec![Metric::score(Self::USUAL_DROP)]),
             excluded: BitSet::default(),
             hold_back_s: 0,
         }
@@ -105,7 +107,9 @@ struct PlainStage {
     epoch: Epoch,
     percent: f64,
     boats: Option<BitSet>,
-    watch: Watch,
+    soak_s: u32,
+    /// The smallest fall in the score that matters.
+    drop: Score,
     retry: u16,
 }
 
@@ -115,35 +119,10 @@ impl Statement for PlainStage {
 }
 
 impl From<PlainStage> for Stage {
-    fn from(PlainStage { release, version, epoch, percent, boats, watch, retry }: PlainStage) -> Self {
-        Self { percent, boats, retry, plan: watch.plan(), ..Self::for_all(release, version, epoch) }
-    }
-}
-
-/// A soak, and a drop in the one metric `score`. The first kind of stage has this in place of a plan.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Watch {
-    /// How long each boat of the stage is watched.
-    pub soak_s: u32,
-    /// The smallest fall in a boat's score that matters.
-    pub drop: Score,
-}
-
-impl Watch {
-    pub fn soak(&self) -> Duration {
-        Duration::from_secs(self.soak_s.into())
-    }
-
-    /// A drop of zero meant that any fall matters, and becomes the smallest step of a score.
-    pub fn plan(&self) -> Plan {
-        let drop = self.drop.max(Score::SMALLEST_STEP);
-        Plan::new(Clock(0), self.soak_s, vec![Metric::score(drop.value())])
-    }
-}
-
-impl Default for Watch {
-    /// The drop lies well above the noise in a mean of a dozen samples, and well under the 0.05 that must be caught.
-    fn default() -> Self {
-        Self { soak_s: 300, drop: Score::new(0.03) }
+    fn from(PlainStage { release, version, epoch, percent, boats, soak_s, drop, retry }: PlainStage) -> Self {
+        // A drop of zero meant that any fall matters.
+        let metric = Metric::score(drop.max(Score::SMALLEST_STEP).value());
+        let plan = Plan::new(Clock(0), soak_s, vec![metric]);
+        Self { percent, boats, retry, plan, ..Self::for_all(release, version, epoch) }
     }
 }

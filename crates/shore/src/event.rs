@@ -11,7 +11,13 @@ use crate::Entry;
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Event {
     /// The boats that a stage includes. This comes with each `HeardStage`.
-    Cohort { version: Version, percent: f64, boats: Vec<BoatId> },
+    Cohort {
+        version: Version,
+        percent: f64,
+        boats: Vec<BoatId>,
+        #[serde(default)]
+        step_back: bool,
+    },
     /// The audit log has a new entry.
     Audit { entry: Box<Entry> },
     /// Shore could not sign a recall, and needs the operator.

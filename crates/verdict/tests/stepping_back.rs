@@ -110,8 +110,7 @@ fn every_sick_boat_is_back_within_ten_minutes_in_all() {
 #[test]
 fn restarts_do_not_make_a_boat_forget_its_test() {
     let fleet = play("restarts", Story { harm: 0.5, restart_every: 600, ..CALM });
-    assert_eq!(fleet.rejected, BOATS);
-    assert!(fleet.longest_sick_s < 720);
+    assert_eq!((fleet.rejected, fleet.over_ten_minutes), (BOATS, 0));
 }
 
 #[test]

@@ -4,8 +4,8 @@ use std::time::Duration;
 
 use driftnet::{Request, Who};
 use driftnet_node::RadioKind;
-use driftnet_release::{BoatId, Version, Watch};
-use driftnet_shore::{Order, Picks, Plan, Shown, Staging};
+use driftnet_release::{BoatId, Version};
+use driftnet_shore::{Order, Picks, Plan, Shown, Staging, Watch};
 
 use crate::{joined, parts, station::Station};
 

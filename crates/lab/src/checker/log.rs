@@ -20,6 +20,8 @@ pub(crate) struct Signed<'a> {
     pub models: BTreeMap<Version, (f64, &'a str)>,
     /// For each version, the boats that its stages include.
     pub stages: BTreeMap<Version, BTreeMap<&'a str, f64>>,
+    /// The same, for the stages that let a boat step back.
+    pub licences: BTreeMap<Version, BTreeMap<&'a str, f64>>,
     pub rollbacks: BTreeMap<Version, f64>,
 }
 
@@ -89,9 +91,13 @@ impl<'a> Logs<'a> {
                 Happening::Install { version, hash } | Happening::Publish { version, hash, .. } => {
                     signed.models.entry(*version).or_insert((*t, hash));
                 }
-                Happening::Stage { version, includes, .. } => {
-                    let staged = signed.stages.entry(*version).or_default();
-                    includes.iter().for_each(|name| _ = staged.entry(name).or_insert(*t));
+                Happening::Stage { version, includes, step_back, .. } => {
+                    for lists in
+                        [&mut signed.stages].into_iter().chain(step_back.then_some(&mut signed.licences))
+                    {
+                        let listed = lists.entry(*version).or_default();
+                        includes.iter().for_each(|name| _ = listed.entry(name).or_insert(*t));
+                    }
                 }
                 Happening::Rollback { version, .. } => _ = signed.rollbacks.entry(*version).or_insert(*t),
                 Happening::End => {}

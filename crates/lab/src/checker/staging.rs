@@ -7,9 +7,11 @@
 //! - A boat may fall past a model that was corrupted, once.
 //! - In a revert, it may likewise fall past a model that would not load again, if the detector misbehaved meanwhile.
 //!   That excuse lasts until a version is activated.
+//! - A boat may leave a version whose stage lets it step back, for the one before. Until it returns, it may also pass
+//!   that version on its way back from a newer one.
 //! - A boat that lost its records may start on anything that a stage once allowed it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{
     Breach, Log,
@@ -28,8 +30,10 @@ const SWAP_MOMENT: f64 = 2.0;
 pub(super) fn check(boat: &str, log: &Log, signed: &Signed) -> Vec<Breach> {
     let (mut breaches, mut course) = (Vec::new(), Course::new());
     let mut revert = Revert::default();
-    let is_included =
-        |version, t| signed.stages.get(&version).and_then(|boats| boats.get(boat)).is_some_and(|&at| at <= t);
+    let is_listed = |lists: &BTreeMap<Version, BTreeMap<&str, f64>>, version, t| {
+        lists.get(&version).and_then(|boats| boats.get(boat)).is_some_and(|&at| at <= t)
+    };
+    let is_included = |version, t| is_listed(&signed.stages, version, t);
     for entry in &log.entries {
         revert.follow(entry, |version| is_included(version, entry.t));
         match *entry.event {
@@ -37,6 +41,9 @@ pub(super) fn check(boat: &str, log: &Log, signed: &Signed) -> Vec<Breach> {
             Happening::Running { version, .. } => {
                 if version != FACTORY && !is_included(version, entry.t) {
                     breaches.push((entry.t, format!("ran version {version}, and no stage included it")));
+                }
+                if version < course.running && is_listed(&signed.licences, course.running, entry.t) {
+                    course.set_aside.insert(course.running);
                 }
                 if let Some(kept) = course.floor(&signed.rolled_back_by(entry.t)).filter(|&v| v > version) {
                     breaches
@@ -116,6 +123,8 @@ struct Course {
     corrupt: BTreeSet<Version>,
     /// Those that a misbehaving detector would not load in this revert.
     refused: BTreeSet<Version>,
+    /// Those that it has stepped back from, as their stages allow.
+    set_aside: BTreeSet<Version>,
     /// A version that loaded for the first time, the one before it, and when; until the boat says `activated`.
     unfinished: Option<(Version, Version, f64)>,
 }
@@ -127,6 +136,7 @@ impl Course {
             loaded: [FACTORY].into(),
             corrupt: BTreeSet::new(),
             refused: BTreeSet::new(),
+            set_aside: BTreeSet::new(),
             unfinished: None,
         }
     }
@@ -136,6 +146,7 @@ impl Course {
         self.loaded.retain(|loaded| !passed.contains(loaded));
         self.unfinished = self.loaded.insert(version).then_some((version, self.running, awake));
         self.running = version;
+        self.set_aside.remove(&version);
     }
 
     fn activate(&mut self, version: Version) {
@@ -155,10 +166,11 @@ impl Course {
     /// The version below which the boat may not fall. It must keep one fallback built, so once that is lost
     /// too, it may have to fall further than the next good version that it ever loaded.
     fn floor(&self, rolled_back: &BTreeSet<Version>) -> Option<Version> {
-        let newest_two = self.loaded.iter().rev().take(2);
+        let is_wanted = |version: &&Version| !self.set_aside.contains(version);
+        let newest_two = self.loaded.iter().rev().filter(is_wanted).take(2);
         let good = |version: &&Version| {
             [rolled_back, &self.corrupt, &self.refused].iter().all(|bad| !bad.contains(version))
         };
-        [&self.running].into_iter().chain(newest_two).find(good).copied()
+        [&self.running].into_iter().filter(is_wanted).chain(newest_two).find(good).copied()
     }
 }

@@ -74,7 +74,7 @@ fn action(event: &Happening) -> Option<String> {
                 "Version {version} is {verdict}: {unhealthy} of {boats} boats unhealthy, score {score} (was {baseline})"
             )
         }
-        Happening::Stage { version, percent, includes } => {
+        Happening::Stage { version, percent, includes, .. } => {
             format!("Shore approves version {version} for {percent}% of the fleet: {} boats", includes.len())
         }
         Happening::Rollback { version, .. } => format!("Shore rolls back version {version}"),

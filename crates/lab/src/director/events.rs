@@ -8,7 +8,7 @@ use driftnet_shore::Plan;
 use super::{Director, Fleet, Tamper, disks::strike};
 use crate::{
     history::{Happening, Life, Mishap},
-    scenario::{Action, Boats, Publish, SHORE, Selector, Station, Trigger, Version, When},
+    scenario::{Action, Boats, HoldBack, Publish, SHORE, Selector, Station, Trigger, Version, When},
     sickness::Sickness,
     units::{MILLISECOND, Micros, SECOND, Span},
 };
@@ -140,11 +140,16 @@ impl Director<'_> {
             }
             Action::Rot { what, .. } => return self.corrupt(now, &chosen, what, fleet),
             Action::Publish(ref release) => return self.publish(now, index, release, fleet),
-            Action::Stage { version, percent } => {
-                return fleet.stage(version, percent).map(|()| self.staging_since = Some(now));
+            Action::Stage { version, percent, step_back } => {
+                return fleet.stage(version, percent, step_back).map(|()| self.staging_since = Some(now));
             }
-            Action::Rollout { version, ref stages, soak } => {
-                return self.rollout(now, version, stages, soak, fleet);
+            Action::Rollout { version, ref stages, soak, hold_back, step_back } => {
+                let plan = plan(stages.as_deref(), soak, hold_back, step_back)?;
+                let (stages, soak) = (plan.stages.clone(), Span(u64::from(plan.watch.soak_s) * SECOND));
+                fleet.rollout(version, plan)?;
+                self.staging_since = Some(now);
+                self.record(now, SHORE, Happening::Rollout { version, stages, soak, hold_back, step_back });
+                return Ok(());
             }
             Action::Rollback { version, ref via } => {
                 let shore = Boats(vec![Selector::Name("shore".into())]);
@@ -232,25 +237,6 @@ impl Director<'_> {
         Ok(())
     }
 
-    fn rollout(
-        &mut self,
-        now: Micros,
-        version: Version,
-        stages: &Option<Vec<f64>>,
-        soak: Option<Span>,
-        fleet: &mut impl Fleet,
-    ) -> Result<()> {
-        let mut plan = Plan::default();
-        plan.stages = stages.clone().unwrap_or(plan.stages);
-        let soak = soak.unwrap_or(Span(u64::from(plan.watch.soak_s) * SECOND));
-        plan.watch.soak_s = (soak.0 / SECOND).try_into()?;
-        let stages = plan.stages.clone();
-        fleet.rollout(version, plan)?;
-        self.staging_since = Some(now);
-        self.record(now, SHORE, Happening::Rollout { version, stages, soak });
-        Ok(())
-    }
-
     fn rollback(
         &mut self,
         now: Micros,
@@ -266,4 +252,26 @@ impl Director<'_> {
         }
         Ok(())
     }
+}
+
+/// What a `rollout` event orders. Unlike the command, it holds no boats back unless it says so.
+fn plan(
+    stages: Option<&[f64]>,
+    soak: Option<Span>,
+    hold_back: Option<HoldBack>,
+    step_back: bool,
+) -> Result<Plan> {
+    let mut plan = Plan { hold_back: None, ..Plan::default() };
+    plan.watch.step_back = step_back;
+    if let Some(stages) = stages {
+        plan.stages = stages.to_vec();
+    }
+    if let Some(soak) = soak {
+        plan.watch.soak_s = (soak.0 / SECOND).try_into()?;
+    }
+    if let Some(HoldBack { percent, time }) = hold_back.filter(|it| it.percent > 0.0) {
+        let for_s = (time.0 / SECOND).try_into()?;
+        plan.hold_back = Some(driftnet_shore::HoldBack { percent: Some(percent), for_s });
+    }
+    Ok(plan)
 }

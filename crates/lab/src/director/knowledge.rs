@@ -22,6 +22,8 @@ pub(crate) struct Knowledge {
     pub rollbacks: BTreeMap<Version, Vec<Station>>,
     /// The version whose rollout has been ordered and has not ended.
     pub rollout: Option<Version>,
+    /// The newest rollout's version, if that holds boats back, until a stage includes them all.
+    pub held_back: Option<Version>,
     /// Whether shore has a version that looks sick, and is about to roll it back.
     pub confirming: bool,
     kept_deltas: usize,
@@ -43,6 +45,8 @@ pub(crate) struct State {
     /// The versions whose manifests it has lost to corruption. Such a model is only bytes.
     pub orphans: BTreeSet<Version>,
     pub blame: Blame,
+    /// The versions that it has stepped back from, each with whether it stays back.
+    pub stepped_back: BTreeMap<Version, bool>,
     /// The newest version there was when the lab last corrupted its records.
     corrupted_up_to: Version,
     /// Whether it may have met no station since it last started. Until it has, it does not move forward.
@@ -80,6 +84,7 @@ impl Knowledge {
             releases: BTreeMap::new(),
             rollbacks: BTreeMap::new(),
             rollout: None,
+            held_back: None,
             confirming: false,
             kept_deltas,
         }
@@ -99,16 +104,22 @@ impl Knowledge {
                 state.holds.insert(version);
                 self.releases.insert(version, Release { base, refused_by: Vec::new(), stages: Vec::new() });
             }
-            Happening::Stage { version, percent, ref includes } => {
+            Happening::Stage { version, percent, ref includes, .. } => {
+                let is_for_all = includes.len() == chart.boats().len();
+                self.held_back.take_if(|held| version > *held || version == *held && is_for_all);
                 self.drop_lost_stages(version);
                 self.stations[station].hear_stage(version, percent);
                 let boats = includes.iter().filter_map(|name| chart.find(name)).collect();
                 self.releases.entry(version).and_modify(|release| release.stages.push((percent, boats)));
             }
             Happening::Rollback { version, ref via } => {
+                self.held_back.take_if(|held| *held == version);
                 self.rollbacks.entry(version).or_default().extend(chart.find(via));
             }
-            Happening::Rollout { version, .. } => self.rollout = Some(version),
+            Happening::Rollout { version, ref stages, hold_back, .. } => {
+                self.rollout = Some(version);
+                self.held_back = hold_back.and(Some(version)).filter(|_| stages.last() == Some(&100.0));
+            }
             Happening::Audit { version, ref action } => {
                 self.rollout
                     .take_if(|rollout| *rollout == version && matches!(action, AuditAction::Ended(_)));
@@ -125,6 +136,10 @@ impl Knowledge {
                 (state.running, state.last_ran) = (Some(version), Some(version));
                 state.corrupt.remove(&version);
             }
+            Happening::SteppedBack { version, has_helped } => {
+                _ = state.stepped_back.insert(version, has_helped)
+            }
+            Happening::StepBackEnded { version } => _ = state.stepped_back.remove(&version),
             Happening::Stopped => state.running = None,
             Happening::Refused { version } => _ = state.holds.remove(&version),
             Happening::Snapshot => state.snapshot = Some(state.corrupt.clone()),
@@ -213,6 +228,7 @@ impl Knowledge {
         let State { life, corrupt, snapshot, corrupted_up_to, blame, .. } = std::mem::take(state);
         *state = State { life, corrupt, snapshot, corrupted_up_to, blame, forgot_at: at, ..State::default() };
         if station == SHORE {
+            self.held_back = None;
             (self.rollout, self.confirming) = (None, false);
         }
     }
@@ -220,7 +236,7 @@ impl Knowledge {
     /// Shore names the boats of every stage again at each start. But one that lost a stage may sign another of the
     /// same size for other boats, and that is news.
     pub fn is_repeat(&self, chart: &Chart, event: &Happening) -> bool {
-        let Happening::Stage { version, percent, includes } = event else { return false };
+        let Happening::Stage { version, percent, includes, .. } = event else { return false };
         let stage = (*percent, includes.iter().filter_map(|name| chart.find(name)).collect());
         self.releases.get(version).is_some_and(|release| release.stages.contains(&stage))
     }

@@ -71,7 +71,7 @@ pub trait Fleet {
     }
 
     /// Orders shore to sign a stage. Shore itself says whom that includes.
-    fn stage(&mut self, version: Version, percent: f64) -> Result<()>;
+    fn stage(&mut self, version: Version, percent: f64, step_back: bool) -> Result<()>;
 
     /// Orders shore to walk these stages by itself.
     fn rollout(&mut self, version: Version, plan: Plan) -> Result<()>;
@@ -217,8 +217,11 @@ impl<'a> Director<'a> {
         }
         let quiet_since =
             self.settled_since.zip(self.last_event()).map(|(settled, event)| settled.max(event));
-        let quiet_since =
-            quiet_since.filter(|_| self.knowledge.rollout.is_none() && !self.knowledge.confirming);
+        let quiet_since = quiet_since.filter(|_| {
+            self.knowledge.rollout.is_none()
+                && self.knowledge.held_back.is_none()
+                && !self.knowledge.confirming
+        });
         let end = quiet_since.map_or(limit, |since| limit.min(since + self.scenario.settling_time()));
         (now < end).then(|| self.next_due(now).min(self.next_review).min(end))
     }

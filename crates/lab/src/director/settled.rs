@@ -112,14 +112,17 @@ fn is_settled(
     let is_live = |version: &Version| !island.rollbacks.contains(version);
     let live = knowledge.releases.keys().rev().copied().filter(is_live);
     let newest = live.clone().next().filter(|newest| island.holds.contains(newest));
-    let mut newer =
-        live.take_while(|&version| version > running).filter(|version| !state.blame.lies_on(*version));
+    let mut newer = live
+        .take_while(|&version| version > running)
+        .filter(|version| !state.blame.lies_on(*version) && !state.stepped_back.contains_key(version));
+    let is_testing = state.stepped_back.iter().any(|(version, has_helped)| is_live(version) && !has_helped);
 
     let mut stages =
         island.stages.iter().filter(|(version, _)| is_live(version) && knowledge.is_recent(**version));
     stages.all(|(version, widest)| state.stages.get(version) == Some(widest))
         && state.rollbacks == island.rollbacks
         && is_live(&running)
+        && !is_testing
         && !newer.any(|version| may_run(knowledge, island, boat, version) && can_reach(version))
         && newest.is_none_or(|newest| state.holds.contains(&newest))
 }

@@ -1,12 +1,13 @@
 //! Things that look right and are not: symbols, records, reports and messages.
 
-use std::ops::Range;
+use std::{ops::Range, time::Duration};
 
 use bytes::Bytes;
-use driftnet_node::{Ledger, wire::Message};
+use driftnet_node::{Ledger, Time, wire::Message};
 use driftnet_release::{
     BoatId, Charter, Chunk, Code, Direct, Epoch, Hash, Health, Manifest, Math, Record, Report, Rollback,
-    SYMBOL_SIZE, Score, Secret, Stage, Stamp, State, Symbol, Verified, Version, Watch,
+    SYMBOL_SIZE, Score, Secret, Stage, Stamp, State, Symbol, Verified, Version,
+    verdict::{Clock, Logbook, Metric},
 };
 use rand::{RngExt, seq::IndexedRandom};
 
@@ -47,10 +48,7 @@ pub(super) fn record(ledger: &Ledger, dice: &mut Dice) -> Option<Verified<Record
     match dice.random_range(0..3) {
         0 => Manifest { version: Version(version.0 + 1), epoch, ..(**newest).clone() }
             .sign(&release_key, &trust),
-        1 => {
-            Stage { release, version, epoch, percent: 100.0, boats: None, watch: Watch::default(), retry: 0 }
-                .sign(&rollout_key, &trust)
-        }
+        1 => Stage::for_all(release, version, epoch).sign(&rollout_key, &trust),
         _ => Rollback { version, epoch }.sign(&rollout_key, &trust),
     }
     .ok()
@@ -60,19 +58,38 @@ fn key<R: driftnet_release::Role>(dice: &mut Dice) -> Secret<R> {
     Secret::from_seed(dice.random())
 }
 
-/// Says that `boat` was well, has run the version on trial for a whole soak, and has this score on it.
-pub(super) fn report(ledger: &Ledger, boat: BoatId, serial: u32, stamp: Stamp, score: f64) -> Option<Report> {
+/// Says that `boat` was well, has run the version on trial for a whole soak, and has this score on it. The measurements
+/// end at `clock`, and come from a true logbook that is given a made-up past.
+pub(super) fn report(
+    ledger: &Ledger,
+    boat: BoatId,
+    serial: u32,
+    (stamp, clock): (Stamp, Clock),
+    score: f64,
+) -> Option<Report> {
+    const EVERY: Duration = Duration::from_secs(10);
+    const SAMPLES: u32 = 33;
     let (release, stage) = ledger.on_trial()?;
-    let version = Some(release.version);
-    let state =
-        State { running: version, newest: release.version, held_percent: 100, waiting: None, refused: None };
-    let health = Health {
-        score: Some(Score::new(score)),
-        trial: version,
-        baseline: Some(Score::new(WELL)),
-        watched_s: stage.watch.soak_s + serial,
-        fell_at_s: (score < WELL).then_some(1),
+    let stages: Vec<_> = ledger.stages(release).iter().map(Stage::for_verdict).collect();
+    let sample = |logbook: &mut Logbook, from: Time, score: f64| {
+        (1..=SAMPLES).for_each(|at| logbook.note_sample(from + EVERY * at, &[(Metric::SCORE, score)]));
+        from + EVERY * SAMPLES
     };
+    let mut logbook = Logbook::new(Time(0), boat, Some(EVERY), Default::default());
+    logbook.note_load(Time(0), Version::FACTORY.0.into());
+    let switched = sample(&mut logbook, Time(0), WELL);
+    logbook.follow(switched, &[&stages]);
+    logbook.note_load(switched, release.version.0.into());
+    let soak = Duration::from_secs(stage.plan.soak_s.into());
+    let now = sample(&mut logbook, switched + soak.saturating_sub(EVERY * SAMPLES), score);
+    logbook.set_clock(now, clock);
+
+    let measurements = logbook.measurements(now);
+    let (running, newest) = (Some(release.version), release.version);
+    let state = State { running, newest, held_percent: 100, waiting: None, refused: None };
+    let (is_low, watched_s) = (score < WELL, measurements.ran_s);
+    let health =
+        Health { score: Some(Score::new(score)), watched_s, is_low, measurements, ..Health::default() };
     Some(Report { serial, health, stamp, ..Report::new(boat, state) })
 }
 

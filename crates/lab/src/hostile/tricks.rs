@@ -14,7 +14,7 @@ use driftnet_node::{
         RecordTag, UNREACHABLE, stream_id,
     },
 };
-use driftnet_release::{BitSet, BoatId, MissingList, Part, Record, Secret, Symbol, role};
+use driftnet_release::{BitSet, BoatId, MissingList, Part, Record, Secret, Symbol, role, verdict::Clock};
 use rand::{RngExt, seq::IteratorRandom};
 
 use super::{
@@ -58,6 +58,7 @@ pub(super) struct Tricks {
     serial: u32,
     /// The latest heard.
     missing_list: MissingList,
+    list_heard_at: Time,
     lure: Lure,
     edges: Edges,
     extremes: Extremes,
@@ -81,6 +82,7 @@ impl Tricks {
             last_symbol: None,
             serial: 0,
             missing_list: MissingList::default(),
+            list_heard_at: Time(0),
             lure: Lure::default(),
             edges: Edges::default(),
             extremes: Extremes::default(),
@@ -131,13 +133,13 @@ impl Tricks {
             Tactic::Replay => self.replay(ledger)?,
             Tactic::Lie | Tactic::Scheme(_) => return None,
             Tactic::Greedy => (name, Body::Messages(vec![self.beg(ledger, to)?])),
-            Tactic::Slander => return self.report(ledger, 0.0),
-            Tactic::Flatter => return self.report(ledger, 1.0),
+            Tactic::Slander => return self.report(now, ledger, 0.0),
+            Tactic::Flatter => return self.report(now, ledger, 1.0),
             Tactic::Spoil => {
                 let name = if self.dice.random() { self.victim()? } else { BoatId(self.dice.random()) };
                 (name, Body::Messages(self.spoiler.lies(to, ledger, &mut self.dice)))
             }
-            Tactic::Lure => return self.play_shore(ledger, to),
+            Tactic::Lure => return self.play_shore(now, ledger, to),
             Tactic::Garbage if self.dice.random_ratio(1, 5) => {
                 let length = self.dice.random_range(..=MAX_DATAGRAM);
                 return Some(Shot::Noise(forgery::noise(&mut self.dice, length)));
@@ -162,6 +164,7 @@ impl Tricks {
                     MissingList::claimed(bytes).ok().filter(|new| new.stamp > self.missing_list.stamp)
                 {
                     self.missing_list = later;
+                    self.list_heard_at = now;
                 }
             }
             _ => {}
@@ -241,10 +244,13 @@ impl Tricks {
 
     /// Its own flooded reports always contradict the missing-report list, so that every boat must pass them on and
     /// shore sign another.
-    fn play_shore(&mut self, ledger: &Ledger, to: BoatId) -> Option<Shot> {
+    fn play_shore(&mut self, now: Time, ledger: &Ledger, to: BoatId) -> Option<Shot> {
         if self.dice.random_ratio(1, 16) {
-            return self
-                .report(ledger, if self.missing_list.unhealthy.contains(self.id.0) { 1.0 } else { 0.0 });
+            return self.report(
+                now,
+                ledger,
+                if self.missing_list.unhealthy.contains(self.id.0) { 1.0 } else { 0.0 },
+            );
         }
         let (name, to, message) = self.lure.receipt().or_else(|| {
             let (name, lie) = self.lure.lie(
@@ -258,7 +264,7 @@ impl Tricks {
     }
 
     /// Handed on, or now and then flooded. The other names are the canaries', or else the neighbours'.
-    fn report(&mut self, ledger: &Ledger, score: f64) -> Option<Shot> {
+    fn report(&mut self, now: Time, ledger: &Ledger, score: f64) -> Option<Shot> {
         let lot = self.dice.random::<u16>();
         let (&to, _) = self.neighbours.iter().min_by_key(|&(boat, hops)| (hops, boat.0 ^ lot))?;
         let others = match &ledger.on_trial()?.1.boats {
@@ -266,8 +272,10 @@ impl Tricks {
             None => self.neighbours.keys().copied().sample(&mut self.dice, ENVELOPES - 1),
         };
         self.serial += 1;
+        let clock =
+            Clock(self.missing_list.clock.saturating_add((now - self.list_heard_at).as_secs() as u32));
         let sign = |boat| {
-            let report = forgery::report(ledger, boat, self.serial, self.missing_list.stamp, score)?;
+            let report = forgery::report(ledger, boat, self.serial, (self.missing_list.stamp, clock), score)?;
             Some(report.sign(&self.key, ledger.trust()))
         };
         let reports = [self.id].into_iter().chain(others).filter_map(sign);

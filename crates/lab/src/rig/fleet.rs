@@ -196,9 +196,9 @@ impl Fleet for Processes<'_> {
         self.operator.misbehave(boat, misbehaviour)
     }
 
-    fn stage(&mut self, version: Version, percent: f64) -> Result<()> {
+    fn stage(&mut self, version: Version, percent: f64, step_back: bool) -> Result<()> {
         self.reach(SHORE)?;
-        self.operator.stage(version, percent)
+        self.operator.stage(version, percent, step_back)
     }
 
     fn rollout(&mut self, version: Version, plan: Plan) -> Result<()> {

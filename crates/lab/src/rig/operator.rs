@@ -14,7 +14,7 @@ use bytes::Bytes;
 use driftnet::{BundleReader, Group};
 use driftnet_node::BundlePart;
 use driftnet_release::{Direct, FrameKey, Secret, Trust, role};
-use driftnet_shore::Plan;
+use driftnet_shore::{HoldBack, Plan};
 use driftnet_store::{Contents, RealDisk, Store};
 
 use super::{gpsd::Gpsd, health, radio::Antennas};
@@ -206,14 +206,27 @@ impl<'a> Operator<'a> {
         health::sicken(&self.root, version, sickness)
     }
 
-    pub fn stage(&self, version: Version, percent: f64) -> Result<()> {
-        self.run_at(SHORE, &["stage", &version.to_string(), "--percent", &percent.to_string()]).map(drop)
+    pub fn stage(&self, version: Version, percent: f64, step_back: bool) -> Result<()> {
+        self.order(format!("stage {version} --percent {percent}"), step_back)
     }
 
     pub fn rollout(&self, version: Version, plan: &Plan) -> Result<()> {
         let stages = plan.stages.iter().map(f64::to_string).collect::<Vec<_>>().join(",");
-        let soak = format!("{}s", plan.watch.soak_s);
-        self.run_at(SHORE, &["rollout", &version.to_string(), "--stages", &stages, "--soak", &soak]).map(drop)
+        let hold_back = match plan.hold_back {
+            Some(HoldBack { percent: Some(percent), for_s }) => {
+                format!("--hold-back {percent}% --hold-back-for {for_s}s")
+            }
+            Some(HoldBack { percent: None, for_s }) => format!("--hold-back-for {for_s}s"),
+            None => "--hold-back 0".to_owned(),
+        };
+        let line = format!("rollout {version} --stages {stages} --soak {}s {hold_back}", plan.watch.soak_s);
+        self.order(line, plan.watch.step_back)
+    }
+
+    /// No argument in `line` has a space in it.
+    fn order(&self, line: String, step_back: bool) -> Result<()> {
+        let arguments: Vec<_> = line.split(' ').chain(step_back.then_some("--step-back")).collect();
+        self.run_at(SHORE, &arguments).map(drop)
     }
 
     /// Signs a rollback of a release that `signer` knows. Nobody hears of it until the bundle is imported.

@@ -45,7 +45,7 @@ fn space(scenario: &Scenario, boats: u64) -> f64 {
         match event.action {
             Action::Publish(Publish { version, .. }) => _ = staged.insert(version, 0),
             Action::Rollout { version, .. } => _ = staged.insert(version, boats),
-            Action::Stage { version, percent } => {
+            Action::Stage { version, percent, .. } => {
                 let included = boats.min((fleet * percent / 100.0).ceil() as u64);
                 staged.entry(version).and_modify(|most| *most = included.max(*most));
             }

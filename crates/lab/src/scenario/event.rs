@@ -41,33 +41,119 @@ pub struct When {
 #[serde(rename_all = "kebab-case", deny_unknown_fields)]
 pub enum Action {
     Publish(Publish),
-    Rollout { version: Version, stages: Option<Vec<f64>>, soak: Option<Span> },
-    Stage { version: Version, percent: f64 },
-    Rollback { version: Version, via: Option<Boats> },
+    Rollout {
+        version: Version,
+        stages: Option<Vec<f64>>,
+        soak: Option<Span>,
+        hold_back: Option<HoldBack>,
+        #[serde(default)]
+        step_back: bool,
+    },
+    Stage {
+        version: Version,
+        percent: f64,
+        #[serde(default)]
+        step_back: bool,
+    },
+    Rollback {
+        version: Version,
+        via: Option<Boats>,
+    },
     Rotate {},
-    Revoke { boats: Boats },
-    Cut { boats: Boats },
-    Heal { boats: Option<Boats> },
-    Move { boats: Boats, by: Point, over: Span },
-    Radio { loss: Share, boats: Option<Boats> },
-    Weather { boats: Option<Boats>, by: f64, over: Option<Span> },
-    Kill { boats: Boats },
-    Start { boats: Boats },
-    Pause { boats: Boats },
-    Resume { boats: Boats },
-    Hostile { boats: Boats, tactic: Tactic, charge: Option<Charge> },
-    PowerCut { boats: Boats },
-    Snapshot { boats: Boats },
-    Restore { boats: Boats, place: Option<Site> },
-    Wipe { boats: Boats, place: Option<Site> },
-    Rot { boats: Boats, what: Rot },
-    FillDisk { boats: Boats },
-    FreeDisk { boats: Boats },
-    ReadOnly { boats: Boats, place: Option<Site> },
-    Writable { boats: Boats, place: Option<Site> },
-    FailDisk { boats: Boats, what: DiskFault, over: Span },
-    Skew { boats: Boats, by: Shift },
-    Detector { boats: Boats, misbehaviour: Misbehaviour },
+    Revoke {
+        boats: Boats,
+    },
+    Cut {
+        boats: Boats,
+    },
+    Heal {
+        boats: Option<Boats>,
+    },
+    Move {
+        boats: Boats,
+        by: Point,
+        over: Span,
+    },
+    Radio {
+        loss: Share,
+        boats: Option<Boats>,
+    },
+    Weather {
+        boats: Option<Boats>,
+        by: f64,
+        over: Option<Span>,
+    },
+    Kill {
+        boats: Boats,
+    },
+    Start {
+        boats: Boats,
+    },
+    Pause {
+        boats: Boats,
+    },
+    Resume {
+        boats: Boats,
+    },
+    Hostile {
+        boats: Boats,
+        tactic: Tactic,
+        charge: Option<Charge>,
+    },
+    PowerCut {
+        boats: Boats,
+    },
+    Snapshot {
+        boats: Boats,
+    },
+    Restore {
+        boats: Boats,
+        place: Option<Site>,
+    },
+    Wipe {
+        boats: Boats,
+        place: Option<Site>,
+    },
+    Rot {
+        boats: Boats,
+        what: Rot,
+    },
+    FillDisk {
+        boats: Boats,
+    },
+    FreeDisk {
+        boats: Boats,
+    },
+    ReadOnly {
+        boats: Boats,
+        place: Option<Site>,
+    },
+    Writable {
+        boats: Boats,
+        place: Option<Site>,
+    },
+    FailDisk {
+        boats: Boats,
+        what: DiskFault,
+        over: Span,
+    },
+    Skew {
+        boats: Boats,
+        by: Shift,
+    },
+    Detector {
+        boats: Boats,
+        misbehaviour: Misbehaviour,
+    },
+}
+
+/// The share of the fleet that a rollout leaves out of its last stage, and for how long.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HoldBack {
+    pub percent: f64,
+    #[serde(rename = "for")]
+    pub time: Span,
 }
 
 /// One of the two places in which a station keeps records. An event that names none strikes both.

@@ -11,8 +11,8 @@ use toml::{
 };
 
 use super::{
-    Action, Boats, Chart, Event, FACTORY, Propagation, Publish, RadioKind, Scenario, Selector, Trigger,
-    Version,
+    Action, Boats, Chart, Event, FACTORY, HoldBack, Propagation, Publish, RadioKind, Scenario, Selector,
+    Trigger, Version,
 };
 use crate::units::SECOND;
 
@@ -84,11 +84,11 @@ impl Scenario {
                 );
                 self.check_version(base.unwrap_or(FACTORY))
             }
-            &Action::Stage { version, percent } => {
+            &Action::Stage { version, percent, .. } => {
                 ensure!((0.0..=100.0).contains(&percent), "percent must be from 0 to 100");
                 self.check_version(version)
             }
-            Action::Rollout { version, stages, soak } => {
+            Action::Rollout { version, stages, soak, hold_back, .. } => {
                 let sound = |stages: &Vec<f64>| {
                     stages.is_sorted_by(|a, b| a < b)
                         && stages.first() > Some(&0.0)
@@ -96,6 +96,10 @@ impl Scenario {
                 };
                 ensure!(stages.as_ref().is_none_or(sound), "stages must rise, from above 0 to at most 100");
                 ensure!(soak.is_none_or(|soak| soak.0 >= SECOND), "soak must be a second or more");
+                if let Some(HoldBack { percent, time }) = hold_back {
+                    ensure!((0.0..100.0).contains(percent), "hold_back.percent must be from 0 to under 100");
+                    ensure!(time.0 >= SECOND, "hold_back.for must be a second or more");
+                }
                 self.check_version(*version)
             }
             Action::Weather { boats, by, .. } => {

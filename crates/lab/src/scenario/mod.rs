@@ -12,7 +12,7 @@ use serde::Deserialize;
 
 pub use chart::{Chart, Place, Point, SHORE, Station};
 pub use driftnet_node::RadioKind;
-pub use event::{Action, DiskFault, Event, Publish, Rot, Site, Trigger, When};
+pub use event::{Action, DiskFault, Event, HoldBack, Publish, Rot, Site, Trigger, When};
 pub use file::Override;
 pub use selector::{Boats, Selector};
 

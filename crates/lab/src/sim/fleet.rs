@@ -217,9 +217,9 @@ impl Fleet for SimFleet {
         Ok(())
     }
 
-    fn stage(&mut self, version: u32, percent: f64) -> Result<()> {
-        let staging =
-            Staging { version: Version(version), percent, watch: Watch::default(), picks: Picks::default() };
+    fn stage(&mut self, version: u32, percent: f64, step_back: bool) -> Result<()> {
+        let watch = Watch { step_back, ..Watch::default() };
+        let staging = Staging { version: Version(version), percent, watch, picks: Picks::default() };
         self.disturb(SHORE).0.hand_over(Errand::Order(Order::Stage(staging)));
         Ok(())
     }

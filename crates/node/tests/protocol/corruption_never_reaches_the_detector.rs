@@ -130,7 +130,7 @@ fn an_unsigned_file_is_gone_before_a_check_and_before_a_revert() {
 
 /// Nothing can see corruption that comes after the last read, so no other work may lengthen that time.
 #[test]
-fn a_checkpoint_does_not_come_between_a_verification_and_the_load() {
+fn measurements_do_not_come_between_a_verification_and_the_load() {
     let (bench, second) = running_second();
     let mut bench = bench.restart_sampling(Duration::from_secs(60));
     bench.pass(30);
@@ -150,7 +150,8 @@ fn a_checkpoint_does_not_come_between_a_verification_and_the_load() {
         bench.report_jobs();
     }
     assert_eq!(hook(&bench), Some((Hook::Activate, 3)));
-    assert!(bench.run_job(Lane::Records), "the checkpoint is saved all the same");
+    assert!(!bench.run_job(Lane::Records), "they wait on the log, which the offer needs");
+    assert!(bench.run_job(Lane::Spares), "they are saved all the same");
 }
 
 /// Time passes with a detector whose `activate` alters this version, and with it the delta that would repair it. So the

@@ -84,9 +84,14 @@ fn records_that_contradict_each_other_leave_a_boat_with_a_model() {
                     odd_release(&mut dice, version, &other).inspect(|new| bench.hear(&new.records[0])),
                 ),
                 3..6 => {
-                    let watch = Watch { soak_s: pick(&mut dice, &[0, u32::MAX]), drop: Score::new(0.0) };
+                    let metrics = vec![verdict::Metric::score(f64::MIN_POSITIVE)];
+                    let plan = verdict::Plan::new(
+                        verdict::Clock(u32::MAX),
+                        pick(&mut dice, &[0, u32::MAX]),
+                        metrics,
+                    );
                     let stage = Stage {
-                        plan: verdict::Plan { step_back: true, ..watch.plan() },
+                        plan: verdict::Plan { step_back: true, ..plan },
                         ..Stage::for_all(release, version, epoch)
                     };
                     bench.hear(&stage.sign(&FLEET.rollout_key, &FLEET.trust).unwrap());

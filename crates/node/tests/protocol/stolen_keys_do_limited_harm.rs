@@ -160,8 +160,8 @@ fn a_rotation_fits_whatever_a_thief_of_the_rollout_key_has_signed_and_clears_it_
     let second = office.release_to(&mut bench, 2);
     let (release, epoch, keys) = (second.release.id(), Epoch::FIRST, &office.keys);
     for serial in 0..10_000 {
-        let watch = Watch { soak_s: serial, ..Watch::default() };
-        let (boats, plan) = (Some(BitSet::full(900)), watch.plan());
+        let plan = verdict::Plan::new(verdict::Clock(serial), serial, vec![verdict::Metric::score(0.03)]);
+        let boats = Some(BitSet::full(900));
         let stage = Stage { boats, plan, ..Stage::for_all(release, Version(2), epoch) };
         let rollback = keys
             .rollback(&keys.sign(&Manifest { version: Version(serial + 3), ..(*second.release).clone() }).0);

@@ -103,7 +103,12 @@ impl Shore {
         let mut included = self.credentials.roster(self.node.ledger()).boats;
         included.retain(|member| stage.includes(member.id));
         let boats = included.iter().map(|member| member.id).collect();
-        self.out.event(Event::Cohort { version: stage.version, percent: stage.percent, boats });
+        self.out.event(Event::Cohort {
+            version: stage.version,
+            percent: stage.percent,
+            boats,
+            step_back: stage.plan.step_back,
+        });
         included.retain(|member| stage.excluded.contains(member.id.0));
         if !included.is_empty() {
             let names = included.into_iter().map(|member| member.name).collect();

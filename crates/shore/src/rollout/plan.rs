@@ -7,7 +7,7 @@ use std::{
 
 use driftnet_node::Ledger;
 use driftnet_release::verdict::{self, Clock, Metric, Style, Widening, cohort_size, default_hold_back};
-use driftnet_release::{BoatId, Roster, Score, Version};
+use driftnet_release::{BoatId, Roster, Score, Stage, Version};
 use serde::{Deserialize, Serialize};
 
 use super::cohort::Wishes;
@@ -93,9 +93,13 @@ impl Default for Plan {
 }
 
 impl Default for Watch {
-    /// The drop lies well above the noise in a mean of a dozen samples, and well under the 0.05 that must be caught.
     fn default() -> Self {
-        Self { soak_s: 300, drop: Some(Score::new(0.03)), metrics: Vec::new(), step_back: false }
+        Self {
+            soak_s: Stage::USUAL_SOAK_S,
+            drop: Some(Score::new(Stage::USUAL_DROP)),
+            metrics: Vec::new(),
+            step_back: false,
+        }
     }
 }
 

@@ -57,7 +57,10 @@ impl StepBack {
                 true => {}
                 false => trial.phase = Phase::Watching,
             }
-            trial.raise_best(&self.samples.view(&plan.metrics, plan.soak_s));
+            trial.raise_best(
+                &self.samples.view(&plan.metrics, plan.soak_s),
+                self.loaded.is_some_and(|it| it < version),
+            );
             self.trials.0.insert(version, trial);
             self.terms.insert(version, (plan.soak_s, plan.step_back));
         }
@@ -81,7 +84,7 @@ impl StepBack {
             let Some(&(soak_s, is_licensed)) = self.terms.get(version) else { continue };
             let metrics = trial.metrics.clone();
             let view = self.samples.view(&metrics, soak_s);
-            trial.raise_best(&view);
+            trial.raise_best(&view, loaded < *version && trial.phase == Phase::Watching);
             if *version > loaded {
                 trial.sample_old(now, &view);
             } else if is_licensed {

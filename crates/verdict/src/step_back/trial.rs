@@ -40,6 +40,8 @@ pub(super) struct Trial {
     pub metrics: Vec<Metric>,
     /// For each gauge, the best that the boat has kept up since it heard of the version.
     best: Vec<Option<f64>>,
+    /// How many samples the first of those levels were taken from.
+    first_samples: usize,
     pub phase: Phase,
     #[serde(skip)]
     rest: Option<Rest>,
@@ -81,20 +83,27 @@ struct Rest {
 impl Trial {
     pub fn new(metrics: &[Metric]) -> Self {
         let best = vec![None; metrics.len() + 1];
-        Self { metrics: metrics.to_vec(), best, phase: Phase::Watching, rest: None }
+        Self { metrics: metrics.to_vec(), best, first_samples: 0, phase: Phase::Watching, rest: None }
     }
 
     pub fn is_set_aside(&self) -> bool {
         matches!(self.phase, Phase::OnOld { .. } | Phase::Rejected)
     }
 
-    /// A best level rises only by more than a trifle, so that noise neither lifts it nor wears the disk.
-    pub fn raise_best(&mut self, view: &View) {
+    /// A best level rises only by more than a trifle, so that noise neither lifts it nor wears the disk. A level that was
+    /// taken from few samples is taken again, for as long as the boat runs an older version.
+    pub fn raise_best(&mut self, view: &View, is_on_older: bool) {
         let span = WINDOWS_KEPT * view.window;
+        let is_retaken = is_on_older && view.count() > 2 * self.first_samples;
+        self.first_samples = if is_retaken { view.count() } else { self.first_samples };
         for (gauge, best) in view.gauges().zip(&mut self.best) {
-            let Some(level) = view.latest(gauge, span) else { continue };
-            if best.is_none_or(|best| view.count() >= span && level > best + 2.0 * TRIFLE) {
-                *best = Some(level - if best.is_some() { TRIFLE } else { 0.0 });
+            match (view.latest(gauge, span), *best) {
+                (Some(level), None) => *best = Some(level),
+                (Some(level), _) if is_retaken => *best = Some(level),
+                (Some(level), Some(known)) if view.count() >= span && level > known + 2.0 * TRIFLE => {
+                    *best = Some(level - TRIFLE)
+                }
+                _ => {}
             }
         }
     }
@@ -103,8 +112,10 @@ impl Trial {
     pub fn sample_new(&mut self, now: Time, view: &View, may_leave: bool, rng: &mut Rng) {
         let samples = rng.usize(2 * view.window..=4 * view.window);
         match self.phase {
-            Phase::Watching if may_leave && view.settled >= 2 * view.window => {
-                if let Some((gauge, new)) = self.worst_fall(now, view) {
+            Phase::Watching if may_leave => {
+                self.end_rest_if_well(view);
+                let gross = self.worst_fall(now, view, (view.window / 2).max(2), GROSS);
+                if let Some((gauge, new)) = gross.or_else(|| self.worst_fall(now, view, view.window, 1.0)) {
                     let test = Test { gauge, wins: 0.0, is_short: false };
                     self.phase = Phase::OnOld { test, new, before: None, samples };
                 }
@@ -159,21 +170,27 @@ impl Trial {
         self.phase = Phase::Watching;
     }
 
-    /// The gauge that is furthest down, with its level, if it has been more than a drop down in each of two windows.
-    fn worst_fall(&mut self, now: Time, view: &View) -> Option<(Gauge, f64)> {
-        let window = view.window;
+    fn end_rest_if_well(&mut self, view: &View) {
         let is_well = |(gauge, best): (Gauge, &Option<f64>)| {
-            best.zip(view.latest(gauge, WINDOWS_KEPT * window)).is_none_or(|(best, it)| it > best - TRIFLE)
+            best.zip(view.latest(gauge, WINDOWS_KEPT * view.window))
+                .is_none_or(|(best, it)| it > best - TRIFLE)
         };
         if self.best.iter().enumerate().all(is_well) {
             self.rest = None;
+        }
+    }
+
+    /// The gauge that is furthest down, with its level, if it has been `depth` down in each of two windows of that length.
+    fn worst_fall(&self, now: Time, view: &View, window: usize, depth: f64) -> Option<(Gauge, f64)> {
+        if view.settled < 2 * window {
+            return None;
         }
         let rest = self.rest.as_ref().filter(|rest| now < rest.until);
         let falls = self.best.iter().enumerate().filter_map(|(gauge, best)| {
             let excused = rest.and_then(|rest| rest.levels[gauge]);
             let usual = (*best)?.min(excused.unwrap_or(f64::INFINITY));
             let higher = view.latest(gauge, window)?.max(view.mean(gauge, window..2 * window)?.level);
-            (usual - higher > 1.0).then_some((usual - higher, gauge))
+            (usual - higher > depth).then_some((usual - higher, gauge))
         });
         let (_, gauge) = falls.max_by(|a, b| a.0.total_cmp(&b.0))?;
         Some((gauge, view.latest(gauge, 2 * window)?))
