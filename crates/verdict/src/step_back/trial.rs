@@ -26,11 +26,13 @@ use crate::Metric;
 const TRIFLE: f64 = 1.0 / 3.0;
 /// The least gap between the versions that is a clear win for the old one.
 const CLEAR: f64 = 0.5;
-/// A gap this wide shows in a third of a window, so the boat can afford twice as many rounds.
+/// A gap this wide shows in a third of a window, so the boat can afford more rounds.
 const GROSS: f64 = 3.0;
-/// How many windows' worth of clear wins reject a version. With the default times and a 600 MB model, the boat has then
-/// been sick for about eight minutes.
-const WINS_NEEDED: f64 = 3.0;
+/// Three clear wins over a whole window reject a version, or five over a short one. With the default times and a 600 MB
+/// model, the boat has then been sick for seven to eight minutes.
+const WINS_NEEDED: u32 = 15;
+const FULL_WIN: u32 = 5;
+const SHORT_WIN: u32 = 3;
 /// After a test that did not help, only a further fall begins another for this long. The time doubles with each test.
 const FIRST_REST: Duration = seconds(300);
 const LONGEST_REST: Duration = seconds(24 * 3600);
@@ -67,7 +69,7 @@ pub(super) enum Phase {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct Test {
     gauge: Gauge,
-    wins: f64,
+    wins: u32,
     /// Whether the latest turn of the new version is a short one.
     is_short: bool,
 }
@@ -110,20 +112,20 @@ impl Trial {
 
     /// Takes a sample of the version on trial. A test begins, or goes on, only if the boat `may_leave` that version.
     pub fn sample_new(&mut self, now: Time, view: &View, may_leave: bool, rng: &mut Rng) {
-        let samples = rng.usize(2 * view.window..=4 * view.window);
         match self.phase {
             Phase::Watching if may_leave => {
                 self.end_rest_if_well(view);
                 let gross = self.worst_fall(now, view, (view.window / 2).max(2), GROSS);
                 if let Some((gauge, new)) = gross.or_else(|| self.worst_fall(now, view, view.window, 1.0)) {
-                    let test = Test { gauge, wins: 0.0, is_short: false };
-                    self.phase = Phase::OnOld { test, new, before: None, samples };
+                    let test = Test { gauge, wins: 0, is_short: false };
+                    self.phase = Phase::OnOld { test, new, before: None, samples: 2 * view.window };
                 }
             }
             Phase::OnNew { test, before } if view.settled >= test.samples_on_new(view) => {
                 match view.latest(test.gauge, test.samples_on_new(view)) {
                     Some(new) if before - new < TRIFLE => self.give_up(now, view),
                     Some(new) if may_leave => {
+                        let samples = rng.usize(3 * view.window..=WINDOWS_KEPT * view.window);
                         self.phase = Phase::OnOld { test, new, before: Some(before), samples }
                     }
                     Some(_) => {}
@@ -137,11 +139,11 @@ impl Trial {
     /// Takes a sample of an older version.
     pub fn sample_old(&mut self, now: Time, view: &View) {
         let Phase::OnOld { mut test, new, before, samples } = self.phase else { return };
-        let (length, span) = (samples.min(WINDOWS_KEPT * view.window), 2 * view.window);
+        let (length, span) = (samples.clamp(2 * view.window, WINDOWS_KEPT * view.window), 2 * view.window);
         if view.settled < length {
             return;
         }
-        let first = view.mean(test.gauge, length.saturating_sub(span)..length);
+        let first = view.mean(test.gauge, length - span..length);
         let Some((after, latest)) = first.zip(view.latest(test.gauge, span)) else {
             return self.give_up(now, view);
         };
@@ -152,13 +154,20 @@ impl Trial {
             // The gap must exceed both the change in the weather meanwhile and twice its own standard error.
             let error = after.noise * (1.0 / test.samples_on_new(view) as f64 + 1.0 / span as f64).sqrt();
             let margin = CLEAR.max((before - after.level).abs()).max(2.0 * error);
-            if before.min(after.level) - new >= margin {
-                test.wins += if test.is_short { 0.5 } else { 1.0 };
+            // If the old version has been as low by itself, the weather can do as much.
+            let windows =
+                (0..=length - view.window).filter_map(|at| view.mean(test.gauge, at..at + view.window));
+            let lowest = windows.map(|it| it.level).fold(f64::INFINITY, f64::min);
+            if before.min(after.level) - new >= margin && lowest - new >= TRIFLE {
+                test.wins += if test.is_short { SHORT_WIN } else { FULL_WIN };
             }
         }
         test.is_short = after.level - new >= GROSS;
+        // Where test after test has shown only weather, chance gets many tries.
+        let is_wild = self.rest.as_ref().is_some_and(|rest| rest.tests > 1);
+        let needed = WINS_NEEDED + if is_wild { FULL_WIN } else { 0 };
         self.phase =
-            if test.wins >= WINS_NEEDED { Phase::Rejected } else { Phase::OnNew { test, before: latest } };
+            if test.wins >= needed { Phase::Rejected } else { Phase::OnNew { test, before: latest } };
     }
 
     /// Returns to the version on trial, and rests.
@@ -180,7 +189,8 @@ impl Trial {
         }
     }
 
-    /// The gauge that is furthest down, with its level, if it has been `depth` down in each of two windows of that length.
+    /// The gauge that is furthest down, with its level, if it is `depth` down over two windows of that length, and
+    /// nearly as far in each.
     fn worst_fall(&self, now: Time, view: &View, window: usize, depth: f64) -> Option<(Gauge, f64)> {
         if view.settled < 2 * window {
             return None;
@@ -190,7 +200,8 @@ impl Trial {
             let excused = rest.and_then(|rest| rest.levels[gauge]);
             let usual = (*best)?.min(excused.unwrap_or(f64::INFINITY));
             let higher = view.latest(gauge, window)?.max(view.mean(gauge, window..2 * window)?.level);
-            (usual - higher > depth).then_some((usual - higher, gauge))
+            let fall = usual - view.latest(gauge, 2 * window)?;
+            (fall > depth && usual - higher > depth - TRIFLE).then_some((fall, gauge))
         });
         let (_, gauge) = falls.max_by(|a, b| a.0.total_cmp(&b.0))?;
         Some((gauge, view.latest(gauge, 2 * window)?))
