@@ -2,17 +2,10 @@ use std::sync::Arc;
 
 use crate::shore_alone::*;
 use driftnet_node::wire::*;
-use driftnet_release::{BoatId, Report, Score, Version, Watch};
+use driftnet_release::{BoatId, Report, Version};
 use driftnet_shore::*;
 
 fn well(_: &mut Report) {}
-
-/// Staged boats that pass the test say that their score fell a minute after they switched.
-fn sick(test: impl Fn(u16) -> bool) -> impl Fn(&mut Report) {
-    move |report| {
-        report.health.fell_at_s = (report.state.running == Some(NEW) && test(report.boat.0)).then_some(60);
-    }
-}
 
 fn stage(percent: f64, picks: Picks) -> Order {
     Order::Stage(Staging { version: NEW, percent, watch: Watch::default(), picks })
@@ -68,13 +61,14 @@ fn the_operator_pins_and_excludes_boats() {
 fn reports_from_before_a_restart_are_no_evidence() {
     for were_down in [false, true] {
         let mut shore = rolling_out(Plan { gate: true, ..Plan::default() });
-        shore.hear(1..=BOATS, sick(|_| were_down));
-        let recorded = std::mem::take(&mut shore.reports);
+        let recorded: Vec<_> =
+            (1..=BOATS).map(|boat| if were_down { shore.sick_report(boat) } else { shore.report(boat) }).collect();
+        shore.reports.clear();
         shore.restart();
         shore.hear([], well);
-        recorded.values().for_each(|old| shore.deliver(old.sign(&key(old.boat.0), &FLEET.trust)));
+        recorded.iter().for_each(|old| shore.deliver(old.sign(&key(old.boat.0), &FLEET.trust)));
         shore.wait(600);
-        assert_eq!(verdict(&shore), Verdict::NotEnoughEvidence(Doubt::Soaking));
+        assert_eq!(verdict(&shore), Verdict::NotEnoughEvidence(Doubt::Absent));
         assert_eq!(shore.missing_list.awaited.len(), usize::from(BOATS));
     }
 }
@@ -84,8 +78,7 @@ fn forged_and_replayed_reports_count_for_nothing() {
     let mut shore = rolling_out(Plan { gate: true, ..Plan::default() });
     let mut replays = Vec::new();
     for boat in canaries(&shore) {
-        let mut report = shore.report(boat);
-        report.health.fell_at_s = Some(10);
+        let report = shore.sick_report(boat);
         replays.push(report.sign(&key(boat), &FLEET.trust));
         shore.deliver(Report { serial: u32::MAX, ..report }.sign(&key(boat + 1), &FLEET.trust));
     }
@@ -110,7 +103,7 @@ fn a_gate_or_a_pause_stops_stages_and_never_a_rollback() {
     assert_eq!(shore.order(Order::Resume(NEW)), Some(Ok(())));
     assert_eq!(shore.order(Order::Pause(NEW)), Some(Ok(())));
     assert_eq!(shore.percent(), 25.0);
-    shore.hear(1..=BOATS, sick(|_| true));
+    shore.hear_a_sickness();
     shore.wait(20);
     assert!(shore.is_rolled_back());
     assert!(shore.order(Order::Resume(Version(2))).unwrap().is_err());
@@ -152,8 +145,11 @@ fn a_power_cut_in_any_job_costs_only_time() {
         shore.jobs_until_cut = job;
         while shore.order(Order::Begin(NEW, Plan::default())).is_none() {}
         for _ in 0..12 {
-            let late = shore.percent() > 3.0;
-            shore.hear(1..=BOATS - torn, sick(|_| bad && late));
+            if bad && shore.percent() > 3.0 {
+                shore.hear_a_sickness();
+            } else {
+                shore.hear(1..=BOATS - torn, well);
+            }
         }
         assert_eq!(
             (shore.is_rolled_back(), shore.percent()),
@@ -168,7 +164,6 @@ fn a_power_cut_in_any_job_costs_only_time() {
     }
 }
 
-/// Their scores are as good as any, but they may have been far better.
 /// Shore has sent a rollback, and audits it once, under this author, when its disk answers again.
 fn assert_rolled_back_without_its_disk(mut shore: ShoreAlone, by: Author) {
     let rollback = FLEET.rollback(&RELEASE.release);
@@ -209,7 +204,7 @@ fn a_disk_that_hangs_does_not_hold_up_the_operators_rollback() {
 #[test]
 fn nor_the_recall_of_a_sick_release() {
     let mut shore = with_a_hung_disk();
-    shore.hear(1..=BOATS, sick(|_| true));
+    shore.hear_a_sickness();
     shore.wait(30);
     assert_rolled_back_without_its_disk(shore, Author::Shore);
 }

@@ -9,7 +9,7 @@ use driftnet_release::{
     *,
 };
 
-use super::{ISLAND, NEW, Sea, staged_releases, way_to_shore};
+use super::{ISLAND, NEW, Sea, follow, health_of, staged_releases, way_to_shore};
 
 const NOISE: f64 = 0.02;
 const SAMPLE_EVERY: Duration = Duration::from_secs(10);
@@ -139,9 +139,8 @@ impl Boat {
 
     fn follow(&mut self, now: Time) {
         let Some(ledger) = &self.ledger else { return };
-        let mut releases = staged_releases(ledger);
-        releases.reverse();
-        self.logbook.follow(now, &releases.iter().map(|(_, stages)| &stages[..]).collect::<Vec<_>>());
+        follow(&mut self.logbook, now, ledger);
+        let releases = staged_releases(ledger);
         if let Some(&(newest, _)) = releases.last().filter(|(newest, _)| *newest != self.ready.0) {
             self.ready = (newest, now);
         }
@@ -194,23 +193,18 @@ impl Boat {
     fn report(&mut self, sea: &Sea, now: Time) -> Option<Report> {
         let (id, running) = (BoatId(self.id), self.is_loaded.then_some(self.running));
         let state = State { running, newest: NEW, held_percent: 100, waiting: None, refused: self.refused };
-        let is_low = self.logbook.has_fallen() || self.refused.is_some();
-        let radio = Radio { is_asked: self.list.asks_for(id), is_busy: false };
+        let is_low = self.logbook.is_low(now) || self.refused.is_some();
+        let radio = Radio { is_asked: self.list.polled.contains(&id), is_busy: false };
         let is_known = self
             .said
             .is_some_and(|(at, said, was_low)| now - at < HEARTBEAT && (said, was_low) == (state, is_low));
         if is_known && self.logbook.report_due(now, radio).is_none() {
             return None;
         }
-        let measurements = self.logbook.measurements(now);
         let health = Health {
-            score: measurements.latest(Metric::SCORE).map(Score::new),
-            watched_s: measurements.ran_s,
             last_ran: running.is_none().then_some(self.running),
-            is_low: self.logbook.has_fallen(),
             is_held: sea.on_hold.contains(&self.id),
-            stepped_back: None,
-            measurements,
+            ..health_of(&self.logbook, now)
         };
         self.logbook.note_reported(now);
         self.said = Some((now, state, is_low));

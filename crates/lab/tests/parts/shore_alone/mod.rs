@@ -13,7 +13,7 @@ use std::{
 use bytes::Bytes;
 use driftnet_lab::sim::disk::MemoryDisk;
 use driftnet_node::{wire::*, *};
-use driftnet_release::*;
+use driftnet_release::{verdict::{Clock, Logbook, Metric}, *};
 use driftnet_shore::{Event, *};
 use driftnet_store::{Job, Noted, Store};
 use fleet::{Fleet, Published, noise, one_file};
@@ -37,6 +37,30 @@ fn credentials(keys: Vec<Secret<role::Rollout>>) -> Credentials {
 
 pub fn key(boat: u16) -> Secret<role::Boat> {
     Secret::from_seed(Hash::of(&boat.to_le_bytes()).0)
+}
+
+/// An island's first boat is its strait.
+pub fn way_to_shore(boat: u16) -> BoatId {
+    let strait = (boat - 1) / ISLAND * ISLAND + 1;
+    BoatId(if boat == strait { 0 } else { strait })
+}
+
+/// The live releases that have stages, oldest first.
+pub fn staged_releases(ledger: &Ledger) -> Vec<(Version, Vec<verdict::Stage<'_>>)> {
+    let stages = |release| ledger.stages(release).iter().filter(|it| it.retry == 0).map(Stage::for_verdict);
+    let mut releases: Vec<_> = ledger.staged().map(|(it, _)| (it.version, stages(it).collect())).collect();
+    releases.reverse();
+    releases
+}
+
+pub fn follow(logbook: &mut Logbook, now: Time, ledger: &Ledger) {
+    logbook.follow(now, &Vec::from_iter(staged_releases(ledger).iter().map(|(_, stages)| &stages[..])));
+}
+
+pub fn health_of(logbook: &Logbook, now: Time) -> Health {
+    let measurements = logbook.measurements(now);
+    let (score, watched_s) = (measurements.latest(Metric::SCORE).map(Score::new), measurements.ran_s);
+    Health { score, watched_s, is_low: logbook.is_low(now), measurements, ..Health::default() }
 }
 
 /// The name under which every order is given.
@@ -67,6 +91,10 @@ pub struct ShoreAlone {
     pub answers: Vec<(Ticket, Result<(), String>)>,
     now: Duration,
     serial: u32,
+    /// Everything that has entered the audit log, in any start.
+    logged: Vec<AuditAction>,
+    /// The last list whose poll the boats have answered.
+    answered: Stamp,
 }
 
 impl ShoreAlone {
@@ -93,6 +121,8 @@ impl ShoreAlone {
             answers,
             now,
             serial,
+            logged: Vec::new(),
+            answered: Stamp::default(),
         };
         station.publish(&RELEASE);
         station.tick();
@@ -163,17 +193,44 @@ impl ShoreAlone {
         None
     }
 
+    /// The boats that shore polls meanwhile say again what they last said.
     pub fn wait(&mut self, seconds: u64) {
         for _ in 0..seconds {
-            self.now += Duration::from_secs(1);
-            self.tick();
-            for boat in std::mem::take(&mut self.missing_list.polled) {
-                if let Some(last) = self.reports.get(&boat).cloned() {
-                    let Report { serial, stamp, .. } = self.report(boat.0);
-                    self.deliver(Report { serial, stamp, ..last }.sign(&key(boat.0), &FLEET.trust));
+            self.pass_a_second();
+            if std::mem::replace(&mut self.answered, self.missing_list.stamp) == self.missing_list.stamp {
+                continue;
+            }
+            for boat in self.missing_list.polled.clone() {
+                if let Some(mut last) = self.reports.get(&boat).cloned() {
+                    self.serial += 1;
+                    (last.serial, last.stamp) = (self.serial, self.missing_list.stamp);
+                    last.health.measurements.until = self.clock();
+                    self.deliver(last.sign(&key(boat.0), &FLEET.trust));
                 }
             }
         }
+    }
+
+    pub fn pass_a_second(&mut self) {
+        self.now += Duration::from_secs(1);
+        self.tick();
+    }
+
+    /// Shore's wall clock began with the test.
+    pub fn clock(&self) -> Clock {
+        Clock(self.now.as_secs() as u32)
+    }
+
+    pub fn has_logged(&self, test: impl Fn(&AuditAction) -> bool) -> bool {
+        self.logged.iter().any(test)
+    }
+
+    pub fn last_finding(&self) -> Finding {
+        let finding = |entry: Entry| match entry.action {
+            AuditAction::Judged { finding, .. } => Some(*finding),
+            _ => None,
+        };
+        self.view().audit.into_iter().rev().find_map(finding).expect("shore has judged a version")
     }
 
     pub fn view(&self) -> FleetView {
@@ -188,37 +245,73 @@ impl ShoreAlone {
         self.node.ledger().is_rolled_back(&RELEASE.release)
     }
 
-    /// A boat in range has the same records. These boats report, each as `amend` has it, and shore has a look.
-    pub fn hear(&mut self, boats: impl IntoIterator<Item = u16>, amend: impl Fn(&mut Report)) {
+    /// A boat in range has the same records.
+    pub fn meet_a_boat(&mut self) {
         self.receive(Message::Hello(self.node.ledger().digest()));
-        for boat in boats {
-            let mut report = self.report(boat);
+    }
+
+    /// These boats report that they are well, each as `amend` has it, and shore has a look.
+    pub fn hear(&mut self, boats: impl IntoIterator<Item = u16>, amend: impl Fn(&mut Report)) {
+        let reports = boats.into_iter().map(|boat| self.report(boat)).collect();
+        self.hear_reports(reports, amend);
+    }
+
+    /// Every boat reports, and those that run the new version have fallen.
+    pub fn hear_a_sickness(&mut self) {
+        let reports = (1..=BOATS).map(|boat| self.sick_report(boat)).collect();
+        self.hear_reports(reports, |_| {});
+    }
+
+    fn hear_reports(&mut self, reports: Vec<Report>, amend: impl Fn(&mut Report)) {
+        self.meet_a_boat();
+        for mut report in reports {
+            let boat = report.boat;
             amend(&mut report);
-            self.deliver(report.sign(&key(boat), &FLEET.trust));
+            self.deliver(report.sign(&key(boat.0), &FLEET.trust));
             self.reports.insert(report.boat, report);
         }
         self.wait(6);
     }
 
-    /// It is well, and has soaked on whatever the stages let it run. An island's first boat is its strait.
+    /// The boat is well, and has soaked on whatever the stages let it run.
     pub fn report(&mut self, boat: u16) -> Report {
+        self.report_scoring(boat, 0.95)
+    }
+
+    /// The boat has fallen, if the stages let it run the new version.
+    pub fn sick_report(&mut self, boat: u16) -> Report {
+        self.report_scoring(boat, 0.5)
+    }
+
+    fn report_scoring(&mut self, boat: u16, on_new: f64) -> Report {
         self.serial += 1;
         let staged = self.node.ledger().allows(&RELEASE.release, BoatId(boat));
-        let running = Some(if staged { NEW } else { Version::FACTORY });
-        let (score, strait) = (Some(Score::new(0.95)), (boat - 1) / ISLAND * ISLAND + 1);
+        let (running, score) = if staged { (NEW, on_new) } else { (Version::FACTORY, 0.95) };
+        let state = State { running: Some(running), newest: NEW, held_percent: 100, waiting: None, refused: None };
         Report {
-            download_ms: 0,
-            position: None,
-            boat: BoatId(boat),
-            boot: 0,
             serial: self.serial,
-            state: State { running, newest: NEW, held_percent: 100, waiting: None, refused: None },
-            health: Health { score, trial: Some(NEW), baseline: score, watched_s: 300, fell_at_s: None },
+            health: self.health_after_a_soak(boat, running, score),
             hops: 2,
-            neighbours: vec![BoatId(if boat == strait { 0 } else { strait })],
+            neighbours: vec![way_to_shore(boat)],
             stamp: self.missing_list.stamp,
-            diagnosis: Default::default(),
+            ..Report::new(BoatId(boat), state)
         }
+    }
+
+    /// What a boat's logbook says if it scored 0.95 until it heard of the stages, and `score` for a whole soak since.
+    fn health_after_a_soak(&self, boat: u16, running: Version, score: f64) -> Health {
+        let at = |seconds| Time(0) + Duration::from_secs(seconds);
+        let mut logbook = Logbook::new(at(0), BoatId(boat), Some(Duration::from_secs(10)), Default::default());
+        let sample = |logbook: &mut Logbook, time, score| logbook.note_sample(at(time), &[(Metric::SCORE, score)]);
+        logbook.note_load(at(0), Version::FACTORY.0.into());
+        (10..=120).step_by(10).for_each(|time| sample(&mut logbook, time, 0.95));
+        follow(&mut logbook, at(120), self.node.ledger());
+        if running != Version::FACTORY {
+            logbook.note_load(at(120), running.0.into());
+        }
+        (130..=420).step_by(10).for_each(|time| sample(&mut logbook, time, score));
+        logbook.set_clock(at(420), self.clock());
+        health_of(&logbook, at(420))
     }
 
     pub fn deliver(&mut self, report: Bytes) {
@@ -241,7 +334,7 @@ impl ShoreAlone {
         self.carry_out();
     }
 
-    fn time(&self) -> Time {
+    pub fn time(&self) -> Time {
         Time(0) + self.now
     }
 
@@ -281,6 +374,7 @@ impl ShoreAlone {
                     Output::Submitted { ticket, result } => {
                         self.answers.push((ticket, result.map_err(|it| it.to_string())))
                     }
+                    Output::Event(Event::Audit { entry }) => self.logged.push(entry.action),
                     Output::Event(Event::Cohort { percent, boats, .. }) => {
                         self.cohorts.push((percent, boats.into_iter().collect()));
                     }
@@ -335,5 +429,5 @@ fn start(disk: &Arc<MemoryDisk>, now: Duration, credentials: Credentials) -> (St
         },
         seed: now.as_secs() + 1000 * driftnet_lab::seed::shift(),
     };
-    (Station::new(settings, Some(credentials), contents, Time(0) + now, 0), store)
+    (Station::new(settings, Some(credentials), contents, Time(0) + now, now.as_secs()), store)
 }
