@@ -172,3 +172,31 @@ fn a_recall_keeps_the_fall_that_decided_it_though_most_canaries_are_well() {
     let fall = sea.shore.last_finding().comparison.unwrap().staged;
     assert!((fall.before - FAIR).abs() < 0.05 && (fall.now - SICK).abs() < 0.05, "{fall:?}");
 }
+
+#[test]
+fn a_boat_that_keeps_restarting_is_shown_as_unhealthy() {
+    let mut sea = Sea::calm();
+    sea.stage(NEW, 100.0);
+    sea.sail(2, well);
+    sea.restarting = set(&[1]);
+    sea.sail(72, well);
+    assert_eq!(sea.finding().evidence.unhealthy, [BoatId(1)]);
+    let view = sea.shore.view();
+    assert!(view.boats[0].unhealthy && !view.boats[1].unhealthy);
+}
+
+/// Three of ten canaries cannot load the version. Two are told to try again, and then load it.
+#[test]
+fn a_boat_that_is_retried_must_soak() {
+    let mut sea = Sea::calm();
+    sea.refusing = set(&[1, 2, 3]);
+    let picks = Picks { pin: names(&Vec::from_iter(1..=10)), exclude: Vec::new() };
+    let mut sea = sea.begin(Plan { picks, ..gated(&[5.0, 100.0]) });
+    let is_healthy = |sea: &Sea| sea.shore.view().trial.and_then(|it| it.finding).is_none_or(|it| it.verdict == Verdict::Healthy);
+    sea.sail(2, well);
+    check!(sea, !sea.recalls(7 * MINUTE, well) && !is_healthy(&sea));
+    sea.refusing = set(&[3]);
+    sea.order(Order::Retry(NEW, names(&[1, 2])));
+    check!(sea, sea.sail_until(290, well, is_healthy).is_none());
+    check!(sea, sea.sail_until(3 * MINUTE, well, is_healthy).is_some());
+}

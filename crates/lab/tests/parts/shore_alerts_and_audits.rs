@@ -368,20 +368,6 @@ fn a_boat_that_is_never_heard_is_out_of_contact_in_time() {
 }
 
 #[test]
-fn a_boat_that_keeps_restarting_is_shown_as_unhealthy() {
-    let mut shore = ShoreAlone::new();
-    shore.hear(1..=BOATS, well);
-    assert_eq!(shore.order(Order::Begin(NEW, Plan { stages: vec![100.0], ..Plan::default() })), Some(Ok(())));
-    shore.wait(2);
-    for boot in 1..=6 {
-        shore.hear([1], |report| (report.boot, report.health.watched_s) = (boot, 5));
-    }
-    let view = shore.view();
-    assert_eq!(view.trial.unwrap().finding.unwrap().evidence.unhealthy, [BoatId(1)]);
-    assert!(view.boats[0].unhealthy && !view.boats[1].unhealthy);
-}
-
-#[test]
 fn a_recall_alerts_below_the_version_on_trial() {
     let (mut shore, third) = (ShoreAlone::new(), FLEET.publish(&RELEASE, one_file(&noise(3, 2000))));
     assert_eq!(shore.publish(&third), Some(Ok(())));
@@ -391,13 +377,7 @@ fn a_recall_alerts_below_the_version_on_trial() {
     };
     assert_eq!(shore.order(stage(NEW, 25.0)), Some(Ok(())));
     assert_eq!(shore.order(stage(third.release.version, 0.5)), Some(Ok(())));
-    for _ in 0..10 {
-        shore.hear(1..=BOATS, |report| {
-            if report.state.running == Some(NEW) {
-                (report.health.score, report.health.fell_at_s) = (Some(Score::new(0.5)), Some(30));
-            }
-        });
-    }
+    shore.hear_a_sickness();
     assert!(shore.is_rolled_back());
     assert_eq!(shore.view().alerts, [Alert::Recalled(NEW)]);
     assert_eq!(shore.order(stage(third.release.version, 3.0)), Some(Ok(())));
@@ -409,14 +389,11 @@ fn a_recall_alerts_below_the_version_on_trial() {
 #[should_panic(expected = "the thief held up a recall")]
 fn a_thief_of_the_rollout_key_holds_up_no_recall() {
     let [mut thief, mut shore] = two_with_one_rollout();
-    let canaries = shore.cohorts[0].1.clone();
     for _ in 0..20 {
         let mut shores = [thief, shore];
         run_together(&mut shores, 30);
         [thief, shore] = shores;
-        shore.hear(1..=BOATS, |report| {
-            report.health.fell_at_s = canaries.contains(&report.boat).then_some(60)
-        });
+        shore.hear_a_sickness();
     }
     assert!(shore.is_rolled_back(), "the thief held up a recall");
 }

@@ -143,7 +143,7 @@ fn entries_on_a_dead_disk(trouble: impl Fn(&mut Report)) -> usize {
 fn a_wavering_boat_piles_up_few_entries_on_a_disk_that_takes_no_writes() {
     let entries = [
         entries_on_a_dead_disk(|report| report.state.waiting = Some(Waiting::Stopped)),
-        entries_on_a_dead_disk(|report| report.health.watched_s = 0),
+        entries_on_a_dead_disk(|report| report.health.measurements.ran_s = 0),
     ];
     assert!(entries.iter().all(|&entries| entries < 100), "{entries:?}");
 }
