@@ -27,6 +27,7 @@ mod keys_are_never_published;
 mod keys_change_at_sea;
 mod last_words_are_kept;
 mod later_formats_are_ignored;
+mod named_metrics_decide_a_rollout;
 mod no_build_waits_for_parity;
 mod nothing_waits_for_what_is_gone;
 mod only_a_model_that_kept_still_is_signed;

@@ -132,3 +132,42 @@ fn a_health_command_that_hangs_or_prints_no_score_counts_against_the_release() {
         assert_eq!(harbour.count("auk", "activated", 3), 0);
     }
 }
+
+/// Six boats that all score well.
+fn larger_fleet() -> Harbour {
+    let boats = ["auk", "brant", "coot", "dunlin", "eider", "fulmar"];
+    let mut harbour = Harbour::new(&boats);
+    for boat in boats {
+        harbour.configure(boat, "[detector]\nhealth = 'echo 0.95'\nhealth_every = '1s'");
+    }
+    harbour.start_all();
+    harbour.wait_until("they score", || harbour.at_shore("status --boats").matches("0.950").count() == 6);
+    harbour.publish(2);
+    harbour
+}
+
+#[test]
+fn an_exclusion_outlasts_its_stage_and_the_last_stage_says_whom_it_takes_in() {
+    let harbour = larger_fleet();
+    harbour.at_shore("stage 2 --percent 16 --exclude auk,brant,coot");
+    assert!(harbour.at_shore("stage 2 --percent 50").ends_with("dunlin, eider, fulmar.\n"));
+    assert!(harbour.at_shore("status").contains("Excluded until 100%: auk, brant, coot."));
+    harbour.refused("stage 2 --percent 60 --config shore/driftnet.toml", &["exclude"]);
+    let taken_in = "takes in the boats that were excluded: auk, brant, coot";
+    assert!(harbour.at_shore("stage 2 --percent 100").contains(taken_in));
+    harbour.wait_until("it is logged", || harbour.at_shore("status --audit").contains(taken_in));
+}
+
+#[test]
+fn waiting_ends_before_the_holdback_does_and_status_names_the_boat() {
+    let mut harbour = larger_fleet();
+    let said = harbour.at_shore("rollout 2 --stages 50,100 --soak 3s --hold-back 16 --hold-back-for 50s --wait");
+    let fleet = &harbour.status("shore")["fleet"];
+    let is_held = |boat: &&serde_json::Value| boat["id"] == fleet["trial"]["held_back"][0];
+    let held = fleet["boats"].as_array().unwrap().iter().find(is_held).unwrap()["name"].as_str().unwrap();
+    assert!(said.contains(&format!("as a comparison: {held}.")) && harbour.is_current(held, 1), "{said}");
+    assert!(harbour.at_shore("status").contains(&format!(" more: {held}.")));
+    harbour.stop("shore", Signal::KILL);
+    harbour.start("shore");
+    harbour.wait_running(held, 2);
+}

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use console::style;
-use driftnet_shore::{AuditAction, Group, Verdict};
+use driftnet_shore::{AuditAction, Verdict};
 
 use crate::{
     director::Knowledge,
@@ -63,16 +63,12 @@ fn action(event: &Happening) -> Option<String> {
         }
         Happening::Rollout { version, .. } => format!("The operator leaves version {version} to shore"),
         Happening::Audit { version, action: AuditAction::Judged { finding, .. } } => {
-            let Group { boats, unhealthy, score, baseline } = finding.evidence.staged;
-            let (score, baseline) = (score?, baseline?);
             let verdict = match finding.verdict {
                 Verdict::Healthy => "healthy",
                 Verdict::Sick => "sick",
                 Verdict::NotEnoughEvidence(_) => return None,
             };
-            format!(
-                "Version {version} is {verdict}: {unhealthy} of {boats} boats unhealthy, score {score} (was {baseline})"
-            )
+            format!("Version {version} is {verdict}: {}", finding.reason)
         }
         Happening::Stage { version, percent, includes } => {
             format!("Shore approves version {version} for {percent}% of the fleet: {} boats", includes.len())
