@@ -56,7 +56,7 @@ pub use roster::{Member, Roster};
 pub use signed::{Signature, Verified, VerifyError};
 pub use slice::Slice;
 pub use source::{MemoryModel, ModelError, ModelFile, ModelSource, block_range};
-pub use stage::{RetryOrder, Stage, Watch};
+pub use stage::{RetryOrder, Stage};
 pub use summary::{Edition, MAX_SUMMARY_SIZE, Summary};
 pub use trust::{Charter, Epoch, FleetId, Trust};
 pub use voucher::{Fingerprint, Licence, Talk, Voucher};

@@ -23,9 +23,9 @@ fn by_signing_many_large_stages() {
     let mut bundle =
         BundleWriter::new(BufWriter::new(File::create(harbour.path("stages")).unwrap()), &ledger).unwrap();
     for soak_s in 0..9500 {
-        let (boats, watch) = (boats.clone(), Watch { soak_s, ..Watch::default() });
-        let stage =
-            Stage { release, version: Version(2), epoch: Epoch::FIRST, percent: 1.0, boats, watch, retry: 0 };
+        let mut for_all = Stage::for_all(release, Version(2), Epoch::FIRST);
+        for_all.plan.soak_s = soak_s;
+        let stage = Stage { percent: 1.0, boats: boats.clone(), ..for_all };
         bundle.record(&stage.sign(&key, ledger.trust()).unwrap()).unwrap();
     }
     drop(bundle.finish().unwrap());
@@ -119,8 +119,7 @@ fn staged_twins(harbour: &Harbour, version: Version) -> Vec<Verified<Record>> {
         let model = Model { index: Hash::of(&number.to_le_bytes()), ..second.model };
         let manifest = Manifest { model, ..(**second).clone() }.sign(&release_key, trust).unwrap();
         let (release, boats) = (manifest.content.release().unwrap().id(), Some(BitSet::default()));
-        let watch = Watch::default();
-        let stage = Stage { release, version, epoch: Epoch::FIRST, percent: 1.0, boats, watch, retry: 0 };
+        let stage = Stage { percent: 1.0, boats, ..Stage::for_all(release, version, Epoch::FIRST) };
         [manifest, stage.sign(&rollout_key, trust).unwrap()]
     };
     (0..6000).flat_map(twin).collect()

@@ -161,7 +161,8 @@ fn an_exclusion_outlasts_its_stage_and_the_last_stage_says_whom_it_takes_in() {
 #[test]
 fn waiting_ends_before_the_holdback_does_and_status_names_the_boat() {
     let mut harbour = larger_fleet();
-    let said = harbour.at_shore("rollout 2 --stages 50,100 --soak 3s --hold-back 16 --hold-back-for 50s --wait");
+    let said =
+        harbour.at_shore("rollout 2 --stages 50,100 --soak 3s --hold-back 16 --hold-back-for 50s --wait");
     let fleet = &harbour.status("shore")["fleet"];
     let is_held = |boat: &&serde_json::Value| boat["id"] == fleet["trial"]["held_back"][0];
     let held = fleet["boats"].as_array().unwrap().iter().find(is_held).unwrap()["name"].as_str().unwrap();

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use driftnet_node::{Ledger, wire::Message};
 use driftnet_release::{
     BoatId, Charter, Chunk, Code, Direct, Epoch, Hash, Health, Manifest, Math, Record, Report, Rollback,
-    SYMBOL_SIZE, Score, Secret, Stage, Stamp, State, Symbol, Verified, Version, Watch,
+    SYMBOL_SIZE, Score, Secret, Stage, Stamp, State, Symbol, Verified, Version,
 };
 use rand::{RngExt, seq::IndexedRandom};
 
@@ -47,10 +47,7 @@ pub(super) fn record(ledger: &Ledger, dice: &mut Dice) -> Option<Verified<Record
     match dice.random_range(0..3) {
         0 => Manifest { version: Version(version.0 + 1), epoch, ..(**newest).clone() }
             .sign(&release_key, &trust),
-        1 => {
-            Stage { release, version, epoch, percent: 100.0, boats: None, watch: Watch::default(), retry: 0 }
-                .sign(&rollout_key, &trust)
-        }
+        1 => Stage::for_all(release, version, epoch).sign(&rollout_key, &trust),
         _ => Rollback { version, epoch }.sign(&rollout_key, &trust),
     }
     .ok()
@@ -68,10 +65,9 @@ pub(super) fn report(ledger: &Ledger, boat: BoatId, serial: u32, stamp: Stamp, s
         State { running: version, newest: release.version, held_percent: 100, waiting: None, refused: None };
     let health = Health {
         score: Some(Score::new(score)),
-        trial: version,
-        baseline: Some(Score::new(WELL)),
-        watched_s: stage.watch.soak_s + serial,
-        fell_at_s: (score < WELL).then_some(1),
+        watched_s: stage.plan.soak_s,
+        is_low: score < WELL,
+        ..Health::default()
     };
     Some(Report { serial, health, stamp, ..Report::new(boat, state) })
 }

@@ -18,7 +18,7 @@ fn holding_back() -> Sea {
 }
 
 fn is_everywhere(sea: &Sea) -> bool {
-    sea.running(NEW).len() == BOATS.into()
+    sea.running(NEW).len() == usize::from(BOATS)
 }
 
 fn staging(percent: f64, pin: &[u16], exclude: &[u16]) -> Order {
@@ -192,7 +192,9 @@ fn a_boat_that_is_retried_must_soak() {
     sea.refusing = set(&[1, 2, 3]);
     let picks = Picks { pin: names(&Vec::from_iter(1..=10)), exclude: Vec::new() };
     let mut sea = sea.begin(Plan { picks, ..gated(&[5.0, 100.0]) });
-    let is_healthy = |sea: &Sea| sea.shore.view().trial.and_then(|it| it.finding).is_none_or(|it| it.verdict == Verdict::Healthy);
+    let is_healthy = |sea: &Sea| {
+        sea.shore.view().trial.and_then(|it| it.finding).is_none_or(|it| it.verdict == Verdict::Healthy)
+    };
     sea.sail(2, well);
     check!(sea, !sea.recalls(7 * MINUTE, well) && !is_healthy(&sea));
     sea.refusing = set(&[3]);

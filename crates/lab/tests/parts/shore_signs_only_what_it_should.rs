@@ -61,8 +61,9 @@ fn the_operator_pins_and_excludes_boats() {
 fn reports_from_before_a_restart_are_no_evidence() {
     for were_down in [false, true] {
         let mut shore = rolling_out(Plan { gate: true, ..Plan::default() });
-        let recorded: Vec<_> =
-            (1..=BOATS).map(|boat| if were_down { shore.sick_report(boat) } else { shore.report(boat) }).collect();
+        let recorded: Vec<_> = (1..=BOATS)
+            .map(|boat| if were_down { shore.sick_report(boat) } else { shore.report(boat) })
+            .collect();
         shore.reports.clear();
         shore.restart();
         shore.hear([], well);

@@ -31,7 +31,12 @@ fn roll_out(radio: &str, minutes: u32, release: &str, rollout: &str, events: &st
     );
     let outcome = sim::run(&Scenario::parse(&text, common::chart(&points)).unwrap(), sim::Options::default());
     let outcome = outcome.unwrap();
-    assert!(outcome.report.passed(), "{radio}, {release}: {:?}\n{}", outcome.report.unmet, verdicts(&outcome));
+    assert!(
+        outcome.report.passed(),
+        "{radio}, {release}: {:?}\n{}",
+        outcome.report.unmet,
+        verdicts(&outcome)
+    );
     outcome
 }
 
@@ -69,8 +74,11 @@ fn time_of(outcome: &Outcome, test: impl Fn(&AuditAction) -> bool) -> f64 {
 fn storms() -> String {
     let storm = |number: u32| {
         let boats = ["all", "group:east"][number as usize % 2];
-        event(&format!("at = '{}m'", 7 + 5 * number), "weather", &format!("boats = '{boats}'\nby = -0.25\nover = '30s'"))
-            + &event("after = '3m'", "weather", "by = 0\nover = '30s'")
+        event(
+            &format!("at = '{}m'", 7 + 5 * number),
+            "weather",
+            &format!("boats = '{boats}'\nby = -0.25\nover = '30s'"),
+        ) + &event("after = '3m'", "weather", "by = 0\nover = '30s'")
     };
     (0..9).map(storm).collect()
 }
@@ -112,7 +120,8 @@ fn a_sickness_on_one_kind_of_hardware_is_recalled_before_the_last_stage() {
 }
 
 fn a_tenth_reboot_each_minute(minutes: usize) -> String {
-    (event("after = '50s'", "power-cut", "boats = 'random:10%'") + &event("after = '10s'", "start", "boats = 'same'"))
+    (event("after = '50s'", "power-cut", "boats = 'random:10%'")
+        + &event("after = '10s'", "start", "boats = 'same'"))
         .repeat(minutes)
 }
 
@@ -135,7 +144,8 @@ fn held_back_boats_have_the_bytes_and_switch_when_their_time_is_up() {
     let expect = "running = 2\nrolled_back = []\ndelivered_within = { version = 2, time = '5m' }";
     let outcome = roll_out(RADIOS[1], 60, "", "hold_back = { percent = 5, for = '30m' }", "", expect);
     let last_stage = time_of(&outcome, |it| matches!(it, AuditAction::Staged { percent: 100.0, .. }));
-    let switches = outcome.history.iter().filter(|it| matches!(it.event, Happening::Activated { version: 2, .. }));
+    let switches =
+        outcome.history.iter().filter(|it| matches!(it.event, Happening::Activated { version: 2, .. }));
     let late: Vec<_> = switches.map(|line| line.t - last_stage).filter(|&after| after > 600.0).collect();
     assert!(late.len() == 6 && late.iter().all(|after| (1800.0..1900.0).contains(after)), "{late:?}");
 }

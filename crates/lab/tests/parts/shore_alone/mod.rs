@@ -13,7 +13,10 @@ use std::{
 use bytes::Bytes;
 use driftnet_lab::sim::disk::MemoryDisk;
 use driftnet_node::{wire::*, *};
-use driftnet_release::{verdict::{Clock, Logbook, Metric}, *};
+use driftnet_release::{
+    verdict::{Clock, Logbook, Metric},
+    *,
+};
 use driftnet_shore::{Event, *};
 use driftnet_store::{Job, Noted, Store};
 use fleet::{Fleet, Published, noise, one_file};
@@ -287,7 +290,8 @@ impl ShoreAlone {
         self.serial += 1;
         let staged = self.node.ledger().allows(&RELEASE.release, BoatId(boat));
         let (running, score) = if staged { (NEW, on_new) } else { (Version::FACTORY, 0.95) };
-        let state = State { running: Some(running), newest: NEW, held_percent: 100, waiting: None, refused: None };
+        let state =
+            State { running: Some(running), newest: NEW, held_percent: 100, waiting: None, refused: None };
         Report {
             serial: self.serial,
             health: self.health_after_a_soak(boat, running, score),
@@ -301,8 +305,10 @@ impl ShoreAlone {
     /// What a boat's logbook says if it scored 0.95 until it heard of the stages, and `score` for a whole soak since.
     fn health_after_a_soak(&self, boat: u16, running: Version, score: f64) -> Health {
         let at = |seconds| Time(0) + Duration::from_secs(seconds);
-        let mut logbook = Logbook::new(at(0), BoatId(boat), Some(Duration::from_secs(10)), Default::default());
-        let sample = |logbook: &mut Logbook, time, score| logbook.note_sample(at(time), &[(Metric::SCORE, score)]);
+        let mut logbook =
+            Logbook::new(at(0), BoatId(boat), Some(Duration::from_secs(10)), Default::default());
+        let sample =
+            |logbook: &mut Logbook, time, score| logbook.note_sample(at(time), &[(Metric::SCORE, score)]);
         logbook.note_load(at(0), Version::FACTORY.0.into());
         (10..=120).step_by(10).for_each(|time| sample(&mut logbook, time, 0.95));
         follow(&mut logbook, at(120), self.node.ledger());
