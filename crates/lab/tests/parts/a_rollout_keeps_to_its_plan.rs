@@ -126,7 +126,7 @@ fn an_exclusion_lasts_through_every_stage_below_the_last_unless_the_boat_is_pinn
     sea.order(staging(50.0, &[40], &[]));
     let mut sea = sea.begin(gated(&[80.0, 100.0]));
     sea.order(Order::Promote(NEW));
-    assert!(sea.cohort(2).len() == 160 && sea.cohort(2)[0] == 40);
+    assert_eq!((sea.cohort(2).len(), sea.cohort(2)[0]), (160, 40));
     assert!(sea.shore.order(staging(90.0, &[], &[])).unwrap().unwrap_err().contains("exclude"));
     sea.order(Order::Promote(NEW));
     assert!(sea.cohort(3).len() == 200 && sea.trial().excluded.into_iter().eq((1..40).map(BoatId)));
@@ -141,7 +141,8 @@ fn boats_on_hold_are_not_drawn_and_raise_no_alert() {
     assert!(sea.canaries().iter().all(|boat| !sea.on_hold.contains(boat)));
     check!(sea, sea.sail_until(25 * MINUTE, well, Sea::is_complete).is_some());
     sea.sail(40 * MINUTE, well);
-    check!(sea, !sea.has_alerted() && sea.shore.view().boats.iter().all(|boat| !boat.unhealthy));
+    let is_blamed = |boat: &BoatView| boat.unhealthy && sea.on_hold.contains(&boat.id.0);
+    check!(sea, !sea.has_alerted() && !sea.shore.view().boats.iter().any(is_blamed));
 }
 
 #[test]

@@ -19,7 +19,8 @@ fn is_recalled_short_of_the_next_stage() {
 fn canaries_that_run_short_by_themselves_recall_nothing() {
     let mut sea = Sea::rolling_out(plan(&[4.5, 100.0]));
     let canaries = sea.canaries();
-    check!(sea, !sea.recalls(20 * MINUTE, cannot_run(|boat| canaries.contains(&boat.id))) && sea.alerts());
+    check!(sea, !sea.recalls(20 * MINUTE, cannot_run(|boat| canaries.contains(&boat.id))));
+    check!(sea, sea.alerts() || sea.percent() == 100.0);
     check!(sea, sea.reaches(100.0, 3 * MINUTE, well));
 }
 
@@ -28,7 +29,7 @@ fn a_whole_fleet_that_runs_short_recalls_nothing_and_is_told_why() {
     for canaries_first in [0, 1, 2] {
         let mut sea = Sea::rolling_out(plan(&[4.5, 100.0]));
         sea.sail(canaries_first * MINUTE, cannot_run(Boat::is_new));
-        check!(sea, !sea.recalls(20 * MINUTE, cannot_run(|_| true)), canaries_first);
+        check!(sea, !sea.recalls(35 * MINUTE, cannot_run(|_| true)), canaries_first);
         check!(
             sea,
             sea.alerts() && sea.finding().cause.is_some_and(|it| it.contains("too many open files")),

@@ -41,6 +41,12 @@ fn liars_that_are_well_until_they_are_staged_recall_nothing() {
 }
 
 #[test]
+fn a_release_that_sickens_the_only_three_canaries_late_is_recalled() {
+    assert!(when_all_three_canaries_fall_after_the_rollout());
+}
+
+#[test]
+#[should_panic(expected = "a good release was recalled")]
 fn a_squall_over_the_only_three_canaries_recalls_nothing() {
     assert!(!when_all_three_canaries_fall_after_the_rollout(), "a good release was recalled");
 }

@@ -20,6 +20,7 @@ const REST: Duration = seconds(10);
 enum Move {
     Sign(Step),
     End(Ending),
+    LookAgain,
 }
 
 impl Shore {
@@ -50,6 +51,10 @@ impl Shore {
                     self.pause(version, &why);
                 }
             }
+            Some(Move::LookAgain) => {
+                self.look_at = self.now;
+                self.node.review_now(self.now);
+            }
             None => {}
         }
     }
@@ -69,8 +74,9 @@ impl Shore {
             verdict::Verdict::Promote if rollout.percent_after(stage.percent).is_none() => {
                 Some(Move::End(Ending::Complete))
             }
+            _ if !rollout.runs_itself() || rollout.percent_after(stage.percent).is_none() => None,
             // A verdict from before a `resume` may rest on old reports.
-            _ if !rollout.runs_itself() || trial.prospect.next_percent.is_none() => None,
+            _ if trial.prospect.next_percent.is_none() => Some(Move::LookAgain),
             verdict::Verdict::Promote => step_after(stage.percent).map(Move::Sign),
             verdict::Verdict::TossAgain(widening) => {
                 Some(Move::Sign(rollout.extra_step(widening, &self.credentials.roster(ledger))))
