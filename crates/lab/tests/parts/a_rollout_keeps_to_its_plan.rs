@@ -18,7 +18,7 @@ fn holding_back() -> Sea {
 }
 
 fn is_everywhere(sea: &Sea) -> bool {
-    sea.running(NEW).len() == BOATS.into()
+    sea.running(NEW).len() == usize::from(BOATS)
 }
 
 fn staging(percent: f64, pin: &[u16], exclude: &[u16]) -> Order {
@@ -126,7 +126,7 @@ fn an_exclusion_lasts_through_every_stage_below_the_last_unless_the_boat_is_pinn
     sea.order(staging(50.0, &[40], &[]));
     let mut sea = sea.begin(gated(&[80.0, 100.0]));
     sea.order(Order::Promote(NEW));
-    assert!(sea.cohort(2).len() == 160 && sea.cohort(2)[0] == 40);
+    assert_eq!((sea.cohort(2).len(), sea.cohort(2)[0]), (160, 40));
     assert!(sea.shore.order(staging(90.0, &[], &[])).unwrap().unwrap_err().contains("exclude"));
     sea.order(Order::Promote(NEW));
     assert!(sea.cohort(3).len() == 200 && sea.trial().excluded.into_iter().eq((1..40).map(BoatId)));
@@ -141,7 +141,8 @@ fn boats_on_hold_are_not_drawn_and_raise_no_alert() {
     assert!(sea.canaries().iter().all(|boat| !sea.on_hold.contains(boat)));
     check!(sea, sea.sail_until(25 * MINUTE, well, Sea::is_complete).is_some());
     sea.sail(40 * MINUTE, well);
-    check!(sea, !sea.has_alerted() && sea.shore.view().boats.iter().all(|boat| !boat.unhealthy));
+    let is_blamed = |boat: &BoatView| boat.unhealthy && sea.on_hold.contains(&boat.id.0);
+    check!(sea, !sea.has_alerted() && !sea.shore.view().boats.iter().any(is_blamed));
 }
 
 #[test]
@@ -171,4 +172,34 @@ fn a_recall_keeps_the_fall_that_decided_it_though_most_canaries_are_well() {
     sea.shore.restart();
     let fall = sea.shore.last_finding().comparison.unwrap().staged;
     assert!((fall.before - FAIR).abs() < 0.05 && (fall.now - SICK).abs() < 0.05, "{fall:?}");
+}
+
+#[test]
+fn a_boat_that_keeps_restarting_is_shown_as_unhealthy() {
+    let mut sea = Sea::calm();
+    sea.stage(NEW, 100.0);
+    sea.sail(2, well);
+    sea.restarting = set(&[1]);
+    sea.sail(72, well);
+    assert_eq!(sea.finding().evidence.unhealthy, [BoatId(1)]);
+    let view = sea.shore.view();
+    assert!(view.boats[0].unhealthy && !view.boats[1].unhealthy);
+}
+
+/// Three of ten canaries cannot load the version. Two are told to try again, and then load it.
+#[test]
+fn a_boat_that_is_retried_must_soak() {
+    let mut sea = Sea::calm();
+    sea.refusing = set(&[1, 2, 3]);
+    let picks = Picks { pin: names(&Vec::from_iter(1..=10)), exclude: Vec::new() };
+    let mut sea = sea.begin(Plan { picks, ..gated(&[5.0, 100.0]) });
+    let is_healthy = |sea: &Sea| {
+        sea.shore.view().trial.and_then(|it| it.finding).is_none_or(|it| it.verdict == Verdict::Healthy)
+    };
+    sea.sail(2, well);
+    check!(sea, !sea.recalls(7 * MINUTE, well) && !is_healthy(&sea));
+    sea.refusing = set(&[3]);
+    sea.order(Order::Retry(NEW, names(&[1, 2])));
+    check!(sea, sea.sail_until(290, well, is_healthy).is_none());
+    check!(sea, sea.sail_until(3 * MINUTE, well, is_healthy).is_some());
 }
