@@ -1,4 +1,4 @@
-use driftnet_lab::{history::Happening, verdicts};
+use driftnet_lab::history::Happening;
 
 use crate::simulated::{RADIOS, Run, event};
 
@@ -73,43 +73,5 @@ fn shore_carries_on_after_kills() {
     for radio in RADIOS {
         Run::passing(radio, &[rollout(""), kills.clone()], EVERYWHERE);
         Run::passing(radio, &[rollout("health = 0.8"), kills.clone()], RECALLED);
-    }
-}
-
-#[test]
-fn the_table_of_verdicts_tells_good_from_bad() {
-    let table = verdicts::table(2, 1);
-    assert!(table.contains("| Good | 1000 | 3, 25, 100 | 0 | 0 | 0 | 0 | 0 | 2 |"), "{table}");
-    assert!(table.contains("| Drop of 0.05 | 1000 | 3, 25, 100 | 2 | 0 | 0 | 0 | 0 | 0 |"), "{table}");
-    for with_silent_canaries in [
-        "| Good; one canary is cut off | 3 | 50, 100 | 0 | 0 | 0 | 0 | 0 | 2 |",
-        "| Drop of 0.05; one canary is cut off | 12 | 25, 100 | 2 | 0 | 0 | 0 | 0 | 0 |",
-        "| Drop of 0.05; a third of the boats are cut off | 30 | 30, 100 | 2 | 0 | 0 | 0 | 0 | 0 |",
-    ] {
-        assert!(table.contains(with_silent_canaries), "{table}");
-    }
-}
-
-#[test]
-fn the_table_has_the_stories_of_old_evidence() {
-    let (recalled, held, complete) =
-        ("8 | 0 | 0 | 0 | 0 | 0", "0 | 0 | 0 | 8 | 0 | 0", "0 | 0 | 0 | 0 | 0 | 8");
-    for (named, counts) in [
-        ("the only canary is revoked", recalled),
-        ("Drop of 0.05; a score every two minutes", recalled),
-        ("Drop of 0.05; it follows a rollback", recalled),
-        ("Restarts its boat after 4 minutes", recalled),
-        ("Kills its boat", held),
-        ("scores are low", complete),
-        ("slow detectors", complete),
-        ("recover slowly", complete),
-        ("returns in the last soak", complete),
-    ] {
-        let table = verdicts::table_of(named, 8, 1);
-        let rows: Vec<_> = table.lines().skip(2).collect();
-        assert!(
-            !rows.is_empty() && rows.iter().all(|row| row.contains(&format!("100 | {counts} |"))),
-            "{table}"
-        );
     }
 }

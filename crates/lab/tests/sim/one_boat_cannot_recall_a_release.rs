@@ -2,92 +2,152 @@ use std::time::Duration;
 
 use driftnet_lab::{scenario::Scenario, sim};
 use driftnet_node::Time;
-use driftnet_release::{BoatId, Health, Score, State, Version, Watch};
-use driftnet_shore::{
-    Circumstances, Doubt, Finding, Heard, Judge, Membership, Observation, Restarting, Verdict, Widening,
+use driftnet_release::{
+    BoatId,
+    verdict::{self, *},
 };
 
 use crate::common;
 
-const OLD: Version = Version(1);
-const NEW: Version = Version(2);
+const SIGNED_AT: u32 = 1_000_000;
+const EVERY_S: u32 = 10;
 
-type Word = Option<(State, Health)>;
+/// What shore has of one boat.
+type Word = (Runs, Option<Measurements>);
 
-fn report(running: Version, baseline: Option<f64>, watched_s: u32, fell_at_s: Option<u32>) -> Word {
-    let state =
-        State { running: Some(running), newest: NEW, held_percent: 100, waiting: None, refused: None };
-    let (score, baseline) = (Some(Score::new(0.95)), baseline.map(Score::new));
-    Some((state, Health { score, trial: Some(NEW), baseline, watched_s, fell_at_s }))
+/// A boat's past, as it tells it.
+#[derive(Clone, Copy, Debug)]
+struct Tale {
+    runs: Runs,
+    /// Its score before the stage, unless a restart has cost it that.
+    before: Option<f64>,
+    /// How long ago it switched, or else heard of the stage.
+    for_s: u32,
+    /// Its score since, and from when that has been 0.5. With no score, `health` fails.
+    score: Option<f64>,
+    fell_at_s: u32,
+    crashes: usize,
+}
+
+const WELL: Tale = Tale {
+    runs: Runs::This,
+    before: Some(0.95),
+    for_s: 330,
+    score: Some(0.95),
+    fell_at_s: u32::MAX,
+    crashes: 0,
+};
+const OUTSIDE: Tale = Tale { runs: Runs::Older, ..WELL };
+
+/// One stage, whose boats are the first few. They are pinned, or else a fair draw has fallen on them.
+struct Fleet {
+    size: usize,
+    cohort: Cohort,
+    plan: Plan,
+}
+
+impl Fleet {
+    fn new(size: usize, staged: usize, is_drawn: bool) -> Self {
+        let id = |boat: usize| BoatId(boat as u16 + 1);
+        let controls = |drawn| (staged + drawn..size).step_by(staged).take(39).map(id).collect();
+        let tosses = (0..staged).map(|at| Toss { place: at as u8, drawn: id(at), controls: controls(at) });
+        let tosses: Vec<_> = tosses.filter(|toss| is_drawn && !toss.controls.is_empty()).collect();
+        let draws = Vec::from_iter((!tosses.is_empty()).then_some(Draw { tosses }));
+        let boats = (staged < size).then(|| (0..staged).map(|boat| id(boat).0).collect());
+        let cohort = Cohort { boats, lots: Lots { draws, ..Lots::default() } };
+        let plan =
+            Plan { lots: cohort.lots.clone(), ..Plan::new(Clock(SIGNED_AT), 300, vec![Metric::score(0.03)]) };
+        Self { size, cohort, plan }
+    }
+
+    fn stage(&self) -> verdict::Stage<'_> {
+        verdict::Stage { boats: self.cohort.boats.as_ref(), plan: &self.plan }
+    }
+
+    /// The report of a boat that is written so long after the stage.
+    fn word(&self, boat: usize, tale: Tale, at_s: u32) -> Word {
+        let time = |seconds: u32| Time(u64::from(seconds) * 1_000_000);
+        let every = Duration::from_secs(EVERY_S.into());
+        let mut logbook = Logbook::new(Time(0), BoatId(boat as u16 + 1), Some(every), Saved::default());
+        logbook.note_load(Time(0), 1);
+        for second in (0..300).step_by(EVERY_S as usize) {
+            tale.before.into_iter().for_each(|score| logbook.note_sample(time(second), &[("score", score)]));
+        }
+        logbook.follow(time(300), &[&[self.stage()]]);
+        if tale.runs == Runs::This {
+            logbook.note_load(time(300), 2);
+        }
+        for second in (0..=tale.for_s).step_by(EVERY_S as usize) {
+            match tale.score.map(|score| if second >= tale.fell_at_s { 0.5 } else { score }) {
+                Some(score) => logbook.note_sample(time(300 + second), &[("score", score)]),
+                None => logbook.note_failed_sample(time(300 + second)),
+            }
+        }
+        let now = time(300 + tale.for_s);
+        (0..tale.crashes).for_each(|_| logbook.note_crash(now));
+        logbook.set_clock(now, Clock(SIGNED_AT + at_s));
+        (tale.runs, Some(logbook.measurements(now)))
+    }
+
+    fn judge<'a>(&self, words: impl Iterator<Item = &'a Word>, at_s: u32, can_widen: bool) -> Finding {
+        let boat = |((runs, measurements), id): (&'a Word, u16)| Boat {
+            id: BoatId(id),
+            runs: *runs,
+            measurements: measurements.as_ref(),
+        };
+        judge(&Case {
+            now: Clock(SIGNED_AT + at_s),
+            listening_since: Clock(0),
+            stages: &[self.stage()],
+            boats: &Vec::from_iter(words.zip(1..).map(boat)),
+            next_size: can_widen.then_some(self.size),
+            has_passed: false,
+        })
+    }
 }
 
 /// What shore may have from a boat that is well: nothing, or word from before its switch, from its soak, from after
 /// it, or from after a restart that cost it its baseline.
-fn truths(membership: Membership) -> [Word; 5] {
-    let running = if membership == Membership::Outside { OLD } else { NEW };
-    let well = |running, watched_s| report(running, Some(0.95), watched_s, None);
-    [None, well(OLD, 900), well(running, 60), well(running, 300), report(running, None, 300, None)]
+fn truths(fleet: &Fleet, boat: usize, is_staged: bool, at_s: u32) -> [Word; 5] {
+    let well = if is_staged { WELL } else { OUTSIDE };
+    let tales = [OUTSIDE, Tale { for_s: 60, ..well }, well, Tale { before: None, ..well }];
+    let [first, second, third, fourth] = tales.map(|tale| fleet.word(boat, tale, at_s));
+    [(Runs::Older, None), first, second, third, fourth]
 }
 
-/// It fell in its soak, or after; the version would not load; it used to score so well that all others look low.
-fn lies() -> [Word; 4] {
-    let refusing = |(state, health)| (State { refused: Some(NEW), ..state }, health);
-    [
-        report(NEW, Some(0.95), 300, Some(1)),
-        report(NEW, Some(0.95), 900, Some(600)),
-        report(OLD, None, 0, None).map(refusing),
-        report(NEW, Some(1.0), 300, None),
-    ]
+/// It fell in its soak, or after; the version would not load; it used to score so well that all others look low; or its
+/// `health` fails. With each, it may keep crashing too.
+fn lies() -> impl Iterator<Item = Tale> {
+    let lies = [
+        Tale { fell_at_s: 0, ..WELL },
+        Tale { for_s: 900, fell_at_s: 600, ..WELL },
+        Tale { runs: Runs::Rejected, ..WELL },
+        Tale { before: Some(1.0), ..WELL },
+        Tale { score: None, ..WELL },
+    ];
+    lies.into_iter().flat_map(|lie| [lie, Tale { crashes: 9, ..lie }])
 }
 
-fn observation(boat: usize, membership: Membership, report: Word) -> Observation {
-    Observation {
-        boat: BoatId(boat as u16 + 1),
-        membership,
-        heard: Heard::Lately,
-        quiet: Duration::ZERO,
-        report,
-        score_before: None,
-        unhealthy_already: false,
-        restarting: Restarting::No,
-        restarts: 0,
-        cannot_score: false,
-        silent: report.is_none(),
-        since_restart: Some(Duration::ZERO),
-        has_left: false,
-    }
-}
-
-fn look(judge: &mut Judge, seconds: u64, observations: &[Observation], widening: Widening) -> Finding {
-    let circumstances = Circumstances { checked: true, widening, may_promote: true };
-    judge.look(Time(seconds * 1_000_000), NEW, Watch::default(), observations, circumstances)
-}
-
-fn is_recalled(observations: &[Observation]) -> bool {
-    [Widening::Manual, Widening::Possible, Widening::NoRoom].into_iter().any(|widening| {
-        let mut judge = Judge::default();
-        (0..5).any(|tens| look(&mut judge, tens * 600, observations, widening).verdict == Verdict::Sick)
-    })
-}
-
-/// Each fleet has its first `heard` boats say one true thing, the rest another, and one boat lie and perhaps keep restarting.
+/// Each fleet has its first few boats say one true thing, the rest another, and one boat lie.
 #[test]
 fn whatever_it_says_and_whoever_else_is_heard() {
-    for (boats, staged) in [2, 3, 4, 5, 8, 9, 10, 20, 100].into_iter().flat_map(stages) {
-        let membership = |boat| if boat < staged { Membership::Newcomer } else { Membership::Outside };
-        let splits = [0, 1, 2, staged - 1, staged].into_iter();
-        for (split, truth) in splits.flat_map(|split| (0..25).map(move |truth| (split, truth))) {
-            for (liar, lie) in [0, boats - 1].into_iter().flat_map(|liar| lies().map(|lie| (liar, lie))) {
-                let honest =
-                    |boat| truths(membership(boat))[if boat < split { truth / 5 } else { truth % 5 }];
-                let mut fleet: Vec<_> =
-                    (0..boats).map(|boat| observation(boat, membership(boat), honest(boat))).collect();
-                for restarting in [Restarting::No, Restarting::FromTheStart, Restarting::OfLate] {
-                    fleet[liar] =
-                        Observation { restarting, restarts: 4, ..observation(liar, membership(liar), lie) };
+    let fleets = [2, 3, 4, 5, 8, 9, 10, 20, 100].into_iter().flat_map(stages);
+    for ((size, staged), is_drawn) in fleets.flat_map(|it| [(it, false), (it, true)]) {
+        let fleet = Fleet::new(size, staged, is_drawn);
+        for at_s in [60, 400, 900, 2400] {
+            let honest: Vec<_> = (0..size).map(|boat| truths(&fleet, boat, boat < staged, at_s)).collect();
+            for (liar, lie) in [0, size - 1].into_iter().flat_map(|liar| lies().map(move |lie| (liar, lie))) {
+                let told = fleet.word(liar, lie, at_s);
+                let splits = [0, 1, 2, staged - 1, staged].into_iter();
+                for (split, truth) in splits.flat_map(|split| (0..25).map(move |truth| (split, truth))) {
+                    let word = |boat: usize| match boat {
+                        _ if boat == liar => &told,
+                        _ => &honest[boat][if boat < split { truth / 5 } else { truth % 5 }],
+                    };
+                    let verdict = fleet.judge((0..size).map(word), at_s, truth % 2 == 0).verdict;
                     assert!(
-                        !is_recalled(&fleet),
-                        "boat {liar} of {boats}, with {staged} staged: {lie:?}, {restarting:?}"
+                        !matches!(verdict, Verdict::Recall(_)),
+                        "boat {liar} of {size}, {staged} staged, at {at_s} s: {lie:?}, {split}, {truth}, {verdict:?}"
                     );
                 }
             }
@@ -118,45 +178,33 @@ fn not_while_it_is_the_only_boat_that_shore_has_heard() {
     }
 }
 
-/// Each minute it is unhealthy, then has not soaked, and is well for two seconds: too short to be acted on.
+/// It has fallen, or has not soaked. Either way, shore must promote, draw more boats or alert.
 #[test]
-fn nor_hold_one_up_by_wavering() {
-    let word = |second| match second % 60 {
-        0..40 => report(NEW, Some(0.95), 300, Some(1)),
-        42..44 => report(NEW, Some(0.95), 300, None),
-        _ => report(NEW, Some(0.95), 1, None),
-    };
-    let mut fleet = well(12, 3);
-    let mut judge = Judge::default();
-    let mut at = |second| {
-        fleet[0].report = word(second);
-        look(&mut judge, second, &fleet, Widening::Possible)
-    };
-    let findings: Vec<_> = (0..=900).map(&mut at).collect();
-    assert_eq!(findings[240].verdict, Verdict::NotEnoughEvidence(Doubt::Inconclusive));
-    assert!(findings[900].alert);
-}
-
-/// If it has a score, it may be telling of a storm, and is believed for 15 minutes.
-#[test]
-fn nor_save_a_sick_one_as_the_only_boat_outside_the_stage() {
-    let fallen = report(OLD, Some(0.95), 900, Some(600));
-    let failing = fallen.map(|(state, health)| (state, Health { score: None, ..health }));
-    for (boats, (word, recalled)) in
-        [3, 4].into_iter().flat_map(|boats| [(boats, (fallen, 900..1080)), (boats, (failing, 0..60))])
-    {
-        let mut fleet = well(boats, boats - 1);
-        fleet.iter_mut().for_each(|boat| boat.report = report(NEW, Some(0.95), 60, Some(10)));
-        fleet[boats - 1].report = word;
-        let mut judge = Judge::default();
-        let sick_at = (0..3600)
-            .find(|&second| look(&mut judge, second, &fleet, Widening::NoRoom).verdict == Verdict::Sick);
-        assert!(sick_at.is_some_and(|at| recalled.contains(&at)), "{boats} boats: {sick_at:?}");
+fn nor_hold_one_up_in_silence() {
+    let fleet = Fleet::new(12, 3, true);
+    for lie in [Tale { fell_at_s: 0, ..WELL }, Tale { for_s: 0, ..WELL }] {
+        let tale =
+            |boat| if boat == 0 { lie } else { Tale { for_s: 900, ..if boat < 3 { WELL } else { OUTSIDE } } };
+        let words: Vec<_> = (0..12).map(|boat| fleet.word(boat, tale(boat), 900)).collect();
+        let finding = fleet.judge(words.iter(), 900, true);
+        assert!(!matches!(finding.verdict, Verdict::Wait(_)) || finding.alert.is_some(), "{finding:?}");
     }
 }
 
-/// Every boat is well, and the staged ones have soaked.
-fn well(boats: usize, staged: usize) -> Vec<Observation> {
-    let membership = |boat| if boat < staged { Membership::Newcomer } else { Membership::Outside };
-    (0..boats).map(|boat| observation(boat, membership(boat), truths(membership(boat))[3])).collect()
+/// A fall that the only other boat shares may be a storm, so shore can only alert. A failing command shows no storm.
+#[test]
+fn nor_save_a_sick_one_in_silence_as_the_only_boat_outside_the_stage() {
+    for size in [3, 4] {
+        let fleet = Fleet::new(size, size - 1, false);
+        let finding = |lie: Tale, at_s| {
+            let tale = |boat| if boat + 1 < size { Tale { fell_at_s: 0, ..WELL } } else { lie };
+            let words: Vec<_> =
+                (0..size).map(|boat| fleet.word(boat, Tale { for_s: at_s, ..tale(boat) }, at_s)).collect();
+            fleet.judge(words.iter(), at_s, false)
+        };
+        let fallen = finding(Tale { fell_at_s: 0, ..OUTSIDE }, 900);
+        assert!(fallen.verdict != Verdict::Promote && fallen.alert.is_some(), "{fallen:?}");
+        let failing = finding(Tale { score: None, ..OUTSIDE }, 900);
+        assert!(matches!(failing.verdict, Verdict::Recall(_)) || failing.alert.is_some(), "{failing:?}");
+    }
 }

@@ -152,7 +152,8 @@ impl Trial {
         }
         if let Some(before) = before {
             // The gap must exceed both the change in the weather meanwhile and twice its own standard error.
-            let error = after.noise * (1.0 / test.samples_on_new(view) as f64 + 1.0 / span as f64).sqrt();
+            let noise = view.mean(test.gauge, 0..length).map_or(0.0, |turn| turn.noise);
+            let error = noise * (1.0 / test.samples_on_new(view) as f64 + 1.0 / span as f64).sqrt();
             let margin = CLEAR.max((before - after.level).abs()).max(2.0 * error);
             // If the old version has been as low by itself, the weather can do as much.
             let windows =
@@ -189,8 +190,7 @@ impl Trial {
         }
     }
 
-    /// The gauge that is furthest down, with its level, if it is `depth` down over two windows of that length, and
-    /// nearly as far in each.
+    /// The gauge that is furthest down, with its level, if it has been `depth` down in each of two windows of that length.
     fn worst_fall(&self, now: Time, view: &View, window: usize, depth: f64) -> Option<(Gauge, f64)> {
         if view.settled < 2 * window {
             return None;
@@ -200,8 +200,7 @@ impl Trial {
             let excused = rest.and_then(|rest| rest.levels[gauge]);
             let usual = (*best)?.min(excused.unwrap_or(f64::INFINITY));
             let higher = view.latest(gauge, window)?.max(view.mean(gauge, window..2 * window)?.level);
-            let fall = usual - view.latest(gauge, 2 * window)?;
-            (fall > depth && usual - higher > depth - TRIFLE).then_some((fall, gauge))
+            (usual - higher > depth).then_some((usual - higher, gauge))
         });
         let (_, gauge) = falls.max_by(|a, b| a.0.total_cmp(&b.0))?;
         Some((gauge, view.latest(gauge, 2 * window)?))
