@@ -6,6 +6,7 @@ mod harbour;
 
 mod a_backup_is_whole;
 mod a_boat_needs_little_to_start;
+mod a_boat_steps_back;
 mod a_clone_starves_nobody;
 mod a_failed_publish_leaves_nothing;
 mod a_hold_delays_activation;
