@@ -5,7 +5,10 @@
 
 use std::{io, ops::Range};
 
-use super::recipe::{self, MAX_STEPS, Step};
+use super::{
+    recipe::{self, MAX_STEPS, Step, excerpt},
+    varints,
+};
 use crate::{ModelSource, Width};
 
 /// A tensor of the new model. A wrong hint costs bytes, never a wrong model.
@@ -13,11 +16,13 @@ use crate::{ModelSource, Width};
 pub struct Hint {
     pub range: Range<u64>,
     pub width: Width,
-    /// Where the tensor that it probably came from begins in the base. That one is as long.
+    /// Where the tensor that it probably came from begins in the base. That one has as many numbers.
     pub origin: Option<u64>,
+    /// If the numbers of both are written as varints, the bytes in the origin.
+    pub varints: Option<u64>,
 }
 
-/// The recipe for the block that begins at `start`. `plain` makes it from copies and literals alone.
+/// The recipe for the block that begins at `start`. `plain` makes it from copies, repeats and literals.
 pub(super) fn best_recipe(
     start: u64,
     block: &[u8],
@@ -33,7 +38,15 @@ pub(super) fn best_recipe(
         let within = (part.start - start) as usize..(part.end - start) as usize;
         let (len, width) = (within.len() as u32, tensor.width);
         let origin = tensor.origin.map(|origin| origin + (part.start - tensor.range.start));
-        let ways = origin.map(Some).into_iter().chain([None]).map(|from| Step::Numbers { from, len, width });
+        let ways = match tensor.varints {
+            Some(_) => varints::ways(tensor, &block[within.clone()]),
+            None => origin
+                .map(Some)
+                .into_iter()
+                .chain([None])
+                .map(|from| Step::Numbers { from, len, width })
+                .collect(),
+        };
         if let Some(step) = better(ways, &excerpt(plain, within.clone()), &block[within.clone()], base)? {
             steps.extend(excerpt(plain, covered..within.start));
             steps.push(step);
@@ -53,19 +66,16 @@ pub(super) fn best_recipe(
 
 /// The part of a tensor that lies in a block, less any number that the block's edges cut in two.
 fn whole_numbers(tensor: &Hint, block: Range<u64>) -> Option<Range<u64>> {
-    let (width, Range { start, end }) = (tensor.width.bytes() as u64, &tensor.range);
+    // Runs of varints have been cut to fit already.
+    let width = if tensor.varints.is_some() { 1 } else { tensor.width.bytes() as u64 };
+    let Range { start, end } = &tensor.range;
     let numbers = block.start.saturating_sub(*start).div_ceil(width)..(block.end.min(*end) - start) / width;
     (!numbers.is_empty()).then(|| start + numbers.start * width..start + numbers.end * width)
 }
 
 /// The shortest of these ways to make `bytes`, if it is shorter than `plain`.
-fn better(
-    ways: impl Iterator<Item = Step>,
-    plain: &[Step],
-    bytes: &[u8],
-    base: &dyn ModelSource,
-) -> io::Result<Option<Step>> {
-    if let [Step::Copy { .. }] = plain {
+fn better(ways: Vec<Step>, plain: &[Step], bytes: &[u8], base: &dyn ModelSource) -> io::Result<Option<Step>> {
+    if let [Step::Copy { .. } | Step::Repeat { .. }] = plain {
         return Ok(None);
     }
     let (mut best, mut least) = (None, recipe::write(bytes, plain, base)?.len());
@@ -76,20 +86,4 @@ fn better(
         }
     }
     Ok(best)
-}
-
-/// The steps that make only this part of what `plain` makes.
-fn excerpt(plain: &[Step], part: Range<usize>) -> Vec<Step> {
-    let mut end = 0;
-    let clipped = plain.iter().filter_map(|step| {
-        let start = end;
-        end += step.len();
-        let kept = part.start.clamp(start, end)..part.end.clamp(start, end);
-        let len = kept.len() as u32;
-        (len > 0).then(|| match step {
-            Step::Copy { from, .. } => Step::Copy { from: from + (kept.start - start) as u64, len },
-            _ => Step::Literal { len },
-        })
-    });
-    clipped.collect()
 }
