@@ -70,7 +70,7 @@ fn action(event: &Happening) -> Option<String> {
             };
             format!("Version {version} is {verdict}: {}", finding.reason)
         }
-        Happening::Stage { version, percent, includes } => {
+        Happening::Stage { version, percent, includes, .. } => {
             format!("Shore approves version {version} for {percent}% of the fleet: {} boats", includes.len())
         }
         Happening::Rollback { version, .. } => format!("Shore rolls back version {version}"),
