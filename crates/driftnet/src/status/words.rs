@@ -168,7 +168,9 @@ pub fn state(boat: &BoatView, is_unhealthy: bool) -> String {
     };
     let health = if is_unhealthy { ", unhealthy" } else { "" };
     let runs = running.map_or(unconfirmed(None).into(), |version| format!("runs {version}"));
-    format!("{runs}{next}{health}")
+    let is_unconfirmed = running.is_some() && report.diagnosis.no_activate;
+    let caveat = if is_unconfirmed { format!("; {NO_ACTIVATE}") } else { String::new() };
+    format!("{runs}{next}{health}{caveat}")
 }
 
 /// For a boat whose detector has confirmed no version.

@@ -96,7 +96,11 @@ fn with_no_activate_what_a_boat_runs_is_unconfirmed() {
     let mut harbour = Harbour::new(&["auk", "brant"]);
     harbour.configure("brant", "[detector]\nactivate = 'true'\nstop = 'true'");
     harbour.start_all();
-    for (boat, is_unconfirmed) in [("auk", true), ("brant", false)] {
+    for (place, (boat, is_unconfirmed)) in [("auk", true), ("brant", false)].into_iter().enumerate() {
+        wait_reported(&harbour, place, 1);
+        let table = harbour.at_shore("status --boats");
+        let row = table.lines().find(|row| row.starts_with(boat)).unwrap();
+        assert_eq!(row.contains("unconfirmed"), is_unconfirmed, "{table}");
         harbour.wait_running(boat, 1);
         assert_eq!(harbour.status(boat)["unconfirmed"], is_unconfirmed);
         let text = harbour.ok(&format!("status --config {boat}/driftnet.toml"));

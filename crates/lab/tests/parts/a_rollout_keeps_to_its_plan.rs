@@ -126,10 +126,15 @@ fn an_exclusion_lasts_through_every_stage_below_the_last_unless_the_boat_is_pinn
     sea.order(staging(50.0, &[40], &[]));
     let mut sea = sea.begin(gated(&[80.0, 100.0]));
     sea.order(Order::Promote(NEW));
-    assert_eq!((sea.cohort(2).len(), sea.cohort(2)[0]), (160, 40));
+    let staged = sea.cohort(sea.shore.cohorts.len() - 1);
+    assert_eq!((staged.len(), staged[0]), (160, 40));
     assert!(sea.shore.order(staging(90.0, &[], &[])).unwrap().unwrap_err().contains("exclude"));
     sea.order(Order::Promote(NEW));
-    assert!(sea.cohort(3).len() == 200 && sea.trial().excluded.into_iter().eq((1..40).map(BoatId)));
+    sea.sail(5, well);
+    sea.shore.restart();
+    sea.sail(5, well);
+    let took_in = AuditAction::TookIn(names(&excluded[..39]));
+    assert_eq!(sea.shore.view().audit.iter().filter(|entry| entry.action == took_in).count(), 1);
 }
 
 #[test]

@@ -110,7 +110,8 @@ impl Shore {
             step_back: stage.plan.step_back,
         });
         included.retain(|member| stage.excluded.contains(member.id.0));
-        if !included.is_empty() {
+        // A start announces the stages on the disk again, and those are in the log already.
+        if !included.is_empty() && self.recovery.has_met_a_boat {
             let names = included.into_iter().map(|member| member.name).collect();
             self.audit(stage.version, AuditAction::TookIn(names), None);
         }
