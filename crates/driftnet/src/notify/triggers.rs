@@ -171,6 +171,7 @@ mod tests {
                 heard_s_ago: Some(0),
                 quiet_s: 0,
                 unhealthy: false,
+                baseline: None,
                 is_current: true,
                 rolled_back_stages: Vec::new(),
             }
@@ -197,7 +198,14 @@ mod tests {
     fn each_entry_that_matters_is_told_once_and_history_is_not() {
         let judged = |alert| {
             let verdict = Verdict::NotEnoughEvidence(Doubt::Suspect);
-            let finding = Finding { verdict, alert, p_value: 1.0, evidence: Evidence::default() };
+            let finding = Finding {
+                verdict,
+                alert,
+                reason: String::new(),
+                cause: None,
+                comparison: None,
+                evidence: Evidence::default(),
+            };
             AuditAction::Judged { percent: 3.0, finding: Box::new(finding) }
         };
         let actions = vec![

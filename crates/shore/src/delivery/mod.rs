@@ -185,6 +185,7 @@ mod tests {
             heard_s_ago: Some(quiet_s),
             quiet_s,
             unhealthy: false,
+            baseline: None,
             is_current: true,
             rolled_back_stages: Vec::new(),
             no_fallback: None,
