@@ -36,7 +36,7 @@ pub use amendment::{Amendment, Change, Keys, Rotation};
 pub use chunk::{BadChunk, Chunk, Symbol};
 pub use code::{Code, SYMBOL_SIZE, xor_into};
 pub use delta::{Hint, Packed, Patch, pack};
-pub use description::Description;
+pub use description::{Description, escape_bidi};
 pub use diagnosis::{Diagnosis, DiskTrouble, HookFailure, Line};
 pub use driftnet_base::{BitSet, BoatId, XorSet};
 pub use driftnet_verdict as verdict;
@@ -55,7 +55,7 @@ pub use report::{Health, MAX_REPORT_SIZE, Report, Score, State, SteppedBack, Wai
 pub use roster::{Member, Roster};
 pub use signed::{Signature, Verified, VerifyError};
 pub use slice::Slice;
-pub use source::{MemoryModel, ModelError, ModelFile, ModelSource, block_range};
+pub use source::{MemoryModel, ModelError, ModelFile, ModelSource, block_range, places};
 pub use stage::{RetryOrder, Stage};
 pub use summary::{Edition, MAX_SUMMARY_SIZE, Summary};
 pub use trust::{Charter, Epoch, FleetId, Trust};

@@ -14,6 +14,7 @@ pub fn run(input: &[u8]) {
         lengths.map(|(path, len)| ModelFile { path: path.into(), len: len as u64, executable: false });
     let model = MemoryModel { files: files.into(), blocks: vec![bytes.into()] };
     let base = &FLEET.factory;
+    driftnet_tensors::inspect(&model);
     driftnet_tensors::hints(&model, &model);
     let (hints, _) = driftnet_tensors::hints(&base.model, &model);
 

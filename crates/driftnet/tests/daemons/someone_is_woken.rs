@@ -117,10 +117,17 @@ fn a_recall_that_comes_late_from_the_second_place_is_told() {
     let late = disk.fault(Calls::READ, "shore/second", Effect::Hang);
     harbour.start_with("shore", disk.driftnet());
     harbour.publish(3);
+    let audit = harbour.status("shore")["fleet"]["audit"].clone();
+    let is_new = |it: &&Value| it["version"] == 3 && it["action"]["published"].is_object();
+    let new = audit.as_array().unwrap().iter().find(is_new).unwrap();
     harbour.wait_until("the route has read the new entry", || {
         let memory: Value =
             serde_json::from_str(&harbour.read("shore/data/notify-command.json")).unwrap_or_default();
-        memory["triggers"]["seen"].as_array().into_iter().flatten().any(|it| it[0].as_u64() > Some(1_000_000))
+        memory["triggers"]["seen"]
+            .as_array()
+            .into_iter()
+            .flatten()
+            .any(|it| it[0] == new["serial"] && it[1] == new["unix_s"])
     });
     drop(late);
     harbour.wait_for("shore", "heard_rollback", 2);
@@ -244,6 +251,20 @@ fn a_label_is_no_markup_in_a_chat() {
     let told = answer(&listener, "200 OK");
     assert!(told["text"].as_str().unwrap().contains("(＜!channel＞＠here)"), "{told}");
     assert!(told["exact_text"].as_str().unwrap().contains("(<!channel>@here)"), "{told}");
+}
+
+#[test]
+fn a_label_reverses_no_text_in_a_terminal_or_a_notification() {
+    let (mut harbour, listener) = with_a_webhook("http", "");
+    harbour.start_all();
+    harbour.write_model(2);
+    harbour.at_shore("publish model2 --version 2 --key fleet/release.key --label a\u{202e}b");
+    harbour.at_shore("stage 2 --percent 100");
+    recall_at_sea(&harbour, 2);
+    let told = answer(&listener, "200 OK");
+    for text in [&harbour.at_shore("status"), told["exact_text"].as_str().unwrap()] {
+        assert!(text.contains(r"a\u{202e}b") && !text.contains('\u{202e}'), "{text}");
+    }
 }
 
 #[test]

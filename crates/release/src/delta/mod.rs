@@ -9,6 +9,8 @@ mod numbers;
 mod pack;
 mod patch;
 mod recipe;
+mod repeats;
+mod varints;
 
 use serde::{Deserialize, Serialize};
 
