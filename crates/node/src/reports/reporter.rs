@@ -16,7 +16,7 @@ use driftnet_store::Job;
 use super::{Monitor, flood_timer::FloodTimer, progress::Download};
 use crate::{
     ledger::Ledger,
-    link::Link,
+    link::{Class, Link},
     output::Outputs,
     routing::{Router, is_busy},
     wire::{Envelope, FloodedReport, Priority},
@@ -57,6 +57,10 @@ pub(crate) struct Reporter {
     /// The next report, and the wait for the one after.
     due: (Time, Priority),
     repeat: Duration,
+    /// The logbook's reason for that report, if it has one.
+    planned_for: Option<Urgency>,
+    /// When the last report left, and its size.
+    last_sent: (Time, usize),
     flood_timer: FloodTimer,
     pub diagnosis: Diagnosis,
     /// The last report's diagnosis without its line of text, and when a change in it may next bring a report forward.
@@ -109,6 +113,8 @@ impl Reporter {
             news: None,
             due: (Time::NEVER, Priority::Whenever),
             repeat: HEARTBEAT,
+            planned_for: None,
+            last_sent: (Time(0), 0),
             flood_timer: FloodTimer::default(),
             diagnosis: Diagnosis::default(),
             diagnosed: (Diagnosis::default(), now),
@@ -177,6 +183,8 @@ impl Reporter {
         if link.now >= self.due.0 && router.relay.has_way(link, self.due.1) {
             let has_line = !(in_a_crowd && self.repeat == FIRST_REPEAT);
             let report = self.write(link, router, &draft, has_line);
+            self.last_sent = (link.now, report.len());
+            self.planned_for = None;
             router.relay.post(link, Envelope { priority: self.due.1, report });
             draft.logbook.note_reported(link.now);
             self.diagnosed.0 = self.diagnosis.clone().without_line();
@@ -214,12 +222,21 @@ impl Reporter {
         &mut self,
         link: &mut Link,
         router: &Router,
-        Draft { state, health, .. }: &Draft,
+        Draft { state, health, logbook, .. }: &Draft,
         stage: Option<&Stage>,
         priority: Priority,
     ) {
         let news = News::new(*state, health, router.prompts());
-        let missed_by = router.flood.list().filter(|list| list.misses(link.id, news.unhealthy));
+        // A whole stage can be awaited at once. So until a staged boat has soaked, it floods only what shore cannot do
+        // without: an alarm, the end of one, or the answer to a poll.
+        let is_early = |stage: &Stage| {
+            state.running != Some(stage.version) || logbook.measurements(link.now).ran_s < stage.plan.soak_s
+        };
+        let missed_by = router.flood.list().filter(|list| {
+            let is_needed =
+                news.unhealthy != list.unhealthy.contains(link.id.0) || list.polled.contains(&link.id);
+            is_needed || list.misses(link.id, news.unhealthy) && !stage.is_some_and(is_early)
+        });
         let is_missed = self.flood_timer.notice(link.now, missed_by.map(|list| list.stamp));
         if self.news.replace(news) != Some(news) || is_missed {
             self.due.1 = priority;
@@ -231,14 +248,22 @@ impl Reporter {
         }
     }
 
+    /// The logbook knows nothing of the radio. So on a slow or crowded one its reports are spaced out, to what the air
+    /// has room for if every neighbour sends as many. A whole group's reports fall due together, and are spread too.
     fn plan_measurements(&mut self, link: &mut Link, router: &Router, draft: &Draft) {
         let radio = Radio { is_asked: is_polled(link, router), is_busy: is_busy(link) };
-        match draft.logbook.report_due(link.now, radio) {
-            Some(Urgency::Alarm) => self.bring_forward(link, Priority::Alarm),
-            Some(Urgency::Watched) => self.bring_forward(link, Priority::Urgent),
-            Some(Urgency::News) if self.due.0 > link.now + LATEST => self.bring_forward(link, Priority::Soon),
-            Some(Urgency::News) | None => {}
+        let Some(urgency) = draft.logbook.report_due(link.now, radio) else { return };
+        if self.planned_for.is_some_and(|planned| planned <= urgency) {
+            return;
         }
+        self.planned_for = Some(urgency);
+        let period = link.egress.period(link.now, Class::Urgent, self.last_sent.1);
+        let (at, priority) = match urgency {
+            Urgency::Alarm => (link.now, Priority::Alarm),
+            Urgency::Watched => (link.between(Duration::ZERO, period), Priority::Urgent),
+            Urgency::News => (link.between(SOONEST, LATEST), Priority::Soon),
+        };
+        self.due = (self.due.0.min(at.max(self.last_sent.0 + period)), self.due.1.min(priority));
     }
 
     fn plan_diagnosis(&mut self, link: &mut Link) {

@@ -36,8 +36,8 @@ const HURRIED_WITHIN: Duration = seconds(10);
 const ROOM_FOR_EACH: u32 = 3;
 const MOST_COUNTED: usize = 48;
 const LONGEST_HURRY: Duration = seconds(120);
-/// Room for the longest flooded report, or two short ones.
-const ROUTINE_ROOM: usize = 560;
+/// Room for one flooded report of the usual size. A longer one goes by itself.
+const ROUTINE_ROOM: usize = 400;
 /// In the long run, each lane's frames take under 2% of that crowd's air.
 const HURRIED_APART: Duration = seconds(180);
 const HURRIED_SAVED: Duration = seconds(7 * 180);

@@ -86,11 +86,15 @@ impl FloodedReports {
         self.waiting.values().any(|waiting| waiting.hurried == Some(lane))
     }
 
-    /// Those whose turn it is, as many as fit in `room` bytes: of all, or of those hurried in one lane.
+    /// Those whose turn it is, as many as fit in `room` bytes: of all, or of those hurried in one lane. Any room
+    /// at all takes the first, however long that is.
     pub fn next(&mut self, mut room: usize, only: Option<Lane>) -> Vec<FloodedReport> {
         let mut queue: Vec<_> =
             self.waiting.values_mut().filter(|it| only.is_none() || it.hurried == only).collect();
         queue.sort_by_key(|waiting| waiting.turn);
+        if room > 0 {
+            room = room.max(queue.first().map_or(0, |first| first.flooded.size()));
+        }
         let take = |waiting: &mut Waiting| {
             room = room.checked_sub(waiting.flooded.size())?;
             waiting.turn.0 += 1;
