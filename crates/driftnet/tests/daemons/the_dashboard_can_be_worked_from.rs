@@ -121,6 +121,7 @@ fn publishing_moves_no_count_off_the_version_that_rolls_out() {
 fn the_boats_that_matter_are_named_and_can_be_searched_for() {
     let harbour = scoring(&["auk", "brant", "coot"]);
     let Some(page) = Browser::open(&harbour) else { return };
+    harbour.at_shore("stage 2 --percent 100");
     harbour.at_shore("rollout 2 --stages 100");
     page.wait_for("#totals", "3 run version 2");
     page.wait_for("#headline", "Soaking");

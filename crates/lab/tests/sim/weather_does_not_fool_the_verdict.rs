@@ -95,7 +95,7 @@ fn storms_at_every_stage_neither_recall_nor_hold_a_good_release() {
 fn storms_at_every_stage_hide_no_sick_release() {
     for radio in RADIOS {
         let expect = format!("{RECALLED}\never_ran_at_most = {{ version = 2, boats = 30 }}");
-        roll_out(radio, 30, "health = 0.88", HOLD_BACK, &storms(), &expect);
+        roll_out(radio, 55, "health = 0.88\nsick_after = '1m'", HOLD_BACK, &storms(), &expect);
     }
 }
 
@@ -128,8 +128,10 @@ fn a_tenth_reboot_each_minute(minutes: usize) -> String {
 #[test]
 fn a_tenth_of_the_fleet_rebooting_each_minute_holds_up_no_good_release() {
     for radio in RADIOS {
-        let expect = "running = 2\nrolled_back = []\nrollout_within = { version = 2, time = '40m' }";
-        assert_no_alert(&roll_out(radio, 55, "", "", &a_tenth_reboot_each_minute(45), expect));
+        let expect = "rolled_back = []\nrollout_within = { version = 2, time = '40m' }";
+        // With no boat held back, nothing shows after the last stage that the reboots are not the release's, so it may alert.
+        roll_out(radio, 55, "", "", &a_tenth_reboot_each_minute(45), &format!("running = 2\n{expect}"));
+        assert_no_alert(&roll_out(radio, 55, "", HOLD_BACK, &a_tenth_reboot_each_minute(45), expect));
     }
 }
 
