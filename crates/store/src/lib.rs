@@ -11,6 +11,7 @@ mod disk;
 mod durable;
 mod files;
 mod forget;
+mod format;
 mod job;
 mod log;
 mod parity;
@@ -32,6 +33,7 @@ pub use contents::{Checkpoint, Contents, Mark};
 pub use disk::{Disk, Entry, Kind, RealDisk};
 pub use files::ModelFiles;
 pub use forget::Past;
+pub use format::check_format;
 pub use job::{ChunkRef, Done, Fate, Job, JobError, Lacks, Lane, Noted, Repairs, Scrub};
 pub use paths::{
     AUDIT, CHUNKS, CURRENT, RECORDS, VERSIONS, chunk_file, parity_file, version_folder, version_in,

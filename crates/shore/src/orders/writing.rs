@@ -83,7 +83,7 @@ impl Shore {
         let Some(record) = record.filter(|it| is_live(it) && ledger.record(it.id.into()).is_none()) else {
             return false;
         };
-        self.node.save_order(Noted { record: Some(record), note: None }, Urgency::Drafted, None);
+        self.node.save_order(Noted { record: Some(record), note: None }, Urgency::Committed, None);
         self.node.review_now(self.now);
         true
     }
