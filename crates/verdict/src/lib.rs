@@ -22,6 +22,7 @@ mod plan;
 mod probe;
 mod sentences;
 mod step_back;
+mod standing;
 
 pub use case::{Boat, Case, Runs};
 pub use draw::{
