@@ -21,8 +21,8 @@ mod plain;
 mod plan;
 mod probe;
 mod sentences;
-mod step_back;
 mod standing;
+mod step_back;
 
 pub use case::{Boat, Case, Runs};
 pub use draw::{

@@ -6,9 +6,10 @@
 //! - `plan`: what the operator asked for.
 //! - `cohort`, `retry`: the stages that shore signs.
 //! - `clock`, `case`: what the verdict is told.
-//! - `trials`, `finding`, `scores`: what it answered, and what of that goes in the audit log.
+//! - `trials`, `finding`, `alarm`, `scores`: what it answered, and what of that goes in the audit log.
 //! - `steering`: the next step of the rollout, and the end of a holdback.
 
+mod alarm;
 mod case;
 mod clock;
 mod cohort;

@@ -106,7 +106,10 @@ impl Shore {
         let under_way = self.state.rollout().map(|rollout| rollout.version);
         let is_due = |stage: &&Stage| {
             let is_over = self.hold_back_left_s(stage) == Some(0) || under_way > Some(stage.version);
-            let finding = self.judging.trial(stage).map(|trial| (trial.finding.verdict, trial.finding.alert));
+            let finding = self
+                .judging
+                .trial(stage)
+                .map(|trial| (trial.finding.verdict, trial.finding.alert || trial.answer.alert.is_some()));
             !stage.plan.lots.held.is_empty()
                 && is_over
                 && under_way != Some(stage.version)

@@ -9,8 +9,8 @@ use driftnet_base::Time;
 use driftnet_release::verdict::{self, Clock};
 use driftnet_release::{BoatId, Release, ReleaseId, Report, Roster, Stage, Version};
 
-use super::{Finding, Verdict, case::Prospect, clock::ShoreClock, scores::Scores};
-use crate::{AuditAction, Heard, LATELY, Shore, orders::REST};
+use super::{Finding, Verdict, alarm::Alarm, case::Prospect, clock::ShoreClock, scores::Scores};
+use crate::{AuditAction, Heard, Shore, orders::REST};
 
 /// How many releases with one number are judged. A thief can sign thousands, and a rollback takes them all.
 const MOST_TWINS: usize = 4;
@@ -35,6 +35,7 @@ pub(crate) struct Trial {
     pub(super) prospect: Prospect,
     pub(super) answer: verdict::Finding,
     pub finding: Finding,
+    alarm: Alarm,
     logged: Option<Logged>,
     was_healthy: bool,
 }
@@ -101,8 +102,9 @@ impl Trial {
         let is_trouble = verdict == Verdict::Sick || alert;
         let Some(logged) = self.logged else { return is_newest || is_trouble };
         let rest = if is_trouble && !logged.alert { REST } else { rest };
-        // Of an older release, only trouble and its end are news.
-        let matters = is_newest || is_trouble || logged.alert;
+        // Of an older release, or a stage that has passed, only trouble and its end are news.
+        let is_open = is_newest && (!self.prospect.has_passed || logged.verdict != Verdict::Healthy);
+        let matters = is_open || is_trouble || logged.alert;
         let has_changed = (verdict, alert) != (logged.verdict, logged.alert);
         matters && has_changed && (verdict == Verdict::Sick || now - logged.at >= rest)
     }
@@ -146,11 +148,9 @@ impl Shore {
             rollout.filter(|it| it.runs_itself()).and_then(|it| it.percent_after(stage.percent));
         let prospect = Prospect { next_percent, has_passed: was_healthy && next_percent.is_none() };
         let (answer, mut finding) = self.try_case(release, prospect, roster);
-        // A restart loses the reports that an alert rested on. Until every boat has had time to report again, only a
-        // healthy verdict ends that alert.
-        finding.alert |= self.now - self.started < LATELY
-            && matches!(finding.verdict, Verdict::NotEnoughEvidence(_))
-            && in_log.is_some_and(|finding| finding.alert);
+        let alarm = before.map_or(Alarm::after(in_log), |before| before.alarm);
+        let alarm = alarm.updated(&finding, self.now, self.now - self.started);
+        finding.alert = alarm.is_raised();
         Trial {
             release: stage.release,
             version: stage.version,
@@ -159,6 +159,7 @@ impl Shore {
             prospect,
             answer,
             finding,
+            alarm,
             logged: before.and_then(|trial| trial.logged),
             was_healthy,
         }

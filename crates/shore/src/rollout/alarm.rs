@@ -1,0 +1,50 @@
+//! When the verdict's alert wakes somebody.
+//!
+//! The verdict looks at one moment, and reports arrive one by one, so at the edge of a storm it can alert for a few seconds.
+//! A restart of shore does the opposite: it loses the reports that an alert rested on.
+
+use std::time::Duration;
+
+use driftnet_base::{Time, seconds};
+
+use super::{Finding, Verdict};
+use crate::LATELY;
+
+/// An alert must last this long, in which every boat that is being watched reports again.
+const MUST_LAST: Duration = seconds(60);
+/// By this long after a start, the verdict has noticed again which boats are missing.
+const RELEARNT_AFTER: Duration = seconds(2 * LATELY.as_secs());
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Alarm {
+    Quiet,
+    Pending {
+        since: Time,
+    },
+    Raised,
+    /// It was raised before shore started, and nothing has settled it since.
+    Inherited,
+}
+
+impl Alarm {
+    /// `logged` is the last finding on the stage in the audit log.
+    pub fn after(logged: Option<&Finding>) -> Self {
+        if logged.is_some_and(|finding| finding.alert) { Self::Inherited } else { Self::Quiet }
+    }
+
+    pub fn updated(self, finding: &Finding, now: Time, since_start: Duration) -> Self {
+        let hears_all = finding.evidence.staged.boats >= finding.evidence.included;
+        let is_settled = finding.verdict == Verdict::Healthy && hears_all || since_start >= RELEARNT_AFTER;
+        match self {
+            Self::Inherited if !is_settled && finding.verdict != Verdict::Sick => self,
+            _ if !finding.alert => Self::Quiet,
+            Self::Quiet => Self::Pending { since: now },
+            Self::Pending { since } if now - since < MUST_LAST => self,
+            _ => Self::Raised,
+        }
+    }
+
+    pub fn is_raised(self) -> bool {
+        matches!(self, Self::Raised | Self::Inherited)
+    }
+}
