@@ -21,6 +21,7 @@ mod plain;
 mod plan;
 mod probe;
 mod sentences;
+mod standing;
 mod step_back;
 
 pub use case::{Boat, Case, Runs};
