@@ -148,11 +148,12 @@ impl Logbook {
         }
         self.fill_baselines(now);
         let levels = self.levels(now);
+        let sureness = self.sureness(now);
         self.follow_fall(now, &levels);
         for (index, (_, metric)) in self.role.metrics.iter().enumerate() {
             let gain =
                 self.said[index].zip(levels[index]).map_or(0.0, |(said, level)| metric.gain(said, level));
-            if gain.abs() >= 1.0 {
+            if sureness * gain.abs() >= 1.0 {
                 self.voice.note_news(if gain < 0.0 { self.bad_news(now) } else { Urgency::News });
             }
             self.said[index] = self.said[index].or(levels[index]);
@@ -320,12 +321,21 @@ impl Logbook {
         let gains =
             gains.filter_map(|((tag, metric), level)| Some(metric.gain(baseline?.mean(*tag)?, (*level)?)));
         let fell_at_s = match gains.reduce(f64::min) {
-            Some(..=-1.0) => self.saved.fell_at_s.or(Some(self.ran_s(now).max(1))),
+            Some(gain) if self.sureness(now) * gain <= -1.0 => {
+                self.saved.fell_at_s.or(Some(self.ran_s(now).max(1)))
+            }
             Some(-0.5..) => None,
             _ => self.saved.fell_at_s,
         };
         self.has_changed |= fell_at_s != self.saved.fell_at_s;
         self.saved.fell_at_s = fell_at_s;
+    }
+
+    /// From 0 to 1. Just after a load the short window has few samples, so a change must be larger to stand out as far
+    /// from their noise. Otherwise one boat in fifteen would raise an alarm on its first sample of a good release.
+    fn sureness(&self, now: Time) -> f64 {
+        let covered = now - self.back(now, WINDOW_SLOTS[0]) + self.sample_every.unwrap_or_default() / 2;
+        (covered.as_secs_f64() / f64::from(WINDOW_SLOTS[0] * self.slot_s())).min(1.0).sqrt()
     }
 
     /// The baseline from when the boat was staged.
