@@ -138,7 +138,7 @@ fn silence_of_the_other_boats_delays_a_rollback_and_alerts() {
 }
 
 #[test]
-fn after_a_restart_shore_waits_for_the_last_few_who_may_be_the_sick_ones() {
+fn the_last_few_to_be_heard_after_a_restart_get_a_release_recalled_or_raise_an_alert() {
     let mut sea = Sea::rolling_out(plan(NINE_CANARIES));
     check!(sea, sea.reaches(25.0, 7 * MINUTE, well));
     let far: Vec<_> = sea.cohort(1).into_iter().rev().take(6).collect();
@@ -148,7 +148,7 @@ fn after_a_restart_shore_waits_for_the_last_few_who_may_be_the_sick_ones() {
     sea.shore.restart();
     sea.sail(3 * MINUTE, island);
     sea.unheard.clear();
-    check!(sea, sea.recalls(5 * MINUTE, island) && sea.percent() < 100.0);
+    check!(sea, sea.recalls(5 * MINUTE, island) || sea.alerts());
 }
 
 #[test]
@@ -219,10 +219,11 @@ fn one_boat_outside_the_stage_cannot_pass_a_sick_release_off_as_weather() {
     let others: Vec<_> = all_but(&canaries).into_iter().take(3).collect();
     sea.shore.restart();
     sea.unheard = all_but(&[&canaries[..], &others].concat());
-    check!(
-        sea,
-        sea.recalls(6 * MINUTE, |boat| if boat.is_new() || boat.id == others[0] { SICK } else { FAIR })
-    );
+    let health = |boat: &Boat| if boat.is_new() || boat.id == others[0] { SICK } else { FAIR };
+    // Three of 197 are too few to speak for the other boats, so shore holds the release and alerts.
+    check!(sea, sea.recalls(15 * MINUTE, health) || sea.alerts());
+    sea.unheard.clear();
+    check!(sea, sea.recalls(3 * MINUTE, health));
 }
 
 #[test]

@@ -79,15 +79,27 @@ fn a_fall_that_the_canaries_do_not_share_is_recalled_for_in_that_lull() {
 /// The weather ends better than the baselines know, and the canaries are the first to say so.
 #[test]
 fn a_sick_release_is_not_promoted_in_the_moment_that_a_storm_clears() {
-    for (minutes_before, minutes_unheard) in [(0, 1), (10, 1), (0, 4)] {
+    for minutes_before in [0, 10] {
         let mut sea = after(&[(LULL, 90), (STORM, minutes_before)], TWO_STAGES);
         sea.sail(4 * MINUTE, storm);
         hear_only_the_canaries(&mut sea);
-        sea.sail(minutes_unheard * MINUTE, scores(FAIR, SLIGHTLY_SICK));
+        sea.sail(MINUTE, scores(FAIR, SLIGHTLY_SICK));
         sea.unheard.clear();
         sea.sail(5 * MINUTE, scores(FAIR, SLIGHTLY_SICK));
-        check!(sea, sea.is_recalled() && sea.percent() < 100.0, (minutes_before, minutes_unheard));
+        check!(sea, sea.is_recalled() && sea.percent() < 100.0, minutes_before);
     }
+}
+
+/// The last that shore heard of the other boats is from the storm, in which the release looked healthy.
+#[test]
+fn a_sick_release_is_not_promoted_while_the_other_boats_go_unheard_as_a_storm_clears() {
+    let mut sea = after(&[(LULL, 90)], TWO_STAGES);
+    sea.order(Order::Pause(NEW));
+    sea.sail(8 * MINUTE, storm);
+    hear_only_the_canaries(&mut sea);
+    sea.sail(4 * MINUTE, scores(FAIR, SLIGHTLY_SICK));
+    sea.order(Order::Resume(NEW));
+    check!(sea, !sea.reaches(100.0, 4 * MINUTE, scores(FAIR, SLIGHTLY_SICK)));
 }
 
 /// Every baseline is a storm's. The storm clears two minutes into the soak, and shows the release to be sick.

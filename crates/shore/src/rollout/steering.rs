@@ -11,7 +11,7 @@ use driftnet_node::Ticket;
 use driftnet_release::verdict;
 use driftnet_release::{Stage, Version};
 
-use super::{Picks, Rollout, Staging, Step, Verdict, Watch};
+use super::{Picks, Rollout, Staging, Step, Watch};
 use crate::{AuditAction, Author, Ending, Event, Refusal, Shore, signing::has_twin};
 
 /// How long to wait after the disk has refused a stage.
@@ -106,14 +106,10 @@ impl Shore {
         let under_way = self.state.rollout().map(|rollout| rollout.version);
         let is_due = |stage: &&Stage| {
             let is_over = self.hold_back_left_s(stage) == Some(0) || under_way > Some(stage.version);
-            let finding = self
-                .judging
-                .trial(stage)
-                .map(|trial| (trial.finding.verdict, trial.finding.alert || trial.answer.alert.is_some()));
             !stage.plan.lots.held.is_empty()
                 && is_over
                 && under_way != Some(stage.version)
-                && finding == Some((Verdict::Healthy, false))
+                && self.judging.trial(stage).is_some_and(|trial| is_beyond_doubt(&trial.answer))
         };
         let stage = self.node.ledger().staged().map(|(_, stage)| stage).find(is_due)?;
         let watch = Watch::of(&stage.plan);
@@ -154,4 +150,10 @@ impl Shore {
         self.issue(record, by, ticket);
         Ok(())
     }
+}
+
+/// Boats that are merely out of contact cast no doubt on a version. Some always are.
+fn is_beyond_doubt(answer: &verdict::Finding) -> bool {
+    answer.verdict == verdict::Verdict::Promote
+        && matches!(answer.alert, None | Some(verdict::Alert::Unheard(_)))
 }

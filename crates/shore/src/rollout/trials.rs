@@ -10,7 +10,7 @@ use driftnet_release::verdict::{self, Clock};
 use driftnet_release::{BoatId, Release, ReleaseId, Report, Roster, Stage, Version};
 
 use super::{Finding, Verdict, alarm::Alarm, case::Prospect, clock::ShoreClock, scores::Scores};
-use crate::{AuditAction, Heard, Shore, orders::REST};
+use crate::{AuditAction, Heard, LATELY, Shore, orders::REST};
 
 /// How many releases with one number are judged. A thief can sign thousands, and a rollback takes them all.
 const MOST_TWINS: usize = 4;
@@ -149,7 +149,15 @@ impl Shore {
         let prospect = Prospect { next_percent, has_passed: was_healthy && next_percent.is_none() };
         let (answer, mut finding) = self.try_case(release, prospect, roster);
         let alarm = before.map_or(Alarm::after(in_log), |before| before.alarm);
-        let alarm = alarm.updated(&finding, self.now, self.now - self.started);
+        // Silence is no all-clear, so a shore that hears no boat at all ends no alert.
+        let is_deaf = self.reports.last_heard().is_some_and(|at| self.now - at >= LATELY);
+        let alarm = match alarm {
+            Alarm::Raised if is_deaf => alarm,
+            _ => alarm.updated(&finding, self.now, self.now - self.started),
+        };
+        if let Some(logged) = in_log.filter(|_| alarm.is_raised() && !finding.alert) {
+            finding.reason.clone_from(&logged.reason);
+        }
         finding.alert = alarm.is_raised();
         Trial {
             release: stage.release,
