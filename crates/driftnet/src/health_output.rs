@@ -10,10 +10,11 @@
 
 use std::collections::BTreeMap;
 
+use driftnet_release::verdict::Metric;
 use serde_json::{Map, Value};
 
 /// The metric that a bare number stands for.
-const SCORE: &str = "score";
+const SCORE: &str = Metric::SCORE;
 /// A complaint quotes at most this many characters, so that it fits in a report whole.
 const QUOTED: usize = 32;
 

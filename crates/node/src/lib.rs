@@ -38,7 +38,7 @@ pub use install::{LOADED_BY, Stop};
 pub use ledger::{Ledger, LedgerError, Withdrawal};
 pub use node::{Node, ReleaseStatus, Settings, Status};
 pub use output::{Answer, DetectorCall, Event, Hook, Notice, Output, Outputs, Ticket, Unconfirmed};
-pub use reports::{Cusum, HEARTBEAT, MOST_CANARIES};
+pub use reports::HEARTBEAT;
 pub use retention::Retention;
 pub use saves::Urgency;
 pub use submissions::BundlePart;

@@ -1,5 +1,6 @@
-//! The part of a report that says why a boat is stuck. It is for people. A verdict takes only one thing from it:
-//! that a boat has no score because its `health` command cannot be run.
+//! The part of a report that says why a boat is stuck. It is for people, and no verdict reads it.
+
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
@@ -11,8 +12,13 @@ pub struct Diagnosis {
     pub daemon: [u8; 3],
     /// How many runs of the daemon in a row, just before this one, were short.
     pub short_runs: u8,
+    /// The config has no `activate`, so nothing confirms that the detector has loaded what `current` points at.
+    pub no_activate: bool,
+    /// The config has no `health`, so the boat has no metrics.
+    pub no_health: bool,
     pub disk: Option<DiskTrouble>,
-    /// The detector's last, unless it has done better since.
+    /// The detector's last, unless it has done better since. A metric that `health` leaves out, or prints unreadably,
+    /// is such a failure with an exit status of 0.
     pub failure: Option<HookFailure>,
 }
 
@@ -78,6 +84,25 @@ impl TryFrom<String> for Line {
 
 fn is_printable(c: char) -> bool {
     matches!(c, ' '..='~')
+}
+
+/// The boat's own words are quoted and escaped, so that they cannot pass for shore's.
+impl fmt::Display for HookFailure {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let hook = match self.hook {
+            Hook::Check => "check",
+            Hook::Activate => "activate",
+            Hook::ActivateFolder => "activate_folder",
+            Hook::Health => "health",
+            Hook::Stop => "stop",
+        };
+        write!(f, "`{hook}` of version {} ", self.version)?;
+        match self.exit_status {
+            None => write!(f, "failed")?,
+            Some(status) => write!(f, "exited with status {status}")?,
+        }
+        if self.line.as_str().is_empty() { Ok(()) } else { write!(f, ": {:?}", self.line.as_str()) }
+    }
 }
 
 impl Diagnosis {

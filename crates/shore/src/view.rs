@@ -1,9 +1,12 @@
 //! All that shore knows of the fleet, as one value for the operator's tools.
 
-use driftnet_release::{BoatId, Report, Version, Waiting, Watch};
+use driftnet_release::{
+    BoatId, Report, Score, Version, Waiting,
+    verdict::{Clock, Metric},
+};
 use serde::{Deserialize, Serialize};
 
-use crate::{Alert, Delivery, Entry, Finding, Restarting, Rollout, Shore};
+use crate::{Alert, Delivery, Entry, Finding, Rollout, Shore, Watch};
 use driftnet_node::Time;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -33,6 +36,12 @@ pub struct TrialView {
     pub watch: Watch,
     /// `None` in the second after the stage is signed.
     pub finding: Option<Finding>,
+    /// The boats that the operator has left out of the stages below 100%. The stage of 100% has taken them in.
+    pub excluded: Vec<BoatId>,
+    /// The boats that stay on their old version after the stage of 100%, as a comparison.
+    pub held_back: Vec<BoatId>,
+    /// How much longer they stay. At zero they wait for the version to be found healthy.
+    pub held_for_s: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -50,8 +59,10 @@ pub struct BoatView {
     pub rolled_back_stages: Vec<Version>,
     /// `heard_s_ago`, or with no report the time since shore started.
     pub quiet_s: u64,
-    /// By its own word, or because it keeps restarting.
+    /// Whether a watched metric has fallen, or the version on trial would not load.
     pub unhealthy: bool,
+    /// Its score before the first stage of the version on trial.
+    pub baseline: Option<Score>,
     /// [`Waiting::Stopped`] or [`Waiting::StopFailed`], if that was its last word. This outlasts a restart of shore.
     pub no_fallback: Option<Waiting>,
     /// That, or its detector has confirmed no model for five minutes.
@@ -62,6 +73,9 @@ impl Shore {
     pub(crate) fn view(&self, now: Time) -> FleetView {
         let ledger = self.node.ledger();
         let on_trial = ledger.on_trial();
+        let first_stage =
+            on_trial.and_then(|(it, _)| ledger.stages(it).iter().map(|it| it.plan.signed_at).min());
+        let fallen = self.judging.fallen();
         let rolled_back: Vec<_> = ledger
             .releases()
             .into_iter()
@@ -83,22 +97,24 @@ impl Shore {
                     .map(|&(version, _)| version)
                     .collect(),
                 quiet_s: silence.unwrap_or(now - self.started).as_secs(),
-                unhealthy: reports.report(id).is_some_and(Report::is_unhealthy)
-                    || reports.restarting(id, now) != Restarting::No,
+                unhealthy: fallen.contains(&id) || reports.report(id).is_some_and(Report::is_unhealthy),
+                baseline: reports.report(id).zip(first_stage).and_then(|(report, at)| baseline(report, at)),
                 no_fallback,
                 no_model: no_fallback.is_some() || reports.is_long_unconfirmed(id),
             }
         });
-        let judged = |stage| self.trial.as_ref().filter(|trial| trial.is_of(stage));
         let trial = on_trial.map(|(_, stage)| TrialView {
             version: stage.version,
             percent: stage.percent,
-            watch: stage.watch,
-            finding: judged(stage).and_then(|trial| trial.finding.clone()),
+            watch: Watch::of(&stage.plan),
+            finding: self.judging.trial(stage).map(|trial| trial.finding.clone()),
+            excluded: stage.excluded.iter().map(BoatId).collect(),
+            held_back: stage.plan.lots.held.iter().map(BoatId).collect(),
+            held_for_s: self.hold_back_left_s(stage),
         });
         FleetView {
-            unix_s: self.clock.unix_s(now),
             recovered: self.recovery.has_met_a_boat,
+            unix_s: self.clock.unix_s(now),
             restored: self.is_behind(),
             alerts: self.alerts(now),
             rollout: self.state.rollout().cloned(),
@@ -108,4 +124,8 @@ impl Shore {
             audit: self.log.entries().to_vec(),
         }
     }
+}
+
+fn baseline(report: &Report, signed_at: Clock) -> Option<Score> {
+    report.health.measurements.baseline(Metric::SCORE, signed_at).map(Score::new)
 }

@@ -88,6 +88,7 @@ impl Store {
             current_fallback: None,
             is_unsettled: log.is_unsettled() || !from_second.is_empty(),
             checkpoints,
+            measurements: read_all(&*disk, paths::MEASUREMENTS).ok().flatten(),
             summary: log.summary.clone(),
             proofs,
             short_starts: read_number(&*disk, paths::STARTS).unwrap_or(0),
@@ -221,9 +222,10 @@ impl Store {
                 let result = self.records().save_mark(release.id(), mark);
                 Done::Mark(release, mark, result.map_err(Into::into))
             }
-            Job::SaveCheckpoint(release, checkpoint) => Done::SaveCheckpoint(
-                self.records().save_checkpoint(release.id(), checkpoint).map_err(Into::into),
-            ),
+            Job::SaveMeasurements(bytes) => {
+                let result = self.drafts.save(&*self.disk, Path::new(paths::MEASUREMENTS), &bytes);
+                Done::SaveMeasurements(result.map_err(Into::into))
+            }
             Job::SaveSummary(summary) => {
                 Done::SaveSummary(self.records().save_summary(summary).map_err(Into::into))
             }

@@ -22,6 +22,7 @@ mod plan;
 mod probe;
 mod sentences;
 mod standing;
+mod step_back;
 
 pub use case::{Boat, Case, Runs};
 pub use draw::{
@@ -32,3 +33,4 @@ pub use judge::judge;
 pub use logbook::{Logbook, Radio, Saved, Urgency};
 pub use measurements::Measurements;
 pub use plan::{Better, Clock, Draw, Lots, MOST_METRICS, Metric, Plan, Stage, Toss, Turn, turn};
+pub use step_back::{StepBack, Trials};

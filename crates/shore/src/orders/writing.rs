@@ -142,7 +142,7 @@ impl Shore {
         let version = record.content.version().unwrap_or_else(|| self.newest_version());
         let mut entry = self.entry(version, action, ticket);
         if let AuditAction::RolledBack { .. } = entry.action {
-            entry.scores = self.scores.of(version);
+            entry.scores = self.judging.scores.of(version);
         }
         entry
     }
