@@ -95,6 +95,8 @@ pub const MOST_WANTED: usize = 256;
 /// A report carries this many slots, which is five minutes.
 pub const SLOTS: usize = 15;
 pub const LONGEST_SLOT_S: u32 = 20;
+/// A watched boat reports once in this many slots, which is 5 or 6 reports a second from all of them.
+pub const BEAT_SLOTS: u32 = 2;
 /// Scores are left out for this long after a load, since a detector may start cold. From an earlier study.
 pub const SETTLE_S: u32 = 30;
 /// One turn of the last stage is long enough to give a minute of whole slots after the load has settled.

@@ -37,6 +37,8 @@ pub struct Evidence {
     /// The boats whose comparison went against the release: those that got worse, or under [`Rule::HeldBack`] those
     /// that were held back and stayed well.
     pub boats: Vec<BoatId>,
+    /// Under [`Rule::Plain`], how many more staged boats are down with faults of another kind.
+    pub fell_otherwise: usize,
     /// How many boats were compared in that way.
     pub out_of: usize,
     /// The medians of the boats on the release.

@@ -7,7 +7,7 @@ use crate::{
     case::Scene,
     constants::{
         ASK_AFTER_S, ASK_WATCHED_AFTER_S, AWAY_AFTER_S, FEWEST_ACCUSING, FRESH_S, MOST_ADDED, MOST_WANTED,
-        PATIENCE_S,
+        PATIENCE_S, WITNESSES,
     },
     lots::Tosses,
     standing::Standings,
@@ -92,8 +92,8 @@ impl<'a> Judge<'a, '_> {
 
     /// Whether the plain rule rests on so few boats that they may be captured, and more can be drawn to find out.
     /// A lone canary is believed only if the next stage is the whole fleet.
-    fn can_be_confirmed(&self, Evidence { boats, out_of, .. }: &Evidence) -> bool {
-        let is_thin = match boats.len() {
+    fn can_be_confirmed(&self, Evidence { boats, fell_otherwise, out_of, .. }: &Evidence) -> bool {
+        let is_thin = match boats.len() + fell_otherwise {
             1 => *out_of > 1 || self.scene.case.next_size < Some(self.scene.case.boats.len()),
             fell => fell < FEWEST_ACCUSING.min(*out_of),
         };
@@ -122,10 +122,11 @@ impl<'a> Judge<'a, '_> {
         if panel.is_empty() { self.standings.ripe().collect() } else { panel }
     }
 
-    /// Whether the boats that are not staged have fallen about as often as those that are.
+    /// Whether the boats that are not staged have fallen about as often as those that are. One boat's word is not
+    /// enough, since it may be captured.
     fn others_show_weather(&self) -> bool {
         let Tally { staged, fallen, others, others_fallen, .. } = self.tally;
-        !others_fallen.is_empty() && 2 * others_fallen.len() * staged >= fallen.len() * others
+        others_fallen.len() >= WITNESSES && 2 * others_fallen.len() * staged >= fallen.len() * others
     }
 
     fn since_signed_s(&self) -> u32 {

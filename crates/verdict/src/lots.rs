@@ -199,6 +199,7 @@ impl<'a> Tosses<'a> {
             metric: subject.name(),
             fault: subject.fault(),
             boats,
+            fell_otherwise: 0,
             out_of,
             staged,
             others: Some(others),

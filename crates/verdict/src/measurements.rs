@@ -22,7 +22,8 @@ pub(crate) const MOST_FAULTS_A_SLOT: u32 = 3;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Measurements {
-    /// When the boat wrote this. The newest slot ends here, and the others lie before it.
+    /// When the boat wrote this. Slots end at multiples of their length on shore's clock, so that neighbours' slots hold
+    /// the same weather, and a slot that is still running is left out.
     pub until: Clock,
     /// How long the boat has run its present version, over all its starts.
     pub ran_s: u32,
@@ -154,9 +155,17 @@ impl Measurements {
         self.slot_s.max(1).into()
     }
 
-    /// [`until`](Self::until), as a number that spans of time can be worked out from.
+    /// The end of the newest slot.
     pub(crate) fn end(&self) -> i64 {
-        self.until.0.into()
+        self.slot_start(self.until.0.into())
+    }
+
+    fn slot_start(&self, time: i64) -> i64 {
+        time - time.rem_euclid(self.slot_s())
+    }
+
+    fn loaded_at(&self) -> i64 {
+        i64::from(self.until.0) - i64::from(self.loaded_s)
     }
 
     /// The span of the newest few slots.
@@ -169,27 +178,27 @@ impl Measurements {
         self.last(slots.min(self.current_slots.into()))
     }
 
-    /// The end of the last slot that is sure to lie wholly before the load.
+    /// The end of the last slot that lies wholly before the load.
     pub(crate) fn left_at(&self) -> i64 {
-        self.end() - i64::from(self.loaded_s) - self.slot_s()
+        self.slot_start(self.loaded_at())
     }
 
     /// The start of the oldest slot that the running version had settled by. A slot that it settled in holds only its
     /// later samples, and so other weather than the same slot of a neighbour.
     pub(crate) fn settled_at(&self, settle_s: i64) -> i64 {
-        let whole_slots = (i64::from(self.loaded_s) - settle_s).max(0) / self.slot_s();
-        self.current(whole_slots as u32).start
+        let first_whole = self.slot_start(self.loaded_at() + settle_s + self.slot_s() - 1);
+        first_whole.max(self.current(SLOTS as u32).start)
     }
 
     /// Whether the boat measured on the running version from the start of the span.
     pub(crate) fn covers(&self, span: &Range<i64>) -> bool {
-        self.current(SLOTS as u32).start <= span.start + self.slot_s() / 2
+        self.current(SLOTS as u32).start <= span.start
     }
 
     /// Whether it measured the metric on the version before, throughout the span.
     pub(crate) fn covered_earlier(&self, metric: Tag, span: &Range<i64>) -> bool {
         let oldest = self.last(self.series(metric).map_or(0, |series| series.slots.len() as u32)).start;
-        oldest <= span.start + self.slot_s() / 2 && span.end <= self.left_at()
+        oldest <= span.start && span.end <= self.left_at()
     }
 
     /// The mean of a metric over a span of shore's clock, if the boat has any value in it.

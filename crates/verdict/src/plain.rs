@@ -65,10 +65,12 @@ impl<'a> Standings<'a> {
         let fell: Vec<_> = sides
             .fallen
             .iter()
-            .filter(|it| is_alike(&it.boat))
+            .filter(|it| is_alike(&it.boat) && !self.is_down_otherwise(it, subject))
             .filter_map(|it| Some((it.boat.id, self.fall(it, &yardstick)?)))
             .collect();
         let (boats, changes): (Vec<_>, Vec<_>) = fell.into_iter().unzip();
+        let fell_otherwise = sides.fallen.iter().filter(|it| self.is_down_otherwise(it, subject)).count();
+        let fell = boats.len() + fell_otherwise;
         let staged = Change::median(&changes);
         let others: Vec<_> = sides
             .others
@@ -80,7 +82,7 @@ impl<'a> Standings<'a> {
         let is_behind =
             |it: &&&Staged| self.scene.fresh(it.boat).is_none_or(|it| it.end() < yardstick.span.end);
         let may_matter = matters(
-            sides.fallen.len().min(boats.len() + sides.fallen.iter().filter(is_behind).count()),
+            sides.fallen.len().min(fell + sides.fallen.iter().filter(is_behind).count()),
             0,
             sides.others.len(),
         );
@@ -93,12 +95,14 @@ impl<'a> Standings<'a> {
         Some(Falls {
             is_proven: did_not_fall
                 && !is_one_silence
-                && matters(boats.len(), others.len() - steady, others.len()),
+                && !boats.is_empty()
+                && matters(fell, others.len() - steady, others.len()),
             evidence: Evidence {
                 rule: Rule::Plain,
                 metric: subject.name(),
                 fault: subject.fault(),
                 boats,
+                fell_otherwise,
                 out_of: sides.exposed,
                 staged,
                 others: (!others.is_empty()).then(|| Change::median(&others)),
@@ -118,7 +122,7 @@ impl<'a> Standings<'a> {
         let boats = |side: &[&Staged<'a>]| side.iter().map(|it| it.boat).collect::<Vec<_>>();
         let mut others = [self.others.clone(), boats(&waiting)].concat();
         others.retain(self.heard_with(&switched, self.scene.tag(planned)));
-        let most = self.present().count() / 2 + 1;
+        let most = (self.present().count() / 2 + 1).max(self.staged.len().min(2));
         let mut sides = Vec::new();
         if others.is_empty() {
             // Every boat runs the release. Weather would strike those that have soaked well too, so they stand in.
@@ -189,9 +193,12 @@ impl<'a> Standings<'a> {
     /// The subject of most of the falls, up to a moment that most boats of each side have reported on.
     fn yardstick(&self, sides: &Sides<'a, '_>) -> Option<Yardstick<'a>> {
         let count = |test: &dyn Fn(&Staged) -> bool| sides.fallen.iter().filter(|it| test(it)).count();
-        let subjects = Subject::all(self.scene.plan);
-        let subject =
-            subjects.max_by_key(|&subject| count(&|it| it.fall.is_some_and(|it| it.subject == subject)))?;
+        // A metric comes before any fault, since it is the one in which the others can show the weather.
+        let rank = |&subject: &Subject| {
+            let fell = count(&|it| it.fall.is_some_and(|it| it.subject == subject));
+            (fell > 1 && subject.fault().is_none(), fell)
+        };
+        let subject = Subject::all(self.scene.plan).max_by_key(rank)?;
         // Every fallen boat still ran its old version when it heard of the earliest of their stages.
         let stage = sides.fallen.iter().map(|it| it.stage).min()?;
         let fallen: Vec<_> = sides.fallen.iter().filter_map(|it| self.scene.fresh(it.boat)).collect();
@@ -208,6 +215,13 @@ impl<'a> Standings<'a> {
             stage: self.scene.tag(stage),
             span: stay(subject, end.unwrap_or(0), slot_s),
         })
+    }
+
+    /// Whether the boat is down with faults of another kind than the `subject`, and that is still known.
+    fn is_down_otherwise(&self, staged: &Staged, subject: Subject) -> bool {
+        let fault = staged.fall.filter(|fall| fall.subject != subject).and_then(|fall| fall.subject.fault());
+        matches!(fault, Some(Fault::Rejection | Fault::Silence))
+            || fault.is_some() && self.scene.fresh(staged.boat).is_some()
     }
 
     fn fall(&self, staged: &Staged, Yardstick { subject, stage, span }: &Yardstick) -> Option<Change> {

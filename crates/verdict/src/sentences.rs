@@ -8,7 +8,10 @@ impl Display for Evidence {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Self { rule, boats, out_of, .. } = self;
         let share = format!("{} of {out_of}", boats.len());
-        let staged = self.describe(self.staged);
+        let mut staged = self.describe(self.staged);
+        if self.fell_otherwise > 0 {
+            staged += &format!(", and {} more had other faults", self.fell_otherwise);
+        }
         let others = self.others.map(|change| self.describe(change));
         match (rule, others) {
             (Rule::Lots { odds }, Some(others)) => {

@@ -37,7 +37,13 @@ impl ShoreClock {
         Clock(seconds.clamp(0, u32::MAX.into()) as u32)
     }
 
-    /// The first moment after `time` at which shore's clock is `phase` past a multiple of `period`.
+    /// The last moment up to `time` at which shore's clock was `phase` past a multiple of `period`.
+    pub fn last_beat(&self, time: Time, period: u32, phase: u32) -> Time {
+        let since_beat = (i64::from(self.at(time).0) - i64::from(phase)).rem_euclid(period.into());
+        Time((whole_seconds(time) - since_beat).max(0) as u64 * 1_000_000)
+    }
+
+    /// The first such moment after `time`.
     pub fn next_beat(&self, time: Time, period: u32, phase: u32) -> Time {
         let seconds = whole_seconds(time);
         let since_beat = (seconds + self.offset - i64::from(phase)).rem_euclid(period.into());

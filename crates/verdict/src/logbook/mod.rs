@@ -136,7 +136,7 @@ impl Logbook {
     /// One run of `health`, with every metric that it printed.
     pub fn note_sample(&mut self, now: Time, values: &[(&str, f64)]) {
         self.has_succeeded = true;
-        let keep = seconds(SLOTS as u64 * u64::from(self.slot_s().max(LONGEST_SLOT_S)));
+        let keep = self.memory();
         for &(name, value) in values.iter().filter(|(_, value)| (*value as f32).is_finite()) {
             self.samples.push(now, Tag::of_metric(name), value as f32, keep);
         }
@@ -156,7 +156,10 @@ impl Logbook {
             let gain =
                 self.said[index].zip(levels[index]).map_or(0.0, |(said, level)| metric.gain(said, level));
             if sureness * gain.abs() >= 1.0 {
-                self.voice.note_news(if gain < 0.0 { self.bad_news(now) } else { Urgency::News });
+                // The news is in a report only once its slot has ended.
+                let slot_end = self.clock.next_beat(Time(now.0.saturating_sub(1)), self.slot_s(), 0);
+                self.voice
+                    .note_news_from(slot_end, if gain < 0.0 { self.bad_news(now) } else { Urgency::News });
             }
             self.said[index] = self.said[index].or(levels[index]);
         }
@@ -173,8 +176,8 @@ impl Logbook {
         if is_booting || now < self.settled_at() {
             return;
         }
-        let slot_s = self.slot_s();
-        self.failures.retain(|&at| slot_of(now - at, slot_s) < SLOTS);
+        let keep = self.memory();
+        self.failures.retain(|&at| now - at < keep);
         // One failure by itself is too common to be news.
         if self.failures.last().is_some_and(|&at| at >= self.back(now, WINDOW_SLOTS[0])) {
             self.voice.note_news(self.bad_news(now));
@@ -244,18 +247,19 @@ impl Logbook {
 
     pub fn measurements(&self, now: Time) -> Measurements {
         let baselines = &self.saved.baselines;
+        let end = self.clock.last_beat(now, self.slot_s(), 0);
         let series = |&(metric, _): &(Tag, _)| {
             let before: Vec<_> = baselines.iter().map(|baseline| baseline.mean(metric)).collect();
-            Series::new(metric, &before, &self.samples.slots(metric, self.settling(), now, self.slot_s()))
+            Series::new(metric, &before, &self.samples.slots(metric, self.settling(), end, self.slot_s()))
         };
         Measurements {
             until: self.clock.at(now),
             ran_s: self.ran_s(now),
             fell_at_s: self.saved.fell_at_s,
             loaded_s: (now - self.settling().start).as_secs().min(u16::MAX.into()) as u16,
-            current_slots: self.samples.slots_since(self.settled_at(), now, self.slot_s()) as u8,
+            current_slots: self.samples.slots_since(self.settled_at(), end, self.slot_s()) as u8,
             slot_s: self.slot_s() as u8,
-            faults: self.fault_counts(now).iter().rev().fold(0, |bits, count| bits << 2 | count),
+            faults: self.fault_counts(end).iter().rev().fold(0, |bits, count| bits << 2 | count),
             stages: baselines.iter().map(Baseline::since).collect(),
             series: self.role.metrics.iter().filter_map(series).collect(),
             lost: self.lost.clone(),
@@ -273,7 +277,7 @@ impl Logbook {
     pub fn take_unsaved(&mut self, now: Time) -> Option<Saved> {
         // The time on the version and the ages of crashes are saved now and then, for as long as they matter.
         let since_start = (now - self.started_at).as_secs() as u32;
-        let span_s = SLOTS as u32 * self.slot_s();
+        let span_s = self.memory().as_secs() as u32;
         let is_ageing = self.ran_s(self.saved_at) < self.role.soak_s && self.loaded_at.is_some()
             || !self.saved.crashes_ago_s.is_empty();
         let is_stale =
@@ -350,10 +354,12 @@ impl Logbook {
         std::array::from_fn(|index| self.samples.mean(self.role.metrics.get(index)?.0, from))
     }
 
-    fn fault_counts(&self, now: Time) -> [u32; SLOTS] {
-        let crashes = self.saved.crashes_ago_s.iter().map(|&ago| now - self.started_at + seconds(ago.into()));
+    /// The faults of each slot before `end`. Later ones count in the newest slot.
+    fn fault_counts(&self, end: Time) -> [u32; SLOTS] {
+        let crashes =
+            self.saved.crashes_ago_s.iter().map(|&ago| (end + seconds(ago.into())) - self.started_at);
         let mut counts = [0; SLOTS];
-        for age in crashes.chain(self.failures.iter().map(|&at| now - at)) {
+        for age in crashes.chain(self.failures.iter().map(|&at| end - at)) {
             if let Some(count) = counts.get_mut(slot_of(age, self.slot_s())) {
                 *count = MOST_FAULTS_A_SLOT.min(*count + 1);
             }
@@ -384,6 +390,11 @@ impl Logbook {
     fn back(&self, now: Time, slots: u32) -> Time {
         let span_us = u64::from(slots * self.slot_s()) * 1_000_000;
         Time((now.0 + 1).saturating_sub(span_us)).max(self.settled_at())
+    }
+
+    /// How long samples and faults are kept: for the slots of any stage that may come, and the slot that is running.
+    fn memory(&self) -> Duration {
+        seconds((SLOTS as u64 + 1) * u64::from(self.slot_s().max(LONGEST_SLOT_S)))
     }
 
     /// A slot is long enough to hold a sample.

@@ -6,7 +6,7 @@ use driftnet_base::BoatId;
 
 use crate::{
     Clock, MOST_METRICS, Metric, Stage,
-    constants::{LONGEST_SLOT_S, WATCHED_STAGE},
+    constants::WATCHED_STAGE,
     measurements::{MOST_BASELINES, Tag},
     plan::{in_order, newest_planned},
 };
@@ -37,7 +37,7 @@ impl Role {
         let newest = plans().next();
         let mut role = Self {
             metrics: Vec::new(),
-            slot_s: newest.map_or(LONGEST_SLOT_S, |plan| plan.slot_s()),
+            slot_s: newest.map_or(1, |plan| plan.slot_s()),
             settle: newest.map_or(Duration::ZERO, |plan| plan.settle()),
             soak_s: newest.map_or(u32::MAX, |plan| plan.soak_s),
             baselines: Vec::new(),

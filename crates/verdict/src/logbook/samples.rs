@@ -46,22 +46,27 @@ impl Samples {
         self.metrics.iter_mut().for_each(|(_, values)| values.retain(|(at, _)| !span.contains(at)));
     }
 
-    /// How many of the newest slots it takes to hold every value from `from` on.
-    pub fn slots_since(&self, from: Time, now: Time, slot_s: u32) -> usize {
+    /// How many of the slots before `end` it takes to hold every value from `from` on.
+    pub fn slots_since(&self, from: Time, end: Time, slot_s: u32) -> usize {
         let oldest = self
             .metrics
             .iter()
             .filter_map(|(_, values)| values.get(values.partition_point(|(at, _)| *at < from)));
-        oldest.map(|&(at, _)| slot_of(now - at, slot_s) + 1).max().unwrap_or(0).min(SLOTS)
+        oldest
+            .filter(|(at, _)| *at <= end)
+            .map(|&(at, _)| slot_of(end - at, slot_s) + 1)
+            .max()
+            .unwrap_or(0)
+            .min(SLOTS)
     }
 
-    /// The mean of each slot, newest first, without the values from while the running version was `settling`.
+    /// The mean of each slot before `end`, newest first, without the values from while the running version was `settling`.
     /// No slot mixes two versions.
-    pub fn slots(&self, metric: Tag, settling: Range<Time>, now: Time, slot_s: u32) -> [Option<f64>; SLOTS] {
-        let current = self.slots_since(settling.end, now, slot_s);
+    pub fn slots(&self, metric: Tag, settling: Range<Time>, end: Time, slot_s: u32) -> [Option<f64>; SLOTS] {
+        let current = self.slots_since(settling.end, end, slot_s);
         let mut slots = [(0.0, 0.0); SLOTS];
-        for (at, value) in self.since(metric, Time::default()) {
-            let slot = slot_of(now - at, slot_s);
+        for (at, value) in self.since(metric, Time::default()).filter(|(at, _)| *at <= end) {
+            let slot = slot_of(end - at, slot_s);
             if let Some((sum, count)) = slots.get_mut(slot)
                 && (at >= settling.end || at < settling.start && slot >= current)
             {

@@ -6,7 +6,7 @@
 use driftnet_base::{Time, seconds};
 
 use super::clock::ShoreClock;
-use crate::constants::{NEWS_BURST, NEWS_PERIOD_S, WATCH_S};
+use crate::constants::{BEAT_SLOTS, NEWS_BURST, NEWS_PERIOD_S, WATCH_S};
 
 /// What a boat knows of the air.
 #[derive(Clone, Copy, Debug, Default)]
@@ -31,7 +31,8 @@ pub enum Urgency {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Voice {
     reported_at: Time,
-    news: Option<Urgency>,
+    /// News that shore has yet to be told, and from when a report would show it.
+    news: Option<(Time, Urgency)>,
     /// Each report of news moves this on by a period. News waits while it lies more than a burst ahead.
     spent_until: Time,
     /// When the boat was last told to report unasked, and its group's number.
@@ -44,7 +45,12 @@ impl Voice {
     }
 
     pub fn note_news(&mut self, urgency: Urgency) {
-        self.news = Some(self.news.map_or(urgency, |known| known.min(urgency)));
+        self.note_news_from(Time::default(), urgency);
+    }
+
+    pub fn note_news_from(&mut self, from: Time, urgency: Urgency) {
+        let (known_from, known) = self.news.unwrap_or((from, urgency));
+        self.news = Some((known_from.min(from), known.min(urgency)));
     }
 
     /// A new version deserves a hearing, however much the boat has said of the last.
@@ -53,7 +59,7 @@ impl Voice {
     }
 
     pub fn note_reported(&mut self, now: Time) {
-        if self.news.take().is_some() && now >= self.news_allowed_at() {
+        if self.news.take_if(|(from, _)| *from <= now).is_some() && now >= self.news_allowed_at() {
             self.spent_until = self.spent_until.max(now) + seconds(NEWS_PERIOD_S.into());
         }
         self.reported_at = now;
@@ -63,13 +69,13 @@ impl Voice {
     pub fn next(&self, now: Time, radio: Radio, clock: &ShoreClock, slot_s: u32) -> Option<(Time, Urgency)> {
         let watch = self.watch.filter(|&(since, _)| radio.is_busy || now - since < seconds(WATCH_S.into()));
         let beat = (radio.is_asked || watch.is_some()).then(|| {
-            let period = if radio.is_busy { 2 * slot_s } else { (3 * slot_s).div_ceil(2) };
-            // Groups take different seconds of the period, so that their reports do not all leave at once.
-            let phase = watch.map_or(0, |(_, group)| group % period);
+            // Half the groups take each slot's end, so that their reports do not all leave at once.
+            let period = BEAT_SLOTS * slot_s;
+            let phase = watch.map_or(0, |(_, group)| group % BEAT_SLOTS * slot_s);
             (clock.next_beat(self.reported_at, period, phase), Urgency::Watched)
         });
         let news_at = self.news_allowed_at().max(self.reported_at + seconds(slot_s.into()));
-        let news = self.news.map(|urgency| (news_at, urgency));
+        let news = self.news.map(|(from, urgency)| (news_at.max(from), urgency));
         beat.into_iter().chain(news).min_by_key(|&(at, urgency)| (at.max(now), urgency))
     }
 
