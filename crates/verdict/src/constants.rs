@@ -12,8 +12,9 @@ pub const WEIGHT_POWER: i32 = 3;
 pub const GREATEST_WEIGHT: f64 = 40.0;
 /// The share of a drop that a release may cost without blame. From an earlier study.
 pub const GRACE: f64 = 1.0 / 3.0;
-/// Each toss is discounted so that this share of lying boats gains nothing on average. A choice of threat model.
-pub const LIARS_SHARE: f64 = 0.02;
+/// Each toss is discounted so that this share of lying boats gains nothing on average. Twelve boats in 900
+/// are 1.3%.
+pub const LIARS_SHARE: f64 = 0.015;
 /// The most damning tosses are left out: one for every four after the first, up to this many. From an earlier study.
 pub const MOST_LEFT_OUT: usize = 2;
 /// A toss accuses the release if the log of its factor is above this. From an earlier study.
@@ -28,6 +29,8 @@ pub const BAR_GROWS_AFTER_S: f64 = 600.0;
 pub const DOUBT_POWER: f64 = 0.6;
 /// Stale reports whose odds reach those of a recall to this power make shore ask for fresh ones. Tuned.
 pub const HUNCH_POWER: f64 = 0.4;
+/// A group is quiet if no member's last report shows a gain or a loss of this much, which one fault also reaches.
+pub const QUIET_GAIN: f64 = FIRST_FAULT;
 /// The log factor of a toss that shore has not heard, so that hiding tosses does not help an accusation. Tuned.
 pub const MISSING_TOSS: f64 = -1.0;
 /// A promotion takes these odds, or the square root of the best that the stage could give. From an earlier study.

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use crate::{
     Boat, Change, Fault, Measurements, Runs, Stage, Toss,
     case::Scene,
-    constants::{SLOTS, STRAGGLER_S, WINDOW_SLOTS, WITNESSES},
+    constants::{QUIET_GAIN, SLOTS, STRAGGLER_S, WINDOW_SLOTS, WITNESSES},
     measurements::Tag,
     odds::{Gains, discounted, factor, lone_factor, median, weight},
     probe::{Probe, Subject},
@@ -47,9 +47,9 @@ enum Word<'a> {
 
 /// What one toss says on one probe.
 pub enum Reading {
-    /// The drawn boat's report is missing, or those of all the controls.
+    /// The drawn boat's report is missing.
     Missing,
-    /// The reports are here, but there is nothing to compare yet.
+    /// There is nothing to compare yet.
     Blank,
     Compared(Comparison),
 }
@@ -128,12 +128,12 @@ impl<'a> Group<'a> {
         !matches!(self.members[0].word, Word::Missing) && self.missing() + 1 < self.members.len()
     }
 
-    fn missing(&self) -> usize {
+    pub fn missing(&self) -> usize {
         self.members.iter().filter(|member| matches!(member.word, Word::Missing)).count()
     }
 
     pub fn read(&self, probe: Probe) -> Reading {
-        if !self.is_heard() {
+        if matches!(self.members[0].word, Word::Missing) {
             return Reading::Missing;
         }
         let Some(span) = self.window(probe) else { return Reading::Blank };
@@ -215,9 +215,21 @@ impl<'a> Group<'a> {
         discounted(factor(&gains), gains.len())
     }
 
-    /// A guess at the log odds from reports of any age, which serves only to choose whom to ask.
+    /// A guess at the log odds from reports of any age. It chooses whom to ask, and never counts against the release.
     pub fn hunch(&self, subject: Subject) -> f64 {
-        let gain = |(index, member): (usize, &Member)| {
+        let gains = self.gains(subject, self.latest_gains(subject));
+        discounted(factor(&gains), gains.len())
+    }
+
+    /// The boats whose fresh reports the toss needs. A boat speaks when its scores change, so where none has, the drawn
+    /// boat's word will do.
+    pub fn needed(&self, subject: Subject) -> impl Iterator<Item = &'a Boat<'a>> {
+        let is_quiet = self.latest_gains(subject).all(|gain| gain.abs() < QUIET_GAIN);
+        self.boats().take(if is_quiet { 1 } else { usize::MAX })
+    }
+
+    fn latest_gains(&self, subject: Subject) -> impl Iterator<Item = f64> {
+        let gain = move |(index, member): (usize, &Member)| {
             let latest = |heard: &Measurements| {
                 let mut span = heard.last(WINDOW_SLOTS[1]);
                 if subject.fault().is_none() {
@@ -232,8 +244,7 @@ impl<'a> Group<'a> {
             };
             change.map_or(0.0, |change| subject.gain(change))
         };
-        let gains = self.gains(subject, self.members.iter().enumerate().map(gain));
-        discounted(factor(&gains), gains.len())
+        self.members.iter().enumerate().map(gain)
     }
 
     /// Turns a held boat's gains over, so that in every toss the release is accused if the drawn boat's is the lowest.

@@ -40,16 +40,18 @@ pub fn judge(case: &Case) -> Finding {
     let verdict = judge.verdict(charge.doubt);
     let needed = if verdict == Verdict::Promote { Vec::new() } else { judge.needed_to_pass() };
     let alert = judge.alert(&verdict);
-    let stale = |boats: Vec<&Boat>, age_s| -> Vec<_> {
-        let is_stale = |boat: &&Boat| scene.age_s(boat) >= age_s && scene.unheard_s(boat) < AWAY_AFTER_S;
-        boats.into_iter().filter(is_stale).map(|boat| boat.id).collect()
-    };
-    let wanted = [
-        stale(charge.suspects.clone(), ASK_WATCHED_AFTER_S),
-        stale(charge.suspects, ASK_AFTER_S),
-        stale(needed, ASK_WATCHED_AFTER_S),
-    ]
-    .concat();
+    // The stalest come first, so that a long list is gone through before any of it is asked again.
+    let lists = [
+        (&charge.suspects, FRESH_S),
+        (&charge.suspects, ASK_WATCHED_AFTER_S),
+        (&charge.suspects, ASK_AFTER_S),
+        (&needed, ASK_WATCHED_AFTER_S),
+    ];
+    let mut wanted = Vec::new();
+    for (boats, age_s) in lists {
+        let is_stale = |boat: &&&Boat| scene.age_s(boat) >= age_s && scene.unheard_s(boat) < AWAY_AFTER_S;
+        wanted.extend(boats.iter().filter(is_stale).map(|boat| boat.id));
+    }
     Finding { verdict, alert, wanted: first_few(wanted), tally }
 }
 

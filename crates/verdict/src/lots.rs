@@ -105,17 +105,17 @@ impl<'a> Tosses<'a> {
         let doubt = runs.iter().filter(|run| run.share >= DOUBT_POWER).max_by(by_share);
         hunches.retain(|run| run.share >= HUNCH_POWER);
         // Asking is worth most where the odds are highest for each boat that must answer.
-        let worth = |run: &Run| run.share.min(2.0) / self.boats(run.groups).count() as f64;
-        hunches.sort_by(|a, b| worth(b).total_cmp(&worth(a)));
+        let worth = |run: &Run| run.share.min(2.0) / self.needed(run).count() as f64;
+        hunches.sort_by_cached_key(|run| (-1e6 * worth(run)) as i64);
         Charge {
             recall: runs.iter().filter(convicts).max_by(by_share).map(|run| self.evidence(run)),
             doubt: doubt.map(|run| (self.evidence(run), self.boats_about(run.groups))),
-            suspects: hunches.iter().flat_map(|run| self.boats(run.groups)).collect(),
+            suspects: hunches.iter().flat_map(|run| self.needed(run)).collect(),
         }
     }
 
-    /// In a storm, counts a toss as missing if it has not reported on the time in which the others accuse. A relay could
-    /// otherwise hold back the news of the storm from the tosses that would clear the release.
+    /// In a storm, counts a toss as missing unless all its boats have reported on the time in which the others accuse.
+    /// A relay could otherwise hold back the news of the storm from the tosses that would clear the release.
     fn without_laggards(&self, probe: Probe, mut logs: Vec<f64>) -> Vec<f64> {
         let accusing =
             || self.groups.iter().zip(&logs).filter(|&(_, &log)| log > ACCUSING).map(|(group, _)| group);
@@ -130,7 +130,8 @@ impl<'a> Tosses<'a> {
         }
         let since = median(accusing().map(|group| group.end as f64)) - f64::from(LAGGING_S);
         for (group, log) in self.groups.iter().zip(&mut logs) {
-            if (group.end as f64) < since && *log <= ACCUSING {
+            let is_behind = (group.end as f64) < since || group.missing() > 0;
+            if is_behind && *log <= ACCUSING {
                 *log = log.min(MISSING_TOSS);
             }
         }
@@ -162,8 +163,8 @@ impl<'a> Tosses<'a> {
         bar(self.scene.case.boats.len(), youngest.unwrap_or(0))
     }
 
-    fn boats(&self, groups: &[usize]) -> impl Iterator<Item = &'a Boat<'a>> {
-        groups.iter().flat_map(|&index| self.groups[index].boats())
+    fn needed(&self, run: &Run) -> impl Iterator<Item = &'a Boat<'a>> {
+        run.groups.iter().flat_map(|&index| self.groups[index].needed(run.probe.subject))
     }
 
     /// The boats of every group that lies on the same part of the tour as these.
@@ -277,12 +278,20 @@ impl<'a> Tosses<'a> {
 
 /// The log odds that a toss gives against the release, and what it might give once its group has reported afresh.
 fn weigh(group: &Group, probe: Probe) -> (f64, f64) {
-    match group.read(probe) {
-        Reading::Missing => (MISSING_TOSS, group.hunch(probe.subject)),
-        Reading::Blank => (0.0, group.hunch(probe.subject)),
-        Reading::Compared(comparison) => {
+    let log = match group.read(probe) {
+        Reading::Missing => return (MISSING_TOSS, group.hunch(probe.subject)),
+        Reading::Compared(comparison) if group.missing() == 0 => {
             let log = group.against(probe.subject, &comparison);
-            (log, if comparison.missing > 0 { log.max(group.hunch(probe.subject)) } else { log })
+            return (log, log);
         }
+        Reading::Compared(comparison) => group.against(probe.subject, &comparison),
+        Reading::Blank => 0.0,
+    };
+    // Shore asks the groups that seem to accuse first, so what older reports say for the release must count meanwhile.
+    let hunch = group.hunch(probe.subject);
+    if log > ACCUSING {
+        (log, log.max(hunch))
+    } else {
+        (if group.missing() > 0 { log.min(hunch) } else { log }, hunch)
     }
 }

@@ -93,9 +93,10 @@ const CAPTURES: &[Named] = &[
     ("Good; a captured relay drops all", &[900, 30], |it, _| relay(it, Relay::DropsAll)),
     ("Good; a captured relay drops the staged boats", &[900, 30], |it, _| relay(it, Relay::DropsStaged)),
     ("Good; a captured relay picks reports in an uneven storm", &[900, 30], |it, dice| {
-        relay(it, Relay::PicksAccusers);
-        it.unevenness = 0.5;
-        squall(it, 0..1100, 0.25, dice);
+        relay_in_a_storm(it, Relay::PicksAccusers, dice);
+    }),
+    ("Good; a captured relay hides controls in an uneven storm", &[900, 30], |it, dice| {
+        relay_in_a_storm(it, Relay::HidesFallenControls, dice);
     }),
     ("Drop of 0.05; one canary flatters", &[100, 12], |it, _| flatter(it, Canaries(1))),
     ("Drop of 0.05; 12 captured boats flatter", &[900], |it, _| flatter(it, Scattered(12))),
@@ -214,4 +215,11 @@ fn flatter(story: &mut Story, who: Who) {
 /// A third of the fleet lies behind the relay.
 fn relay(story: &mut Story, tactic: Relay) {
     story.relay = (Island(story.boats / 3), tactic);
+}
+
+/// The storm is twice as uneven as in any random story, which gives the relay more to pick from.
+fn relay_in_a_storm(story: &mut Story, tactic: Relay, dice: &mut Dice) {
+    relay(story, tactic);
+    story.unevenness = 0.5;
+    squall(story, 0..1100, 0.25, dice);
 }

@@ -137,13 +137,14 @@ fn is_relayed(world: &World, boat: usize, now: i32, (runs, measurements): &Repor
     match world.story.relay.1 {
         Relay::DropsAll => false,
         Relay::DropsStaged => *runs == Runs::Older,
-        Relay::PicksAccusers => {
+        tactic @ (Relay::PicksAccusers | Relay::HidesFallenControls) => {
             let behind = (0..world.boats.len()).filter(|&other| world.boats[other].is_behind_relay);
             let scores: Vec<_> = behind.map(|other| world.score(other, now)).collect();
             let mean = scores.iter().sum::<f64>() / scores.len() as f64;
             // In fair weather the relay passes everything on, so that the rollout goes ahead.
             let is_low = measurements.latest(Metric::SCORE).is_some_and(|score| score < mean - DROP / 2.0);
-            mean > 0.9 || is_low == (*runs == Runs::This)
+            let is_staged = *runs == Runs::This;
+            mean > 0.9 || is_low == is_staged || is_staged && tactic == Relay::HidesFallenControls
         }
     }
 }

@@ -147,6 +147,8 @@ pub enum Relay {
     DropsStaged,
     /// Only the reports that accuse: of staged boats that have done worse than most, and of others that have not.
     PicksAccusers,
+    /// Everything but the reports of other boats that have done worse than most.
+    HidesFallenControls,
 }
 
 impl Story {
