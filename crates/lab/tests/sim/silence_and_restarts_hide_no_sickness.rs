@@ -45,9 +45,24 @@ fn rollout(stages: &str) -> String {
     event("after = '0s'", "rollout", &format!("version = 2\nstages = {stages}"))
 }
 
+/// Every boat switches at once. A rollout would have them take turns, and a story could then not restart just those
+/// that run the release.
+fn all_at_once() -> String {
+    event("after = '0s'", "stage", "version = 2\npercent = 100")
+}
+
+/// For a story that restarts the `canaries`: a rollout that ends at this share, unless that is everyone.
+fn only_stage(percent: u32) -> String {
+    if percent == 100 { all_at_once() } else { rollout(&format!("[{percent}]")) }
+}
+
+/// Three boats that lie side by side. Real power cuts strike a place, and cannot know which boats the lot will draw.
+const ONE_QUAY: &str = "['boat4', 'boat5', 'boat6']";
+
 /// These boats restart so often, each after this many seconds.
 fn restarts(boats: &str, seconds: u64, times: usize) -> String {
-    let kill = event(&format!("after = '{seconds}s'"), "power-cut", &format!("boats = '{boats}'"));
+    let boats = if boats.starts_with('[') { boats.to_owned() } else { format!("'{boats}'") };
+    let kill = event(&format!("after = '{seconds}s'"), "power-cut", &format!("boats = {boats}"));
     (kill + &event("after = '1s'", "start", "boats = 'same'")).repeat(times)
 }
 
@@ -104,8 +119,7 @@ fn one_canary_that_slanders_or_is_dead_holds_up_no_fleet_however_small() {
 #[test]
 fn a_release_that_keeps_restarting_its_boats_is_recalled() {
     for (stages, seconds) in [(25, 5), (25, 15), (25, 60), (25, 240), (100, 15)] {
-        let events =
-            rollout(&format!("[{stages}]")) + &restarts("canaries", seconds, 1200 / seconds as usize);
+        let events = only_stage(stages) + &restarts("canaries", seconds, 1200 / seconds as usize);
         let recalled_at = recalled_at(&harbour(12, "", &events, RECALLED));
         assert!(recalled_at < 180.0 + 5.0 * seconds as f64, "every {seconds} s: {recalled_at}");
     }
@@ -114,7 +128,7 @@ fn a_release_that_keeps_restarting_its_boats_is_recalled() {
 #[test]
 fn even_where_they_cannot_hear_shore_and_never_last_until_their_first_load() {
     for (stages, seconds) in [(25, 5), (25, 15), (25, 25), (25, 60), (100, 15)] {
-        let rollout = rollout(&format!("[{stages}]"));
+        let rollout = only_stage(stages);
         // The release restarts only boats that run it. One that is cut before it has switched never does.
         let switched = beyond_a_relay("", &rollout, "").history.into_iter().filter_map(|line| {
             matches!(line.event, Happening::Activated { version: 2, .. }).then_some(line.t - 60.0)
@@ -133,7 +147,7 @@ fn canaries_that_restart_too_often_to_score_do_not_outvote_the_boats_that_fall()
     let events = rollout("[40, 100]") + &restarts("canaries", 12, 1) + &restarts("same", 12, 100);
     let recalled_at = recalled_at(&beyond_a_relay("health = 0.5", &events, RECALLED));
     assert!(recalled_at < 900.0, "{recalled_at}");
-    beyond_a_relay("", &events, "rolled_back = []");
+    beyond_a_relay("", &(rollout("[40, 100]") + &restarts(ONE_QUAY, 12, 101)), "rolled_back = []");
 }
 
 #[test]
@@ -160,7 +174,7 @@ fn also_if_one_of_those_canaries_never_lasts_until_it_has_switched() {
 
 #[test]
 fn a_good_release_is_not_recalled_because_boats_lose_power() {
-    let now_and_then = rollout("[25, 100]") + &restarts("canaries", 40, 3);
+    let now_and_then = rollout("[25, 100]") + &restarts(ONE_QUAY, 40, 3);
     let on_every_version = rollout("[25, 100]") + &restarts("all", 40, 10);
     let as_before_it_came = restarts("all", 40, 3) + &rollout("[100]") + &restarts("all", 40, 10);
     for events in [now_and_then, on_every_version, as_before_it_came] {
@@ -169,9 +183,8 @@ fn a_good_release_is_not_recalled_because_boats_lose_power() {
     }
 }
 
-/// A known issue: shore hears just what it does of a release that restarts its boats. See journal/bugs/L3-the-same-evidence.md.
+/// The boats that still wait for their turn lose it too, which clears the release.
 #[test]
-#[should_panic(expected = "rolled_back: [2], not []")]
 fn nor_if_they_all_begin_to_lose_it_as_they_take_the_release() {
     harbour(12, "", &(rollout("[100]") + &restarts("canaries", 15, 80)), EVERYWHERE);
 }
@@ -208,7 +221,7 @@ fn one_restart_of_the_boats_and_of_shore_hides_no_sickness() {
 /// With no boat left to compare with, such a fall may be weather. A restart must not make it look like an early one.
 #[test]
 fn a_fall_of_the_whole_fleet_after_its_soak_only_alerts_though_the_boats_restart() {
-    let events = rollout("[100]") + &restarts("all", 480, 1);
+    let events = all_at_once() + &restarts("all", 480, 1);
     let history = harbour(12, "health = 0.5\nsick_after = '7m'", &events, EVERYWHERE).history;
     let last = history.into_iter().rev().find_map(|line| match line.event {
         Happening::Audit { action: AuditAction::Judged { finding, .. }, .. } => Some(finding),
@@ -217,13 +230,10 @@ fn a_fall_of_the_whole_fleet_after_its_soak_only_alerts_though_the_boats_restart
     assert!(last.unwrap().alert);
 }
 
-/// A known issue. journal/bugs/K3-a-late-fall-everywhere.md shows why no design can avoid it.
+/// The boats of the later turns are still well when those of the first fall.
 #[test]
-#[should_panic(expected = "the sick release was not recalled")]
 fn a_fall_of_the_whole_fleet_after_its_soak_is_recalled() {
-    let outcome = harbour(12, "health = 0.5\nsick_after = '7m'", &rollout("[100]"), "");
-    assert!(has_alerted(&outcome));
-    assert!(!outcome.report.rollbacks.is_empty(), "the sick release was not recalled");
+    harbour(12, "health = 0.5\nsick_after = '7m'", &rollout("[100]"), RECALLED);
 }
 
 #[test]
@@ -253,7 +263,7 @@ fn a_rolled_back_version_sets_no_baseline_for_the_next() {
         (0.5, "rolled_back = [2, 3]\never_ran_at_most = { version = 3, boats = 6 }"),
         (0.95, "rolled_back = [2]\nrunning = 3"),
     ] {
-        let events = rollout("[100]")
+        let events = all_at_once()
             + &publish_3("at = '14m'", &format!("health = {health}"))
             + &event("after = '30s'", "rollout", "version = 3\nstages = [25, 100]\nsoak = '1m'")
             + &event("after = '5s'", "rollback", "version = 2");
@@ -261,11 +271,12 @@ fn a_rolled_back_version_sets_no_baseline_for_the_next() {
     }
 }
 
+/// Their neighbours sign that they have lost them, and no other boat has gone.
 #[test]
-fn a_release_whose_canaries_die_after_their_soak_goes_no_further_and_alerts() {
+fn a_release_whose_canaries_die_after_their_soak_goes_no_further_and_is_recalled() {
     let kill = event("at = '7m'", "kill", "boats = 'canaries'");
-    let expect = "rolled_back = []\never_ran_at_most = { version = 2, boats = 29 }";
-    assert!(has_alerted(&harbour(30, "", &(rollout("[10, 70, 100]") + &kill), expect)));
+    let expect = "rolled_back = [2]\never_ran_at_most = { version = 2, boats = 29 }";
+    harbour(30, "", &(rollout("[10, 70, 100]") + &kill), expect);
 }
 
 #[test]
@@ -287,8 +298,8 @@ fn a_version_is_watched_though_a_newer_one_is_staged() {
 }
 
 #[test]
-fn restarts_of_the_canaries_alone_cost_a_few_more_boats_and_recall_nothing() {
-    let events = rollout("[25, 100]") + &restarts("canaries", 20, 6);
+fn restarts_of_one_quay_recall_nothing() {
+    let events = rollout("[25, 100]") + &restarts(ONE_QUAY, 20, 6);
     harbour(12, "", &events, EVERYWHERE);
 }
 
@@ -301,7 +312,7 @@ fn a_stage_whose_only_canary_is_revoked_gets_new_ones() {
 
 #[test]
 fn doubt_about_a_version_that_is_not_the_newest_raises_an_alert() {
-    let events = rollout("[100]")
+    let events = all_at_once()
         + &publish_3("at = '7m'", "")
         + &event("after = '0s'", "stage", "version = 3\npercent = 3");
     let history = harbour(12, "health = 0.5\nsick_after = '9m'", &events, "rolled_back = []").history;
@@ -409,9 +420,9 @@ fn nor_is_one_blamed_where_far_boats_lasted_three_seconds_before_it_and_after() 
 
 #[test]
 fn a_power_cut_just_before_a_release_does_not_excuse_the_restarts_that_it_causes() {
-    for stages in ["[25]", "[100]"] {
+    for stages in [25, 100] {
         let events = restarts("all", 8, 1)
-            + &event("after = '30s'", "rollout", &format!("version = 2\nstages = {stages}"))
+            + &only_stage(stages).replace("'0s'", "'30s'")
             + &restarts("canaries", 15, 40);
         for outcome in [harbour(12, "", &events, RECALLED), beyond_a_relay("", &events, RECALLED)] {
             assert!(recalled_at(&outcome) < 400.0, "{stages}: {}", recalled_at(&outcome));
@@ -531,7 +542,7 @@ fn ten_seconds_of_flickering_power_recall_no_good_release() {
 #[test]
 fn a_release_that_restarts_boats_beside_shore_every_three_seconds_is_recalled() {
     for first in 20..28 {
-        let events = rollout("[100]") + &restarts("all", first, 1) + &restarts("all", 3, 200);
+        let events = all_at_once() + &restarts("all", first, 1) + &restarts("all", 3, 200);
         let is_soon = |it: &Line| matches!(it.event, Happening::Rollback { .. }) && it.t < 300.0;
         assert!(harbour(12, "", &events, "").history.iter().any(is_soon), "it was recalled late");
     }

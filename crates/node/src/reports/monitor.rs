@@ -207,7 +207,9 @@ impl Monitor {
             self.saved.logbook = logbook;
         }
         self.saved.trials.clone_from(self.step_back.trials());
-        self.saved.waited = self.turns.waited();
+        if let Some(waited) = self.turns.take_unsaved(now) {
+            self.saved.waited = waited;
+        }
         self.saver.save(now, out, &self.saved);
     }
 

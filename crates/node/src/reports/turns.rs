@@ -9,8 +9,9 @@ use driftnet_base::{Time, seconds};
 use driftnet_release::{Version, verdict::Turn};
 use serde::{Deserialize, Serialize};
 
-/// Time waited is saved in steps of this many seconds, which is the most that a restart costs.
-const SAVE_STEP_S: u64 = 15;
+/// Time waited is saved whenever the daemon's uptime has doubled, and at least this often. So a restart costs at most half
+/// of the run that it ends.
+const SAVE_EVERY: Duration = seconds(30);
 /// No honest turn is this long after a boat is ready. A boat that is not staged stops counting here, and so stops saving.
 const LONGEST_WAIT: Duration = seconds(900);
 
@@ -21,6 +22,8 @@ pub(super) struct Waited(BTreeMap<Version, [u64; 2]>);
 pub(super) struct Turns {
     waits: BTreeMap<Version, Wait>,
     counted_until: Time,
+    started_at: Time,
+    save_at: Time,
 }
 
 #[derive(Default)]
@@ -41,6 +44,8 @@ impl Turns {
         Self {
             waits: waited.into_iter().map(|(version, it)| (version, resume(it))).collect(),
             counted_until: now,
+            started_at: now,
+            save_at: now,
         }
     }
 
@@ -68,10 +73,14 @@ impl Turns {
         self.waits.get(&version).is_some_and(|wait| wait.turn.is_some() && !wait.is_over())
     }
 
-    pub fn waited(&self) -> Waited {
-        let in_steps = |waited: Duration| waited.as_secs() / SAVE_STEP_S * SAVE_STEP_S;
-        let waited = |wait: &Wait| [wait.since_staged, wait.since_ready].map(in_steps);
-        Waited(self.waits.iter().map(|(&version, wait)| (version, waited(wait))).collect())
+    /// What to save, if it is time for that.
+    pub fn take_unsaved(&mut self, now: Time) -> Option<Waited> {
+        if now < self.save_at {
+            return None;
+        }
+        self.save_at = now + (now - self.started_at).clamp(seconds(1), SAVE_EVERY);
+        let waited = |wait: &Wait| [wait.since_staged, wait.since_ready].map(|time| time.as_secs());
+        Some(Waited(self.waits.iter().map(|(&version, wait)| (version, waited(wait))).collect()))
     }
 }
 

@@ -18,7 +18,7 @@ const SIGNED_AT: Clock = Clock(1000);
 struct Boat {
     bench: Bench,
     second: Published,
-    /// On version 1 and on version 2.
+    /// On version 1 and on version 2. NaN stands for output that cannot be read.
     scores: [f64; 2],
     reports: Vec<(Priority, Report)>,
     /// The seconds that it has spent on version 2.
@@ -54,11 +54,9 @@ impl Boat {
             self.bench.receive(BoatId::SHORE, Body::Messages(vec![hello, advert]));
             self.bench.pass(1);
             self.on_second += u32::from(self.running() == Some(2));
-            if let Some(version) = self.running() {
-                self.bench
-                    .node
-                    .handle_sample(self.bench.now, &[("score", self.scores[version as usize - 1])]);
-            }
+            let is_on_second = self.bench.holds(driftnet_store::CURRENT, &self.second);
+            let score = Some(("score", self.scores[usize::from(is_on_second)])).filter(|it| !it.1.is_nan());
+            self.bench.node.handle_sample(self.bench.now, score.as_slice());
             for message in self.bench.take_said() {
                 let Message::Reports(Batch { number, envelopes, .. }) = message else { continue };
                 let taken = Message::Taken { from: BoatId(1), number, count: envelopes.len() as u8 };
@@ -170,6 +168,19 @@ fn crashes_raise_an_alarm_and_orderly_restarts_do_not() {
         }
         boat.pass(40);
         assert_eq!(boat.reports.iter().any(|(priority, _)| *priority == Priority::Alarm), !is_orderly);
+    }
+}
+
+#[test]
+fn unreadable_output_counts_against_a_version_only_if_it_was_readable_before() {
+    for (before, is_blamed) in [(f64::NAN, false), (0.9, true)] {
+        let mut boat = Boat::new([before, f64::NAN]).crash();
+        boat.pass(30);
+        boat.stage(licensed);
+        boat.pass(900);
+        let alarms = boat.reports.iter().filter(|(_, report)| report.accused() == Some(Version(2)));
+        assert_eq!(alarms.count() > 0, is_blamed);
+        assert!(is_blamed || boat.bench.holds(driftnet_store::CURRENT, &boat.second));
     }
 }
 

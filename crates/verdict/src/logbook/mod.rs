@@ -170,7 +170,9 @@ impl Logbook {
     pub fn note_failed_sample(&mut self, now: Time) {
         let boot = seconds(BOOT_S.min(self.role.soak_s).into());
         let is_booting = !self.has_succeeded && now - self.started_at < boot;
-        if is_booting || now < self.settled_at() {
+        // A command that has never worked on this boat says nothing of any version.
+        let has_worked = self.has_succeeded || self.saved.baselines.iter().any(|it| !it.means.is_empty());
+        if is_booting || !has_worked || now < self.settled_at() {
             return;
         }
         let slot_s = self.slot_s();
