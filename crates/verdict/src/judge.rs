@@ -25,6 +25,9 @@ pub fn judge(case: &Case) -> Finding {
     let mut charge = tosses.charge();
     let lots_decide = tosses.can_decide();
     let judge = Judge { scene: &scene, tosses: &tosses, standings: &standings, tally: &tally, lots_decide };
+    if !lots_decide {
+        charge.suspects.extend(standings.falling());
+    }
     if let Some(falls) = (!lots_decide).then(|| standings.falls()).flatten() {
         charge.suspects.extend(falls.needed);
         if falls.is_proven && !judge.can_be_confirmed(&falls.evidence) {
@@ -118,8 +121,11 @@ impl<'a> Judge<'a, '_> {
             return Vec::new();
         }
         let panel = self.tosses.panel_boats(self.scene.plan.soak_s).filter(|_| !self.scene.is_last());
-        let panel: Vec<_> = panel.collect();
-        if panel.is_empty() { self.standings.ripe().collect() } else { panel }
+        let mut needed: Vec<_> = panel.collect();
+        if needed.is_empty() || !self.lots_decide {
+            needed.extend(self.standings.ripe());
+        }
+        needed
     }
 
     /// Whether the boats that are not staged have fallen about as often as those that are. One boat's word is not

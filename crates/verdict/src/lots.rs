@@ -108,7 +108,8 @@ impl<'a> Tosses<'a> {
         let worth = |run: &Run| run.share.min(2.0) / self.boats(run.groups).count() as f64;
         hunches.sort_by(|a, b| worth(b).total_cmp(&worth(a)));
         Charge {
-            recall: runs.iter().filter(convicts).max_by(by_share).map(|run| self.evidence(run)),
+            // Of runs with the same odds, the short window's shows a recent fall undiluted.
+            recall: runs.iter().rev().filter(convicts).max_by(by_share).map(|run| self.evidence(run)),
             doubt: doubt.map(|run| (self.evidence(run), self.boats_about(run.groups))),
             suspects: hunches.iter().flat_map(|run| self.boats(run.groups)).collect(),
         }

@@ -28,7 +28,7 @@ impl<'a> Subject<'a> {
 
     pub fn all(plan: &'a Plan) -> impl Iterator<Item = Self> {
         Self::metrics(plan)
-            .chain([Fault::Rejection, Fault::Silence, Fault::Crashes, Fault::Recent].map(Self::Fault))
+            .chain([Fault::Rejection, Fault::Silence, Fault::Recent, Fault::Crashes].map(Self::Fault))
     }
 
     pub fn name(self) -> String {

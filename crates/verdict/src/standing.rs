@@ -85,6 +85,13 @@ impl<'a> Standings<'a> {
         self.staged.iter().filter(|it| it.fall.is_some() || self.scene.unheard_s(it.boat) < AWAY_AFTER_S)
     }
 
+    /// The staged boats whose last report showed the start of a fall, and too little of it to count. A relay may be
+    /// dropping the reports that followed.
+    pub fn falling(&self) -> impl Iterator<Item = &'a Boat<'a>> {
+        let boats = self.staged.iter().filter(|it| it.fall.is_none() && it.boat.runs == Runs::This);
+        boats.map(|it| it.boat).filter(|boat| boat.measurements.is_some_and(|it| it.fell_at_s.is_some()))
+    }
+
     /// How long the boat has run the release by now, if it has gone on since its last report.
     pub fn ran_by_now_s(&self, boat: &Boat) -> u32 {
         let ran_s = boat.measurements.filter(|_| boat.runs == Runs::This).map_or(0, |it| it.ran_s);

@@ -21,6 +21,7 @@ fn a_boat_whose_latency_rises_steps_back_stays_back_and_tells_shore() {
         fs::write(harbour.path(format!("{boat}/latency2")), "latency_ms=41").unwrap();
     }
     harbour.start_all();
+    harbour.wait_until("they report", || !harbour.at_shore("status --boats").contains("not heard"));
     harbour.publish(2);
     harbour.at_shore("stage 2 --percent 100 --soak 4s --metric latency_ms:lower:20 --step-back");
     BOATS.iter().for_each(|boat| harbour.wait_running(boat, 2));
@@ -37,7 +38,6 @@ fn a_boat_whose_latency_rises_steps_back_stays_back_and_tells_shore() {
     assert!(harbour.is_current("auk", 1) && harbour.is_current("brant", 2));
     assert!(harbour.events("brant", "stepped_back").is_empty());
 
-    let loads = harbour.count("auk", "activated", 2);
     harbour.stop("auk", Signal::TERM);
     harbour.start("auk");
     harbour.start("shore");
@@ -46,9 +46,9 @@ fn a_boat_whose_latency_rises_steps_back_stays_back_and_tells_shore() {
         report["state"]["running"] == 1 && report["health"]["stepped_back"]["has_helped"] == true
     });
     assert!(harbour.at_shore("status --boats").contains("stepped back"));
-    assert_eq!(harbour.count("auk", "activated", 2), loads);
+    assert_eq!(harbour.count("auk", "activated", 2), 0, "since its restart");
 
     fs::write(harbour.path("auk/latency2"), "latency_ms=41").unwrap();
-    harbour.at_shore("retry 2");
+    harbour.at_shore("retry 2 auk");
     harbour.wait_running("auk", 2);
 }
