@@ -1,6 +1,6 @@
 //! Every number that the verdict depends on, with its origin.
 //!
-//! "Tuned" means chosen with `driftnet-lab verdicts` on seeds 1 and 2. journal/73 has what the alternatives gave.
+//! "Tuned" means chosen with `driftnet-lab verdicts` on seed 1. The journal's entries 72 to 74 have what else was tried.
 //! A *gain* is the change in a boat's metric since its baseline, in units of the metric's drop, and positive if better.
 
 // The test.
@@ -25,14 +25,16 @@ pub const FEWEST_ACCUSING: usize = 3;
 pub const ODDS_PER_BOAT: f64 = 1.0;
 /// After this long the odds that a recall takes grow with the square of the time, to pay for looking again and again.
 pub const BAR_GROWS_AFTER_S: f64 = 600.0;
-/// Odds that reach those of a recall to this power are a doubt, which stops a promotion. From an earlier study.
-pub const DOUBT_POWER: f64 = 0.6;
+/// Odds that reach those of a recall to this power are a doubt, which stops a promotion. Tuned.
+pub const DOUBT_POWER: f64 = 0.5;
 /// Stale reports whose odds reach those of a recall to this power make shore ask for fresh ones. Tuned.
-pub const HUNCH_POWER: f64 = 0.4;
+pub const HUNCH_POWER: f64 = 0.3;
 /// A group is quiet if no member's last report shows a gain or a loss of this much, which one fault also reaches.
 pub const QUIET_GAIN: f64 = FIRST_FAULT;
 /// The log factor of a toss that shore has not heard, so that hiding tosses does not help an accusation. Tuned.
-pub const MISSING_TOSS: f64 = -1.0;
+pub const MISSING_TOSS: f64 = -0.5;
+/// In a storm a hidden toss may have spoken strongly for the release, so it costs more. Tuned.
+pub const MISSING_IN_A_STORM: f64 = -1.0;
 /// A promotion takes these odds, or the square root of the best that the stage could give. From an earlier study.
 pub const ODDS_TO_PASS: f64 = 1000.0;
 /// A boat's first fault counts as this many drops, and more faults as the square root of their number, which keeps the
@@ -45,9 +47,9 @@ pub const WITNESSES: usize = 2;
 
 // The plain rule.
 
-/// Lots can decide if their best possible odds are those of a recall to this power. Tuned.
+/// Lots can decide if their best possible odds are those of a recall to this power. A guess.
 pub const DECISIVE_POWER: f64 = 2.0;
-/// "More than chance explains" is a probability below this, by Fisher's exact test. Tuned.
+/// "More than chance explains" is a probability below this, by Fisher's exact test. A guess.
 pub const CHANCE: f64 = 0.002;
 /// Once every boat runs the release, falls within the soak on this share of them are more than chance explains, if the
 /// rest of the boats are steady. Tuned.
@@ -58,8 +60,10 @@ pub const FAULTS_IN_A_FALL: f64 = 3.0;
 pub const STAY_SLOTS: u32 = 1;
 /// For faults, which are rarer than scores, each window has this many. A guess.
 pub const FAULTS_STAY_SLOTS: u32 = 5;
-/// One of the other boats has not fallen if its gain is above this. Tuned.
+/// One of the other boats has not fallen if its gain is above this. A guess.
 pub const STEADY_GAIN: f64 = -0.5;
+/// If more than this share of the other boats fell too, the cause is the weather. The rest may be captured or broken.
+pub const OTHERS_MAY_FALL: f64 = 0.25;
 /// The staged boats are compared with at most this many others.
 pub const MOST_OTHERS: usize = 32;
 /// "Nearly all" boats. The rest may be captured or broken.

@@ -38,7 +38,7 @@ pub struct Evidence {
     /// that were held back and stayed well.
     pub boats: Vec<BoatId>,
     /// Under [`Rule::Plain`], how many more staged boats are down with faults of another kind.
-    pub fell_otherwise: usize,
+    pub fell_otherwise: u16,
     /// How many boats were compared in that way.
     pub out_of: usize,
     /// The medians of the boats on the release.
@@ -102,7 +102,7 @@ pub enum Alert {
     Stuck(Reason),
     /// These boats have fallen and stay down, and nothing shows whether the release is the cause.
     Fallen(Vec<BoatId>),
-    /// These boats, which the verdict needs, do not answer.
+    /// These staged boats have long been unheard, while others get through.
     Unheard(Vec<BoatId>),
 }
 

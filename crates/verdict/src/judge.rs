@@ -40,19 +40,26 @@ pub fn judge(case: &Case) -> Finding {
     let verdict = judge.verdict(charge.doubt);
     let needed = if verdict == Verdict::Promote { Vec::new() } else { judge.needed_to_pass() };
     let alert = judge.alert(&verdict);
-    // The stalest come first, so that a long list is gone through before any of it is asked again.
+    Finding { verdict, alert, wanted: wanted(&scene, &charge.suspects, &needed), tally }
+}
+
+/// The boats to ask, of those that a recall or a promotion needs. The stalest come first, so that a long list is gone
+/// through before any of it is asked again.
+fn wanted(scene: &Scene, for_recall: &[&Boat], for_promotion: &[&Boat]) -> Vec<BoatId> {
     let lists = [
-        (&charge.suspects, FRESH_S),
-        (&charge.suspects, ASK_WATCHED_AFTER_S),
-        (&charge.suspects, ASK_AFTER_S),
-        (&needed, ASK_WATCHED_AFTER_S),
+        (for_recall, FRESH_S),
+        (for_recall, ASK_WATCHED_AFTER_S),
+        (for_recall, ASK_AFTER_S),
+        (for_promotion, ASK_WATCHED_AFTER_S),
     ];
-    let mut wanted = Vec::new();
-    for (boats, age_s) in lists {
-        let is_stale = |boat: &&&Boat| scene.age_s(boat) >= age_s && scene.unheard_s(boat) < AWAY_AFTER_S;
-        wanted.extend(boats.iter().filter(is_stale).map(|boat| boat.id));
-    }
-    Finding { verdict, alert, wanted: first_few(wanted), tally }
+    let stale =
+        lists.into_iter().flat_map(|(boats, age_s)| boats.iter().filter(move |it| scene.age_s(it) >= age_s));
+    let may_answer = stale.filter(|boat| scene.unheard_s(boat) < AWAY_AFTER_S);
+    let mut wanted = BitSet::default();
+    let mut boats: Vec<_> =
+        may_answer.map(|boat| boat.id).filter(|id| wanted.insert(id.0)).take(MOST_WANTED).collect();
+    boats.sort_unstable();
+    boats
 }
 
 struct Judge<'a, 'b> {
@@ -95,7 +102,7 @@ impl<'a> Judge<'a, '_> {
     /// Whether the plain rule rests on so few boats that they may be captured, and more can be drawn to find out.
     /// A lone canary is believed only if the next stage is the whole fleet.
     fn can_be_confirmed(&self, Evidence { boats, fell_otherwise, out_of, .. }: &Evidence) -> bool {
-        let is_thin = match boats.len() + fell_otherwise {
+        let is_thin = match boats.len() + usize::from(*fell_otherwise) {
             1 => *out_of > 1 || self.scene.case.next_size < Some(self.scene.case.boats.len()),
             fell => fell < FEWEST_ACCUSING.min(*out_of),
         };
@@ -202,13 +209,4 @@ impl<'a> Judge<'a, '_> {
             away.iter().map(|boat| boat.id).filter(|&id| self.scene.staging(id).is_some()).collect();
         (away.len() >= enough && !heard.is_empty()).then_some(Alert::Unheard(away))
     }
-}
-
-/// The first boats, each once, in the order of their numbers.
-fn first_few(boats: Vec<BoatId>) -> Vec<BoatId> {
-    let mut few = BitSet::default();
-    let firsts = boats.into_iter().filter(|boat| few.insert(boat.0)).take(MOST_WANTED);
-    let mut firsts: Vec<_> = firsts.collect();
-    firsts.sort_unstable();
-    firsts
 }

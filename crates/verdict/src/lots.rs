@@ -9,7 +9,7 @@ use crate::{
     case::Scene,
     constants::{
         ACCUSING, DECISIVE_POWER, DOUBT_POWER, FEWEST_ACCUSING, GREATEST_WEIGHT, HUNCH_POWER, LAGGING_S,
-        MISSING_TOSS, ODDS_TO_PASS,
+        MISSING_IN_A_STORM, MISSING_TOSS, ODDS_TO_PASS,
     },
     group::{Group, Reading},
     odds::{bar, discounted, lone_factor, median, trimmed_sum, worst_run},
@@ -132,7 +132,7 @@ impl<'a> Tosses<'a> {
         for (group, log) in self.groups.iter().zip(&mut logs) {
             let is_behind = (group.end as f64) < since || group.missing() > 0;
             if is_behind && *log <= ACCUSING {
-                *log = log.min(MISSING_TOSS);
+                *log = log.min(MISSING_IN_A_STORM);
             }
         }
         logs

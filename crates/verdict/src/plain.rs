@@ -8,10 +8,10 @@
 use std::ops::Range;
 
 use crate::{
-    Boat, Change, Evidence, Fault, Reason, Rule, Runs,
+    Boat, Change, Evidence, Fault, Measurements, Reason, Rule, Runs,
     constants::{
-        AWAY_AFTER_S, CHANCE, FEWEST_ACCUSING, MOST_OTHERS, NEARLY_ALL, ONE_MAY_FALL_AMONG, SICK_PART,
-        STEADY_GAIN,
+        AWAY_AFTER_S, CHANCE, FEWEST_ACCUSING, MOST_OTHERS, NEARLY_ALL, ONE_MAY_FALL_AMONG, OTHERS_MAY_FALL,
+        SICK_PART, STEADY_GAIN,
     },
     measurements::Tag,
     odds::{chance_of, median},
@@ -44,6 +44,14 @@ struct Yardstick<'a> {
     span: Range<i64>,
 }
 
+impl Sides<'_, '_> {
+    /// Whether so many falls are most of the boats, or more than chance explains.
+    fn matters(&self, fell: usize, others_fell: usize, others: usize) -> bool {
+        fell >= self.enough
+            || fell >= FEWEST_ACCUSING && chance_of(fell, self.exposed, others_fell, others) < CHANCE
+    }
+}
+
 impl<'a> Standings<'a> {
     /// Applies the rule to the falls. `None` if they are too few, or if the other boats fell too.
     pub fn falls(&self) -> Option<Falls<'a>> {
@@ -51,64 +59,55 @@ impl<'a> Standings<'a> {
     }
 
     fn compare(&self, sides: &Sides<'a, '_>) -> Option<Falls<'a>> {
-        let matters = |fell: usize, others_fell: usize, others: usize| {
-            let is_beyond_chance =
-                || fell >= FEWEST_ACCUSING && chance_of(fell, sides.exposed, others_fell, others) < CHANCE;
-            fell >= sides.enough || is_beyond_chance()
-        };
-        if !matters(sides.fallen.len(), 0, sides.others.len()) {
+        if !sides.matters(sides.fallen.len(), 0, sides.others.len()) {
             return None;
         }
         let yardstick = self.yardstick(sides)?;
         let subject = yardstick.subject;
-        let is_alike = self.heard_with(&sides.fallen, yardstick.stage);
-        let fell: Vec<_> = sides
-            .fallen
-            .iter()
-            .filter(|it| is_alike(&it.boat) && !self.is_down_otherwise(it, subject))
-            .filter_map(|it| Some((it.boat.id, self.fall(it, &yardstick)?)))
-            .collect();
-        let (boats, changes): (Vec<_>, Vec<_>) = fell.into_iter().unzip();
-        let fell_otherwise = sides.fallen.iter().filter(|it| self.is_down_otherwise(it, subject)).count();
-        let fell = boats.len() + fell_otherwise;
-        let staged = Change::median(&changes);
-        let others: Vec<_> = sides
-            .others
-            .iter()
-            .filter(|boat| is_alike(boat))
-            .filter_map(|boat| self.change(boat, &yardstick))
-            .collect();
-        let steady = others.iter().filter(|&&other| is_steady(subject, other, staged)).count();
+        let (evidence, others) = self.measure(sides, &yardstick);
+        let fell = evidence.boats.len() + usize::from(evidence.fell_otherwise);
+        let steady = others.iter().filter(|&&other| is_steady(subject, other, evidence.staged)).count();
+        let others_fell = others.len() - steady;
+
         let is_behind =
             |it: &&&Staged| self.scene.fresh(it.boat).is_none_or(|it| it.end() < yardstick.span.end);
-        let may_matter = matters(
-            sides.fallen.len().min(fell + sides.fallen.iter().filter(is_behind).count()),
-            0,
-            sides.others.len(),
-        );
-        if !may_matter || 4 * (others.len() - steady) > sides.others.len() {
+        let may_have_fallen = sides.fallen.len().min(fell + sides.fallen.iter().filter(is_behind).count());
+        let is_weather = others_fell as f64 > OTHERS_MAY_FALL * sides.others.len() as f64;
+        if is_weather || !sides.matters(may_have_fallen, 0, sides.others.len()) {
             return None;
         }
         // One boat that goes silent has more likely sailed out of range.
-        let is_one_silence = boats.len() == 1 && subject.fault() == Some(Fault::Silence);
-        let did_not_fall = sides.others.is_empty() || 2 * steady > sides.others.len();
-        Some(Falls {
-            is_proven: did_not_fall
-                && !is_one_silence
-                && !boats.is_empty()
-                && matters(fell, others.len() - steady, others.len()),
-            evidence: Evidence {
-                rule: Rule::Plain,
-                metric: subject.name(),
-                fault: subject.fault(),
-                boats,
-                fell_otherwise,
-                out_of: sides.exposed,
-                staged,
-                others: (!others.is_empty()).then(|| Change::median(&others)),
-            },
-            needed: sides.others.iter().copied().chain(sides.fallen.iter().map(|it| it.boat)).collect(),
-        })
+        let fewest = if subject.fault() == Some(Fault::Silence) { 2 } else { 1 };
+        let others_are_steady = sides.others.is_empty() || 2 * steady > sides.others.len();
+        let is_proven = others_are_steady
+            && evidence.boats.len() >= fewest
+            && sides.matters(fell, others_fell, others.len());
+        let needed = sides.others.iter().copied().chain(sides.fallen.iter().map(|it| it.boat)).collect();
+        Some(Falls { evidence, is_proven, needed })
+    }
+
+    /// What the fresh reports of both sides show, and the change of each of the other boats.
+    fn measure(&self, sides: &Sides<'a, '_>, yardstick: &Yardstick) -> (Evidence, Vec<Change>) {
+        let subject = yardstick.subject;
+        let is_comparable = self.heard_with(&sides.fallen, yardstick.stage);
+        let (otherwise, alike): (Vec<&Staged>, Vec<_>) =
+            sides.fallen.iter().partition(|it| self.is_down_otherwise(it, subject));
+        let alike = alike.into_iter().filter(|it| is_comparable(&it.boat));
+        let (boats, changes): (_, Vec<_>) =
+            alike.filter_map(|it| Some((it.boat.id, self.fall(it, yardstick)?))).unzip();
+        let others = sides.others.iter().filter(|boat| is_comparable(boat));
+        let others: Vec<_> = others.filter_map(|boat| self.change(boat, yardstick)).collect();
+        let evidence = Evidence {
+            rule: Rule::Plain,
+            metric: subject.name(),
+            fault: subject.fault(),
+            boats,
+            fell_otherwise: otherwise.len() as u16,
+            out_of: sides.exposed,
+            staged: Change::median(&changes),
+            others: (!others.is_empty()).then(|| Change::median(&others)),
+        };
+        (evidence, others)
     }
 
     /// The ways in which the fleet is split in two.
@@ -203,7 +202,7 @@ impl<'a> Standings<'a> {
         let stage = sides.fallen.iter().map(|it| it.stage).min()?;
         let fallen: Vec<_> = sides.fallen.iter().filter_map(|it| self.scene.fresh(it.boat)).collect();
         let others: Vec<_> = sides.others.iter().filter_map(|boat| self.scene.fresh(boat)).collect();
-        let lower_quartile = |side: &[&crate::Measurements]| {
+        let lower_quartile = |side: &[&Measurements]| {
             let mut ends: Vec<_> = side.iter().map(|it| it.end()).collect();
             ends.sort_unstable();
             ends.get(ends.len() / 4).copied()

@@ -25,6 +25,7 @@ mod simulated_disk_and_math_are_faithful;
 mod store_survives_a_fault_at_every_step;
 mod the_log_outlasts_its_disk;
 mod the_scrub_reads_the_disk_itself;
+mod the_verdict_is_right;
 mod the_yardstick_is_steady;
 mod weather_before_a_rollout;
 mod what_shore_cannot_know;
