@@ -164,7 +164,7 @@ impl Measurements {
         time - time.rem_euclid(self.slot_s())
     }
 
-    fn loaded_at(&self) -> i64 {
+    pub(crate) fn loaded_at(&self) -> i64 {
         i64::from(self.until.0) - i64::from(self.loaded_s)
     }
 

@@ -233,8 +233,14 @@ impl<'a> Standings<'a> {
 
     fn change(&self, other: &Boat<'a>, Yardstick { subject, stage, span }: &Yardstick) -> Option<Change> {
         let heard = self.scene.fresh(other).filter(|it| it.end() >= span.end)?;
-        (subject.fault().is_some() || heard.covers(span))
-            .then(|| subject.change(heard, *stage, span.clone()))?
+        let change = subject.change(heard, *stage, span.clone())?;
+        // A boat that was switched off had no faults either, and that shows nothing.
+        let counts = match subject {
+            Subject::Fault(Fault::Recent) => change.now >= 1.0 || heard.loaded_at() <= span.start,
+            Subject::Fault(_) => true,
+            Subject::Metric(..) => heard.covers(span),
+        };
+        counts.then_some(change)
     }
 
     /// Whether nearly all the boats that were planned have soaked, and measure every metric. If not, says why.

@@ -98,20 +98,24 @@ fn one_silent_boat_of_three_does_not_put_off_a_recall() {
     assert!(recalled_at(&harbour(3, "health = 0.5\nsick_after = '1m'", &events, RECALLED)) < 240.0);
 }
 
+/// Three of seven are not most, and nothing is known of the rest. So shore alerts, until those count as away.
 #[test]
-fn four_silent_boats_of_seven_put_off_a_recall_only_until_they_have_been_asked() {
+fn four_silent_boats_of_seven_put_off_a_recall_only_until_they_are_away() {
     let events = event("after = '0s'", "stage", "version = 2\npercent = 100")
         + &event("after = '30s'", "kill", "boats = ['boat4', 'boat5', 'boat6', 'boat7']");
-    assert!(recalled_at(&harbour(7, "health = 0.5\nsick_after = '1m'", &events, RECALLED)) < 660.0);
+    assert!(alerted_at(&harbour(7, "health = 0.5\nsick_after = '1m'", &events, RECALLED)) < 660.0);
 }
 
 #[test]
-fn one_canary_that_slanders_or_is_dead_holds_up_no_fleet_however_small() {
+fn one_canary_that_slanders_or_is_dead_recalls_nothing_and_holds_up_no_fleet_in_silence() {
     for (boats, stages) in [(3, "[50, 100]"), (4, "[50, 100]"), (12, "[25, 100]")] {
         let canary = format!("boats = '{}'", canaries(boats, stages)[0]);
         let slander = event("after = '1s'", "hostile", &format!("{canary}\ntactic = 'slander'"));
         for fault in [slander, event("after = '1s'", "kill", &canary)] {
-            harbour(boats, "", &(rollout(stages) + &fault), EVERYWHERE);
+            // Of three boats, only one has then soaked well, and there is none left to draw.
+            let expect = if boats == 3 { "rolled_back = []" } else { EVERYWHERE };
+            let outcome = harbour(boats, "", &(rollout(stages) + &fault), expect);
+            assert!(outcome.report.running.keys().eq([&2]) || alerted_at(&outcome) < 900.0);
         }
     }
 }
@@ -191,7 +195,8 @@ fn nor_if_they_all_begin_to_lose_it_as_they_take_the_release() {
 
 #[test]
 fn the_audit_log_gives_the_score_that_the_sick_release_had() {
-    for release in ["health = 0.5", "health = 0.5\nsick_after = '90s'"] {
+    // The entry has the mean that decided the recall, and a late fall is recalled before it has filled the window.
+    for (release, highest) in [("health = 0.5", 0.55), ("health = 0.5\nsick_after = '90s'", 0.86)] {
         let history = harbour(12, release, &rollout("[25, 100]"), RECALLED).history;
         let score = history.into_iter().find_map(|line| match line.event {
             Happening::Audit { action: AuditAction::Judged { finding, .. }, .. }
@@ -201,7 +206,7 @@ fn the_audit_log_gives_the_score_that_the_sick_release_had() {
             }
             _ => None,
         });
-        assert!((score.unwrap().value() - 0.5).abs() < 0.05, "{score:?}");
+        assert!((0.45..highest).contains(&score.unwrap().value()), "{score:?}");
     }
 }
 
@@ -248,13 +253,9 @@ fn publish_3(trigger: &str, keys: &str) -> String {
     event(trigger, "publish", &format!("version = 3\ndelta = '50kB'\n{keys}"))
 }
 
-fn has_alerted(outcome: &Outcome) -> bool {
-    let is_alert =
-        |action: &AuditAction| matches!(action, AuditAction::Judged { finding, .. } if finding.alert);
-    outcome
-        .history
-        .iter()
-        .any(|line| matches!(&line.event, Happening::Audit { action, .. } if is_alert(action)))
+fn alerted_at(outcome: &Outcome) -> f64 {
+    let is_alert = |line: &&Line| matches!(&line.event, Happening::Audit { action: AuditAction::Judged { finding, .. }, .. } if finding.alert);
+    outcome.history.iter().find(is_alert).map_or(f64::INFINITY, |line| line.t)
 }
 
 #[test]
@@ -451,13 +452,13 @@ fn a_first_release_is_not_blamed_for_quick_restarts_that_began_before_it_was_pub
 
 #[test]
 fn quick_power_cuts_just_before_a_release_do_not_excuse_the_restarts_that_it_causes() {
-    let events = restarts("all", 30, 1)
-        + &restarts("all", 8, 2)
-        + &event("after = '30s'", "rollout", "version = 2\nstages = [100]")
-        + &restarts("canaries", 25, 60);
-    let outcome = harbour(12, "", &events, "");
-    assert!(!outcome.report.rollbacks.is_empty(), "V9: it was not recalled");
-    assert!(recalled_at(&outcome) < 600.0, "{}", recalled_at(&outcome));
+    let cuts = restarts("all", 30, 1) + &restarts("all", 8, 2);
+    let events = |percent| {
+        cuts.clone() + &only_stage(percent).replace("'0s'", "'30s'") + &restarts("canaries", 25, 60)
+    };
+    assert!(recalled_at(&harbour(12, "", &events(25), RECALLED)) < 600.0);
+    // With no boat to compare with, the cuts may simply have gone on.
+    assert!(alerted_at(&harbour(12, "", &events(100), "")) < 1200.0);
 }
 
 #[test]

@@ -25,7 +25,9 @@ pub use self::{
 };
 use crate::{
     Clock, MOST_METRICS, Measurements, Stage,
-    constants::{BOOT_S, FAULTS_IN_A_FALL, LONGEST_SLOT_S, LOST_AFTER_S, SLOTS, WINDOW_SLOTS},
+    constants::{
+        BOOT_S, FAULTS_IN_A_FALL, FEWEST_IN_A_BASELINE, LONGEST_SLOT_S, LOST_AFTER_S, SLOTS, WINDOW_SLOTS,
+    },
     measurements::{MOST_FAULTS_A_SLOT, MOST_LOST, Series, Tag},
 };
 
@@ -57,7 +59,10 @@ pub struct Logbook {
 
 impl Logbook {
     /// `sample_every` is how often `health` runs, if the detector has that command.
-    pub fn new(now: Time, boat: BoatId, sample_every: Option<Duration>, saved: Saved) -> Self {
+    pub fn new(now: Time, boat: BoatId, sample_every: Option<Duration>, mut saved: Saved) -> Self {
+        for baseline in &mut saved.baselines {
+            baseline.earlier = (baseline.means.clone(), baseline.samples);
+        }
         Self {
             boat,
             sample_every,
@@ -93,7 +98,7 @@ impl Logbook {
             self.said = self.levels(now);
         }
         let known = std::mem::take(&mut self.saved.baselines);
-        let had_faults = self.fault_counts(now).iter().sum::<u32>() > 1;
+        let had_faults = self.has_faults(now);
         for &signed_at in &self.role.baselines {
             let fresh = Baseline::open(signed_at, self.clock.at(now), had_faults);
             self.saved
@@ -108,11 +113,15 @@ impl Logbook {
     pub fn note_load(&mut self, now: Time, version: u64) {
         self.saved.ran_s = self.ran_s(now);
         if self.saved.version.replace(version).is_some_and(|last| last != version) {
+            let had_faults = self.has_faults(now);
             for baseline in &mut self.saved.baselines {
+                // Faults from while the boat waited for its turn are not the new version's either.
+                baseline.had_faults |= had_faults;
                 // A version that the boat has had to leave may have been sick, and would make the next look well.
                 baseline.is_open = baseline.version > Some(version);
                 if baseline.is_open {
                     baseline.means.clear();
+                    baseline.earlier = Default::default();
                     baseline.had_faults = false;
                     baseline.crashes = 0;
                 }
@@ -216,12 +225,13 @@ impl Logbook {
         self.lost = lost;
     }
 
-    /// Whether a switch should wait a little, because the boat has no sample yet to compare the new version with.
+    /// Whether a switch should wait a little, because the boat has too few samples to compare the new version with.
     pub fn needs_baseline(&self, now: Time) -> bool {
-        let is_empty = |baseline: &Baseline| baseline.is_open && baseline.means.is_empty();
+        let is_thin =
+            |it: &Baseline| it.means.is_empty() || it.crashes > 0 && it.samples < FEWEST_IN_A_BASELINE;
         let may_come =
             self.loaded_at.and(self.sample_every).is_some_and(|every| now < self.settled_at() + 2 * every);
-        may_come && self.saved.baselines.iter().any(is_empty)
+        may_come && self.saved.baselines.iter().any(|it| it.is_open && is_thin(it))
     }
 
     /// Whether some metric is a drop worse than before the boat was staged.
@@ -282,8 +292,10 @@ impl Logbook {
         let span_s = self.memory().as_secs() as u32;
         let is_ageing = self.ran_s(self.saved_at) < self.role.soak_s && self.loaded_at.is_some()
             || !self.saved.crashes_ago_s.is_empty();
+        // Early in a start they are saved whenever the uptime has doubled, or short runs would add up to no time at all.
+        let usual = seconds((self.role.soak_s / 10).max(self.slot_s()).into());
         let is_stale =
-            is_ageing && now - self.saved_at >= seconds((self.role.soak_s / 10).max(self.slot_s()).into());
+            is_ageing && now - self.saved_at >= (self.saved_at - self.started_at).clamp(seconds(1), usual);
         if !std::mem::take(&mut self.has_changed) && !is_stale {
             return None;
         }
@@ -291,6 +303,12 @@ impl Logbook {
         self.saved.crashes_ago_s.retain(|ago| ago.saturating_add(since_start) < span_s);
         let crashes_ago_s = self.saved.crashes_ago_s.iter().map(|ago| ago + since_start).collect();
         Some(Saved { ran_s: self.ran_s(now), crashes_ago_s, ..self.saved.clone() })
+    }
+
+    /// Whether the boat has had more than one fault lately.
+    fn has_faults(&self, now: Time) -> bool {
+        self.failures.iter().filter(|&&at| now - at < self.memory()).count() + self.saved.crashes_ago_s.len()
+            > 1
     }
 
     fn begin_soak(&mut self) {
@@ -313,11 +331,12 @@ impl Logbook {
             return;
         }
         let is_enough = self.back(now, WINDOW_SLOTS[0]) > self.settled_at();
+        let samples = self.samples.since(means[0].0, from).count().try_into().unwrap_or(u8::MAX);
         for baseline in self.saved.baselines.iter_mut().filter(|baseline| baseline.is_open) {
-            self.has_changed |= is_enough || baseline.means.is_empty();
-            baseline.means.clone_from(&means);
+            self.has_changed |= is_enough || samples <= FEWEST_IN_A_BASELINE;
+            baseline.measure(&means, samples);
             baseline.version = self.saved.version;
-            baseline.is_open = !is_enough;
+            baseline.is_open = !is_enough && baseline.earlier.1 < 2 * FEWEST_IN_A_BASELINE;
         }
     }
 

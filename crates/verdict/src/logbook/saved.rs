@@ -24,6 +24,11 @@ pub struct Saved {
 pub(super) struct Baseline {
     pub stage: Tag,
     pub means: Vec<(Tag, f32)>,
+    /// How many samples those are of.
+    pub samples: u8,
+    /// The same two as this start found them, so that a boat that keeps restarting adds up its samples.
+    #[serde(skip)]
+    pub earlier: (Vec<(Tag, f32)>, u8),
     /// The version that the boat then ran.
     pub version: Option<u64>,
     /// How long after the stage was signed the boat heard of it.
@@ -52,12 +57,26 @@ impl Baseline {
         Self {
             stage: Tag::of_stage(signed_at),
             means: Vec::new(),
+            samples: 0,
+            earlier: Default::default(),
             version: None,
             minutes_late,
             had_faults,
             is_open: true,
             crashes: 0,
         }
+    }
+
+    /// Takes the means of so many samples of this start.
+    pub fn measure(&mut self, means: &[(Tag, f32)], samples: u8) {
+        let (earlier, before) = &self.earlier;
+        let share = f32::from(*before) / f32::from(before.saturating_add(samples).max(1));
+        let with_earlier = |&(metric, mean): &(Tag, f32)| {
+            let old = earlier.iter().find(|(tag, _)| *tag == metric).map_or(mean, |&(_, old)| old);
+            (metric, mean + share * (old - mean))
+        };
+        self.means = means.iter().map(with_earlier).collect();
+        self.samples = before.saturating_add(samples);
     }
 
     pub fn since(&self) -> SinceStage {
