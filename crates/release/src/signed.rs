@@ -64,6 +64,7 @@ pub(crate) mod kind {
     pub const STAGE: u8 = 24;
     pub const REPORT: u8 = 25;
     pub const MISSING_LIST: u8 = 30;
+    pub const TESTIMONY: u8 = 31;
 }
 
 pub(crate) trait Statement: Serialize + DeserializeOwned {

@@ -67,10 +67,6 @@ pub enum Job {
     Unlink(Release),
     /// Needs no new space.
     Mark(Release, Mark),
-    /// A signed summary of the rollbacks, in place of any earlier one. Needs no new space.
-    SaveSummary(Bytes),
-    /// One of [`Contents::proofs`](crate::Contents::proofs). Needs no new space either.
-    SaveProof(Bytes),
     /// See [`Contents::short_starts`](crate::Contents::short_starts). No record or revert waits for it.
     SaveStarts(u32),
     /// The same for [`Contents::slowest_load_s`](crate::Contents::slowest_load_s).
@@ -149,8 +145,6 @@ impl Job {
         match self {
             Self::SaveRecords(_)
             | Self::SaveOrders { .. }
-            | Self::SaveSummary(_)
-            | Self::SaveProof(_)
             | Self::Archive(_)
             | Self::Forget(_)
             | Self::Scrub(Scrub::Records) => Lane::Records,
@@ -192,8 +186,6 @@ pub enum Done {
     Swap(Release, Result<(), JobError>),
     Unlink(Release, Result<(), JobError>),
     Mark(Release, Mark, Result<(), JobError>),
-    SaveSummary(Result<(), JobError>),
-    SaveProof(Bytes, Result<(), JobError>),
     SaveStarts(Result<(), JobError>),
     SaveMeasurements(Result<(), JobError>),
     SaveSlowestLoad(Result<(), JobError>),

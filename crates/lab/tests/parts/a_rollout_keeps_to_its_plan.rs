@@ -208,3 +208,16 @@ fn a_boat_that_is_retried_must_soak() {
     check!(sea, sea.sail_until(290, well, is_healthy).is_none());
     check!(sea, sea.sail_until(3 * MINUTE, well, is_healthy).is_some());
 }
+
+#[test]
+fn a_shore_that_has_restarted_neither_calls_a_version_healthy_nor_ends_its_holdback_until_it_hears_the_boats()
+{
+    let mut sea = holding_back();
+    sea.sail(HOLD_BACK_S - 15 * MINUTE, well);
+    sea.unheard = all_but(&[1]);
+    sea.shore.restart();
+    sea.sail(15 * MINUTE, well);
+    check!(sea, sea.finding().verdict != Verdict::Healthy && sea.trial().held_for_s == Some(0));
+    sea.unheard.clear();
+    check!(sea, sea.sail_until(11 * MINUTE, well, is_everywhere).is_some());
+}

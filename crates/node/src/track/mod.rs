@@ -118,7 +118,6 @@ impl Track {
             self.installed.forgive_tries(stage, link.id);
             self.monitor.iter_mut().for_each(|monitor| monitor.handle_stage(link.now, stage));
         }
-        self.activator.note_record(link.now, ledger, record);
         self.activator.command(link.now, out, ledger, &mut self.installed);
     }
 

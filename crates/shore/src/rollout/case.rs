@@ -4,7 +4,7 @@ use driftnet_release::verdict::{self, Boat, Case, Clock, Metric, Reason, Runs, c
 use driftnet_release::{Release, Report, Roster, Score, Stage};
 
 use super::{Finding, Group};
-use crate::Shore;
+use crate::{Heard, Shore};
 
 /// What depends on the verdict about a release's newest stage.
 #[derive(Clone, Copy)]
@@ -41,11 +41,20 @@ impl Shore {
             stages: &stages,
             boats: &boats,
             next_size: prospect.next_percent.map(|percent| cohort_size(boats.len(), percent)),
-            has_passed: prospect.has_passed,
+            has_passed: prospect.has_passed && self.hears_most_of(&stages, &boats),
         });
         let cause = self.cause_of_missing_metric(&answer, release, roster);
         let finding = Finding::new(&answer, groups(&stages, &boats), cause);
         (answer, finding)
+    }
+
+    /// Silence is no all-clear, so a stage that has passed stays healthy only while most of its boats are heard.
+    fn hears_most_of(&self, stages: &[verdict::Stage], boats: &[Boat]) -> bool {
+        let staged = || boats.iter().filter(|boat| stages.iter().any(|stage| stage.includes(boat.id)));
+        let is_heard = |boat: &&Boat| {
+            boat.measurements.is_some() && self.reports.heard(boat.id, self.now) != Heard::Never
+        };
+        2 * staged().filter(is_heard).count() > staged().count()
     }
 
     fn runs(&self, release: &Release, report: &Report) -> Runs {

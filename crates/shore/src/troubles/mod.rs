@@ -16,8 +16,6 @@ use crate::Alert;
 pub(crate) struct Troubles {
     /// The alerts that this run has put in the log, and that have not ended.
     pub alerted: Vec<Alert>,
-    /// Since when the summary has named a release that no record forbids.
-    pub unrecorded_since: Option<Time>,
     /// When the boats with no fallback were last written down.
     no_fallback_logged_at: Option<Time>,
     /// The versions that shore should have, and that no station is known to, and since when.
