@@ -1,5 +1,8 @@
 //! What the log holds: signed records, this boat's marks and checkpoints, and shore's notes. All must be saved on a full disk.
 
+#[cfg(test)]
+mod stored_summaries;
+
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
@@ -7,7 +10,9 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_release::{Hash, Record, Release, ReleaseId, Score, Summary, Trust, Verified};
+use driftnet_release::{
+    Content, Hash, Record, Release, ReleaseId, Rollback, Summary, Trust, Verified, Version,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -32,17 +37,17 @@ enum Entry {
         mark: Option<Mark>,
     },
     Note(Bytes),
-    /// The first three fields of a checkpoint, as earlier programs wrote it. A release's greatest wins.
-    OldCheckpoint(ReleaseId, (u32, Score, u8)),
+    /// This number is taken by a form that [`parts`] has already converted.
+    Retired,
     /// The highest serial number wins.
     Offered(Offered),
-    /// So too here, and over any of the old form.
+    /// The highest serial number wins, and then the greatest checkpoint.
     Checkpoint {
         serial: u64,
         release: ReleaseId,
         checkpoint: Checkpoint,
     },
-    /// The latest edition under the key in force wins.
+    /// Version 0.1.0 wrote summaries as either of these. They are kept for good.
     Summary(Bytes),
     Proof(Bytes),
 }
@@ -60,9 +65,10 @@ pub(crate) struct Records {
     marks: BTreeMap<ReleaseId, (u64, Option<Mark>)>,
     offered: Offered,
     pub offers: Offers,
-    pub summary: Option<Bytes>,
     /// Whether the detector has loaded a version since the log was opened.
     has_seen_a_load: bool,
+    /// The latest rollback of each version that the log held when it was opened, unless a release has escaped it.
+    rolled_back: BTreeMap<Version, Rollback>,
 }
 
 /// The releases that have loaded, or whose offer is synced. A swap asks here, since the log is locked for as long as a save takes.
@@ -88,7 +94,7 @@ pub(crate) struct Found {
     pub checkpoints: BTreeMap<ReleaseId, Checkpoint>,
     /// Those of `records` that only the second place held.
     pub from_second: Vec<Verified<Record>>,
-    pub proofs: Vec<Bytes>,
+    pub summaries: Vec<Verified<Summary>>,
 }
 
 impl Records {
@@ -96,22 +102,17 @@ impl Records {
     pub fn open(disk: Arc<dyn Disk>, trust: &mut Trust, remembered: Vec<Kept>) -> io::Result<(Self, Found)> {
         let (log, entries) = Log::open(disk)?;
         let (mut signed, mut marks, mut notes) = (Vec::new(), BTreeMap::new(), Vec::new());
-        let (mut checkpoints, mut offered, mut summaries) = (Vec::new(), Offered::default(), Vec::new());
-        let mut proofs = BTreeSet::new();
+        let (mut checkpoints, mut offered, mut summaries) = (Vec::new(), Offered::default(), BTreeSet::new());
         for entry in entries.iter().flat_map(parts).filter_map(|part| postcard::from_bytes(&part).ok()) {
             match entry {
                 Entry::Record(bytes) => signed.push(bytes),
                 Entry::Note(note) => notes.push(note),
-                Entry::Summary(summary) => summaries.push(summary),
-                Entry::Proof(proof) => _ = proofs.insert(proof),
-                Entry::OldCheckpoint(release, (soaked_s, baseline, samples)) => {
-                    checkpoints.push((0, release, Checkpoint::new(soaked_s, baseline, samples)));
-                }
+                Entry::Summary(summary) | Entry::Proof(summary) => _ = summaries.insert(summary),
                 Entry::Checkpoint { serial, release, checkpoint } => {
                     checkpoints.push((serial, release, checkpoint))
                 }
                 Entry::Offered(newer) if newer.serial > offered.serial => offered = newer,
-                Entry::Offered(_) => {}
+                Entry::Offered(_) | Entry::Retired => {}
                 Entry::Mark { serial, release, mark } => {
                     if marks.get(&release).is_none_or(|(newest, _)| *newest < serial) {
                         marks.insert(release, (serial, mark));
@@ -121,8 +122,8 @@ impl Records {
         }
         notes.sort();
         notes.dedup();
-        let lost_proofs = Vec::from_iter(remembered.iter().filter_map(|entry| match entry {
-            Kept::Summary(proof) => proofs.insert(proof.clone()).then(|| proof.clone()),
+        summaries.extend(remembered.iter().filter_map(|entry| match entry {
+            Kept::Summary(summary) => Some(summary.clone()),
             _ => None,
         }));
         let (only_there, lost_notes) = lacking(remembered, &signed, &notes);
@@ -131,26 +132,40 @@ impl Records {
         let mut records = trust.replay(signed);
         records.retain(|record| unlisted.remove(&record.bytes));
         let withdrawn = unlisted.iter().filter_map(|bytes| trust.withdrawn(bytes)).collect();
+        let in_the_log = records.iter().filter(|record| !only_there.contains(&record.bytes));
+        let rolled_back = latest_rollbacks(in_the_log);
         let from_second =
             records.iter().filter(|record| only_there.contains(&record.bytes)).cloned().collect();
         checkpoints.sort_by_key(|&(serial, _, it)| (serial, it.soaked_s, it.baseline, it.samples));
         let checkpoints = checkpoints.into_iter().map(|(_, release, it)| (release, it)).collect();
-        summaries.sort_by_cached_key(|it| Summary::claimed(it).map(|it| it.edition));
-        let proofs = proofs.into_iter().filter(|it| Summary::verify(it, trust).is_ok()).collect();
-        let summary = summaries.into_iter().rfind(|it| Summary::verify(it, trust).is_ok());
+        let summaries = summaries.iter().filter_map(|bytes| Summary::verify(bytes, trust).ok()).collect();
         let offers = Offers::default();
-        let mut log = Self { log, marks, offered, offers, summary, has_seen_a_load: false };
+        let mut log = Self { log, marks, offered, offers, has_seen_a_load: false, rolled_back };
         log.list_offers();
+        log.note_releases(&records);
         if !lost_notes.is_empty() {
             or_later(log.append(lost_notes.iter().cloned().map(Entry::Note)));
         }
-        lost_proofs.into_iter().for_each(|proof| or_later(log.save_proof(proof)));
         notes.extend(lost_notes);
-        Ok((log, Found { records, withdrawn, notes, checkpoints, from_second, proofs }))
+        Ok((log, Found { records, withdrawn, notes, checkpoints, from_second, summaries }))
     }
 
     pub fn is_unsettled(&self) -> bool {
         self.is_offered(ANY_VERSION)
+    }
+
+    /// Whether the record may forbid a release that the log took for live.
+    pub fn is_unsettling(&self, record: &Record) -> bool {
+        record.may_forbid_more(|version| self.rolled_back.contains_key(&version))
+    }
+
+    /// A release under later keys may have the number of one that is rolled back.
+    fn note_releases<'a>(&mut self, records: impl IntoIterator<Item = &'a Verified<Record>>) {
+        for release in records.into_iter().filter_map(|record| record.content.release()) {
+            if self.rolled_back.get(&release.version).is_some_and(|rollback| !rollback.forbids(release)) {
+                self.rolled_back.remove(&release.version);
+            }
+        }
     }
 
     pub fn save(&mut self, sure: &[Noted], refusable: &[Noted]) -> Result<(), JobError> {
@@ -158,28 +173,20 @@ impl Records {
             let record = record.iter().map(|record| Entry::Record(record.bytes.clone()));
             record.chain(note.clone().map(Entry::Note)).flat_map(encode).collect()
         };
+        self.note_releases(sure.iter().chain(refusable).flat_map(|entry| &entry.record));
         let note = self.unsettle(sure).map(encode);
         let sure: Vec<_> = note.into_iter().chain(sure.iter().map(join)).collect();
         let refusable: Vec<_> = refusable.iter().map(join).collect();
         self.log.offer(&sure, &refusable).map_err(|(fate, error)| JobError::Unsaved(fate, error))
     }
 
-    /// A rollback or an amendment that comes before the first load is noted as unsettled, ahead of it in the same write.
+    /// An unsettling record that comes before the first load is noted as unsettled, ahead of it in the same write.
     /// One with an audit entry is shore's, which has no detector.
     fn unsettle(&mut self, entries: &[Noted]) -> Option<Entry> {
         let mut records = entries.iter().filter(|it| it.note.is_none()).flat_map(|it| &it.record);
-        let unsettles = !self.has_seen_a_load && records.any(|record| Kept::of(record).is_some());
+        let unsettles = !self.has_seen_a_load && records.any(|record| self.is_unsettling(record));
         self.offered.serial += u64::from(unsettles && self.offered.releases.insert(ANY_VERSION));
         unsettles.then(|| Entry::Offered(self.offered.clone()))
-    }
-
-    pub fn save_summary(&mut self, summary: Bytes) -> io::Result<()> {
-        self.summary = Some(summary.clone());
-        self.append([Entry::Summary(summary)].into_iter())
-    }
-
-    pub fn save_proof(&mut self, proof: Bytes) -> io::Result<()> {
-        self.append([Entry::Proof(proof)].into_iter())
     }
 
     pub fn drop_notes(&mut self, notes: &[Bytes], drafts: &Drafts) -> io::Result<()> {
@@ -201,12 +208,10 @@ impl Records {
                 !gone.contains(&release)
                     && self.marks.get(&release).is_some_and(|(newest, _)| *newest == serial)
             }
-            Ok(Entry::OldCheckpoint(release, _) | Entry::Checkpoint { release, .. }) => {
-                !gone.contains(&release)
-            }
+            Ok(Entry::Checkpoint { release, .. }) => !gone.contains(&release),
+            Ok(Entry::Retired) => true,
             Ok(Entry::Offered(offered)) => offered.serial == self.offered.serial,
-            Ok(Entry::Summary(summary)) => self.summary == Some(summary),
-            Ok(Entry::Note(_) | Entry::Proof(_)) | Err(_) => true,
+            Ok(Entry::Note(_) | Entry::Summary(_) | Entry::Proof(_)) | Err(_) => true,
         })?;
         // Not before, or a copy that still has the old marks could outrank a new one.
         self.marks.retain(|release, _| !gone.contains(release));
@@ -291,6 +296,15 @@ impl Records {
     }
 }
 
+fn latest_rollbacks<'a>(records: impl Iterator<Item = &'a Verified<Record>>) -> BTreeMap<Version, Rollback> {
+    let mut rollbacks = Vec::from_iter(records.filter_map(|record| match &record.content {
+        Content::Rollback(rollback) => Some(rollback),
+        _ => None,
+    }));
+    rollbacks.sort_by_key(|rollback| rollback.epoch);
+    rollbacks.into_iter().map(|rollback| (rollback.version, rollback.clone())).collect()
+}
+
 /// The records and the notes that the second place has, and the log has not.
 fn lacking(remembered: Vec<Kept>, records: &[Bytes], notes: &[Bytes]) -> (BTreeSet<Bytes>, BTreeSet<Bytes>) {
     let (mut other_records, mut other_notes) = (BTreeSet::new(), BTreeSet::new());
@@ -306,13 +320,13 @@ fn lacking(remembered: Vec<Kept>, records: &[Bytes], notes: &[Bytes]) -> (BTreeS
     (other_records, other_notes)
 }
 
-/// A record and its note, or else the whole.
+/// A record and its note, or else the whole, in today's form.
 fn parts(entry: &Bytes) -> Vec<Bytes> {
     match postcard::take_from_bytes(entry) {
         Ok((Entry::Record(_), note)) if !note.is_empty() => {
             vec![entry.slice(..entry.len() - note.len()), entry.slice_ref(note)]
         }
-        _ => vec![entry.clone()],
+        _ => vec![driftnet_migrate::log::upgrade_entry(entry).map_or_else(|| entry.clone(), Bytes::from)],
     }
 }
 
