@@ -228,7 +228,9 @@ impl<'a> Standings<'a> {
             return staged.fall.filter(|fall| fall.subject == *subject).map(|_| Change::count(1.0));
         }
         let heard = self.scene.fresh(staged.boat).filter(|it| it.end() >= span.end)?;
-        fall_in(*subject, heard, *stage, span.clone())
+        // The faults of a boat that had them before it switched hold a stage, but accuse no release.
+        let is_old = subject.fault().is_some() && heard.since(*stage)?.had_faults;
+        fall_in(*subject, heard, *stage, span.clone()).filter(|_| !is_old)
     }
 
     fn change(&self, other: &Boat<'a>, Yardstick { subject, stage, span }: &Yardstick) -> Option<Change> {

@@ -120,6 +120,7 @@ impl<'a> Fall<'a> {
             let change = fall_in(subject, boat, stage, span)?;
             let at_s = match (subject, boat.fell_at_s) {
                 (Subject::Metric(..), Some(at_s)) => at_s,
+                (Subject::Fault(_), _) if boat.since(stage)?.had_faults => 0,
                 (Subject::Fault(Fault::Crashes), _) => (boat.ran_s / (change.now as u32 + 1)).max(1),
                 _ => boat.ran_s.saturating_sub(window_s).max(1),
             };
@@ -135,8 +136,7 @@ pub fn stay(subject: Subject, end: i64, slot_s: i64) -> Range<i64> {
     end - 2 * i64::from(half) * slot_s..end
 }
 
-/// The boat's change since the stage, if it was down in both halves of the span. A burst of faults is no fall, and nor
-/// are the faults of a boat that already had them before the stage.
+/// The boat's change since the stage, if it was down in both halves of the span. A burst of faults is no fall.
 pub fn fall_in(subject: Subject, boat: &Measurements, stage: Tag, span: Range<i64>) -> Option<Change> {
     let change = |span| subject.change(boat, stage, span);
     let whole = change(span.clone())?;
@@ -147,7 +147,7 @@ pub fn fall_in(subject: Subject, boat: &Measurements, stage: Tag, span: Range<i6
             let is_low = |half| change(half).is_some_and(|it| subject.gain(it) <= -1.0);
             boat.covers(&span) && is_low(later) && is_low(earlier)
         }
-        Subject::Fault(_) if whole.now < FAULTS_IN_A_FALL || boat.since(stage)?.had_faults => false,
+        Subject::Fault(_) if whole.now < FAULTS_IN_A_FALL => false,
         Subject::Fault(Fault::Crashes) => {
             boat.faults(span) >= 1.0 && whole.now - boat.faults(boat.last(SLOTS as u32)) >= 2.0
         }

@@ -112,8 +112,8 @@ fn one_canary_that_slanders_or_is_dead_recalls_nothing_and_holds_up_no_fleet_in_
         let canary = format!("boats = '{}'", canaries(boats, stages)[0]);
         let slander = event("after = '1s'", "hostile", &format!("{canary}\ntactic = 'slander'"));
         for fault in [slander, event("after = '1s'", "kill", &canary)] {
-            // Of three boats, only one has then soaked well, and there is none left to draw.
-            let expect = if boats == 3 { "rolled_back = []" } else { EVERYWHERE };
+            // In the smallest fleets, too few boats can then soak well for that to be nearly all.
+            let expect = if boats < 12 { "rolled_back = []" } else { EVERYWHERE };
             let outcome = harbour(boats, "", &(rollout(stages) + &fault), expect);
             assert!(outcome.report.running.keys().eq([&2]) || alerted_at(&outcome) < 900.0);
         }

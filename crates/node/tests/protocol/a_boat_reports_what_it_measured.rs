@@ -245,7 +245,7 @@ fn without_the_licence_a_boat_never_steps_back() {
 fn stepped_back() -> Boat {
     let mut boat = Boat::new([0.9, 0.5]);
     boat.stage(licensed);
-    boat.pass(2400);
+    boat.pass(3000);
     assert_eq!((boat.running(), boat.report().runs(Version(2))), (Some(1), Runs::Rejected));
     assert!(boat.reports.iter().any(|(_, report)| report.runs(Version(2)) == Runs::Testing));
     assert!(boat.on_second < 600, "{}", boat.on_second);

@@ -33,6 +33,9 @@ const GROSS: f64 = 3.0;
 const WINS_NEEDED: u32 = 15;
 const FULL_WIN: u32 = 5;
 const SHORT_WIN: u32 = 3;
+/// Time on the old version does no harm, and shows what the weather does by itself. So a turn of it lasts from this many
+/// windows to as many as are kept, by lot.
+const SHORTEST_TURN: usize = 4;
 /// After a test that did not help, only a further fall begins another for this long. The time doubles with each test.
 const FIRST_REST: Duration = seconds(300);
 const LONGEST_REST: Duration = seconds(24 * 3600);
@@ -125,7 +128,7 @@ impl Trial {
                 match view.latest(test.gauge, test.samples_on_new(view)) {
                     Some(new) if before - new < TRIFLE => self.give_up(now, view),
                     Some(new) if may_leave => {
-                        let samples = rng.usize(3 * view.window..=WINDOWS_KEPT * view.window);
+                        let samples = rng.usize(SHORTEST_TURN * view.window..=WINDOWS_KEPT * view.window);
                         self.phase = Phase::OnOld { test, new, before: Some(before), samples }
                     }
                     Some(_) => {}
