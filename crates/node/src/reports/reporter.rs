@@ -253,7 +253,9 @@ impl Reporter {
     fn plan_measurements(&mut self, link: &mut Link, router: &Router, draft: &Draft) {
         let radio = Radio { is_asked: is_polled(link, router), is_busy: is_busy(link) };
         let Some(urgency) = draft.logbook.report_due(link.now, radio) else { return };
-        if self.planned_for.is_some_and(|planned| planned <= urgency) {
+        // Neighbours get a release together, so a group whose members are downloading has nothing to compare yet.
+        let is_early = draft.state.waiting == Some(Waiting::Downloading) && urgency == Urgency::Watched && !radio.is_asked;
+        if is_early || self.planned_for.is_some_and(|planned| planned <= urgency) {
             return;
         }
         self.planned_for = Some(urgency);

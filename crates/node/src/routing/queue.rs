@@ -8,8 +8,9 @@ use driftnet_release::MAX_REPORT_SIZE;
 
 use crate::wire::{Envelope, Priority};
 
-/// Two from each boat of a large fleet: 400 kB at worst.
+/// Two from each boat of a large fleet, unless they are unusually long.
 const CAPACITY: usize = 2048;
+const MOST_BYTES: usize = 400_000;
 /// No report is shorter than its signature.
 const SHORTEST: usize = 64;
 /// An envelope's priority is only a neighbour's word, so it lasts this long. By then a boat that is in a hurry has
@@ -45,9 +46,14 @@ impl Queue {
     pub fn add(&mut self, now: Time, envelope: Envelope) {
         let leave_at = now + linger(envelope.priority);
         self.0[envelope.priority as usize].push_back((envelope, leave_at));
-        if self.len() > CAPACITY {
+        while self.is_overfull() {
             self.0.iter_mut().rev().find_map(VecDeque::pop_front);
         }
+    }
+
+    fn is_overfull(&self) -> bool {
+        let bytes = || self.0.iter().flatten().map(|(envelope, _)| envelope.report.len()).sum::<usize>();
+        self.len() > CAPACITY || self.len() * MAX_REPORT_SIZE > MOST_BYTES && bytes() > MOST_BYTES
     }
 
     /// Envelopes that were taken out, and did not get through, keep their places and their age.

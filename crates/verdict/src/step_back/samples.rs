@@ -18,7 +18,7 @@ const LONGEST_WINDOW: Duration = seconds(60);
 /// A fall of this much in the share of runs that give every metric counts as one drop.
 const FAILURE_DROP: f64 = 0.25;
 /// The longest span that is ever looked at, in windows.
-pub(super) const WINDOWS_KEPT: usize = 6;
+pub(super) const WINDOWS_KEPT: usize = 5;
 
 /// One thing that a boat watches: a metric of the plan by its place, or else the share of runs that gave them all.
 pub(super) type Gauge = usize;

@@ -33,9 +33,10 @@ const GROSS: f64 = 3.0;
 const WINS_NEEDED: u32 = 15;
 const FULL_WIN: u32 = 5;
 const SHORT_WIN: u32 = 3;
+const MOST_EXTRA_WINS: u32 = 3;
 /// Time on the old version does no harm, and shows what the weather does by itself. So a turn of it lasts from this many
 /// windows to as many as are kept, by lot.
-const SHORTEST_TURN: usize = 4;
+const SHORTEST_TURN: usize = 3;
 /// After a test that did not help, only a further fall begins another for this long. The time doubles with each test.
 const FIRST_REST: Duration = seconds(300);
 const LONGEST_REST: Duration = seconds(24 * 3600);
@@ -168,8 +169,8 @@ impl Trial {
         }
         test.is_short = after.level - new >= GROSS;
         // Where test after test has shown only weather, chance gets many tries.
-        let is_wild = self.rest.as_ref().is_some_and(|rest| rest.tests > 1);
-        let needed = WINS_NEEDED + if is_wild { FULL_WIN } else { 0 };
+        let in_vain = self.rest.as_ref().map_or(0, |rest| rest.tests);
+        let needed = WINS_NEEDED + FULL_WIN * in_vain.saturating_sub(1).min(MOST_EXTRA_WINS);
         self.phase =
             if test.wins >= needed { Phase::Rejected } else { Phase::OnNew { test, before: latest } };
     }
