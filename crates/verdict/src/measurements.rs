@@ -136,9 +136,9 @@ impl Measurements {
         self.before(Tag::of_metric(metric), Tag::of_stage(signed_at))
     }
 
-    /// Whether the boat has any recent value of the metric.
+    /// Whether the boat has any recent value of the metric on the version that it runs.
     pub(crate) fn measures(&self, metric: &str) -> bool {
-        self.series(Tag::of_metric(metric)).is_some_and(|series| !series.slots.is_empty())
+        self.mean(Tag::of_metric(metric), self.current(SLOTS as u32)).is_some()
     }
 
     pub(crate) fn before(&self, metric: Tag, stage: Tag) -> Option<f64> {

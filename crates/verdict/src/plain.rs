@@ -11,7 +11,7 @@ use crate::{
     Boat, Change, Evidence, Fault, Measurements, Reason, Rule, Runs,
     constants::{
         AWAY_AFTER_S, CHANCE, FEWEST_ACCUSING, MOST_OTHERS, NEARLY_ALL, ONE_MAY_FALL_AMONG, OTHERS_MAY_FALL,
-        SICK_PART, STEADY_GAIN,
+        SICK_PART, SLOTS, STEADY_GAIN,
     },
     measurements::Tag,
     odds::{chance_of, median},
@@ -209,10 +209,14 @@ impl<'a> Standings<'a> {
         };
         let end = [&fallen, &others].into_iter().filter_map(|side| lower_quartile(side)).min();
         let slot_s = median(fallen.iter().chain(&others).map(|it| it.slot_s() as f64)) as i64;
+        let span = stay(subject, end.unwrap_or(0), slot_s);
+        // Older reports of the other boats are of no use once the fallen boats' own no longer reach back that far.
+        let newest = stay(subject, lower_quartile(&fallen).unwrap_or(0), slot_s);
+        let is_in_reach = newest.end - span.start <= SLOTS as i64 * slot_s;
         Some(Yardstick {
             subject,
             stage: self.scene.tag(stage),
-            span: stay(subject, end.unwrap_or(0), slot_s),
+            span: if is_in_reach { span } else { newest },
         })
     }
 
@@ -275,7 +279,11 @@ impl<'a> Standings<'a> {
 
     /// The staged boats that should have soaked by now, and whose word a promotion needs.
     pub fn ripe(&self) -> impl Iterator<Item = &'a Boat<'a>> {
-        let is_needed = |it: &&Staged| !(self.scene.is_last() && it.has_soaked);
+        let measures_all =
+            |heard: &Measurements| self.scene.plan.metrics.iter().all(|it| heard.measures(&it.name));
+        let is_needed = |it: &&Staged| {
+            !(self.scene.is_last() && it.has_soaked && it.boat.measurements.is_some_and(measures_all))
+        };
         let boats = self.present().filter(is_needed).map(|it| it.boat);
         boats.filter(|boat| self.ran_by_now_s(boat) >= self.scene.plan.soak_s)
     }

@@ -47,9 +47,9 @@ fn each_stage_serves_the_soak_and_keeps_to_its_share() {
 fn a_rollout_ends_in_turns_and_a_stage_by_hand_acts_at_once() {
     let mut sea = Sea::rolling_out(plan(&[100.0]));
     for running in [50, 100, 200] {
-        sea.sail(45, well);
+        sea.sail(60, well);
         assert_eq!(sea.running(NEW).len(), running);
-        sea.sail(45, well);
+        sea.sail(60, well);
     }
     let mut sea = Sea::calm();
     sea.stage(NEW, 100.0);

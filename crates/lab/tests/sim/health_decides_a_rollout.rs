@@ -55,13 +55,23 @@ fn reports_wait_out_a_partition_and_so_does_shore() {
     }
 }
 
+/// These boats are killed as the first stage is signed, and start again seven minutes later.
+fn outage(boats: &str) -> [String; 3] {
+    let kill = event("after = '0s'", "kill", &format!("boats = '{boats}'"));
+    [rollout(""), kill, event("at = '8m'", "start", "boats = 'same'")]
+}
+
 #[test]
-fn dead_canaries_hold_the_rollout_until_they_return() {
-    let (kill, start) =
-        (event("after = '0s'", "kill", "boats = 'canaries'"), event("at = '8m'", "start", "boats = 'same'"));
-    let run = Run::passing(RADIOS[1], &[rollout(""), kill, start], EVERYWHERE);
-    assert_eq!(run.times(None, |event| *event == Happening::Kill).len(), 3);
+fn an_outage_holds_the_rollout_until_the_boats_return() {
+    let run = Run::passing(RADIOS[1], &outage("all"), EVERYWHERE);
     assert!(staged_at(&run, 50.0) > 530.0);
+}
+
+/// Their neighbours see just what they would of a release that kills its boats.
+#[test]
+fn a_release_is_recalled_if_exactly_its_canaries_die() {
+    let run = Run::passing(RADIOS[1], &outage("canaries"), "running = 1\nrolled_back = [2]");
+    assert_eq!(run.times(None, |event| *event == Happening::Kill).len(), 3);
 }
 
 #[test]

@@ -363,8 +363,10 @@ impl ShoreAlone {
                 self.questions.push(Question::claimed(bytes).unwrap());
                 self.questions.dedup();
             }
-            [Message::Piece(piece), ..] => _ = self.sent.insert(piece.record),
-            _ => {}
+            others => self.sent.extend(others.iter().filter_map(|message| match message {
+                Message::Piece(piece) => Some(piece.record),
+                _ => None,
+            })),
         }
     }
 
