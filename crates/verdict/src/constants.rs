@@ -23,6 +23,8 @@ pub const ACCUSING: f64 = 0.3;
 pub const FEWEST_ACCUSING: usize = 3;
 /// A recall takes these odds for each boat of the fleet, since a larger fleet has more runs to look at. Tuned.
 pub const ODDS_PER_BOAT: f64 = 1.0;
+/// No fleet is recalled on less. Power cuts alone gave twelve boats odds of 14 twice in 1,000 rollouts.
+pub const LEAST_ODDS: f64 = 20.0;
 /// After this long the odds that a recall takes grow with the square of the time, to pay for looking again and again.
 pub const BAR_GROWS_AFTER_S: f64 = 600.0;
 /// Odds that reach those of a recall to this power are a doubt, which stops a promotion. Tuned.

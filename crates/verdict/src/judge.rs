@@ -3,7 +3,7 @@
 use driftnet_base::{BitSet, BoatId};
 
 use crate::{
-    Alert, Boat, Case, Evidence, Finding, Reason, Runs, Tally, Verdict, Widening,
+    Alert, Boat, Case, Evidence, Finding, Reason, Rule, Runs, Tally, Verdict, Widening,
     case::Scene,
     constants::{
         ASK_AFTER_S, ASK_WATCHED_AFTER_S, AWAY_AFTER_S, FEWEST_ACCUSING, FRESH_S, MOST_ADDED, MOST_WANTED,
@@ -86,7 +86,13 @@ impl<'a> Judge<'a, '_> {
                 widening.map_or(Verdict::Wait(reason), Verdict::TossAgain)
             }
             (Some((evidence, among)), cleared) => {
-                match (is_overdue || self.newest_have_spoken()).then(|| self.widening(among)).flatten() {
+                // Where lots cannot decide, the plain rule may yet need no more boats.
+                let is_of_use =
+                    self.lots_decide || self.can_be_confirmed(&evidence) && evidence.rule == Rule::Plain;
+                match (is_overdue || is_of_use && self.newest_have_spoken())
+                    .then(|| self.widening(among))
+                    .flatten()
+                {
                     Some(widening) => Verdict::TossAgain(widening),
                     // The next stage is then the only way left to more tosses. The last stage has a holdback for that.
                     None if is_overdue

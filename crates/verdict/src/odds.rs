@@ -5,7 +5,8 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use crate::constants::{
-    BAR_GROWS_AFTER_S, GREATEST_WEIGHT, LIARS_SHARE, MOST_LEFT_OUT, ODDS_PER_BOAT, WEIGHT_POWER, WEIGHT_SCALE,
+    BAR_GROWS_AFTER_S, GREATEST_WEIGHT, LEAST_ODDS, LIARS_SHARE, MOST_LEFT_OUT, ODDS_PER_BOAT, WEIGHT_POWER,
+    WEIGHT_SCALE,
 };
 
 /// The gains of one group, with the drawn boat's first.
@@ -71,7 +72,8 @@ pub fn worst_run(logs: &[f64]) -> Range<usize> {
 
 /// The log odds that a recall takes. They rise with the places and the times at which shore has looked.
 pub fn bar(fleet: usize, age_s: u32) -> f64 {
-    (ODDS_PER_BOAT * fleet as f64).ln() + 2.0 * (f64::from(age_s) / BAR_GROWS_AFTER_S).max(1.0).ln()
+    (ODDS_PER_BOAT * fleet as f64).max(LEAST_ODDS).ln()
+        + 2.0 * (f64::from(age_s) / BAR_GROWS_AFTER_S).max(1.0).ln()
 }
 
 /// Fisher's exact test: the chance that `fell` or more of `staged` boats fall, if the falls among them and the `others`

@@ -16,7 +16,7 @@ use crate::{
     measurements::Tag,
     odds::{chance_of, median},
     probe::Subject,
-    standing::{Staged, Standings, fall_in, stay},
+    standing::{Fall, Staged, Standings, fall_in, stay},
 };
 
 /// What the rule makes of the falls, if they are enough to matter.
@@ -125,14 +125,19 @@ impl<'a> Standings<'a> {
         let mut sides = Vec::new();
         if others.is_empty() {
             // Every boat runs the release. Weather would strike those that have soaked well too, so they stand in.
-            let is_in_soak = |at_s| (1..=self.scene.plan.soak_s).contains(&at_s);
-            let fell_in_soak = |it: &&Staged| it.fall.is_some_and(|fall| is_in_soak(fall.at_s));
+            // Crashes that are counted since the stage have no time of their own.
+            let is_in_soak = |fall: Fall| {
+                (1..=self.scene.plan.soak_s).contains(&fall.at_s)
+                    && fall.subject.fault() != Some(Fault::Crashes)
+            };
+            let fell_in_soak = |it: &&Staged| it.fall.is_some_and(is_in_soak);
             let (soaked, young): (Vec<_>, Vec<_>) = switched
                 .iter()
                 .copied()
                 .partition(|it| it.stage < planned && it.has_soaked && !fell_in_soak(it));
             sides.push(self.side(&young, most, boats(&soaked), is_in_soak));
-            let (fallen, rest): (Vec<_>, Vec<_>) = switched.iter().copied().partition(fell_in_soak);
+            let (fallen, rest): (Vec<_>, Vec<_>) =
+                switched.iter().copied().partition(|it| fell_in_soak(it) && it.fall.is_some_and(is_telling));
             let part = ((switched.len() as f64 * SICK_PART).ceil() as usize).max(2);
             if fallen.len() >= part && rest.len() >= fallen.len() {
                 sides.push(Sides {
@@ -150,19 +155,19 @@ impl<'a> Standings<'a> {
                 &earlier,
                 earlier.len() / 2 + 1,
                 [others, boats(&later)].concat(),
-                |at_s| at_s > 0,
+                |fall| fall.at_s > 0 && is_telling(fall),
             ));
         }
         sides
     }
 
-    /// `counts` says whether a fall counts, from how long the boat had run the release when it fell.
+    /// `counts` says whether a fall counts.
     fn side<'b>(
         &self,
         exposed: &[&'b Staged<'a>],
         enough: usize,
         mut others: Vec<&'a Boat<'a>>,
-        counts: impl Fn(u32) -> bool,
+        counts: impl Fn(Fall) -> bool,
     ) -> Sides<'a, 'b> {
         let is_present = |boat: &&Boat| self.scene.unheard_s(boat) < AWAY_AFTER_S;
         if others.iter().any(is_present) {
@@ -170,11 +175,7 @@ impl<'a> Standings<'a> {
         }
         let step = others.len().div_ceil(MOST_OTHERS).max(1);
         Sides {
-            fallen: exposed
-                .iter()
-                .copied()
-                .filter(|it| it.fall.is_some_and(|fall| counts(fall.at_s)))
-                .collect(),
+            fallen: exposed.iter().copied().filter(|it| it.fall.is_some_and(&counts)).collect(),
             exposed: exposed.len(),
             enough,
             others: others.into_iter().step_by(step).collect(),
@@ -287,6 +288,11 @@ impl<'a> Standings<'a> {
         let boats = self.present().filter(is_needed).map(|it| it.boat);
         boats.filter(|boat| self.ran_by_now_s(boat) >= self.scene.plan.soak_s)
     }
+}
+
+/// Whether a fall counts where both sides run the release. Power cuts alone often give a few boats a few faults.
+fn is_telling(fall: Fall) -> bool {
+    !fall.is_slight && fall.subject.fault() != Some(Fault::Crashes)
 }
 
 /// Whether one of the other boats did not fall as the `staged` boats did.

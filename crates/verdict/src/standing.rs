@@ -32,7 +32,7 @@ pub struct Fall<'a> {
     /// How long the boat had run the release when it fell. Zero if it was down before it switched.
     pub at_s: u32,
     /// Whether it is only a few recent faults, which any large fleet has on some boat.
-    is_slight: bool,
+    pub is_slight: bool,
 }
 
 impl<'a> Standings<'a> {

@@ -104,10 +104,10 @@ fn a_sick_release_is_recalled_although_evidence_is_scarce() {
         "it follows a rollback",
         "Restarts its boat after 4 minutes",
         "Kills its boat",
-        "Drop of 0.05; one canary is cut off",
     ] {
         all_end_rightly(story, &[], 8);
     }
+    all_end_rightly("Drop of 0.05; one canary is cut off", &[100, 12], 8);
     all_end_rightly("Drop of 0.05; a third are cut off", &[30], 2);
 }
 
