@@ -125,11 +125,7 @@ impl<'a> Standings<'a> {
         let mut sides = Vec::new();
         if others.is_empty() {
             // Every boat runs the release. Weather would strike those that have soaked well too, so they stand in.
-            // Crashes that are counted since the stage have no time of their own.
-            let is_in_soak = |fall: Fall| {
-                (1..=self.scene.plan.soak_s).contains(&fall.at_s)
-                    && fall.subject.fault() != Some(Fault::Crashes)
-            };
+            let is_in_soak = |fall: Fall| (1..=self.scene.plan.soak_s).contains(&fall.at_s);
             let fell_in_soak = |it: &&Staged| it.fall.is_some_and(is_in_soak);
             let (soaked, young): (Vec<_>, Vec<_>) = switched
                 .iter()
@@ -282,7 +278,7 @@ impl<'a> Standings<'a> {
     pub fn ripe(&self) -> impl Iterator<Item = &'a Boat<'a>> {
         let measures_all =
             |heard: &Measurements| self.scene.plan.metrics.iter().all(|it| heard.measures(&it.name));
-        let is_needed = |it: &&Staged| {
+        let is_needed = move |it: &&Staged| {
             !(self.scene.is_last() && it.has_soaked && it.boat.measurements.is_some_and(measures_all))
         };
         let boats = self.present().filter(is_needed).map(|it| it.boat);

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crate::{
-    Boat, Change, Fault, Measurements, Runs, Tally,
+    Boat, Change, Clock, Fault, Measurements, Runs, Tally,
     case::Scene,
     constants::{AWAY_AFTER_S, FAULTS_IN_A_FALL, FAULTS_STAY_SLOTS, SLOTS, STAY_SLOTS, WITNESSES},
     measurements::Tag,
@@ -49,7 +49,8 @@ impl<'a> Standings<'a> {
             let ran_s = boat.measurements.filter(|_| boat.runs == Runs::This).map_or(0, |it| it.ran_s);
             let grave =
                 |fault| Some(Fall { subject: Subject::Fault(fault), at_s: ran_s.max(1), is_slight: false });
-            let measured = |subjects| Fall::of(boat.measurements?, scene.tag(stage), subjects);
+            let measured =
+                |subjects| Fall::of(boat.measurements?, scene.stages[stage].plan.signed_at, subjects);
             let fall = match boat.runs {
                 Runs::Rejected => grave(Fault::Rejection),
                 Runs::This if scene.witnesses(boat, &witnesses) >= WITNESSES => grave(Fault::Silence),
@@ -66,7 +67,9 @@ impl<'a> Standings<'a> {
         let ids = |test: fn(&&Staged) -> bool| self.staged.iter().filter(test).map(|it| it.boat.id).collect();
         let subjects: Vec<_> = Subject::all(self.scene.plan).collect();
         let has_fallen = |boat: &&&Boat| {
-            let since = |stage| Fall::of(boat.measurements?, self.scene.tag(stage), &subjects);
+            let since = |stage: usize| {
+                Fall::of(boat.measurements?, self.scene.stages[stage].plan.signed_at, &subjects)
+            };
             (0..self.scene.stages.len()).any(|stage| since(stage).is_some())
         };
         Tally {
@@ -113,14 +116,17 @@ impl<'a> Standings<'a> {
 
 impl<'a> Fall<'a> {
     /// The first of these subjects in which the boat is down at the end of its report.
-    fn of(boat: &Measurements, stage: Tag, subjects: &[Subject<'a>]) -> Option<Self> {
+    fn of(boat: &Measurements, signed_at: Clock, subjects: &[Subject<'a>]) -> Option<Self> {
         subjects.iter().find_map(|&subject| {
             let span = stay(subject, boat.end(), boat.slot_s());
             let window_s = (span.end - span.start) as u32;
-            let change = fall_in(subject, boat, stage, span)?;
+            let change = fall_in(subject, boat, Tag::of_stage(signed_at), span)?;
             let at_s = match (subject, boat.fell_at_s) {
                 (Subject::Metric(..), Some(at_s)) => at_s,
-                (Subject::Fault(Fault::Crashes), _) => (boat.ran_s / (change.now as u32 + 1)).max(1),
+                // Crashes are only counted, so the first is taken to have come after their mean interval.
+                (Subject::Fault(Fault::Crashes), _) => {
+                    (boat.until.since(signed_at) / (change.now as u32 + 1)).max(1)
+                }
                 _ => boat.ran_s.saturating_sub(window_s).max(1),
             };
             let is_slight = subject.fault() == Some(Fault::Recent) && change.now < 2.0 * FAULTS_IN_A_FALL;
