@@ -46,3 +46,10 @@ Without the last two, fleets of 6 and 12 had more wrong verdicts than under the 
 
 A good release reaches nine in ten of 12 or 30 boats after about 850 s, where the old judge took 540. Three boats need a human far more
 often, because one boat's word no longer passes a stage that has fallen, and a canary that is cut off cannot be replaced.
+
+## Power cuts
+
+A storm with a power cut every ten minutes on each of twelve boats recalled 21 good releases in 1,000, where the old judge's test allows 3.
+Most were crashes that had added up for an hour, and were dated by a time on the version that crashes had held back. Dating them from the
+stage, not counting a few faults where both sides run the release, and never recalling on odds under 20 gave 0. On seed 7 that cost
+33 more sick releases that ran on among six boats, and 22 among twelve.
