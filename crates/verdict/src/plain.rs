@@ -281,7 +281,7 @@ impl<'a> Standings<'a> {
     pub fn ripe(&self) -> impl Iterator<Item = &'a Boat<'a>> {
         let measures_all =
             |heard: &Measurements| self.scene.plan.metrics.iter().all(|it| heard.measures(&it.name));
-        let is_needed = |it: &&Staged| {
+        let is_needed = move |it: &&Staged| {
             !(self.scene.is_last() && it.has_soaked && it.boat.measurements.is_some_and(measures_all))
         };
         let boats = self.present().filter(is_needed).map(|it| it.boat);
