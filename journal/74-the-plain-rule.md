@@ -53,3 +53,9 @@ A storm with a power cut every ten minutes on each of twelve boats recalled 21 g
 Most were crashes that had added up for an hour, and were dated by a time on the version that crashes had held back. Dating them from the
 stage, not counting a few faults where both sides run the release, and never recalling on odds under 20 gave 0. On seed 7 that cost
 33 more sick releases that ran on among six boats, and 22 among twelve.
+
+## Two noisy baselines
+
+In `sim`, twelve boats that had only just started recalled a good release, because two had baselines of a sample or two that were 0.04 too
+high. Two boats that are under a third of those compared must now have fallen by two drops. Among twelve boats on seed 7 that let 4 more sick
+releases run on than entry 72's table shows, for 249 wrong in all.

@@ -10,8 +10,8 @@ use std::ops::Range;
 use crate::{
     Boat, Change, Evidence, Fault, Measurements, Reason, Rule, Runs,
     constants::{
-        AWAY_AFTER_S, CHANCE, FEWEST_ACCUSING, MOST_OTHERS, NEARLY_ALL, ONE_MAY_FALL_AMONG, OTHERS_MAY_FALL,
-        SICK_PART, SLOTS, STEADY_GAIN,
+        AWAY_AFTER_S, CHANCE, DEEP_FALL, FEWEST_ACCUSING, MOST_OTHERS, NEARLY_ALL, ONE_MAY_FALL_AMONG,
+        OTHERS_MAY_FALL, SICK_PART, SLOTS, STEADY_GAIN,
     },
     measurements::Tag,
     odds::{chance_of, median},
@@ -79,7 +79,11 @@ impl<'a> Standings<'a> {
         // One boat that goes silent has more likely sailed out of range.
         let fewest = if subject.fault() == Some(Fault::Silence) { 2 } else { 1 };
         let others_are_steady = sides.others.is_empty() || 2 * steady > sides.others.len();
+        // Among many boats, noise alone gives two of them a baseline that is a drop too high.
+        let are_few = fell < FEWEST_ACCUSING && fell * FEWEST_ACCUSING < sides.exposed;
+        let is_deep = subject.gain(evidence.staged) <= -DEEP_FALL || subject.fault().is_some();
         let is_proven = others_are_steady
+            && (is_deep || !are_few)
             && evidence.boats.len() >= fewest
             && sides.matters(fell, others_fell, others.len());
         let needed = sides.others.iter().copied().chain(sides.fallen.iter().map(|it| it.boat)).collect();
