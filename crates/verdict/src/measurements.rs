@@ -55,6 +55,8 @@ pub(crate) struct SinceStage {
     pub had_faults: bool,
     /// How often the boat has crashed since it heard of the stage.
     pub crashes: u8,
+    /// How many samples the baselines are of.
+    pub samples: u8,
 }
 
 /// One metric, at a byte for each value.
@@ -136,9 +138,9 @@ impl Measurements {
         self.before(Tag::of_metric(metric), Tag::of_stage(signed_at))
     }
 
-    /// Whether the boat has any recent value of the metric.
+    /// Whether the boat has any recent value of the metric on the version that it runs.
     pub(crate) fn measures(&self, metric: &str) -> bool {
-        self.series(Tag::of_metric(metric)).is_some_and(|series| !series.slots.is_empty())
+        self.mean(Tag::of_metric(metric), self.current(SLOTS as u32)).is_some()
     }
 
     pub(crate) fn before(&self, metric: Tag, stage: Tag) -> Option<f64> {

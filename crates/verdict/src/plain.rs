@@ -10,13 +10,13 @@ use std::ops::Range;
 use crate::{
     Boat, Change, Evidence, Fault, Measurements, Reason, Rule, Runs,
     constants::{
-        AWAY_AFTER_S, CHANCE, FEWEST_ACCUSING, MOST_OTHERS, NEARLY_ALL, ONE_MAY_FALL_AMONG, OTHERS_MAY_FALL,
-        SICK_PART, STEADY_GAIN,
+        AWAY_AFTER_S, CHANCE, DEEP_FALL, FEWEST_ACCUSING, MOST_OTHERS, NEARLY_ALL, ONE_MAY_FALL_AMONG,
+        OTHERS_MAY_FALL, SICK_PART, SLOTS, STEADY_GAIN,
     },
     measurements::Tag,
     odds::{chance_of, median},
     probe::Subject,
-    standing::{Staged, Standings, fall_in, stay},
+    standing::{Fall, Staged, Standings, fall_in, stay},
 };
 
 /// What the rule makes of the falls, if they are enough to matter.
@@ -79,7 +79,11 @@ impl<'a> Standings<'a> {
         // One boat that goes silent has more likely sailed out of range.
         let fewest = if subject.fault() == Some(Fault::Silence) { 2 } else { 1 };
         let others_are_steady = sides.others.is_empty() || 2 * steady > sides.others.len();
+        // Among many boats, noise alone gives two of them a baseline that is a drop too high.
+        let are_few = fell < FEWEST_ACCUSING && fell * FEWEST_ACCUSING < sides.exposed;
+        let is_deep = subject.gain(evidence.staged) <= -DEEP_FALL || subject.fault().is_some();
         let is_proven = others_are_steady
+            && (is_deep || !are_few)
             && evidence.boats.len() >= fewest
             && sides.matters(fell, others_fell, others.len());
         let needed = sides.others.iter().copied().chain(sides.fallen.iter().map(|it| it.boat)).collect();
@@ -125,14 +129,15 @@ impl<'a> Standings<'a> {
         let mut sides = Vec::new();
         if others.is_empty() {
             // Every boat runs the release. Weather would strike those that have soaked well too, so they stand in.
-            let is_in_soak = |at_s| (1..=self.scene.plan.soak_s).contains(&at_s);
-            let fell_in_soak = |it: &&Staged| it.fall.is_some_and(|fall| is_in_soak(fall.at_s));
+            let is_in_soak = |fall: Fall| (1..=self.scene.plan.soak_s).contains(&fall.at_s);
+            let fell_in_soak = |it: &&Staged| it.fall.is_some_and(is_in_soak);
             let (soaked, young): (Vec<_>, Vec<_>) = switched
                 .iter()
                 .copied()
                 .partition(|it| it.stage < planned && it.has_soaked && !fell_in_soak(it));
             sides.push(self.side(&young, most, boats(&soaked), is_in_soak));
-            let (fallen, rest): (Vec<_>, Vec<_>) = switched.iter().copied().partition(fell_in_soak);
+            let (fallen, rest): (Vec<_>, Vec<_>) =
+                switched.iter().copied().partition(|it| fell_in_soak(it) && it.fall.is_some_and(is_telling));
             let part = ((switched.len() as f64 * SICK_PART).ceil() as usize).max(2);
             if fallen.len() >= part && rest.len() >= fallen.len() {
                 sides.push(Sides {
@@ -150,19 +155,19 @@ impl<'a> Standings<'a> {
                 &earlier,
                 earlier.len() / 2 + 1,
                 [others, boats(&later)].concat(),
-                |at_s| at_s > 0,
+                |fall| fall.at_s > 0 && is_telling(fall),
             ));
         }
         sides
     }
 
-    /// `counts` says whether a fall counts, from how long the boat had run the release when it fell.
+    /// `counts` says whether a fall counts.
     fn side<'b>(
         &self,
         exposed: &[&'b Staged<'a>],
         enough: usize,
         mut others: Vec<&'a Boat<'a>>,
-        counts: impl Fn(u32) -> bool,
+        counts: impl Fn(Fall) -> bool,
     ) -> Sides<'a, 'b> {
         let is_present = |boat: &&Boat| self.scene.unheard_s(boat) < AWAY_AFTER_S;
         if others.iter().any(is_present) {
@@ -170,11 +175,7 @@ impl<'a> Standings<'a> {
         }
         let step = others.len().div_ceil(MOST_OTHERS).max(1);
         Sides {
-            fallen: exposed
-                .iter()
-                .copied()
-                .filter(|it| it.fall.is_some_and(|fall| counts(fall.at_s)))
-                .collect(),
+            fallen: exposed.iter().copied().filter(|it| it.fall.is_some_and(&counts)).collect(),
             exposed: exposed.len(),
             enough,
             others: others.into_iter().step_by(step).collect(),
@@ -209,10 +210,14 @@ impl<'a> Standings<'a> {
         };
         let end = [&fallen, &others].into_iter().filter_map(|side| lower_quartile(side)).min();
         let slot_s = median(fallen.iter().chain(&others).map(|it| it.slot_s() as f64)) as i64;
+        let span = stay(subject, end.unwrap_or(0), slot_s);
+        // Older reports of the other boats are of no use once the fallen boats' own no longer reach back that far.
+        let newest = stay(subject, lower_quartile(&fallen).unwrap_or(0), slot_s);
+        let is_in_reach = newest.end - span.start <= SLOTS as i64 * slot_s;
         Some(Yardstick {
             subject,
             stage: self.scene.tag(stage),
-            span: stay(subject, end.unwrap_or(0), slot_s),
+            span: if is_in_reach { span } else { newest },
         })
     }
 
@@ -277,10 +282,19 @@ impl<'a> Standings<'a> {
 
     /// The staged boats that should have soaked by now, and whose word a promotion needs.
     pub fn ripe(&self) -> impl Iterator<Item = &'a Boat<'a>> {
-        let is_needed = |it: &&Staged| !(self.scene.is_last() && it.has_soaked);
+        let measures_all =
+            |heard: &Measurements| self.scene.plan.metrics.iter().all(|it| heard.measures(&it.name));
+        let is_needed = move |it: &&Staged| {
+            !(self.scene.is_last() && it.has_soaked && it.boat.measurements.is_some_and(measures_all))
+        };
         let boats = self.present().filter(is_needed).map(|it| it.boat);
         boats.filter(|boat| self.ran_by_now_s(boat) >= self.scene.plan.soak_s)
     }
+}
+
+/// Whether a fall counts where both sides run the release. Power cuts alone often give a few boats a few faults.
+fn is_telling(fall: Fall) -> bool {
+    !fall.is_slight && fall.subject.fault() != Some(Fault::Crashes)
 }
 
 /// Whether one of the other boats did not fall as the `staged` boats did.
