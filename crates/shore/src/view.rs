@@ -6,7 +6,7 @@ use driftnet_release::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Alert, Delivery, Entry, Finding, Rollout, Shore, Watch};
+use crate::{Alert, Delivery, Entry, Finding, History, Rollout, Shore, Watch};
 use driftnet_node::Time;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,6 +25,7 @@ pub struct FleetView {
     pub delivery: Option<Delivery>,
     /// The whole roster.
     pub boats: Vec<BoatView>,
+    pub history: History,
     /// The latest entries, oldest first.
     pub audit: Vec<Entry>,
 }
@@ -121,6 +122,7 @@ impl Shore {
             trial,
             delivery: self.tracker.as_ref().map(|tracker| tracker.delivery.clone()),
             boats: boats.collect(),
+            history: self.state.history(),
             audit: self.log.entries().to_vec(),
         }
     }

@@ -12,6 +12,7 @@ use serde_json::json;
 use super::{
     Format, StationArgs, list,
     quantities::{Share, duration, percents, whole_seconds},
+    reverts::Reverts,
     rules::{Rules, taken_in, warn_of_weak_evidence},
     stage::warn_unless_shared,
     wait::wait,
@@ -116,7 +117,11 @@ impl Rollout {
             Some(Action::Pause) => (Order::Pause(version), "is paused"),
             Some(Action::Resume) => (Order::Resume(version), "goes on"),
             Some(Action::Promote) => (Order::Promote(version), "has moved to its next stage"),
-            Some(Action::Abort) => (Order::Abort(version), "is over, and the version is rolled back"),
+            Some(Action::Abort) => {
+                let reverts = Reverts::foresee(version, &shore.outline()?, shore);
+                let text = format!("The rollout of version {version} is over, and the version is rolled back.");
+                return Ok((shore.order(Order::Abort(version))?, format!("{text} {reverts}")));
+            }
             None => return self.begin(shore, version),
         };
         let fleet = shore.order(order)?;

@@ -5,13 +5,13 @@
 
 use std::collections::BTreeSet;
 
+use driftnet_node::ReleaseStatus;
 use driftnet_release::{BoatId, Version};
 use driftnet_shore::{BoatView, FleetView};
 use serde::Serialize;
 
 use super::{
-    overview::Facts,
-    recall::{self, Rollback},
+    recall::{self, Recall},
     words,
 };
 
@@ -25,14 +25,13 @@ pub struct Unreverted {
     pub text: String,
 }
 
-pub fn all(facts: &Facts) -> Vec<Unreverted> {
-    let latest = facts.recall.as_ref().map(|recall| recall.version);
-    let older = recall::forbidden(facts.fleet, facts.releases).into_iter().rev();
+pub fn all(fleet: &FleetView, releases: &[ReleaseStatus]) -> Vec<Unreverted> {
+    let latest = Recall::latest(fleet, releases).map(|recall| recall.version);
+    let older = recall::forbidden(fleet, releases).into_iter().rev();
     let mut listed = BTreeSet::new();
     let group = |version| {
-        let boats: Vec<_> = boats(facts.fleet, version, Some(version) == latest)
-            .filter(|boat| listed.insert(boat.id))
-            .collect();
+        let boats: Vec<_> =
+            boats(fleet, version, Some(version) == latest).filter(|boat| listed.insert(boat.id)).collect();
         let names = words::names(boats.iter().map(|boat| format!("{} ({})", boat.name, last_word(boat))));
         let text = format!(
             "{} not reverted from version {version}, as far as shore knows: {names}.",
@@ -52,10 +51,10 @@ pub fn all(facts: &Facts) -> Vec<Unreverted> {
 
 /// Every change of version leaves a boat's model unknown for a moment. That counts only against the latest rollback.
 pub fn boats(fleet: &FleetView, version: Version, is_latest: bool) -> impl Iterator<Item = &BoatView> {
-    let rollback = Rollback::of(fleet, version);
+    let rollback = recall::rollback_of(fleet, version);
     let age_s = fleet.unix_s.saturating_sub(rollback.as_ref().map_or(0, |it| it.entry.unix_s));
     let is_included = move |boat: &BoatView| boat.rolled_back_stages.contains(&version);
-    let are_stages_lost = rollback.is_some_and(|it| it.was_staged) && !fleet.boats.iter().any(is_included);
+    let are_stages_lost = rollback.is_some_and(|it| it.reached > 0.0) && !fleet.boats.iter().any(is_included);
     let has_left = move |boat: &BoatView| {
         let Some(report) = boat.report.as_ref().filter(|_| boat.is_current) else { return false };
         // A boat on an older version could have moved on to this one after its report.
