@@ -28,7 +28,7 @@ use crate::{
     routing::Router,
     saves::{Save, Saves, Urgency},
     submissions::Submissions,
-    sync::Gossip,
+    sync::{Gossip, Witnesses},
     track::{Demand, Shared, Track},
     wire::{self, Body, Frame, Keyring, Message},
 };
@@ -116,8 +116,9 @@ impl Node {
         for (release, chunks) in &contents.deltas {
             table.add(&mut out, release, chunks.iter());
         }
+        let witnesses = Witnesses::new(&mut link, settings.key.clone(), settings.licence.clone());
         let mut node = Self {
-            gossip: Gossip::new(&mut link, &ledger),
+            gossip: Gossip::new(&mut link, &ledger, witnesses),
             transfer: Transfer::new(settings.strategy, vouching, link.rng.fork()),
             track,
             submissions: Submissions::default(),
@@ -413,7 +414,7 @@ impl Node {
         self.review_saves();
         self.tend_second();
         self.tend_spares();
-        self.gossip.try_to_wake(&self.link);
+        self.gossip.try_to_wake(&self.link, &self.ledger);
         let wake_at = self.with_track(Track::command_detector);
         self.review_at = self.review_at.min(wake_at);
         // A release on its way in may need as an ingredient what would now be cleared away.

@@ -14,12 +14,14 @@ mod reminders;
 mod replies;
 mod rollbacks;
 mod waking;
+mod witnesses;
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use driftnet_base::{RadioKind, Recent, Time, Trickle, UNREACHABLE, millis, seconds};
 use driftnet_release::{BitSet, BoatId, Content, Epoch, Generation, Record, Release, Verified, Version};
 
+pub(crate) use self::witnesses::Witnesses;
 use self::{
     chain::AmendmentFetches,
     fetches::Fetches,
@@ -96,11 +98,12 @@ pub(crate) struct Gossip {
     hello_at: Time,
     hello: Turn,
     in_hellos: InHellos,
+    witnesses: Witnesses,
     pub waking: Waking,
 }
 
 impl Gossip {
-    pub fn new(link: &mut Link, ledger: &Ledger) -> Self {
+    pub fn new(link: &mut Link, ledger: &Ledger, witnesses: Witnesses) -> Self {
         let mut trickle = Trickle::new(SHORTEST, LONGEST, ENOUGH);
         trickle.disagree(link.now, &mut link.rng);
         let mut digests = Recent::default();
@@ -125,6 +128,7 @@ impl Gossip {
             hello_at: link.between(Duration::ZERO, HELLO_PERIOD.max(census)),
             hello: Turn::default(),
             in_hellos: InHellos::new(link),
+            witnesses,
             waking: Waking::new(link.now),
         }
     }
@@ -210,6 +214,10 @@ impl Gossip {
                 }
             }
             Message::Installed(versions) => self.answer_installed(link, ledger, sender, versions),
+            &Message::Challenge(challenge) if self.waking.is_sure() => {
+                self.witnesses.answer(link, ledger, sender, challenge)
+            }
+            Message::Testimony(signed) => self.witnesses.hear(link, ledger, signed),
             Message::Chain { first, tags } => match chain::next(ledger, *first, tags) {
                 Some(tag) if self.partials.has_begun(tag) => _ = self.begun.offered(link, sender, tag),
                 Some(tag) => _ = self.amendments.offered(link, sender, tag),
@@ -310,6 +318,7 @@ impl Gossip {
             .min(self.listing.as_ref().map_or(Time::NEVER, Turn::deadline))
             .min(self.reminders.deadline())
             .min(self.burst.deadline())
+            .min(self.witnesses.deadline())
             .min(self.begun.deadline())
             .min(self.trickle.deadline())
             .min(self.fetches.deadline())
@@ -328,6 +337,10 @@ impl Gossip {
         let hello = Message::Hello(ledger.digest());
         let wait = if link.now < self.urgent_until { Wait::No } else { Wait::ForSlot };
         self.burst.poll(link, ledger.digest());
+        if link.now >= self.witnesses.deadline() && self.is_sure(link, ledger, installed) {
+            self.witnesses.dismiss();
+        }
+        self.witnesses.poll(link, ledger);
         if self.trickle.poll(link.now, &mut link.rng) {
             self.news.retain(|&(_, until)| link.now < until);
             for record in self.news.iter().filter_map(|&(tag, _)| ledger.record(tag)) {
@@ -411,7 +424,7 @@ impl Gossip {
     /// Whether the first load may begin. Only a model that a rollback could forbid has to wait.
     pub fn is_sure(&self, link: &Link, ledger: &Ledger, installed: &Installed) -> bool {
         let is_safe = installed.sound().all(|release| release == ledger.trust().factory());
-        link.id == BoatId::SHORE || is_safe || self.waking.is_sure()
+        link.id == BoatId::SHORE || is_safe || self.waking.may_load()
     }
 
     /// Whether only shore could tell it more, and may be in range. No boat that it hears has a way to shore of its own,
@@ -424,10 +437,12 @@ impl Gossip {
         })
     }
 
-    pub fn try_to_wake(&mut self, link: &Link) {
+    pub fn try_to_wake(&mut self, link: &Link, ledger: &Ledger) {
         if !self.waking.may_advance() {
             let agrees = link.neighbours.count() > 0 && !self.in_doubt(link);
-            self.waking.review(link.now, agrees, link.neighbours.get(BoatId::SHORE).is_some());
+            let has_witnesses = self.witnesses.bear_out(ledger)
+                && !self.witnesses.any_differs(|it| self.digests.contains(it));
+            self.waking.review(link.now, agrees, link.neighbours.get(BoatId::SHORE).is_some(), has_witnesses);
         }
     }
 

@@ -8,6 +8,8 @@ use driftnet_base::{Time, seconds};
 
 /// How long to listen before trusting that the records agree: the first to answer may know least.
 const LISTEN: Duration = seconds(2);
+/// How long to listen for a station that differs, before neighbours' signed word will do for shore's.
+const LISTEN_BEYOND_WITNESSES: Duration = seconds(5);
 /// How long to wait for agreement. A liar can withhold it for ever.
 const GIVE_UP: Duration = seconds(20);
 
@@ -19,6 +21,8 @@ pub(crate) struct Waking {
     phase: Phase,
     /// Whether shore has agreed, or the whole time has passed. A neighbour that agrees may have lost as much.
     is_sure: bool,
+    /// Whether [witnesses](super::witnesses) have agreed. That is enough to load a model, but not to move forward.
+    is_borne_out: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,7 +35,14 @@ enum Phase {
 
 impl Waking {
     pub fn new(now: Time) -> Self {
-        Self { started: now, first_heard: None, has_imported: false, phase: Phase::Listening, is_sure: false }
+        Self {
+            started: now,
+            first_heard: None,
+            has_imported: false,
+            phase: Phase::Listening,
+            is_sure: false,
+            is_borne_out: false,
+        }
     }
 
     pub fn is_awake(&self) -> bool {
@@ -40,6 +51,10 @@ impl Waking {
 
     pub fn is_sure(&self) -> bool {
         self.is_sure
+    }
+
+    pub fn may_load(&self) -> bool {
+        self.is_sure || self.is_borne_out
     }
 
     pub fn may_advance(&self) -> bool {
@@ -55,11 +70,13 @@ impl Waking {
     }
 
     /// `agrees` says that it has a neighbour, and that none seems to hold a record that it lacks.
-    pub fn review(&mut self, now: Time, agrees: bool, hears_shore: bool) {
+    pub fn review(&mut self, now: Time, agrees: bool, hears_shore: bool, has_witnesses: bool) {
         let has_passed = |since: Option<Time>, span| since.is_some_and(|since| now - since >= span);
         let has_given_up = has_passed(Some(self.started), GIVE_UP);
         let agrees = agrees && has_passed(Some(self.started), LISTEN);
         self.is_sure |= agrees && hears_shore || has_given_up;
+        self.is_borne_out |=
+            agrees && has_witnesses && has_passed(Some(self.started), LISTEN_BEYOND_WITNESSES);
         if agrees || has_passed(self.first_heard, GIVE_UP) || self.has_imported && has_given_up {
             self.phase = Phase::Met;
         } else if has_given_up {

@@ -31,6 +31,7 @@ mod a_revoked_boats_talk_is_not_believed;
 mod a_rollback_waits_behind_no_record;
 mod a_rolled_back_model_is_off_in_time;
 mod a_search_for_a_model_is_bounded;
+mod a_start_among_witnesses_is_short;
 mod a_thiefs_records_cost_bounded_work;
 mod a_version_is_blamed_only_for_its_own_faults;
 mod a_version_is_tried_again;
