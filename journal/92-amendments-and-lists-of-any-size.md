@@ -29,3 +29,4 @@ The rollout to 300 boats numbered from 5,001 now ends after 18 minutes, as it do
 
 A relay kept a flooded report while it differed from shore's list. After a recall the list shows no boat as unhealthy, so every old alarm differed, at every boat that it reached. The study's experiment dropped alarms whenever the list showed none,
 but that also describes the first alarm of a new sickness. A relay knows the rollback itself, so it now drops an alarm about a version that is rolled back, unless shore asks for that boat.
+A bench test shows that. The gain in air was not measured: the lab's share of control traffic ends when the fleet settles, before the old alarms begin to count.

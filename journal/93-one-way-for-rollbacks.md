@@ -29,7 +29,7 @@ Seconds until the last of 1,000 boats has a rollback, in the archipelago at 2 Mb
 | Links | 3 | 1.8, 2.0 | 1.3, 1.3 |
 
 The channel is unchanged. Three earlier seeds had suggested that it was twice as slow, which was chance. Links gain because the first volley goes after 100 ms, where Trickle's first push took 100 to 200.
-The crowd, cap and liar tests pass with their limits as they were. A real daemon of version 0.1.0, behind a relay and a shore of this version, obeyed a rollback that it heard at once, and one that it had been off for.
+The crowd, cap and liar tests pass with their limits as they were, and so do 300 fresh swarm seeds. A real daemon of version 0.1.0, behind a relay and a shore of this version, obeyed a rollback that it heard at once, and one that it had been off for.
 
 ## What failed
 
