@@ -119,7 +119,8 @@ impl Rollout {
             Some(Action::Promote) => (Order::Promote(version), "has moved to its next stage"),
             Some(Action::Abort) => {
                 let reverts = Reverts::foresee(version, &shore.outline()?, shore);
-                let text = format!("The rollout of version {version} is over, and the version is rolled back.");
+                let text =
+                    format!("The rollout of version {version} is over, and the version is rolled back.");
                 return Ok((shore.order(Order::Abort(version))?, format!("{text} {reverts}")));
             }
             None => return self.begin(shore, version),

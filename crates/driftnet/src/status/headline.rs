@@ -71,7 +71,10 @@ pub fn progress(fleet: &FleetView) -> Option<String> {
             0 => String::new(),
             boats => format!(", with {} held back as a comparison", words::boats(boats)),
         };
-        return Some(format!("The rollout of version {} is complete, at {}%{held}.", trial.version, trial.percent));
+        return Some(format!(
+            "The rollout of version {} is complete, at {}%{held}.",
+            trial.version, trial.percent
+        ));
     };
     let mode = match (paused, plan.gate) {
         (true, _) => "is paused",
