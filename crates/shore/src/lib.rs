@@ -47,9 +47,9 @@ pub use self::{
     },
     shore::Shore,
     signing::{Credentials, rollback},
-    state::LastRollback,
+    state::{History, PastRollback},
     station::Station,
-    troubles::{WithoutFallback, staged_here},
+    troubles::WithoutFallback,
     view::{BoatView, FleetView, TrialView},
 };
 use self::{report_table::ReportTable, state::State};

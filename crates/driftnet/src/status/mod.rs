@@ -9,7 +9,7 @@ mod health;
 mod offers;
 mod overview;
 mod recall;
-mod unreverted;
+pub mod unreverted;
 pub mod verdict;
 pub mod words;
 

@@ -4,14 +4,17 @@ use driftnet_node::{Radio, RadioKind};
 use serde::{Deserialize, Serialize};
 
 use super::pace::quantile;
-use crate::{AuditAction, Entry, Timing};
+pub use super::range::Range;
+use crate::Timing;
 
 /// Shore remembers this many deliveries. A forecast goes by the last few of them that are large enough.
 pub(crate) const REMEMBERED: usize = 16;
 const USED: usize = 3;
+/// With no delivery to go by, the forecast is for 1,000 boats that are this deep.
+const USUAL_HOPS: f64 = 9.0;
 /// A delivery that was this many times smaller was nearly all delay, and tells nothing of the rate.
 const FAR_SMALLER: f64 = 25.0;
-/// Under a cap, a TDMA schedule takes about this many times as long as its share of the air suggests. See journal/67.
+/// Under a cap, a TDMA schedule takes about this many times as long as its share of the air suggests, as measured in `sim`.
 const CAPPED_SCHEDULE: f64 = 1.13;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -20,16 +23,23 @@ pub struct PastDelivery {
     pub timing: Timing,
 }
 
-/// Seconds for a delta of this size, going by the last deliveries in the audit log, if it has any.
-pub fn by_history<'a>(audit: impl DoubleEndedIterator<Item = &'a Entry>, delta_bytes: u64) -> Option<f64> {
-    let deliveries = audit.filter_map(|entry| match entry.action {
-        AuditAction::Delivered { delta_bytes, timing } => Some(PastDelivery { delta_bytes, timing }),
-        _ => None,
-    });
-    by_deliveries(&deliveries.collect::<Vec<_>>(), delta_bytes)
+pub struct Estimate {
+    pub likely_s: u64,
+    pub range: Range,
+    /// Whether it goes by this fleet's last deliveries, and not by the airtime.
+    pub is_from_history: bool,
 }
 
-pub(crate) fn by_deliveries(deliveries: &[PastDelivery], delta_bytes: u64) -> Option<f64> {
+/// How long a delta of this size should take to reach the last connected boat.
+pub fn before_publishing(radio: Radio, deliveries: &[PastDelivery], delta_bytes: u64) -> Estimate {
+    let learnt_s = by_history(deliveries, delta_bytes);
+    let likely_s = learnt_s.unwrap_or_else(|| by_airtime(radio, USUAL_HOPS, delta_bytes));
+    let range = learnt_s.map_or(Range::by_airtime(likely_s), |it| Range::by_history(radio.kind, it));
+    Estimate { likely_s: likely_s.ceil() as u64, range, is_from_history: learnt_s.is_some() }
+}
+
+/// Seconds for a delta of this size, going by the last deliveries, if there are any. They come oldest first.
+pub(super) fn by_history(deliveries: &[PastDelivery], delta_bytes: u64) -> Option<f64> {
     let scaled = deliveries.iter().rev().filter_map(|&PastDelivery { delta_bytes: then, timing }| {
         let ratio = delta_bytes as f64 / then.max(1) as f64;
         // The delay is the first chunk's journey, and chunks grow as the root of the delta.
@@ -38,11 +48,11 @@ pub(crate) fn by_deliveries(deliveries: &[PastDelivery], delta_bytes: u64) -> Op
     quantile(scaled.take(USED), 0.5)
 }
 
-/// The same for a large fleet that is `hops` deep and loses 20% of its frames.
+/// Seconds for a large fleet that is `hops` deep and loses 20% of its frames.
 ///
-/// It is the airtime of some copies of the delta, and of some more chunks at each hop. The counts are fitted to
-/// scenarios/kestrel-*.toml: see journal/28. On a channel, three hops in a row must take turns.
-pub fn by_airtime(radio: Radio, hops: f64, delta_bytes: u64) -> f64 {
+/// The time is the airtime of some copies of the delta, and of some more chunks at each hop. The counts are fitted to
+/// scenarios/kestrel-*.toml. On a channel, three hops in a row must take turns.
+pub(super) fn by_airtime(radio: Radio, hops: f64, delta_bytes: u64) -> f64 {
     let (copies, chunks_a_hop) = match radio.kind {
         RadioKind::Channel => (1.2 * hops.min(3.0), 4.6),
         RadioKind::Links => (1.7, 16.7),
@@ -56,26 +66,14 @@ pub fn by_airtime(radio: Radio, hops: f64, delta_bytes: u64) -> f64 {
 
 #[cfg(test)]
 mod tests {
-    use driftnet_release::Version;
-
     use super::*;
 
     #[test]
     fn a_delivery_of_a_few_bytes_foretells_no_large_one() {
-        let delivered = |delta_bytes, delay_s, flow_s| {
-            let action = AuditAction::Delivered { delta_bytes, timing: Timing { delay_s, flow_s } };
-            Entry {
-                serial: 0,
-                unix_s: 0,
-                version: Version(2),
-                action,
-                who: None,
-                scores: Vec::new(),
-                basis: Default::default(),
-            }
-        };
-        let audit = [delivered(9_000_000, 30.0, 160.0), delivered(56, 0.0, 0.02)];
-        assert_eq!(by_history(audit.iter(), 36_000_000), Some(700.0));
-        assert_eq!(by_history(audit[1..].iter(), 36_000_000), None);
+        let delivered =
+            |delta_bytes, delay_s, flow_s| PastDelivery { delta_bytes, timing: Timing { delay_s, flow_s } };
+        let past = [delivered(9_000_000, 30.0, 160.0), delivered(56, 0.0, 0.02)];
+        assert_eq!(by_history(&past, 36_000_000), Some(700.0));
+        assert_eq!(by_history(&past[1..], 36_000_000), None);
     }
 }
