@@ -5,7 +5,9 @@ use std::ops::Range;
 use crate::{
     Boat, Change, Clock, Fault, Measurements, Runs, Tally,
     case::Scene,
-    constants::{AWAY_AFTER_S, FAULTS_IN_A_FALL, FAULTS_STAY_SLOTS, SLOTS, STAY_SLOTS, WITNESSES},
+    constants::{
+        AWAY_AFTER_S, FAULTS_IN_A_FALL, FAULTS_STAY_SLOTS, FEWEST_IN_A_BASELINE, SLOTS, STAY_SLOTS, WITNESSES,
+    },
     measurements::Tag,
     probe::Subject,
 };
@@ -150,7 +152,10 @@ pub fn fall_in(subject: Subject, boat: &Measurements, stage: Tag, span: Range<i6
     let [earlier, later] = [span.start..middle, middle..span.end];
     let is_down = match subject {
         Subject::Metric(..) => {
-            let is_low = |half| change(half).is_some_and(|it| subject.gain(it) <= -1.0);
+            // A boat that switched just after its start has a noisy baseline, so it must fall further.
+            let samples = boat.since(stage)?.samples.max(1);
+            let slack = if samples < 2 * FEWEST_IN_A_BASELINE { 1.0 / f64::from(samples) } else { 0.0 };
+            let is_low = |half| change(half).is_some_and(|it| subject.gain(it) <= -1.0 - slack);
             boat.covers(&span) && is_low(later) && is_low(earlier)
         }
         Subject::Fault(_) if whole.now < FAULTS_IN_A_FALL => false,

@@ -115,7 +115,7 @@ fn one_canary_that_slanders_or_is_dead_recalls_nothing_and_holds_up_no_fleet_in_
             // In the smallest fleets, too few boats can then soak well for that to be nearly all.
             let expect = if boats < 12 { "rolled_back = []" } else { EVERYWHERE };
             let outcome = harbour(boats, "", &(rollout(stages) + &fault), expect);
-            assert!(outcome.report.running.keys().eq([&2]) || alerted_at(&outcome) < 900.0);
+            assert!(outcome.report.running.keys().eq([&2]) || alerted_at(&outcome) < 1500.0);
         }
     }
 }
