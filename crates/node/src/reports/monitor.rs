@@ -203,13 +203,16 @@ impl Monitor {
     }
 
     fn save(&mut self, now: Time, out: &mut Outputs) {
-        if let Some(logbook) = self.logbook.take_unsaved(now) {
-            self.saved.logbook = logbook;
+        // A daemon that is ending waits for its last save, so it takes on no more.
+        if self.saved.is_running {
+            if let Some(logbook) = self.logbook.take_unsaved(now) {
+                self.saved.logbook = logbook;
+            }
+            if let Some(waited) = self.turns.take_unsaved(now) {
+                self.saved.waited = waited;
+            }
         }
         self.saved.trials.clone_from(self.step_back.trials());
-        if let Some(waited) = self.turns.take_unsaved(now) {
-            self.saved.waited = waited;
-        }
         self.saver.save(now, out, &self.saved);
     }
 

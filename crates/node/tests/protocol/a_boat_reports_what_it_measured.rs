@@ -210,12 +210,13 @@ fn a_boat_waits_for_its_turn_and_restarts_do_not_starve_it() {
     let lots = Lots { turns: vec![BitSet::default(), BitSet::from_iter([1])], ..Lots::default() };
     let mut boat = Boat::new([0.9, 0.9]);
     boat.stage(|stage| stage.plan = Plan { lots, ..stage.plan.clone() });
-    for _ in 0..3 {
+    // Two turns take four minutes.
+    for _ in 0..4 {
         boat.pass(50);
         assert_eq!((boat.running(), boat.report().state.waiting), (Some(1), Some(Waiting::Turn)));
         boat = boat.crash();
     }
-    for _ in 0..2 {
+    for _ in 0..3 {
         boat.pass(50);
         boat = boat.crash();
     }
