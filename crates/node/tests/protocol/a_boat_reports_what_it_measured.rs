@@ -174,7 +174,9 @@ fn crashes_raise_an_alarm_and_orderly_restarts_do_not() {
 #[test]
 fn unreadable_output_counts_against_a_version_only_if_it_was_readable_before() {
     for (before, is_blamed) in [(f64::NAN, false), (0.9, true)] {
-        let mut boat = Boat::new([before, f64::NAN]).crash();
+        let mut boat = Boat::new([before, f64::NAN]);
+        boat.pass(5);
+        boat = boat.crash();
         boat.pass(30);
         boat.stage(licensed);
         boat.pass(900);
