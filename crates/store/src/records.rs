@@ -64,8 +64,6 @@ pub(crate) struct Records {
     log: Log,
     marks: BTreeMap<ReleaseId, (u64, Option<Mark>)>,
     offered: Offered,
-    /// The highest serial number of any checkpoint.
-    checkpoints: u64,
     pub offers: Offers,
     /// Whether the detector has loaded a version since the log was opened.
     has_seen_a_load: bool,
@@ -139,12 +137,10 @@ impl Records {
         let from_second =
             records.iter().filter(|record| only_there.contains(&record.bytes)).cloned().collect();
         checkpoints.sort_by_key(|&(serial, _, it)| (serial, it.soaked_s, it.baseline, it.samples));
-        let serial = checkpoints.last().map_or(0, |&(serial, ..)| serial);
         let checkpoints = checkpoints.into_iter().map(|(_, release, it)| (release, it)).collect();
         let summaries = summaries.iter().filter_map(|bytes| Summary::verify(bytes, trust).ok()).collect();
         let offers = Offers::default();
-        let mut log =
-            Self { log, marks, offered, checkpoints: serial, offers, has_seen_a_load: false, rolled_back };
+        let mut log = Self { log, marks, offered, offers, has_seen_a_load: false, rolled_back };
         log.list_offers();
         log.note_releases(&records);
         if !lost_notes.is_empty() {
@@ -191,11 +187,6 @@ impl Records {
         let unsettles = !self.has_seen_a_load && records.any(|record| self.is_unsettling(record));
         self.offered.serial += u64::from(unsettles && self.offered.releases.insert(ANY_VERSION));
         unsettles.then(|| Entry::Offered(self.offered.clone()))
-    }
-
-    pub fn save_checkpoint(&mut self, release: ReleaseId, checkpoint: Checkpoint) -> io::Result<()> {
-        self.checkpoints += 1;
-        self.append([Entry::Checkpoint { serial: self.checkpoints, release, checkpoint }].into_iter())
     }
 
     pub fn drop_notes(&mut self, notes: &[Bytes], drafts: &Drafts) -> io::Result<()> {

@@ -19,6 +19,7 @@ mod retry;
 mod reverts;
 mod review;
 mod rollout;
+mod rules;
 mod stage;
 mod station;
 mod terminal;

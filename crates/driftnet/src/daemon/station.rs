@@ -127,10 +127,11 @@ impl Station {
         let (call, now) = (exit.call.clone(), self.clock.now());
         let failure = if call.hook == Hook::Health {
             let answer = self.sampler.finish(&exit);
-            let (metrics, failure) = exit.read_health([]);
+            let (metrics, failure) = exit.read_health(self.node.wanted_metrics(call.version));
+            let metrics: Vec<_> = metrics.iter().map(|(name, &value)| (name.as_str(), value)).collect();
             match answer {
                 Some(Answer::DidNotRun) => self.node.handle_no_sample(now),
-                _ => self.node.handle_sample(now, metrics.get("score").copied()),
+                _ => self.node.handle_sample(now, &metrics),
             }
             failure
         } else if let Some(answer) = self.detector.finish(&exit) {

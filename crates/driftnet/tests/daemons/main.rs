@@ -6,6 +6,7 @@ mod harbour;
 
 mod a_backup_is_whole;
 mod a_boat_needs_little_to_start;
+mod a_boat_steps_back;
 mod a_clone_starves_nobody;
 mod a_copied_folder_is_repaired;
 mod a_failed_publish_leaves_nothing;
@@ -29,6 +30,7 @@ mod keys_are_never_published;
 mod keys_change_at_sea;
 mod last_words_are_kept;
 mod later_formats_are_ignored;
+mod named_metrics_decide_a_rollout;
 mod no_build_waits_for_parity;
 mod nothing_waits_for_what_is_gone;
 mod old_data_opens_whole;

@@ -86,11 +86,15 @@ impl FloodedReports {
         self.waiting.values().any(|waiting| waiting.hurried == Some(lane))
     }
 
-    /// Those whose turn it is, as many as fit in `room` bytes: of all, or of those hurried in one lane.
+    /// Those whose turn it is, as many as fit in `room` bytes: of all, or of those hurried in one lane. Any room
+    /// at all takes the first, however long that is.
     pub fn next(&mut self, mut room: usize, only: Option<Lane>) -> Vec<FloodedReport> {
         let mut queue: Vec<_> =
             self.waiting.values_mut().filter(|it| only.is_none() || it.hurried == only).collect();
         queue.sort_by_key(|waiting| waiting.turn);
+        if room > 0 {
+            room = room.max(queue.first().map_or(0, |first| first.flooded.size()));
+        }
         let take = |waiting: &mut Waiting| {
             room = room.checked_sub(waiting.flooded.size())?;
             waiting.turn.0 += 1;
@@ -105,8 +109,8 @@ impl FloodedReports {
 /// Whether shore would learn something from the report. An alarm about a version that is rolled back has done its work.
 /// No later list shows it, so it would otherwise pass for news at every boat that it reached.
 fn is_needed(report: &Report, list: &MissingList, ledger: &Ledger) -> bool {
-    let accused = report.state.refused.or(report.state.running).and_then(|version| ledger.release(version));
-    let is_spent = report.is_unhealthy() && accused.is_some_and(|release| ledger.is_rolled_back(release));
+    let accused = report.accused().and_then(|version| ledger.release(version));
+    let is_spent = accused.is_some_and(|release| ledger.is_rolled_back(release));
     let is_news =
         if is_spent { list.asks_for(report.boat) } else { list.misses(report.boat, report.is_unhealthy()) };
     is_news && report.stamp.shore_boot == list.stamp.shore_boot

@@ -22,7 +22,7 @@ use crate::{
     ledger::Ledger,
     link::Link,
     output::{Answer, Hook, Outputs},
-    reports::Reporter,
+    reports::{Monitor, Reporter},
     retention::Retention,
     routing::Router,
     sync::Gossip,
@@ -52,7 +52,8 @@ pub(crate) struct Track {
     parities: Option<Parities>,
     /// Errors that the disk gave while the activator verified a version.
     read_errors: ReadErrors,
-    /// Shore has none.
+    /// Shore has neither.
+    monitor: Option<Monitor>,
     reporter: Option<Reporter>,
 }
 
@@ -64,10 +65,12 @@ impl Track {
         ledger: &Ledger,
         contents: &Contents,
         retention: Retention,
+        sample_every: Option<Duration>,
         mut reporter: Option<Reporter>,
     ) -> Self {
         let (now, at_shore) = (link.now, link.id == BoatId::SHORE);
         let mut installed = Installed::new(contents, retention.versions);
+        let monitor = (!at_shore).then(|| Monitor::new(link, sample_every, ledger, contents, &mut installed));
         if let Some(reporter) = &mut reporter {
             let last_ran = installed.last_known_good(ledger).map(|release| release.version);
             reporter.count_start(out, contents.short_starts, last_ran);
@@ -94,6 +97,7 @@ impl Track {
             scrubber: Scrubber::new(now, retention.scrub_bytes_per_second, !at_shore),
             parities: at_shore.then(|| Parities::new(now)),
             read_errors: ReadErrors::default(),
+            monitor,
             reporter,
         }
     }
@@ -112,6 +116,7 @@ impl Track {
         if let Content::Stage(stage) = &record.content {
             self.installed.note_order(stage, link.id);
             self.installed.forgive_tries(stage, link.id);
+            self.monitor.iter_mut().for_each(|monitor| monitor.handle_stage(link.now, stage));
         }
         self.activator.command(link.now, out, ledger, &mut self.installed);
     }
@@ -169,11 +174,13 @@ impl Track {
 
     pub fn end(&mut self, now: Time) {
         self.activator.end(now);
+        self.monitor.iter_mut().for_each(Monitor::end);
     }
 
     /// Whether no forbidden model is left running and nothing is left to write, or the time for that is up.
     pub fn may_end(&self, now: Time, is_saving_records: bool) -> bool {
-        let is_writing = self.installed.is_marking() || self.installed.is_clearing() || is_saving_records;
+        let is_saving = is_saving_records || self.monitor.as_ref().is_some_and(Monitor::is_saving);
+        let is_writing = self.installed.is_marking() || self.installed.is_clearing() || is_saving;
         self.activator.may_end(now, is_writing)
     }
 }
