@@ -233,6 +233,16 @@ pub enum Event {
     Retrying {
         version: Version,
     },
+    /// The boat's own scores fell on this version, and its stage lets it try the one before. It tries the two in turn
+    /// until that `has_helped`, and then stays back.
+    SteppedBack {
+        version: Version,
+        has_helped: bool,
+    },
+    /// The boat is no longer testing this version, or staying back from it.
+    StepBackEnded {
+        version: Version,
+    },
     /// Bytes of this version are corrupt on disk.
     Damaged {
         version: Version,

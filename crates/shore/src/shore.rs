@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use driftnet_base::seconds;
 use driftnet_node::{Node, Notice, Output, Outputs, Settings, Time};
-use driftnet_release::{Report, Stage};
+use driftnet_release::Report;
 use driftnet_store::Contents;
 
 use crate::{
@@ -15,9 +15,8 @@ use crate::{
     orders::Desk,
     questions::Questions,
     recovery::Recovery,
-    scores::Scores,
+    rollout::Judging,
     second_shore::SecondShore,
-    trial::Trial,
     troubles::Troubles,
 };
 
@@ -49,14 +48,7 @@ pub struct Shore {
     pub(crate) missing_lists: MissingLists,
     pub(crate) questions: Questions,
     pub(crate) reports: ReportTable,
-    pub(crate) trial: Option<Trial>,
-    /// Of older versions that boats still run, and of narrower stages whose recall is pending.
-    pub(crate) other_trials: Vec<Trial>,
-    /// Nothing has been judged since the start.
-    pub(crate) is_first_look: bool,
-    pub(crate) scores: Scores,
-    /// The last stage signed, and when. The disk may have refused it.
-    pub(crate) signed: Option<(Stage, Time)>,
+    pub(crate) judging: Judging,
     pub(crate) look_at: Time,
 }
 
@@ -105,11 +97,7 @@ impl Shore {
             recovery,
             troubles: Troubles::default(),
             tracker: None,
-            trial: None,
-            other_trials: Vec::new(),
-            is_first_look: true,
-            scores: Scores::default(),
-            signed: None,
+            judging: Judging::new(now, unix_s),
             look_at: now,
         };
         shore.state.follow(&shore.log, &mut shore.revision);
@@ -150,16 +138,10 @@ impl Shore {
                 let Ok(report) = Report::verify(&bytes, &self.credentials.roster, ledger.trust()) else {
                     return;
                 };
-                let staged =
-                    ledger.on_trial().is_some_and(|(release, _)| ledger.allows(release, report.boat));
-                self.reports.enter(self.now, report, staged);
+                self.reports.enter(self.now, report);
             }
             Notice::Saving(records, ticket) => self.annotate(records, ticket),
-            Notice::StageSaved(stage) => {
-                let fleet = self.credentials.roster(ledger).boats.into_iter().map(|boat| boat.id);
-                let boats = fleet.filter(|&boat| stage.includes(boat)).collect();
-                self.out.event(Event::Cohort { version: stage.version, percent: stage.percent, boats });
-            }
+            Notice::StageSaved(stage) => self.announce_cohort(&stage),
             Notice::InForce(note) => self.handle_committed(&note),
             Notice::Archived(result) => self.handle_archived(result),
             Notice::SecondAnswered { found, was_read, was_blank } => {

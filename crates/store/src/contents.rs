@@ -31,7 +31,10 @@ pub struct Contents {
     /// This folder may be older than the detector's model, and that model may be forbidden: a new rollback or a rotation came
     /// before the first load of an earlier run, and none has loaded since, or only the second place has it.
     pub is_unsettled: bool,
+    /// What the first release of the program had measured. Nothing writes these any more.
     pub checkpoints: BTreeMap<ReleaseId, Checkpoint>,
+    /// What a boat has measured of its detector, in the node's own format. `None` if that cannot be read.
+    pub measurements: Option<Bytes>,
     /// Those that version 0.1.0 left in either place, if the key in force signed them.
     pub summaries: Vec<Verified<Summary>>,
     /// How many starts in a row ended before the boat had reported what it ran, or had switched. Zero if that cannot be read.

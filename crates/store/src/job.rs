@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use driftnet_release::{BadChunk, BitSet, Chunk, Part, Record, Release, Symbol, Verified, XorSet};
 
-use crate::{Checkpoint, Kept, Mark, Past, SecondChange, SpareDelta, Spared, Volume};
+use crate::{Kept, Mark, Past, SecondChange, SpareDelta, Spared, Volume};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChunkRef {
@@ -67,12 +67,12 @@ pub enum Job {
     Unlink(Release),
     /// Needs no new space.
     Mark(Release, Mark),
-    /// Needs no new space. It has the lane of records, so on a slow disk the version may run before it is saved.
-    SaveCheckpoint(Release, Checkpoint),
     /// See [`Contents::short_starts`](crate::Contents::short_starts). No record or revert waits for it.
     SaveStarts(u32),
     /// The same for [`Contents::slowest_load_s`](crate::Contents::slowest_load_s).
     SaveSlowestLoad(u32),
+    /// Replaces [`Contents::measurements`](crate::Contents::measurements). No record or revert waits for it.
+    SaveMeasurements(Bytes),
     /// Removes the version's folder with its `Loaded` mark, its index and any blocks fetched for it. Never
     /// the factory version. Needs no new space.
     RemoveVersion(Release),
@@ -145,7 +145,6 @@ impl Job {
         match self {
             Self::SaveRecords(_)
             | Self::SaveOrders { .. }
-            | Self::SaveCheckpoint(..)
             | Self::Archive(_)
             | Self::Forget(_)
             | Self::Scrub(Scrub::Records) => Lane::Records,
@@ -161,7 +160,7 @@ impl Job {
             Self::SaveSecond(_) => Lane::Second,
             Self::SpareDelta(_) | Self::SpareAudit(_) => Lane::Spares,
             // Only a boat asks for it, which has no other use for this lane. A start must count even in a revert.
-            Self::SaveStarts(_) => Lane::Spares,
+            Self::SaveStarts(_) | Self::SaveMeasurements(_) => Lane::Spares,
         }
     }
 
@@ -187,8 +186,8 @@ pub enum Done {
     Swap(Release, Result<(), JobError>),
     Unlink(Release, Result<(), JobError>),
     Mark(Release, Mark, Result<(), JobError>),
-    SaveCheckpoint(Result<(), JobError>),
     SaveStarts(Result<(), JobError>),
+    SaveMeasurements(Result<(), JobError>),
     SaveSlowestLoad(Result<(), JobError>),
     RemoveVersion(Release, Result<(), JobError>),
     RemoveDelta(Release, Result<(), JobError>),

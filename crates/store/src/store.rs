@@ -88,6 +88,7 @@ impl Store {
             current_fallback: None,
             is_unsettled: log.is_unsettled() || from_second.iter().any(|record| log.is_unsettling(record)),
             checkpoints,
+            measurements: read_all(&*disk, paths::MEASUREMENTS).ok().flatten(),
             summaries,
             short_starts: read_number(&*disk, paths::STARTS).unwrap_or(0),
             slowest_load_s: read_number(&*disk, paths::SLOWEST_LOAD).unwrap_or(0),
@@ -220,9 +221,10 @@ impl Store {
                 let result = self.records().save_mark(release.id(), mark);
                 Done::Mark(release, mark, result.map_err(Into::into))
             }
-            Job::SaveCheckpoint(release, checkpoint) => Done::SaveCheckpoint(
-                self.records().save_checkpoint(release.id(), checkpoint).map_err(Into::into),
-            ),
+            Job::SaveMeasurements(bytes) => {
+                let result = self.drafts.save(&*self.disk, Path::new(paths::MEASUREMENTS), &bytes);
+                Done::SaveMeasurements(result.map_err(Into::into))
+            }
             Job::SaveStarts(count) => Done::SaveStarts(self.save_number(paths::STARTS, count)),
             Job::SaveSlowestLoad(seconds) => {
                 Done::SaveSlowestLoad(self.save_number(paths::SLOWEST_LOAD, seconds))

@@ -1,8 +1,9 @@
 //! The one release that the operator's mind is on, and how it stands.
 
 use driftnet_node::ReleaseStatus;
+use driftnet_release::verdict::cohort_size;
 use driftnet_release::{Description, Version};
-use driftnet_shore::{AuditAction, Ending, FleetView, Rollout, cohort_size};
+use driftnet_shore::{AuditAction, Ending, FleetView, Rollout};
 use serde::Serialize;
 
 use super::{
@@ -66,7 +67,14 @@ fn rollout_of(fleet: &FleetView, version: Version) -> Option<&Rollout> {
 pub fn progress(fleet: &FleetView) -> Option<String> {
     let Some(Rollout { version, plan, paused, .. }) = &fleet.rollout else {
         let trial = fleet.trial.as_ref().filter(|trial| is_complete(fleet, trial.version))?;
-        return Some(format!("The rollout of version {} is complete, at {}%.", trial.version, trial.percent));
+        let held = match trial.held_back.len() {
+            0 => String::new(),
+            boats => format!(", with {} held back as a comparison", words::boats(boats)),
+        };
+        return Some(format!(
+            "The rollout of version {} is complete, at {}%{held}.",
+            trial.version, trial.percent
+        ));
     };
     let mode = match (paused, plan.gate) {
         (true, _) => "is paused",

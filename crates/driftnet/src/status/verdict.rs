@@ -13,7 +13,7 @@ pub struct Judgement<'a> {
     /// The verdict, to follow "Version 2 at 3%: ".
     pub summary: String,
     pub grounds: String,
-    /// How many boats have soaked, of how many that the stage waits for.
+    /// How many boats have soaked, of how many that are staged.
     pub soaked: (usize, usize),
     pub unhealthy: &'a [BoatId],
     pub awaited: &'a [BoatId],
@@ -37,10 +37,9 @@ impl<'a> Judgement<'a> {
     pub fn of(finding: &'a Finding) -> Self {
         let evidence = &finding.evidence;
         let (state, metric) = match finding.verdict {
-            Verdict::Healthy => (State::Healthy, "healthy"),
             Verdict::Sick => (State::Sick, "sick"),
             _ if finding.alert => (State::NeedsOperator, "alert"),
-            Verdict::NotEnoughEvidence(Doubt::Confirming) => (State::Sick, "undecided"),
+            Verdict::Healthy => (State::Healthy, "healthy"),
             Verdict::NotEnoughEvidence(Doubt::Soaking) => (State::Soaking, "undecided"),
             Verdict::NotEnoughEvidence(_) => (State::InDoubt, "undecided"),
         };
@@ -48,7 +47,7 @@ impl<'a> Judgement<'a> {
             state,
             summary: summary(finding),
             grounds: grounds(finding),
-            soaked: (evidence.soaked, evidence.newcomers),
+            soaked: (evidence.soaked, evidence.included),
             unhealthy: &evidence.unhealthy,
             awaited: &evidence.awaited,
             groups: [("staged", evidence.staged), ("others", evidence.others)],
@@ -92,42 +91,35 @@ impl Logged {
 }
 
 fn summary(finding: &Finding) -> String {
-    let doubt = match finding.verdict {
-        Verdict::Healthy => return "healthy".into(),
-        Verdict::Sick => return "sick".into(),
-        Verdict::NotEnoughEvidence(Doubt::Soaking) => "the soak is not covered yet",
-        Verdict::NotEnoughEvidence(Doubt::Suspect) => "more staged boats are unhealthy than others",
-        Verdict::NotEnoughEvidence(Doubt::Inconclusive) => "a few staged boats stay unhealthy or silent",
-        Verdict::NotEnoughEvidence(Doubt::Absent) => "boats have stopped reporting since their soak",
-        Verdict::NotEnoughEvidence(Doubt::Lower) => "the staged boats score less than the others",
-        Verdict::NotEnoughEvidence(Doubt::Weather) => "scores have fallen on every version",
-        Verdict::NotEnoughEvidence(Doubt::Confirming) => "it looks sick, and goes back if it stays so",
-        Verdict::NotEnoughEvidence(Doubt::FleetWideDrop) => {
-            "scores have fallen, and no boat is left to compare with"
+    let reason = &finding.reason;
+    match finding.verdict {
+        Verdict::Sick => "sick".into(),
+        _ if finding.alert => format!("ALERT: {reason}; you must decide"),
+        Verdict::Healthy => "healthy".into(),
+        Verdict::NotEnoughEvidence(Doubt::Soaking) => {
+            "not enough evidence (the soak is not covered yet)".into()
         }
-    };
-    if finding.alert {
-        return format!("ALERT: {doubt}; you must decide");
+        Verdict::NotEnoughEvidence(_) => format!("not enough evidence ({reason})"),
     }
-    format!("not enough evidence ({doubt})")
 }
 
-fn grounds(Finding { p_value, evidence, .. }: &Finding) -> String {
-    let causes = [
-        (evidence.refused, "failed to load"),
-        (evidence.restarting, "keep restarting"),
-        (evidence.silent, "silent"),
-    ];
-    let causes =
-        causes.iter().filter(|(boats, _)| *boats > 0).map(|(boats, cause)| format!(", {boats} {cause}"));
-    let staged = group(evidence.staged) + &causes.collect::<String>();
-    let p = if *p_value < 0.001 { format!("{p_value:.0e}") } else { format!("{p_value:.3}") };
-    let others = (evidence.others.boats > 0).then(|| format!("{}; p = {p}", group(evidence.others)));
+fn grounds(finding: &Finding) -> String {
+    let evidence = &finding.evidence;
+    let why = match (finding.verdict, &finding.cause) {
+        (Verdict::Sick, _) => format!("It is recalled because {} ", symptoms(finding)),
+        (_, Some(cause)) => format!("{cause} "),
+        (_, None) => String::new(),
+    };
+    // The medians of all the staged boats would hide the fall of a few, which a recall's own figures show.
+    let shown =
+        |it: Group| group(if finding.verdict == Verdict::Sick { Group { score: None, ..it } } else { it });
+    let others = (evidence.others.boats > 0).then(|| shown(evidence.others));
     format!(
-        "Staged: {staged}. Others: {}. Soaked or unhealthy: {} of {}.",
+        "{why}Staged: {}. Others: {}. Soaked: {} of {}.",
+        shown(evidence.staged),
         others.as_deref().unwrap_or("none to compare with"),
         evidence.soaked,
-        evidence.newcomers
+        evidence.included
     )
 }
 
@@ -138,25 +130,8 @@ fn group(Group { boats, unhealthy, score, baseline }: Group) -> String {
 }
 
 /// Why shore recalled a version, to follow "because ".
-fn symptoms(Finding { evidence, .. }: &Finding) -> String {
-    let (staged, others) = (evidence.staged, evidence.others);
-    let mut text = format!("{} of {} staged boats were unhealthy", staged.unhealthy, staged.boats);
-    if others.boats > 0 {
-        text += &format!(", against {} of {} on older versions", others.unhealthy, others.boats);
-    }
-    text += ".";
-    if let Group { score: Some(score), baseline: Some(baseline), .. } = staged {
-        text += &format!(" Their median score went from {baseline} to {score}.");
-    }
-    let causes = [
-        (evidence.refused, "could not load it"),
-        (evidence.restarting, "kept restarting"),
-        (evidence.silent, "stopped answering"),
-    ];
-    for (boats, cause) in causes.into_iter().filter(|&(boats, _)| boats > 0) {
-        text += &format!(" {boats} {cause}.");
-    }
-    text
+fn symptoms(Finding { reason, cause, .. }: &Finding) -> String {
+    format!("{reason}.{}", cause.as_ref().map(|cause| format!(" {cause}")).unwrap_or_default())
 }
 
 /// One line of the charts beside a recall.

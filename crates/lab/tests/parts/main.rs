@@ -3,10 +3,12 @@
 #[path = "../../../store/tests/common/mod.rs"]
 mod common;
 mod faulty;
+mod sea;
 mod shore_alone;
 
+mod a_few_boats_decide_nothing;
 mod a_race_shows_every_run;
-mod a_start_notice_is_only_a_restart;
+mod a_rollout_keeps_to_its_plan;
 mod a_version_that_keeps_health_from_starting;
 mod checker_catches_broken_promises;
 mod doubt_is_not_forgotten;
@@ -15,6 +17,7 @@ mod old_evidence_is_no_evidence;
 mod runs_are_drawn;
 mod shore_alerts_and_audits;
 mod shore_is_not_misled;
+mod shore_lists_boats_of_any_number;
 mod shore_says_when_bytes_are_lost;
 mod shore_signs_only_what_it_should;
 mod shore_stays_bounded;
@@ -22,6 +25,7 @@ mod simulated_disk_and_math_are_faithful;
 mod store_survives_a_fault_at_every_step;
 mod the_log_outlasts_its_disk;
 mod the_scrub_reads_the_disk_itself;
+mod the_verdict_is_right;
 mod the_yardstick_is_steady;
 mod weather_before_a_rollout;
 mod what_shore_cannot_know;

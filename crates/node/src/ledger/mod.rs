@@ -232,8 +232,9 @@ impl Ledger {
 
     /// The live releases that have a stage, newest first, each with its widest. Their health is watched.
     pub fn staged(&self) -> impl Iterator<Item = (&Release, &Stage)> {
-        let rank =
-            |stage: &Stage| (stage.retry == 0, stage.percent.to_bits(), stage.watch.soak_s, stage.watch.drop);
+        let rank = |stage: &Stage| {
+            (stage.retry == 0, stage.percent.to_bits(), stage.plan.signed_at, stage.plan.soak_s)
+        };
         self.live()
             .filter_map(move |release| Some((release, self.stages(release).iter().max_by_key(|s| rank(s))?)))
     }

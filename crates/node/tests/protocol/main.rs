@@ -7,7 +7,7 @@ mod office;
 
 mod a_boat_holds_what_it_says;
 mod a_boat_in_doubt_is_told_why;
-mod a_boat_judges_its_own_scores;
+mod a_boat_reports_what_it_measured;
 mod a_boat_steps_only_where_it_may;
 mod a_boat_that_has_gone_gets_few_offers;
 mod a_boat_that_has_just_started_asks_first;
@@ -31,6 +31,7 @@ mod a_revoked_boats_talk_is_not_believed;
 mod a_rollback_waits_behind_no_record;
 mod a_rolled_back_model_is_off_in_time;
 mod a_search_for_a_model_is_bounded;
+mod a_start_among_witnesses_is_short;
 mod a_thiefs_records_cost_bounded_work;
 mod a_version_is_blamed_only_for_its_own_faults;
 mod a_version_is_tried_again;

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use driftnet_release::{Version, Watch};
+use driftnet_release::Version;
 use serde::{Deserialize, Serialize};
 
 use super::{Position, Term};
-use crate::{Alert, Finding, PastVerdict, Picks, Sample, State, Timing, WithoutFallback};
+use crate::{Alert, Finding, PastVerdict, Plan, Rollout, Sample, State, Timing, WithoutFallback};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
@@ -64,6 +64,8 @@ pub enum AuditAction {
         percent: f64,
         by: Author,
     },
+    /// The stage of 100% includes these boats, which the operator had excluded from the earlier ones.
+    TookIn(Vec<String>),
     RolledBack {
         by: Author,
     },
@@ -144,29 +146,6 @@ pub enum Ending {
     Twins,
     /// Another shore leads, and any rollout is that one's.
     SecondShore,
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Plan {
-    /// In percent, rising.
-    pub stages: Vec<f64>,
-    pub watch: Watch,
-    /// Whether each stage after the first waits for the operator.
-    pub gate: bool,
-    pub picks: Picks,
-}
-
-impl Default for Plan {
-    fn default() -> Self {
-        Self { stages: vec![3.0, 25.0, 100.0], watch: Watch::default(), gate: false, picks: Picks::default() }
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
-pub struct Rollout {
-    pub version: Version,
-    pub plan: Plan,
-    pub paused: bool,
 }
 
 impl Entry {

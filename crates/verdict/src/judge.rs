@@ -1,0 +1,224 @@
+//! Puts the lots and the plain rule together, and says what shore should do next.
+
+use driftnet_base::{BitSet, BoatId};
+
+use crate::{
+    Alert, Boat, Case, Evidence, Finding, Reason, Rule, Runs, Tally, Verdict, Widening,
+    case::Scene,
+    constants::{
+        ASK_AFTER_S, ASK_WATCHED_AFTER_S, AWAY_AFTER_S, FEWEST_ACCUSING, FRESH_S, MOST_ADDED, MOST_WANTED,
+        PATIENCE_S, WITNESSES,
+    },
+    lots::Tosses,
+    standing::Standings,
+};
+
+/// What shore should do about a release now.
+pub fn judge(case: &Case) -> Finding {
+    let Some(scene) = Scene::new(case) else {
+        let verdict = Verdict::Wait(Reason::Soaking);
+        return Finding { verdict, alert: None, wanted: Vec::new(), tally: Tally::default() };
+    };
+    let tosses = Tosses::new(&scene);
+    let standings = Standings::new(&scene);
+    let tally = standings.tally();
+    let mut charge = tosses.charge();
+    let lots_decide = tosses.can_decide();
+    let judge = Judge { scene: &scene, tosses: &tosses, standings: &standings, tally: &tally, lots_decide };
+    if !lots_decide {
+        charge.suspects.extend(standings.falling());
+    }
+    if let Some(falls) = (!lots_decide).then(|| standings.falls()).flatten() {
+        charge.suspects.extend(falls.needed);
+        if falls.is_proven && !judge.can_be_confirmed(&falls.evidence) {
+            charge.recall.get_or_insert(falls.evidence);
+        } else {
+            charge.doubt.get_or_insert((falls.evidence, BitSet::default()));
+        }
+    }
+    if let Some(evidence) = charge.recall {
+        return Finding { verdict: Verdict::Recall(evidence), alert: None, wanted: Vec::new(), tally };
+    }
+
+    let verdict = judge.verdict(charge.doubt);
+    let needed = if verdict == Verdict::Promote { Vec::new() } else { judge.needed_to_pass() };
+    let alert = judge.alert(&verdict);
+    Finding { verdict, alert, wanted: wanted(&scene, &charge.suspects, &needed), tally }
+}
+
+/// The boats to ask, of those that a recall or a promotion needs. The stalest come first, so that a long list is gone
+/// through before any of it is asked again.
+fn wanted(scene: &Scene, for_recall: &[&Boat], for_promotion: &[&Boat]) -> Vec<BoatId> {
+    let lists = [
+        (for_recall, FRESH_S),
+        (for_recall, ASK_WATCHED_AFTER_S),
+        (for_recall, ASK_AFTER_S),
+        (for_promotion, ASK_WATCHED_AFTER_S),
+    ];
+    let stale =
+        lists.into_iter().flat_map(|(boats, age_s)| boats.iter().filter(move |it| scene.age_s(it) >= age_s));
+    let may_answer = stale.filter(|boat| scene.unheard_s(boat) < AWAY_AFTER_S);
+    let mut wanted = BitSet::default();
+    let mut boats: Vec<_> =
+        may_answer.map(|boat| boat.id).filter(|id| wanted.insert(id.0)).take(MOST_WANTED).collect();
+    boats.sort_unstable();
+    boats
+}
+
+struct Judge<'a, 'b> {
+    scene: &'a Scene<'a>,
+    tosses: &'b Tosses<'a>,
+    standings: &'b Standings<'a>,
+    tally: &'b Tally,
+    lots_decide: bool,
+}
+
+impl<'a> Judge<'a, '_> {
+    /// The verdict on a release that is not to be recalled.
+    fn verdict(&self, doubt: Option<(Evidence, BitSet)>) -> Verdict {
+        let cleared = self.clear();
+        let is_overdue = self.overdue_s() > 0;
+        match (doubt, cleared) {
+            (None, Ok(())) => Verdict::Promote,
+            (None, Err(reason)) => {
+                let may_help = is_overdue && !matches!(reason, Reason::Unmeasured(_));
+                let widening = may_help.then(|| self.widening(BitSet::default())).flatten();
+                widening.map_or(Verdict::Wait(reason), Verdict::TossAgain)
+            }
+            (Some((evidence, among)), cleared) => {
+                // Where lots cannot decide, the plain rule may yet need no more boats.
+                let is_of_use =
+                    self.lots_decide || self.can_be_confirmed(&evidence) && evidence.rule == Rule::Plain;
+                match (is_overdue || is_of_use && self.newest_have_spoken())
+                    .then(|| self.widening(among))
+                    .flatten()
+                {
+                    Some(widening) => Verdict::TossAgain(widening),
+                    // The next stage is then the only way left to more tosses. The last stage has a holdback for that.
+                    None if is_overdue
+                        && cleared.is_ok()
+                        && self.lots_decide
+                        && self.scene.case.next_size.is_some() =>
+                    {
+                        Verdict::Promote
+                    }
+                    None => Verdict::Wait(Reason::Doubt(evidence)),
+                }
+            }
+        }
+    }
+
+    /// Whether the plain rule rests on so few boats that they may be captured, and more can be drawn to find out.
+    /// A lone canary is believed only if the next stage is the whole fleet.
+    fn can_be_confirmed(&self, Evidence { boats, fell_otherwise, out_of, .. }: &Evidence) -> bool {
+        let is_thin = match boats.len() + usize::from(*fell_otherwise) {
+            1 => *out_of > 1 || self.scene.case.next_size < Some(self.scene.case.boats.len()),
+            fell => fell < FEWEST_ACCUSING.min(*out_of),
+        };
+        is_thin && self.widening(BitSet::default()).is_some()
+    }
+
+    fn clear(&self) -> Result<(), Reason> {
+        if self.scene.case.has_passed {
+            return Ok(());
+        }
+        let by_lots = if self.scene.is_last() { None } else { self.tosses.clear() };
+        if by_lots.is_none() || !self.lots_decide {
+            self.standings.soaked()?;
+        }
+        by_lots.unwrap_or(Ok(()))?;
+        let is_well = self.lots_decide || self.standings.are_well() || self.others_show_weather();
+        if is_well { Ok(()) } else { Err(Reason::Inconclusive) }
+    }
+
+    fn needed_to_pass(&self) -> Vec<&'a Boat<'a>> {
+        if self.scene.case.has_passed || self.since_signed_s() < self.scene.plan.soak_s {
+            return Vec::new();
+        }
+        let panel = self.tosses.panel_boats(self.scene.plan.soak_s).filter(|_| !self.scene.is_last());
+        let mut needed: Vec<_> = panel.collect();
+        if needed.is_empty() || !self.lots_decide {
+            needed.extend(self.standings.ripe());
+        }
+        needed
+    }
+
+    /// Whether the boats that are not staged have fallen about as often as those that are. One boat's word is not
+    /// enough, since it may be captured.
+    fn others_show_weather(&self) -> bool {
+        let Tally { staged, fallen, others, others_fallen, .. } = self.tally;
+        others_fallen.len() >= WITNESSES && 2 * others_fallen.len() * staged >= fallen.len() * others
+    }
+
+    fn since_signed_s(&self) -> u32 {
+        self.scene.case.now.since(self.scene.plan.signed_at.max(self.scene.case.listening_since))
+    }
+
+    /// The boats that the newest stage added.
+    fn newest(&self) -> impl Iterator<Item = &'a Boat<'a>> {
+        let is_newest = |id| self.scene.staging(id).is_some_and(|it| std::ptr::eq(it.plan, self.scene.plan));
+        self.scene.boats().filter(move |boat| is_newest(boat.id))
+    }
+
+    /// How long ago the newest stage should have passed, counted from when half of its boats that are heard switched.
+    /// A stage whose boats are heard, and are still waiting for the release, is not overdue.
+    fn overdue_s(&self) -> u32 {
+        let since_signed_s = self.since_signed_s();
+        let ran_s = |boat: &Boat| match boat.measurements.filter(|_| self.scene.age_s(boat) <= FRESH_S) {
+            Some(heard) if boat.runs == Runs::This => heard.ran_s.min(since_signed_s),
+            Some(_) if boat.runs == Runs::Older => since_signed_s.saturating_sub(AWAY_AFTER_S),
+            _ => since_signed_s,
+        };
+        let mut ran: Vec<_> = self.newest().map(ran_s).collect();
+        ran.sort_unstable();
+        let turns_s = self.scene.plan.turns_s(self.scene.plan.lots.turns.len());
+        let due_s = self.scene.plan.soak_s.saturating_add(turns_s).saturating_add(PATIENCE_S);
+        ran.get(ran.len() / 2).unwrap_or(&since_signed_s).saturating_sub(due_s)
+    }
+
+    /// Whether most of the newest stage's boats have run the release for a turn, so that their tosses are in.
+    fn newest_have_spoken(&self) -> bool {
+        let has_spoken = |boat: &&Boat| {
+            boat.runs != Runs::Older
+                && boat.measurements.is_some_and(|it| it.ran_s >= self.scene.plan.turn_s())
+        };
+        4 * self.newest().filter(has_spoken).count() > 3 * self.newest().count()
+    }
+
+    /// A few more boats, unless the stage has grown enough, or shore hears too little for them to be of use.
+    fn widening(&self, among: BitSet) -> Option<Widening> {
+        let size = |index: usize| self.scene.stages[index].boats.map(BitSet::len);
+        let planned = size(self.scene.planned)?;
+        let staged = size(self.scene.stages.len() - 1)?;
+        let at_once = planned.clamp(FEWEST_ACCUSING, MOST_ADDED);
+        // A stage never grows into the next one, but a lone canary may always have a second beside it.
+        let room = self.scene.case.next_size?.saturating_sub(1).max(self.scene.case.next_size?.min(2));
+        let most = (planned + 2 * at_once).min(room).min(self.scene.case.boats.len().saturating_sub(1));
+        let added =
+            if among.is_empty() { at_once } else { at_once.min((among.len() / 5).max(FEWEST_ACCUSING)) };
+        let size = most.min(staged + added);
+        let heard = self.scene.boats().filter(|boat| self.scene.fresh(boat).is_some()).count();
+        (size > staged && heard > at_once.min(self.scene.case.boats.len() / 2))
+            .then_some(Widening { size, among })
+    }
+
+    fn alert(&self, verdict: &Verdict) -> Option<Alert> {
+        let overdue_s = self.overdue_s();
+        if let Verdict::Wait(reason) = verdict
+            && overdue_s > PATIENCE_S
+        {
+            return Some(Alert::Stuck(reason.clone()));
+        }
+        let enough = (self.tally.staged / 100).max(FEWEST_ACCUSING).min(self.tally.staged / 2 + 1);
+        let fallen: Vec<_> = self.standings.long_fallen().map(|boat| boat.id).collect();
+        if fallen.len() >= enough && !self.others_show_weather() {
+            return Some(Alert::Fallen(fallen));
+        }
+        // A shore that hears nobody has a fault of its own, and blames no release for that.
+        let (away, heard): (Vec<&Boat>, Vec<_>) =
+            self.scene.boats().partition(|boat| self.scene.unheard_s(boat) >= AWAY_AFTER_S);
+        let away: Vec<_> =
+            away.iter().map(|boat| boat.id).filter(|&id| self.scene.staging(id).is_some()).collect();
+        (away.len() >= enough && !heard.is_empty()).then_some(Alert::Unheard(away))
+    }
+}

@@ -1,0 +1,306 @@
+//! The one plain rule, for where lots cannot decide: the fleet is tiny, the canaries were pinned, or no boat is left to
+//! compare with.
+//!
+//! A release is recalled when most staged boats, or more than chance explains, fell and stay down, while the others
+//! freshly report that they did not. If there are no others, only falls within the soak count. A stage passes when nearly
+//! all its boats have soaked well. A boat that is unheard counts for neither.
+
+use std::ops::Range;
+
+use crate::{
+    Boat, Change, Evidence, Fault, Measurements, Reason, Rule, Runs,
+    constants::{
+        AWAY_AFTER_S, CHANCE, DEEP_FALL, FEWEST_ACCUSING, MOST_OTHERS, NEARLY_ALL, ONE_MAY_FALL_AMONG,
+        OTHERS_MAY_FALL, SICK_PART, SLOTS, STEADY_GAIN,
+    },
+    measurements::Tag,
+    odds::{chance_of, median},
+    probe::Subject,
+    standing::{Fall, Staged, Standings, fall_in, stay},
+};
+
+/// What the rule makes of the falls, if they are enough to matter.
+pub struct Falls<'a> {
+    pub evidence: Evidence,
+    pub is_proven: bool,
+    /// The boats whose fresh reports the rule needs.
+    pub needed: Vec<&'a Boat<'a>>,
+}
+
+/// The two sides that the rule compares.
+struct Sides<'a, 'b> {
+    fallen: Vec<&'b Staged<'a>>,
+    /// How many boats could have been among the fallen.
+    exposed: usize,
+    /// So many falls are enough, whatever chance could explain.
+    enough: usize,
+    others: Vec<&'a Boat<'a>>,
+}
+
+/// What both sides are measured by, so that they have had the same weather.
+struct Yardstick<'a> {
+    subject: Subject<'a>,
+    stage: Tag,
+    span: Range<i64>,
+}
+
+impl Sides<'_, '_> {
+    /// Whether so many falls are most of the boats, or more than chance explains.
+    fn matters(&self, fell: usize, others_fell: usize, others: usize) -> bool {
+        fell >= self.enough
+            || fell >= FEWEST_ACCUSING && chance_of(fell, self.exposed, others_fell, others) < CHANCE
+    }
+}
+
+impl<'a> Standings<'a> {
+    /// Applies the rule to the falls. `None` if they are too few, or if the other boats fell too.
+    pub fn falls(&self) -> Option<Falls<'a>> {
+        self.sides().iter().filter_map(|sides| self.compare(sides)).max_by_key(|falls| falls.is_proven)
+    }
+
+    fn compare(&self, sides: &Sides<'a, '_>) -> Option<Falls<'a>> {
+        if !sides.matters(sides.fallen.len(), 0, sides.others.len()) {
+            return None;
+        }
+        let yardstick = self.yardstick(sides)?;
+        let subject = yardstick.subject;
+        let (evidence, others) = self.measure(sides, &yardstick);
+        let fell = evidence.boats.len() + usize::from(evidence.fell_otherwise);
+        let steady = others.iter().filter(|&&other| is_steady(subject, other, evidence.staged)).count();
+        let others_fell = others.len() - steady;
+
+        let is_behind =
+            |it: &&&Staged| self.scene.fresh(it.boat).is_none_or(|it| it.end() < yardstick.span.end);
+        let may_have_fallen = sides.fallen.len().min(fell + sides.fallen.iter().filter(is_behind).count());
+        let is_weather = others_fell as f64 > OTHERS_MAY_FALL * sides.others.len() as f64;
+        if is_weather || !sides.matters(may_have_fallen, 0, sides.others.len()) {
+            return None;
+        }
+        // One boat that goes silent has more likely sailed out of range.
+        let fewest = if subject.fault() == Some(Fault::Silence) { 2 } else { 1 };
+        let others_are_steady = sides.others.is_empty() || 2 * steady > sides.others.len();
+        // Among many boats, noise alone gives two of them a baseline that is a drop too high.
+        let are_few = fell < FEWEST_ACCUSING && fell * FEWEST_ACCUSING < sides.exposed;
+        let is_deep = subject.gain(evidence.staged) <= -DEEP_FALL || subject.fault().is_some();
+        let is_proven = others_are_steady
+            && (is_deep || !are_few)
+            && evidence.boats.len() >= fewest
+            && sides.matters(fell, others_fell, others.len());
+        let needed = sides.others.iter().copied().chain(sides.fallen.iter().map(|it| it.boat)).collect();
+        Some(Falls { evidence, is_proven, needed })
+    }
+
+    /// What the fresh reports of both sides show, and the change of each of the other boats.
+    fn measure(&self, sides: &Sides<'a, '_>, yardstick: &Yardstick) -> (Evidence, Vec<Change>) {
+        let subject = yardstick.subject;
+        let is_comparable = self.heard_with(&sides.fallen, yardstick.stage);
+        let (otherwise, alike): (Vec<&Staged>, Vec<_>) =
+            sides.fallen.iter().partition(|it| self.is_down_otherwise(it, subject));
+        let alike = alike.into_iter().filter(|it| is_comparable(&it.boat));
+        let (boats, changes): (_, Vec<_>) =
+            alike.filter_map(|it| Some((it.boat.id, self.fall(it, yardstick)?))).unzip();
+        let others = sides.others.iter().filter(|boat| is_comparable(boat));
+        let others: Vec<_> = others.filter_map(|boat| self.change(boat, yardstick)).collect();
+        let evidence = Evidence {
+            rule: Rule::Plain,
+            metric: subject.name(),
+            fault: subject.fault(),
+            boats,
+            fell_otherwise: otherwise.len() as u16,
+            out_of: sides.exposed,
+            staged: Change::median(&changes),
+            others: (!others.is_empty()).then(|| Change::median(&others)),
+        };
+        (evidence, others)
+    }
+
+    /// The ways in which the fleet is split in two.
+    fn sides(&self) -> Vec<Sides<'a, '_>> {
+        if self.staged.iter().all(|it| it.fall.is_none()) {
+            return Vec::new();
+        }
+        let planned = self.scene.planned;
+        let (waiting, switched): (Vec<_>, Vec<_>) =
+            self.present().partition(|it| it.boat.runs == Runs::Older && it.fall.is_none());
+        let boats = |side: &[&Staged<'a>]| side.iter().map(|it| it.boat).collect::<Vec<_>>();
+        let mut others = [self.others.clone(), boats(&waiting)].concat();
+        others.retain(self.heard_with(&switched, self.scene.tag(planned)));
+        let most = (self.present().count() / 2 + 1).max(self.staged.len().min(2));
+        let mut sides = Vec::new();
+        if others.is_empty() {
+            // Every boat runs the release. Weather would strike those that have soaked well too, so they stand in.
+            let is_in_soak = |fall: Fall| (1..=self.scene.plan.soak_s).contains(&fall.at_s);
+            let fell_in_soak = |it: &&Staged| it.fall.is_some_and(is_in_soak);
+            let (soaked, young): (Vec<_>, Vec<_>) = switched
+                .iter()
+                .copied()
+                .partition(|it| it.stage < planned && it.has_soaked && !fell_in_soak(it));
+            sides.push(self.side(&young, most, boats(&soaked), is_in_soak));
+            let (fallen, rest): (Vec<_>, Vec<_>) =
+                switched.iter().copied().partition(|it| fell_in_soak(it) && it.fall.is_some_and(is_telling));
+            let part = ((switched.len() as f64 * SICK_PART).ceil() as usize).max(2);
+            if fallen.len() >= part && rest.len() >= fallen.len() {
+                sides.push(Sides {
+                    exposed: switched.len(),
+                    ..self.side(&fallen, part, boats(&rest), is_in_soak)
+                });
+            }
+        } else {
+            sides.push(self.side(&switched, most, others.clone(), |_| true));
+        }
+        // A sickness that comes with age strikes the earlier stages first.
+        let (earlier, later): (Vec<_>, Vec<_>) = switched.iter().copied().partition(|it| it.stage < planned);
+        if earlier.len() > 1 && !later.is_empty() {
+            sides.push(self.side(
+                &earlier,
+                earlier.len() / 2 + 1,
+                [others, boats(&later)].concat(),
+                |fall| fall.at_s > 0 && is_telling(fall),
+            ));
+        }
+        sides
+    }
+
+    /// `counts` says whether a fall counts.
+    fn side<'b>(
+        &self,
+        exposed: &[&'b Staged<'a>],
+        enough: usize,
+        mut others: Vec<&'a Boat<'a>>,
+        counts: impl Fn(Fall) -> bool,
+    ) -> Sides<'a, 'b> {
+        let is_present = |boat: &&Boat| self.scene.unheard_s(boat) < AWAY_AFTER_S;
+        if others.iter().any(is_present) {
+            others.retain(is_present);
+        }
+        let step = others.len().div_ceil(MOST_OTHERS).max(1);
+        Sides {
+            fallen: exposed.iter().copied().filter(|it| it.fall.is_some_and(&counts)).collect(),
+            exposed: exposed.len(),
+            enough,
+            others: others.into_iter().step_by(step).collect(),
+        }
+    }
+
+    /// A test for whether a boat heard of the stage at about the same time as most of these did. One that heard of it at
+    /// another time took its baseline in other weather.
+    fn heard_with(&self, boats: &[&Staged], stage: Tag) -> impl Fn(&&Boat) -> bool + use<> {
+        let minutes_late = move |boat: &Boat| Some(f64::from(boat.measurements?.since(stage)?.minutes_late));
+        let usual = median(boats.iter().filter_map(|it| minutes_late(it.boat)));
+        move |boat| minutes_late(boat).is_none_or(|it| (it - usual).abs() <= 1.0)
+    }
+
+    /// The subject of most of the falls, up to a moment that most boats of each side have reported on.
+    fn yardstick(&self, sides: &Sides<'a, '_>) -> Option<Yardstick<'a>> {
+        let count = |test: &dyn Fn(&Staged) -> bool| sides.fallen.iter().filter(|it| test(it)).count();
+        // A metric comes before any fault, since it is the one in which the others can show the weather.
+        let rank = |&subject: &Subject| {
+            let fell = count(&|it| it.fall.is_some_and(|it| it.subject == subject));
+            (fell > 1 && subject.fault().is_none(), fell)
+        };
+        let subject = Subject::all(self.scene.plan).max_by_key(rank)?;
+        // Every fallen boat still ran its old version when it heard of the earliest of their stages.
+        let stage = sides.fallen.iter().map(|it| it.stage).min()?;
+        let fallen: Vec<_> = sides.fallen.iter().filter_map(|it| self.scene.fresh(it.boat)).collect();
+        let others: Vec<_> = sides.others.iter().filter_map(|boat| self.scene.fresh(boat)).collect();
+        let lower_quartile = |side: &[&Measurements]| {
+            let mut ends: Vec<_> = side.iter().map(|it| it.end()).collect();
+            ends.sort_unstable();
+            ends.get(ends.len() / 4).copied()
+        };
+        let end = [&fallen, &others].into_iter().filter_map(|side| lower_quartile(side)).min();
+        let slot_s = median(fallen.iter().chain(&others).map(|it| it.slot_s() as f64)) as i64;
+        let span = stay(subject, end.unwrap_or(0), slot_s);
+        // Older reports of the other boats are of no use once the fallen boats' own no longer reach back that far.
+        let newest = stay(subject, lower_quartile(&fallen).unwrap_or(0), slot_s);
+        let is_in_reach = newest.end - span.start <= SLOTS as i64 * slot_s;
+        Some(Yardstick {
+            subject,
+            stage: self.scene.tag(stage),
+            span: if is_in_reach { span } else { newest },
+        })
+    }
+
+    /// Whether the boat is down with faults of another kind than the `subject`, and that is still known.
+    fn is_down_otherwise(&self, staged: &Staged, subject: Subject) -> bool {
+        let fault = staged.fall.filter(|fall| fall.subject != subject).and_then(|fall| fall.subject.fault());
+        matches!(fault, Some(Fault::Rejection | Fault::Silence))
+            || fault.is_some() && self.scene.fresh(staged.boat).is_some()
+    }
+
+    fn fall(&self, staged: &Staged, Yardstick { subject, stage, span }: &Yardstick) -> Option<Change> {
+        if let Some(Fault::Rejection | Fault::Silence) = subject.fault() {
+            return staged.fall.filter(|fall| fall.subject == *subject).map(|_| Change::count(1.0));
+        }
+        let heard = self.scene.fresh(staged.boat).filter(|it| it.end() >= span.end)?;
+        // The faults of a boat that had them before it switched hold a stage, but accuse no release.
+        let is_old = subject.fault().is_some() && heard.since(*stage)?.had_faults;
+        fall_in(*subject, heard, *stage, span.clone()).filter(|_| !is_old)
+    }
+
+    fn change(&self, other: &Boat<'a>, Yardstick { subject, stage, span }: &Yardstick) -> Option<Change> {
+        let heard = self.scene.fresh(other).filter(|it| it.end() >= span.end)?;
+        let change = subject.change(heard, *stage, span.clone())?;
+        // A boat that was switched off had no faults either, and that shows nothing.
+        let counts = match subject {
+            Subject::Fault(Fault::Recent) => change.now >= 1.0 || heard.loaded_at() <= span.start,
+            Subject::Fault(_) => true,
+            Subject::Metric(..) => heard.covers(span),
+        };
+        counts.then_some(change)
+    }
+
+    /// Whether nearly all the boats that were planned have soaked, and measure every metric. If not, says why.
+    pub fn soaked(&self) -> Result<(), Reason> {
+        // A boat speaks when its scores change, so at the last stage its latest report stands, and the fleet is not polled.
+        let is_heard = |it: &&Staged| self.scene.is_last() || self.scene.fresh(it.boat).is_some();
+        let soaked: Vec<_> = self.present().filter(|it| it.has_soaked).filter(is_heard).collect();
+        let planned = self.scene.stages[self.scene.planned].boats.map_or(usize::MAX, |boats| boats.len());
+        let is_enough = |count: usize| {
+            count as f64 >= NEARLY_ALL * self.present().count().min(planned) as f64
+                && 2 * count > self.staged.len().min(planned)
+        };
+        if !is_enough(soaked.len()) {
+            let unheard = self.ripe().filter(|boat| self.scene.fresh(boat).is_none()).count();
+            return Err(if is_enough(soaked.len() + unheard) { Reason::Unheard } else { Reason::Soaking });
+        }
+        for metric in &self.scene.plan.metrics {
+            let has_value = |it: &&&Staged| it.boat.measurements.is_some_and(|it| it.measures(&metric.name));
+            if 2 * soaked.iter().filter(has_value).count() <= soaked.len() {
+                return Err(Reason::Unmeasured(metric.name.clone()));
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether nearly all the staged boats that shore has heard on the release are well.
+    pub fn are_well(&self) -> bool {
+        let heard = self.staged.iter().filter(|it| it.has_soaked || it.fall.is_some()).count();
+        let fallen = self.staged.iter().filter(|it| it.fall.is_some()).count();
+        (heard - fallen) as f64 >= NEARLY_ALL * heard as f64 || fallen == 1 && heard >= ONE_MAY_FALL_AMONG
+    }
+
+    /// The staged boats that should have soaked by now, and whose word a promotion needs.
+    pub fn ripe(&self) -> impl Iterator<Item = &'a Boat<'a>> {
+        let measures_all =
+            |heard: &Measurements| self.scene.plan.metrics.iter().all(|it| heard.measures(&it.name));
+        let is_needed = move |it: &&Staged| {
+            !(self.scene.is_last() && it.has_soaked && it.boat.measurements.is_some_and(measures_all))
+        };
+        let boats = self.present().filter(is_needed).map(|it| it.boat);
+        boats.filter(|boat| self.ran_by_now_s(boat) >= self.scene.plan.soak_s)
+    }
+}
+
+/// Whether a fall counts where both sides run the release. Power cuts alone often give a few boats a few faults.
+fn is_telling(fall: Fall) -> bool {
+    !fall.is_slight && fall.subject.fault() != Some(Fault::Crashes)
+}
+
+/// Whether one of the other boats did not fall as the `staged` boats did.
+fn is_steady(subject: Subject, other: Change, staged: Change) -> bool {
+    match subject {
+        Subject::Fault(_) => other.now < 1.0,
+        Subject::Metric(..) => subject.gain(other) > STEADY_GAIN.max(subject.gain(staged) + 1.0),
+    }
+}
