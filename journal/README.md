@@ -1,11 +1,26 @@
 # Journal
 
-One file for each decision: the problem and how we knew, the options with their numbers, and what we got wrong. Each tells of its own
-time, so its figures may be from older code. [The results](../docs/results.md) are the latest.
-The earlier entries also use names that have since changed: [the old words](words.md) translates them.
-[bugs/](bugs) has a file for each bug that the independent checks found: how it showed, its cause, its fix, its test and what it cost.
+The journal has one file for each design decision: the problem and how we knew of it, the options with their numbers, and what we got wrong. Each entry tells of its own
+time, so its figures may be from older code. [The results](../docs/results.md) have the figures that still apply.
 
-| | |
+## Release 0.2.0
+
+| Subject | Entries |
+|---|---|
+| **The verdict** | [by lots](72-the-verdict-by-lots.md) · [making the comparison fair](73-what-a-boat-reports-for-the-verdict.md) · [the plain rule](74-the-plain-rule.md) · [shore keeps no state for it](80-shore-keeps-no-verdict-state.md) · [an alert must last](81-an-alert-must-last.md) · [the old stories, retold](82-the-old-stories-on-the-new-verdict.md) |
+| **A boat's health** | [reporting measurements](76-a-boat-reports-measurements.md) · [stepping back](77-stepping-back.md) · [reading what `health` prints](78-reading-what-health-prints.md) |
+| **Shore's state** | [notes that name their fields](84-notes-that-name-their-fields.md) · [an ordered log](85-state-from-an-ordered-log.md) · [a stage that a pause can overtake](86-a-stage-that-a-pause-can-overtake.md) |
+| **Stored data** | [a track apart from its node](88-a-track-apart-from-its-node.md) · [old data always opens](89-old-data-always-opens.md) · [one type for both places](90-one-type-for-both-places.md) · [a boat starts with what it has](91-a-boat-starts-with-what-it-has.md) |
+| **On the air** | [amendments and lists of any size](92-amendments-and-lists-of-any-size.md) · [one way for rollbacks](93-one-way-for-rollbacks.md) · [witnesses at a start](94-witnesses-at-a-start.md) · [a link slower than its rate](95-a-link-slower-than-its-rate.md) |
+| **What the operator sees** | [a forecast is a range](87-a-forecast-is-a-range.md) · [one overview](97-one-overview.md) · [unreverted boats](98-unreverted-until-it-says-otherwise.md) · [notifications](99-notifications-without-curl.md) · [the manual](106-the-manual.md) |
+| **What the operator gives** | [shares and durations](83-shares-and-durations.md) · [what `publish` signs](100-what-publish-signs.md) · [repeats and varints](101-repeats-and-varints.md) · [hooks and defaults](102-hooks-and-defaults.md) |
+| **Checking** | [bounds on the worst run](96-bounds-on-the-worst-run.md) · [one outside check](103-one-outside-check.md) · [what the user is owed](104-what-the-user-is-owed.md) |
+
+## Up to release 0.1.0
+
+These entries use some names that have since changed, which [the old words](words.md) translates. [bugs/](bugs) has a file for each bug that the independent checks found, with its cause, fix and test.
+
+| Subject | Entries |
 |---|---|
 | **The job** | [the number](01-the-main-job.md) · [two radios](02-two-radios.md) · [why UDP](03-why-udp.md) · [the baseline](08-the-baseline.md) |
 | **Safety** | [the store](04-the-store.md) · [the records](05-the-records.md) · [keys](20-keys.md) · [parcels and holds](21-by-hand.md) · [rot](22-rot.md) · [a bounded disk](23-a-bounded-disk.md) · [a long history](35-a-long-history.md) · [what still grew](46-bounds.md) · [an unkind detector](48-an-unkind-detector.md) · [a slow or failing disk](49-the-disk.md) |
@@ -13,5 +28,5 @@ The earlier entries also use names that have since changed: [the old words](word
 | **Rollouts** | [the reports' way home](17-the-way-home.md) · [the verdict](18-the-verdict.md) · [shore alone](19-shore-alone.md) · [musters and shouts](34-musters-and-shouts.md) · [a quorum](44-a-quorum.md) · [silence, restarts and doubt](50-silence-restarts-and-doubt.md) · [alerts, and lies about reports](51-alerts-and-lies-about-reports.md) |
 | **Trouble** | [rare chunks and stale islands](25-starvation-and-islands.md) · [boats far behind](65-boats-far-behind.md) · [wrong symbols](26-wrong-symbols.md) · [liars](27-liars.md) · [fifty captured boats](41-noise.md) · [the floor under noise](42-the-floor-under-noise.md) · [what their words achieve](43-deceit.md) · [records under attack](52-records-under-attack.md) · [bounds on hearsay](53-bounds-on-hearsay.md) · [every bug, and how it was found](bugs.md) · [a search for attacks](63-a-search-for-attacks.md) · [signed talk again](68-signed-talk-again.md) |
 | **Shape** | [the reshaping](54-the-reshaping.md) · [one egress](55-one-egress.md) |
-| **Measuring** | [every run of the independent checks](checks.md) · [the simulator](07-the-simulator.md) · [what a run costs](57-what-a-run-costs.md) · [the rig](10-the-rig.md) · [real processes](15-real-processes.md) · [many machines](37-many-machines.md) · [what real processes lost](47-what-real-processes-lost.md) · [peers and sweeps](16-peers-and-sweeps.md) · [networks that we did not write](38-foreign-networks.md) · [the swarm](24-the-swarm.md) · [a wider swarm](64-a-wider-swarm.md) · [settled, strictly](33-strictly-settled.md) · [backlogs](45-backlogs.md) · [drawn fleets and the yardstick](56-fleets-and-the-yardstick.md) |
+| **Measuring** | [every run of the independent checks](checks.md) · [the results as they then stood](results-to-0.1.0.md) · [the simulator](07-the-simulator.md) · [what a run costs](57-what-a-run-costs.md) · [the rig](10-the-rig.md) · [real processes](15-real-processes.md) · [many machines](37-many-machines.md) · [what real processes lost](47-what-real-processes-lost.md) · [peers and sweeps](16-peers-and-sweeps.md) · [networks that we did not write](38-foreign-networks.md) · [the swarm](24-the-swarm.md) · [a wider swarm](64-a-wider-swarm.md) · [settled, strictly](33-strictly-settled.md) · [backlogs](45-backlogs.md) · [drawn fleets and the yardstick](56-fleets-and-the-yardstick.md) |
 | **Using it** | [the daemon](09-the-daemon.md) · [the dashboard](29-the-dashboard.md) · [the doctor](30-the-doctor.md) · [the cap](31-the-cap.md) · [the package](32-the-package.md) · [the drill](36-the-drill.md) · [running unattended](60-running-unattended.md) · [pipelines and forecasts](61-pipelines-and-forecasts.md) · [the fleet as a pipe](70-the-fleet-as-a-pipe.md) · [libraries](libraries.md) |
