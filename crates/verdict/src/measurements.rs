@@ -55,6 +55,8 @@ pub(crate) struct SinceStage {
     pub had_faults: bool,
     /// How often the boat has crashed since it heard of the stage.
     pub crashes: u8,
+    /// How many samples the baselines are of.
+    pub samples: u8,
 }
 
 /// One metric, at a byte for each value.

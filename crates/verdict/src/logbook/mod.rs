@@ -112,6 +112,10 @@ impl Logbook {
     /// The detector has loaded the version with this number: at a start, or by a switch in either direction.
     pub fn note_load(&mut self, now: Time, version: u64) {
         self.saved.ran_s = self.ran_s(now);
+        // A fall on a version that the boat has had to leave is not the older version's.
+        if self.saved.version > Some(version) {
+            self.saved.fell_at_s = None;
+        }
         if self.saved.version.replace(version).is_some_and(|last| last != version) {
             let had_faults = self.has_faults(now);
             for baseline in &mut self.saved.baselines {

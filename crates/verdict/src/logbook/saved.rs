@@ -44,7 +44,12 @@ impl Saved {
     /// For a boat that knows only its score from before the stage that was signed then, and how long it has run a version.
     pub fn from_score(signed_at: Clock, score: f64, version: u64, ran_s: u32) -> Self {
         let means = vec![(Tag::of_metric(Metric::SCORE), score as f32)];
-        let baseline = Baseline { means, is_open: false, ..Baseline::open(signed_at, signed_at, false) };
+        let baseline = Baseline {
+            means,
+            samples: u8::MAX,
+            is_open: false,
+            ..Baseline::open(signed_at, signed_at, false)
+        };
         Self { version: Some(version), ran_s, baselines: vec![baseline], ..Self::default() }
     }
 }
@@ -80,8 +85,8 @@ impl Baseline {
     }
 
     pub fn since(&self) -> SinceStage {
-        let &Self { stage, minutes_late, had_faults, crashes, .. } = self;
-        SinceStage { stage, minutes_late, had_faults, crashes }
+        let &Self { stage, minutes_late, had_faults, crashes, samples, .. } = self;
+        SinceStage { stage, minutes_late, had_faults, crashes, samples }
     }
 
     pub fn mean(&self, metric: Tag) -> Option<f64> {
