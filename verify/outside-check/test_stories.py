@@ -232,6 +232,25 @@ class NeedlessStops(Case):
         again = "31 start; 31 heard_rollback 3; 32 halted 3"
         self.passes(f"{heard}; {again}")
         self.flags(f"{heard}; 13 old_second; {again}")
+        self.flags(f"{heard}; 20 start; 20 heard_rollback 3; 21 halted 3")
+
+    def test_a_load_settles_it_though_the_data_folder_is_then_put_back(self):
+        self.flags(
+            "0 start; 1 activated 2; 8 kill; 9 snapshot; 10 start; 11 heard_rollback 3; 11 activated 2; "
+            "12 kill; 13 old_data; 31 start; 31 heard_rollback 3; 32 halted 3"
+        )
+
+    def test_the_time_runs_on_in_the_same_way_for_a_rotation(self):
+        started = "0 start; 0.5 rotate; 1 activated 2"
+        news, again = "11 heard_amendment 1", "13 kill; 31 start; 31 heard_amendment 1; 32 halted 0"
+        self.passes(f"{started}; 9 kill; 10 start; {news}; {again}")
+        self.flags(f"{started}; 9 kill; 10 start; {news}; 11.5 activated 2; {again}")
+        self.flags(f"{started}; 5 heard_amendment 1; 9 kill; 10 start; {news}; {again}")
+        self.flags(f"{started}; 9 kill; 10 start; {news}; 12 kill; 20 start; 21 halted 0")
+
+    def test_a_load_settles_a_rollback_that_came_after_a_stop(self):
+        stopped = f"{self.STARTED}; 11 heard_rollback 3; 31 halted 3"
+        self.flags(f"{stopped}; 32 heard_rollback 4; 33 activated 2; 34 kill; 52 start; 53 halted 4")
 
     def test_but_no_older_rollback_is_a_reason_nor_any_once_the_detector_has_answered(self):
         self.flags("0 start; 1 activated 4; 9 kill; 10 start; 11 heard_rollback 3; 31 halted 3")
@@ -250,6 +269,12 @@ class Holds(Case):
         self.passes(story.format(0, ""))
         self.flags(story.format(90, ""))
         self.flags(story.format(0, "20 old_second;"))
+
+    def test_so_it_does_if_it_was_ended_and_then_taken_again(self):
+        self.flags(
+            "0 start; 1 hold 90; 4 snapshot; 6 hold 0; 10 hold 90; 19 kill; 20 old_data; 21 start; "
+            "30 activated 2"
+        )
 
 
 class WholeModel(Case):
@@ -302,6 +327,17 @@ class SteppingBelow(Case):
         self.passes(corrupt)
         self.flags(f"{corrupt}; 20 built 3; 21 activated 3; 510 activated 2")
 
+    def test_and_not_at_all_if_the_disk_can_repair_it(self):
+        for hurts_the_delta in (False, True):
+            story = Story("0 start; 1 activated 2; 2 activated 3; 9 kill; 10 rot 3; 11 start; 12 activated 2")
+            story.t = 5
+            whole = {"version": 3, "base": 1, "held_bytes": 9, "delta_bytes": 9, "rolled_back": False}
+            story.command("status", out={"running": 3, "awake": True, "releases": [whole]})
+            if hurts_the_delta:
+                story.fault("corrupt", file="chunks/3-x.delta.0", end=story.t)
+            excused = [bool(case[2]) for case in type(self).check(Record(story.events)) if not case[0]]
+            self.assertEqual(excused, [hurts_the_delta])
+
 
 class SoundCommands(Case):
     check = commands.a_sound_command_is_carried_out
@@ -309,6 +345,24 @@ class SoundCommands(Case):
     def test_a_station_that_is_running_must_not_refuse(self):
         self.flags("1 start; 50 refused")
         self.passes("1 start; 49 kill; 50 refused")
+
+    def flags_refusal(self, story, times, *args, err):
+        story.t = 50
+        story.command(*args, rc=1, is_sound=True, err=err)
+        self.assertEqual(sum(not case[0] for case in type(self).check(Record(story.events))), times, err)
+
+    def test_a_narrower_stage_may_be_refused_for_that_reason_only(self):
+        for err, times in [("stages only widen", 0), ("the disk does not answer", 1)]:
+            story = Story("1 start; 40 wait")
+            story.command("stage", "2", "--percent", "100", out={"percent": 100})
+            self.flags_refusal(story, times, "stage", "2", "--percent", "40", err=err)
+
+    def test_a_new_key_may_be_refused_only_by_a_boat_that_has_not_heard_of_it(self):
+        for heard, times in [("wait", 0), ("heard_amendment 1", 1)]:
+            story = Story(f"1 start; 40 {heard}")
+            story.t = 30
+            story.command("rotate", "rollout", published=[], out={"live": []})
+            self.flags_refusal(story, times, "rollback", "2", err="has missed a rotation")
 
 
 class TryingAgain(Case):
@@ -331,6 +385,12 @@ class TryingAgain(Case):
         self.passes(f"{back}; 14 kill; 14 start; 15 called 3")
         self.passes(f"{back}; 23 called 3 check; 24 called 3")
         self.flags(f"{back}; 23 called 3; 24 load_failed 3; 25 activated 2; 99 called 3")
+
+    def test_a_refusal_while_the_detector_is_down_counts_too(self):
+        down = "0 start; 1 activated 2; 4 load_failed 2; 5 called 3; 6 load_failed 3"
+        self.flags(f"{down}; 7 called 3; 8 activated 2")
+        self.flags(f"{down}; 7 activated 2; 9 called 3")
+        self.passes(f"{down}; 7 activated 2; 17 called 3")
 
     def test_three_times_in_a_run(self):
         tries = (
