@@ -7,6 +7,8 @@ use super::detector::Detector;
 #[derive(Clone, Debug, Default)]
 pub struct Outcome {
     pub recalled_at: Option<i32>,
+    /// The index of the last planned stage that was signed.
+    pub step: usize,
     /// Whether the last stage was signed, and whether it then passed.
     pub has_reached_all: bool,
     pub is_complete: bool,

@@ -75,6 +75,7 @@ pub fn play(world: &World, mut trace: impl FnMut(i32, &Finding)) -> Outcome {
         }
         rollout.shore.act(world, now, finding.verdict);
     }
+    outcome.step = rollout.shore.step;
     outcome.has_reached_all = rollout.shore.step + 1 == world.story.stages.len();
     outcome.is_complete = rollout.shore.is_complete;
     outcome.reports_per_s =
