@@ -78,7 +78,7 @@ fn one_silent_canary_of_three_costs_a_few_more_boats_and_never_the_next_stage() 
         sea.unheard = set(&sea.canaries()[..1]);
         check!(sea, sea.reaches(next, 25 * MINUTE, well), next);
         let before_the_next = sea.cohort(sea.shore.cohorts.len() - 2).len();
-        check!(sea, (4..=3 + 32).contains(&before_the_next), before_the_next);
+        check!(sea, (4..=6).contains(&before_the_next), before_the_next);
     }
 }
 
@@ -179,7 +179,7 @@ fn a_few_sick_canaries_are_settled_by_a_few_more_boats() {
     let mut sea = Sea::rolling_out(plan(NINE_CANARIES));
     let spared = sea.canaries()[3..].to_vec();
     let islands = sick(|boat| !spared.contains(&boat) && boat <= 2 * ISLAND);
-    check!(sea, sea.recalls(13 * MINUTE, islands) && sea.percent() < 25.0);
+    check!(sea, sea.recalls(738, islands) && sea.percent() <= 9.0);
 }
 
 /// Fresh boats that are well outvote the three, or else the stage is held for the operator.
@@ -276,7 +276,7 @@ fn the_earlier_stages_falling_late_is_no_recall_if_the_last_is_in_the_same_storm
 /// Shore looks for as long as boats run the version, so sooner or later chance alone puts a few falls together.
 #[test]
 fn after_the_last_soak_it_takes_most_of_the_canaries_or_of_the_earlier_stages() {
-    for (of_canaries, of_second, is_recalled) in [(2, 2, false), (9, 0, true), (0, 26, true)] {
+    for (of_canaries, of_second, is_recalled) in [(2, 2, false), (5, 0, true), (0, 26, true)] {
         let mut sea = Sea::complete(plan(NINE_CANARIES));
         let first = sea.canaries();
         let second = sea.cohort(1).into_iter().filter(|boat| !first.contains(boat));

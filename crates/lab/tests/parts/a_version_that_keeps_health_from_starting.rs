@@ -20,7 +20,7 @@ fn canaries_that_run_short_by_themselves_recall_nothing() {
     let mut sea = Sea::rolling_out(plan(&[4.5, 100.0]));
     let canaries = sea.canaries();
     check!(sea, !sea.recalls(20 * MINUTE, cannot_run(|boat| canaries.contains(&boat.id))));
-    check!(sea, sea.alerts() || sea.percent() == 100.0);
+    check!(sea, sea.alerts());
     check!(sea, sea.reaches(100.0, 3 * MINUTE, well));
 }
 

@@ -147,7 +147,7 @@ fn a_fall_is_not_put_down_to_a_storm_that_the_canaries_do_not_feel() {
 fn nor_is_one_recalled_for_while_the_canaries_scores_are_older_than_it() {
     let (mut sea, canaries) = past_a_storm_at_signing();
     sea.unheard = set(&canaries);
-    check!(sea, !sea.recalls(15 * MINUTE, storm));
+    check!(sea, !sea.recalls(15 * MINUTE, storm) && sea.alerts());
 }
 
 #[test]
@@ -194,11 +194,11 @@ fn a_storm_and_then_an_outage_blame_no_version_though_the_staged_boats_were_hear
 }
 
 #[test]
-fn two_versions_that_sicken_together_are_both_recalled_within_three_minutes() {
+fn two_versions_that_sicken_together_are_both_recalled_within_two_minutes() {
     let (mut sea, third) = (Sea::calm(), FLEET.publish(&RELEASE, one_file(&noise(3, 2000))));
     sea.shore.publish(&third);
     sea.stage(NEW, 50.0);
     sea.stage(third.release.version, 4.5);
-    sea.sail(3 * MINUTE, |boat| if boat.running >= NEW { SICK } else { FAIR });
+    sea.sail(2 * MINUTE, |boat| if boat.running >= NEW { SICK } else { FAIR });
     check!(sea, sea.is_recalled() && sea.shore.node.ledger().is_rolled_back(&third.release));
 }

@@ -34,7 +34,7 @@ fn a_rollout_that_is_resumed_does_not_go_on_on_the_word_of_canaries_that_have_si
     sea.order(Order::Resume(NEW));
     check!(sea, !sea.reaches(25.0, 30, well));
     sea.unheard.clear();
-    check!(sea, sea.reaches(25.0, 8 * MINUTE, well));
+    check!(sea, sea.reaches(25.0, 2 * MINUTE, well));
 }
 
 #[test]
@@ -100,7 +100,7 @@ fn an_island_of_18_among_200_that_falls_in_a_late_soak_is_recalled_for() {
 fn a_wider_stage_does_not_wipe_out_a_pending_recall() {
     for percent in [25.0, 100.0] {
         let mut sea = Sea::rolling_out(gated(NINE_CANARIES));
-        let fallen = sea.canaries()[..7].to_vec();
+        let fallen = sea.canaries()[..5].to_vec();
         sea.sail(35, down(&fallen));
         check!(sea, !sea.is_recalled());
         sea.stage(NEW, percent);

@@ -20,6 +20,14 @@ fn all_end_rightly(only: &str, boats: &[u16], rollouts: u64) {
     }
 }
 
+/// Every rollout of these stories is recalled before the second planned stage is signed.
+fn all_are_recalled_at_the_first_stage(only: &str, boats: &[u16], rollouts: u64) {
+    for row in named(only, boats, rollouts) {
+        let in_time = row.count(|outcome| outcome.recalled_at.is_some() && outcome.step == 0);
+        assert_eq!(in_time, row.outcomes.len(), "{}\n{row}", Row::HEADER);
+    }
+}
+
 /// The wrong verdicts, and the rollouts that need a human, in so many good and so many sick random stories.
 fn random(boats: u16, rollouts: u64) -> [usize; 2] {
     let options = Options { random: true, ..options("", &[boats], rollouts) };
@@ -72,13 +80,12 @@ fn weather_neither_recalls_nor_holds_a_good_release() {
 
 #[test]
 fn weather_lets_no_sick_release_reach_all() {
-    for (story, boats, rollouts) in [
-        ("outlasts the switch of boats that differ", 30, 40),
-        ("Drop of 0.05; scores are higher", 30, 100),
-        ("deepens, and then clears", 12, 100),
-    ] {
+    for (story, boats, rollouts) in
+        [("outlasts the switch of boats that differ", 30, 40), ("deepens, and then clears", 12, 100)]
+    {
         all_end_rightly(story, &[boats], rollouts);
     }
+    all_are_recalled_at_the_first_stage("Drop of 0.05; scores are higher", &[30], 100);
 }
 
 #[test]
@@ -103,12 +110,12 @@ fn a_sick_release_is_recalled_although_evidence_is_scarce() {
         "Drop of 0.05; a score every two minutes",
         "it follows a rollback",
         "Restarts its boat after 4 minutes",
-        "Kills its boat",
     ] {
-        all_end_rightly(story, &[], 8);
+        all_are_recalled_at_the_first_stage(story, &[], 8);
     }
-    all_end_rightly("Drop of 0.05; one canary is cut off", &[100, 12], 8);
-    all_end_rightly("Drop of 0.05; a third are cut off", &[30], 2);
+    all_end_rightly("Kills its boat", &[], 8);
+    all_are_recalled_at_the_first_stage("Drop of 0.05; one canary is cut off", &[100, 12], 8);
+    all_are_recalled_at_the_first_stage("Drop of 0.05; a third are cut off", &[30], 2);
 }
 
 #[test]

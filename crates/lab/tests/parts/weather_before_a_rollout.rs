@@ -28,6 +28,19 @@ fn a_long_storm_that_is_over_excuses_no_fall_that_shore_hears_of_late() {
     }
 }
 
+/// Every boat switches at once, so each has only its own past to compare with.
+#[test]
+fn a_long_storm_that_is_over_excuses_no_late_word_of_a_fall_after_a_stage_by_hand() {
+    for minutes in [15, 45] {
+        let mut sea = Sea::after(&[(STORM, 120), (FAIR, minutes)]);
+        sea.stage(NEW, 100.0);
+        sea.unheard = all_but(&[]);
+        sea.sail(12 * MINUTE, scores(FAIR, 0.75));
+        sea.unheard.clear();
+        check!(sea, sea.recalls(6 * MINUTE, scores(FAIR, 0.75)), minutes);
+    }
+}
+
 #[test]
 fn a_long_storm_that_is_over_excuses_no_fall_on_boats_that_restart() {
     let mut sea = after(&[(STORM, 120), (FAIR, 30)], &[100.0]);

@@ -35,6 +35,13 @@ fn a_release_that_sickens_every_boat_in_its_only_soak_is_recalled() {
 }
 
 #[test]
+fn a_release_that_sickens_every_boat_a_minute_after_its_turn_is_recalled() {
+    let mut sea = Sea::rolling_out(plan(&[100.0]));
+    let health = |boat: &Boat| if boat.is_new() && boat.ran_s > MINUTE { SICK } else { FAIR };
+    check!(sea, sea.recalls(20 * MINUTE, health));
+}
+
+#[test]
 #[should_panic(expected = "a good release was recalled")]
 fn liars_that_are_well_until_they_are_staged_recall_nothing() {
     assert!(!when_five_canaries_of_nine_fall(), "a good release was recalled");

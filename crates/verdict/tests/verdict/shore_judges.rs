@@ -3,7 +3,7 @@
 use driftnet_base::BoatId;
 use driftnet_verdict::*;
 
-use crate::fleet::{Fleet, Member, WELL, sick, time};
+use crate::fleet::{Fleet, WELL, sick, time};
 
 fn staged(boats: usize, size: usize) -> Fleet {
     let mut fleet = Fleet::new(boats);
@@ -149,36 +149,80 @@ fn silence_alerts_and_accuses_only_on_the_word_of_two_neighbours() {
 }
 
 /// The liar scores zero, rejects the release or keeps crashing. Of the other boats, shore hears only the first few.
-#[test]
-fn one_boat_cannot_recall_a_release_whatever_it_says_and_whoever_else_is_heard() {
-    for boats in [3, 4, 6, 12, 40] {
-        for size in [2, 3, boats / 2, boats].into_iter().filter(|&size| size >= 2) {
-            for (heard, lie) in
-                [0, 1, 2, boats / 2, boats].into_iter().flat_map(|heard| [0, 1, 2].map(|lie| (heard, lie)))
-            {
-                let mut fleet = staged(boats, size);
-                let liar = fleet.staged()[0];
-                fleet
-                    .boats
-                    .iter_mut()
-                    .for_each(|it| it.is_heard = it.id == liar || usize::from(it.id.0) <= heard);
-                for _ in 0..40 {
-                    let boat = &mut fleet.boats[usize::from(liar.0) - 1];
-                    match lie {
-                        1 => boat.runs = Runs::Rejected,
-                        2 => boat.logbook.note_crash(time(fleet.now)),
-                        _ => {}
-                    }
-                    fleet.sail(60, |boat: &Member| if boat.id == liar && lie == 0 { 0.0 } else { WELL });
-                    assert_eq!(
-                        fleet.recall(),
-                        None,
-                        "{boats} boats, {size} staged, {heard} heard, lie {lie}"
-                    );
-                }
+#[derive(Clone, Copy, Debug)]
+enum Lie {
+    Falls,
+    /// The liar's score rises so far that every other boat looks low beside it.
+    Soars,
+    Rejects,
+    Crashes,
+}
+
+/// Whether forty minutes of this lie recall the release. Shore hears the liar, and the boats up to the number `heard`.
+fn is_recalled_by(mut fleet: Fleet, liar: BoatId, lie: Lie, heard: usize) -> bool {
+    fleet.boats.iter_mut().for_each(|it| it.is_heard = it.id == liar || usize::from(it.id.0) <= heard);
+    (0..40).any(|_| {
+        let (boat, mut score) = (&mut fleet.boats[usize::from(liar.0) - 1], WELL);
+        match lie {
+            Lie::Falls => score = 0.0,
+            Lie::Soars => score = 2.0,
+            Lie::Rejects => boat.runs = Runs::Rejected,
+            Lie::Crashes => boat.logbook.note_crash(time(fleet.now)),
+        }
+        fleet.sail(60, |boat| if boat.id == liar { score } else { WELL });
+        fleet.recall().is_some()
+    })
+}
+
+/// The liar is a staged boat, or else one of the others.
+fn assert_one_boat_recalls_nothing(stage: impl Fn() -> Fleet, case: &str) {
+    let boats = stage().boats;
+    let first_that = |runs| boats.iter().find(|boat| boat.runs == runs).map(|boat| boat.id);
+    for liar in [Runs::This, Runs::Older].into_iter().filter_map(first_that) {
+        for lie in [Lie::Falls, Lie::Soars, Lie::Rejects, Lie::Crashes] {
+            for heard in [0, 1, 2, boats.len() / 2, boats.len()] {
+                assert!(
+                    !is_recalled_by(stage(), liar, lie, heard),
+                    "{case}: {liar:?} {lie:?}, {heard} heard"
+                );
             }
         }
     }
+}
+
+#[test]
+fn one_boat_cannot_recall_a_release_whatever_it_says_and_whoever_else_is_heard() {
+    for boats in [2, 3, 4, 5, 6, 8, 9, 10, 12, 20, 40, 100] {
+        for size in (2..=boats).filter(|&size| size <= 10 || size == boats / 2 || size == boats) {
+            let case = format!("{size} of {boats}");
+            for next_size in [None, Some(boats).filter(|_| size < boats)] {
+                let stage = || {
+                    let mut fleet = staged(boats, size);
+                    fleet.next_size = next_size;
+                    fleet
+                };
+                assert_one_boat_recalls_nothing(stage, &case);
+            }
+            let by_hand = || {
+                let mut fleet = Fleet::new(boats);
+                fleet.stage(size, &[], Style::ByHand);
+                fleet
+            };
+            assert_one_boat_recalls_nothing(by_hand, &format!("{case} by hand"));
+        }
+    }
+}
+
+/// The liar is low for forty seconds of each minute. It is a third of the stage, so shore must draw more boats.
+#[test]
+fn one_boat_of_three_cannot_stall_a_stage_by_wavering() {
+    let mut fleet = staged(12, 3);
+    fleet.next_size = Some(12);
+    let liar = fleet.staged()[0];
+    for tick in 0..60 {
+        fleet.sail(10, |boat| if boat.id == liar && tick % 6 < 4 { 0.0 } else { WELL });
+    }
+    assert!(matches!(fleet.finding().verdict, Verdict::TossAgain(_) | Verdict::Promote));
 }
 
 #[test]
