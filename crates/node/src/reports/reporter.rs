@@ -228,13 +228,14 @@ impl Reporter {
     ) {
         let news = News::new(*state, health, router.prompts());
         // A whole stage can be awaited at once. So until a staged boat has soaked, it floods only what shore cannot do
-        // without: an alarm, the end of one, or the answer to a poll.
+        // without: an alarm, the end of one, or the answer to a poll once it has the release.
         let is_early = |stage: &Stage| {
             state.running != Some(stage.version) || logbook.measurements(link.now).ran_s < stage.plan.soak_s
         };
+        let is_downloading = stage.is_some() && state.waiting == Some(Waiting::Downloading);
         let missed_by = router.flood.list().filter(|list| {
-            let is_needed =
-                news.unhealthy != list.unhealthy.contains(link.id.0) || list.polled.contains(&link.id);
+            let is_needed = news.unhealthy != list.unhealthy.contains(link.id.0)
+                || list.polled.contains(&link.id) && !is_downloading;
             is_needed || list.misses(link.id, news.unhealthy) && !stage.is_some_and(is_early)
         });
         let is_missed = self.flood_timer.notice(link.now, missed_by.map(|list| list.stamp));
