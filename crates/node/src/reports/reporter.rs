@@ -249,8 +249,8 @@ impl Reporter {
         }
     }
 
-    /// The logbook knows nothing of the radio. So on a slow or crowded one its reports are spaced out, to what the air
-    /// has room for if every neighbour sends as many. A whole group's reports fall due together, and are spread too.
+    /// The logbook knows nothing of the radio. So on a slow or crowded one its reports are spaced out, to half of what the
+    /// air has room for if every neighbour sends as many. A whole group's reports fall due together, and are spread too.
     fn plan_measurements(&mut self, link: &mut Link, router: &Router, draft: &Draft) {
         let radio = Radio { is_asked: is_polled(link, router), is_busy: is_busy(link) };
         let Some(urgency) = draft.logbook.report_due(link.now, radio) else { return };
@@ -264,11 +264,11 @@ impl Reporter {
         self.planned_for = Some(urgency);
         let period = link.egress.period(link.now, Class::Urgent, self.last_sent.1);
         let (at, priority) = match urgency {
-            Urgency::Alarm => (link.now, Priority::Alarm),
+            Urgency::Alarm => (link.between(Duration::ZERO, period), Priority::Alarm),
             Urgency::Watched => (link.between(Duration::ZERO, period), Priority::Urgent),
             Urgency::News => (link.between(SOONEST, LATEST), Priority::Soon),
         };
-        self.due = (self.due.0.min(at.max(self.last_sent.0 + period)), self.due.1.min(priority));
+        self.due = (self.due.0.min(at.max(self.last_sent.0 + 2 * period)), self.due.1.min(priority));
     }
 
     fn plan_diagnosis(&mut self, link: &mut Link) {
