@@ -288,7 +288,10 @@ impl<'a> Standings<'a> {
             !(self.scene.is_last() && it.has_soaked && it.boat.measurements.is_some_and(measures_all))
         };
         let boats = self.present().filter(is_needed).map(|it| it.boat);
-        boats.filter(|boat| self.ran_by_now_s(boat) >= self.scene.plan.soak_s)
+        // A boat that had not switched is most likely still downloading, and asking it would only take the release's air.
+        let soaks = |boat: &Boat| if boat.runs == Runs::Older { 3 } else { 1 };
+        boats
+            .filter(move |boat| self.ran_by_now_s(boat) >= self.scene.plan.soak_s.saturating_mul(soaks(boat)))
     }
 }
 
