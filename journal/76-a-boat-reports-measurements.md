@@ -28,9 +28,11 @@ The old tests of caps and restarts found all of these. The verdict's own model, 
 | A staged boat flooded as soon as shore awaited it. We had dropped the old exemption as a rule for one story | 123 boats at 40 kbps, cap 50%: up to 93% | Until it has soaked, a boat floods only alarms and answers to polls | Up to 60% |
 | The first sample after a load was a whole window's mean | About 15 false alarms among 123 good boats, each flooded | A change must be larger while the window is part full | Up to 48% (before: 28 to 36%) |
 | We raised the room for hurried flooded reports to fit the longest | Twice the reports in each such frame | Keep the room, and let one long report go alone | Not measured apart |
-| Watched boats reported while still downloading | 1.7 times the control traffic, for a limit of 1.4 | They wait, unless asked | See the test `canaries_that_are_still_downloading_add_little_talk` |
+| Watched boats reported while still downloading | 1.7 times the control traffic, for a limit of 1.4 | They wait, unless asked | 1.3 to 1.4, which is still too near the limit (before: 1.1 to 1.2) |
+| Shore polled staged boats whose routine reports were waiting behind the transfer, and they flooded their answers | 81 boats with wide carrier sense took 21 to 22% under a cap of 20% (before: 17%) | Such a boat floods no answer, and shore waits three soaks before it asks | Under the cap |
+| We also had such a boat hold back its relayed answer | Shore's lists went on repeating, and two other caps broke | Taken back | |
 | Behind a relay that drops reports, only the first alarm was flooded, and it showed too little to count | Nine sick boats of twelve were never recalled | Shore asks for boats that have begun to fall | Recalled |
-| A baseline of one sample, from a boat that had just started or kept crashing | Two boats "fell" from 0.995 to 0.957 and recalled a good release | Baselines add up over starts, and a thin one needs a deeper fall | No recall |
+| A baseline of one sample, from a boat that had just started or kept crashing | Two boats "fell" from 0.995 to 0.957 and recalled a good release | Baselines add up over starts. The verdict must also allow for a thin one's noise | No recall after crashes |
 | Times were saved every 15 or 30 s | A boat that lasted less never got its turn, and its crashes never aged | Save whenever the uptime has doubled | A restart costs at most half a run |
 
 ## What it cost
