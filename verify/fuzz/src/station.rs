@@ -62,6 +62,7 @@ impl Station {
             detector_may_have: vec![FLEET.factory.release.clone()],
             unfinished: Vec::new(),
             checkpoints: Default::default(),
+            measurements: None,
             summaries: Vec::new(),
             notes: Vec::new(),
             current_fallback: None,
