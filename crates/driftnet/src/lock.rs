@@ -8,6 +8,8 @@ use std::{
     io,
     os::unix::fs::{OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
+    thread,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result};
@@ -15,6 +17,10 @@ use anyhow::{Context, Result};
 use crate::{files::SECRET, timed};
 
 const FILE: &str = "lock";
+/// A child shares its parent's lock until it has started its own program. So a daemon that ends while it starts a
+/// command holds the folder for a moment longer, and its successor must wait that out.
+const HANDOVER: Duration = Duration::from_secs(1);
+const TRY_EVERY: Duration = Duration::from_millis(10);
 
 /// Lasts until it is dropped, or this process dies.
 pub struct Lock(#[expect(dead_code, reason = "it is only kept open")] File);
@@ -39,10 +45,14 @@ impl Lock {
             found => found.inspect(|_| keep_secret(folder.join(FILE))),
         };
         let file = file.with_context(|| format!("cannot lock {name}; run this as the station's user"))?;
-        match file.try_lock() {
-            Ok(()) => Ok(Self(file)),
-            Err(TryLockError::WouldBlock) => Err(Taken(name.to_string()).into()),
-            Err(TryLockError::Error(error)) => Err(error).with_context(|| format!("cannot lock {name}")),
+        let began = Instant::now();
+        loop {
+            match file.try_lock() {
+                Ok(()) => return Ok(Self(file)),
+                Err(TryLockError::WouldBlock) if began.elapsed() < HANDOVER => thread::sleep(TRY_EVERY),
+                Err(TryLockError::WouldBlock) => return Err(Taken(name.to_string()).into()),
+                Err(TryLockError::Error(error)) => return Err(error).context(format!("cannot lock {name}")),
+            }
         }
     }
 }
@@ -51,5 +61,24 @@ impl Lock {
 fn keep_secret(file: PathBuf) {
     if fs::metadata(&file).is_ok_and(|it| it.permissions().mode() & 0o777 != SECRET) {
         let _ = timed::briefly(move || Ok(fs::set_permissions(file, Permissions::from_mode(SECRET))?));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lock_that_outlives_its_daemon_by_a_moment_is_waited_for() {
+        let folder = tempfile::tempdir().unwrap();
+        let daemon = Lock::take(folder.path()).unwrap();
+        assert!(Lock::take(folder.path()).is_err_and(|error| error.is::<Taken>()));
+        thread::scope(|scope| {
+            scope.spawn(|| {
+                thread::sleep(HANDOVER / 20);
+                drop(daemon);
+            });
+            Lock::take(folder.path()).unwrap();
+        });
     }
 }
