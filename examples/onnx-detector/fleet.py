@@ -100,8 +100,11 @@ def logged(event, version):
     return set(filter(has, BOATS))
 
 
-def score(boat):
-    return float(subprocess.check_output([sys.executable, HERE / "ask.py", "health"], cwd=boat))
+def sees(boat: str) -> bool:
+    """The detector gives no answer while it is scoring a picture for the daemon, or changing its model."""
+    ask = [sys.executable, HERE / "ask.py", "health"]
+    answer = subprocess.run(ask, cwd=boat, capture_output=True, check=False)
+    return answer.returncode == 0 and float(answer.stdout) > 0.9
 
 
 def all_run(version):
@@ -159,7 +162,7 @@ def main(stack):
 
     roll_out(3)
     wait_until("every boat has heard the rollback", lambda: logged("heard_rollback", 3) == set(BOATS))
-    wait_until("every detector sees again", lambda: all_run(2) and min(map(score, BOATS)) > 0.9)
+    wait_until("every detector sees again", lambda: all_run(2) and all(map(sees, BOATS)))
     at_shore("status --audit")
     blinded = logged("activated", 3)
     if not blinded or not blinded <= CANARIES:
