@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_base::Recent;
 use driftnet_base::seconds;
-use driftnet_release::{BoatId, Report, Stamp, Verified};
+use driftnet_release::{BoatId, Report, Stamp, State, Verified};
 
 use crate::boots::{Boots, Span};
 use driftnet_node::{HEARTBEAT, Time};
@@ -52,6 +52,8 @@ struct Row {
     boots: Boots,
     /// Another boot's report has come since, which may be the newer or the older.
     is_contested: bool,
+    /// From the latest report that names a model, and when that came.
+    last_ran: Option<(State, Time)>,
     /// When the first came of an unbroken run of reports that name no model.
     unconfirmed_since: Option<Time>,
     /// That time has been set back once in this run.
@@ -123,6 +125,7 @@ impl ReportTable {
             heard_under: self.stamp,
             boots: Boots::default(),
             is_contested: false,
+            last_ran: None,
             unconfirmed_since: None,
             was_away: false,
         };
@@ -146,6 +149,9 @@ impl ReportTable {
             return;
         }
         row.note_model(now, &report);
+        // A report that may be a replay does not outlast the next one.
+        let earlier = row.last_ran.filter(|_| row.is_current);
+        row.last_ran = report.state.running.map(|_| (report.state, now)).or(earlier);
         (row.report, row.is_current, row.heard_at) = (report, is_current, now);
     }
 
@@ -162,6 +168,11 @@ impl ReportTable {
     pub(crate) fn since_start(&self, boat: BoatId) -> Option<&Report> {
         let row = self.rows.get(&boat).filter(|row| row.boots.ran_until(row.report.boot) > 0);
         self.current(boat).or(row.map(|row| &*row.report))
+    }
+
+    /// The state in which it last ran a model, and when shore heard of that. A boat that is loading one names none.
+    pub(crate) fn last_ran(&self, boat: BoatId) -> Option<(State, Time)> {
+        self.rows.get(&boat)?.last_ran
     }
 
     /// Whether only a new report from the boat can show that its row is the latest.

@@ -1,7 +1,7 @@
 //! All that shore knows of the fleet, as one value for the operator's tools.
 
 use driftnet_release::{
-    BoatId, Report, Score, Version, Waiting,
+    BoatId, Report, Score, State, Version, Waiting,
     verdict::{Clock, Metric},
 };
 use serde::{Deserialize, Serialize};
@@ -56,6 +56,8 @@ pub struct BoatView {
     pub heard_s_ago: Option<u64>,
     /// Whether that report is known to have been written since shore started. Otherwise it may be a replay.
     pub is_current: bool,
+    /// The state in its latest report that names a model, and how many seconds ago that arrived.
+    pub last_ran: Option<(State, u64)>,
     /// The rolled-back versions that a stage had let it run.
     pub rolled_back_stages: Vec<Version>,
     /// `heard_s_ago`, or with no report the time since shore started.
@@ -93,6 +95,7 @@ impl Shore {
                 report: reports.report(id).cloned(),
                 heard_s_ago: silence.map(|silence| silence.as_secs()),
                 is_current: reports.since_start(id).is_some(),
+                last_ran: reports.last_ran(id).map(|(state, at)| (state, (now - at).as_secs())),
                 rolled_back_stages: (rolled_back.iter())
                     .filter(|(_, stages)| stages.iter().any(|stage| stage.includes(id)))
                     .map(|&(version, _)| version)

@@ -203,6 +203,7 @@ mod tests {
                 unhealthy: false,
                 baseline: None,
                 is_current: true,
+                last_ran: running.map(|_| (state, 0)),
                 rolled_back_stages: Vec::new(),
             }
         };

@@ -58,7 +58,7 @@ impl Recall {
         let PastRollback { entry: rollback, verdict, reached, staged_since, .. } =
             rollback_of(fleet, version)?;
         let (judged, was_staged) = (verdict.as_ref().and_then(|it| Logged::of(&it.action)), *reached > 0.0);
-        let not_reverted: Vec<_> = unreverted::boats(fleet, version, true).map(|boat| boat.id).collect();
+        let not_reverted: Vec<_> = unreverted::boats(fleet, version).map(|boat| boat.id).collect();
         let answers = match not_reverted.len() {
             0 if was_staged => "Each boat of its stages has since said that it runs another version",
             0 => "Shore knows of no stage of it",

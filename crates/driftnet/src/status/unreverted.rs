@@ -30,8 +30,7 @@ pub fn all(fleet: &FleetView, releases: &[ReleaseStatus]) -> Vec<Unreverted> {
     let older = recall::forbidden(fleet, releases).into_iter().rev();
     let mut listed = BTreeSet::new();
     let group = |version| {
-        let boats: Vec<_> =
-            boats(fleet, version, Some(version) == latest).filter(|boat| listed.insert(boat.id)).collect();
+        let boats: Vec<_> = boats(fleet, version).filter(|boat| listed.insert(boat.id)).collect();
         let names = words::names(boats.iter().map(|boat| format!("{} ({})", boat.name, last_word(boat))));
         let text = format!(
             "{} not reverted from version {version}, as far as shore knows: {names}.",
@@ -49,23 +48,20 @@ pub fn all(fleet: &FleetView, releases: &[ReleaseStatus]) -> Vec<Unreverted> {
     latest.into_iter().chain(older).filter_map(group).collect()
 }
 
-/// Every change of version leaves a boat's model unknown for a moment. That counts only against the latest rollback.
-pub fn boats(fleet: &FleetView, version: Version, is_latest: bool) -> impl Iterator<Item = &BoatView> {
+/// A boat names no model while it loads one, and its detector may then still have the last. So only a report that
+/// names a model counts.
+pub fn boats(fleet: &FleetView, version: Version) -> impl Iterator<Item = &BoatView> {
     let rollback = recall::rollback_of(fleet, version);
     let age_s = fleet.unix_s.saturating_sub(rollback.as_ref().map_or(0, |it| it.entry.unix_s));
     let is_included = move |boat: &BoatView| boat.rolled_back_stages.contains(&version);
     let are_stages_lost = rollback.is_some_and(|it| it.reached > 0.0) && !fleet.boats.iter().any(is_included);
     let has_left = move |boat: &BoatView| {
-        let Some(report) = boat.report.as_ref().filter(|_| boat.is_current) else { return false };
+        let Some((state, ago_s)) = boat.last_ran.filter(|_| boat.is_current) else { return false };
         // A boat on an older version could have moved on to this one after its report.
-        let knows = report.state.newest != version && boat.quiet_s <= age_s + ROUNDING_S;
-        match report.state.running {
-            Some(running) => running > version || knows,
-            None => !is_latest && !boat.no_model,
-        }
+        state.running > Some(version) || state.newest != version && ago_s <= age_s + ROUNDING_S
     };
     fleet.boats.iter().filter(move |boat| {
-        let runs_it = boat.report.as_ref().is_some_and(|report| report.state.running == Some(version));
+        let runs_it = boat.last_ran.is_some_and(|(state, _)| state.running == Some(version));
         runs_it || (is_included(boat) || are_stages_lost) && !has_left(boat)
     })
 }

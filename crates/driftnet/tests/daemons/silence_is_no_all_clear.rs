@@ -1,5 +1,7 @@
 //! `status`, its JSON, the page and the metrics agree about a rollback, and none takes silence for an answer.
 
+use std::fs;
+
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -45,6 +47,33 @@ fn a_boat_is_unreverted_until_it_says_otherwise_even_across_a_restart_and_a_newe
     }
     harbour.start("brant");
     harbour.wait_until("brant has answered", || !harbour.at_shore("status").contains("not reverted"));
+}
+
+#[test]
+fn a_boat_that_names_no_model_is_unreverted_if_the_last_that_it_named_is_rolled_back() {
+    let mut harbour = Harbour::new(&["auk", "brant"]);
+    for boat in ["auk", "brant"] {
+        harbour.configure(boat, "[detector]\nactivate = 'test ! -e hangs || sleep 100'\nstop = 'sleep 100'");
+    }
+    let wait_loading = |harbour: &Harbour, boat: usize| {
+        harbour.wait_until(&format!("boat {boat} names no model"), || {
+            harbour.status("shore")["fleet"]["boats"][boat]["report"]["state"]["running"].is_null()
+        });
+    };
+    harbour.start_all();
+    harbour.release(2);
+    [0, 1].into_iter().for_each(|boat| wait_reported(&harbour, boat, 2));
+    fs::write(harbour.path("brant/hangs"), "").unwrap();
+    harbour.at_shore("rollback 2");
+    wait_loading(&harbour, 1);
+    harbour.stop("brant", Signal::KILL);
+    wait_reported(&harbour, 0, 1);
+
+    // Both boats then name no model, but auk has said that it left version 2.
+    fs::write(harbour.path("auk/hangs"), "").unwrap();
+    harbour.release(3);
+    wait_loading(&harbour, 0);
+    assert_eq!(harbour.status("shore")["overview"]["unreverted"][0]["boats"], json!([2]));
 }
 
 #[test]

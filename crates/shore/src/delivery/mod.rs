@@ -195,6 +195,7 @@ mod tests {
             unhealthy: false,
             baseline: None,
             is_current: true,
+            last_ran: None,
             rolled_back_stages: Vec::new(),
             no_fallback: None,
             no_model: false,
