@@ -20,6 +20,14 @@ Earlier edits had met each budget of words by compressing sentences. That is wha
 
 The tutorial's `doctor` warns that the second place shares the data's disk. On one computer that warning is true, so the page now says to expect it.
 
+## The result
+
+The README has about 750 words, for 2,900. The pages under docs/ have about 38,000, so the aim of 25,000 is missed. The references on scenarios and the wire are nearly a quarter of that,
+and are contracts whose every key and field must stay. The limits moved in from the README.
+
+Running the printed commands found two faults that no test had. With the new verdict, `cargo demo` failed its own expectations. And the main job on a channel took 872, 910 and 881 s on
+`4424f67c`, where 0.1.0 took 811, 826 and 807 s on the same seeds. I had expected it to be unchanged, since nothing in the transfer's crate was meant to affect a channel.
+
 ## Where each known issue went
 
 The rows are the README's 49 bullets in their order, with the codes that [bugs/](bugs) uses. A section's name is that of [the limits](../docs/limits.md).

@@ -1,7 +1,7 @@
 # Journal
 
 The journal has one file for each design decision: the problem and how we knew of it, the options with their numbers, and what we got wrong. Each entry tells of its own
-time, so its figures may be from older code. [The results](../docs/results.md) have the figures that still apply.
+time, so its figures may be from older code. [The results](../docs/results.md) have the figures that still apply, and [the targets](targets.md) say how far each aim has come.
 
 ## Release 0.2.0
 
