@@ -56,8 +56,9 @@ pub const CHANCE: f64 = 0.002;
 /// Once every boat runs the release, falls within the soak on this share of them are more than chance explains, if the
 /// rest of the boats are steady. Tuned.
 pub const SICK_PART: f64 = 1.0 / 6.0;
-/// Two boats that are under a third of those compared must have fallen by this many drops. A guess.
-pub const DEEP_FALL: f64 = 2.0;
+/// A fall is slight unless it is this many standard errors of the boat's own noise. A guess, which is high because the
+/// noise is estimated from a dozen slots, and shore looks at every boat again and again.
+pub const BEYOND_NOISE: f64 = 4.5;
 /// Fewer faults than this are too common to count as a fall. A guess.
 pub const FAULTS_IN_A_FALL: f64 = 3.0;
 /// A boat stays down if it is a drop low in each of two windows of this many slots. Tuned.

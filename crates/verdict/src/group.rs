@@ -26,6 +26,8 @@ pub struct Group<'a> {
     members: SmallVec<[Member<'a>; 8]>,
     /// The latest moment that every heard member has reported on.
     pub end: i64,
+    /// The longest slot of any heard member. Windows are cut to it, so that they hold the same weather for all.
+    slot_s: i64,
 }
 
 #[derive(Clone, Copy)]
@@ -87,6 +89,7 @@ impl<'a> Group<'a> {
             settle_s: scene.plan.settle().as_secs() as i64,
             members: boats.iter().map(member).collect(),
             end: 0,
+            slot_s: 1,
         };
         group.line_up();
         Some(group)
@@ -102,7 +105,9 @@ impl<'a> Group<'a> {
                 member.word = Word::Missing;
             }
         }
-        self.end = self.heard().map(Measurements::end).min().unwrap_or(0);
+        self.slot_s = self.heard().map(Measurements::slot_s).max().unwrap_or(1);
+        let end = self.heard().map(Measurements::end).min().unwrap_or(0);
+        self.end = end - end.rem_euclid(self.slot_s);
     }
 
     pub fn drawn(&self) -> &'a Boat<'a> {
@@ -156,7 +161,7 @@ impl<'a> Group<'a> {
     /// For a metric it begins once the drawn boat has settled. The long window ends when half the controls followed the
     /// drawn boat onto the release, for as long as their reports reach back that far.
     fn window(&self, probe: Probe) -> Option<Range<i64>> {
-        let slot_s = self.heard().next()?.slot_s();
+        let slot_s = self.slot_s;
         let mut earliest = self.heard().map(|it| it.last(SLOTS as u32).start).max()?;
         let mut followed = None;
         if let Subject::Metric(..) = probe.subject {

@@ -7,7 +7,7 @@ use crate::{
     case::Scene,
     constants::{
         ASK_AFTER_S, ASK_WATCHED_AFTER_S, AWAY_AFTER_S, FEWEST_ACCUSING, FRESH_S, MOST_ADDED, MOST_WANTED,
-        PATIENCE_S, WITNESSES,
+        PATIENCE_S,
     },
     lots::Tosses,
     standing::Standings,
@@ -87,8 +87,10 @@ impl<'a> Judge<'a, '_> {
             }
             (Some((evidence, among)), cleared) => {
                 // Where lots cannot decide, the plain rule may yet need no more boats.
-                let is_of_use =
-                    self.lots_decide || self.can_be_confirmed(&evidence) && evidence.rule == Rule::Plain;
+                // Nor do lots, once most of the staged boats are down. Their reports need only come in.
+                let is_of_use = self.lots_decide
+                    && 2 * self.tally.fallen.len() <= self.tally.staged.max(2 * FEWEST_ACCUSING)
+                    || self.can_be_confirmed(&evidence) && evidence.rule == Rule::Plain;
                 match (is_overdue || is_of_use && self.newest_have_spoken())
                     .then(|| self.widening(among))
                     .flatten()
@@ -127,7 +129,7 @@ impl<'a> Judge<'a, '_> {
             self.standings.soaked()?;
         }
         by_lots.unwrap_or(Ok(()))?;
-        let is_well = self.lots_decide || self.standings.are_well() || self.others_show_weather();
+        let is_well = self.lots_decide || self.standings.are_well() || self.standings.others_show_weather();
         if is_well { Ok(()) } else { Err(Reason::Inconclusive) }
     }
 
@@ -141,13 +143,6 @@ impl<'a> Judge<'a, '_> {
             needed.extend(self.standings.ripe());
         }
         needed
-    }
-
-    /// Whether the boats that are not staged have fallen about as often as those that are. One boat's word is not
-    /// enough, since it may be captured.
-    fn others_show_weather(&self) -> bool {
-        let Tally { staged, fallen, others, others_fallen, .. } = self.tally;
-        others_fallen.len() >= WITNESSES && 2 * others_fallen.len() * staged >= fallen.len() * others
     }
 
     fn since_signed_s(&self) -> u32 {
@@ -211,7 +206,7 @@ impl<'a> Judge<'a, '_> {
         }
         let enough = (self.tally.staged / 100).max(FEWEST_ACCUSING).min(self.tally.staged / 2 + 1);
         let fallen: Vec<_> = self.standings.long_fallen().map(|boat| boat.id).collect();
-        if fallen.len() >= enough && !self.others_show_weather() {
+        if fallen.len() >= enough && !self.standings.others_show_weather() {
             return Some(Alert::Fallen(fallen));
         }
         // A shore that hears nobody has a fault of its own, and blames no release for that.

@@ -265,7 +265,9 @@ impl<'a> Tosses<'a> {
                 ))
             };
             let (logs, best): (Vec<_>, Vec<_>) = ripe.iter().filter_map(favour).unzip();
-            if logs.is_empty() {
+            let measures =
+                |group: &&Group| group.drawn().measurements.is_some_and(|it| it.measures(&subject.name()));
+            if !ripe.iter().any(measures) {
                 return Err(Reason::Unmeasured(subject.name()));
             }
             let needed = ODDS_TO_PASS.ln().min(best.iter().sum::<f64>() / 2.0);

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Clock, MOST_METRICS,
-    constants::{SLOTS, WINDOW_SLOTS},
+    constants::{BEYOND_NOISE, SLOTS, STAY_SLOTS, WINDOW_SLOTS},
 };
 
 /// A report has baselines for this many stages: those of a rollout in doubt, or of two that overlap.
@@ -55,6 +55,8 @@ pub(crate) struct SinceStage {
     pub had_faults: bool,
     /// How often the boat has crashed since it heard of the stage.
     pub crashes: u8,
+    /// How many seconds of samples the baseline is the mean of.
+    pub measured_s: u8,
 }
 
 /// One metric, at a byte for each value.
@@ -104,6 +106,16 @@ impl Series {
 
     fn scale(&self) -> [f64; 2] {
         self.scale.map(|bytes| f32::from_le_bytes(bytes).into())
+    }
+
+    /// About the standard deviation of a slot, from the steps between slots. The two greatest are left out, since a fall
+    /// that begins within a slot takes two.
+    fn noise(&self) -> f64 {
+        let values: Vec<_> = self.slots.iter().filter_map(|&byte| self.value(byte)).collect();
+        let mut steps: Vec<_> = values.windows(2).map(|pair| (pair[0] - pair[1]).abs()).collect();
+        steps.sort_unstable_by(f64::total_cmp);
+        steps.truncate(steps.len().saturating_sub(2).max(1));
+        steps.iter().sum::<f64>() / steps.len().max(1) as f64
     }
 
     fn value(&self, byte: u8) -> Option<f64> {
@@ -213,6 +225,21 @@ impl Measurements {
             }
         }
         (shares > 0.0).then(|| sum / shares)
+    }
+
+    /// Whether the metric's change since the stage is more than the boat's own noise explains, over any of the windows.
+    /// A baseline of a sample or two is the greater part of that noise.
+    pub(crate) fn stands_out(&self, metric: Tag, stage: Tag) -> bool {
+        let stands_out = |slots: u32| {
+            let slots = slots.min(self.current_slots.into());
+            let change = self.mean(metric, self.last(slots))? - self.before(metric, stage)?;
+            let baseline_slots = f64::from(self.since(stage)?.measured_s.max(1)) / self.slot_s() as f64;
+            let error = self.series(metric)?.noise() * (1.0 / f64::from(slots) + 1.0 / baseline_slots).sqrt();
+            Some(change.abs() >= BEYOND_NOISE * error)
+        };
+        [2 * STAY_SLOTS, 4 * STAY_SLOTS, WINDOW_SLOTS[1]]
+            .into_iter()
+            .any(|slots| stands_out(slots) == Some(true))
     }
 
     pub(crate) fn faults(&self, span: Range<i64>) -> f64 {

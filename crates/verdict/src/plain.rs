@@ -10,8 +10,8 @@ use std::ops::Range;
 use crate::{
     Boat, Change, Evidence, Fault, Measurements, Reason, Rule, Runs,
     constants::{
-        AWAY_AFTER_S, CHANCE, DEEP_FALL, FEWEST_ACCUSING, MOST_OTHERS, NEARLY_ALL, ONE_MAY_FALL_AMONG,
-        OTHERS_MAY_FALL, SICK_PART, SLOTS, STEADY_GAIN,
+        AWAY_AFTER_S, CHANCE, FEWEST_ACCUSING, MOST_OTHERS, NEARLY_ALL, ONE_MAY_FALL_AMONG, OTHERS_MAY_FALL,
+        SICK_PART, SLOTS, STEADY_GAIN,
     },
     measurements::Tag,
     odds::{chance_of, median},
@@ -79,11 +79,10 @@ impl<'a> Standings<'a> {
         // One boat that goes silent has more likely sailed out of range.
         let fewest = if subject.fault() == Some(Fault::Silence) { 2 } else { 1 };
         let others_are_steady = sides.others.is_empty() || 2 * steady > sides.others.len();
-        // Among many boats, noise alone gives two of them a baseline that is a drop too high.
-        let are_few = fell < FEWEST_ACCUSING && fell * FEWEST_ACCUSING < sides.exposed;
-        let is_deep = subject.gain(evidence.staged) <= -DEEP_FALL || subject.fault().is_some();
+        // Noise makes no group of boats fall together, but it does make one or two.
+        let is_sure = fell >= FEWEST_ACCUSING || sides.fallen.iter().all(|it| it.is_shown_fallen());
         let is_proven = others_are_steady
-            && (is_deep || !are_few)
+            && is_sure
             && evidence.boats.len() >= fewest
             && sides.matters(fell, others_fell, others.len());
         let needed = sides.others.iter().copied().chain(sides.fallen.iter().map(|it| it.boat)).collect();
@@ -138,7 +137,7 @@ impl<'a> Standings<'a> {
             sides.push(self.side(&young, most, boats(&soaked), is_in_soak));
             let (fallen, rest): (Vec<_>, Vec<_>) =
                 switched.iter().copied().partition(|it| fell_in_soak(it) && it.fall.is_some_and(is_telling));
-            let part = ((switched.len() as f64 * SICK_PART).ceil() as usize).max(2);
+            let part = ((switched.len() as f64 * SICK_PART).ceil() as usize).max(FEWEST_ACCUSING);
             if fallen.len() >= part && rest.len() >= fallen.len() {
                 sides.push(Sides {
                     exposed: switched.len(),
@@ -151,12 +150,9 @@ impl<'a> Standings<'a> {
         // A sickness that comes with age strikes the earlier stages first.
         let (earlier, later): (Vec<_>, Vec<_>) = switched.iter().copied().partition(|it| it.stage < planned);
         if earlier.len() > 1 && !later.is_empty() {
-            sides.push(self.side(
-                &earlier,
-                earlier.len() / 2 + 1,
-                [others, boats(&later)].concat(),
-                |fall| fall.at_s > 0 && is_telling(fall),
-            ));
+            sides.push(self.side(&earlier, most, [others, boats(&later)].concat(), |fall| {
+                fall.at_s > 0 && is_telling(fall)
+            }));
         }
         sides
     }
@@ -210,9 +206,12 @@ impl<'a> Standings<'a> {
         };
         let end = [&fallen, &others].into_iter().filter_map(|side| lower_quartile(side)).min();
         let slot_s = median(fallen.iter().chain(&others).map(|it| it.slot_s() as f64)) as i64;
-        let span = stay(subject, end.unwrap_or(0), slot_s);
+        let until = |end: Option<i64>| {
+            stay(subject, end.map_or(0, |end| end - end.rem_euclid(slot_s.max(1))), slot_s)
+        };
+        let span = until(end);
         // Older reports of the other boats are of no use once the fallen boats' own no longer reach back that far.
-        let newest = stay(subject, lower_quartile(&fallen).unwrap_or(0), slot_s);
+        let newest = until(lower_quartile(&fallen));
         let is_in_reach = newest.end - span.start <= SLOTS as i64 * slot_s;
         Some(Yardstick {
             subject,
@@ -268,6 +267,13 @@ impl<'a> Standings<'a> {
             let has_value = |it: &&&Staged| it.boat.measurements.is_some_and(|it| it.measures(&metric.name));
             if 2 * soaked.iter().filter(has_value).count() <= soaked.len() {
                 return Err(Reason::Unmeasured(metric.name.clone()));
+            }
+            let has_baseline = |it: &&&Staged| {
+                let signed_at = self.scene.stages[it.stage].plan.signed_at;
+                it.boat.measurements.is_some_and(|heard| heard.baseline(&metric.name, signed_at).is_some())
+            };
+            if !self.scene.is_last() && 2 * soaked.iter().filter(has_baseline).count() <= soaked.len() {
+                return Err(Reason::Inconclusive);
             }
         }
         Ok(())

@@ -15,6 +15,7 @@ pub struct Standings<'a> {
     pub scene: &'a Scene<'a>,
     pub staged: Vec<Staged<'a>>,
     pub others: Vec<&'a Boat<'a>>,
+    subjects: Vec<Subject<'a>>,
 }
 
 pub struct Staged<'a> {
@@ -31,16 +32,17 @@ pub struct Fall<'a> {
     pub subject: Subject<'a>,
     /// How long the boat had run the release when it fell. Zero if it was down before it switched.
     pub at_s: u32,
-    /// Whether it is only a few recent faults, which any large fleet has on some boat.
+    /// Whether noise could explain it, or it is only a few recent faults. Any large fleet has such a fall on some boat.
     pub is_slight: bool,
 }
 
 impl<'a> Standings<'a> {
     pub fn new(scene: &'a Scene<'a>) -> Self {
-        let mut standings = Self { scene, staged: Vec::new(), others: Vec::new() };
+        let subjects = Subject::all(scene.plan).collect();
+        let mut standings = Self { scene, staged: Vec::new(), others: Vec::new(), subjects };
         let has_lost_some = |boat: &&Boat| boat.measurements.is_some_and(|it| !it.lost.is_empty());
         let witnesses: Vec<_> = scene.boats().filter(has_lost_some).collect();
-        let subjects: Vec<_> = Subject::all(scene.plan).collect();
+
         for boat in scene.boats() {
             let Some(stage) = scene.stages.iter().position(|stage| stage.includes(boat.id)) else {
                 standings.others.push(boat);
@@ -54,7 +56,7 @@ impl<'a> Standings<'a> {
             let fall = match boat.runs {
                 Runs::Rejected => grave(Fault::Rejection),
                 Runs::This if scene.witnesses(boat, &witnesses) >= WITNESSES => grave(Fault::Silence),
-                Runs::This => measured(&subjects),
+                Runs::This => measured(&standings.subjects),
                 Runs::Older | Runs::Testing | Runs::Excused => None,
             };
             let has_soaked = boat.runs == Runs::This && ran_s >= scene.plan.soak_s;
@@ -65,22 +67,30 @@ impl<'a> Standings<'a> {
 
     pub fn tally(&self) -> Tally {
         let ids = |test: fn(&&Staged) -> bool| self.staged.iter().filter(test).map(|it| it.boat.id).collect();
-        let subjects: Vec<_> = Subject::all(self.scene.plan).collect();
-        let has_fallen = |boat: &&&Boat| {
-            let since = |stage: usize| {
-                Fall::of(boat.measurements?, self.scene.stages[stage].plan.signed_at, &subjects)
-            };
-            (0..self.scene.stages.len()).any(|stage| since(stage).is_some())
-        };
+        let others_fallen = self.others.iter().filter(|boat| self.falls_of(boat).any(Fall::is_shown));
         Tally {
             staged: self.staged.len(),
-            soaked: self.staged.iter().filter(|it| it.fall.is_none() && it.has_soaked).count(),
-            fallen: ids(|it| it.fall.is_some()),
-            awaited: ids(|it| it.fall.is_none() && !it.has_soaked),
+            soaked: self.staged.iter().filter(|it| !it.is_shown_fallen() && it.has_soaked).count(),
+            fallen: ids(|it| it.is_shown_fallen()),
+            awaited: ids(|it| !it.is_shown_fallen() && !it.has_soaked),
             others: self.others.len(),
-            others_fallen: self.others.iter().filter(has_fallen).map(|boat| boat.id).collect(),
+            others_fallen: others_fallen.map(|boat| boat.id).collect(),
             excused: self.scene.case.boats.len() - self.staged.len() - self.others.len(),
         }
+    }
+
+    /// The falls of a boat that is not staged, since each stage.
+    fn falls_of(&self, other: &Boat) -> impl Iterator<Item = Fall<'a>> {
+        let signed = self.scene.stages.iter().map(|stage| stage.plan.signed_at);
+        signed.filter_map(|signed_at| Fall::of(other.measurements?, signed_at, &self.subjects))
+    }
+
+    /// Whether the boats that are not staged have fallen about as often as those that are. One boat's word is not
+    /// enough, since it may be captured.
+    pub fn others_show_weather(&self) -> bool {
+        let fallen = self.staged.iter().filter(|it| it.fall.is_some()).count();
+        let others_fallen = self.others.iter().filter(|boat| self.falls_of(boat).next().is_some()).count();
+        others_fallen >= WITNESSES && 2 * others_fallen * self.staged.len() >= fallen * self.others.len()
     }
 
     /// The staged boats, without those that have long been away and were not down when they went.
@@ -114,7 +124,18 @@ impl<'a> Standings<'a> {
     }
 }
 
+impl Staged<'_> {
+    pub fn is_shown_fallen(&self) -> bool {
+        self.fall.is_some_and(Fall::is_shown)
+    }
+}
+
 impl<'a> Fall<'a> {
+    /// Whether to name the boat to the operator. A fault is a fact, but a low score may be noise.
+    fn is_shown(self) -> bool {
+        !self.is_slight || self.subject.fault().is_some()
+    }
+
     /// The first of these subjects in which the boat is down at the end of its report.
     fn of(boat: &Measurements, signed_at: Clock, subjects: &[Subject<'a>]) -> Option<Self> {
         subjects.iter().find_map(|&subject| {
@@ -130,7 +151,10 @@ impl<'a> Fall<'a> {
                 }
                 _ => boat.ran_s.saturating_sub(window_s).max(1),
             };
-            let is_slight = subject.fault() == Some(Fault::Recent) && change.now < 2.0 * FAULTS_IN_A_FALL;
+            let is_slight = match subject {
+                Subject::Metric(_, metric) => !boat.stands_out(metric, Tag::of_stage(signed_at)),
+                Subject::Fault(fault) => fault == Fault::Recent && change.now < 2.0 * FAULTS_IN_A_FALL,
+            };
             Some(Self { subject, at_s, is_slight })
         })
     }

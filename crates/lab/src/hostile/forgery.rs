@@ -78,7 +78,7 @@ pub(super) fn report(
     let mut logbook = Logbook::new(Time(0), boat, Some(EVERY), Default::default());
     logbook.note_load(Time(0), Version::FACTORY.0.into());
     let switched = sample(&mut logbook, Time(0), WELL);
-    logbook.follow(switched, &[&stages]);
+    logbook.follow(switched, &[(release.version.0.into(), &stages)]);
     logbook.note_load(switched, release.version.0.into());
     let soak = Duration::from_secs(stage.plan.soak_s.into());
     let now = sample(&mut logbook, switched + soak.saturating_sub(EVERY * SAMPLES), score);

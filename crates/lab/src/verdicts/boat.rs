@@ -114,7 +114,7 @@ impl Boat {
         // The list that sets the clock is some seconds old.
         let lag = (8.0 * world.throw(Throw::List, self.number, now)) as i32;
         self.logbook.set_clock(time(now), clock(now - lag));
-        self.logbook.follow(time(now), &[stages]);
+        self.logbook.follow(time(now), &[(NEW, stages)]);
         self.logbook.note_load(time(now), if self.runs() == Runs::This { NEW } else { OLD });
         self.mates.clear();
         self.prompt(now);
@@ -125,7 +125,7 @@ impl Boat {
             return;
         }
         self.stages_heard = stages.len();
-        self.logbook.follow(time(now), &[stages]);
+        self.logbook.follow(time(now), &[(NEW, stages)]);
         if let Some(turn) = turn(stages, id(self.number)) {
             let after_staged = world.ready_at(self.number, now) + turn.after_staged.as_secs() as i32;
             let after_ready = world.ready_at(self.number, 0) + turn.after_ready.as_secs() as i32;

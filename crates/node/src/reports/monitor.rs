@@ -92,7 +92,8 @@ impl Monitor {
         self.followed = stage_counts(ledger).collect();
         let staged = Staged::newest(ledger);
         let stages: Vec<_> = staged.iter().map(Staged::for_verdict).collect();
-        self.logbook.follow(now, &Vec::from_iter(stages.iter().map(Vec::as_slice)));
+        let versions = staged.iter().map(|it| it.release.version.0.into());
+        self.logbook.follow(now, &Vec::from_iter(versions.zip(stages.iter().map(Vec::as_slice))));
         self.step_back.follow(staged.iter().map(|it| (it.release.version.0, it.plan_for(self.boat))));
         let turns = stages.iter().map(|stages| verdict::turn(stages, self.boat));
         self.turns.follow(staged.iter().map(|it| it.release.version).zip(turns));

@@ -254,7 +254,9 @@ impl Reporter {
         let radio = Radio { is_asked: is_polled(link, router), is_busy: is_busy(link) };
         let Some(urgency) = draft.logbook.report_due(link.now, radio) else { return };
         // Neighbours get a release together, so a group whose members are downloading has nothing to compare yet.
-        let is_early = draft.state.waiting == Some(Waiting::Downloading) && urgency == Urgency::Watched && !radio.is_asked;
+        let is_early = draft.state.waiting == Some(Waiting::Downloading)
+            && urgency == Urgency::Watched
+            && !radio.is_asked;
         if is_early || self.planned_for.is_some_and(|planned| planned <= urgency) {
             return;
         }

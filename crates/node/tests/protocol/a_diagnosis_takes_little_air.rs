@@ -76,7 +76,7 @@ fn largest_measurements() -> verdict::Measurements {
     let (mut now, every) = (Time(0), Duration::from_secs(10));
     let mut logbook = verdict::Logbook::new(now, BoatId(1), Some(every), Default::default());
     logbook.set_clock(now, verdict::Clock(u32::MAX));
-    logbook.follow(now, &[&stages]);
+    logbook.follow(now, &[(2, &stages)]);
     logbook.note_load(now, 1);
     for _ in 0..100 {
         now += every;

@@ -88,8 +88,8 @@ impl Logbook {
         self.clock.set(now, clock);
     }
 
-    /// Takes the stages of each live release, oldest release first. Call it at the start, and when they change.
-    pub fn follow(&mut self, now: Time, releases: &[&[Stage]]) {
+    /// Takes the version and the stages of each live release, oldest first. Call it at the start, and when they change.
+    pub fn follow(&mut self, now: Time, releases: &[(u64, &[Stage])]) {
         let old = std::mem::replace(&mut self.role, Role::new(self.boat, releases));
         if old.watched != self.role.watched {
             self.voice.watch(now, self.role.watched.map(|(_, group)| group));
@@ -165,16 +165,17 @@ impl Logbook {
             let gain =
                 self.said[index].zip(levels[index]).map_or(0.0, |(said, level)| metric.gain(said, level));
             if sureness * gain.abs() >= 1.0 {
-                // The news is in a report only once its slot has ended.
-                let slot_end = self.clock.next_beat(Time(now.0.saturating_sub(1)), self.slot_s(), 0);
-                self.voice
-                    .note_news_from(slot_end, if gain < 0.0 { self.bad_news(now) } else { Urgency::News });
+                self.voice.note_news_from(
+                    self.slot_end(now),
+                    if gain < 0.0 { self.bad_news(now) } else { Urgency::News },
+                );
             }
             self.said[index] = self.said[index].or(levels[index]);
         }
         if !self.has_told_of_soak && self.role.staged_by.is_some() && self.ran_s(now) >= self.role.soak_s {
             self.has_told_of_soak = true;
-            self.voice.note_news(Urgency::News);
+            let first_sample = self.settled_at() + self.sample_every.unwrap_or_default();
+            self.voice.note_news_from(self.slot_end(first_sample.min(now)), Urgency::News);
         }
     }
 
@@ -241,7 +242,7 @@ impl Logbook {
 
     /// Whether the boat is staged, and has fallen or keeps having faults.
     pub fn is_low(&self, now: Time) -> bool {
-        let faults = self.fault_counts(now).iter().sum::<u32>();
+        let faults = self.fault_counts(now, self.reported_slot_s(now)).iter().sum::<u32>();
         self.has_fallen() || self.role.staged_by.is_some() && f64::from(faults) >= FAULTS_IN_A_FALL
     }
 
@@ -259,20 +260,21 @@ impl Logbook {
 
     pub fn measurements(&self, now: Time) -> Measurements {
         let baselines = &self.saved.baselines;
-        let end = self.clock.last_beat(now, self.slot_s(), 0);
+        let slot_s = self.reported_slot_s(now);
+        let end = self.clock.last_beat(now, slot_s, 0);
         let series = |&(metric, _): &(Tag, _)| {
             let before: Vec<_> = baselines.iter().map(|baseline| baseline.mean(metric)).collect();
-            Series::new(metric, &before, &self.samples.slots(metric, self.settling(), end, self.slot_s()))
+            Series::new(metric, &before, &self.samples.slots(metric, self.settling(), end, slot_s))
         };
         Measurements {
             until: self.clock.at(now),
             ran_s: self.ran_s(now),
             fell_at_s: self.saved.fell_at_s,
             loaded_s: (now - self.settling().start).as_secs().min(u16::MAX.into()) as u16,
-            current_slots: self.samples.slots_since(self.settled_at(), end, self.slot_s()) as u8,
-            slot_s: self.slot_s() as u8,
-            faults: self.fault_counts(end).iter().rev().fold(0, |bits, count| bits << 2 | count),
-            stages: baselines.iter().map(Baseline::since).collect(),
+            current_slots: self.samples.slots_since(self.settled_at(), end, slot_s) as u8,
+            slot_s: slot_s as u8,
+            faults: self.fault_counts(end, slot_s).iter().rev().fold(0, |bits, count| bits << 2 | count),
+            stages: baselines.iter().map(|it| it.since(self.sample_every.unwrap_or_default())).collect(),
             series: self.role.metrics.iter().filter_map(series).collect(),
             lost: self.lost.clone(),
         }
@@ -321,6 +323,13 @@ impl Logbook {
     }
 
     fn fill_baselines(&mut self, now: Time) {
+        // A boat that has lost its baseline must not take another on the release, which would then always look well.
+
+        if let Some((stage, _)) =
+            self.role.staged_by.filter(|&(_, version)| Some(version) == self.saved.version)
+        {
+            self.saved.baselines.iter_mut().for_each(|it| it.is_open &= it.stage != stage);
+        }
         if !self.saved.baselines.iter().any(|baseline| baseline.is_open) {
             return;
         }
@@ -366,7 +375,8 @@ impl Logbook {
 
     /// The baseline from when the boat was staged.
     fn baseline(&self) -> Option<&Baseline> {
-        self.saved.baselines.iter().find(|it| Some(it.stage) == self.role.staged_by)
+        let (stage, _) = self.role.staged_by?;
+        self.saved.baselines.iter().find(|it| it.stage == stage)
     }
 
     /// The mean of each of the role's metrics over the short window.
@@ -376,12 +386,12 @@ impl Logbook {
     }
 
     /// The faults of each slot before `end`. Later ones count in the newest slot.
-    fn fault_counts(&self, end: Time) -> [u32; SLOTS] {
+    fn fault_counts(&self, end: Time, slot_s: u32) -> [u32; SLOTS] {
         let crashes =
             self.saved.crashes_ago_s.iter().map(|&ago| (end + seconds(ago.into())) - self.started_at);
         let mut counts = [0; SLOTS];
         for age in crashes.chain(self.failures.iter().map(|&at| end - at)) {
-            if let Some(count) = counts.get_mut(slot_of(age, self.slot_s())) {
+            if let Some(count) = counts.get_mut(slot_of(age, slot_s)) {
                 *count = MOST_FAULTS_A_SLOT.min(*count + 1);
             }
         }
@@ -418,7 +428,23 @@ impl Logbook {
         seconds((SLOTS as u64 + 1) * u64::from(self.slot_s().max(LONGEST_SLOT_S)))
     }
 
-    /// A slot is long enough to hold a sample.
+    /// When the slot that holds this moment ends. Only then does a report show it.
+    fn slot_end(&self, time: Time) -> Time {
+        self.clock.next_beat(Time(time.0.saturating_sub(1)), self.reported_slot_s(time), 0)
+    }
+
+    /// The length of a report's slots. A short soak has short ones, and reports that arrive a minute apart would share
+    /// none. So they double for as long as the stage lasts, and a report reaches back to when it could first have passed.
+    fn reported_slot_s(&self, now: Time) -> u32 {
+        let late_s = self.clock.at(now).since(self.role.signed_at).saturating_sub(self.role.soak_s);
+        let mut slot_s = self.slot_s();
+        while SLOTS as u32 * slot_s < late_s && 2 * slot_s <= LONGEST_SLOT_S {
+            slot_s *= 2;
+        }
+        slot_s
+    }
+
+    /// The shortest slot, which is long enough to hold a sample.
     fn slot_s(&self) -> u32 {
         let period = self.sample_every.map_or(0, |every| every.as_secs().min(u8::MAX.into()) as u32);
         self.role.slot_s.max(period)

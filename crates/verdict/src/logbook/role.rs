@@ -22,17 +22,22 @@ pub(super) struct Role {
     pub soak_s: u32,
     /// The stages to keep a baseline for, the most needed first.
     pub baselines: Vec<Clock>,
-    /// The first stage that includes the boat, of the newest release that has one.
-    pub staged_by: Option<Tag>,
+    /// The first stage that includes the boat, of the newest release that has one, and that release's version.
+    pub staged_by: Option<(Tag, u64)>,
+    /// When the newest stage was signed.
+    pub signed_at: Clock,
     /// The newest stage for which the boat reports unasked, and a number that its whole group shares.
     pub watched: Option<(Tag, u32)>,
     pub mates: Vec<BoatId>,
 }
 
 impl Role {
-    pub fn new(boat: BoatId, releases: &[&[Stage]]) -> Self {
-        let newest_first = releases.iter().rev().filter(|stages| !stages.is_empty());
-        let releases: Vec<_> = newest_first.take(RELEASES).map(|stages| in_order(stages)).collect();
+    pub fn new(boat: BoatId, releases: &[(u64, &[Stage])]) -> Self {
+        let newest_first = releases.iter().rev().filter(|(_, stages)| !stages.is_empty());
+        let (versions, releases): (Vec<_>, Vec<_>) =
+            newest_first.take(RELEASES).map(|&(version, stages)| (version, in_order(stages))).unzip();
+        let staged =
+            |(version, stages): (u64, &Vec<Stage>)| Some((Tag::of_stage(staging(stages, boat)?), version));
         let plans = || releases.iter().filter_map(|stages| stages.last()).map(|stage| stage.plan);
         let newest = plans().next();
         let mut role = Self {
@@ -41,7 +46,8 @@ impl Role {
             settle: newest.map_or(Duration::ZERO, |plan| plan.settle()),
             soak_s: newest.map_or(u32::MAX, |plan| plan.soak_s),
             baselines: Vec::new(),
-            staged_by: releases.iter().find_map(|stages| staging(stages, boat)).map(Tag::of_stage),
+            staged_by: versions.into_iter().zip(&releases).find_map(staged),
+            signed_at: newest.map_or(Clock(u32::MAX), |plan| plan.signed_at),
             watched: releases.first().and_then(|stages| watching(stages, boat)),
             mates: Vec::new(),
         };

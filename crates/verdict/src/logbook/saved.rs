@@ -1,5 +1,7 @@
 //! The part of a boat's logbook that outlives a restart.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -44,7 +46,12 @@ impl Saved {
     /// For a boat that knows only its score from before the stage that was signed then, and how long it has run a version.
     pub fn from_score(signed_at: Clock, score: f64, version: u64, ran_s: u32) -> Self {
         let means = vec![(Tag::of_metric(Metric::SCORE), score as f32)];
-        let baseline = Baseline { means, is_open: false, ..Baseline::open(signed_at, signed_at, false) };
+        let baseline = Baseline {
+            means,
+            samples: u8::MAX,
+            is_open: false,
+            ..Baseline::open(signed_at, signed_at, false)
+        };
         Self { version: Some(version), ran_s, baselines: vec![baseline], ..Self::default() }
     }
 }
@@ -79,9 +86,11 @@ impl Baseline {
         self.samples = before.saturating_add(samples);
     }
 
-    pub fn since(&self) -> SinceStage {
+    pub fn since(&self, sample_every: Duration) -> SinceStage {
+        let measured_s =
+            (u64::from(self.samples) * sample_every.as_secs().max(1)).try_into().unwrap_or(u8::MAX);
         let &Self { stage, minutes_late, had_faults, crashes, .. } = self;
-        SinceStage { stage, minutes_late, had_faults, crashes }
+        SinceStage { stage, minutes_late, had_faults, crashes, measured_s }
     }
 
     pub fn mean(&self, metric: Tag) -> Option<f64> {

@@ -20,7 +20,7 @@ fn a_restart_costs_neither_the_baseline_nor_the_soak() {
     let saved = postcard::from_bytes(&postcard::to_stdvec(&saved).unwrap()).unwrap();
 
     let mut logbook = Logbook::new(time(0), BoatId(1), Some(seconds(10)), saved);
-    logbook.follow(time(0), &[&fleet.views()]);
+    logbook.follow(time(0), &[(2, &fleet.views())]);
     logbook.note_load(time(0), 2);
     logbook.note_sample(time(40), &[(Metric::SCORE, 0.5)]);
     let measurements = logbook.measurements(time(40));

@@ -60,7 +60,7 @@ impl Fleet {
         self.stages.push((cohort.boats, plan));
         let stages = views(&self.stages);
         for boat in &mut self.boats {
-            boat.logbook.follow(time(self.now), &[&stages]);
+            boat.logbook.follow(time(self.now), &[(2, &stages)]);
             if boat.runs == Runs::Older && stages.iter().any(|stage| stage.includes(boat.id)) {
                 boat.runs = Runs::This;
                 boat.logbook.note_load(time(self.now), 2);

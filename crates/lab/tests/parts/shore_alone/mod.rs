@@ -57,7 +57,11 @@ pub fn staged_releases(ledger: &Ledger) -> Vec<(Version, Vec<verdict::Stage<'_>>
 }
 
 pub fn follow(logbook: &mut Logbook, now: Time, ledger: &Ledger) {
-    logbook.follow(now, &Vec::from_iter(staged_releases(ledger).iter().map(|(_, stages)| &stages[..])));
+    let releases = staged_releases(ledger);
+    logbook.follow(
+        now,
+        &Vec::from_iter(releases.iter().map(|(version, stages)| (version.0.into(), &stages[..]))),
+    );
 }
 
 pub fn health_of(logbook: &Logbook, now: Time) -> Health {
