@@ -51,8 +51,9 @@ pub const WITNESSES: usize = 2;
 
 /// Lots can decide if their best possible odds are those of a recall to this power. A guess.
 pub const DECISIVE_POWER: f64 = 2.0;
-/// "More than chance explains" is a probability below this, by Fisher's exact test. A guess.
-pub const CHANCE: f64 = 0.002;
+/// "More than chance explains" is a probability below this by Fisher's exact test, once two of the fallen boats have been
+/// left out, since they may be captured. With those two it is under 0.02. Tuned.
+pub const CHANCE: f64 = 0.125;
 /// Once every boat runs the release, falls within the soak on this share of them are more than chance explains, if the
 /// rest of the boats are steady. Tuned.
 pub const SICK_PART: f64 = 1.0 / 6.0;
@@ -99,6 +100,8 @@ pub const WATCHED_TOSSES: usize = 32;
 pub const WATCHED_STAGE: usize = 64;
 /// A stage in doubt grows by at most this many boats at once, and twice as many in all. From an earlier study.
 pub const MOST_ADDED: usize = 16;
+/// Each extra draw costs about three minutes, so a stage has no more than this many. A guess.
+pub const MOST_EXTRA_DRAWS: usize = 3;
 /// Shore asks this many boats at most, whose reports take about 1 kB a second.
 pub const MOST_WANTED: usize = 256;
 

@@ -70,6 +70,8 @@ pub enum Fault {
     Crashes,
     /// Failed runs of `health`, and crashes, in the last few minutes.
     Recent,
+    /// The boat had values before the stage, and now has neither values nor failures: `health` cannot be started.
+    Unmeasured,
 }
 
 /// A metric before the stage, and now. For faults, `now` is their number.

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use crate::{
     Boat, Change, Fault, Measurements, Runs, Stage, Toss,
     case::Scene,
-    constants::{QUIET_GAIN, SLOTS, STRAGGLER_S, WINDOW_SLOTS, WITNESSES},
+    constants::{QUIET_GAIN, SLOTS, STAY_SLOTS, STRAGGLER_S, WINDOW_SLOTS, WITNESSES},
     measurements::Tag,
     odds::{Gains, discounted, factor, lone_factor, median, weight},
     probe::{Probe, Subject},
@@ -201,6 +201,13 @@ impl<'a> Group<'a> {
             Subject::Metric(_, tag) => covers() || heard.covered_earlier(tag, &span),
             Subject::Fault(Fault::Rejection) => {
                 return Some(Change::count(f64::from(runs == Runs::Rejected)));
+            }
+            Subject::Fault(Fault::Unmeasured) => {
+                let span = heard.last(2 * STAY_SLOTS);
+                let has_settled = heard.loaded_at() + self.settle_s <= span.start;
+                return Some(Change::count(f64::from(
+                    has_settled && heard.has_stopped_measuring(self.stage, span),
+                )));
             }
             Subject::Fault(_) => true,
         };

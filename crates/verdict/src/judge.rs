@@ -3,13 +3,14 @@
 use driftnet_base::{BitSet, BoatId};
 
 use crate::{
-    Alert, Boat, Case, Evidence, Finding, Reason, Rule, Runs, Tally, Verdict, Widening,
+    Alert, Boat, Case, Evidence, Finding, Reason, Runs, Tally, Verdict, Widening,
     case::Scene,
     constants::{
-        ASK_AFTER_S, ASK_WATCHED_AFTER_S, AWAY_AFTER_S, FEWEST_ACCUSING, FRESH_S, MOST_ADDED, MOST_WANTED,
-        PATIENCE_S,
+        ASK_AFTER_S, ASK_WATCHED_AFTER_S, AWAY_AFTER_S, FEWEST_ACCUSING, FRESH_S, MOST_ADDED,
+        MOST_EXTRA_DRAWS, MOST_WANTED, PATIENCE_S,
     },
     lots::Tosses,
+    plain::is_nearly_all,
     standing::Standings,
 };
 
@@ -28,19 +29,19 @@ pub fn judge(case: &Case) -> Finding {
     if !lots_decide {
         charge.suspects.extend(standings.falling());
     }
-    if let Some(falls) = (!lots_decide).then(|| standings.falls()).flatten() {
+    if let Some(falls) = judge.applies_plain_rule().then(|| standings.falls()).flatten() {
         charge.suspects.extend(falls.needed);
         if falls.is_proven && !judge.can_be_confirmed(&falls.evidence) {
             charge.recall.get_or_insert(falls.evidence);
         } else {
-            charge.doubt.get_or_insert((falls.evidence, BitSet::default()));
+            charge.doubt = Some((falls.evidence, BitSet::default()));
         }
     }
     if let Some(evidence) = charge.recall {
         return Finding { verdict: Verdict::Recall(evidence), alert: None, wanted: Vec::new(), tally };
     }
 
-    let verdict = judge.verdict(charge.doubt);
+    let verdict = judge.verdict(charge.doubt, &charge.suspects);
     let needed = if verdict == Verdict::Promote { Vec::new() } else { judge.needed_to_pass() };
     let alert = judge.alert(&verdict);
     Finding { verdict, alert, wanted: wanted(&scene, &charge.suspects, &needed), tally }
@@ -75,7 +76,7 @@ struct Judge<'a, 'b> {
 
 impl<'a> Judge<'a, '_> {
     /// The verdict on a release that is not to be recalled.
-    fn verdict(&self, doubt: Option<(Evidence, BitSet)>) -> Verdict {
+    fn verdict(&self, doubt: Option<(Evidence, BitSet)>, suspects: &[&Boat]) -> Verdict {
         let cleared = self.clear();
         let is_overdue = self.overdue_s() > 0;
         match (doubt, cleared) {
@@ -86,34 +87,42 @@ impl<'a> Judge<'a, '_> {
                 widening.map_or(Verdict::Wait(reason), Verdict::TossAgain)
             }
             (Some((evidence, among)), cleared) => {
-                // Where lots cannot decide, the plain rule may yet need no more boats.
-                // Nor do lots, once most of the staged boats are down. Their reports need only come in.
-                let is_of_use = self.lots_decide
-                    && 2 * self.tally.fallen.len() <= self.tally.staged.max(2 * FEWEST_ACCUSING)
-                    || self.can_be_confirmed(&evidence) && evidence.rule == Rule::Plain;
-                match (is_overdue || is_of_use && self.newest_have_spoken())
-                    .then(|| self.widening(among))
-                    .flatten()
-                {
+                // Once most staged boats are down, their reports need only come in, and more boats would be harmed in vain.
+                let is_lone = self.tally.staged == 1 && self.can_be_confirmed(&evidence);
+                let is_of_use = is_lone || !self.most_are_down();
+                let have_answered = suspects.iter().all(|boat| self.scene.fresh(boat).is_some());
+                let wants_more = is_overdue || is_of_use && have_answered && self.newest_have_spoken();
+                // With no more to draw, only the next stage gives more tosses. The last stage has a holdback for that.
+                let well =
+                    self.tally.staged.saturating_sub(evidence.boats.len().max(self.tally.fallen.len()));
+                let may_go_on = self.lots_decide
+                    && self.scene.case.next_size.is_some()
+                    && is_nearly_all(well, self.tally.staged);
+                match wants_more.then(|| self.widening(among)).flatten() {
                     Some(widening) => Verdict::TossAgain(widening),
-                    // The next stage is then the only way left to more tosses. The last stage has a holdback for that.
-                    None if is_overdue
-                        && cleared.is_ok()
-                        && self.lots_decide
-                        && self.scene.case.next_size.is_some() =>
-                    {
-                        Verdict::Promote
-                    }
+                    None if is_overdue && cleared.is_ok() && may_go_on => Verdict::Promote,
                     None => Verdict::Wait(Reason::Doubt(evidence)),
                 }
             }
         }
     }
 
+    /// Whether lots cannot decide, or have not within the soak although most staged boats are down. They test each
+    /// metric and fault by itself, and so miss a release that harms its boats in different ways.
+    fn applies_plain_rule(&self) -> bool {
+        let has_had_its_soak = !self.scene.is_last() && self.since_signed_s() >= self.scene.plan.soak_s;
+        !self.lots_decide || has_had_its_soak && self.most_are_down()
+    }
+
+    /// Whether most staged boats are down, and they are not just two among more, which may be captured.
+    fn most_are_down(&self) -> bool {
+        self.standings.down() >= (self.tally.staged / 2 + 1).max(FEWEST_ACCUSING.min(self.tally.staged))
+    }
+
     /// Whether the plain rule rests on so few boats that they may be captured, and more can be drawn to find out.
     /// A lone canary is believed only if the next stage is the whole fleet.
-    fn can_be_confirmed(&self, Evidence { boats, fell_otherwise, out_of, .. }: &Evidence) -> bool {
-        let is_thin = match boats.len() + usize::from(*fell_otherwise) {
+    fn can_be_confirmed(&self, Evidence { boats, out_of, .. }: &Evidence) -> bool {
+        let is_thin = match boats.len() {
             1 => *out_of > 1 || self.scene.case.next_size < Some(self.scene.case.boats.len()),
             fell => fell < FEWEST_ACCUSING.min(*out_of),
         };
@@ -125,7 +134,8 @@ impl<'a> Judge<'a, '_> {
             return Ok(());
         }
         let by_lots = if self.scene.is_last() { None } else { self.tosses.clear() };
-        if by_lots.is_none() || !self.lots_decide {
+        // Lots that can decide do without the boats that are cut off, but only once shore has waited for them.
+        if by_lots.is_none() || !self.lots_decide || self.overdue_s() == 0 {
             self.standings.soaked()?;
         }
         by_lots.unwrap_or(Ok(()))?;
@@ -138,11 +148,7 @@ impl<'a> Judge<'a, '_> {
             return Vec::new();
         }
         let panel = self.tosses.panel_boats(self.scene.plan.soak_s).filter(|_| !self.scene.is_last());
-        let mut needed: Vec<_> = panel.collect();
-        if needed.is_empty() || !self.lots_decide {
-            needed.extend(self.standings.ripe());
-        }
-        needed
+        panel.chain(self.standings.ripe()).collect()
     }
 
     fn since_signed_s(&self) -> u32 {
@@ -193,7 +199,8 @@ impl<'a> Judge<'a, '_> {
             if among.is_empty() { at_once } else { at_once.min((among.len() / 5).max(FEWEST_ACCUSING)) };
         let size = most.min(staged + added);
         let heard = self.scene.boats().filter(|boat| self.scene.fresh(boat).is_some()).count();
-        (size > staged && heard > at_once.min(self.scene.case.boats.len() / 2))
+        let draws = self.scene.stages.len() - 1 - self.scene.planned;
+        (size > staged && draws < MOST_EXTRA_DRAWS && heard > at_once.min(self.scene.case.boats.len() / 2))
             .then_some(Widening { size, among })
     }
 

@@ -100,9 +100,15 @@ impl<'a> Tosses<'a> {
             runs.extend(self.lines.iter().filter_map(|line| self.worst_run(probe, line, &logs)));
             hunches.extend(self.lines.iter().filter_map(|line| self.worst_run(probe, line, &guesses)));
         }
-        let convicts = |run: &&Run| run.accusing >= FEWEST_ACCUSING && run.trimmed_share >= 1.0;
+        let convicts = |run: &&Run| {
+            run.accusing >= FEWEST_ACCUSING && run.trimmed_share >= 1.0 && self.is_confirmed(run)
+        };
         let by_share = |a: &&Run, b: &&Run| a.share.total_cmp(&b.share);
-        let doubt = runs.iter().filter(|run| run.share >= DOUBT_POWER).max_by(by_share);
+        // Two boats may be captured, so they earn a release one extra draw, and no more.
+        let has_drawn_again = self.scene.stages.iter().any(|stage| stage.plan.lots.is_extra);
+        let doubts =
+            |run: &&Run| run.share >= DOUBT_POWER && (run.accusing >= FEWEST_ACCUSING || !has_drawn_again);
+        let doubt = runs.iter().filter(doubts).max_by(by_share);
         hunches.retain(|run| run.share >= HUNCH_POWER);
         // Asking is worth most where the odds are highest for each boat that must answer.
         let worth = |run: &Run| run.share.min(2.0) / self.needed(run).count() as f64;
@@ -113,6 +119,14 @@ impl<'a> Tosses<'a> {
             doubt: doubt.map(|run| (self.evidence(run), self.boats_about(run.groups))),
             suspects: hunches.iter().flat_map(|run| self.needed(run)).collect(),
         }
+    }
+
+    /// Boats that cannot start `health` may have run short of memory or files while they built the release, whatever is
+    /// in it. So that fault recalls only once an extra draw has shown it too.
+    fn is_confirmed(&self, run: &Run) -> bool {
+        let is_extra = |boat: &_| self.scene.staging(*boat).is_some_and(|it| it.plan.lots.is_extra);
+        run.probe.subject.fault() != Some(Fault::Unmeasured)
+            || self.evidence(run).boats.into_iter().filter(is_extra).count() >= FEWEST_ACCUSING
     }
 
     /// In a storm, counts a toss as missing unless all its boats have reported on the time in which the others accuse.

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Clock, MOST_METRICS,
-    constants::{BEYOND_NOISE, SLOTS, STAY_SLOTS, WINDOW_SLOTS},
+    constants::{SLOTS, STAY_SLOTS, WINDOW_SLOTS},
+    odds::is_beyond_noise,
 };
 
 /// A report has baselines for this many stages: those of a rollout in doubt, or of two that overlap.
@@ -108,16 +109,6 @@ impl Series {
         self.scale.map(|bytes| f32::from_le_bytes(bytes).into())
     }
 
-    /// About the standard deviation of a slot, from the steps between slots. The two greatest are left out, since a fall
-    /// that begins within a slot takes two.
-    fn noise(&self) -> f64 {
-        let values: Vec<_> = self.slots.iter().filter_map(|&byte| self.value(byte)).collect();
-        let mut steps: Vec<_> = values.windows(2).map(|pair| (pair[0] - pair[1]).abs()).collect();
-        steps.sort_unstable_by(f64::total_cmp);
-        steps.truncate(steps.len().saturating_sub(2).max(1));
-        steps.iter().sum::<f64>() / steps.len().max(1) as f64
-    }
-
     fn value(&self, byte: u8) -> Option<f64> {
         let [low, high] = self.scale();
         (byte != Self::NO_VALUE).then(|| low + (high - low) * f64::from(byte) / Self::STEPS)
@@ -151,6 +142,13 @@ impl Measurements {
     /// Whether the boat has any recent value of the metric on the version that it runs.
     pub(crate) fn measures(&self, metric: &str) -> bool {
         self.mean(Tag::of_metric(metric), self.current(SLOTS as u32)).is_some()
+    }
+
+    /// Whether the boat measured before the stage, and has neither a value nor a fault since the span began.
+    pub(crate) fn has_stopped_measuring(&self, stage: Tag, span: Range<i64>) -> bool {
+        self.faults == 0
+            && self.series.iter().all(|it| self.mean(it.metric, span.clone()).is_none())
+            && self.series.iter().any(|it| self.before(it.metric, stage).is_some())
     }
 
     pub(crate) fn before(&self, metric: Tag, stage: Tag) -> Option<f64> {
@@ -234,8 +232,9 @@ impl Measurements {
             let slots = slots.min(self.current_slots.into());
             let change = self.mean(metric, self.last(slots))? - self.before(metric, stage)?;
             let baseline_slots = f64::from(self.since(stage)?.measured_s.max(1)) / self.slot_s() as f64;
-            let error = self.series(metric)?.noise() * (1.0 / f64::from(slots) + 1.0 / baseline_slots).sqrt();
-            Some(change.abs() >= BEYOND_NOISE * error)
+            let series = self.series(metric)?;
+            let values = series.slots.iter().filter_map(|&byte| series.value(byte));
+            Some(is_beyond_noise(change, values, [slots.into(), baseline_slots]))
         };
         [2 * STAY_SLOTS, 4 * STAY_SLOTS, WINDOW_SLOTS[1]]
             .into_iter()

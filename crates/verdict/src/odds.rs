@@ -5,8 +5,8 @@ use std::ops::Range;
 use smallvec::SmallVec;
 
 use crate::constants::{
-    BAR_GROWS_AFTER_S, GREATEST_WEIGHT, LEAST_ODDS, LIARS_SHARE, MOST_LEFT_OUT, ODDS_PER_BOAT, WEIGHT_POWER,
-    WEIGHT_SCALE,
+    BAR_GROWS_AFTER_S, BEYOND_NOISE, GREATEST_WEIGHT, LEAST_ODDS, LIARS_SHARE, MOST_LEFT_OUT, ODDS_PER_BOAT,
+    WEIGHT_POWER, WEIGHT_SCALE,
 };
 
 /// The gains of one group, with the drawn boat's first.
@@ -17,6 +17,18 @@ pub fn median(values: impl IntoIterator<Item = f64>) -> f64 {
     let mut values: Gains = values.into_iter().collect();
     values.sort_unstable_by(f64::total_cmp);
     values.get(values.len() / 2).copied().unwrap_or(0.0)
+}
+
+/// Whether a change between the means of so many values is more than the noise of a series of them explains.
+///
+/// The noise is taken from the steps between values. The greatest two are left out, since a fall may take two.
+pub fn is_beyond_noise(change: f64, series: impl Iterator<Item = f64>, counts: [f64; 2]) -> bool {
+    let values: Vec<_> = series.collect();
+    let mut steps: Vec<_> = values.windows(2).map(|pair| (pair[0] - pair[1]).abs()).collect();
+    steps.sort_unstable_by(f64::total_cmp);
+    steps.truncate(steps.len().saturating_sub(2).max(1));
+    let noise = steps.iter().sum::<f64>() / steps.len().max(1) as f64;
+    change.abs() >= BEYOND_NOISE * noise * counts.iter().map(|count| count.recip()).sum::<f64>().sqrt()
 }
 
 /// What a boat weighs if it is this many drops behind the median of its group.

@@ -47,8 +47,10 @@ struct Yardstick<'a> {
 impl Sides<'_, '_> {
     /// Whether so many falls are most of the boats, or more than chance explains.
     fn matters(&self, fell: usize, others_fell: usize, others: usize) -> bool {
+        let captured = FEWEST_ACCUSING - 1;
         fell >= self.enough
-            || fell >= FEWEST_ACCUSING && chance_of(fell, self.exposed, others_fell, others) < CHANCE
+            || fell > captured
+                && chance_of(fell - captured, self.exposed - captured, others_fell, others) < CHANCE
     }
 }
 
@@ -147,12 +149,16 @@ impl<'a> Standings<'a> {
         } else {
             sides.push(self.side(&switched, most, others.clone(), |_| true));
         }
-        // A sickness that comes with age strikes the earlier stages first.
-        let (earlier, later): (Vec<_>, Vec<_>) = switched.iter().copied().partition(|it| it.stage < planned);
-        if earlier.len() > 1 && !later.is_empty() {
-            sides.push(self.side(&earlier, most, [others, boats(&later)].concat(), |fall| {
-                fall.at_s > 0 && is_telling(fall)
-            }));
+        // A sickness that comes with age strikes the boats that switched first, and has yet to reach the rest.
+        let counts = |fall: Fall| fall.at_s > 0 && is_telling(fall);
+        let age_s = median(
+            switched.iter().filter_map(|it| it.fall.filter(|&it| counts(it))).map(|it| it.at_s.into()),
+        );
+        let (earlier, later): (Vec<_>, Vec<_>) =
+            switched.iter().copied().partition(|it| f64::from(self.ran_by_now_s(it.boat)) >= age_s);
+        if !later.is_empty() {
+            let half = self.present().count().div_ceil(2).max(FEWEST_ACCUSING).min(most);
+            sides.push(self.side(&earlier, half, [others, boats(&later)].concat(), counts));
         }
         sides
     }
@@ -256,7 +262,7 @@ impl<'a> Standings<'a> {
         let soaked: Vec<_> = self.present().filter(|it| it.has_soaked).filter(is_heard).collect();
         let planned = self.scene.stages[self.scene.planned].boats.map_or(usize::MAX, |boats| boats.len());
         let is_enough = |count: usize| {
-            count as f64 >= NEARLY_ALL * self.present().count().min(planned) as f64
+            is_nearly_all(count, self.present().count().min(planned))
                 && 2 * count > self.staged.len().min(planned)
         };
         if !is_enough(soaked.len()) {
@@ -296,6 +302,11 @@ impl<'a> Standings<'a> {
         let boats = self.present().filter(is_needed).map(|it| it.boat);
         boats.filter(|boat| self.ran_by_now_s(boat) >= self.scene.plan.soak_s)
     }
+}
+
+/// Whether so many are nine in ten of the boats. Two may always be missing, if that leaves three quarters.
+pub fn is_nearly_all(count: usize, of: usize) -> bool {
+    count as f64 >= NEARLY_ALL * of as f64 || count + (FEWEST_ACCUSING - 1).min(of / 4) >= of
 }
 
 /// Whether a fall counts where both sides run the release. Power cuts alone often give a few boats a few faults.

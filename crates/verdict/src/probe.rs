@@ -27,8 +27,10 @@ impl<'a> Subject<'a> {
     }
 
     pub fn all(plan: &'a Plan) -> impl Iterator<Item = Self> {
-        Self::metrics(plan)
-            .chain([Fault::Rejection, Fault::Silence, Fault::Recent, Fault::Crashes].map(Self::Fault))
+        Self::metrics(plan).chain(
+            [Fault::Rejection, Fault::Silence, Fault::Recent, Fault::Crashes, Fault::Unmeasured]
+                .map(Self::Fault),
+        )
     }
 
     pub fn name(self) -> String {
@@ -39,13 +41,14 @@ impl<'a> Subject<'a> {
         if let Self::Fault(fault) = self { Some(fault) } else { None }
     }
 
-    /// What a boat measured before a stage, and in a span since. Measurements show no rejection and no silence.
+    /// What a boat measured before a stage, and in a span since. Only a group shows the other faults.
     pub fn change(self, boat: &Measurements, stage: Tag, span: Range<i64>) -> Option<Change> {
         Some(match self {
             Self::Metric(_, tag) => Change { before: boat.before(tag, stage)?, now: boat.mean(tag, span)? },
             Self::Fault(Fault::Recent) => Change::count(boat.faults(span)),
             Self::Fault(Fault::Crashes) => Change::count(boat.since(stage)?.crashes.into()),
-            Self::Fault(Fault::Rejection | Fault::Silence) => Change::count(0.0),
+
+            Self::Fault(Fault::Rejection | Fault::Silence | Fault::Unmeasured) => Change::count(0.0),
         })
     }
 
@@ -53,7 +56,7 @@ impl<'a> Subject<'a> {
         match self {
             Self::Metric(metric, _) => metric.gain(change.before, change.now),
             Self::Fault(Fault::Recent | Fault::Crashes) => -FIRST_FAULT * change.now.sqrt(),
-            Self::Fault(Fault::Rejection | Fault::Silence) => -GRAVE_FAULT * change.now,
+            Self::Fault(Fault::Rejection | Fault::Silence | Fault::Unmeasured) => -GRAVE_FAULT * change.now,
         }
     }
 

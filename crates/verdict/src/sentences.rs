@@ -36,9 +36,12 @@ impl Evidence {
         let count = now.round();
         match self.fault {
             None => format!("went from {} to {} in {}", Figure(before), Figure(now), self.metric),
-            Some(Fault::Rejection | Fault::Silence) if count == 0.0 => "kept running".to_owned(),
+            Some(Fault::Rejection | Fault::Silence | Fault::Unmeasured) if count == 0.0 => {
+                "kept running".to_owned()
+            }
             Some(Fault::Rejection) => "could not load the release, or stepped back from it".to_owned(),
             Some(Fault::Silence) => "went silent".to_owned(),
+            Some(Fault::Unmeasured) => "could no longer start `health`".to_owned(),
             Some(Fault::Crashes) if count == 0.0 => "did not crash".to_owned(),
             Some(Fault::Crashes) if count == 1.0 => "crashed once each".to_owned(),
             Some(Fault::Crashes) => format!("crashed {count} times each"),

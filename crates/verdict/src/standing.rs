@@ -105,6 +105,11 @@ impl<'a> Standings<'a> {
         boats.map(|it| it.boat).filter(|boat| boat.measurements.is_some_and(|it| it.fell_at_s.is_some()))
     }
 
+    /// How many staged boats have fallen, or begun to.
+    pub fn down(&self) -> usize {
+        self.staged.iter().filter(|it| it.fall.is_some()).count() + self.falling().count()
+    }
+
     /// How long the boat has run the release by now, if it has gone on since its last report.
     pub fn ran_by_now_s(&self, boat: &Boat) -> u32 {
         let ran_s = boat.measurements.filter(|_| boat.runs == Runs::This).map_or(0, |it| it.ran_s);

@@ -188,7 +188,7 @@ fn three_liars_among_nine_recall_nothing_and_hold_no_stage_in_silence() {
     let mut sea = Sea::rolling_out(plan(NINE_CANARIES));
     let liars = sea.canaries()[..3].to_vec();
     check!(sea, !sea.recalls(32 * MINUTE, sick(|boat| liars.contains(&boat))));
-    check!(sea, sea.percent() >= 25.0 || sea.alerts());
+    check!(sea, sea.percent() < 25.0 && sea.alerts());
     check!(sea, (10..=9 + 32).contains(&sea.cohort(1).len()));
 }
 
@@ -283,4 +283,29 @@ fn after_the_last_soak_it_takes_most_of_the_canaries_or_of_the_earlier_stages() 
         let fallen: Vec<_> = first[..of_canaries].iter().copied().chain(second.take(of_second)).collect();
         check!(sea, sea.recalls(5 * MINUTE, down(&fallen)) == is_recalled, (of_canaries, of_second));
     }
+}
+
+#[test]
+fn a_stage_waits_for_six_canaries_of_nine_to_become_seven() {
+    let mut sea = Sea::rolling_out(plan(NINE_CANARIES));
+    check!(sea, !sea.reaches(25.0, 150, well));
+    let canaries = sea.canaries();
+    sea.unheard = set(&canaries[6..]);
+    check!(sea, !sea.reaches(25.0, 200, well));
+    sea.unheard = set(&canaries[7..]);
+    check!(sea, sea.reaches(25.0, 2 * MINUTE, well));
+}
+
+#[test]
+fn a_shore_that_has_restarted_waits_for_the_last_few_boats_and_recalls_on_their_word() {
+    let mut sea = Sea::rolling_out(plan(NINE_CANARIES));
+    check!(sea, sea.reaches(25.0, 7 * MINUTE, well));
+    let far: Vec<_> = sea.cohort(1).into_iter().rev().take(6).collect();
+    let island = sick(|boat| far.contains(&boat));
+    sea.unheard = set(&far);
+    sea.sail(4 * MINUTE, island);
+    sea.shore.restart();
+    sea.sail(3 * MINUTE, island);
+    sea.unheard.clear();
+    check!(sea, sea.recalls(2 * MINUTE, island) && sea.percent() == 25.0);
 }

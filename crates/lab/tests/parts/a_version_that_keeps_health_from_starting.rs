@@ -1,4 +1,4 @@
-//! A `health` command that cannot be run gives no evidence either way. The stage waits, and the operator is told why.
+//! A `health` command that cannot be run counts against a release only once an extra draw has shown the same.
 
 use crate::sea::*;
 
@@ -7,11 +7,10 @@ fn cannot_run(test: impl Fn(&Boat) -> bool + Copy) -> impl Fn(&Boat) -> Reading 
 }
 
 #[test]
-fn goes_no_further_and_alerts_with_the_cause() {
+fn is_recalled_short_of_the_next_stage() {
     for first in [1.5, 4.5, 25.0] {
         let mut sea = Sea::rolling_out(plan(&[first, 100.0]));
-        check!(sea, !sea.reaches(100.0, 15 * MINUTE, cannot_run(Boat::is_new)) && sea.alerts(), first);
-        check!(sea, sea.finding().cause.is_some_and(|it| it.contains("too many open files")));
+        check!(sea, sea.recalls(5 * MINUTE, cannot_run(Boat::is_new)) && sea.percent() < 100.0, first);
     }
 }
 
@@ -20,7 +19,7 @@ fn canaries_that_run_short_by_themselves_recall_nothing() {
     let mut sea = Sea::rolling_out(plan(&[4.5, 100.0]));
     let canaries = sea.canaries();
     check!(sea, !sea.recalls(20 * MINUTE, cannot_run(|boat| canaries.contains(&boat.id))));
-    check!(sea, sea.alerts() || sea.percent() == 100.0);
+    check!(sea, sea.alerts() && sea.percent() < 100.0);
     check!(sea, sea.reaches(100.0, 3 * MINUTE, well));
 }
 

@@ -29,6 +29,7 @@ use crate::{
         BOOT_S, FAULTS_IN_A_FALL, FEWEST_IN_A_BASELINE, LONGEST_SLOT_S, LOST_AFTER_S, SLOTS, WINDOW_SLOTS,
     },
     measurements::{MOST_FAULTS_A_SLOT, MOST_LOST, Series, Tag},
+    odds::is_beyond_noise,
 };
 
 /// The caller tells the logbook what happens, with the `note_` methods, [`follow`](Self::follow) and
@@ -353,17 +354,26 @@ impl Logbook {
         }
     }
 
-    /// A fall begins at a whole drop below the baseline, and ends within half of one, so that noise does not restart it.
+    /// A fall begins at a whole drop below the baseline, if that is beyond the boat's noise. It ends within half a drop,
+    /// so that noise does not restart it.
     fn follow_fall(&mut self, now: Time, levels: &[Option<f64>]) {
         let baseline = self.baseline();
-        let gains = self.role.metrics.iter().zip(levels);
-        let gains =
-            gains.filter_map(|((tag, metric), level)| Some(metric.gain(baseline?.mean(*tag)?, (*level)?)));
-        let fell_at_s = match gains.reduce(f64::min) {
-            Some(gain) if self.sureness(now) * gain <= -1.0 => {
-                self.saved.fell_at_s.or(Some(self.ran_s(now).max(1)))
+        let changes = self.role.metrics.iter().zip(levels).filter_map(|((tag, metric), level)| {
+            let (before, level) = (baseline?.mean(*tag)?, (*level)?);
+            Some((metric.gain(before, level), *tag, level - before))
+        });
+        let stands_out = |metric, change| {
+            let recent = self.samples.since(metric, self.back(now, WINDOW_SLOTS[0])).count() as f64;
+            let values = self.samples.since(metric, Time::default()).map(|(_, value)| value);
+            is_beyond_noise(change, values, [recent, baseline.map_or(1, |it| it.samples).into()])
+        };
+        let fell_at_s = match changes.min_by(|a, b| a.0.total_cmp(&b.0)) {
+            Some((-0.5.., ..)) => None,
+            Some((gain, metric, change))
+                if !self.has_fallen() && self.sureness(now) * gain <= -1.0 && stands_out(metric, change) =>
+            {
+                Some(self.ran_s(now).max(1))
             }
-            Some(-0.5..) => None,
             _ => self.saved.fell_at_s,
         };
         self.has_changed |= fell_at_s != self.saved.fell_at_s;

@@ -9,6 +9,8 @@ const START: u32 = 1_000_000;
 pub struct Fleet {
     pub now: u32,
     pub metrics: Vec<Metric>,
+    pub soak_s: u32,
+    pub sample_every_s: u32,
     pub next_size: Option<usize>,
     pub stages: Vec<(Option<BitSet>, Plan)>,
     pub boats: Vec<Member>,
@@ -35,16 +37,29 @@ pub fn tour(size: usize) -> Vec<Candidate> {
 impl Fleet {
     /// After five minutes of good scores and latencies.
     pub fn new(size: usize) -> Self {
+        Self::sampling_every(10, size)
+    }
+
+    pub fn sampling_every(sample_every_s: u32, size: usize) -> Self {
         let member = |Candidate { id, .. }| {
-            let mut logbook = Logbook::new(time(START), id, Some(seconds(10)), Saved::default());
+            let mut logbook =
+                Logbook::new(time(START), id, Some(seconds(sample_every_s.into())), Saved::default());
             logbook.set_clock(time(START), Clock(START));
             logbook.note_load(time(START), 1);
             Member { id, runs: Runs::Older, logbook, is_heard: true, report: None }
         };
         let boats = tour(size).into_iter().map(member).collect();
         let metrics = vec![Metric::score(0.03)];
-        let mut fleet =
-            Self { now: START, metrics, next_size: None, stages: Vec::new(), boats, rng: Rng::with_seed(1) };
+        let mut fleet = Self {
+            now: START,
+            metrics,
+            soak_s: 300,
+            sample_every_s,
+            next_size: None,
+            stages: Vec::new(),
+            boats,
+            rng: Rng::with_seed(1),
+        };
         fleet.sail_with(300, |_| vec![(Metric::SCORE, WELL), ("latency", 40.0)]);
         fleet
     }
@@ -56,7 +71,8 @@ impl Fleet {
     pub fn stage(&mut self, size: usize, pinned: &[BoatId], style: Style) {
         let order = Order { fleet: self.boats.len(), size, pinned, style };
         let cohort = draw(&order, &views(&self.stages), &tour(self.boats.len()), &mut self.rng).unwrap();
-        let plan = Plan { lots: cohort.lots, ..Plan::new(Clock(self.now), 300, self.metrics.clone()) };
+        let plan =
+            Plan { lots: cohort.lots, ..Plan::new(Clock(self.now), self.soak_s, self.metrics.clone()) };
         self.stages.push((cohort.boats, plan));
         let stages = views(&self.stages);
         for boat in &mut self.boats {
@@ -77,8 +93,8 @@ impl Fleet {
     }
 
     pub fn sail_with(&mut self, span_s: u32, health: impl Fn(&Member) -> Vec<(&'static str, f64)>) {
-        for _ in 0..span_s / 10 {
-            self.now += 10;
+        for _ in 0..span_s / self.sample_every_s {
+            self.now += self.sample_every_s;
             for boat in &mut self.boats {
                 let values = health(boat);
                 boat.logbook.note_sample(time(self.now), &values);

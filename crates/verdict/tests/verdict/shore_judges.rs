@@ -198,3 +198,71 @@ fn one_boat_cannot_pass_a_sick_release_as_the_only_boat_outside_the_stage() {
     let finding = fleet.finding();
     assert!(finding.verdict != Verdict::Promote && finding.alert.is_some(), "{finding:?}");
 }
+
+#[test]
+fn reports_that_arrive_a_minute_apart_decide_a_soak_of_seconds() {
+    for (boats, size, score) in [(30, 15, 0.85), (30, 9, WELL), (300, 9, 0.85), (300, 9, WELL), (6, 2, 0.85)]
+    {
+        let mut fleet = Fleet::sampling_every(1, boats);
+        (fleet.soak_s, fleet.next_size) = (6, Some(boats));
+        fleet.stage(size, &[], Style::Rollout { hold_back: 0 });
+        // Shore hears the staged boats and the others by turns, for a second in each minute.
+        let verdict = (0..6).find_map(|minute| {
+            fleet.boats.iter_mut().for_each(|boat| boat.is_heard = false);
+            fleet.sail(59, sick(score));
+            fleet.boats.iter_mut().for_each(|it| it.is_heard = (it.runs == Runs::This) == (minute % 2 == 1));
+            fleet.sail(1, sick(score));
+            Some(fleet.finding().verdict).filter(|it| !matches!(it, Verdict::Wait(_)))
+        });
+        let is_right = match verdict {
+            Some(Verdict::Recall(_)) => score < WELL,
+            Some(Verdict::Promote) => score == WELL,
+            _ => false,
+        };
+        assert!(is_right, "{size} of {boats} at {score}: {verdict:?}");
+    }
+}
+
+#[test]
+fn a_minority_of_pinned_boats_recalls_only_if_chance_does_not_explain_it() {
+    for fallen in [2, 3, 5] {
+        let mut fleet = Fleet::new(22);
+        fleet.stage(11, &Vec::from_iter((1..=11).map(BoatId)), Style::ByHand);
+        fleet.sail(200, |boat| if boat.id.0 <= fallen { 0.0 } else { WELL });
+        assert_eq!(fleet.recall().is_some(), fallen == 5, "{fallen} fell");
+    }
+}
+
+#[test]
+fn two_captured_boats_never_recall_a_release_that_the_rest_of_the_fleet_runs_well() {
+    for boats in [4, 6, 12, 30] {
+        for lie_from_s in [0, 400] {
+            let mut fleet = staged(boats, 2);
+            let liars = fleet.staged();
+            fleet.sail(300, |_| WELL);
+            fleet.stage(boats, &[], Style::ByHand);
+            for second in (0..900).step_by(20) {
+                let lies = |boat: &Member| second >= lie_from_s && liars.contains(&boat.id);
+                fleet.sail(20, |boat| if lies(boat) { 0.0 } else { WELL });
+                assert_eq!(fleet.recall(), None, "{boats} boats, at {second} s");
+            }
+        }
+        let mut fleet = Fleet::new(boats);
+        fleet.stage(boats, &[], Style::ByHand);
+        fleet.sail(200, |boat| if boat.id.0 <= 2 { 0.0 } else { WELL });
+        assert_eq!(fleet.recall(), None, "{boats} boats");
+    }
+}
+
+#[test]
+fn a_baseline_of_one_noisy_sample_is_no_fall() {
+    let mut fleet = Fleet::new(12);
+    fleet.boats.iter_mut().for_each(|boat| boat.logbook.note_load(time(fleet.now), 1));
+    fleet.sail(30, |boat| if boat.id.0 <= 4 { WELL + 0.05 } else { WELL });
+    fleet.stage(12, &[], Style::ByHand);
+    for noise in [0.01, -0.01].repeat(7) {
+        fleet.sail(20, |_| WELL + noise);
+    }
+    let finding = fleet.finding();
+    assert!(fleet.recall().is_none() && finding.tally.fallen.is_empty(), "{finding:?}");
+}
