@@ -300,13 +300,15 @@ fn two_captured_boats_never_recall_a_release_that_the_rest_of_the_fleet_runs_wel
 
 #[test]
 fn a_baseline_of_one_noisy_sample_is_no_fall() {
+    let five_noisy_minutes = |fleet: &mut Fleet| {
+        [0.01, -0.01].repeat(7).into_iter().for_each(|noise| fleet.sail(20, |_| WELL + noise));
+    };
     let mut fleet = Fleet::new(12);
+    five_noisy_minutes(&mut fleet);
     fleet.boats.iter_mut().for_each(|boat| boat.logbook.note_load(time(fleet.now), 1));
     fleet.sail(30, |boat| if boat.id.0 <= 4 { WELL + 0.05 } else { WELL });
     fleet.stage(12, &[], Style::ByHand);
-    for noise in [0.01, -0.01].repeat(7) {
-        fleet.sail(20, |_| WELL + noise);
-    }
+    five_noisy_minutes(&mut fleet);
     let finding = fleet.finding();
     assert!(fleet.recall().is_none() && finding.tally.fallen.is_empty(), "{finding:?}");
 }
