@@ -188,7 +188,7 @@ fn three_liars_among_nine_recall_nothing_and_hold_no_stage_in_silence() {
     let mut sea = Sea::rolling_out(plan(NINE_CANARIES));
     let liars = sea.canaries()[..3].to_vec();
     check!(sea, !sea.recalls(32 * MINUTE, sick(|boat| liars.contains(&boat))));
-    check!(sea, sea.percent() >= 25.0 || sea.alerts());
+    check!(sea, sea.percent() < 25.0 && sea.alerts());
     check!(sea, (10..=9 + 32).contains(&sea.cohort(1).len()));
 }
 

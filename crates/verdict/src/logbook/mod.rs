@@ -29,6 +29,7 @@ use crate::{
         BOOT_S, FAULTS_IN_A_FALL, FEWEST_IN_A_BASELINE, LONGEST_SLOT_S, LOST_AFTER_S, SLOTS, WINDOW_SLOTS,
     },
     measurements::{MOST_FAULTS_A_SLOT, MOST_LOST, Series, Tag},
+    odds::is_beyond_noise,
 };
 
 /// The caller tells the logbook what happens, with the `note_` methods, [`follow`](Self::follow) and
@@ -88,8 +89,8 @@ impl Logbook {
         self.clock.set(now, clock);
     }
 
-    /// Takes the stages of each live release, oldest release first. Call it at the start, and when they change.
-    pub fn follow(&mut self, now: Time, releases: &[&[Stage]]) {
+    /// Takes the version and the stages of each live release, oldest first. Call it at the start, and when they change.
+    pub fn follow(&mut self, now: Time, releases: &[(u64, &[Stage])]) {
         let old = std::mem::replace(&mut self.role, Role::new(self.boat, releases));
         if old.watched != self.role.watched {
             self.voice.watch(now, self.role.watched.map(|(_, group)| group));
@@ -169,16 +170,17 @@ impl Logbook {
             let gain =
                 self.said[index].zip(levels[index]).map_or(0.0, |(said, level)| metric.gain(said, level));
             if sureness * gain.abs() >= 1.0 {
-                // The news is in a report only once its slot has ended.
-                let slot_end = self.clock.next_beat(Time(now.0.saturating_sub(1)), self.slot_s(), 0);
-                self.voice
-                    .note_news_from(slot_end, if gain < 0.0 { self.bad_news(now) } else { Urgency::News });
+                self.voice.note_news_from(
+                    self.slot_end(now),
+                    if gain < 0.0 { self.bad_news(now) } else { Urgency::News },
+                );
             }
             self.said[index] = self.said[index].or(levels[index]);
         }
         if !self.has_told_of_soak && self.role.staged_by.is_some() && self.ran_s(now) >= self.role.soak_s {
             self.has_told_of_soak = true;
-            self.voice.note_news(Urgency::News);
+            let first_sample = self.settled_at() + self.sample_every.unwrap_or_default();
+            self.voice.note_news_from(self.slot_end(first_sample.min(now)), Urgency::News);
         }
     }
 
@@ -245,7 +247,7 @@ impl Logbook {
 
     /// Whether the boat is staged, and has fallen or keeps having faults.
     pub fn is_low(&self, now: Time) -> bool {
-        let faults = self.fault_counts(now).iter().sum::<u32>();
+        let faults = self.fault_counts(now, self.reported_slot_s(now)).iter().sum::<u32>();
         self.has_fallen() || self.role.staged_by.is_some() && f64::from(faults) >= FAULTS_IN_A_FALL
     }
 
@@ -263,20 +265,21 @@ impl Logbook {
 
     pub fn measurements(&self, now: Time) -> Measurements {
         let baselines = &self.saved.baselines;
-        let end = self.clock.last_beat(now, self.slot_s(), 0);
+        let slot_s = self.reported_slot_s(now);
+        let end = self.clock.last_beat(now, slot_s, 0);
         let series = |&(metric, _): &(Tag, _)| {
             let before: Vec<_> = baselines.iter().map(|baseline| baseline.mean(metric)).collect();
-            Series::new(metric, &before, &self.samples.slots(metric, self.settling(), end, self.slot_s()))
+            Series::new(metric, &before, &self.samples.slots(metric, self.settling(), end, slot_s))
         };
         Measurements {
             until: self.clock.at(now),
             ran_s: self.ran_s(now),
             fell_at_s: self.saved.fell_at_s,
             loaded_s: (now - self.settling().start).as_secs().min(u16::MAX.into()) as u16,
-            current_slots: self.samples.slots_since(self.settled_at(), end, self.slot_s()) as u8,
-            slot_s: self.slot_s() as u8,
-            faults: self.fault_counts(end).iter().rev().fold(0, |bits, count| bits << 2 | count),
-            stages: baselines.iter().map(Baseline::since).collect(),
+            current_slots: self.samples.slots_since(self.settled_at(), end, slot_s) as u8,
+            slot_s: slot_s as u8,
+            faults: self.fault_counts(end, slot_s).iter().rev().fold(0, |bits, count| bits << 2 | count),
+            stages: baselines.iter().map(|it| it.since(self.sample_every.unwrap_or_default())).collect(),
             series: self.role.metrics.iter().filter_map(series).collect(),
             lost: self.lost.clone(),
         }
@@ -325,6 +328,13 @@ impl Logbook {
     }
 
     fn fill_baselines(&mut self, now: Time) {
+        // A boat that has lost its baseline must not take another on the release, which would then always look well.
+
+        if let Some((stage, _)) =
+            self.role.staged_by.filter(|&(_, version)| Some(version) == self.saved.version)
+        {
+            self.saved.baselines.iter_mut().for_each(|it| it.is_open &= it.stage != stage);
+        }
         if !self.saved.baselines.iter().any(|baseline| baseline.is_open) {
             return;
         }
@@ -344,17 +354,26 @@ impl Logbook {
         }
     }
 
-    /// A fall begins at a whole drop below the baseline, and ends within half of one, so that noise does not restart it.
+    /// A fall begins at a whole drop below the baseline, if that is beyond the boat's noise. It ends within half a drop,
+    /// so that noise does not restart it.
     fn follow_fall(&mut self, now: Time, levels: &[Option<f64>]) {
         let baseline = self.baseline();
-        let gains = self.role.metrics.iter().zip(levels);
-        let gains =
-            gains.filter_map(|((tag, metric), level)| Some(metric.gain(baseline?.mean(*tag)?, (*level)?)));
-        let fell_at_s = match gains.reduce(f64::min) {
-            Some(gain) if self.sureness(now) * gain <= -1.0 => {
-                self.saved.fell_at_s.or(Some(self.ran_s(now).max(1)))
+        let changes = self.role.metrics.iter().zip(levels).filter_map(|((tag, metric), level)| {
+            let (before, level) = (baseline?.mean(*tag)?, (*level)?);
+            Some((metric.gain(before, level), *tag, level - before))
+        });
+        let stands_out = |metric, change| {
+            let recent = self.samples.since(metric, self.back(now, WINDOW_SLOTS[0])).count() as f64;
+            let values = self.samples.since(metric, Time::default()).map(|(_, value)| value);
+            is_beyond_noise(change, values, [recent, baseline.map_or(1, |it| it.samples).into()])
+        };
+        let fell_at_s = match changes.min_by(|a, b| a.0.total_cmp(&b.0)) {
+            Some((-0.5.., ..)) => None,
+            Some((gain, metric, change))
+                if !self.has_fallen() && self.sureness(now) * gain <= -1.0 && stands_out(metric, change) =>
+            {
+                Some(self.ran_s(now).max(1))
             }
-            Some(-0.5..) => None,
             _ => self.saved.fell_at_s,
         };
         self.has_changed |= fell_at_s != self.saved.fell_at_s;
@@ -370,7 +389,8 @@ impl Logbook {
 
     /// The baseline from when the boat was staged.
     fn baseline(&self) -> Option<&Baseline> {
-        self.saved.baselines.iter().find(|it| Some(it.stage) == self.role.staged_by)
+        let (stage, _) = self.role.staged_by?;
+        self.saved.baselines.iter().find(|it| it.stage == stage)
     }
 
     /// The mean of each of the role's metrics over the short window.
@@ -380,12 +400,12 @@ impl Logbook {
     }
 
     /// The faults of each slot before `end`. Later ones count in the newest slot.
-    fn fault_counts(&self, end: Time) -> [u32; SLOTS] {
+    fn fault_counts(&self, end: Time, slot_s: u32) -> [u32; SLOTS] {
         let crashes =
             self.saved.crashes_ago_s.iter().map(|&ago| (end + seconds(ago.into())) - self.started_at);
         let mut counts = [0; SLOTS];
         for age in crashes.chain(self.failures.iter().map(|&at| end - at)) {
-            if let Some(count) = counts.get_mut(slot_of(age, self.slot_s())) {
+            if let Some(count) = counts.get_mut(slot_of(age, slot_s)) {
                 *count = MOST_FAULTS_A_SLOT.min(*count + 1);
             }
         }
@@ -422,7 +442,23 @@ impl Logbook {
         seconds((SLOTS as u64 + 1) * u64::from(self.slot_s().max(LONGEST_SLOT_S)))
     }
 
-    /// A slot is long enough to hold a sample.
+    /// When the slot that holds this moment ends. Only then does a report show it.
+    fn slot_end(&self, time: Time) -> Time {
+        self.clock.next_beat(Time(time.0.saturating_sub(1)), self.reported_slot_s(time), 0)
+    }
+
+    /// The length of a report's slots. A short soak has short ones, and reports that arrive a minute apart would share
+    /// none. So they double for as long as the stage lasts, and a report reaches back to when it could first have passed.
+    fn reported_slot_s(&self, now: Time) -> u32 {
+        let late_s = self.clock.at(now).since(self.role.signed_at).saturating_sub(self.role.soak_s);
+        let mut slot_s = self.slot_s();
+        while SLOTS as u32 * slot_s < late_s && 2 * slot_s <= LONGEST_SLOT_S {
+            slot_s *= 2;
+        }
+        slot_s
+    }
+
+    /// The shortest slot, which is long enough to hold a sample.
     fn slot_s(&self) -> u32 {
         let period = self.sample_every.map_or(0, |every| every.as_secs().min(u8::MAX.into()) as u32);
         self.role.slot_s.max(period)

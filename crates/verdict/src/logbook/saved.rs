@@ -1,5 +1,7 @@
 //! The part of a boat's logbook that outlives a restart.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -84,9 +86,11 @@ impl Baseline {
         self.samples = before.saturating_add(samples);
     }
 
-    pub fn since(&self) -> SinceStage {
-        let &Self { stage, minutes_late, had_faults, crashes, samples, .. } = self;
-        SinceStage { stage, minutes_late, had_faults, crashes, samples }
+    pub fn since(&self, sample_every: Duration) -> SinceStage {
+        let measured_s =
+            (u64::from(self.samples) * sample_every.as_secs().max(1)).try_into().unwrap_or(u8::MAX);
+        let &Self { stage, minutes_late, had_faults, crashes, .. } = self;
+        SinceStage { stage, minutes_late, had_faults, crashes, measured_s }
     }
 
     pub fn mean(&self, metric: Tag) -> Option<f64> {
