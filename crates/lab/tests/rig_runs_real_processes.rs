@@ -314,9 +314,12 @@ fn a_polluter_that_is_the_only_provider_is_banned() {
     ]";
     let play = |kind| {
         let mut rig = Rig::start_with(kind, "2MB", events, &["--data", "data"]);
-        rig.wait_for_daemons();
-        let logs = |event| move |rig: &Rig| rig.read("data/stations/middle/log.jsonl").contains(event);
-        let is_near = |daemon: &Process| daemon.cmdline().unwrap().concat().contains("/near/");
+        let log = rig.folder.path().join("data/stations/middle/log.jsonl");
+        let log = log.as_path();
+        let logs = |event| move |_: &Rig| fs::read_to_string(log).is_ok_and(|log| log.contains(event));
+        // Far's daemon ends when it is captured, so all four run for too short a time to wait for that.
+        let is_near = |daemon: &Process| daemon.cmdline().is_ok_and(|it| it.concat().contains("/near/"));
+        rig.wait_until("near runs", |rig| rig.daemons().iter().any(is_near));
         let near = rig.daemons().into_iter().find(is_near).unwrap().pid;
         rig.wait_until("middle hears of the release", logs("heard_release"));
         signal(near, Signal::SIGSTOP);
