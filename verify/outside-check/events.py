@@ -76,7 +76,7 @@ class Events:
         self.releases = {version: it for v in at_shore for version, it in v.releases.items()}
         trials = [v.fleet["trial"] for v in at_shore if v.fleet["trial"]]
         self.held_back = {
-            it["version"]: set(map(self.name, it["held_back"])) for it in trials if it.get("held_back")
+            it["version"]: set(map(self.name, it["held_back"])) for it in trials if it["held_back"]
         }
         self.withdrawn: set[int] = set()
         self.audit = self.read_audit()
@@ -102,6 +102,9 @@ class Events:
             kinds = [e.kind, f"log {e.line.get('event')}"] if e.kind == "log" else [e.kind]
             for key in itertools.product(kinds, {None, getattr(e, "at", None)}):
                 index[key].append(e)
+        # A captured boat's detector can still serve a soak.
+        for raw in [it for it in events if it["kind"] == "load" and it["at"] in self.captured]:
+            index["load", raw["at"]].append(Event(**raw, version=number(raw["tag"])))
         return index
 
     def all(self, kind: str, at: str | None = None) -> list[Event]:

@@ -196,7 +196,7 @@ class Fleet:
 
     def collect(self) -> list[dict]:
         """The whole record, with the detectors' notes."""
-        for boat in self.boats:
+        for boat in self.boats + self.captured:
             for t, pid, hook, version, phase, *given in map(str.split, boat.read("calls").splitlines()):
                 call = {"pid": pid, "hook": hook, "version": int(version), "digest": "".join(given)}
                 self.note("call", t=float(t), at=boat.name, phase=phase, **call)

@@ -9,7 +9,7 @@ import unittest
 from pathlib import Path
 
 import wire
-from promises import CHECKS, excuses, reverts, violations
+from promises import CHECKS, audit, excuses, reverts, violations
 from record import Record
 from relay import Relay, receive
 from run import read
@@ -98,6 +98,15 @@ class OldCorruption(unittest.TestCase):
     def test_it_excuses_a_step_back_and_a_boat_with_no_model_only_until_it_is_repaired(self):
         self.assertEqual(self.excuses(is_repaired=False), [True, True])
         self.assertEqual(self.excuses(is_repaired=True), [False, False])
+
+
+class Audit(unittest.TestCase):
+    def test_an_entry_must_be_kept_unless_it_came_after_the_last_reading(self):
+        for after, lost in [(-0.5, 1), (0.5, 0)]:
+            forgery = Forgery(SAMPLE)
+            entry = {**forgery.entries(forgery.good, "began")[0], "serial": 999}
+            forgery.log(forgery.shore["t"] + after, "audit", at="shore", entry=entry)
+            self.assertEqual(breaches(audit.the_audit_log_keeps_all_that_shore_logged, forgery.events), lost)
 
 
 class Kinds(unittest.TestCase):

@@ -186,7 +186,7 @@ def refusals_are_real(r: Record) -> Cases:
 # The only reasons for which a sound command may be refused, and the commands that may be given each.
 REASONS = {
     "rolled back": ("publish", "stage"),
-    "compared": ("stage", "begin"),
+    "compared": ("stage",),
     "no rollout": ("pause", "resume"),
     "no version": ("rollback",),
     "is being activated": ("hold",),

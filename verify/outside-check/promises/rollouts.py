@@ -97,14 +97,13 @@ def healthy_means_that_the_boats_ran_a_soak(r: Record) -> Cases:
             for b in whole
             if sum(max(0, min(off, a.t) - on) for on, off in r.ran(b, a.version)) < soak - SLACK
         }
-        # A boat on hold is no evidence, and nor is one that has moved on to a newer version.
+        # A boat on hold is no evidence.
         held = {
             c.at
             for c in r.orders("hold")
             if c.t < a.t < c.end + int(c.args[1][:-1]) and not is_released(r, c, a.t)
         }
-        moved = {x.at for x in r.all("load") if x.t < a.t and (x.version or 0) > a.version}
-        excused = held | moved | r.captured | set(map(r.name, a.detail["finding"]["evidence"]["unhealthy"]))
+        excused = held | set(map(r.name, a.detail["finding"]["evidence"]["unhealthy"]))
         for boats in (whole, added):
             margin = max(2, len(boats) // 6) if len(boats) >= 9 else 0
             missing = sorted(boats & short - excused)
