@@ -155,8 +155,10 @@ class Pipeline:
         # For a score of the version that each boat has just reached.
         sleep(5)
         if self.fleet.work.has_health:
-            self.rollout(sick=True, timeout=120, calm=True)
-            self.rollout(timeout=120, calm=True)
+            # A false shore swallows reports, so those runs give these rollouts as long as their others.
+            timeout = self.fleet.work.catch_up_s if self.fleet.strangers else 120
+            self.rollout(sick=True, timeout=timeout, calm=True)
+            self.rollout(timeout=timeout, calm=True)
         self.settle(130, shown_at_shore=True)
 
     def settled(self, shown_at_shore: bool) -> bool:
