@@ -53,6 +53,8 @@ def no_wall_clock_decides_anything(sea: Sea) -> None:
     sea.status(held)
     sea.must(held, "hold", "1h")
     sea.publish(2)
+    # A stage that is signed by hand has no turns, which would each last a soak. The rollout then watches it.
+    sea.must(sea.shore, "stage", 2, "--percent", 100, "--soak", "1h")
     sea.must(sea.shore, "rollout", 2, "--stages", "100", "--soak", "1h")
     sea.await_version(2, 90, others)
     for years in (10, -20, 1):
