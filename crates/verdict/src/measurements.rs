@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Clock, MOST_METRICS,
-    constants::{SLOTS, WINDOW_SLOTS},
+    constants::{SLOTS, STAY_SLOTS, WINDOW_SLOTS},
+    odds::is_beyond_noise,
 };
 
 /// A report has baselines for this many stages: those of a rollout in doubt, or of two that overlap.
@@ -55,8 +56,8 @@ pub(crate) struct SinceStage {
     pub had_faults: bool,
     /// How often the boat has crashed since it heard of the stage.
     pub crashes: u8,
-    /// How many samples the baselines are of.
-    pub samples: u8,
+    /// How many seconds of samples the baseline is the mean of.
+    pub measured_s: u8,
 }
 
 /// One metric, at a byte for each value.
@@ -143,6 +144,13 @@ impl Measurements {
         self.mean(Tag::of_metric(metric), self.current(SLOTS as u32)).is_some()
     }
 
+    /// Whether the boat measured before the stage, and has neither a value nor a fault since the span began.
+    pub(crate) fn has_stopped_measuring(&self, stage: Tag, span: Range<i64>) -> bool {
+        self.faults == 0
+            && self.series.iter().all(|it| self.mean(it.metric, span.clone()).is_none())
+            && self.series.iter().any(|it| self.before(it.metric, stage).is_some())
+    }
+
     pub(crate) fn before(&self, metric: Tag, stage: Tag) -> Option<f64> {
         let series = self.series(metric)?;
         let index = self.stages.iter().position(|since| since.stage == stage)?;
@@ -215,6 +223,22 @@ impl Measurements {
             }
         }
         (shares > 0.0).then(|| sum / shares)
+    }
+
+    /// Whether the metric's change since the stage is more than the boat's own noise explains, over any of the windows.
+    /// A baseline of a sample or two is the greater part of that noise.
+    pub(crate) fn stands_out(&self, metric: Tag, stage: Tag) -> bool {
+        let stands_out = |slots: u32| {
+            let slots = slots.min(self.current_slots.into());
+            let change = self.mean(metric, self.last(slots))? - self.before(metric, stage)?;
+            let baseline_slots = f64::from(self.since(stage)?.measured_s.max(1)) / self.slot_s() as f64;
+            let series = self.series(metric)?;
+            let values = series.slots.iter().filter_map(|&byte| series.value(byte));
+            Some(is_beyond_noise(change, values, [slots.into(), baseline_slots]))
+        };
+        [2 * STAY_SLOTS, 4 * STAY_SLOTS, WINDOW_SLOTS[1]]
+            .into_iter()
+            .any(|slots| stands_out(slots) == Some(true))
     }
 
     pub(crate) fn faults(&self, span: Range<i64>) -> f64 {
