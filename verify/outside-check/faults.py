@@ -63,8 +63,10 @@ class Faults:
         with self.span("down", station):
             self.fleet.signal(station, signal.SIGKILL)
             station.process.wait()
-            station.reader.join(10)
-            if station.reader.is_alive():
+            deadline = now() + 10
+            while station.has_a_command_running() and now() < deadline:
+                sleep(0.01)
+            if station.has_a_command_running():
                 self.fleet.note("outlived", at=station.name)
             self.nap(0, rest)
             meanwhile()

@@ -156,11 +156,9 @@ class Fleet:
             self.note("start", at=station.name)
             command, pipe = [*(station.program or [self.binary]), station.role], subprocess.PIPE
             station.process = subprocess.Popen(
-                command, cwd=station.folder, stdout=pipe, stderr=pipe, text=True
+                command, cwd=station.folder, stdout=subprocess.DEVNULL, stderr=pipe, text=True
             )
             station.wanted = True
-            # The detector's commands share the daemon's output, and not its log.
-            station.reader = self.thread(list, station.process.stdout)
             self.thread(self.follow, station, station.process.stderr)
 
     def follow(self, station: Station, log: IO[str]) -> None:

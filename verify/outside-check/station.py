@@ -1,6 +1,7 @@
 """One station: its folder, its config and what the faults need to know of it."""
 
 import json
+import os
 import shutil
 import subprocess
 import threading
@@ -18,8 +19,6 @@ DETECTOR = Path(__file__).resolve().with_name("detector.sh")
 
 class Station:
     process: subprocess.Popen
-    # This thread ends once the daemon and all its detector's commands have.
-    reader: threading.Thread
 
     def __init__(self, name: str, folder: str, number: int, role: str) -> None:
         """Shore is number 0, and lies off one end of the grid."""
@@ -83,6 +82,11 @@ class Station:
 
     def write(self, name: str, text: str) -> None:
         Path(self.folder, name).write_text(text + "\n")
+
+    def has_a_command_running(self) -> bool:
+        """Whether the detector's latest command is still alive. A zombie has no working folder."""
+        pids = [line.split()[1] for line in self.read("calls").splitlines()[-1:]]
+        return any(os.path.exists(f"/proc/{pid}/cwd/detector") for pid in pids)
 
     def has(self) -> str:
         """The tag of the model that the detector has, or `none`."""

@@ -4,6 +4,8 @@ further than they should. The sample is a control run, with most of its polls le
 
 import re
 import socket
+import subprocess
+import tempfile
 import time
 import unittest
 from pathlib import Path
@@ -13,6 +15,7 @@ from promises import CHECKS, audit, excuses, reverts, violations
 from record import Record
 from relay import Relay, receive
 from run import read
+from station import Station
 from test_forgeries import Forgery, breaches, is_caught
 
 HERE = Path(__file__).resolve().parent
@@ -107,6 +110,18 @@ class Audit(unittest.TestCase):
             entry = {**forgery.entries(forgery.good, "began")[0], "serial": 999}
             forgery.log(forgery.shore["t"] + after, "audit", at="shore", entry=entry)
             self.assertEqual(breaches(audit.the_audit_log_keeps_all_that_shore_logged, forgery.events), lost)
+
+
+class Commands(unittest.TestCase):
+    def test_one_that_outlives_its_daemon_is_seen(self):
+        with tempfile.TemporaryDirectory() as folder:
+            boat = Station.__new__(Station)
+            boat.folder = folder
+            boat.write("detector", "")
+            with subprocess.Popen(["cat"], stdin=subprocess.PIPE, cwd=folder) as command:
+                boat.write("calls", f"0 {command.pid} activate 2 began")
+                self.assertTrue(boat.has_a_command_running())
+            self.assertFalse(boat.has_a_command_running())
 
 
 class Kinds(unittest.TestCase):
