@@ -22,7 +22,7 @@ fn a_new_boats_config_shows_every_hook_and_what_the_radio_takes_by_default() {
 #[test]
 fn the_triton_recipe_starts_with_no_model() {
     let recipes = include_str!("../../../../docs/detectors.md");
-    let start = recipes.lines().find(|line| line.starts_with("tritonserver")).unwrap();
+    let start = recipes.lines().find(|line| line.trim_start().starts_with("tritonserver")).unwrap();
     assert!(start.contains("--model-control-mode=explicit") && !start.contains("--load-model"), "{start}");
 }
 
