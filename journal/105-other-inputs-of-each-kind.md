@@ -5,8 +5,8 @@ then tried each kind of fault with inputs of its own, on real daemons, and looke
 
 ## What `publish` and `new-fleet` see
 
-The check made 40 broken and 34 sound models, mostly with the libraries that users save them with. The inspection refused 18 of the
-broken ones. It also refused 6 of those that the check had called sound.
+The check made 40 broken and 34 sound models, mostly with the libraries that users save them with. The inspection refused 19 of the
+broken ones, and 6 of those that the check had called sound. It now refuses 27 and 4.
 
 | Found | Decision |
 |---|---|
@@ -26,7 +26,7 @@ Of 36 hooks that cannot run, the doctor found 10. Of 33 that can, it accused 7, 
 cause, that the script guards or makes the program. Following the shell's logic was considered and dropped. One rule covers five of them:
 a file that the script has already named is not accused. The doctor now also follows `cd`, `export`, `env`, `sh -c` and `|| exit`. A `check` that
 failed for the running version had passed in silence, and now draws a warning. A program for another processor is found only in `check` and
-`health`, which the doctor runs.
+`health`, which the doctor runs. It now finds 22 of the 36, and accuses one of the 33: `absent && true || ./good`.
 
 ## Files of a rolled-back version
 
@@ -50,3 +50,24 @@ so that routine loads would not list a boat under old rollbacks. Staging a newer
 
 ## The older cases
 
+An earlier study left 164 runnable cases of bugs that had been fixed. Before the new verdict, 153 held. With it, 146 hold as written, on a build from
+the minutes after it landed. The other 18:
+
+| Cases | Why | Adapted copy |
+|---|---|---|
+| `pull_breaks_the_cap` (two), `slow_radio_breaks_the_cap` | The setting is refused, as in 0.1.0. | None is needed. |
+| `excused_restart…`, `reboot_during_activate…`, `restore_confirms_damaged_backup`, `rollback_confirmed_from_page_cache_only` | They fail on 0.1.0 too, by its own rulings. | All hold, before the new verdict. |
+| `recall_alert_ends_when_the_audit_log_moves_on` | It runs into the limit of 1,000 releases, as on 0.1.0. It also showed a regression, now mended: 64 releases ended a standing alert. | It holds, with 300 releases. |
+| `onnx_recipe…` (two), `root_detector_pycache…` | Their ONNX files are noise, which now needs `--yes`. | All hold. |
+| `dashboard_offers_promote…`, `hung_orders_shut_out_rollback` | Boats switch in turns, so the set-up waits too briefly. | Both hold. |
+| `promote_dialog_still_says_healthy…`, `made_up_crowd…` | They read fields of the old verdict from the JSON. | Both hold. |
+| `retired_root_still_licenses_boats` | It spells out the old report's bytes. | It holds. |
+| `captured_boat_makes_itself_the_canary` | It spells out the old report and stage. | Not adapted. A test of that name runs on a simulated shore. |
+| `restarts_recall_a_good_release` | A regression. Three pinned canaries of six boats are restarted from outside. Shore draws two more, which stay well, and recalls all the same. | It was reported, and was still open at this check. |
+
+Of the 34 cases of the last release's wrong answers, 32 hold. `recall_reason_shows_no_fall` gets only an alert, where five of eleven pinned canaries fall
+to zero. `restart_forgets_an_unreverted_boat` failed in 2 runs of 7, on the safe side: a boat's first report can leave before it has shore's list, and then proves nothing.
+
+To see that the new tests fail without their fixes, 60 daemon tests were run against the program of 0.1.0. The 49 that were written for a fix failed. The rest are older tests, which served as a
+control, one that guards the old behaviour, and one that reads only the manual. Three rows had no test, and have one now: the config's template, the Triton recipe and the program's number.
+The alert rules were run under a real Prometheus, and all 14 fired. The lines for Triton's unit have still not been run.
