@@ -13,7 +13,7 @@ use driftnet_release::{
 };
 use driftnet_store::Job;
 
-use super::{Monitor, flood_timer::FloodTimer, pacer::Pacer, progress::Download};
+use super::{Monitor, flood_timer::FloodTimer, progress::Download};
 use crate::{
     ledger::Ledger,
     link::{Class, Link},
@@ -59,8 +59,8 @@ pub(crate) struct Reporter {
     repeat: Duration,
     /// The logbook's reason for that report, if it has one.
     planned_for: Option<Urgency>,
-    pacer: Pacer,
-    last_size: usize,
+    /// When the last report left, and its size.
+    last_sent: (Time, usize),
     flood_timer: FloodTimer,
     pub diagnosis: Diagnosis,
     /// The last report's diagnosis without its line of text, and when a change in it may next bring a report forward.
@@ -114,8 +114,7 @@ impl Reporter {
             due: (Time::NEVER, Priority::Whenever),
             repeat: HEARTBEAT,
             planned_for: None,
-            pacer: Pacer::default(),
-            last_size: 0,
+            last_sent: (Time(0), 0),
             flood_timer: FloodTimer::default(),
             diagnosis: Diagnosis::default(),
             diagnosed: (Diagnosis::default(), now),
@@ -186,8 +185,7 @@ impl Reporter {
         if link.now >= self.due.0 && !awaits_a_list && router.relay.has_way(link, self.due.1) {
             let has_line = !(in_a_crowd && self.repeat == FIRST_REPEAT);
             let report = self.write(link, router, &draft, has_line);
-            self.last_size = report.len();
-            self.pacer.note_sent();
+            self.last_sent = (link.now, report.len());
             self.planned_for = None;
             router.relay.post(link, Envelope { priority: self.due.1, report });
             draft.logbook.note_reported(link.now);
@@ -253,26 +251,26 @@ impl Reporter {
         }
     }
 
-    /// Brings the next report forward if the logbook has one due, and the air has room for it.
+    /// The logbook knows nothing of the radio. So on a slow or crowded one its reports are spaced out, to half of what the
+    /// air has room for if every neighbour sends as many. A whole group's reports fall due together, and are spread too.
     fn plan_measurements(&mut self, link: &mut Link, router: &Router, draft: &Draft) {
-        self.pacer.count(link.now, link.egress.period(link.now, Class::Urgent, self.last_size));
         let radio = Radio { is_asked: is_polled(link, router), is_busy: is_busy(link) };
         let Some(urgency) = draft.logbook.report_due(link.now, radio) else { return };
         // Neighbours get a release together, so a group whose members are downloading has nothing to compare yet.
         let is_early = draft.state.waiting == Some(Waiting::Downloading)
             && urgency == Urgency::Watched
             && !radio.is_asked;
-        let is_planned = self.planned_for.is_some_and(|planned| planned <= urgency);
-        if is_early || is_planned || !self.pacer.has_room(&mut link.rng) {
+        if is_early || self.planned_for.is_some_and(|planned| planned <= urgency) {
             return;
         }
         self.planned_for = Some(urgency);
-        let priority = match urgency {
-            Urgency::Alarm => Priority::Alarm,
-            Urgency::Watched => Priority::Urgent,
-            Urgency::News => Priority::Soon,
+        let period = link.egress.period(link.now, Class::Urgent, self.last_sent.1);
+        let (at, priority) = match urgency {
+            Urgency::Alarm => (link.between(Duration::ZERO, period), Priority::Alarm),
+            Urgency::Watched => (link.between(Duration::ZERO, period), Priority::Urgent),
+            Urgency::News => (link.between(SOONEST, LATEST), Priority::Soon),
         };
-        self.bring_forward(link, priority);
+        self.due = (self.due.0.min(at.max(self.last_sent.0 + 2 * period)), self.due.1.min(priority));
     }
 
     fn plan_diagnosis(&mut self, link: &mut Link) {
