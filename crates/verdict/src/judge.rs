@@ -3,7 +3,7 @@
 use driftnet_base::{BitSet, BoatId};
 
 use crate::{
-    Alert, Boat, Case, Evidence, Finding, Reason, Runs, Tally, Verdict, Widening,
+    Alert, Boat, Case, Evidence, Fault, Finding, Lots, Reason, Runs, Tally, Verdict, Widening,
     case::Scene,
     constants::{
         ASK_AFTER_S, ASK_WATCHED_AFTER_S, AWAY_AFTER_S, FEWEST_ACCUSING, FRESH_S, MOST_ADDED,
@@ -31,7 +31,10 @@ pub fn judge(case: &Case) -> Finding {
     }
     if let Some(falls) = judge.applies_plain_rule().then(|| standings.falls()).flatten() {
         charge.suspects.extend(falls.needed);
-        if falls.is_proven && !judge.can_be_confirmed(&falls.evidence) {
+        if falls.is_proven
+            && !judge.can_be_confirmed(&falls.evidence)
+            && !judge.rests_on_pinned_crashes(&falls.evidence)
+        {
             charge.recall.get_or_insert(falls.evidence);
         } else {
             charge.doubt = Some((falls.evidence, BitSet::default()));
@@ -89,22 +92,40 @@ impl<'a> Judge<'a, '_> {
             (Some((evidence, among)), cleared) => {
                 // Once most staged boats are down, their reports need only come in, and more boats would be harmed in vain.
                 let is_lone = self.tally.staged == 1 && self.can_be_confirmed(&evidence);
-                let is_of_use = is_lone || !self.most_are_down();
+                let is_of_use = is_lone || self.rests_on_pinned_crashes(&evidence) || !self.most_are_down();
                 let have_answered = suspects.iter().all(|boat| self.scene.fresh(boat).is_some());
-                let wants_more = is_overdue || is_of_use && have_answered && self.newest_have_spoken();
-                // With no more to draw, only the next stage gives more tosses. The last stage has a holdback for that.
-                let well =
-                    self.tally.staged.saturating_sub(evidence.boats.len().max(self.tally.fallen.len()));
-                let may_go_on = self.lots_decide
-                    && self.scene.case.next_size.is_some()
-                    && is_nearly_all(well, self.tally.staged);
+                let wants_more = is_of_use && (is_overdue || have_answered && self.newest_have_spoken());
                 match wants_more.then(|| self.widening(among)).flatten() {
                     Some(widening) => Verdict::TossAgain(widening),
-                    None if is_overdue && cleared.is_ok() && may_go_on => Verdict::Promote,
+                    None if is_overdue && cleared.is_ok() && self.may_go_on(&evidence) => Verdict::Promote,
                     None => Verdict::Wait(Reason::Doubt(evidence)),
                 }
             }
         }
+    }
+
+    /// Whether a stage passes with a doubt that no extra draw has settled, since only the next stage gives more tosses.
+    /// Nearly all its boats must be well. The last stage has a holdback for that.
+    fn may_go_on(&self, doubt: &Evidence) -> bool {
+        let fallen = if self.standings.others_show_weather() { 0 } else { self.tally.fallen.len() };
+        let well = self.tally.staged.saturating_sub(doubt.boats.len().max(fallen));
+        self.lots_decide && self.scene.case.next_size.is_some() && is_nearly_all(well, self.tally.staged)
+    }
+
+    /// Whether only boats that the operator chose have crashed, and shore can draw others or has done so. Pinned boats
+    /// may share a power supply, or be the ones that someone is working on.
+    fn rests_on_pinned_crashes(&self, evidence: &Evidence) -> bool {
+        let is_pinned =
+            |&boat: &BoatId| self.scene.staging(boat).is_some_and(|it| it.plan.lots == Lots::default());
+        let has_crashed = |&boat: &BoatId| {
+            self.scene
+                .boat(boat)
+                .and_then(|it| it.measurements)
+                .is_some_and(|it| it.stages.iter().any(|it| it.crashes > 0))
+        };
+        matches!(evidence.fault, Some(Fault::Recent | Fault::Crashes))
+            && evidence.boats.iter().all(|boat| is_pinned(boat) && has_crashed(boat))
+            && (self.scene.plan.lots.is_extra || self.widening(BitSet::default()).is_some())
     }
 
     /// Whether lots cannot decide, or have not within the soak although most staged boats are down. They test each
@@ -117,6 +138,7 @@ impl<'a> Judge<'a, '_> {
     /// Whether most staged boats are down, and they are not just two among more, which may be captured.
     fn most_are_down(&self) -> bool {
         self.standings.down() >= (self.tally.staged / 2 + 1).max(FEWEST_ACCUSING.min(self.tally.staged))
+            && !self.standings.others_show_weather()
     }
 
     /// Whether the plain rule rests on so few boats that they may be captured, and more can be drawn to find out.

@@ -308,7 +308,9 @@ impl Logbook {
         }
         self.saved_at = now;
         self.saved.crashes_ago_s.retain(|ago| ago.saturating_add(since_start) < span_s);
-        let crashes_ago_s = self.saved.crashes_ago_s.iter().map(|ago| ago + since_start).collect();
+        // If this is the last save before a crash, the crash comes about halfway to the next.
+        let until_crash_s = since_start + since_start.min(usual.as_secs() as u32) / 2;
+        let crashes_ago_s = self.saved.crashes_ago_s.iter().map(|ago| ago + until_crash_s).collect();
         Some(Saved { ran_s: self.ran_s(now), crashes_ago_s, ..self.saved.clone() })
     }
 

@@ -26,6 +26,18 @@ pub struct Member {
     report: Option<(Runs, Measurements)>,
 }
 
+impl Member {
+    /// The boat crashes, and is running the release again at once.
+    pub fn crash(&mut self, now: u32, stages: &[(Option<BitSet>, Plan)]) {
+        let saved = self.logbook.take_unsaved(time(now)).expect("a boat in its soak has something to save");
+        self.logbook = Logbook::new(time(now), self.id, Some(seconds(10)), saved);
+        self.logbook.set_clock(time(now), Clock(now));
+        self.logbook.follow(time(now), &[(2, &views(stages))]);
+        self.logbook.note_crash(time(now));
+        self.logbook.note_load(time(now), 2);
+    }
+}
+
 pub fn time(second: u32) -> Time {
     Time::default() + seconds(second.into())
 }

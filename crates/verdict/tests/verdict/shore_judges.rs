@@ -301,7 +301,7 @@ fn two_captured_boats_never_recall_a_release_that_the_rest_of_the_fleet_runs_wel
 #[test]
 fn a_baseline_of_one_noisy_sample_is_no_fall() {
     let five_noisy_minutes = |fleet: &mut Fleet| {
-        [0.01, -0.01].repeat(7).into_iter().for_each(|noise| fleet.sail(20, |_| WELL + noise));
+        [0.02, -0.02].repeat(4).into_iter().for_each(|noise| fleet.sail(40, |_| WELL + noise));
     };
     let mut fleet = Fleet::new(12);
     five_noisy_minutes(&mut fleet);
@@ -311,4 +311,24 @@ fn a_baseline_of_one_noisy_sample_is_no_fall() {
     five_noisy_minutes(&mut fleet);
     let finding = fleet.finding();
     assert!(fleet.recall().is_none() && finding.tally.fallen.is_empty(), "{finding:?}");
+}
+
+#[test]
+fn crashes_of_pinned_boats_recall_only_if_the_boats_that_are_drawn_next_crash_too() {
+    for is_sick in [false, true] {
+        let mut fleet = Fleet::new(6);
+        fleet.next_size = Some(6);
+        fleet.stage(3, &[1, 2, 3].map(BoatId), Style::Rollout { hold_back: 0 });
+        for _ in 0..30 {
+            let crashes = |boat: &&mut Member| boat.id.0 <= 3 || is_sick && boat.runs == Runs::This;
+            fleet.boats.iter_mut().filter(crashes).for_each(|boat| boat.crash(fleet.now, &fleet.stages));
+            fleet.sail(20, |_| WELL);
+            match fleet.finding().verdict {
+                Verdict::TossAgain(widening) => fleet.stage(widening.size, &[], Style::Again(widening)),
+                Verdict::Wait(_) => {}
+                Verdict::Recall(_) | Verdict::Promote => break,
+            }
+        }
+        assert_eq!((fleet.staged().len(), fleet.recall().is_some()), (5, is_sick));
+    }
 }
