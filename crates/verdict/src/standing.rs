@@ -3,9 +3,11 @@
 use std::ops::Range;
 
 use crate::{
-    Boat, Change, Clock, Fault, Measurements, Runs, Tally,
+    Boat, Change, Clock, Fault, Measurements, Runs, Stage, Tally,
     case::Scene,
-    constants::{AWAY_AFTER_S, FAULTS_IN_A_FALL, FAULTS_STAY_SLOTS, SLOTS, STAY_SLOTS, WITNESSES},
+    constants::{
+        AWAY_AFTER_S, BEYOND_NOISE, FAULTS_IN_A_FALL, FAULTS_STAY_SLOTS, SLOTS, STAY_SLOTS, WITNESSES,
+    },
     measurements::Tag,
     probe::Subject,
 };
@@ -125,7 +127,27 @@ impl<'a> Standings<'a> {
                 .map(|fall| self.ran_by_now_s(it.boat).saturating_sub(fall.at_s));
             it.boat.runs == Runs::Rejected || lasted_s >= Some(self.scene.plan.soak_s)
         };
-        self.staged.iter().filter(has_lasted).map(|it| it.boat)
+        // Where power cuts strike the whole fleet, some boats always have several.
+        let usual_rate = self.others_crash_rate();
+        let is_bad_luck = move |it: &&Staged| {
+            let usual = |(crashes, span_s): (f64, f64)| {
+                crashes <= usual_rate * span_s + BEYOND_NOISE * (usual_rate * span_s).sqrt()
+            };
+            it.fall.is_some_and(|fall| fall.subject == Subject::Fault(Fault::Crashes))
+                && crashes_since(it.boat, &self.scene.stages[it.stage]).is_some_and(usual)
+        };
+        self.staged.iter().filter(has_lasted).filter(move |it| !is_bad_luck(it)).map(|it| it.boat)
+    }
+
+    /// How often in a second a boat crashes without the release. The highest rate counts as the second, since one boat
+    /// may be captured.
+    fn others_crash_rate(&self) -> f64 {
+        let longest = |boat: &&Boat| self.scene.stages.iter().find_map(|stage| crashes_since(boat, stage));
+        let counts = self.others.iter().filter_map(longest);
+        let mut rates: Vec<_> = counts.map(|(crashes, span_s)| crashes / span_s).collect();
+        rates.sort_unstable_by(|one, other| other.total_cmp(one));
+        let most = rates.get(WITNESSES - 1).copied().unwrap_or(0.0);
+        rates.iter().map(|rate| rate.min(most)).sum::<f64>() / rates.len().max(1) as f64
     }
 }
 
@@ -163,6 +185,13 @@ impl<'a> Fall<'a> {
             Some(Self { subject, at_s, is_slight })
         })
     }
+}
+
+/// How often the boat has crashed since it heard of the stage, and the seconds from the stage to its report.
+fn crashes_since(boat: &Boat, stage: &Stage) -> Option<(f64, f64)> {
+    let (heard, signed_at) = (boat.measurements?, stage.plan.signed_at);
+    let crashes = heard.since(Tag::of_stage(signed_at))?.crashes;
+    Some((crashes.into(), heard.until.since(signed_at).max(1).into()))
 }
 
 /// The span up to `end` for which a boat must have been down.
