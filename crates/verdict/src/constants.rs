@@ -51,9 +51,10 @@ pub const WITNESSES: usize = 2;
 
 /// Lots can decide if their best possible odds are those of a recall to this power. A guess.
 pub const DECISIVE_POWER: f64 = 2.0;
-/// "More than chance explains" is a probability below this by Fisher's exact test, once two of the fallen boats have been
-/// left out, since they may be captured. With those two it is under 0.02. Tuned.
-pub const CHANCE: f64 = 0.125;
+/// "More than chance explains" is a probability below this, by Fisher's exact test. Tuned.
+pub const CHANCE: f64 = 0.02;
+/// Two of the fallen boats may be captured, so without them it must still be below this. Tuned.
+pub const CHANCE_WITHOUT_TWO: f64 = 0.125;
 /// Once every boat runs the release, falls within the soak on this share of them are more than chance explains, if the
 /// rest of the boats are steady. Tuned.
 pub const SICK_PART: f64 = 1.0 / 6.0;

@@ -3,7 +3,7 @@
 use driftnet_base::{BitSet, BoatId};
 
 use crate::{
-    Alert, Boat, Case, Evidence, Fault, Finding, Lots, Reason, Runs, Tally, Verdict, Widening,
+    Alert, Boat, Case, Evidence, Fault, Finding, Lots, Reason, Rule, Runs, Tally, Verdict, Widening,
     case::Scene,
     constants::{
         ASK_AFTER_S, ASK_WATCHED_AFTER_S, AWAY_AFTER_S, FEWEST_ACCUSING, FRESH_S, MOST_ADDED,
@@ -90,17 +90,24 @@ impl<'a> Judge<'a, '_> {
                 widening.map_or(Verdict::Wait(reason), Verdict::TossAgain)
             }
             (Some((evidence, among)), cleared) => {
-                // Once most staged boats are down, their reports need only come in, and more boats would be harmed in vain.
-                let is_lone = self.tally.staged == 1 && self.can_be_confirmed(&evidence);
-                let is_of_use = is_lone || self.rests_on_pinned_crashes(&evidence) || !self.most_are_down();
                 let have_answered = suspects.iter().all(|boat| self.scene.fresh(boat).is_some());
-                let wants_more = is_of_use && (is_overdue || have_answered && self.newest_have_spoken());
+                let wants_more = is_overdue
+                    || self.needs_more_boats(&evidence) && have_answered && self.newest_have_spoken();
                 match wants_more.then(|| self.widening(among)).flatten() {
                     Some(widening) => Verdict::TossAgain(widening),
                     None if is_overdue && cleared.is_ok() && self.may_go_on(&evidence) => Verdict::Promote,
                     None => Verdict::Wait(Reason::Doubt(evidence)),
                 }
             }
+        }
+    }
+
+    /// Whether more boats could settle a doubt that the reports on their way will not. More would be harmed in vain.
+    fn needs_more_boats(&self, doubt: &Evidence) -> bool {
+        match doubt.rule {
+            Rule::Plain if self.rests_on_pinned_crashes(doubt) => true,
+            Rule::Plain => self.can_be_confirmed(doubt) && self.standings.down() < FEWEST_ACCUSING,
+            Rule::Lots { .. } | Rule::HeldBack { .. } => !self.most_are_down(),
         }
     }
 

@@ -10,8 +10,8 @@ use std::ops::Range;
 use crate::{
     Boat, Change, Evidence, Fault, Measurements, Reason, Rule, Runs,
     constants::{
-        AWAY_AFTER_S, CHANCE, FEWEST_ACCUSING, MOST_OTHERS, NEARLY_ALL, ONE_MAY_FALL_AMONG, OTHERS_MAY_FALL,
-        SICK_PART, SLOTS, STEADY_GAIN,
+        AWAY_AFTER_S, CHANCE, CHANCE_WITHOUT_TWO, FEWEST_ACCUSING, MOST_OTHERS, NEARLY_ALL,
+        ONE_MAY_FALL_AMONG, OTHERS_MAY_FALL, SICK_PART, SLOTS, STEADY_GAIN,
     },
     measurements::Tag,
     odds::{chance_of, median},
@@ -47,10 +47,9 @@ struct Yardstick<'a> {
 impl Sides<'_, '_> {
     /// Whether so many falls are most of the boats, or more than chance explains.
     fn matters(&self, fell: usize, others_fell: usize, others: usize) -> bool {
-        let captured = FEWEST_ACCUSING - 1;
+        let chance_without = |few: usize| chance_of(fell - few, self.exposed - few, others_fell, others);
         fell >= self.enough
-            || fell > captured
-                && chance_of(fell - captured, self.exposed - captured, others_fell, others) < CHANCE
+            || fell >= FEWEST_ACCUSING && chance_without(0) < CHANCE && chance_without(2) < CHANCE_WITHOUT_TWO
     }
 }
 
@@ -154,8 +153,11 @@ impl<'a> Standings<'a> {
         let age_s = median(
             switched.iter().filter_map(|it| it.fall.filter(|&it| counts(it))).map(|it| it.at_s.into()),
         );
-        let (earlier, later): (Vec<_>, Vec<_>) =
+        // Boats that came late are young by no lot, and share their weather.
+        let is_on_time = self.heard_with(&switched, self.scene.tag(planned));
+        let (earlier, mut later): (Vec<_>, Vec<_>) =
             switched.iter().copied().partition(|it| f64::from(self.ran_by_now_s(it.boat)) >= age_s);
+        later.retain(|it| is_on_time(&it.boat));
         if !later.is_empty() {
             let half = self.present().count().div_ceil(2).max(FEWEST_ACCUSING).min(most);
             sides.push(self.side(&earlier, half, [others, boats(&later)].concat(), counts));

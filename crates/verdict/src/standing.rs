@@ -153,7 +153,9 @@ impl<'a> Standings<'a> {
 
 impl Staged<'_> {
     pub fn is_shown_fallen(&self) -> bool {
+        let keeps_failing = |it: &Measurements| it.faults(it.last(FAULTS_STAY_SLOTS)) >= FAULTS_IN_A_FALL;
         self.fall.is_some_and(Fall::is_shown)
+            || self.boat.runs == Runs::This && self.boat.measurements.is_some_and(keeps_failing)
     }
 }
 

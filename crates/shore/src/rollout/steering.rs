@@ -14,6 +14,10 @@ use driftnet_release::{Stage, Version};
 use super::{Picks, Rollout, Staging, Step, Watch};
 use crate::{AuditAction, Author, Ending, Event, Refusal, Shore, signing::has_twin};
 
+/// Reports come in waves, as when shore is back in contact. The first of a wave may leave a doubt that the last settles,
+/// and an extra draw cannot be taken back.
+const BEFORE_EXTRA_DRAW: Duration = Duration::from_secs(10);
+
 /// How long to wait after the disk has refused a stage.
 const REST: Duration = seconds(10);
 
@@ -78,7 +82,9 @@ impl Shore {
             // A verdict from before a `resume` may rest on old reports.
             _ if trial.prospect.next_percent.is_none() => Some(Move::LookAgain),
             verdict::Verdict::Promote => step_after(stage.percent).map(Move::Sign),
-            verdict::Verdict::TossAgain(widening) => {
+            verdict::Verdict::TossAgain(widening)
+                if trial.wants_more_since.is_some_and(|since| self.now - since >= BEFORE_EXTRA_DRAW) =>
+            {
                 Some(Move::Sign(rollout.extra_step(widening, &self.credentials.roster(ledger))))
             }
             _ => None,

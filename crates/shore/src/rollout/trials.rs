@@ -38,6 +38,8 @@ pub(crate) struct Trial {
     alarm: Alarm,
     logged: Option<Logged>,
     was_healthy: bool,
+    /// Since when the verdict has asked for an extra draw at every look.
+    pub(super) wants_more_since: Option<Time>,
 }
 
 #[derive(Clone, Copy)]
@@ -159,7 +161,10 @@ impl Shore {
             finding.reason.clone_from(&logged.reason);
         }
         finding.alert = alarm.is_raised();
+        let wants_more_since = matches!(answer.verdict, verdict::Verdict::TossAgain(_))
+            .then(|| before.and_then(|trial| trial.wants_more_since).unwrap_or(self.now));
         Trial {
+            wants_more_since,
             release: stage.release,
             version: stage.version,
             signed_at: stage.plan.signed_at,
