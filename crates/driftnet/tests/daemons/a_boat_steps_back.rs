@@ -49,6 +49,7 @@ fn a_boat_whose_latency_rises_steps_back_stays_back_and_tells_shore() {
     assert_eq!(harbour.count("auk", "activated", 2), 0, "since its restart");
 
     fs::write(harbour.path("auk/latency2"), "latency_ms=41").unwrap();
+    harbour.wait_until("shore takes orders again", || harbour.status("shore")["fleet"]["recovered"] == true);
     harbour.at_shore("retry 2 auk");
     harbour.wait_running("auk", 2);
 }

@@ -113,12 +113,12 @@ impl Logbook {
     /// The detector has loaded the version with this number: at a start, or by a switch in either direction.
     pub fn note_load(&mut self, now: Time, version: u64) {
         self.saved.ran_s = self.ran_s(now);
-        // A fall on a version that the boat has had to leave is not the older version's.
+        let had_faults = self.has_faults(now);
+        // The fall and the faults of a version that the boat has had to leave are not the older version's.
         if self.saved.version > Some(version) {
-            self.saved.fell_at_s = None;
+            self.forget_troubles();
         }
         if self.saved.version.replace(version).is_some_and(|last| last != version) {
-            let had_faults = self.has_faults(now);
             for baseline in &mut self.saved.baselines {
                 // Faults from while the boat waited for its turn are not the new version's either.
                 baseline.had_faults |= had_faults;
@@ -140,9 +140,7 @@ impl Logbook {
     /// Begins the soak again, because the operator has ordered a retry.
     pub fn note_retry(&mut self, now: Time) {
         self.saved.baselines.iter_mut().for_each(|baseline| baseline.crashes = 0);
-        self.saved.fell_at_s = None;
-        self.saved.crashes_ago_s.clear();
-        self.failures.clear();
+        self.forget_troubles();
         self.begin_soak();
         self.loaded_at = self.loaded_at.map(|_| now);
     }
@@ -318,6 +316,12 @@ impl Logbook {
     fn has_faults(&self, now: Time) -> bool {
         self.failures.iter().filter(|&&at| now - at < self.memory()).count() + self.saved.crashes_ago_s.len()
             > 1
+    }
+
+    fn forget_troubles(&mut self) {
+        self.saved.fell_at_s = None;
+        self.saved.crashes_ago_s.clear();
+        self.failures.clear();
     }
 
     fn begin_soak(&mut self) {

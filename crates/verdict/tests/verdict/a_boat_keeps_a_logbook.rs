@@ -46,6 +46,18 @@ fn a_baseline_from_a_version_that_the_boat_has_reverted_from_is_measured_again()
 }
 
 #[test]
+fn a_boat_that_has_reverted_is_no_longer_low_for_the_fall_or_the_faults_of_the_version_that_it_left() {
+    let mut fleet = Fleet::new(1);
+    fleet.stage(1, &[], Style::ByHand);
+    fleet.sail(200, sick(0.5));
+    let (now, logbook) = (fleet.now, &mut fleet.boats[0].logbook);
+    (0..3).for_each(|_| logbook.note_failed_sample(time(now)));
+    assert!(logbook.is_low(time(now)));
+    logbook.note_load(time(now), 1);
+    assert!(!logbook.is_low(time(now)));
+}
+
+#[test]
 fn a_boat_outside_the_watched_groups_speaks_only_of_changes_and_when_asked() {
     let mut fleet = Fleet::new(2);
     fleet.stage(1, &[BoatId(1)], Style::ByHand);
