@@ -67,6 +67,9 @@ def only_an_ailing_boat_is_called_unhealthy(r: Record) -> Cases:
                 e.version == a.version for e in r.all("fussy", boat)
             )
             ailing |= any(on < a.t and off > since for version in r.sick for on, off in r.ran(boat, version))
+            # The manual counts crashes as faults of the version. One kill alone must not make a boat
+            # unhealthy.
+            ailing |= len(r.faults(boat, ["down"], since, a.t)) >= 2
             others = [f.what for f in r.faults(boat, ["paused", "down", "corrupt", *UNWRITABLE], since, a.t)]
             yield (
                 ailing,
@@ -97,14 +100,13 @@ def healthy_means_that_the_boats_ran_a_soak(r: Record) -> Cases:
             for b in whole
             if sum(max(0, min(off, a.t) - on) for on, off in r.ran(b, a.version)) < soak - SLACK
         }
-        # A boat on hold is no evidence, and nor is one that has moved on to a newer version.
+        # A boat on hold is no evidence.
         held = {
             c.at
             for c in r.orders("hold")
             if c.t < a.t < c.end + int(c.args[1][:-1]) and not is_released(r, c, a.t)
         }
-        moved = {x.at for x in r.all("load") if x.t < a.t and (x.version or 0) > a.version}
-        excused = held | moved | r.captured | set(map(r.name, a.detail["finding"]["evidence"]["unhealthy"]))
+        excused = held | set(map(r.name, a.detail["finding"]["evidence"]["unhealthy"]))
         for boats in (whole, added):
             margin = max(2, len(boats) // 6) if len(boats) >= 9 else 0
             missing = sorted(boats & short - excused)
