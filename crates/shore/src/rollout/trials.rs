@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use driftnet_base::{Time, seconds};
-use driftnet_release::verdict::{self, Clock};
+use driftnet_release::verdict::{self, Alert, Clock, Reason, Rule};
 use driftnet_release::{BoatId, Release, ReleaseId, Report, Roster, Stage, Version};
 
 use super::{Finding, Verdict, alarm::Alarm, case::Prospect, clock::ShoreClock, scores::Scores};
@@ -162,7 +162,12 @@ impl Shore {
         let is_deaf = self.reports.last_heard().is_some_and(|at| self.now - at >= LATELY);
         let alarm = match alarm {
             Alarm::Raised if is_deaf => alarm,
-            _ => alarm.updated(&finding, self.now, self.now - self.started),
+            _ => alarm.updated(
+                &finding,
+                prospect.has_passed && is_a_matter_of_odds(&answer),
+                self.now,
+                self.now - self.started,
+            ),
         };
         if let Some(logged) = in_log.filter(|_| alarm.is_raised() && !finding.alert) {
             finding.reason.clone_from(&logged.reason);
@@ -214,6 +219,10 @@ impl Shore {
         trials.retain(|trial| trial.version != version);
         Some(version)
     }
+}
+
+fn is_a_matter_of_odds(answer: &verdict::Finding) -> bool {
+    matches!(&answer.alert, Some(Alert::Stuck(Reason::Doubt(evidence))) if evidence.rule != Rule::Plain)
 }
 
 /// The versions that a boat runs, or has stepped back from.
