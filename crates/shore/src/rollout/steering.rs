@@ -78,7 +78,7 @@ impl Shore {
             // A verdict from before a `resume` may rest on old reports.
             _ if trial.prospect.next_percent.is_none() => Some(Move::LookAgain),
             verdict::Verdict::Promote => step_after(stage.percent).map(Move::Sign),
-            verdict::Verdict::TossAgain(widening) if trial.insists_on_more_boats(self.now) => {
+            verdict::Verdict::TossAgain(widening) => {
                 Some(Move::Sign(rollout.extra_step(widening, &self.credentials.roster(ledger))))
             }
             _ => None,

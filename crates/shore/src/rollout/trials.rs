@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
-use driftnet_base::{Time, seconds};
+use driftnet_base::Time;
 use driftnet_release::verdict::{self, Alert, Clock, Reason, Rule};
 use driftnet_release::{BoatId, Release, ReleaseId, Report, Roster, Stage, Version};
 
@@ -14,8 +14,6 @@ use crate::{AuditAction, Heard, LATELY, Shore, orders::REST};
 
 /// How many releases with one number are judged. A thief can sign thousands, and a rollback takes them all.
 const MOST_TWINS: usize = 4;
-/// Reports that were sent together, as when a partition heals, reach shore one by one over about this long.
-const REPORTS_TAKE: Duration = seconds(15);
 
 /// All that shore keeps in memory about its verdicts. None of it has to outlast a restart.
 pub(crate) struct Judging {
@@ -38,8 +36,6 @@ pub(crate) struct Trial {
     pub(super) answer: verdict::Finding,
     pub finding: Finding,
     alarm: Alarm,
-    /// Since when the verdict has asked for more boats without a break.
-    widening_since: Option<Time>,
     logged: Option<Logged>,
     was_healthy: bool,
 }
@@ -98,11 +94,6 @@ impl Trial {
     /// The verdict to act on: the present one, once it is in the log.
     pub(super) fn verdict(&self) -> Option<Verdict> {
         Some(self.logged?.verdict).filter(|&logged| logged == self.finding.verdict)
-    }
-
-    /// Whether the verdict has asked for more boats for long enough that no report on its way would change that.
-    pub(super) fn insists_on_more_boats(&self, now: Time) -> bool {
-        self.widening_since.is_some_and(|since| now - since >= REPORTS_TAKE)
     }
 
     /// Whether the finding belongs in the log now. `rest` keeps a wavering boat from filling the disk.
@@ -173,8 +164,6 @@ impl Shore {
             finding.reason.clone_from(&logged.reason);
         }
         finding.alert = alarm.is_raised();
-        let widening_since = matches!(answer.verdict, verdict::Verdict::TossAgain(_))
-            .then(|| before.and_then(|trial| trial.widening_since).unwrap_or(self.now));
         Trial {
             release: stage.release,
             version: stage.version,
@@ -184,7 +173,6 @@ impl Shore {
             answer,
             finding,
             alarm,
-            widening_since,
             logged: before.and_then(|trial| trial.logged),
             was_healthy,
         }
