@@ -180,7 +180,9 @@ impl Reporter {
         if self.download.follow(link, &state) {
             self.due = (link.now, priority.min(Priority::Urgent));
         }
-        if link.now >= self.due.0 && router.relay.has_way(link, self.due.1) {
+        // Shore cannot count a report that names none of its lists. But a shore without the rollout key signs none.
+        let awaits_a_list = router.flood.list().is_none() && link.now - self.booted_at < LATEST;
+        if link.now >= self.due.0 && !awaits_a_list && router.relay.has_way(link, self.due.1) {
             let has_line = !(in_a_crowd && self.repeat == FIRST_REPEAT);
             let report = self.write(link, router, &draft, has_line);
             self.last_sent = (link.now, report.len());
