@@ -6,7 +6,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use driftnet_base::Time;
-use driftnet_release::verdict::{self, Clock};
+use driftnet_release::verdict::{self, Alert, Clock, Reason, Rule};
 use driftnet_release::{BoatId, Release, ReleaseId, Report, Roster, Stage, Version};
 
 use super::{Finding, Verdict, alarm::Alarm, case::Prospect, clock::ShoreClock, scores::Scores};
@@ -38,6 +38,8 @@ pub(crate) struct Trial {
     alarm: Alarm,
     logged: Option<Logged>,
     was_healthy: bool,
+    /// Since when the verdict has asked for an extra draw at every look.
+    pub(super) wants_more_since: Option<Time>,
 }
 
 #[derive(Clone, Copy)]
@@ -153,13 +155,21 @@ impl Shore {
         let is_deaf = self.reports.last_heard().is_some_and(|at| self.now - at >= LATELY);
         let alarm = match alarm {
             Alarm::Raised if is_deaf => alarm,
-            _ => alarm.updated(&finding, self.now, self.now - self.started),
+            _ => alarm.updated(
+                &finding,
+                prospect.has_passed && is_a_matter_of_odds(&answer),
+                self.now,
+                self.now - self.started,
+            ),
         };
         if let Some(logged) = in_log.filter(|_| alarm.is_raised() && !finding.alert) {
             finding.reason.clone_from(&logged.reason);
         }
         finding.alert = alarm.is_raised();
+        let wants_more_since = matches!(answer.verdict, verdict::Verdict::TossAgain(_))
+            .then(|| before.and_then(|trial| trial.wants_more_since).unwrap_or(self.now));
         Trial {
+            wants_more_since,
             release: stage.release,
             version: stage.version,
             signed_at: stage.plan.signed_at,
@@ -202,6 +212,10 @@ impl Shore {
         trials.retain(|trial| trial.version != version);
         Some(version)
     }
+}
+
+fn is_a_matter_of_odds(answer: &verdict::Finding) -> bool {
+    matches!(&answer.alert, Some(Alert::Stuck(Reason::Doubt(evidence))) if evidence.rule != Rule::Plain)
 }
 
 /// The versions that a boat runs, or has stepped back from.
