@@ -70,3 +70,24 @@ One trial changed with the design: a boat that is not upgraded no longer reads s
 | Its eight kinds of work | The same names under `--work` |
 
 New are the fault `weather`, the works `weather` and `step-back`, named metrics in the detector, five checks and eight trials, for promises 127 to 134.
+
+## What I got wrong, and what was changed after a run had failed
+
+A second reader compared the merge with both old checkers. Two excuses had become wider than in either, and nine small stories had been left out. All are mended.
+
+| What was wrong | How it showed | Now |
+|---|---|---|
+| A command that outlives its daemon was looked for by waiting until the daemon's output closed. Commands do not share that output, so the check saw nothing. | In run 9027 a model was corrupted 60 ms after a kill, and the dying `activate` read it. | The check waits for the command's own process. |
+| The shim for slow disks and clocks acts only on a program that is named `driftnet`. | In 9013 one trial failed, and another passed without a slow disk. | The trial copies the program under that name. |
+| A false all-clear was excused whenever shore might have lost an old stage. | Reading the excused cases of 9018 found a true fault. | The excuse holds only if status really lacks that stage. |
+
+Four more changes each let a failed run pass, so they need a second reader.
+
+| Check | Why it was wrong | The replacement |
+|---|---|---|
+| Shore's view of each boat must be right 130 s after the calm (9010) | That was promised of a free radio. The merge applied it where a false shore swallows reports, which neither old checker did. | There, an old view must show an age that predates the boat's change. |
+| A rollout in the calm must end in 120 s (9022, 9025, 9027) | That limit was for 18 boats on a free radio. The old limit for 30 boats and a false shore was 240 s. | Each workload has its own old limit. |
+| Only a boat with a failing detector may be called unhealthy (9022) | The manual counts crashes as faults. | Two kills or more since the stage also count. A recall of a good release for them still fails. |
+| `no_wall_clock_decides_anything` rolled out to 100% with a soak of an hour (9029) | The last stage now has turns, and each lasts a soak. | The stage is signed by hand, and the rollout watches it. The assertions are the same. |
+
+The end of a run also no longer looks for the stage of a rolled-back release, which was the old check's false alarm h.

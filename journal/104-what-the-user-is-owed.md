@@ -33,3 +33,8 @@ I first tried a rule with no number at all. It could not fail a boat that stops 
 Every story of the two old test files is in `test_stories.py` with the same outcome, in the new record's words. The new rule is stricter than the recorder's everywhere.
 It passes three things that the old outside check failed, all of them among [that check's known false alarms](checks.md#the-outside-checks-false-alarms). Each is a stop that repeats a justified one, or names
 a rolled-back version that the detector may have had (c, g, and b in part).
+
+## What the new rules found
+
+On real daemons with detectors that load at boot (seed 9018), two loads of a rolled-back model now fail. The recorder would have excused both. The manual forbids such detectors, and this is the reason.
+The rule for a stop failed two stops, in seeds 9015 and 9031. Most runs also show one to nine needless stops that are excused, which nobody had counted before.

@@ -508,3 +508,48 @@ In 7930 a boat lost its power some 40 ms after a version had passed `check`. Tha
 The documents allow `stop` for a corrupt model that the detector may have, and that recorder does not. That the swap had begun is inferred from the times.
 
 Each run of the recorder also met what no design can avoid, and counted it: a shore that lost both places in seven runs, and a boat that lost both and was alone in five.
+
+## One checker, and the verdict by lots
+
+These runs are of [the merged check](103-one-outside-check.md), by someone who wrote none of the product. Odd seeds are on `links`, and even seeds on `channel`. No seed was played twice.
+The machine's load was 80 to 350 on 32 cores. In every run the median daemon waited 0.02 s of each second for a core or less, so none of these failures is from starvation.
+A *preview* is a build of the new verdict from before it was merged, whose commit was not noted.
+
+| Seed | Work | Build | Result |
+|---|---|---|---|
+| 9001 to 9004 | four kinds | preview | The checker itself failed, or was stopped. No record |
+| 9005, 9009 | `disks`, no faults | preview | Kept. 9009 is the sample of the check's own tests |
+| 9006 | `starts`, 100 s | preview | Kept |
+| 9007 | `keys`, 18 boats, 80 s | preview | Kept, but for summaries under the stolen key, which that build still sent by design |
+| 9008 | `weather`, 60 s | preview | **Broken:** a sick release was widened to 90% and not recalled, and a good one stalled (A) |
+| 9010 | `captured` | ddebafa3 | **Failed:** shore's view of one boat was 158 s old, and said so. The check was wrong |
+| 9011 | `starts` | ddebafa3 | Kept |
+| 9013 | 17 trials | ddebafa3 | 14 kept. **Broken:** the 5 s start, which was not yet built. One failed and one showed nothing, by the check's own fault |
+| 9015 | `keys` | ddebafa3 | **Broken:** a needless stop (C) |
+| 9016 | `forgetting` | ddebafa3 | Kept |
+| 9018 | `eager` | ddebafa3 | **Broken:** a false all-clear (B), and two loads of a rolled-back model at boot, as expected of such a detector |
+| 9019 | 8 trials | preview | Six kept. Two asked for a larger holdback than is allowed |
+| 9021 | those two, with 20% | preview | One kept. **Broken:** a fall that spared the held-back boats was not recalled in 330 s |
+| 9022 | `rollouts` | preview | **Failed** twice, where the check was wrong: crashes counted as faults, and a limit of 120 s |
+| 9023 | `disks` | preview | **Broken:** a false all-clear (B) |
+| 9024 | `weather` | preview | **Broken:** a good release stalled (A). Stopped by hand after that, with no record |
+| 9025 | `rollouts` | 4bb6a016 | **Failed:** the limit of 120 s |
+| 9026 | `starts` | 4bb6a016 | Kept |
+| 9027 | `weather` | 4bb6a016 | **Broken:** a good release stalled (A). Also the limit of 120 s, and a model that the check corrupted under a dying command |
+| 9029 | 10 trials | 4bb6a016 | Nine kept, the holdback's among them. The trial of clocks failed, because it did not allow for turns |
+| 9030 | `step-back` | 92b398e9 | **Broken:** a good release stalled, with no storm (A) |
+| 9031 | `far-behind` | 92b398e9 | **Broken:** a needless stop (D) |
+| 9032 | 3 trials | 9073cfeb | Kept: clocks, the 5 s start, and the list of boats that have not reverted |
+| 9034 | `disks` | 9073cfeb | **Broken:** a good version was recalled (E) |
+| 9035 | `starts` | 9073cfeb | **Failed:** shore kept the delta of an old live version. Whether the check or shore is wrong is not settled |
+| 9036 | `by-hand` | 9073cfeb | **Broken:** sound boats were called unhealthy (F). Also a false alarm: a command that had answered 17 s before a kill was taken to outlive it, probably because its process number was reused |
+
+- **A. A good release stalls where reports are slow.** A false shore swallows the reports of the far half, which then arrive about 100 s apart. With a soak of 10 s, all nine canaries soak well, and the verdict
+  stays at "their scores do not rule out a drop" beyond the 240 s that the old verdict met. The likely cause, which is not confirmed, is that a report then holds 15 s of scores, so group mates' scores seldom overlap.
+- **B. Status dropped a boat that still ran a rolled-back version,** when the boat reported that its model was not known and a newer version was staged. 2faccf52 mends that.
+- **C. A sound model was stopped for 0.2 s,** one second after news of a rotation, on a boat whose second place alone had been put back.
+- **D. `stop` named a rolled-back version that was older than the fallback,** after a failed load on a full disk. The detector had no model at the time.
+- **E. The recall of a sick release also recalled its good fallback.** One second after the canaries had reverted, shore held the sick version's scores of 0.5 against the version that they had returned to. No fault had struck for 300 s.
+- **F. Status called 23 of 28 boats unhealthy,** in a fleet with no `health` command. Seven refused the version. The others had not failed or crashed since the stage.
+
+A and C to F were open when this was written. `capped`, `capped-light` and `captured-rollouts` have not been run since the merge.

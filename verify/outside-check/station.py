@@ -17,6 +17,14 @@ WEB_PORT = 7475
 DETECTOR = Path(__file__).resolve().with_name("detector.sh")
 
 
+def is_in(pid: str, folder: str) -> bool:
+    """Whether the process is alive and works in this folder."""
+    try:
+        return os.path.samefile(f"/proc/{pid}/cwd", folder)
+    except OSError:
+        return False
+
+
 class Station:
     process: subprocess.Popen
 
@@ -84,9 +92,10 @@ class Station:
         Path(self.folder, name).write_text(text + "\n")
 
     def has_a_command_running(self) -> bool:
-        """Whether the detector's latest command is still alive. A zombie has no working folder."""
+        """Whether the detector's latest command is still alive. Process numbers are reused, so the folder
+        must match."""
         pids = [line.split()[1] for line in self.read("calls").splitlines()[-1:]]
-        return any(os.path.exists(f"/proc/{pid}/cwd/detector") for pid in pids)
+        return any(is_in(pid, self.folder) for pid in pids)
 
     def has(self) -> str:
         """The tag of the model that the detector has, or `none`."""
