@@ -1,11 +1,11 @@
 //! The verdict on a release, as pure functions of signed stages, signed reports and the time.
 //!
-//! Shore cuts the fleet into small groups of neighbours, and [draws](draw) one boat of each by lot to switch. One group
+//! Shore cuts the fleet into small groups of neighbours, and [draws](draw()) one boat of each by lot to switch. One group
 //! and its draw are a [`Toss`]. Shore then asks whether the boat that got worse is the one that was drawn. Weather does
 //! not know the lot, so among eight boats it strikes the drawn one a time in eight. A sick release always does.
 //!
 //! Each boat keeps a [`Logbook`], and puts its [`Measurements`] in its reports. Shore passes the latest of each boat to
-//! [`judge`], which remembers nothing between calls.
+//! [`judge()`], which remembers nothing between calls.
 
 mod case;
 mod constants;

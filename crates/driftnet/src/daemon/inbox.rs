@@ -27,7 +27,7 @@ pub enum Input {
     Operator(Call),
     Position(Position),
     Remembered(Box<Remembered>),
-    /// How much of the time until `stop` had gone before this run began to [suspect](super::suspicion) the detector.
+    /// How much of the time until `stop` had gone before this run began to suspect the detector.
     Suspected(Duration),
     Stop,
 }

@@ -1,6 +1,6 @@
 //! How rollbacks are sent without being asked for. Each is a signed record, and travels as an ordinary piece.
 //!
-//! - A rollback that is new to a station goes out in one [burst](burst).
+//! - A rollback that is new to a station goes out in one [burst].
 //! - From then on it goes [with the station's hellos](in_hellos), whose digest covers every rollback.
 //!
 //! No neighbour can stop either. A liar can say exactly what a crowd would, and a boat whose transmitter is dead says
