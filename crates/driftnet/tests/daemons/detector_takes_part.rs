@@ -25,6 +25,16 @@ fn boat_with(detector: &str) -> Harbour {
     harbour
 }
 
+/// Both are published first, because shore recalls version 2, and `publish` refuses a base that is recalled meanwhile.
+fn fail_version_2_and_run_3(harbour: &Harbour) {
+    harbour.publish(2);
+    harbour.publish(3);
+    harbour.at_shore("stage 2 --percent 100");
+    harbour.wait_for("auk", "load_failed", 2);
+    harbour.at_shore("stage 3 --percent 100");
+    harbour.wait_running("auk", 3);
+}
+
 fn wait_for_hang(harbour: &Harbour) {
     harbour.wait_until("the command hangs", || harbour.read("auk/hung").ends_with('\n'));
 }
@@ -49,10 +59,7 @@ fn check_sees_the_model_before_the_swap_and_activate_after() {
 fn a_model_that_fails_its_check_is_never_activated() {
     let harbour =
         boat_with("check = '[ $DRIFTNET_VERSION != 2 ]'\nactivate = 'echo $DRIFTNET_VERSION >> calls'");
-    harbour.release(2);
-    harbour.wait_for("auk", "load_failed", 2);
-    harbour.release(3);
-    harbour.wait_running("auk", 3);
+    fail_version_2_and_run_3(&harbour);
     assert_eq!(harbour.read("auk/calls"), "1\n3\n");
 }
 
@@ -227,10 +234,7 @@ fn a_supervisor_that_is_paused_spoils_no_later_command() {
     let harbour = boat_with(
         "check = '[ $DRIFTNET_VERSION != 2 ] || kill -STOP $PPID'\ncheck_limit = '1s'\nactivate = 'true'",
     );
-    harbour.release(2);
-    harbour.wait_for("auk", "load_failed", 2);
-    harbour.release(3);
-    harbour.wait_running("auk", 3);
+    fail_version_2_and_run_3(&harbour);
 }
 
 #[test]
