@@ -1,5 +1,7 @@
 //! The shipped protocol and store, on a dozen simulated boats.
 
+use std::collections::BTreeSet;
+
 use driftnet_lab::history::Happening;
 
 use crate::simulated::{RADIOS, Run, event, release};
@@ -90,9 +92,24 @@ fn a_release_can_stand_on_a_base_that_is_rolled_back_later() {
 
 #[test]
 fn a_model_that_fails_to_load_is_tried_once_and_the_next_one_runs() {
+    let next = release("at = '5m'", 3, "");
+    let recalled_at_once = [release("at = '0s'", 2, "starts = false"), next.clone()];
+    // A recall spares the boats that have yet to try, so only a shore that is down lets every boat try.
+    let with_shore_down = [
+        event("at = '0s'", "publish", "version = 2\ndelta = '2MB'\nstarts = false"),
+        event("at = '2m'", "stage", "version = 2\npercent = 100"),
+        event("after = '200ms'", "kill", "boats = 'shore'"),
+        event("at = '4m'", "start", "boats = 'shore'"),
+        next,
+    ];
     for radio in RADIOS {
-        let events = [release("at = '0s'", 2, "starts = false"), release("at = '5m'", 3, "")];
-        let run = Run::passing(radio, &events, "running = 3\never_ran_at_most = { version = 2, boats = 0 }");
-        assert_eq!(run.times(None, |event| *event == Happening::LoadFailed { version: 2 }).len(), 12);
+        for (events, fewest) in [(&recalled_at_once[..], 1), (&with_shore_down[..], 12)] {
+            let expect = "running = 3\nrolled_back = [2]\never_ran_at_most = { version = 2, boats = 0 }";
+            let run = Run::passing(radio, events, expect);
+            let failures =
+                run.history.iter().filter(|line| line.event == Happening::LoadFailed { version: 2 });
+            let boats: Vec<_> = failures.map(|line| &line.boat).collect();
+            assert!(boats.len() >= fewest && BTreeSet::from_iter(&boats).len() == boats.len(), "{boats:?}");
+        }
     }
 }
