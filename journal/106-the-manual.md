@@ -26,7 +26,7 @@ The README has about 750 words, for 2,900. The pages under docs/ have about 38,0
 and are contracts whose every key and field must stay. The limits moved in from the README.
 
 Running the printed commands found two faults that no test had. With the new verdict, `cargo demo` failed its own expectations. And the main job on a channel took 872, 910 and 881 s on
-`4424f67c`, where 0.1.0 took 811, 826 and 807 s on the same seeds. I had expected it to be unchanged, since nothing in the transfer's crate was meant to affect a channel.
+`4424f67c`, where 0.1.0 took 811, 826 and 807 s on the same seeds. I had expected it to be unchanged, since the transfer had not changed. The cause was in the new reports.
 
 ## Where each known issue went
 
@@ -59,7 +59,7 @@ The rows are the README's 49 bullets in their order, with the codes that [bugs/]
 | 24 | A small sick island only alerts (B8) | Judging a release, with new bounds |
 | 25 | Boats that restart too quickly to report (V9) | Judging a release |
 | 26 | A sick release stays while the others are unheard (L3) | Judging a release |
-| 27 | A release that keeps `health` from starting (Z31) | Judging a release. It is now always held with its cause |
+| 27 | A release that keeps `health` from starting (Z31) | Judging a release. It is recalled only where shore can draw more boats |
 | 28 | Power cuts excuse a release's restarts (L3) | Mended where lots decide, since faults are compared between neighbours. The rest is the row on small fleets |
 | 29 | A good rollout stops if scores rise and come down (T1) | Mended |
 | 30 | Shore does not start with both places empty (Z32) | Losing shore |
