@@ -228,13 +228,14 @@ impl Reporter {
     ) {
         let news = News::new(*state, health, router.prompts());
         // A whole stage can be awaited at once. So until a staged boat has soaked, it floods only what shore cannot do
-        // without: an alarm, the end of one, or the answer to a poll.
+        // without: an alarm, the end of one, or the answer to a poll once it has the release.
         let is_early = |stage: &Stage| {
             state.running != Some(stage.version) || logbook.measurements(link.now).ran_s < stage.plan.soak_s
         };
+        let is_downloading = stage.is_some() && state.waiting == Some(Waiting::Downloading);
         let missed_by = router.flood.list().filter(|list| {
-            let is_needed =
-                news.unhealthy != list.unhealthy.contains(link.id.0) || list.polled.contains(&link.id);
+            let is_needed = news.unhealthy != list.unhealthy.contains(link.id.0)
+                || list.polled.contains(&link.id) && !is_downloading;
             is_needed || list.misses(link.id, news.unhealthy) && !stage.is_some_and(is_early)
         });
         let is_missed = self.flood_timer.notice(link.now, missed_by.map(|list| list.stamp));
@@ -248,8 +249,8 @@ impl Reporter {
         }
     }
 
-    /// The logbook knows nothing of the radio. So on a slow or crowded one its reports are spaced out, to what the air
-    /// has room for if every neighbour sends as many. A whole group's reports fall due together, and are spread too.
+    /// The logbook knows nothing of the radio. So on a slow or crowded one its reports are spaced out, to half of what the
+    /// air has room for if every neighbour sends as many. A whole group's reports fall due together, and are spread too.
     fn plan_measurements(&mut self, link: &mut Link, router: &Router, draft: &Draft) {
         let radio = Radio { is_asked: is_polled(link, router), is_busy: is_busy(link) };
         let Some(urgency) = draft.logbook.report_due(link.now, radio) else { return };
@@ -263,11 +264,11 @@ impl Reporter {
         self.planned_for = Some(urgency);
         let period = link.egress.period(link.now, Class::Urgent, self.last_sent.1);
         let (at, priority) = match urgency {
-            Urgency::Alarm => (link.now, Priority::Alarm),
+            Urgency::Alarm => (link.between(Duration::ZERO, period), Priority::Alarm),
             Urgency::Watched => (link.between(Duration::ZERO, period), Priority::Urgent),
             Urgency::News => (link.between(SOONEST, LATEST), Priority::Soon),
         };
-        self.due = (self.due.0.min(at.max(self.last_sent.0 + period)), self.due.1.min(priority));
+        self.due = (self.due.0.min(at.max(self.last_sent.0 + 2 * period)), self.due.1.min(priority));
     }
 
     fn plan_diagnosis(&mut self, link: &mut Link) {
