@@ -30,4 +30,5 @@ mod the_yardstick_is_steady;
 mod weather_before_a_rollout;
 mod what_shore_cannot_know;
 mod what_shore_cannot_tell_apart;
+mod what_the_last_judge_did_better;
 mod witness_sees_wrong_symbols;
