@@ -26,7 +26,7 @@ Where a test expected less and no ruling covered it, its old story was played ag
 | Story | 0.1.0 | Now |
 |---|---|---|
 | An island of 18 boats in 200 sickens in a late soak | Recalled | An alert |
-| On real daemons, a version takes `health` away from a pinned canary of four boats | Recalled | Held, with the cause |
+| On real daemons, a version takes `health` away from a pinned canary of four boats | Recalled | Held, with the cause. The old test had seen no recall when I ended it after five minutes |
 | The same on 200 simulated boats | Recalled in four minutes | In five |
 | Quick power cuts come before a stage for all, whose release then restarts its boats | Recalled in ten minutes | An alert |
 | Two canaries of three are sick, and the third flatters | Recalled at four boats | At six |
