@@ -141,6 +141,8 @@ pub const PATIENCE_S: u32 = 180;
 pub const WATCH_S: u32 = 600;
 /// `health` may fail for this long after a start without blame, until it first succeeds. A guess at a slow boot.
 pub const BOOT_S: u32 = 180;
+/// After a revert, a score that is a moving average may stay low for this long without blame. As in version 0.1.0.
+pub const RECOVERY_S: u32 = 300;
 /// A boat that keeps crashing gets a sample or so in each run, and does not switch until its baseline has this many.
 pub const FEWEST_IN_A_BASELINE: u8 = 3;
 /// A boat may tell of changes in its scores this many times in a row, and then once in each period.

@@ -184,10 +184,12 @@ impl Monitor {
     /// `last_ran` is the version that the boat would start on.
     pub fn health(&self, now: Time, activator: &Activator, last_ran: Option<Version>) -> Health {
         let running = activator.running().map(|release| release.version);
+        let is_between_versions =
+            running.or(last_ran).is_some_and(|it| self.logbook.is_about_another(it.0.into()));
         Health {
             score: self.sampler.score(now, running),
             last_ran: last_ran.filter(|_| running.is_none()),
-            is_low: self.logbook.is_low(now),
+            is_low: !is_between_versions && self.logbook.is_low(now),
             is_held: !activator.held_for(now).is_zero(),
             stepped_back: self.stepped_back(),
             ..Health::default()

@@ -297,7 +297,11 @@ impl Reporter {
 
     fn sign(&mut self, link: &mut Link, draft: &Draft, stamp: Stamp, has_line: bool) -> Bytes {
         self.serial = (self.serial + 1).max((link.now - self.booted_at).as_secs() as u32);
-        let (measurements, diagnosis) = (draft.logbook.measurements(link.now), self.diagnosis.clone());
+        let measurements = match draft.state.running.or(draft.health.last_ran) {
+            Some(version) => draft.logbook.measurements_of(link.now, version.0.into()),
+            None => draft.logbook.measurements(link.now),
+        };
+        let diagnosis = self.diagnosis.clone();
         let report = Report {
             boat: link.id,
             boot: self.boot,

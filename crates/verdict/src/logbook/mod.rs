@@ -26,7 +26,8 @@ pub use self::{
 use crate::{
     Clock, MOST_METRICS, Measurements, Stage,
     constants::{
-        BOOT_S, FAULTS_IN_A_FALL, FEWEST_IN_A_BASELINE, LONGEST_SLOT_S, LOST_AFTER_S, SLOTS, WINDOW_SLOTS,
+        BOOT_S, FAULTS_IN_A_FALL, FEWEST_IN_A_BASELINE, LONGEST_SLOT_S, LOST_AFTER_S, RECOVERY_S, SLOTS,
+        STEADY_GAIN, WINDOW_SLOTS,
     },
     measurements::{MOST_FAULTS_A_SLOT, MOST_LOST, Series, Tag},
     odds::is_beyond_noise,
@@ -49,6 +50,8 @@ pub struct Logbook {
     saved_at: Time,
     /// When the detector last loaded a version, in this start.
     loaded_at: Option<Time>,
+    /// Until when low scores may be left over from a newer version that the boat has had to leave.
+    recovers_until: Time,
     samples: Samples,
     has_succeeded: bool,
     failures: Vec<Time>,
@@ -75,6 +78,7 @@ impl Logbook {
             has_changed: false,
             saved_at: now,
             loaded_at: None,
+            recovers_until: now,
             samples: Samples::default(),
             has_succeeded: false,
             failures: Vec::new(),
@@ -114,9 +118,13 @@ impl Logbook {
     pub fn note_load(&mut self, now: Time, version: u64) {
         self.saved.ran_s = self.ran_s(now);
         let had_faults = self.has_faults(now);
-        // The fall and the faults of a version that the boat has had to leave are not the older version's.
+        // Nothing that was measured on a version that the boat has had to leave is the older version's.
         if self.saved.version > Some(version) {
             self.forget_troubles();
+            self.samples = Samples::default();
+            self.recovers_until = now + seconds(RECOVERY_S.into());
+        } else if self.saved.version != Some(version) {
+            self.recovers_until = now;
         }
         if self.saved.version.replace(version).is_some_and(|last| last != version) {
             for baseline in &mut self.saved.baselines {
@@ -139,7 +147,6 @@ impl Logbook {
 
     /// Begins the soak again, because the operator has ordered a retry.
     pub fn note_retry(&mut self, now: Time) {
-        self.saved.baselines.iter_mut().for_each(|baseline| baseline.crashes = 0);
         self.forget_troubles();
         self.begin_soak();
         self.loaded_at = self.loaded_at.map(|_| now);
@@ -148,6 +155,15 @@ impl Logbook {
     /// One run of `health`, with every metric that it printed.
     pub fn note_sample(&mut self, now: Time, values: &[(&str, f64)]) {
         self.has_succeeded = true;
+        if now < self.recovers_until && self.is_below_baseline(values) {
+            // The detector has not settled yet.
+            self.saved.ran_s = self.ran_s(now);
+            self.loaded_at = self.loaded_at.map(|_| now);
+            return;
+        }
+        if now >= self.settled_at() {
+            self.recovers_until = now;
+        }
         let keep = self.memory();
         for &(name, value) in values.iter().filter(|(_, value)| (*value as f32).is_finite()) {
             self.samples.push(now, Tag::of_metric(name), value as f32, keep);
@@ -261,6 +277,17 @@ impl Logbook {
         next.map(|(at, _)| at).filter(|&at| at > now).unwrap_or(Time::NEVER)
     }
 
+    /// Whether the logbook is about another version than this one, as it is while a boat loads the version it reverts to.
+    pub fn is_about_another(&self, version: u64) -> bool {
+        self.saved.version.is_some_and(|it| it != version)
+    }
+
+    /// The measurements for a report that names this version. They are blank if they were made on another.
+    pub fn measurements_of(&self, now: Time, version: u64) -> Measurements {
+        let blank = Measurements { until: self.clock.at(now), ..Measurements::default() };
+        if self.is_about_another(version) { blank } else { self.measurements(now) }
+    }
+
     pub fn measurements(&self, now: Time) -> Measurements {
         let baselines = &self.saved.baselines;
         let slot_s = self.reported_slot_s(now);
@@ -319,6 +346,7 @@ impl Logbook {
     }
 
     fn forget_troubles(&mut self) {
+        self.saved.baselines.iter_mut().for_each(|baseline| baseline.crashes = 0);
         self.saved.fell_at_s = None;
         self.saved.crashes_ago_s.clear();
         self.failures.clear();
@@ -391,6 +419,15 @@ impl Logbook {
     fn sureness(&self, now: Time) -> f64 {
         let covered = now - self.back(now, WINDOW_SLOTS[0]) + self.sample_every.unwrap_or_default() / 2;
         (covered.as_secs_f64() / f64::from(WINDOW_SLOTS[0] * self.slot_s())).min(1.0).sqrt()
+    }
+
+    /// Whether any of these values is more than half a drop worse than before the boat was staged.
+    fn is_below_baseline(&self, values: &[(&str, f64)]) -> bool {
+        let gain = |&(name, value): &(&str, f64)| {
+            let (tag, metric) = self.role.metrics.iter().find(|(_, it)| it.name == name)?;
+            Some(metric.gain(self.baseline()?.mean(*tag)?, value))
+        };
+        values.iter().filter_map(gain).any(|gain| gain < STEADY_GAIN)
     }
 
     /// The baseline from when the boat was staged.

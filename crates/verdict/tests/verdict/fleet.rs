@@ -111,7 +111,11 @@ impl Fleet {
                 let values = health(boat);
                 boat.logbook.note_sample(time(self.now), &values);
                 if boat.is_heard {
-                    boat.report = Some((boat.runs, boat.logbook.measurements(time(self.now))));
+                    boat.report = Some((
+                        boat.runs,
+                        boat.logbook
+                            .measurements_of(time(self.now), if boat.runs == Runs::This { 2 } else { 1 }),
+                    ));
                 }
             }
         }

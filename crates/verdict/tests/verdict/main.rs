@@ -3,4 +3,5 @@
 mod a_boat_keeps_a_logbook;
 mod fleet;
 mod lots_are_fair;
+mod one_version_answers_for_no_other;
 mod shore_judges;

@@ -1,0 +1,74 @@
+//! Version 2 is good. Some of its boats go on to a sick version 3, and come back by a rollback or by stepping back.
+
+use driftnet_base::BoatId;
+use driftnet_verdict::*;
+
+use crate::fleet::{Fleet, Member, WELL, time};
+
+/// Version 2 has soaked where the plain rule, lots or a holdback judge it. Also returns the boats that will leave it.
+fn fleets() -> impl Iterator<Item = (Fleet, Vec<BoatId>)> {
+    let by_hand = [(18, 18, 5), (12, 3, 3)].map(|it| (it, Style::ByHand));
+    let drawn = [(200, 9, 9), (60, 60, 54)].map(|it| (it, Style::Rollout { hold_back: 6 }));
+    by_hand.into_iter().chain(drawn).map(|((boats, size, leaving), style)| {
+        let mut fleet = Fleet::new(boats);
+        fleet.stage(size, &[], style);
+        fleet.sail(300, |_| WELL);
+        let leaving = fleet.staged()[..leaving].to_vec();
+        (fleet, leaving)
+    })
+}
+
+fn each(fleet: &mut Fleet, boats: &[BoatId], act: impl Fn(&mut Logbook, driftnet_base::Time)) {
+    let chosen = fleet.boats.iter_mut().filter(|boat| boats.contains(&boat.id));
+    chosen.for_each(|boat| act(&mut boat.logbook, time(fleet.now)));
+}
+
+fn low(boats: &[BoatId]) -> impl Fn(&Member) -> f64 {
+    move |boat| if boats.contains(&boat.id) { 0.5 } else { WELL }
+}
+
+#[track_caller]
+fn sails_unrecalled(fleet: &mut Fleet, span_s: u32, score: impl Fn(&Member) -> f64) {
+    for _ in 0..span_s / 10 {
+        fleet.sail(10, &score);
+        assert_eq!(fleet.recall(), None, "among {} boats", fleet.boats.len());
+    }
+}
+
+/// The reports name version 2 throughout, as they do while a boat is still loading the version that it goes back to.
+#[test]
+fn the_scores_and_faults_of_a_newer_version_never_recall_its_fallback() {
+    for (mut fleet, leaving) in fleets() {
+        each(&mut fleet, &leaving, |logbook, now| logbook.note_load(now, 3));
+        for _ in 0..8 {
+            each(&mut fleet, &leaving, Logbook::note_crash);
+            each(&mut fleet, &leaving, Logbook::note_failed_sample);
+            sails_unrecalled(&mut fleet, 20, low(&leaving));
+        }
+        each(&mut fleet, &leaving, |logbook, now| logbook.note_load(now, 2));
+        sails_unrecalled(&mut fleet, 400, |_| WELL);
+        assert_eq!(fleet.finding().tally.fallen, []);
+    }
+}
+
+#[test]
+fn scores_that_stay_low_after_a_revert_count_only_after_five_minutes() {
+    for (mut fleet, leaving) in fleets().skip(1) {
+        each(&mut fleet, &leaving, |logbook, now| logbook.note_load(now, 3));
+        fleet.sail(100, low(&leaving));
+        each(&mut fleet, &leaving, |logbook, now| logbook.note_load(now, 2));
+        sails_unrecalled(&mut fleet, 290, low(&leaving));
+        fleet.sail(140, low(&leaving));
+        assert!(fleet.recall().is_some(), "among {} boats", fleet.boats.len());
+    }
+}
+
+#[test]
+fn the_scores_and_faults_from_before_a_retry_count_no_more() {
+    for (mut fleet, retried) in fleets() {
+        (0..8).for_each(|_| each(&mut fleet, &retried, Logbook::note_crash));
+        fleet.sail(100, low(&retried));
+        each(&mut fleet, &retried, Logbook::note_retry);
+        sails_unrecalled(&mut fleet, 300, |_| WELL);
+    }
+}
