@@ -52,6 +52,8 @@ pub struct Logbook {
     loaded_at: Option<Time>,
     /// Until when low scores may be left over from a newer version that the boat has had to leave.
     recovers_until: Time,
+    /// Whether the latest sample was left out for that reason.
+    is_still_low: bool,
     samples: Samples,
     has_succeeded: bool,
     failures: Vec<Time>,
@@ -79,6 +81,7 @@ impl Logbook {
             saved_at: now,
             loaded_at: None,
             recovers_until: now,
+            is_still_low: false,
             samples: Samples::default(),
             has_succeeded: false,
             failures: Vec::new(),
@@ -123,8 +126,13 @@ impl Logbook {
             self.forget_troubles();
             self.samples = Samples::default();
             self.recovers_until = now + seconds(RECOVERY_S.into());
+            self.is_still_low = false;
         } else if self.saved.version != Some(version) {
             self.recovers_until = now;
+            // A boat that the older version did not help was down before this switch.
+            if std::mem::take(&mut self.is_still_low) {
+                self.saved.fell_at_s = Some(0);
+            }
         }
         if self.saved.version.replace(version).is_some_and(|last| last != version) {
             for baseline in &mut self.saved.baselines {
@@ -155,7 +163,8 @@ impl Logbook {
     /// One run of `health`, with every metric that it printed.
     pub fn note_sample(&mut self, now: Time, values: &[(&str, f64)]) {
         self.has_succeeded = true;
-        if now < self.recovers_until && self.is_below_baseline(values) {
+        self.is_still_low = now < self.recovers_until && self.is_below_baseline(values);
+        if self.is_still_low {
             // The detector has not settled yet.
             self.saved.ran_s = self.ran_s(now);
             self.loaded_at = self.loaded_at.map(|_| now);
