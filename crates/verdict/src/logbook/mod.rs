@@ -172,7 +172,7 @@ impl Logbook {
             if sureness * gain.abs() >= 1.0 {
                 self.voice.note_news_from(
                     self.slot_end(now),
-                    if gain < 0.0 { self.bad_news(now) } else { Urgency::News },
+                    if gain < 0.0 && self.is_on_trial(now) { self.bad_news(now) } else { Urgency::News },
                 );
             }
             self.said[index] = self.said[index].or(levels[index]);
@@ -245,10 +245,11 @@ impl Logbook {
         self.saved.fell_at_s.is_some()
     }
 
-    /// Whether the boat is staged, and has fallen or keeps having faults.
+    /// Whether the boat has fallen on a version that is on trial, or is staged and keeps having faults.
     pub fn is_low(&self, now: Time) -> bool {
         let faults = self.fault_counts(now, self.reported_slot_s(now)).iter().sum::<u32>();
-        self.has_fallen() || self.role.staged_by.is_some() && f64::from(faults) >= FAULTS_IN_A_FALL
+        self.has_fallen() && self.is_on_trial(now)
+            || self.role.staged_by.is_some() && f64::from(faults) >= FAULTS_IN_A_FALL
     }
 
     /// Whether a report should leave now. The answer changes only at a call that notes something, or at `next_wake`.
@@ -410,6 +411,14 @@ impl Logbook {
             }
         }
         counts
+    }
+
+    /// Whether the boat runs the newest version that is staged for it, or is still soaking an earlier one. Until then
+    /// its scores accuse no release, and alarms about their noise would take the air from the download.
+    fn is_on_trial(&self, now: Time) -> bool {
+        let is_soaking = self.ran_s(now) <= self.role.soak_s;
+        let mut staged = self.role.staged_versions.iter().take(if is_soaking { usize::MAX } else { 1 });
+        staged.any(|&version| Some(version) == self.saved.version)
     }
 
     fn bad_news(&self, now: Time) -> Urgency {

@@ -24,6 +24,8 @@ pub(super) struct Role {
     pub baselines: Vec<Clock>,
     /// The first stage that includes the boat, of the newest release that has one, and that release's version.
     pub staged_by: Option<(Tag, u64)>,
+    /// The version of each release that has staged the boat, newest first.
+    pub staged_versions: Vec<u64>,
     /// When the newest stage was signed.
     pub signed_at: Clock,
     /// The newest stage for which the boat reports unasked, and a number that its whole group shares.
@@ -38,6 +40,7 @@ impl Role {
             newest_first.take(RELEASES).map(|&(version, stages)| (version, in_order(stages))).unzip();
         let staged =
             |(version, stages): (u64, &Vec<Stage>)| Some((Tag::of_stage(staging(stages, boat)?), version));
+        let staged: Vec<_> = versions.into_iter().zip(&releases).filter_map(staged).collect();
         let plans = || releases.iter().filter_map(|stages| stages.last()).map(|stage| stage.plan);
         let newest = plans().next();
         let mut role = Self {
@@ -46,7 +49,8 @@ impl Role {
             settle: newest.map_or(Duration::ZERO, |plan| plan.settle()),
             soak_s: newest.map_or(u32::MAX, |plan| plan.soak_s),
             baselines: Vec::new(),
-            staged_by: versions.into_iter().zip(&releases).find_map(staged),
+            staged_by: staged.first().copied(),
+            staged_versions: staged.iter().map(|&(_, version)| version).collect(),
             signed_at: newest.map_or(Clock(u32::MAX), |plan| plan.signed_at),
             watched: releases.first().and_then(|stages| watching(stages, boat)),
             mates: Vec::new(),

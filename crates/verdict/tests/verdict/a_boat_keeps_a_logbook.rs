@@ -118,3 +118,35 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_staged_boat_raises_no_alarm_about_its_scores_until_it_has_switched() {
+    let mut fleet = Fleet::new(1);
+    fleet.boats[0].runs = Runs::Testing; // This keeps the fleet from switching it.
+    fleet.stage(1, &[], Style::ByHand);
+    fleet.sail(100, |_| WELL);
+    fleet.sail(100, |_| 0.5);
+    let is_alarmed = |fleet: &Fleet| {
+        let (logbook, now) = (&fleet.boats[0].logbook, time(fleet.now));
+        (logbook.is_low(now), logbook.report_due(now, Radio::default()) == Some(Urgency::Alarm))
+    };
+    assert_eq!(is_alarmed(&fleet), (false, false));
+
+    fleet.boats[0].logbook.note_load(time(fleet.now), 2);
+    fleet.sail(100, |_| 0.2);
+    assert!(is_alarmed(&fleet).0);
+}
+
+#[test]
+fn a_boat_that_soaks_one_release_raises_alarms_while_it_waits_for_the_next() {
+    let mut fleet = Fleet::new(1);
+    fleet.stage(1, &[], Style::ByHand);
+    fleet.sail(100, |_| WELL);
+    let plan = Plan::new(Clock(fleet.now), fleet.soak_s, fleet.metrics.clone());
+    let stages = fleet.stages.clone();
+    let soaking = [Stage { boats: None, plan: &stages[0].1 }];
+    let next = [Stage { boats: None, plan: &plan }];
+    fleet.boats[0].logbook.follow(time(fleet.now), &[(2, &soaking), (3, &next)]);
+    fleet.sail(100, |_| 0.5);
+    assert!(fleet.boats[0].logbook.is_low(time(fleet.now)));
+}
