@@ -13,6 +13,9 @@ pub struct Case<'a> {
     pub now: Clock,
     /// When shore started, and so began to collect reports.
     pub listening_since: Clock,
+    /// When shore last heard a delta moving while no boat was known to have tried the release. Reports wait for a
+    /// download, so silence until then is no sign of trouble.
+    pub in_transit_until: Clock,
     /// Every stage of the release, in any order.
     pub stages: &'a [Stage<'a>],
     /// Every enrolled boat, in any order.

@@ -173,7 +173,7 @@ impl<'a> Judge<'a, '_> {
     }
 
     fn needed_to_pass(&self) -> Vec<&'a Boat<'a>> {
-        if self.scene.case.has_passed || self.since_signed_s() < self.scene.plan.soak_s {
+        if self.scene.case.has_passed || self.since_arrival_s() < self.scene.plan.soak_s {
             return Vec::new();
         }
         let panel = self.tosses.panel_boats(self.scene.plan.soak_s).filter(|_| !self.scene.is_last());
@@ -182,6 +182,14 @@ impl<'a> Judge<'a, '_> {
 
     fn since_signed_s(&self) -> u32 {
         self.scene.case.now.since(self.scene.plan.signed_at.max(self.scene.case.listening_since))
+    }
+
+    /// How long the newest stage can have been soaking. To ask boats sooner would take the air from their download.
+    /// A greedy boat can keep a delta moving for ever, so a download excuses silence only for as long as a boat may be unheard.
+    fn since_arrival_s(&self) -> u32 {
+        let since_signed_s = self.since_signed_s();
+        let since_transit_s = self.scene.case.now.since(self.scene.case.in_transit_until);
+        since_transit_s.clamp(since_signed_s.saturating_sub(AWAY_AFTER_S), since_signed_s)
     }
 
     /// The boats that the newest stage added.
@@ -197,7 +205,7 @@ impl<'a> Judge<'a, '_> {
         let ran_s = |boat: &Boat| match boat.measurements.filter(|_| self.scene.age_s(boat) <= FRESH_S) {
             Some(heard) if boat.runs == Runs::This => heard.ran_s.min(since_signed_s),
             Some(_) if boat.runs == Runs::Older => since_signed_s.saturating_sub(AWAY_AFTER_S),
-            _ => since_signed_s,
+            _ => self.since_arrival_s(),
         };
         let mut ran: Vec<_> = self.newest().map(ran_s).collect();
         ran.sort_unstable();

@@ -170,6 +170,7 @@ impl Shore {
         judge(&Case {
             now: clock(now),
             listening_since: clock(self.started_at),
+            in_transit_until: Default::default(),
             stages: &self.stages(),
             boats: &boats.collect::<Vec<_>>(),
             next_size: story.stages.get(self.step + 1).map(|&percent| cohort_size(story.boats, percent)),

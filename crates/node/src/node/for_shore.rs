@@ -107,6 +107,11 @@ impl Node {
         (self.router.flood.list(), self.router.flood.stamp(self.ledger.trust()))
     }
 
+    /// Whether a release is moving within earshot.
+    pub fn hears_a_transfer(&self) -> bool {
+        self.link.egress.is_busy(self.link.now)
+    }
+
     /// Floods a signed missing-report list to the fleet.
     pub fn flood_list(&mut self, signed: &Bytes) {
         self.router.flood.handle_list(&mut self.link, &self.ledger, signed);

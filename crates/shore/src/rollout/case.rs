@@ -13,6 +13,8 @@ pub(super) struct Prospect {
     pub next_percent: Option<f64>,
     /// The stage was found healthy before, and nothing waits for it to be found so again.
     pub has_passed: bool,
+    /// When the release was last seen to be on its way.
+    pub in_transit_until: Clock,
 }
 
 /// The stages that added boats. An order to retry is signed as a stage too, and adds none.
@@ -38,6 +40,7 @@ impl Shore {
         let answer = verdict::judge(&Case {
             now: self.verdict_clock(),
             listening_since: self.judging.clock.at_start(),
+            in_transit_until: prospect.in_transit_until,
             stages: &stages,
             boats: &boats,
             next_size: prospect.next_percent.map(|percent| cohort_size(boats.len(), percent)),
@@ -46,6 +49,12 @@ impl Shore {
         let cause = self.cause_of_missing_metric(&answer, release, roster);
         let finding = Finding::new(&answer, groups(&stages, &boats), cause);
         (answer, finding)
+    }
+
+    /// Whether a delta is moving near shore, and no boat has been heard to try this release.
+    pub(super) fn is_in_transit(&self, release: &Release, roster: &Roster) -> bool {
+        let mut reports = roster.boats.iter().filter_map(|member| self.reports.current(member.id));
+        self.node.hears_a_transfer() && reports.all(|report| report.runs(release.version) == Runs::Older)
     }
 
     /// Silence is no all-clear, so a stage that has passed stays healthy only while most of its boats are heard.

@@ -12,6 +12,7 @@ pub struct Fleet {
     pub soak_s: u32,
     pub sample_every_s: u32,
     pub next_size: Option<usize>,
+    pub in_transit_until: Clock,
     pub stages: Vec<(Option<BitSet>, Plan)>,
     pub boats: Vec<Member>,
     rng: Rng,
@@ -68,6 +69,7 @@ impl Fleet {
             soak_s: 300,
             sample_every_s,
             next_size: None,
+            in_transit_until: Clock::default(),
             stages: Vec::new(),
             boats,
             rng: Rng::with_seed(1),
@@ -126,6 +128,7 @@ impl Fleet {
         judge(&Case {
             now: Clock(self.now),
             listening_since: Clock(START),
+            in_transit_until: self.in_transit_until,
             stages: &self.views(),
             boats: &boats.collect::<Vec<_>>(),
             next_size: self.next_size,

@@ -332,3 +332,21 @@ fn crashes_of_pinned_boats_recall_only_if_the_boats_that_are_drawn_next_crash_to
         assert_eq!((fleet.staged().len(), fleet.recall().is_some()), (5, is_sick));
     }
 }
+
+#[test]
+fn shore_asks_nobody_and_raises_no_alert_while_the_release_is_on_its_way() {
+    let mut fleet = Fleet::new(100);
+    fleet.boats.iter_mut().for_each(|boat| boat.is_heard = false);
+    fleet.stage(25, &[], Style::Rollout { hold_back: 6 });
+    let after = |fleet: &mut Fleet, span_s, is_moving: bool| {
+        fleet.sail(span_s, |_| WELL);
+        if is_moving {
+            fleet.in_transit_until = Clock(fleet.now);
+        }
+        let finding = fleet.finding();
+        (!finding.wanted.is_empty(), finding.alert.is_some())
+    };
+    assert_eq!(after(&mut fleet, 900, true), (false, false));
+    assert_eq!(after(&mut fleet, 300, false), (true, false));
+    assert!(after(&mut fleet, 1200, true).1, "a delta that never stops moving must not hide a stuck stage");
+}
