@@ -14,6 +14,49 @@ the plain rule for where lots cannot decide.
 
 ## Measured
 
+`driftnet-lab verdicts --random --seed 31 --boats 3,6,12,30,100,300,900`, played once, after the changes of entry 75 and on a seed that
+nothing was tuned on. Each cell is the old judge, and then the new. The next section explains the rows. The later changes to reverts
+and to asking while a delta moves are not in these figures.
+
+| Story | 3 | 6 | 12 | 30 | 100 | 300 | 900 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| Good | 127 → 17 | 56 → 7 | 10 → 4 | 11 → 1 | 16 → 3 | 16 → 6 | 30 → 0 |
+| Sick: all at once | 23 → 26 | 8 → 16 | 2 → 4 | 5 → 0 | 1 → 0 | 1 → 0 | 0 → 0 |
+| Sick: crashes | 0 → 10 | 0 → 11 | 2 → 13 | 0 → 3 | 0 → 0 | 0 → 0 | 0 → 0 |
+| Sick: creeping | 9 → 3 | 5 → 5 | 5 → 5 | 6 → 2 | 2 → 0 | 0 → 0 | 2 → 0 |
+| Sick: fails | 7 → 1 | 1 → 3 | 2 → 0 | 0 → 0 | 0 → 0 | 0 → 0 | 0 → 0 |
+| Sick: island | 84 → 46 | 71 → 87 | 75 → 72 | 85 → 77 | 47 → 59 | 19 → 21 | 6 → 2 |
+| Sick: kills | 20 → 16 | 5 → 3 | 10 → 10 | 12 → 4 | 7 → 0 | 6 → 0 | 2 → 0 |
+| Sick: late by age | 62 → 30 | 39 → 40 | 27 → 27 | 21 → 7 | 14 → 1 | 13 → 0 | 16 → 1 |
+| Sick: late by clock | 95 → 70 | 46 → 57 | 67 → 67 | 75 → 76 | 54 → 4 | 57 → 2 | 49 → 0 |
+| Sick: scattered | 74 → 54 | 57 → 65 | 60 → 53 | 51 → 36 | 8 → 40 | 4 → 18 | 2 → 7 |
+| **Wrong in all** | 501 → 273 | 288 → 294 | 260 → 255 | 266 → 206 | 149 → 107 | 116 → 47 | 107 → 10 |
+| **Need a human** | 26 → 400 | 123 → 145 | 101 → 27 | 45 → 7 | 99 → 11 | 91 → 8 | 84 → 2 |
+| Median s until a good one is on 90% | 550 → 690 | 1160 → 1240 | 540 → 840 | 520 → 830 | 1010 → 1070 | 880 → 1040 | 940 → 1060 |
+| Median s from first harm to recall | 240 → 270 | 90 → 550 | 210 → 210 | 165 → 210 | 210 → 200 | 155 → 210 | 115 → 170 |
+| Mean harm, boat-minutes | 62 → 77 | 58 → 89 | 134 → 126 | 307 → 221 | 530 → 131 | 1505 → 200 | 3766 → 255 |
+
+**These aims are missed.** Among 900 boats 10 verdicts are wrong, where the aim is 5. Among six boats the new judge is wrong 294 times and the
+old 288, and among twelve they are level. Three boats need a human in 400 stories, where they did in 26. From 100 boats up, a sickness on
+scattered boats runs on more often than it did.
+
+The named stories, on the same seed, with `--rollouts 60 --only captured` and `--rollouts 100 --only "Drop of 0.45"`:
+
+| Story | Boats | Wrong of 60 | Need a human |
+|---|--:|--:|--:|
+| Good; 12 captured boats anywhere | 900 | 3 → 0 | 26 → 0 |
+| Good; 12 captured neighbours | 900 | 0 → 0 | 36 → 0 |
+| Good; 24 captured neighbours | 900 | 50 → 56 | 10 → 0 |
+| Drop of 0.05; 12 captured boats, or canaries, flatter | 900 | 0 → 0 | 0 → 0 |
+| Good; a captured relay drops all, or the staged boats, or picks reports in a storm | 900 and 30 | 0 → 0 | 0 → 0 |
+| Good; a captured relay hides the fallen controls in an uneven storm | 900 and 30 | 1 at each size | 0 |
+
+**So a captured relay can still cause a recall,** about once in 60 severe storms. The old judge was not played in that story. A relay's silence alerted every time.
+A fall of 0.45 is recalled after a median of 150, 190, 200, 180 and 170 s among 900, 100, 30, 12 and 3 boats, where the old judge took
+70, 155, 130, 140 and 115. One in twenty takes 260 s or more in the fleets of 100 or fewer, so they miss the aim of three minutes.
+
+## First measured
+
 `driftnet-lab verdicts --random --seed 7 --boats 3,6,12,30,100,300,900`, with 1,000 good and 1,000 sick stories at each size. The stories
 have the study's frequencies. Each cell is the old judge, and then the new. A good release is wrong if it is recalled, and a sick one if
 it harms a boat and still reaches all. Commit dc4a90d7 plays the old judge in the same worlds, with `--cusum`. The old judge is given
@@ -58,9 +101,6 @@ most canaries must first get the delta. The fleet of 900 sends 4 reports a secon
 
 ## What is left
 
-- A report reaches back 15 slots, which with a soak of 10 s is 15 s. Reports that arrive a minute apart then share no slot, and the stage
-  waits. An independent check saw that with real daemons whose reports came only by flood. Slots that grow longer with age would mend it.
-- A boat that loses its saved baseline after it has switched takes a new one on the release itself, and then looks well. The logbook would
-  have to know which version each stage is for.
+- Entry 75 has what has been mended since the first measurement.
 - The crate has about 3,500 lines without stepping back, and 60 constants, with the boat's side and the draws. That is no smaller than the
   old judge. What has gone is the judge's state, and its rules for single stories.

@@ -31,6 +31,8 @@ for the second draw was already sick. The last row mended that, to 115.
 
 ## Where this stretches the rule
 
+Entry 75 has since raised the two boats below to three, and replaced the last section.
+
 Once every boat runs the release, the rule as first written has no others. The code then lets boats stand in for them in three ways,
 and each must still show the same thing: these fell, and those did not.
 

@@ -51,14 +51,14 @@ could not load a release, which an operator expects to retry. My wrong guess was
 It does so only for small counts: a storm over 29 of 82 boats, beside a few steady ones, recalled 4 good releases in 300 among 100
 boats. With the last row of the table that is 3 in 600.
 
-**Six boats are now worse off than under the old judge.** About half of their misses are sicknesses of one or two boats, which look
+**Six boats are now worse off than under the old judge:** 331 against 290 here, and 294 against 288 on entry 72's fresh seed. About half of their misses are sicknesses of one or two boats, which look
 exactly like captured boats.
 
 ## Sick releases that went further than before
 
 | Story | Change |
 |---|---|
-| A stage passed with 6 of 9 canaries, or without its six sick boats just after shore restarted | Lots pass a stage only once nearly all its boats have soaked, or it is overdue. Among 900 boats a good release takes about 90 s longer |
+| A stage passed with 6 of 9 canaries, or without its six sick boats just after shore restarted | Lots pass a stage only once nearly all its boats have soaked, or it is overdue. Among 900 boats a good release takes about 90 s longer, on different seeds |
 | Three of nine canaries stayed down, and the release reached all | A doubt that is left open passes a stage only if nearly all its boats are well |
 | Four canaries crashed and three scored low, so no single test had enough | The plain rule also applies once most boats are down after a soak |
 | `health` could not be started on the release | That is a fault of its own, which recalls once an extra draw shows it too |
@@ -66,6 +66,14 @@ exactly like captured boats.
 
 Two more changes help good releases. Crashes of pinned boats recall only if a boat that is drawn afterwards crashes too. A stage has at most
 three extra draws, and a doubt that rests on two boats gets one.
+
+## A recall that took its fallback with it
+
+An independent check saw shore recall a sick release, and one second later the good one before it. While a boat loaded the version that
+it reverted to, its report already named that version and still carried the sick one's scores. A report now has blank measurements
+unless they were made on the version that it names. A revert also clears the samples and the crash counts, and a score that stays low
+after it is left out for up to five minutes. My first form of that last change recalled a good release on 2 seeds of 4: boats that
+stepped back in a storm no longer knew that they were down, and seemed to fall within a new soak when they returned.
 
 ## What did not help
 
@@ -79,4 +87,4 @@ Seed 1 has 7 sick releases of 1,000 that run on among 900 boats, and 3 that need
 Among three boats, the rollouts that need a human are nearly all of one kind: one of two canaries is down, or lies, or is never heard.
 The rule then holds and alerts. Only taking one boat's word would lower that count.
 
-The judge has more rules than before this work, and not fewer. The deeper fall and the minority of two went, and six came.
+The judge has more rules than before this work, and not fewer. The deeper fall and the minority of two went, and about eight came.
