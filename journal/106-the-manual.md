@@ -53,14 +53,14 @@ The rows are the README's 49 bullets in their order, with the codes that [bugs/]
 | 17 | A long `check` delays the fallback (L6) | Reverting |
 | 18 | A rollback given again stops a detector (Z39) | Mended |
 | 19 | A boat that an older program enrolled does not start (Z32) | Mended, but for a boat that a build before 0.1.0 enrolled after a root rotation, and that lost both places before 0.1.0 ran on it. No release can have made one, so the manual leaves it out |
-| 20, 21 | A sick release sent straight to 100% in or after a storm (B1, I1) | Mended by turns and the holdback |
+| 20, 21 | A sick release sent straight to 100% in or after a storm (B1, I1) | Mended by the holdback. With none it can still pass, which is under Judging a release |
 | 22 | Canaries that switched in a storm (I7) | Mended by the lots |
 | 23 | Weather that improves while the others are unheard (I10) | Mended by the lots |
 | 24 | A small sick island only alerts (B8) | Judging a release, with new bounds |
 | 25 | Boats that restart too quickly to report (V9) | Judging a release |
 | 26 | A sick release stays while the others are unheard (L3) | Judging a release |
 | 27 | A release that keeps `health` from starting (Z31) | Judging a release. It is recalled only where shore can draw more boats |
-| 28 | Power cuts excuse a release's restarts (L3) | Mended where lots decide, since faults are compared between neighbours. The rest is the row on small fleets |
+| 28 | Power cuts excuse a release's restarts (L3) | Mended where lots decide, since faults are compared between neighbours. The rest is under Judging a release |
 | 29 | A good rollout stops if scores rise and come down (T1) | Mended |
 | 30 | Shore does not start with both places empty (Z32) | Losing shore |
 | 31 | An undelivered notification can be lost (Z34) | Mended. What is left is under What shore shows |
