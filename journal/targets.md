@@ -16,7 +16,22 @@ Times are seconds until the last boat holds the release, in the simulator unless
 
 ## The verdict
 
-PENDING
+The verdict by lots is the default. The figures are from the lab's model on seed 31, which nothing was tuned on, and [entry 72](72-the-verdict-by-lots.md) has them by kind of story.
+They were taken before the last two fixes, which concern reverts and downloads.
+
+| What | 0.1.0 | Now | Target | State |
+|---|--:|--:|--:|---|
+| Wrong verdicts in 2,000 stories of 900 boats | 107 | 10 | 5 | Missed |
+| Of those stories, the rollouts that need a person | 84 | 2 | 5 | Met |
+| Wrong verdicts among 3; 6; 12 boats | 501; 288; 260 | 273; 294; 255 | No more than before | Missed for six boats |
+| The same among 30; 100; 300 boats | 266; 149; 116 | 206; 107; 47 | No more than before | Met |
+| Median seconds to recall a gross fall, among 900; 100; 30 boats | 70; 155; 130 | 150; 190; 200 | 180 | Met only for the large fleet |
+| Wrong verdicts that twelve captured boats of 900 cause, in 60 stories of each kind | 3 | 0 | 0 | Met |
+| Recalls that a captured relay causes, in 60 severe storms | Not played | 1 | 0 | Missed |
+| Longest time on a grossly sick model with `--step-back`, in seconds | No limit | 402 | 600 | Met, but on [the seeds that it was tuned on](77-stepping-back.md) |
+| Lines of code | 2,800 | Over 4,000 | Far fewer | Missed, and [rules for single stories have come back](75-mending-the-verdict.md) |
+
+Among three boats 400 rollouts need a person, where 26 did. [Entry 107](107-are-the-tests-as-strict.md) lists the stories that the old judge got right and this one does not.
 
 ## The ground
 
