@@ -50,6 +50,23 @@ The polls need a download that outlasts the soak. The stand-in is `bay-channel` 
 In the test `canaries_that_are_still_downloading_add_little_talk`, a stage multiplied the control traffic by 1.40 with only the alarms mended.
 With both changes a copy of its scenario gives 1.21 to 1.29 on four seeds, and 0.1.0 gives 1.15 to 1.20.
 
+On the seeds that nothing was tuned on, the main job now takes 816, 826 and 828 s, where 0.1.0 took 811, 826 and 807 s. The means differ by 8 s, which three seeds cannot tell from chance.
+
+## Reports beside a rollback, under a cap
+
+The test `even_with_sixteen_boats_in_each_of_four_hops` broke its cap of 20% on one seed in twelve. A rollback changes every boat's state, and all of them reported that
+within 20 s, beside the rollback's volleys. The busiest radio's share, over the test's twelve seeds:
+
+| Variant | Mean | Worst |
+|---|--:|--:|
+| As it was (0.1.0 had 13 to 14% on three seeds) | 17.4% | 20.2% |
+| Reports wait for the first two volleys | 20.8% | 23.3% |
+| Reports wait for all the volleys | 17.0% | 18.7% |
+| Under a cap, news is spread over the time that the whole crowd's reports need (kept) | 15.5% | 17.9% |
+| Over twice that time | 15.6% | 18.7% |
+
+Holding reports back only gathers them into one heap, which then leaves at once.
+
 ## Wrong guesses
 
 - We suspected the longer reports and the beat of the watched groups. Dropping the measurements gained nothing that two seeds could show, and watched boats already kept quiet while downloading.

@@ -283,7 +283,10 @@ impl Reporter {
     }
 
     fn bring_forward(&mut self, link: &mut Link, priority: Priority) {
-        let at = if priority <= Priority::Urgent { link.now } else { link.between(SOONEST, LATEST) };
+        // A crowd's reports must fit under a cap beside whatever they tell of, such as a rollback's volleys.
+        let period = link.egress.period(link.now, Class::Routine, self.last_sent.1);
+        let latest = if link.radio.is_capped() { LATEST.max(period) } else { LATEST };
+        let at = if priority <= Priority::Urgent { link.now } else { link.between(SOONEST, latest) };
         self.due = (self.due.0.min(at), self.due.1.min(priority));
     }
 
