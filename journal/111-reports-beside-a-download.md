@@ -51,6 +51,7 @@ In the test `canaries_that_are_still_downloading_add_little_talk`, a stage multi
 With both changes a copy of its scenario gives 1.21 to 1.29 on four seeds, and 0.1.0 gives 1.15 to 1.20.
 
 On the seeds that nothing was tuned on, the main job now takes 816, 826 and 828 s, where 0.1.0 took 811, 826 and 807 s. The means differ by 8 s, which three seeds cannot tell from chance.
+With a `rollout` in place of the one stage, seed 1 takes 819 s, and 834 s on 0.1.0.
 
 ## Reports beside a rollback, under a cap
 
@@ -65,7 +66,8 @@ within 20 s, beside the rollback's volleys. The busiest radio's share, over the 
 | Under a cap, news is spread over the time that the whole crowd's reports need (kept) | 15.5% | 17.9% |
 | Over twice that time | 15.6% | 18.7% |
 
-Holding reports back only gathers them into one heap, which then leaves at once.
+Holding reports back only gathers them into one heap, which then leaves at once. We first spread the news on links too. In `as_it_repeats_a_rollback_on_links` the rollback
+then took 17.8 s to reach the last boat, for a limit of 10 s, and we did not trace why. A station on links keeps its cap by itself, so the spread is only for a channel.
 
 ## Wrong guesses
 

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftnet_base::{BoatId, Time, UNREACHABLE, backoff, seconds};
+use driftnet_base::{BoatId, RadioKind, Time, UNREACHABLE, backoff, seconds};
 use driftnet_release::{
     Diagnosis, Health, Report, Secret, Stage, Stamp, State, SteppedBack, Version, Waiting, role,
     verdict::{Clock, Logbook, Radio, Urgency},
@@ -284,8 +284,10 @@ impl Reporter {
 
     fn bring_forward(&mut self, link: &mut Link, priority: Priority) {
         // A crowd's reports must fit under a cap beside whatever they tell of, such as a rollback's volleys.
+        // On links each station keeps the cap by itself.
         let period = link.egress.period(link.now, Class::Routine, self.last_sent.1);
-        let latest = if link.radio.is_capped() { LATEST.max(period) } else { LATEST };
+        let shares_a_cap = link.radio.is_capped() && link.radio.kind == RadioKind::Channel;
+        let latest = if shares_a_cap { LATEST.max(period) } else { LATEST };
         let at = if priority <= Priority::Urgent { link.now } else { link.between(SOONEST, latest) };
         self.due = (self.due.0.min(at), self.due.1.min(priority));
     }
