@@ -7,14 +7,14 @@ time, so its figures may be from older code. [The results](../docs/results.md) h
 
 | Subject | Entries |
 |---|---|
-| **The verdict** | [by lots](72-the-verdict-by-lots.md) · [making the comparison fair](73-what-a-boat-reports-for-the-verdict.md) · [the plain rule](74-the-plain-rule.md) · [mending it](75-mending-the-verdict.md) · [shore keeps no state for it](80-shore-keeps-no-verdict-state.md) · [an alert must last](81-an-alert-must-last.md) · [the old stories, retold](82-the-old-stories-on-the-new-verdict.md) · [why a short soak is slow](110-why-a-short-soak-is-slow.md) |
+| **The verdict** | [by lots](72-the-verdict-by-lots.md) · [making the comparison fair](73-what-a-boat-reports-for-the-verdict.md) · [the plain rule](74-the-plain-rule.md) · [mending it](75-mending-the-verdict.md) · [shore keeps no state for it](80-shore-keeps-no-verdict-state.md) · [an alert must last](81-an-alert-must-last.md) · [the old stories, retold](82-the-old-stories-on-the-new-verdict.md) · [why a short soak is slow](110-why-a-short-soak-is-slow.md) · [reports beside a download](111-reports-beside-a-download.md) |
 | **A boat's health** | [reporting measurements](76-a-boat-reports-measurements.md) · [stepping back](77-stepping-back.md) · [reading what `health` prints](78-reading-what-health-prints.md) |
 | **Shore's state** | [notes that name their fields](84-notes-that-name-their-fields.md) · [an ordered log](85-state-from-an-ordered-log.md) · [a stage that a pause can overtake](86-a-stage-that-a-pause-can-overtake.md) |
 | **Stored data** | [a track apart from its node](88-a-track-apart-from-its-node.md) · [old data always opens](89-old-data-always-opens.md) · [one type for both places](90-one-type-for-both-places.md) · [a boat starts with what it has](91-a-boat-starts-with-what-it-has.md) |
 | **On the air** | [amendments and lists of any size](92-amendments-and-lists-of-any-size.md) · [one way for rollbacks](93-one-way-for-rollbacks.md) · [witnesses at a start](94-witnesses-at-a-start.md) · [a link slower than its rate](95-a-link-slower-than-its-rate.md) |
 | **What the operator sees** | [a forecast is a range](87-a-forecast-is-a-range.md) · [one overview](97-one-overview.md) · [unreverted boats](98-unreverted-until-it-says-otherwise.md) · [notifications](99-notifications-without-curl.md) · [the manual](106-the-manual.md) |
 | **What the operator gives** | [shares and durations](83-shares-and-durations.md) · [what `publish` signs](100-what-publish-signs.md) · [repeats and varints](101-repeats-and-varints.md) · [hooks and defaults](102-hooks-and-defaults.md) |
-| **Checking** | [bounds on the worst run](96-bounds-on-the-worst-run.md) · [one outside check](103-one-outside-check.md) · [what the user is owed](104-what-the-user-is-owed.md) · [other inputs of each kind](105-other-inputs-of-each-kind.md) · [are the tests as strict?](107-are-the-tests-as-strict.md) · [checks side by side](108-checks-side-by-side.md) |
+| **Checking** | [bounds on the worst run](96-bounds-on-the-worst-run.md) · [one outside check](103-one-outside-check.md) · [what the user is owed](104-what-the-user-is-owed.md) · [what the redesign costs at scale](109-what-the-redesign-costs-at-scale.md) · [other inputs of each kind](105-other-inputs-of-each-kind.md) · [are the tests as strict?](107-are-the-tests-as-strict.md) · [checks side by side](108-checks-side-by-side.md) |
 
 ## Up to release 0.1.0
 

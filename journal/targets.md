@@ -1,18 +1,20 @@
 # The targets, and where each stands
 
 Times are seconds until the last boat holds the release, in the simulator unless a row says otherwise. "0.1.0" is the figure of that release.
-"Not begun" means that no work has aimed at the target, and that the figure has not been measured again.
+"Not timed" means that the figure has not been measured again.
 
 ## The main job
 
 | Course | 0.1.0 | Now | Target |
 |---|--:|--:|--:|
-| The archipelago, on a channel | 815 | Not begun | 780 |
-| Forty drawn fleets on a channel, mean | 899 | Not begun | 820 |
-| `wide-sense`; `swell`; `rough`; `physical`; `sea` | 984; 949; 987; 1,057; 1,500 | Not begun | 880; 880; 920; 980; 1,200 |
-| The archipelago, on links | 343 | Not begun | 280 |
-| Ten drawn fleets on links: mean; worst | 388; 455 | Not begun | 320; 380 |
-| Real daemons on loopback | 34 Mbps | Not begun | 400 Mbps |
+| The archipelago, on a channel, mean of three seeds | 815 | 823 | 780 |
+| Forty drawn fleets on a channel, mean | 899 | Not timed | 820 |
+| `wide-sense`; `swell`; `rough`; `physical`; `sea` | 984; 949; 987; 1,057; 1,500 | Not timed | 880; 880; 920; 980; 1,200 |
+| The archipelago, on links | 343 | 340 and 347 | 280 |
+| Ten drawn fleets on links: mean; worst | 388; 455 | Not timed | 320; 380 |
+| Real daemons on loopback | 34 Mbps | Not timed | 400 Mbps |
+
+No work has aimed at these yet. The archipelago was timed again only to see that the new reports cost it nothing, which [at first they did](111-reports-beside-a-download.md).
 
 ## The verdict
 
@@ -35,7 +37,14 @@ Among three boats 400 rollouts need a person, where 26 did. [Entry 107](107-are-
 
 ## The ground
 
-PENDING
+| What | Target | State |
+|---|---|---|
+| The known wrong answers | Each is mended, with a test | All 34 reported cases hold. [The independent check](checks.md) has found others, of which some are open. |
+| Data that 0.1.0 wrote | Opens whole | Met, on [fixtures from that program](89-old-data-always-opens.md) |
+| Seams | `Track`, an ordered log, and one type for both places | Met. A track's catalogue is still the shared ledger. |
+| `.ci/run` on 32 cores | 15 minutes, for 36 | Not yet timed on a quiet machine |
+| Outside checkers | One | [Met](103-one-outside-check.md) |
+| The manual | 700 words in the README, and 25,000 in docs/ | The README has 760 words, and docs/ has 39,000, for 51,000. Missed. |
 
 ## Not begun
 
