@@ -8,7 +8,7 @@ several thousand lines of tests. This entry is that check, of everything since 6
 ## The method
 
 A script listed each Rust test that was removed or whose body changed: 238 of 1,586. The authors' own lists missed most of the loosened limits,
-because a test kept its name while a number in it moved. The helpers, the lab's checker, the scenarios and the outside check were read as diffs.
+because a test kept its name while a number in it moved. The tests' shared code, the lab's checker, the scenarios and the outside check were read as diffs.
 Where a test expected less and no ruling covered it, its old story was played again on today's code. The old judge's tests set a boat's
 "fallen" flag by hand, so those stories had to be retold on real logbooks. The retelling allows time for real samples and soaks, and nothing else.
 
