@@ -51,7 +51,7 @@ In the test `canaries_that_are_still_downloading_add_little_talk`, a stage multi
 With both changes a copy of its scenario gives 1.21 to 1.29 on four seeds, and 0.1.0 gives 1.15 to 1.20.
 
 On the seeds that nothing was tuned on, the main job now takes 816, 826 and 828 s, where 0.1.0 took 811, 826 and 807 s. The means differ by 8 s, which three seeds cannot tell from chance.
-With a `rollout` in place of the one stage, seed 1 takes 819 s, and 834 s on 0.1.0.
+With a `rollout` in place of the one stage, seed 1 takes 819 s, and 834 s on 0.1.0. With the alarms mended but not the polls, it took 842 s, with 2.0% of control traffic.
 
 ## Reports beside a rollback, under a cap
 
