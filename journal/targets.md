@@ -1,26 +1,50 @@
 # The targets, and where each stands
 
 Times are seconds until the last boat holds the release, in the simulator unless a row says otherwise. "0.1.0" is the figure of that release.
-"Not begun" means that no work has aimed at the target, and that the figure has not been measured again.
+"Not timed" means that the figure has not been measured again.
 
 ## The main job
 
 | Course | 0.1.0 | Now | Target |
 |---|--:|--:|--:|
-| The archipelago, on a channel | 815 | Not begun | 780 |
-| Forty drawn fleets on a channel, mean | 899 | Not begun | 820 |
-| `wide-sense`; `swell`; `rough`; `physical`; `sea` | 984; 949; 987; 1,057; 1,500 | Not begun | 880; 880; 920; 980; 1,200 |
-| The archipelago, on links | 343 | Not begun | 280 |
-| Ten drawn fleets on links: mean; worst | 388; 455 | Not begun | 320; 380 |
-| Real daemons on loopback | 34 Mbps | Not begun | 400 Mbps |
+| The archipelago, on a channel, mean of three seeds | 815 | 823 | 780 |
+| Forty drawn fleets on a channel, mean | 899 | Not timed | 820 |
+| `wide-sense`; `swell`; `rough`; `physical`; `sea` | 984; 949; 987; 1,057; 1,500 | Not timed | 880; 880; 920; 980; 1,200 |
+| The archipelago, on links | 343 | 340 and 347 | 280 |
+| Ten drawn fleets on links: mean; worst | 388; 455 | Not timed | 320; 380 |
+| Real daemons on loopback | 34 Mbps | Not timed | 400 Mbps |
+
+No work has aimed at these yet. The archipelago was timed again only to see that the new reports cost it nothing, which [at first they did](111-reports-beside-a-download.md).
 
 ## The verdict
 
-PENDING
+The verdict by lots is the default. The figures are from the lab's model on seed 31, which nothing was tuned on, and [entry 72](72-the-verdict-by-lots.md) has them by kind of story.
+They were taken before the last two fixes, which concern reverts and downloads.
+
+| What | 0.1.0 | Now | Target | State |
+|---|--:|--:|--:|---|
+| Wrong verdicts in 2,000 stories of 900 boats | 107 | 10 | 5 | Missed |
+| Of those stories, the rollouts that need a person | 84 | 2 | 5 | Met |
+| Wrong verdicts among 3; 6; 12 boats | 501; 288; 260 | 273; 294; 255 | No more than before | Missed for six boats |
+| The same among 30; 100; 300 boats | 266; 149; 116 | 206; 107; 47 | No more than before | Met |
+| Median seconds to recall a gross fall, among 900; 100; 30 boats | 70; 155; 130 | 150; 190; 200 | 180 | Met only for the large fleet |
+| Wrong verdicts that twelve captured boats of 900 cause, in 60 stories of each kind | 3 | 0 | 0 | Met |
+| Recalls that a captured relay causes, in 60 severe storms | Not played | 1 | 0 | Missed |
+| Longest time on a grossly sick model with `--step-back`, in seconds | No limit | 402 | 600 | Met, but on [the seeds that it was tuned on](77-stepping-back.md) |
+| Lines of code | 2,800 | Over 4,000 | Far fewer | Missed, and [rules for single stories have come back](75-mending-the-verdict.md) |
+
+Among three boats 400 rollouts need a person, where 26 did. [Entry 107](107-are-the-tests-as-strict.md) lists the stories that the old judge got right and this one does not.
 
 ## The ground
 
-PENDING
+| What | Target | State |
+|---|---|---|
+| The known wrong answers | Each is mended, with a test | All 34 reported cases hold. [The independent check](checks.md) has found others, of which some are open. |
+| Data that 0.1.0 wrote | Opens whole | Met, on [fixtures from that program](89-old-data-always-opens.md) |
+| Seams | `Track`, an ordered log, and one type for both places | Met. A track's catalogue is still the shared ledger. |
+| `.ci/run` on 32 cores | 15 minutes, for 36 | Not yet timed on a quiet machine |
+| Outside checkers | One | [Met](103-one-outside-check.md) |
+| The manual | 700 words in the README, and 25,000 in docs/ | The README has 760 words, and docs/ has 39,000, for 51,000. Missed. |
 
 ## Not begun
 
