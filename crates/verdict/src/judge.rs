@@ -39,6 +39,9 @@ pub fn judge(case: &Case) -> Finding {
         } else {
             charge.doubt = Some((falls.evidence, BitSet::default()));
         }
+    } else if !lots_decide && judge.most_are_down() {
+        // The rule sees no fall for as long as the other boats' reports are older than it, so those are needed.
+        charge.suspects.extend(&standings.others);
     }
     if let Some(evidence) = charge.recall {
         return Finding { verdict: Verdict::Recall(evidence), alert: None, wanted: Vec::new(), tally };

@@ -250,7 +250,9 @@ impl<'a> Standings<'a> {
         let change = subject.change(heard, *stage, span.clone())?;
         // A boat that was switched off had no faults either, and that shows nothing.
         let counts = match subject {
-            Subject::Fault(Fault::Recent) => change.now >= 1.0 || heard.loaded_at() <= span.start,
+            Subject::Fault(Fault::Recent) => {
+                change.now >= 1.0 || heard.loaded_at() <= span.start.midpoint(span.end)
+            }
             Subject::Fault(_) => true,
             Subject::Metric(..) => heard.covers(span),
         };
