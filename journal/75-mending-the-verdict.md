@@ -75,6 +75,13 @@ unless they were made on the version that it names. A revert also clears the sam
 after it is left out for up to five minutes. My first form of that last change recalled a good release on 2 seeds of 4: boats that
 stepped back in a storm no longer knew that they were down, and seemed to fall within a new soak when they returned.
 
+## A lone canary that was never compared
+
+With two boats and a soak of 6 s, a release that broke `health` took 45 to 65 s to recall, and once over 120 s. We read two causes in the code. The plain rule compares both sides up to the older
+side's reports, so it saw no fall while the other boat's last report predated it, and asked for no newer one. And the window of faults grows with the slots, so a boat that had started
+just before the stage kept falling out of it. Shore now asks the other boats whenever most staged boats are down, and a boat counts if it ran for the later half of the window.
+The two changes were not timed apart.
+
 ## What did not help
 
 Seed 1 has 7 sick releases of 1,000 that run on among 900 boats, and 3 that need a human.
