@@ -80,7 +80,9 @@ stepped back in a storm no longer knew that they were down, and seemed to fall w
 With two boats and a soak of 6 s, a release that broke `health` took 45 to 65 s to recall, and once over 120 s. We read two causes in the code. The plain rule compares both sides up to the older
 side's reports, so it saw no fall while the other boat's last report predated it, and asked for no newer one. And the window of faults grows with the slots, so a boat that had started
 just before the stage kept falling out of it. Shore now asks the other boats whenever most staged boats are down, and a boat counts if it ran for the later half of the window.
-The two changes were not timed apart.
+Those two changes did not shorten the usual run: the test's two recalls took 94 to 130 s before them (24 runs), and 94 to 129 s after (16 runs).
+The rest was the 45 s that shore let a report age before it asked again, whatever the soak. With that wait cut to the soak, and to no less than 15 s, they took 73 to 97 s (16 runs).
+The run of over 120 s for one recall did not recur before or after, so we have not shown that it is cured.
 
 ## What did not help
 

@@ -127,6 +127,8 @@ pub const FRESH_S: u32 = 180;
 /// Shore asks for a report that it needs once the last is this old. A watched boat's next is then overdue.
 pub const ASK_AFTER_S: u32 = 45;
 pub const ASK_WATCHED_AFTER_S: u32 = 100;
+/// With a short soak, a recall waits no longer than that for a report, but at least this long. A guess.
+pub const SOONEST_ASK_S: u32 = 15;
 /// A group is compared without a member whose report is this much older than the drawn boat's: two lost reports.
 pub const STRAGGLER_S: u32 = 90;
 /// In a storm, a toss counts as missing if its reports are this much older than those of the tosses that accuse. Tuned.

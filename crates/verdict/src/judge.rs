@@ -7,7 +7,7 @@ use crate::{
     case::Scene,
     constants::{
         ASK_AFTER_S, ASK_WATCHED_AFTER_S, AWAY_AFTER_S, FEWEST_ACCUSING, FRESH_S, MOST_ADDED,
-        MOST_EXTRA_DRAWS, MOST_WANTED, PATIENCE_S,
+        MOST_EXTRA_DRAWS, MOST_WANTED, PATIENCE_S, SOONEST_ASK_S,
     },
     lots::Tosses,
     plain::is_nearly_all,
@@ -59,7 +59,7 @@ fn wanted(scene: &Scene, for_recall: &[&Boat], for_promotion: &[&Boat]) -> Vec<B
     let lists = [
         (for_recall, FRESH_S),
         (for_recall, ASK_WATCHED_AFTER_S),
-        (for_recall, ASK_AFTER_S),
+        (for_recall, ASK_AFTER_S.min(scene.plan.soak_s.max(SOONEST_ASK_S))),
         (for_promotion, ASK_WATCHED_AFTER_S),
     ];
     let stale =
