@@ -553,3 +553,57 @@ A *preview* is a build of the new verdict from before it was merged, whose commi
 - **F. Status called 23 of 28 boats unhealthy,** in a fleet with no `health` command. Seven refused the version. The others had not failed or crashed since the stage.
 
 A and C to F were open when this was written. `capped`, `capped-light` and `captured-rollouts` have not been run since the merge.
+
+## After the verdict's last fixes
+
+The check was then repeated on fresh seeds, independently of the work on the product and on the check. No seed was played twice, and the check was not changed for these runs.
+All four builds are of the dev profile. The machine's load reached 289 on 32 cores, but in every run the median daemon waited 0.02 s of each second for a core or less.
+420a6c11 is the first build with the fix for E. The two later builds change when shore asks for reports, the plain rule's window of faults, and how news spreads under a cap.
+
+| Seed | Work | Build | Result |
+|---|---|---|---|
+| 9101 | `weather` | e21b9540 | **Broken:** a good release had not completed 240 s after the faults ended (A) |
+| 9102 | `step-back` | e21b9540 | **Broken:** a good release had reached 100% after 240 s, but had not soaked (A) |
+| 9103 | `by-hand` | e21b9540 | **Broken:** 22 of the 33 times that shore called a boat unhealthy, the boat was sound (F) |
+| 9104 | `capped-light` | e21b9540 | **Broken:** F, 5 times of 27, and an old view of one boat (K) |
+| 9105 | `rollouts` | 420a6c11 | Kept |
+| 9106, 9110 | `disks` | 420a6c11 | Both kept |
+| 9107 | `starts` | 420a6c11 | **Broken:** a needless stop (like C and D), I twice, and J three times |
+| 9108 | `keys` | 420a6c11 | **Broken:** F, 16 times of 48, and I once |
+| 9109 | the 15 trials of stages and verdicts | 420a6c11 | 13 kept. **Broken:** G and H |
+| 9111 | `weather` | 420a6c11 | Kept |
+| 9113 | `starts` | 3cc48552 | **Broken:** a needless stop (like D) |
+| 9115 | the trials of G and H | 3cc48552 | **Broken:** G and H again |
+| 9117 | `starts` | 1ca9c822 | **Failed:** one stop, which may have been right (L) |
+
+So 4 of the 12 random runs kept every promise. In none of the 12 did a forged model run, or a rolled-back one without an excuse. Shore recalled no good release, and every sick release that was waited out was recalled.
+An earlier study's 34 cases of known bugs held on each of the four builds. Its case in which restarts got a good release recalled held on the first two, and was not run on the others.
+
+### The earlier findings
+
+| Finding | State |
+|---|---|
+| A, a good release stalls | **Open, but milder.** In 9101 and 9102 the rollouts were slow, and not stuck: with a soak of 6 s, a stage took 92 to 99 s in 9102. `rollouts` and `weather` on 420a6c11 were kept, which is too few to call it mended. `step-back` was not run again. |
+| B, a false all-clear | **Not seen again** in that form. I is a smaller relative. |
+| C and D, needless stops | **Open.** Two more were seen, each on a boat that started while both its places hung, and then heard of a rollback. In 9107 a sound model was off for 1 s. In 9113 the detector had no model at the time. |
+| E, a good fallback is recalled | **Fixed** by 84097abb, which has tests of its own. It was not seen in the eight random runs since. It had shown only once, so those runs prove little. |
+| F, sound boats are called unhealthy | **Open.** It showed in all three runs whose boats have no `health` command. In one verdict of 9103, all 12 boats that were wrongly named had last been killed before they loaded the version. From reading the code, the likely cause is that the window of faults reaches back past the load. No recall followed from it. |
+
+The delta that shore kept in 9035 was of a live version that shore had lost, and could not build again. The code keeps such a delta on purpose (`needed_again`), so the check is probably wrong there. The check has not been changed.
+
+### New findings
+
+All of these are open.
+
+- **G. A sickness that shows after the rollout is not recalled.** In a fleet of twelve, the six boats of the first stage fell from 0.9 to 0.5, and the other six stayed well. Shore alerted after 80 s, but had not recalled the version after 330 s.
+  The old verdict kept this trial in 9013, so this is a step back. The manual now lists it as a limit, and the trial still fails.
+- **H. A storm can leave a good rollout unfinished.** Every score of 18 boats fell just after the first stage, and shore widened to 100% during the storm. Shore recalled nothing. But 480 s after the scores had returned, it still
+  said that they "do not rule out a drop", with an alert. The operator must promote by hand. This trial was kept in 9029, and has since failed on both of its seeds.
+- **I. Status can briefly leave out a boat that runs a rolled-back version.** Each time, the boat had loaded the version at most 3 s before its rollback. In 9108 the gap lasted under a second, while status listed 27 other boats.
+- **J. A stage can be healthy before each of its boats has soaked.** One stage passed without one of its five canaries, which was the pinned one, and another without one of the six boats that it added. That fits the manual's "nearly all",
+  but not promise 86 or the check. Also, two seconds after a rollback, the fallback was called healthy at 100% though five of 18 boats had never run it. Nothing was signed on that verdict.
+- **K. Under the cap, shore showed a boat on its old version for over 225 s.** The report that shore had was at least 55 s old when it arrived, so "heard 172 s ago" made it look newer than the change. A false shore was swallowing reports in that run.
+- **L. A detector was without a model for 0.1 s after a pause of 21 s.** The boat was frozen as it reverted from version 4 to 3, and woke to hear that 3 was rolled back too. Version 4 was still loaded, so the stop was probably right.
+  The check looks only at the version that `stop` names, and does not excuse it.
+
+`capped`, `captured-rollouts` and the trials of the air, of boats and of keys were not run in this round. On the last build, 1ca9c822, only 9117 and the 34 cases were run.
