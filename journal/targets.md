@@ -19,7 +19,7 @@ No work has aimed at these yet. The archipelago was timed again only to see that
 ## The verdict
 
 The verdict by lots is the default. The figures are from the lab's model on seed 31, which nothing was tuned on, and [entry 72](72-the-verdict-by-lots.md) has them by kind of story.
-They were taken before the last two fixes, which concern reverts and downloads.
+The first four rows were measured again on 1ca9c822, and had not changed. The others are from before the last few fixes.
 
 | What | 0.1.0 | Now | Target | State |
 |---|--:|--:|--:|---|
@@ -39,10 +39,10 @@ Among three boats 400 rollouts need a person, where 26 did. [Entry 107](107-are-
 
 | What | Target | State |
 |---|---|---|
-| The known wrong answers | Each is mended, with a test | All 34 reported cases hold. [The independent check](checks.md) has found others, of which some are open. |
+| The known wrong answers | Each is mended, with a test | All 34 reported cases hold. [The independent check](checks.md) has found others that are open: only 4 of its last 12 random runs kept every promise. The failed bound on lag with 1,000 daemons is [unexplained](109-what-the-redesign-costs-at-scale.md). |
 | Data that 0.1.0 wrote | Opens whole | Met, on [fixtures from that program](89-old-data-always-opens.md) |
-| Seams | `Track`, an ordered log, and one type for both places | Met. A track's catalogue is still the shared ledger. |
-| `.ci/run` on 32 cores | 15 minutes, for 36 | Not yet timed on a quiet machine |
+| Seams | `Track`, an ordered log, and one type for both places | Met. A track's catalogue is still the shared ledger, and `store` still reads the checkpoints that 0.1.0 wrote. |
+| `.ci/run` on 32 cores | 15 minutes, for 36 | Met: 607 s on a clean clone of 1ca9c822, with Cargo's downloads and the system's packages already there |
 | Outside checkers | One | [Met](103-one-outside-check.md) |
 | The manual | 700 words in the README, and 25,000 in docs/ | The README has 760 words, and docs/ has 39,000, for 51,000. Missed. |
 
