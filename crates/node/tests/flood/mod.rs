@@ -1,6 +1,6 @@
-//! Alone in its file, so that the process's memory is this one boat's.
+//! The flood that each radio's test of memory plays.
 
-#[path = "protocol/bench/mod.rs"]
+#[path = "../protocol/bench/mod.rs"]
 mod bench;
 
 use bench::{Bench, FLEET, fleet::peak_kb, publish};
@@ -17,27 +17,24 @@ const LIMIT_KB: u64 = 16_000;
 /// The liar holds the keys of a whole fleet. Its other names are made up, so it cannot prove their route adverts.
 const LICENSED: u16 = 1000;
 
-#[test]
-fn the_largest_of_everything_under_every_name_fills_no_memory() {
+pub fn assert_it_fills_no_memory(kind: RadioKind) {
     let before = peak_kb();
-    for kind in [RadioKind::Links, RadioKind::Channel] {
-        let (mut bench, mut dice) = (Bench::on(kind), Rng::with_seed(1));
-        let wanted = publish(2, &FLEET.factory);
-        bench.hear(&wanted.records[0]);
-        bench.pass(30);
-        for frame in 0..FRAMES {
-            let body = largest(&mut dice, stream_id(wanted.release.id(), Part::Delta));
-            let name = BoatId(dice.u16(..));
-            if is_route_advert(&body) && name.0 > LICENSED {
-                bench.receive_as_it_is(name, body);
-            } else {
-                bench.receive(name, body);
-            }
-            if frame % 100 == 0 {
-                bench.wait(0.6);
-                bench.work(&Lane::ALL);
-                (bench.sent, bench.addressed, bench.events) = Default::default();
-            }
+    let (mut bench, mut dice) = (Bench::on(kind), Rng::with_seed(1));
+    let wanted = publish(2, &FLEET.factory);
+    bench.hear(&wanted.records[0]);
+    bench.pass(30);
+    for frame in 0..FRAMES {
+        let body = largest(&mut dice, stream_id(wanted.release.id(), Part::Delta));
+        let name = BoatId(dice.u16(..));
+        if is_route_advert(&body) && name.0 > LICENSED {
+            bench.receive_as_it_is(name, body);
+        } else {
+            bench.receive(name, body);
+        }
+        if frame % 100 == 0 {
+            bench.wait(0.6);
+            bench.work(&Lane::ALL);
+            (bench.sent, bench.addressed, bench.events) = Default::default();
         }
     }
     let grown = peak_kb() - before;
@@ -85,7 +82,7 @@ fn largest(dice: &mut Rng, stream: StreamId) -> Body {
 
 /// One of the protocol's test vectors, so that no kind of message is left out, with some bytes changed.
 fn any_kind(dice: &mut Rng, stream: StreamId) -> Message {
-    let vectors = include_str!("../../../verify/vectors/messages.txt")
+    let vectors = include_str!("../../../../verify/vectors/messages.txt")
         .lines()
         .filter_map(|line| line.split_once(" = "));
     let (_, vector) = dice.choice(vectors.collect::<Vec<_>>()).unwrap();
