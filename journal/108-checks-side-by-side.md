@@ -40,3 +40,4 @@ The first two whole runs took 657 s and 627 s, with a load average of 150 to 300
 - We first put the two tests of memory in a shared program with the rest, where they measured their neighbours too.
 - We thought that the flood test measured one boat. It played one on each radio in the same process, so the second was charged with what the first had left in the heap. That gave 15,720 to 16,052 kB
   for a limit of 16,000, and failed about one run in six. Each radio now has a process, with the same seed, frames and limit. A boat takes up to 15,020 kB on links, and 14,790 kB on a channel.
+  An independent check found that as strict for one boat. It no longer catches what a dropped boat leaves behind, and has about 1,000 kB more room.

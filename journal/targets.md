@@ -10,7 +10,7 @@ Times are seconds until the last boat holds the release, in the simulator unless
 | The archipelago, on a channel, mean of three seeds | 815 | 823 | 780 |
 | Forty drawn fleets on a channel, mean | 899 | Not timed | 820 |
 | `wide-sense`; `swell`; `rough`; `physical`; `sea` | 984; 949; 987; 1,057; 1,500 | Not timed | 880; 880; 920; 980; 1,200 |
-| The archipelago, on links | 343 | 340 and 347 | 280 |
+| The archipelago, on links | 343 | 340, 347 and 352, the last on 1ca9c822 | 280 |
 | Ten drawn fleets on links: mean; worst | 388; 455 | Not timed | 320; 380 |
 | Real daemons on loopback | 34 Mbps | Not timed | 400 Mbps |
 
