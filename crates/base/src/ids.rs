@@ -9,7 +9,28 @@ use serde::{Deserialize, Serialize};
 pub struct BoatId(pub u16);
 
 impl BoatId {
+    /// The first shore, which most fleets have alone. Amendments name every shore by this number, since shores share one
+    /// station key.
     pub const SHORE: Self = Self(0);
+    /// The highest number that a boat is given.
+    pub const LAST_BOAT: Self = Self(65_000);
+    /// The numbers of further shores follow that of the last boat.
+    pub const MOST_SHORES: u16 = 16;
+
+    /// The number of a fleet's shore, counting from 0.
+    pub fn shore(place: usize) -> Option<Self> {
+        let place = u16::try_from(place).ok().filter(|&place| place < Self::MOST_SHORES)?;
+        Some(if place == 0 { Self::SHORE } else { Self(Self::LAST_BOAT.0 + place) })
+    }
+
+    pub fn is_shore(self) -> bool {
+        self == Self::SHORE || (1..Self::MOST_SHORES).contains(&self.0.wrapping_sub(Self::LAST_BOAT.0))
+    }
+
+    /// The number under which amendments name this station's key.
+    pub fn key_holder(self) -> Self {
+        if self.is_shore() { Self::SHORE } else { self }
+    }
 }
 
 impl fmt::Display for BoatId {

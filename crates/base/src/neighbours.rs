@@ -139,7 +139,7 @@ impl Neighbours {
     /// Only shore can be no hops from shore, and any other count in its name is ignored. So a second shore that
     /// stands by does not make a boat forget the one that leads.
     pub fn set_hops(&mut self, boat: BoatId, hops: u8) {
-        if (hops == 0) == (boat == BoatId::SHORE) {
+        if (hops == 0) == (boat.is_shore()) {
             self.record_hops(boat, if hops < UNREACHABLE - 1 { hops } else { UNREACHABLE });
         }
     }
@@ -169,7 +169,7 @@ impl Neighbours {
 
     fn count_hops(&mut self) {
         let nearest = self.iter().map(|(_, neighbour)| neighbour.hops).min().unwrap_or(UNREACHABLE);
-        self.hops = if self.own == BoatId::SHORE { 0 } else { UNREACHABLE.min(nearest + 1) };
+        self.hops = if self.own.is_shore() { 0 } else { UNREACHABLE.min(nearest + 1) };
     }
 }
 

@@ -169,7 +169,7 @@ pub fn check(folder: &Path, station: BoatId, trust: &Trust) -> Result<()> {
         (licence.station, licence.key) == (station, key.public()),
         mixed_up("its key is another station's")
     );
-    if station == BoatId::SHORE {
+    if station.is_shore() {
         read_roster(folder, trust)?;
         find_key(folder, &trust.keys().rollout)?;
     }

@@ -197,7 +197,7 @@ impl Place {
         );
         let delivered =
             outcome.history.into_iter().filter(|line| matches!(line.event, Happening::Delivered { .. }));
-        Ok(delivered.filter(|line| line.boat != "shore").map(|line| (line.boat, line.t)).collect())
+        Ok(delivered.filter(|line| !line.boat.starts_with("shore")).map(|line| (line.boat, line.t)).collect())
     }
 }
 

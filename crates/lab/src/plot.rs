@@ -10,7 +10,7 @@ use plotters::{coord::Shift, prelude::*};
 
 use crate::{
     history::{Happening, Line},
-    scenario::{Chart, SHORE, Station, Version},
+    scenario::{Chart, Station, Version},
     units::Size,
 };
 
@@ -69,7 +69,8 @@ impl Plot<'_> {
         let deliveries =
             self.history.iter().rev().filter(|line| line.event == Happening::Delivered { version });
         let arrivals = deliveries.filter_map(|line| Some((self.chart.find(&line.boat)?, line.t - publish.t)));
-        let arrivals: BTreeMap<_, _> = arrivals.filter(|&(station, _)| station != SHORE).collect();
+        let arrivals: BTreeMap<_, _> =
+            arrivals.filter(|&(station, _)| !self.chart.is_shore(station)).collect();
         let mut times: Vec<_> = arrivals.values().copied().collect();
         times.sort_by(f64::total_cmp);
         Some(Release { chart: self.chart, version, delta, arrivals, times })
@@ -144,8 +145,10 @@ impl Release<'_> {
             let colour = self.arrivals.get(&boat).map_or(MISSED, |&time| self.colour(time));
             Circle::new(points[boat].into(), radius, colour.filled())
         }))?;
-        let shore = EmptyElement::at(points[SHORE].into()) + Rectangle::new([(-5, -5), (5, 5)], RED.filled());
-        plot.draw_series([shore]).map(drop)
+        let mark = |shore: Station| {
+            EmptyElement::at(points[shore].into()) + Rectangle::new([(-5, -5), (5, 5)], RED.filled())
+        };
+        plot.draw_series(self.chart.shores().map(mark)).map(drop)
     }
 
     /// Says which time each of the map's colours stands for.

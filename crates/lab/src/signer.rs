@@ -17,7 +17,7 @@ use rand::RngExt;
 
 use crate::{
     model::Model,
-    scenario::{Action, SHORE, Scenario, Station},
+    scenario::{Action, Scenario, Station},
     seed::dice,
 };
 
@@ -52,7 +52,7 @@ impl Signer {
             Ok(Member {
                 id: BoatId(u16::try_from(boat)?),
                 name: chart.name(boat).into(),
-                key: key(seed, boat).public(),
+                key: key(seed, chart.id(boat)).public(),
             })
         };
         let roster = Roster { boats: chart.boats().map(member).collect::<Result<_>>()? }.sign(&root, &trust);
@@ -72,14 +72,13 @@ impl Signer {
     /// What a station is provisioned to be.
     pub fn role(&self, scenario: &Scenario, station: Station) -> StationRole {
         StationRole {
-            credentials: (station == SHORE).then(|| self.shore.clone()),
+            credentials: scenario.chart.is_shore(station).then(|| self.shore.clone()),
             sample_every: Duration::from_micros(scenario.fleet.sample_every.0),
         }
     }
 
-    pub fn licence(&self, station: Station) -> Bytes {
-        Licence { station: BoatId(station as u16), key: key(self.seed, station).public() }
-            .sign(&self.key(), self.trust())
+    pub fn licence(&self, station: BoatId) -> Bytes {
+        Licence { station, key: key(self.seed, station).public() }.sign(&self.key(), self.trust())
     }
 
     pub fn roster(&self) -> &Bytes {
@@ -123,9 +122,9 @@ impl Signer {
         Ok((release, BundlePart { chunks, ..self.for_shore(record) }))
     }
 
-    pub fn rollback(&mut self, version: Version, via: Station) -> Result<BundlePart> {
+    pub fn rollback(&mut self, version: Version, via: BoatId) -> Result<BundlePart> {
         let record = driftnet_shore::rollback(self.shore.key(&self.ledger)?, &self.ledger, version)?;
-        Ok(if via == SHORE { self.for_shore(record) } else { bundle(record) })
+        Ok(if via.is_shore() { self.for_shore(record) } else { bundle(record) })
     }
 
     /// Keeps all that is in `export`, which is shore's ledger.
@@ -143,7 +142,7 @@ impl Signer {
     pub fn revoke(&mut self, boats: &[Station]) -> Result<BundlePart> {
         let mut dice = dice(self.seed, "revocation", self.trust().generation().0.into());
         let boats = boats.iter().map(|&boat| BoatId(boat as u16)).collect();
-        let (roster, shore) = (self.shore.roster(&self.ledger), key(self.seed, SHORE).public());
+        let (roster, shore) = (self.shore.roster(&self.ledger), key(self.seed, BoatId::SHORE).public());
         self.amend(Change::revoke(boats, &roster, shore, dice.random()))
     }
 
@@ -172,8 +171,8 @@ fn epoch_key<R: Role>(seed: u64, epoch: Epoch) -> Secret<R> {
     Secret::from_seed(dice(seed, R::NAME, (epoch.0 - Epoch::FIRST.0).into()).random())
 }
 
-pub(crate) fn key(seed: u64, station: Station) -> Secret<role::Boat> {
-    Secret::from_seed(dice(seed, role::Boat::NAME, station as u64).random())
+pub(crate) fn key(seed: u64, station: BoatId) -> Secret<role::Boat> {
+    Secret::from_seed(dice(seed, role::Boat::NAME, station.key_holder().0.into()).random())
 }
 
 pub(crate) fn frame_key(seed: u64) -> FrameKey {

@@ -39,7 +39,7 @@ fn node_happening(event: &Event, chart: &Chart) -> Option<Happening> {
         Event::Delivered { version } => Happening::Delivered { version: version.0 },
         Event::Activated { version } => Happening::Activated { version: version.0 },
         Event::Banned { boat, seconds } => {
-            Happening::Banned { whom: chart.name(boat.0.into()).to_owned(), seconds }
+            Happening::Banned { whom: chart.name(chart.station(boat)).to_owned(), seconds }
         }
         Event::LoadFailed { version, .. } => Happening::LoadFailed { version: version.0 },
         Event::Built { version } if version.0 == FACTORY => Happening::FactoryMended,

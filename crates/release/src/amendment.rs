@@ -138,9 +138,11 @@ impl Change {
 
     /// Whether it says that this key is that station's.
     pub(crate) fn names(&self, station: BoatId, key: &Public<role::Boat>) -> bool {
+        let is_it =
+            |member: &Member| [station, station.key_holder()].contains(&member.id) && member.key == *key;
         match self {
-            Self::Enrol { boats, .. } => boats.iter().any(|boat| boat.id == station && boat.key == *key),
-            Self::Revoke { shore, .. } => station == BoatId::SHORE && shore == key,
+            Self::Enrol { boats, .. } => boats.iter().any(is_it),
+            Self::Revoke { shore, .. } => station.is_shore() && shore == key,
             Self::Rotate(_) => false,
         }
     }

@@ -47,8 +47,8 @@ impl Envelopes {
     }
 
     pub fn open(&self, id: BoatId, secret: &Secret<role::Boat>) -> Option<FrameKey> {
-        let key =
-            mask(*self.sealed.get(&id)?, secret.agree(&self.ephemeral)?, &self.ephemeral, &secret.public());
+        let envelope = self.sealed.get(&id).or(self.sealed.get(&id.key_holder()))?;
+        let key = mask(*envelope, secret.agree(&self.ephemeral)?, &self.ephemeral, &secret.public());
         (blake3::derive_key(CHECK, &key) == self.check).then_some(FrameKey(key))
     }
 }

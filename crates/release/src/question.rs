@@ -42,7 +42,7 @@ impl Question {
 
     pub fn verify(bytes: &[u8], trust: &Trust) -> Result<Verified<Self>, VerifyError> {
         let licence = Licence::verify(&Self::claimed(bytes)?.licence, trust)?;
-        if licence.station != BoatId::SHORE {
+        if !licence.station.is_shore() {
             return Err(VerifyError::Invalid("only shore may ask"));
         }
         Ok(Verified(signed::verify(bytes, &licence.key, trust.fleet())?.0))

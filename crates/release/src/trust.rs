@@ -156,7 +156,7 @@ impl Trust {
     pub fn shuts_out(&self, id: BoatId, key: &Secret<role::Boat>) -> bool {
         let held = self.frame_key(id, key).map_or(Generation::FOUNDING, |(generation, _)| generation);
         let reached = self.changes().rev().find_map(|change| change.envelopes()?.stations().next_back());
-        held != self.generation() && (self.is_revoked(id) || Some(id) <= reached)
+        held != self.generation() && (self.is_revoked(id) || Some(id.key_holder()) <= reached)
     }
 
     pub(crate) fn next_link(&self) -> (u32, Hash) {

@@ -76,7 +76,7 @@ impl Licence {
     /// Shore's number is never revoked, but each revocation says which key has it.
     fn is_revoked(&self, trust: &Trust) -> bool {
         let latest = trust.changes().rfind(|change| matches!(change, Change::Revoke { .. }));
-        match self.station {
+        match self.station.key_holder() {
             BoatId::SHORE => latest.is_some_and(|change| !change.names(self.station, &self.key)),
             boat => trust.is_revoked(boat),
         }

@@ -203,7 +203,7 @@ impl Lots {
 impl Stage<'_> {
     pub fn includes(&self, boat: BoatId) -> bool {
         let is_named = self.boats.is_none_or(|boats| boats.contains(boat.0));
-        boat != BoatId::SHORE && is_named && !self.plan.lots.held.contains(boat.0)
+        !boat.is_shore() && is_named && !self.plan.lots.held.contains(boat.0)
     }
 }
 

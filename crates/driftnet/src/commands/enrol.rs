@@ -147,7 +147,8 @@ impl Enrol {
         taken.insert(Nameplate::shore().name);
         let recruit = |place: usize| {
             let number = u16::try_from(usize::from(last.0) + 1 + place).ok();
-            let number = number.context("a fleet has room for 65,535 boats; found another")?;
+            let number = number.filter(|&number| number <= BoatId::LAST_BOAT.0);
+            let number = number.context("a fleet has room for 65,000 boats; found another")?;
             let name = self.names.get(place).cloned().unwrap_or_else(|| format!("boat{number:04}"));
             ensure!(
                 is_name(&name),

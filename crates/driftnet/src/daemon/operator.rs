@@ -4,7 +4,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_node::{Ledger, Ticket, Time, Unconfirmed};
-use driftnet_release::{BoatId, Record, Verified};
+use driftnet_release::{Record, Verified};
 use driftnet_shore::Station;
 
 use super::server::{Call, Caller, VerifiedRequest};
@@ -66,7 +66,7 @@ fn records<'a>(ledger: &Ledger, records: impl IntoIterator<Item = &'a Verified<R
 }
 
 fn hold(node: &mut Station, now: Time, lease: Duration) -> Reply {
-    if node.status().id == BoatId::SHORE {
+    if node.status().id.is_shore() {
         let instead = "run `hold` on a boat, or stop further stages with `driftnet rollout VERSION pause`";
         return Reply::Refused(format!("shore runs no model, so it has nothing to hold; {instead}"));
     }

@@ -14,7 +14,7 @@ use std::{fmt, fs, os::unix::fs::PermissionsExt, path::Path, thread, time::Durat
 
 use anyhow::{Context, Result, ensure};
 use driftnet_node::{Ledger, Radio, Retention};
-use driftnet_release::{BoatId, Direct, Index, role};
+use driftnet_release::{Direct, Index, role};
 use driftnet_store::{CURRENT, ModelFiles};
 use serde::Serialize;
 
@@ -67,7 +67,7 @@ pub fn examine(config_file: &Path, with_radio: bool) -> Findings {
         Nameplate::read(&config.identity)
     };
     let Some(plate) = findings.need("keys", plate) else { return findings };
-    let is_boat = plate.number != BoatId::SHORE;
+    let is_boat = !plate.number.is_shore();
     if let Some(ledger) = findings.need("disk", records(&config)) {
         findings.check("keys", keys(&config, &plate, &ledger));
         let retention = config.disk.retention(if is_boat { Retention::BOAT } else { Retention::SHORE });

@@ -17,7 +17,7 @@ use std::fmt;
 
 use bytesize::ByteSize;
 use driftnet_node::{Coordinates, ReleaseStatus, Status};
-use driftnet_release::{BoatId, Version};
+use driftnet_release::Version;
 use driftnet_shore::FleetView;
 use serde::Serialize;
 
@@ -66,7 +66,7 @@ impl fmt::Display for StationStatus {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { name, status, .. } = self;
         match status.running {
-            _ if status.id == BoatId::SHORE => writeln!(f, "The shore station.")?,
+            _ if status.id.is_shore() => writeln!(f, "The shore station.")?,
             Some(version) if self.unconfirmed => writeln!(
                 f,
                 "Boat {name} (number {}) should run version {version}, but that is {}.",
@@ -147,7 +147,7 @@ fn state(release: &ReleaseStatus, station: &Status) -> &'static str {
         ReleaseStatus { built: true, .. } => "built",
         _ if station.running > Some(release.version) => "superseded",
         _ if release.held_bytes < release.delta_bytes => "downloading",
-        _ if release.allowed || station.id == BoatId::SHORE => "to be built",
+        _ if release.allowed || station.id.is_shore() => "to be built",
         _ => "waiting for a stage",
     }
 }

@@ -27,7 +27,9 @@ pub(super) fn check(boat: &str, log: &Log) -> Vec<Breach> {
     }
     let end = log.end();
     // Shore has no detector.
-    if boat != "shore" && without_model_since.is_some_and(|since| end.awake - since > RESTART_LIMIT) {
+    if !boat.starts_with("shore")
+        && without_model_since.is_some_and(|since| end.awake - since > RESTART_LIMIT)
+    {
         breaches.push((end.t, "ran no model after it was restarted".into()));
     }
     breaches

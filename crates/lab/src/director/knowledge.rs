@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
+    ops::Range,
 };
 
 use driftnet_release::Charter;
@@ -17,6 +18,8 @@ use crate::{
 
 pub(crate) struct Knowledge {
     pub stations: Vec<State>,
+    /// Those of the stations that are not shores.
+    pub boats: Range<Station>,
     pub releases: BTreeMap<Version, Release>,
     /// Each rolled-back version, and the stations that its rollback was handed to.
     pub rollbacks: BTreeMap<Version, Vec<Station>>,
@@ -81,6 +84,7 @@ impl Knowledge {
         let stations = vec![State::default(); chart.stations().len()];
         Self {
             stations,
+            boats: chart.boats(),
             releases: BTreeMap::new(),
             rollbacks: BTreeMap::new(),
             rollout: None,
@@ -227,7 +231,8 @@ impl Knowledge {
         let state = &mut self.stations[station];
         let State { life, corrupt, snapshot, corrupted_up_to, blame, .. } = std::mem::take(state);
         *state = State { life, corrupt, snapshot, corrupted_up_to, blame, forgot_at: at, ..State::default() };
-        if station == SHORE {
+        // Where there are further shores, they remember the rollout.
+        if station == SHORE && self.boats.end == self.stations.len() {
             self.held_back = None;
             (self.rollout, self.confirming) = (None, false);
         }
@@ -259,7 +264,7 @@ impl Knowledge {
 
 impl fmt::Display for Knowledge {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let boats = &self.stations[SHORE + 1..];
+        let boats = &self.stations[self.boats.clone()];
         let count = |test: &dyn Fn(&State) -> bool| boats.iter().filter(|boat| test(boat)).count();
         write!(f, "{} of {} boats up", count(&|boat| boat.life.is_up()), boats.len())?;
         for version in self.releases.keys() {

@@ -34,6 +34,7 @@ impl Director<'_> {
         match selector {
             Selector::Name(name) => chart.find(name).into_iter().collect(),
             Selector::All => chart.boats().collect(),
+            Selector::Shores => chart.shores().collect(),
             Selector::Group(group) => chart.group(group).collect(),
             Selector::Random(count) => up().sample(&mut self.dice, *count).copied().collect(),
             Selector::RandomPercent(percent) => {

@@ -16,7 +16,7 @@ use super::{
 use crate::{
     history::Life,
     radio::Medium,
-    scenario::{SHORE, Station, Version},
+    scenario::{Station, Version},
 };
 
 pub(super) struct Review {
@@ -40,7 +40,7 @@ pub(super) fn review(knowledge: &Knowledge, medium: &Medium, disks: &[Arc<dyn Di
             let Some(gap) = links.position(|link| !pooled.holds.contains(&link)) else { return true };
             knowledge.lineage(version).take(gap + 1).any(|link| built.contains(&link))
         };
-        for &boat in island.iter().filter(|&&station| station != SHORE) {
+        for &boat in island.iter().filter(|station| knowledge.boats.contains(station)) {
             let state = &knowledge.stations[boat];
             let may_advance = island.len() > 1 || !state.may_be_waiting;
             let can_reach = |version| may_advance && can_reach(version);

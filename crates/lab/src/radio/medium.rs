@@ -9,12 +9,13 @@ use super::{
     AirUse, Arrival, Flips, MAX_DATAGRAM, Queued, air::Meter, occupancy::Occupancy, sea::Sea, weather::Fade,
 };
 use crate::{
-    scenario::{Point, RadioKind, RadioSettings, SHORE, Scenario, Station},
+    scenario::{Point, RadioKind, RadioSettings, Scenario, Station},
     seed::{Dice, dice, shifted_dice},
     units::Micros,
 };
 
 pub struct Medium {
+    shores: Vec<Station>,
     settings: RadioSettings,
     pub(super) sea: Sea,
     /// How many times the stations have been placed, cut or healed.
@@ -55,7 +56,8 @@ impl Medium {
         let stations = scenario.chart.stations().len();
         let mut medium = Self {
             settings: scenario.radio.clone(),
-            sea: Sea::new(scenario.chart.points(), scenario.fleet.drift, dice(scenario.seed, "drift", 0)),
+            shores: scenario.chart.shores().collect(),
+            sea: Sea::new(&scenario.chart, scenario.fleet.drift, dice(scenario.seed, "drift", 0)),
             placings: 0,
             hearers: vec![Vec::new(); stations],
             in_range: vec![BitSet::default(); stations],
@@ -126,11 +128,11 @@ impl Medium {
         self.hop_counts().into_iter().flatten().max().unwrap_or(0)
     }
 
-    /// Each station's hops from shore, if shore can reach it.
+    /// Each station's hops from the nearest shore, if any can reach it.
     pub fn hop_counts(&self) -> Vec<Option<usize>> {
         let mut counts = vec![None; self.hearers.len()];
-        let mut queue = std::collections::VecDeque::from([(SHORE, 0)]);
-        counts[SHORE] = Some(0);
+        let mut queue = std::collections::VecDeque::from_iter(self.shores.iter().map(|&shore| (shore, 0)));
+        self.shores.iter().for_each(|&shore| counts[shore] = Some(0));
         while let Some((station, hops)) = queue.pop_front() {
             for &next in &self.hearers[station] {
                 if counts[next].is_none() {
@@ -178,7 +180,8 @@ impl Medium {
             hidden.map(|&boat| 1.0 - self.meter.shadows[boat].share()).product::<f64>() > 0.5
         };
         let (mut reached, mut left) =
-            (vec![SHORE], Vec::from_iter((1..is_captured.len()).filter(|&it| !is_captured[it])));
+            (self.shores.clone(), Vec::from_iter((0..is_captured.len()).filter(|&it| !is_captured[it])));
+        left.retain(|station| !self.shores.contains(station));
         while let Some(from) = reached.pop() {
             reached.extend(left.extract_if(.., |&mut to| self.in_range(from, to) && is_clear(from, to)));
         }

@@ -1,11 +1,13 @@
 //! Where the stations are, and who is cut off from whom.
 
+use std::ops::Range;
+
 use std::{collections::BTreeMap, f64::consts::TAU};
 
 use rand::RngExt;
 
 use crate::{
-    scenario::{Point, SHORE, Station},
+    scenario::{Chart, Point, Station},
     seed::Dice,
     units::{HOUR, MILLISECOND, Micros, SECOND},
 };
@@ -30,6 +32,8 @@ pub(super) struct Sea {
     sides: Vec<usize>,
     /// Ranges an hour.
     drift: f64,
+    /// Only these drift.
+    boats: Range<Station>,
     placed_at: Micros,
     dice: Dice,
 }
@@ -49,7 +53,8 @@ struct Voyage {
 }
 
 impl Sea {
-    pub fn new(anchors: Vec<Point>, drift: f64, dice: Dice) -> Self {
+    pub fn new(chart: &Chart, drift: f64, dice: Dice) -> Self {
+        let anchors = chart.points();
         let (wanderers, sides) = (vec![Wanderer::default(); anchors.len()], vec![0; anchors.len()]);
         Self {
             points: anchors.clone(),
@@ -58,6 +63,7 @@ impl Sea {
             voyages: Vec::new(),
             sides,
             drift,
+            boats: chart.boats(),
             placed_at: 0,
             dice,
         }
@@ -112,7 +118,7 @@ impl Sea {
         }
         self.voyages.retain(|voyage| voyage.ends > now);
         let way = self.drift * (now - before) as f64 / HOUR as f64;
-        self.wanderers[SHORE + 1..].iter_mut().for_each(|boat| boat.wander(way, &mut self.dice));
+        self.wanderers[self.boats.clone()].iter_mut().for_each(|boat| boat.wander(way, &mut self.dice));
         let points =
             self.anchors.iter().zip(&self.wanderers).map(|(&at, boat)| shifted(at, boat.offset, 1.0));
         self.points = points.collect();

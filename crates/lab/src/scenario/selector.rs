@@ -9,6 +9,7 @@ pub enum Selector {
     /// One boat, or `shore`.
     Name(String),
     All,
+    Shores,
     Group(String),
     RandomPercent(f64),
     Random(usize),
@@ -24,6 +25,7 @@ impl FromStr for Selector {
         let selector = match text.split_once(':') {
             None => Some(match text {
                 "all" => Self::All,
+                "shores" => Self::Shores,
                 "canaries" => Self::Canaries,
                 "same" => Self::Same,
                 name => Self::Name(name.to_owned()),
@@ -40,7 +42,7 @@ impl FromStr for Selector {
         };
         selector.ok_or_else(|| {
             format!(
-                "{text:?} is not a selector: write a name, shore, all, group:NAME, random:10%, random:25, \
+                "{text:?} is not a selector: write a name, shore, shores, all, group:NAME, random:10%, random:25, \
                  canaries, busiest:3 or same"
             )
         })

@@ -34,7 +34,7 @@ use crate::{
     gnss::Gnss,
     history::{Happening, Life, Mishap},
     hostile::{Attacker, Charge, Tactic, Tariff},
-    scenario::{Rot, SHORE, Scenario, Site, Station},
+    scenario::{Rot, Scenario, Site, Station},
     seed::{Dice, dice, shifted_dice},
     sickness::{self, Weather},
     signer::{StationRole, key},
@@ -259,7 +259,7 @@ impl Boat {
         let frames = &inbox[..arriving];
         let own_turn = match &mut self.attacker {
             Some(attacker) => {
-                Ok(captured::run(attacker, self.station, world.noise_only, window, frames, &mut self.sent))
+                Ok(captured::run(attacker, self.station, world, window, frames, &mut self.sent))
             }
             None => catch_unwind(AssertUnwindSafe(|| self.serve(frames, window.end, world))),
         };
@@ -307,12 +307,13 @@ impl Boat {
     }
 
     fn settings(&mut self, world: &World) -> Settings {
-        let retention = if self.station == SHORE { Retention::SHORE } else { Retention::BOAT };
+        let id = world.chart.id(self.station);
+        let retention = if id.is_shore() { Retention::SHORE } else { Retention::BOAT };
         // As in a config, a limit that is set holds for shore too.
         let shelved = if world.kept_deltas == retention.deltas { retention.shelved } else { 0 };
         Settings {
-            id: BoatId(self.station as u16),
-            key: key(world.seed, self.station),
+            id,
+            key: key(world.seed, id),
             licence: world.licences[self.station].clone(),
             frame_key: world.frame_key.clone(),
             radio: world.radio,
@@ -464,7 +465,7 @@ impl Boat {
         ];
         self.note(findings.into_iter().flatten());
         self.jot(|notebook, _| notebook.sent(&frame));
-        let to = to.map(|to| to.0.into());
+        let to = to.map(|to| world.chart.station(to));
         let packet = Arc::new(Packet { frame: Some(frame), datagram });
         self.sent.push(Outgoing { at: self.now, from: self.station, to, length, packet });
     }

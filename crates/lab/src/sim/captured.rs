@@ -7,14 +7,17 @@ use driftnet_node::{
     wire::{Body, Message, size},
 };
 
-use super::packet::{Incoming, Outgoing, Packet};
+use super::{
+    packet::{Incoming, Outgoing, Packet},
+    world::World,
+};
 use crate::{hostile::Attacker, scenario::Station, units::Micros};
 
 /// Plays the attacker through a window, and returns when it next has something to do.
 pub(super) fn run(
     attacker: &mut Attacker,
     from: Station,
-    noise_only: bool,
+    world: &World,
     window: Range<Micros>,
     frames: &[Incoming],
     sent: &mut Vec<Outgoing>,
@@ -33,9 +36,9 @@ pub(super) fn run(
         }
         for (to, datagram) in attacker.poll(Time(at)) {
             let (length, frame) = (datagram.len(), Frame::open(attacker.keyring(), &datagram).ok());
-            let frame = frame.map(|frame| if noise_only { meaningless(frame, length) } else { frame });
+            let frame = frame.map(|frame| if world.noise_only { meaningless(frame, length) } else { frame });
             let packet = Arc::new(Packet { frame, datagram: Some(datagram) });
-            sent.push(Outgoing { at, from, to: to.map(|to| to.0.into()), length, packet });
+            sent.push(Outgoing { at, from, to: to.map(|to| world.chart.station(to)), length, packet });
         }
     }
 }

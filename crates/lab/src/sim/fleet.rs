@@ -54,7 +54,8 @@ impl SimFleet {
     pub fn new(scenario: &Scenario, factory: &Model) -> Result<Self> {
         let mut world = World::new(scenario);
         let signer = Signer::new(scenario, factory, &*world.math)?;
-        world.licences = scenario.chart.stations().map(|station| signer.licence(station)).collect();
+        world.licences =
+            scenario.chart.stations().map(|station| signer.licence(scenario.chart.id(station))).collect();
         let files = signer.model(Version::FACTORY);
         world.add_model(signer.trust().factory(), files, factory.hash())?;
         let disk = MemoryDisk::new(world.math.clone(), scenario.fleet.disk.0);
@@ -95,8 +96,8 @@ impl SimFleet {
 
     /// The mean over the boats.
     pub fn share_held(&self, version: Version) -> f64 {
-        let boats = self.boats.iter().filter(|boat| boat.station != SHORE);
-        boats.map(|boat| boat.holds(version)).sum::<f64>() / (self.boats.len() - 1) as f64
+        let boats = &self.boats[self.world.chart.boats()];
+        boats.iter().map(|boat| boat.holds(version)).sum::<f64>() / boats.len() as f64
     }
 
     pub fn refusals(&self) -> impl Iterator<Item = String> {
@@ -230,7 +231,7 @@ impl Fleet for SimFleet {
     }
 
     fn rollback(&mut self, version: u32, via: Station) -> Result<()> {
-        let bundle = self.signer.rollback(Version(version), via)?;
+        let bundle = self.signer.rollback(Version(version), self.world.chart.id(via))?;
         self.disturb(via).0.hand_over(Errand::Submit(bundle));
         Ok(())
     }

@@ -88,7 +88,7 @@ impl Node {
     pub fn new(settings: Settings, contents: Contents, now: Time) -> Self {
         let mut link = Link::new(settings.id, settings.radio, &settings.frame_key, settings.seed, now);
         let mut out = Outputs::default();
-        let at_shore = settings.id == BoatId::SHORE;
+        let at_shore = settings.id.is_shore();
         let boot = if at_shore { link.rng.u32(1..) } else { 0 };
         let (key, licence) = (settings.key.clone(), settings.licence.clone());
         let reporter = (!at_shore).then(|| Reporter::new(now, link.rng.u16(..), key, licence));
@@ -429,7 +429,7 @@ impl Node {
         let wake_at = self.with_track(Track::command_detector);
         self.review_at = self.review_at.min(wake_at);
         // A release on its way in may need as an ingredient what would now be cleared away.
-        let publishing = self.link.id == BoatId::SHORE && self.is_publishing();
+        let publishing = self.link.id.is_shore() && self.is_publishing();
         if self.saves.has_first_saves() {
             self.fall_back_if_need_be();
         } else if !publishing {
@@ -465,7 +465,7 @@ impl Node {
 
     fn review_health(&mut self) {
         self.router.relay.review(&mut self.link);
-        if self.link.id == BoatId::SHORE {
+        if self.link.id.is_shore() {
             let has_neighbours = self.link.neighbours.count() > 0;
             self.out.notice(Notice::Reviewed { has_neighbours, in_doubt: self.gossip.in_doubt(&self.link) });
         }

@@ -33,7 +33,7 @@ impl Node {
         let is_kept = |base: &Release| {
             base.version == Version::FACTORY || self.track.has_at_hand(base, &self.ledger, &self.table)
         };
-        let at_shore = self.link.id == BoatId::SHORE;
+        let at_shore = self.link.id.is_shore();
         let vet = |base: &Release| match self.ledger.releases().len() {
             _ if !at_shore => Ok(()),
             so_far if so_far >= self.track.retention().releases => Err(LedgerError::TooManyReleases(so_far)),
@@ -65,7 +65,7 @@ impl Node {
         let mut save = Save::new(self.link.now, urgency, new.iter().cloned().map(Into::into).collect());
         (save.known, save.ticket, save.delta) = (known, Some(ticket), delta);
         // A boat's disk may hang, and the time for a revert runs from now.
-        if self.link.id != BoatId::SHORE {
+        if !self.link.id.is_shore() {
             save.news = new.iter().filter(|it| is_urgent(it) && self.admit(it)).cloned().collect();
         }
         self.saves.push(save);
@@ -147,7 +147,7 @@ impl Node {
         if !records.is_empty() {
             out.job(Job::Forget(Past { records, before: Version::FACTORY, kept: Vec::new() }));
         }
-        if link.id == BoatId::SHORE || installed.is_clearing() || ledger.window_start() == Version::FACTORY {
+        if link.id.is_shore() || installed.is_clearing() || ledger.window_start() == Version::FACTORY {
             return;
         }
         let in_use: Vec<_> = installed.all().chain(table.deltas()).map(Release::id).collect();

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use driftnet_base::{Time, seconds};
-use driftnet_release::{BoatId, Part};
+use driftnet_release::Part;
 use driftnet_store::{JobError, Kept};
 
 use super::{Node, records::announce};
@@ -34,7 +34,7 @@ impl Node {
                 self.put_in_force(&mut save);
             }
             // Shore's records are out at sea from now on, whether or not its disk ever answers.
-            let is_out = self.link.id == BoatId::SHORE && save.is_in_force();
+            let is_out = self.link.id.is_shore() && save.is_in_force();
             if !save.announced && (save.has_ended() || is_out) {
                 save.news.iter().for_each(|record| announce(&mut self.out, self.link.id, record));
                 save.announced = true;
@@ -86,7 +86,7 @@ impl Node {
     /// For while records wait for the disk. Nothing then moves forward or is cleared away, but a detector that has no
     /// sound, live model gets one.
     pub(super) fn fall_back_if_need_be(&mut self) {
-        if self.link.id == BoatId::SHORE || !self.track.needs_a_fallback(&self.ledger) {
+        if self.link.id.is_shore() || !self.track.needs_a_fallback(&self.ledger) {
             return;
         }
         if let Some(at) = self.head_start().filter(|&at| self.link.now < at) {

@@ -6,7 +6,7 @@ use std::{collections::BTreeSet, mem, time::Duration};
 
 use bytes::Bytes;
 use driftnet_base::{Time, seconds};
-use driftnet_release::{BoatId, Record, RecordId, Release, Summary, Verified, VerifyError};
+use driftnet_release::{Record, RecordId, Release, Summary, Verified, VerifyError};
 use driftnet_store::{Contents, Job, JobError, Kept, Remembered, SecondChange};
 
 use super::Node;
@@ -169,7 +169,7 @@ impl Node {
         for record in self.ledger.trust().clone().replay(records.clone()) {
             self.take_in(record, false);
         }
-        for summary in summaries.iter().filter(|_| self.link.id != BoatId::SHORE) {
+        for summary in summaries.iter().filter(|_| !self.link.id.is_shore()) {
             Summary::verify(summary, self.ledger.trust())
                 .into_iter()
                 .for_each(|it| self.ledger.heed_stored(it));

@@ -424,13 +424,13 @@ impl Gossip {
     /// Whether the first load may begin. Only a model that a rollback could forbid has to wait.
     pub fn is_sure(&self, link: &Link, ledger: &Ledger, installed: &Installed) -> bool {
         let is_safe = installed.sound().all(|release| release == ledger.trust().factory());
-        link.id == BoatId::SHORE || is_safe || self.waking.may_load()
+        link.id.is_shore() || is_safe || self.waking.may_load()
     }
 
     /// Whether only shore could tell it more, and may be in range. No boat that it hears has a way to shore of its own,
     /// and none is withholding its agreement.
     pub fn may_be_in_a_fade(&self, link: &Link) -> bool {
-        link.neighbours.iter().filter(|&(boat, _)| boat != BoatId::SHORE).all(|(_, it)| {
+        link.neighbours.iter().filter(|&(boat, _)| !boat.is_shore()).all(|(_, it)| {
             let has_a_way = it.hops < UNREACHABLE && it.hops <= link.neighbours.hops();
             let differs = link.now - it.greeted_at < JUST_NOW && !self.digests.contains(&Digest(it.digest));
             !has_a_way && !differs

@@ -68,7 +68,7 @@ impl Witnesses {
     /// Call only if this station is sure of its own records.
     pub fn answer(&self, link: &mut Link, ledger: &Ledger, asker: BoatId, challenge: u64) {
         // The way must not lead through the asker, which has been off.
-        let has_a_way = link.id == BoatId::SHORE
+        let has_a_way = link.id.is_shore()
             || link
                 .neighbours
                 .iter()

@@ -12,7 +12,7 @@ mod versions;
 use std::time::Duration;
 
 use driftnet_base::{Time, seconds};
-use driftnet_release::{BoatId, Content, Record, Release, Version};
+use driftnet_release::{Content, Record, Release, Version};
 use driftnet_store::Contents;
 
 pub(crate) use self::versions::Demand;
@@ -68,7 +68,7 @@ impl Track {
         sample_every: Option<Duration>,
         mut reporter: Option<Reporter>,
     ) -> Self {
-        let (now, at_shore) = (link.now, link.id == BoatId::SHORE);
+        let (now, at_shore) = (link.now, link.id.is_shore());
         let mut installed = Installed::new(contents, retention.versions);
         let monitor = (!at_shore).then(|| Monitor::new(link, sample_every, ledger, contents, &mut installed));
         if let Some(reporter) = &mut reporter {

@@ -1,6 +1,6 @@
 //! Which versions a track builds, activates and clears away, and which chunks it needs for that.
 
-use driftnet_release::{BoatId, Part, Release};
+use driftnet_release::{Part, Release};
 
 use super::{Shared, Track};
 use crate::{
@@ -38,7 +38,7 @@ impl Track {
             doubted: &self.scrubber.doubted(),
         };
         let mut on_disk = ledger.in_demand(retention.deltas_on_disk());
-        let goals = if link.id == BoatId::SHORE {
+        let goals = if link.id.is_shore() {
             on_disk.extend(needed_again(ledger, installed, retention));
             Goals::of_shore(ledger, installed, table, retention.versions, &on_disk)
         } else {

@@ -63,7 +63,7 @@ impl Pleaders {
             pleader.next_lot_at = cx.now + cx.radio.patience(PLEA_EVERY) / 2;
             // Made-up names lengthen the odds, and under a cap lots are slow. But there is only one shore.
             if crowd::speaks(cx.rng, f64::from(pleader.unanswered).exp2(), cx.neighbours.crowd())
-                || cx.id == BoatId::SHORE && cx.radio.is_capped()
+                || cx.id.is_shore() && cx.radio.is_capped()
             {
                 let at = cx.between(Duration::ZERO, OFFER_SPREAD).max(cx.air.next_slot());
                 pleader.offer_at = pleader.offer_at.min(at);

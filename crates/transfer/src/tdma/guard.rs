@@ -81,7 +81,7 @@ impl Witnesses {
     }
 
     pub fn is_proven(&self, boat: BoatId) -> bool {
-        self.names_are_free || boat == BoatId::SHORE || self.proven.contains(boat)
+        self.names_are_free || boat.is_shore() || self.proven.contains(boat)
     }
 
     pub fn review(&mut self, now: Time) {

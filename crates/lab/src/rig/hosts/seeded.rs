@@ -30,8 +30,11 @@ pub fn provision(scenario: &Scenario, operator: &Operator, factory: &Model) -> R
         fs::create_dir_all(&identity)?;
         Store::provision_linked(&RealDisk::new(operator.data(station)), signer.trust(), &operator.factory())?;
         fs::write(identity.join("frame.key"), &frame_key)?;
-        fs::write(identity.join("boat.key"), signer::key(scenario.seed, station).to_text())?;
-        fs::write(identity.join("licence"), signer.licence(station))?;
+        fs::write(
+            identity.join("boat.key"),
+            signer::key(scenario.seed, operator.chart.id(station)).to_text(),
+        )?;
+        fs::write(identity.join("licence"), signer.licence(operator.chart.id(station)))?;
         if station == SHORE {
             fs::write(identity.join("roster"), signer.roster())?;
             fs::write(identity.join("rollout.key"), &rollout_key)?;

@@ -143,7 +143,7 @@ impl Activator {
     /// For each record that the data folder did not have at the start, and that may forbid more than it knew. Also at a
     /// start, if an earlier run had such a record and loaded nothing after it.
     pub fn suspect(&mut self, now: Time, ledger: &Ledger) {
-        if self.boat != BoatId::SHORE && self.detector.suspect(now, ledger) {
+        if !self.boat.is_shore() && self.detector.suspect(now, ledger) {
             self.waits.fall_back_at = now;
         }
     }
