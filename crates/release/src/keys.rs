@@ -7,6 +7,8 @@ use std::{fmt, marker::PhantomData};
 use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
+use crate::signature_cache;
+
 pub trait Role: Copy + Eq {
     const NAME: &'static str;
 }
@@ -96,8 +98,10 @@ impl<R: Role> Public<R> {
     }
 
     pub(crate) fn signed(&self, message: &[u8], signature: &[u8; 64]) -> bool {
-        VerifyingKey::from_bytes(&self.0)
-            .is_ok_and(|key| key.verify_strict(message, &Signature::from_bytes(signature)).is_ok())
+        signature_cache::check(&self.0, signature, message, || {
+            VerifyingKey::from_bytes(&self.0)
+                .is_ok_and(|key| key.verify_strict(message, &Signature::from_bytes(signature)).is_ok())
+        })
     }
 }
 

@@ -23,6 +23,7 @@ mod question;
 mod record;
 mod report;
 mod roster;
+pub mod signature_cache;
 mod signed;
 mod slice;
 mod source;

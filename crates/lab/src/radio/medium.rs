@@ -199,7 +199,7 @@ impl Medium {
 
     /// Where `to` is among the hearers of `from`, or an empty range.
     pub(super) fn towards(&self, from: Station, to: Station) -> Range<usize> {
-        let before = self.in_range[from].count_common(&BitSet::full(to as u16));
+        let before = self.hearers[from].partition_point(|&hearer| hearer < to);
         before..before + usize::from(self.in_range(from, to))
     }
 

@@ -43,6 +43,8 @@ use crate::{
 
 /// Frames that wait for a paused daemon: about what Linux's default receive buffer holds.
 const SOCKET_BUFFER: usize = 92;
+/// One frame in this many is sealed and opened again as a check. Doing that to all takes a third of a run on links.
+const SEALED_ONE_IN: u64 = 64;
 
 #[derive(Clone)]
 pub(super) enum Errand {
@@ -67,6 +69,7 @@ pub(super) struct Boat {
     pub notebook: Option<Box<Notebook>>,
     role: StationRole,
     now: Micros,
+    frames_sent: u64,
     clock: Clock,
     gnss: Option<Gnss>,
     /// The [`World::placed_at`] of its last fix.
@@ -109,6 +112,7 @@ impl Boat {
             notebook: Notebook::new(station),
             role,
             now: 0,
+            frames_sent: 0,
             clock: Clock::new(scenario.fleet.clock_ppm, dice(scenario.seed, "clock", station as u64)),
             gnss: Gnss::new(scenario, station),
             fixed_at: None,
@@ -449,9 +453,10 @@ impl Boat {
     }
 
     /// Opening a datagram undoes its sealing, so both are left out unless the radio can flip its bits in between.
-    /// Tests check that for every frame.
+    /// Each boat checks that on a sample of its frames.
     fn send(&mut self, to: Option<BoatId>, unsealed: Unsealed, daemon: &Daemon, world: &World) {
-        if cfg!(debug_assertions) {
+        self.frames_sent += 1;
+        if self.frames_sent % SEALED_ONE_IN == 1 {
             let datagram = unsealed.seal();
             assert_eq!(datagram.len(), unsealed.datagram_size());
             assert_eq!(Frame::open(daemon.node.keyring(), &datagram), unsealed.clone().into_frame());

@@ -81,6 +81,7 @@ pub(crate) fn play(
     mut tap: impl FnMut(&Frame),
     mut watch: impl FnMut(&Note),
 ) -> Result<Outcome> {
+    driftnet_release::signature_cache::enable();
     let mut director = Director::new(scenario);
     let mut fleet = SimFleet::new(scenario, director.factory())?;
     let mut next_progress = 0;
