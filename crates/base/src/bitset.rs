@@ -1,7 +1,11 @@
 //! A set of small numbers (boats in a stage, chunks in a holding), as the bitmap that goes on the air.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize, Serializer};
 use smallvec::SmallVec;
+
+const NUMBERS: usize = u16::MAX as usize + 1;
 
 /// On the air, number `n` is bit `n % 8` of byte `n / 8`. The last byte is never zero, so equal sets are equal bytes.
 ///
@@ -39,6 +43,22 @@ impl BitSet {
     pub fn add(&mut self, other: &Self) {
         self.0.resize(self.0.len().max(other.0.len()), 0);
         self.0.iter_mut().zip(&other.0).for_each(|(ours, theirs)| *ours |= theirs);
+    }
+
+    /// The members in `range`, each moved by as much as takes the range's start to `to`. Any beyond `u16::MAX` are lost.
+    pub fn moved(&self, range: Range<usize>, to: usize) -> Self {
+        let len =
+            range.end.min(self.0.len() * 64).saturating_sub(range.start).min(NUMBERS.saturating_sub(to));
+        let mut set = Self(SmallVec::from_elem(0, (to + len) / 64 + 2));
+        for done in (0..len).step_by(64) {
+            let (from, to) = (range.start + done, to + done);
+            let pair = u128::from(self.word(from / 64 + 1)) << 64 | u128::from(self.word(from / 64));
+            let bits = (pair >> (from % 64) & ((1 << (len - done).min(64)) - 1)) << (to % 64);
+            set.0[to / 64] |= bits as u64;
+            set.0[to / 64 + 1] |= (bits >> 64) as u64;
+        }
+        set.trim();
+        set
     }
 
     pub fn remove(&mut self, n: u16) {
@@ -112,7 +132,7 @@ impl Serialize for BitSet {
 
 impl From<Vec<u8>> for BitSet {
     fn from(mut bytes: Vec<u8>) -> Self {
-        bytes.truncate((usize::from(u16::MAX) + 1) / 8);
+        bytes.truncate(NUMBERS / 8);
         let word = |bytes: &[u8]| bytes.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte));
         let mut set = Self(bytes.chunks(8).map(word).collect());
         set.trim();
@@ -139,6 +159,18 @@ impl Extend<u16> for BitSet {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_range_moves_as_each_of_its_members_would() {
+        let mut rng = crate::Rng::with_seed(1);
+        for _ in 0..200 {
+            let set: BitSet = (0..rng.u16(..)).filter(|_| rng.bool()).collect();
+            let (range, to) = (rng.usize(..40_000)..rng.usize(..70_000), rng.usize(..70_000));
+            let members = set.iter().map(usize::from).filter(|n| range.contains(n));
+            let expected: BitSet = members.filter_map(|n| u16::try_from(n - range.start + to).ok()).collect();
+            assert_eq!(set.moved(range, to), expected);
+        }
+    }
 
     #[test]
     fn words_in_memory_are_bytes_on_the_air() {

@@ -20,6 +20,7 @@ impl Fraction {
         Self((value * STEPS) as u8)
     }
 
+    #[inline]
     pub fn get(self) -> f64 {
         f64::from(self.0) / STEPS
     }

@@ -49,19 +49,23 @@ impl Neighbours {
         neighbours
     }
 
+    #[inline]
     pub fn count(&self) -> usize {
         self.table.len()
     }
 
     /// How many boats share the air, including any that have been forgotten while they had to keep quiet.
+    #[inline]
     pub fn crowd(&self) -> usize {
         self.crowd.max(self.count())
     }
 
+    #[inline]
     pub fn get(&self, boat: BoatId) -> Option<&Neighbour> {
         self.table.get(boat)
     }
 
+    #[inline]
     pub fn contains(&self, boat: BoatId) -> bool {
         self.table.contains(boat)
     }
@@ -72,6 +76,7 @@ impl Neighbours {
     }
 
     /// This station's own hops to shore.
+    #[inline]
     pub fn hops(&self) -> u8 {
         self.hops
     }
@@ -91,10 +96,12 @@ impl Neighbours {
         self.iter().filter(|(_, neighbour)| ![self.hops, UNREACHABLE].contains(&neighbour.hops)).count()
     }
 
+    #[inline]
     pub fn is_nearer(&self, boat: BoatId) -> bool {
         self.get(boat).is_some_and(|neighbour| neighbour.hops < self.hops)
     }
 
+    #[inline]
     pub fn is_further_out(&self, boat: BoatId) -> bool {
         self.get(boat).is_some_and(|neighbour| neighbour.hops > self.hops)
     }

@@ -49,6 +49,7 @@ pub struct Radio {
 }
 
 impl Radio {
+    #[inline]
     pub fn is_capped(&self) -> bool {
         self.share < 1.0
     }
@@ -76,6 +77,7 @@ impl Radio {
     }
 
     /// How long a datagram should hold the air, with the rest that a cap demands after it.
+    #[inline]
     pub fn airtime(&self, len: usize) -> Duration {
         let bare = self.bare_airtime(len);
         match self.kind {
@@ -91,6 +93,7 @@ impl Radio {
         self.bare_airtime(len).saturating_sub(usual.bare_airtime(len))
     }
 
+    #[inline]
     pub fn bare_airtime(&self, len: usize) -> Duration {
         let bits = (len as u64 + DATAGRAM_OVERHEAD) * 8;
         let backoff = if self.kind == RadioKind::Channel { MEAN_BACKOFF } else { Duration::ZERO };

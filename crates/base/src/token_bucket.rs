@@ -33,6 +33,7 @@ impl TokenBucket {
     }
 
     /// When something will next be left.
+    #[inline]
     pub fn ready_at(&self) -> Time {
         Time(self.full_at.0.saturating_sub(self.capacity.as_micros() as u64))
     }

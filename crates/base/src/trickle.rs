@@ -36,6 +36,7 @@ impl Trickle {
         }
     }
 
+    #[inline]
     pub fn deadline(&self) -> Time {
         self.speak_at.min(self.ends_at)
     }

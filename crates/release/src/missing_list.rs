@@ -4,6 +4,8 @@
 //! A list must fit in one frame, so each signed one carries the two sets for one *page* of boat numbers. Shore sends
 //! the pages in turn, and a station keeps what it last heard of each. Any list can poll any boat.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
@@ -24,16 +26,28 @@ impl Page {
         Self((boat.0 / PAGE_SIZE) as u8)
     }
 
+    fn numbers(self) -> Range<usize> {
+        let first = usize::from(self.0) * usize::from(PAGE_SIZE);
+        first..first + usize::from(PAGE_SIZE)
+    }
+
     /// The set's members on this page, counted from the page's first number.
     fn cut(self, boats: &BitSet) -> BitSet {
-        boats.iter().filter(|&boat| Self::of(BoatId(boat)) == self).map(|boat| boat % PAGE_SIZE).collect()
+        boats.moved(self.numbers(), 0)
     }
 
     /// The reverse of `cut`.
     fn place(self, offsets: &BitSet) -> BitSet {
-        let first = u32::from(self.0) * u32::from(PAGE_SIZE);
-        let on_the_page = offsets.iter().filter(|&offset| offset < PAGE_SIZE);
-        on_the_page.filter_map(|offset| u16::try_from(first + u32::from(offset)).ok()).collect()
+        offsets.moved(0..PAGE_SIZE.into(), self.numbers().start)
+    }
+
+    /// The members of `new` on this page, and those of `old` on all the others.
+    fn replace(self, old: &BitSet, new: &BitSet) -> BitSet {
+        let Range { start, end } = self.numbers();
+        let mut set = new.moved(start..end, start);
+        set.add(&old.moved(0..start, 0));
+        set.add(&old.moved(end..usize::MAX, end));
+        set
     }
 }
 
@@ -129,11 +143,8 @@ impl MissingList {
     /// forgotten every report, so no page of its last start is kept.
     pub fn after(&self, earlier: Option<&Self>) -> Self {
         let earlier = earlier.filter(|earlier| earlier.stamp.shore_boot == self.stamp.shore_boot);
-        let merge = |set: fn(&Self) -> &BitSet| {
-            let is_on_page = |boat: &u16| Page::of(BoatId(*boat)) == self.page;
-            let others = earlier.into_iter().flat_map(|earlier| set(earlier).iter());
-            set(self).iter().filter(is_on_page).chain(others.filter(|boat| !is_on_page(boat))).collect()
-        };
+        let merge =
+            |set: fn(&Self) -> &BitSet| self.page.replace(earlier.map_or(&BitSet::default(), set), set(self));
         Self {
             unhealthy: merge(|list| &list.unhealthy),
             awaited: merge(|list| &list.awaited),

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use driftnet_node::Frame;
 use driftnet_release::{Part, Version};
 use driftnet_shore::{Order, Picks, Plan, Staging, Watch};
 use driftnet_store::{Disk, Store};
@@ -117,7 +116,7 @@ impl SimFleet {
         &mut self,
         until: Micros,
         mut record: impl FnMut(Micros, Station, Happening),
-        mut tap: impl FnMut(&Frame),
+        mut tap: impl FnMut(&Outgoing),
     ) {
         while self.now < until {
             let next = self.due.iter().copied().chain(self.radio.next_change()).min();
@@ -125,7 +124,7 @@ impl SimFleet {
             self.now = until.min(start + self.window);
             self.place_boats(start);
             self.run_boats(start, &mut record);
-            self.sent.iter().filter_map(|sent| sent.packet.frame.as_ref()).for_each(&mut tap);
+            self.sent.iter().for_each(&mut tap);
             self.run_radio();
         }
     }

@@ -20,16 +20,17 @@ mod packet;
 mod processor;
 mod stand_in;
 mod suspicion;
+mod talk;
 mod world;
 
-use std::num::NonZero;
+use std::{cell::RefCell, io::Write, num::NonZero};
 
 use anyhow::Result;
 use driftnet_node::Frame;
 
-use self::fleet::SimFleet;
 pub use self::forecasts::{Look, Watched, forecast_errors, watch_delivery};
 pub use self::notes::Note;
+use self::{fleet::SimFleet, packet::Outgoing, talk::TalkMeter};
 use crate::{
     director::{Director, Outcome},
     scenario::Scenario,
@@ -54,18 +55,36 @@ pub fn run(scenario: &Scenario, options: Options) -> Result<Outcome> {
 }
 
 /// Shows `tap` every frame that is sent.
-pub fn run_tapped(scenario: &Scenario, options: Options, tap: impl FnMut(&Frame) + Send) -> Result<Outcome> {
-    pool(scenario, options).build()?.install(|| play(scenario, options.progress, tap, |_| {}))
+pub fn run_tapped(
+    scenario: &Scenario,
+    options: Options,
+    mut tap: impl FnMut(&Frame) + Send,
+) -> Result<Outcome> {
+    let tap = |sent: &Outgoing| sent.packet.frame.iter().for_each(&mut tap);
+    pool(scenario, options).build()?.install(|| play(scenario, options.progress, tap, |_| Ok(())))
+}
+
+/// Writes to `out`, as CSV, how much air the reports take in each minute.
+pub fn run_metered(scenario: &Scenario, options: Options, out: impl Write + Send) -> Result<Outcome> {
+    pool(scenario, options).build()?.install(|| {
+        let meter = RefCell::new(TalkMeter::new(scenario, out));
+        let tap = |sent: &Outgoing| meter.borrow_mut().add(sent);
+        play(scenario, options.progress, tap, |fleet| meter.borrow_mut().review(fleet))
+    })
 }
 
 /// Shows `watch` every note, in time order.
 pub fn run_watched(
     scenario: &Scenario,
     options: Options,
-    watch: impl FnMut(&Note) + Send,
+    mut watch: impl FnMut(&Note) + Send,
 ) -> Result<Outcome> {
     let pool = pool(scenario, options).start_handler(|_| notes::keep_events());
-    pool.build()?.install(|| play(scenario, options.progress, |_| {}, watch))
+    let show_notes = |fleet: &mut SimFleet| {
+        fleet.take_notes().iter().for_each(&mut watch);
+        Ok(())
+    };
+    pool.build()?.install(|| play(scenario, options.progress, |_| {}, show_notes))
 }
 
 fn pool(scenario: &Scenario, options: Options) -> rayon::ThreadPoolBuilder {
@@ -75,11 +94,15 @@ fn pool(scenario: &Scenario, options: Options) -> rayon::ThreadPoolBuilder {
 }
 
 /// On the caller's pool of threads.
-pub(crate) fn play(
+pub(crate) fn run_on_this_pool(scenario: &Scenario) -> Result<Outcome> {
+    play(scenario, false, |_| {}, |_| Ok(()))
+}
+
+fn play(
     scenario: &Scenario,
     progress: bool,
-    mut tap: impl FnMut(&Frame),
-    mut watch: impl FnMut(&Note),
+    mut tap: impl FnMut(&Outgoing),
+    mut after_each_step: impl FnMut(&mut SimFleet) -> Result<()>,
 ) -> Result<Outcome> {
     driftnet_release::signature_cache::enable();
     let mut director = Director::new(scenario);
@@ -87,7 +110,7 @@ pub(crate) fn play(
     let mut next_progress = 0;
     while let Some(until) = director.step(fleet.now(), &mut fleet) {
         fleet.run(until, |at, station, event| director.record(at, station, event), &mut tap);
-        fleet.take_notes().iter().for_each(&mut watch);
+        after_each_step(&mut fleet)?;
         if progress && fleet.now() >= next_progress {
             eprintln!("{}", director.progress(fleet.now()));
             next_progress = fleet.now() + PROGRESS_EVERY;

@@ -135,7 +135,7 @@ impl Draw {
 
     fn try_out(self) -> Result<Option<Failure>> {
         let scenario = self.parse()?;
-        let outcome = sim::play(&scenario, false, |_| {}, |_| {})?;
+        let outcome = sim::run_on_this_pool(&scenario)?;
         let allowed = scenario.expect.settled_within.map_or(f64::MAX, |limit| seconds(limit.0));
         if let Some(took) = outcome.report.settled_s.filter(|&took| took > allowed * NEAR_MISS) {
             eprintln!("seed {}: settled after {took:.0} s of {allowed:.0}", self.seed);

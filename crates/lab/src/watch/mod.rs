@@ -33,11 +33,17 @@ pub struct Options {
     /// Say where the time of the N slowest boats went
     #[arg(long, value_name = "N", num_args = 0..=1, default_missing_value = "3")]
     explain: Option<usize>,
+    /// Write how much air the reports take in each minute here
+    #[arg(long, value_name = "OUT.csv", conflicts_with_all = ["trace", "draw", "explain"])]
+    talk: Option<PathBuf>,
 }
 
 impl Options {
     /// Plays the scenario, and writes whatever was asked for.
     pub fn run(&self, scenario: &Scenario, options: sim::Options) -> Result<Outcome> {
+        if let Some(path) = &self.talk {
+            return sim::run_metered(scenario, options, create(path)?);
+        }
         let trace = self.trace.as_deref().map(|path| {
             Trace::new(scenario, &self.trace_boats, &self.trace_events, BufWriter::new(create(path)?))
         });
