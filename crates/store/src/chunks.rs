@@ -1,15 +1,14 @@
-//! Loose chunks: one file each, for a delta, an index, or a model's block that was fetched whole.
-//!
-//! Invariant: a chunk that has its name was verified and is complete. It is checked again at every read.
+//! The jobs on loose chunks, which are those of a delta, of an index, or of a model's block that was fetched whole.
+//! `packs` says how they lie on the disk.
 
-use std::{io, ops::Range, path::Path, sync::Mutex};
+use std::{collections::BTreeMap, io, ops::Range, path::Path, sync::Mutex};
 
-use driftnet_release::{BitSet, Chunk, Hash, Index, Part, Release, Symbol, Verified, XorSet};
+use driftnet_release::{Chunk, Hash, Index, Part, Release, Symbol, Verified, XorSet};
 
 use crate::{
-    ChunkRef, JobError, Lacks, Store,
-    durable::or_later,
-    paths::{CHUNKS, chunk_file, chunk_prefix},
+    ChunkRef, Done, JobError, Lacks, Store,
+    packs::ChunkFiles,
+    paths::{CHUNKS, chunk_file},
     versions::twice,
 };
 
@@ -46,23 +45,44 @@ impl Store {
         if chunks.iter().any(|chunk| release.places_of(chunk.hash).next().is_none()) {
             return Err(JobError::Damaged);
         }
-        for chunk in chunks {
-            for number in release.places_of(chunk.hash) {
-                self.drafts.place(&*self.disk, &chunk_file(release, Part::Delta, number), &chunk.bytes)?;
-            }
-        }
-        Ok(self.disk.sync(Path::new(CHUNKS))?)
+        let numbered: BTreeMap<_, _> = chunks
+            .iter()
+            .flat_map(|chunk| release.places_of(chunk.hash).map(|number| (number, chunk.clone())))
+            .collect();
+        // A delta that is handed over again must not take its space twice.
+        let new = numbered
+            .into_iter()
+            .filter(|(number, chunk)| self.loose(release, Part::Delta, *number, chunk.hash).is_err());
+        Ok(self.chunk_files(release, Part::Delta).save(&self.drafts, new)?)
     }
 
-    pub(crate) fn assemble(&self, chunk: &ChunkRef, mut symbols: Vec<Symbol>) -> Result<(), JobError> {
+    /// Decodes chunks of one part of one release, and commits the sound ones together. The answers are in the same order.
+    pub(crate) fn assemble(&self, jobs: Vec<(ChunkRef, Vec<Symbol>)>) -> Vec<Done> {
+        let (chunks, symbols): (Vec<_>, Vec<_>) = jobs.into_iter().unzip();
+        let mut results: Vec<_> = chunks.iter().map(|_| Ok(())).collect();
+        let sound = chunks.iter().zip(symbols).zip(&mut results).filter_map(|((chunk, symbols), result)| {
+            let decoded = self.decode(chunk, symbols).map_err(|error| *result = Err(error));
+            Some((chunk.number, decoded.ok()?))
+        });
+        let mut sound = sound.peekable();
+        if sound.peek().is_some()
+            && let Err(error) = self.chunk_files(&chunks[0].release, chunks[0].part).save(&self.drafts, sound)
+        {
+            for result in results.iter_mut().filter(|result| result.is_ok()) {
+                *result = Err(io::Error::new(error.kind(), error.to_string()).into());
+            }
+        }
+        chunks.into_iter().zip(results).map(|(chunk, result)| Done::Assemble(chunk, result)).collect()
+    }
+
+    fn decode(&self, chunk: &ChunkRef, mut symbols: Vec<Symbol>) -> Result<Verified<Chunk>, JobError> {
         let ChunkRef { release, part, number } = chunk;
         let (code, hash) = (release.layout(*part).code(*number), self.hash_of(chunk)?);
         symbols.sort_by_key(|symbol| symbol.xor);
         for alike in symbols.chunk_by_mut(|a, b| a.xor == b.xor).filter(|alike| !alike[0].xor.is_empty()) {
             Symbol::remove_xor(alike, code, hash, &self.xor_operands(release, alike[0].xor)?, &*self.math);
         }
-        let decoded = Chunk::decode(&symbols, code, hash, &*self.math)?;
-        Ok(self.drafts.save(&*self.disk, &chunk_file(release, *part, *number), &decoded.bytes)?)
+        Ok(Chunk::decode(&symbols, code, hash, &*self.math)?)
     }
 
     pub(crate) fn encode(
@@ -95,12 +115,22 @@ impl Store {
     fn xor_operands(&self, release: &Release, xor: XorSet) -> Result<Vec<Verified<Chunk>>, JobError> {
         let read = |&number: &u16| {
             let hash = self.hash_of(&ChunkRef { release: release.clone(), part: Part::Delta, number })?;
-            self.loose(release, Part::Delta, number, hash).map_err(|error| match error {
-                JobError::Damaged => JobError::Lacks(Lacks::Delta([number].into_iter().collect())),
-                other => other,
-            })
+            self.delta_chunk(release, number, hash)
         };
         xor.chunks().iter().map(read).collect()
+    }
+
+    /// For a job that needs the chunk for something else, and so must say which one is damaged.
+    pub(crate) fn delta_chunk(
+        &self,
+        release: &Release,
+        number: u16,
+        hash: Hash,
+    ) -> Result<Verified<Chunk>, JobError> {
+        self.loose(release, Part::Delta, number, hash).map_err(|error| match error {
+            JobError::Damaged => JobError::Lacks(Lacks::Delta([number].into_iter().collect())),
+            other => other,
+        })
     }
 
     fn hash_of(&self, chunk: &ChunkRef) -> Result<Hash, JobError> {
@@ -120,14 +150,11 @@ impl Store {
         number: u16,
         hash: Hash,
     ) -> Result<Verified<Chunk>, JobError> {
-        let (file, range) = (chunk_file(release, part, number), release.layout(part).range(number));
-        let read = self.disk.read(&file, 0..range.end - range.start);
-        let absent = read.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::NotFound);
-        let checked = self.check(read, hash);
-        if !absent && matches!(checked, Err(JobError::Damaged)) {
-            or_later(self.disk.remove(&file));
-        }
-        checked
+        self.chunk_files(release, part).read(number, hash, &*self.math)
+    }
+
+    pub(crate) fn chunk_files(&self, release: &Release, part: Part) -> ChunkFiles<'_> {
+        ChunkFiles::in_data_folder(&*self.disk, &self.packs, release, part)
     }
 
     pub(crate) fn save_index(&self, release: &Release, index: &Index) -> io::Result<()> {
@@ -135,12 +162,7 @@ impl Store {
     }
 
     pub(crate) fn remove_chunks(&self, release: &Release, parts: &[Part]) -> io::Result<()> {
-        let names = self.disk.list(Path::new(CHUNKS))?;
-        for part in parts {
-            for number in numbers(&names, release, *part).iter() {
-                self.disk.remove(&chunk_file(release, *part, number))?;
-            }
-        }
+        parts.iter().try_for_each(|&part| self.chunk_files(release, part).remove_all())?;
         self.disk.sync(Path::new(CHUNKS))
     }
 }
@@ -151,11 +173,4 @@ fn lacking_index(error: JobError) -> JobError {
         JobError::Damaged => JobError::Lacks(Lacks::Index),
         other => other,
     }
-}
-
-/// Which of a part's chunks are among these file names.
-pub(crate) fn numbers(names: &[String], release: &Release, part: Part) -> BitSet {
-    let (prefix, count) = (chunk_prefix(release, part), release.layout(part).chunks());
-    let numbers = names.iter().filter_map(|name| name.strip_prefix(&prefix)?.parse().ok());
-    numbers.filter(|number| *number < count).collect()
 }

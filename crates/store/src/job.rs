@@ -115,6 +115,8 @@ pub enum Lane {
     /// What the log says of each version.
     Marks,
     Chunks,
+    /// Encoding is apart from saving, so that a relay goes on sending during its own syncs.
+    Encodes,
     Builds,
     /// The only one that is not on the data folder's disk.
     Second,
@@ -123,12 +125,13 @@ pub enum Lane {
 }
 
 impl Lane {
-    pub const ALL: [Self; 8] = [
+    pub const ALL: [Self; 9] = [
         Self::Records,
         Self::Verifies,
         Self::Swaps,
         Self::Marks,
         Self::Chunks,
+        Self::Encodes,
         Self::Builds,
         Self::Second,
         Self::Spares,
@@ -136,7 +139,7 @@ impl Lane {
 
     /// Whether its jobs wait, at their next read or write, while a revert has the disk.
     pub fn gives_way(self) -> bool {
-        matches!(self, Self::Chunks | Self::Builds)
+        matches!(self, Self::Chunks | Self::Encodes | Self::Builds)
     }
 }
 
@@ -153,15 +156,24 @@ impl Job {
             Self::KeepParity(_) => Lane::Verifies,
             Self::Swap(_) | Self::Unlink(_) => Lane::Swaps,
             Self::Offer(_) | Self::Mark(..) | Self::RemoveVersion(_) => Lane::Marks,
-            Self::SaveDelta(..) | Self::Assemble(..) | Self::Encode(..) | Self::RemoveDelta(_) => {
-                Lane::Chunks
-            }
+            Self::SaveDelta(..) | Self::Assemble(..) | Self::RemoveDelta(_) => Lane::Chunks,
+            Self::Encode(..) => Lane::Encodes,
             Self::Build { .. } | Self::Scrub(_) | Self::SaveSlowestLoad(_) => Lane::Builds,
             Self::SaveSecond(_) => Lane::Second,
             Self::SpareDelta(_) | Self::SpareAudit(_) => Lane::Spares,
             // Only a boat asks for it, which has no other use for this lane. A start must count even in a revert.
             Self::SaveStarts(_) | Self::SaveMeasurements(_) => Lane::Spares,
         }
+    }
+
+    /// Whether this job can share the syncs of `first`, if it waits right behind that in their lane. No job waits for
+    /// company, so a group is as large as the disk is behind the radio.
+    pub fn commits_with(&self, first: &Self) -> bool {
+        let (Self::Assemble(chunk, symbols), Self::Assemble(other, _)) = (self, first) else { return false };
+        // XOR-coded symbols may need a chunk that is ahead of them in the lane, which must then be on the disk.
+        chunk.release == other.release
+            && chunk.part == other.part
+            && symbols.iter().all(|it| it.xor.is_empty())
     }
 
     /// A job that verifies is given up as soon as another is asked for, since only the last answer counts.

@@ -14,6 +14,7 @@ mod forget;
 mod format;
 mod job;
 mod log;
+mod packs;
 mod parity;
 mod paths;
 mod provision;
@@ -35,6 +36,7 @@ pub use files::ModelFiles;
 pub use forget::Past;
 pub use format::check_format;
 pub use job::{ChunkRef, Done, Fate, Job, JobError, Lacks, Lane, Noted, Repairs, Scrub};
+pub use packs::{StoredDelta, chunks_in};
 pub use paths::{
     AUDIT, CHUNKS, CURRENT, RECORDS, VERSIONS, chunk_file, parity_file, version_folder, version_in,
 };

@@ -12,10 +12,11 @@ use std::{
 use driftnet_release::{BitSet, Hash, Part, Release, Version};
 
 use crate::{
-    AUDIT, Disk, JobError, Lacks, SECOND_RECORDS, Store,
+    AUDIT, Disk, JobError, SECOND_RECORDS, Store,
     archive::{file_name, number},
     durable::{Drafts, file_len, or_later, parent, tidy},
-    paths::{chunk_file, name, version_in},
+    packs::{ChunkFiles, Packs},
+    paths::{name, version_in},
 };
 
 /// In the second place: a folder for each release.
@@ -59,24 +60,13 @@ impl Store {
             or_later(second.remove(&Path::new(SECOND_DELTAS).join(spent)));
         }
         spared.was_absent = !folders.contains(&name(release));
-        let mut unspared = Vec::new();
-        for (number, &hash) in (0..).zip(release.delta.iter().flat_map(|delta| &delta.chunks)) {
-            let range = release.layout(Part::Delta).range(number);
-            match self.check(second.read(&spare_file(release, number), 0..range.end - range.start), hash) {
-                Ok(chunk) if job.lacking.contains(number) => {
-                    self.drafts.save(&*self.disk, &chunk_file(release, Part::Delta, number), &chunk.bytes)?;
-                    spared.restored.insert(number);
-                }
-                Ok(_) => {}
-                Err(_) => unspared.push((number, hash)),
-            }
-        }
-        if spared.restored != job.lacking {
-            return Err(JobError::Damaged);
-        }
+        let folder = folder_of(release);
+        let packs = Packs::among(&folder, &second.list(&folder).unwrap_or_default());
+        let spare = ChunkFiles::new(second, &packs, &folder.join("0"), release.layout(Part::Delta));
+        let unspared = self.copy_back(&spare, job, spared)?;
         let mut may_go = job.may_go.iter().filter(|other| folders.contains(&name(other)));
         loop {
-            let Err(error) = self.copy_out(second, release, &unspared) else { return Ok(()) };
+            let Err(error) = self.copy_out(second, &spare, release, &unspared) else { return Ok(()) };
             let is_full = matches!(&error, JobError::Disk(error) if error.kind() == ErrorKind::StorageFull);
             let older = may_go.next().filter(|_| is_full);
             // An older copy may be all but whole, or be what a crash left of one that never fitted.
@@ -89,20 +79,50 @@ impl Store {
         }
     }
 
-    fn copy_out(&self, second: &dyn Disk, release: &Release, chunks: &[(u16, Hash)]) -> Result<(), JobError> {
+    /// Restores what the data folder lacks, and returns what the second place lacks.
+    fn copy_back(
+        &self,
+        spare: &ChunkFiles,
+        job: &SpareDelta,
+        spared: &mut Spared,
+    ) -> Result<Vec<(u16, Hash)>, JobError> {
+        let hashes = || (0..).zip(job.release.delta.iter().flat_map(|delta| delta.chunks.iter().copied()));
+        let read = |(number, hash)| Some((number, spare.read(number, hash, &*self.math).ok()?));
+        if !job.lacking.is_empty() {
+            let mut restored = BitSet::default();
+            let found = hashes().filter(|(number, _)| job.lacking.contains(*number)).filter_map(read);
+            let found = found.inspect(|(number, _)| _ = restored.insert(*number));
+            self.chunk_files(&job.release, Part::Delta).save(&self.drafts, found)?;
+            spared.restored = restored;
+        }
+        if spared.restored != job.lacking {
+            return Err(JobError::Damaged);
+        }
+        Ok(hashes().filter(|&chunk| !job.lacking.contains(chunk.0) && read(chunk).is_none()).collect())
+    }
+
+    fn copy_out(
+        &self,
+        second: &dyn Disk,
+        spare: &ChunkFiles,
+        release: &Release,
+        chunks: &[(u16, Hash)],
+    ) -> Result<(), JobError> {
         let folder = folder_of(release);
         if chunks.is_empty() {
             return Ok(());
         }
         second.create_folder(&folder)?;
         tidy(second, &folder)?;
-        for &(number, hash) in chunks {
-            let chunk = self.loose(release, Part::Delta, number, hash).map_err(|error| match error {
-                JobError::Damaged => JobError::Lacks(Lacks::Delta([number].into_iter().collect())),
-                other => other,
-            })?;
-            self.drafts.place(second, &spare_file(release, number), &chunk.bytes)?;
-        }
+        let mut failure = Ok(());
+        let sound = chunks.iter().map_while(|&(number, hash)| {
+            Some((
+                number,
+                self.delta_chunk(release, number, hash).map_err(|error| failure = Err(error)).ok()?,
+            ))
+        });
+        spare.save(&self.drafts, sound)?;
+        failure?;
         self.check_room(second, &folder, 0)?;
         Ok([&folder, parent(&folder), Path::new("")].into_iter().try_for_each(|it| second.sync(it))?)
     }
@@ -142,10 +162,6 @@ impl Store {
 
 fn folder_of(release: &Release) -> PathBuf {
     Path::new(SECOND_DELTAS).join(name(release))
-}
-
-fn spare_file(release: &Release, number: u16) -> PathBuf {
-    folder_of(release).join(number.to_string())
 }
 
 fn volumes(disk: &dyn Disk) -> io::Result<Vec<String>> {

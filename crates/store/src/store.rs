@@ -11,9 +11,10 @@ use driftnet_release::{Math, ModelError, Part, Record, Release, Trust, Verified}
 
 use crate::{
     Contents, Disk, Done, Job, JobError, Mark, Noted, Remembered, Spared, check_format,
-    chunks::{Served, numbers},
+    chunks::Served,
     durable::{Drafts, file_len, or_later, tidy, tidy_leaving},
     forget::sweep_unclaimed,
+    packs::{ChunkFiles, Packs},
     paths::{self, CHARTERS, CHUNKS, VERSIONS},
     records::{Found, Offers, Records},
     second::Second,
@@ -41,6 +42,7 @@ pub struct Store {
     pub(crate) factory: Release,
     pub(crate) charter: Bytes,
     pub(crate) drafts: Arc<Drafts>,
+    pub(crate) packs: Arc<Packs>,
     pub(crate) served: Arc<Served>,
     records: Arc<Mutex<Records>>,
     pub(crate) offers: Offers,
@@ -103,15 +105,16 @@ impl Store {
         if !second_is_unread {
             sweep_unclaimed(&*disk, releases.iter().chain([&factory]), &chunks, &folders);
         }
+        let packs = Arc::new(Packs::among(Path::new(CHUNKS), &chunks));
         for release in releases {
-            let held = numbers(&chunks, &release, Part::Delta);
+            let held_of =
+                |part| ChunkFiles::in_data_folder(&*disk, &packs, &release, part).held_among(&chunks);
+            let held = held_of(Part::Delta);
             contents.deltas.extend((!held.is_empty()).then(|| (release.clone(), held)));
             if folders.contains(&paths::name(&release)) {
                 contents.built.push(release.clone());
             } else {
-                let begun = [Part::Index, Part::Model]
-                    .iter()
-                    .any(|part| !numbers(&chunks, &release, *part).is_empty());
+                let begun = [Part::Index, Part::Model].iter().any(|part| !held_of(*part).is_empty());
                 // A folder can be lost while the detector still runs it, so the log says so until the version is removed.
                 let is_lost = log.is_offered(release.id());
                 contents.unfinished.extend((begun || is_lost).then(|| release.clone()));
@@ -123,7 +126,8 @@ impl Store {
         let (records, built) = (Mutex::new(log).into(), Mutex::new(contents.built.clone()).into());
         let second = second.map(|disk| Arc::new(Second::new(disk)));
         let served = Arc::default();
-        let store = Self { disk, math, factory, charter, drafts, served, records, offers, built, second };
+        let store =
+            Self { disk, math, factory, charter, drafts, packs, served, records, offers, built, second };
         contents.built.iter().for_each(|release| or_later(store.restore_spare_link(release)));
         // `recover` has gone back to it, and the detector may have started on it.
         for (release, mark) in &mut contents.marks {
@@ -181,6 +185,23 @@ impl Store {
         }
     }
 
+    /// Runs a job together with those that [commit with it](Job::commits_with), and answers each in order.
+    pub fn run_group(
+        &self,
+        mut jobs: Vec<Job>,
+        pace: impl Fn() -> io::Result<()> + Send + Sync + 'static,
+    ) -> Vec<Done> {
+        assert!(jobs[1..].iter().all(|job| job.commits_with(&jobs[0])));
+        if jobs.len() == 1 {
+            return vec![self.run_paced(jobs.remove(0), pace)];
+        }
+        let chunks = jobs.into_iter().map(|job| match job {
+            Job::Assemble(chunk, symbols) => (chunk, symbols),
+            _ => unreachable!("no other job shares a commit"),
+        });
+        self.on(Arc::new(Watched::new(self.disk.clone(), pace))).assemble(chunks.collect())
+    }
+
     /// The same store, reaching its disk through `disk`.
     fn on(&self, disk: Arc<dyn Disk>) -> Self {
         Self {
@@ -189,6 +210,7 @@ impl Store {
             factory: self.factory.clone(),
             charter: self.charter.clone(),
             drafts: self.drafts.clone(),
+            packs: self.packs.clone(),
             served: self.served.clone(),
             records: self.records.clone(),
             offers: self.offers.clone(),
@@ -208,7 +230,7 @@ impl Store {
             Job::SaveDelta(release, chunks) => {
                 Done::SaveDelta(release.clone(), self.save_delta(&release, &chunks))
             }
-            Job::Assemble(chunk, symbols) => Done::Assemble(chunk.clone(), self.assemble(&chunk, symbols)),
+            Job::Assemble(chunk, symbols) => self.assemble(vec![(chunk, symbols)]).remove(0),
             Job::Encode(chunk, xor, wanted) => Done::Encode(chunk.clone(), self.encode(&chunk, xor, wanted)),
             Job::Build { release, base } => Done::Build(release.clone(), self.build(&release, base.as_ref())),
             Job::Verify(release) => Done::Verify(release.clone(), self.verify(&release)),

@@ -1,7 +1,7 @@
 //! Carrying records and releases by hand: out of one station, or from a signer, and into any other.
 
 use std::{
-    fs::{self, File},
+    fs::File,
     io::{self, BufReader, Read, Seek, Write},
     os::unix::fs::FileTypeExt,
     path::{Path, PathBuf},
@@ -12,9 +12,9 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use driftnet_node::{Ledger, ReleaseStatus, Retention, Status};
-use driftnet_release::{Chunk, Direct, Part, Release, Verified, Version};
+use driftnet_release::{Direct, Part, Release, Version};
 use driftnet_shore::FleetView;
-use driftnet_store::chunk_file;
+use driftnet_store::{JobError, RealDisk, StoredDelta};
 use serde_json::json;
 
 use super::{
@@ -74,27 +74,25 @@ impl Export {
 }
 
 fn write_export(out: impl Write, ledger: &Ledger, releases: &[&Release], data: &Path) -> Result<()> {
-    let mut bundle = BundleWriter::export(out, ledger)?;
+    let (mut bundle, disk) = (BundleWriter::export(out, ledger)?, RealDisk::only_to_read(data));
     for &release in releases {
         let manifest = ledger.records().find(|record| record.content.release() == Some(release));
-        bundle.delta(manifest.expect("a release comes from its manifest"), read_delta(data, release))?;
+        let delta = StoredDelta::open(&disk, release)?;
+        let chunks = delta.chunks(&Direct).map(|chunk| match chunk {
+            Err(JobError::Damaged) => {
+                bail!("the delta of version {} is corrupt here; export from another station", release.version)
+            }
+            other => Ok(other?),
+        });
+        bundle.delta(manifest.expect("a release comes from its manifest"), chunks)?;
     }
     Ok(bundle.finish().map(drop)?)
 }
 
 fn holds(data: &Path, release: &Release) -> bool {
     // If the disk does not say, the reading will.
-    let may_exist = |number| fs::exists(data.join(chunk_file(release, Part::Delta, number))).unwrap_or(true);
-    (0..release.layout(Part::Delta).chunks()).all(may_exist)
-}
-
-fn read_delta(data: &Path, release: &Release) -> impl Iterator<Item = Result<Verified<Chunk>>> {
-    release.delta.iter().flat_map(|delta| &delta.chunks).zip(0..).map(|(&hash, number)| {
-        let bytes = fs::read(data.join(chunk_file(release, Part::Delta, number)))?;
-        Chunk::verify(bytes.into(), hash, &Direct).with_context(|| {
-            format!("the delta of version {} is corrupt here; export from another station", release.version)
-        })
-    })
+    StoredDelta::open(&RealDisk::only_to_read(data), release)
+        .map_or(true, |delta| delta.held == release.layout(Part::Delta).all())
 }
 
 #[derive(Args)]

@@ -16,12 +16,12 @@ use super::inbox::{Input, Post};
 /// The node bounds these queues, by how many jobs it lets be under way. A second bound here could only block
 /// the protocol or lose a job.
 pub struct Workers {
-    /// A job that verifies comes with its number among such jobs.
-    queues: Vec<(Lane, Queue)>,
+    queues: Vec<(Lane, mpsc::Sender<Queued>)>,
     gate: Arc<Gate>,
 }
 
-type Queue = mpsc::Sender<(Job, Option<u64>)>;
+/// A job that verifies comes with its number among such jobs.
+type Queued = (Job, Option<u64>);
 
 #[derive(Default)]
 struct Gate {
@@ -42,12 +42,7 @@ impl Workers {
         for lane in Lane::ALL {
             let (queue, jobs) = mpsc::channel();
             let (store, gate, post) = (store.clone(), gate.clone(), post.clone());
-            let work = move || {
-                for (job, verification) in jobs {
-                    let gate = gate.clone();
-                    post.send(Input::Done(store.run_paced(job, move || gate.pass(lane, verification))));
-                }
-            };
+            let work = move || serve(lane, &jobs, &store, &gate, &post);
             thread::Builder::new().name(format!("{lane:?}").to_lowercase()).spawn(work)?;
             queues.push((lane, queue));
         }
@@ -69,6 +64,24 @@ impl Workers {
         if std::mem::replace(&mut self.gate.state().reverting, reverting) && !reverting {
             self.gate.opened.notify_all();
         }
+    }
+}
+
+/// Runs a lane's jobs in order, each with those right behind it that can share its commit.
+fn serve(lane: Lane, jobs: &mpsc::Receiver<Queued>, store: &Store, gate: &Arc<Gate>, post: &Post) {
+    let mut next = None;
+    while let Some((first, verification)) = next.take().or_else(|| jobs.recv().ok()) {
+        let mut group = vec![first];
+        for queued in jobs.try_iter() {
+            if !queued.0.commits_with(&group[0]) {
+                next = Some(queued);
+                break;
+            }
+            group.push(queued.0);
+        }
+        let gate = gate.clone();
+        let answers = store.run_group(group, move || gate.pass(lane, verification));
+        answers.into_iter().for_each(|done| post.send(Input::Done(done)));
     }
 }
 

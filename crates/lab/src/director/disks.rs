@@ -6,7 +6,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use driftnet_store::{CHUNKS, Disk, Kind, RECORDS, VERSIONS};
+use driftnet_store::{CHUNKS, Disk, Kind, RECORDS, VERSIONS, chunks_in};
 use rand::{RngExt, seq::IndexedRandom};
 
 use super::{Director, Fleet};
@@ -20,6 +20,20 @@ use crate::{
 
 /// Bytes that one `rot` flips: in the running model, or each in another chunk, or in the records.
 const FLIPS: usize = 2;
+
+/// Listing every disk of a large fleet many times a second would take longer than simulating it.
+const LISTED_AT_ONCE: usize = 16;
+
+/// The chunks that the boats of a `when` with `together` have not yet been seen to hold.
+#[derive(Clone, Default)]
+pub(super) struct Unseen {
+    /// Each is named by the file that would hold it alone.
+    chunks: Vec<PathBuf>,
+    /// How many chunks the delta has.
+    all: usize,
+    /// Whose disk is listed next, for chunks that share a file.
+    turn: usize,
+}
 
 /// What a fleet does to a disk. The station is down if its power is cut, or its data folder is restored or wiped.
 #[derive(Clone, Debug, PartialEq)]
@@ -116,17 +130,19 @@ impl Director<'_> {
         stations: &[Station],
         fleet: &mut impl Fleet,
     ) -> bool {
-        let (unseen, all) = &mut self.events[index].unseen;
+        let Unseen { chunks: unseen, all, turn } = &mut self.events[index].unseen;
         if *all == 0 {
             let is_chunk = |file: &PathBuf| is_delta(file) && version_of(file) == Some(version);
             // No boat has a chunk before shore has them all.
             let begun = stations.iter().any(|&station| fleet.holds(station, version) > 0.0);
-            *unseen = in_folder(&*fleet.disk(SHORE), CHUNKS)
-                .into_iter()
-                .filter(|file| begun && is_chunk(file))
-                .collect();
+            *unseen = chunks_on(&*fleet.disk(SHORE)).filter(|file| begun && is_chunk(file)).collect();
             *all = unseen.len();
         }
+        for &station in stations.iter().skip(*turn).take(LISTED_AT_ONCE) {
+            let held: BTreeSet<_> = chunks_on(&*fleet.disk(station)).map(PathBuf::into_os_string).collect();
+            unseen.retain(|file| !held.contains(file.as_os_str()));
+        }
+        *turn = Some(*turn + LISTED_AT_ONCE).filter(|&next| next < stations.len()).unwrap_or(0);
         // This runs many times a second, so it stops as soon as too many are known to be nowhere.
         let (spared, mut nowhere) = ((*all as f64 * (1.0 - hold.0)) as usize, 0);
         unseen.retain(|file| {
@@ -146,6 +162,9 @@ impl Director<'_> {
             Rot::Chunks => {
                 let (deltas, others): (Vec<_>, Vec<_>) =
                     in_folder(&*disk, CHUNKS).into_iter().partition(is_delta);
+                // A file is drawn as often as it has chunks.
+                let deltas: Vec<_> =
+                    deltas.iter().flat_map(|file| chunks_in(file).map(|_| file.clone())).collect();
                 let files: Vec<_> = deltas.sample(dice, FLIPS).chain(others.choose(dice)).collect();
                 files.into_iter().filter_map(|file| anywhere(&*disk, file, dice)).collect()
             }
@@ -173,6 +192,12 @@ pub(super) fn models_on(disk: &dyn Disk) -> BTreeSet<Version> {
 /// The deltas of which any chunk is there.
 pub(super) fn deltas_on(disk: &dyn Disk) -> BTreeSet<Version> {
     in_folder(disk, CHUNKS).into_iter().filter(is_delta).filter_map(|file| version_of(&file)).collect()
+}
+
+/// Every chunk on the disk, named by the file that would hold it alone.
+fn chunks_on(disk: &dyn Disk) -> impl Iterator<Item = PathBuf> + use<> {
+    let alone = |file: PathBuf| chunks_in(&file).map(move |number| file.with_extension(number.to_string()));
+    in_folder(disk, CHUNKS).into_iter().flat_map(alone)
 }
 
 fn in_folder(disk: &dyn Disk, folder: &str) -> Vec<PathBuf> {

@@ -1,11 +1,12 @@
 //! When the scenario's events are due, and what each does.
 
-use std::path::PathBuf;
-
 use anyhow::{Context, Result, ensure};
 use driftnet_shore::Plan;
 
-use super::{Director, Fleet, Tamper, disks::strike};
+use super::{
+    Director, Fleet, Tamper,
+    disks::{Unseen, strike},
+};
 use crate::{
     history::{Happening, Life, Mishap},
     scenario::{Action, Boats, HoldBack, Publish, SHORE, Selector, Station, Trigger, Version, When},
@@ -27,8 +28,7 @@ pub(super) struct Progress {
     pub chosen: Vec<Station>,
     /// What the `random` selectors of its `when` chose. They are drawn once.
     pub watched: Option<Vec<Station>>,
-    /// The chunks that the boats of a `when` with `together` have not yet been seen to hold, and how many there are.
-    pub unseen: (Vec<PathBuf>, usize),
+    pub unseen: Unseen,
 }
 
 impl Director<'_> {

@@ -19,7 +19,7 @@ use anyhow::Result;
 use bytes::Bytes;
 use driftnet_node::{Frame, Keyring};
 use driftnet_release::{Direct, FrameKey, Index, Part, Release};
-use driftnet_store::{chunk_file, version_folder};
+use driftnet_store::{RealDisk, StoredDelta, version_folder};
 
 use super::{radio::Sent, stand_in::hash_file};
 use crate::{
@@ -221,11 +221,13 @@ impl DiskReader {
 
     fn holds_delta(&self, data: &Path, version: Version) -> bool {
         let Some(truth) = self.truth(version) else { return false };
-        (0..).zip(&truth.delta).all(|(number, chunk)| {
-            match fs::read(data.join(chunk_file(&truth.release, Part::Delta, number))) {
-                Ok(bytes) => bytes == *chunk,
-                Err(_) => self.may_be_removed(version),
-            }
+        let disk = RealDisk::only_to_read(data);
+        let Ok(delta) = StoredDelta::open(&disk, &truth.release) else { return self.may_be_removed(version) };
+        let is_gone =
+            |number| StoredDelta::open(&disk, &truth.release).map_or(true, |now| !now.held.contains(number));
+        (0..).zip(&truth.delta).zip(delta.chunks(&Direct)).all(|((number, chunk), found)| match found {
+            Ok(found) => found.bytes == *chunk,
+            Err(_) => self.may_be_removed(version) && is_gone(number),
         })
     }
 

@@ -22,7 +22,7 @@ use super::{
     clock::Clock,
     daemon::{Daemon, Work},
     disk::MemoryDisk,
-    inspector::Inspector,
+    inspector::{Corrupted, Inspector},
     notes::Notebook,
     packet::{Incoming, Outgoing, Packet},
     stand_in::StandIn,
@@ -75,7 +75,7 @@ pub(super) struct Boat {
     /// Its second place. Whatever befalls `disk` befalls this too, but for corruption and what names one place.
     second: Arc<MemoryDisk>,
     /// Of the two disks, with the files that were corrupt.
-    snapshot: Option<([MemoryDisk; 2], BTreeSet<PathBuf>)>,
+    snapshot: Option<([MemoryDisk; 2], Corrupted)>,
     corruption_due: Vec<(PathBuf, u64)>,
     inspector: Inspector,
     pub stand_in: StandIn,
@@ -223,7 +223,7 @@ impl Boat {
         for (file, offset) in places {
             // If it had to wait, the file may be gone.
             let _ = self.disk.flip(&file, offset);
-            self.inspector.corrupted.insert(file);
+            self.inspector.corrupted.insert((file, offset));
         }
     }
 

@@ -8,17 +8,20 @@ use driftnet_node::{
 };
 use driftnet_release::Version;
 use driftnet_shore::Event;
-use driftnet_store::{ChunkRef, chunk_file, version_folder};
+use driftnet_store::{ChunkRef, version_folder};
 
 use super::{disk::MemoryDisk, world::World};
 use crate::{history::Happening, model::MODEL_FILE, witness};
 
+/// Bytes on a disk, each by its file and its offset.
+pub(super) type Corrupted = BTreeSet<(PathBuf, u64)>;
+
 pub(super) struct Inspector {
     disk: Arc<MemoryDisk>,
     activated: BTreeSet<Version>,
-    /// The files that the lab has corrupted, and that have not been fetched again. A job may have removed one, and not
+    /// The bytes that the lab has corrupted, and that have not been fetched again. A job may have removed them, and not
     /// yet told the boat. The factory model leaves this set when the boat finds it damaged, which is before any repair.
-    pub corrupted: BTreeSet<PathBuf>,
+    pub corrupted: Corrupted,
     /// Whether its records have been corrupted since it last started.
     may_forget: bool,
     sent_bad: bool,
@@ -64,19 +67,21 @@ impl Inspector {
                 match world.releases.get(&version).map(|release| self.disk.gaps(now, release)) {
                     Some(gaps) if gaps.is_empty() => None,
                     // The boat does not know yet. That is no lie, and no delivery either.
-                    Some(gaps) if gaps.iter().all(|file| self.corrupted.contains(file)) => {
+                    Some(gaps)
+                        if gaps.iter().all(|gap| self.corrupted.iter().any(|byte| is_in(gap, byte))) =>
+                    {
                         return [None, None];
                     }
                     _ => Some(Happening::FalseDelivery { version: version.0 }),
                 }
             }
             Event::Node(Damaged { version: Version::FACTORY }) => {
-                self.corrupted.remove(&factory());
+                self.corrupted.retain(|(file, _)| *file != factory());
                 None
             }
             // The lab has corrupted it again behind the repair's reads, so it is not mended.
             Event::Node(Built { version: Version::FACTORY })
-                if self.corrupted.contains(&factory())
+                if self.corrupted.iter().any(|(file, _)| *file == factory())
                     && !self.disk.has_whole_model(now, ledger.trust().factory()) =>
             {
                 return [None, None];
@@ -90,12 +95,9 @@ impl Inspector {
         [witness::happening(event, &world.chart), finding]
     }
 
-    pub fn fetched(&mut self, ChunkRef { release, part, number }: &ChunkRef) {
-        let file = chunk_file(release, *part, *number);
+    pub fn fetched(&mut self, chunk: &ChunkRef) {
         // Corruption can fall between the writing and the end of the job.
-        if !self.disk.is_corrupt(&file) {
-            self.corrupted.remove(&file);
-        }
+        self.corrupted.retain(|byte| !is_in(chunk, byte) || self.disk.is_corrupt(&byte.0));
     }
 
     /// The lab may have taken away the boat's note of what has loaded.
@@ -125,4 +127,8 @@ impl Inspector {
         let lacks: Vec<_> = lost.map(|release| release.version.0).collect();
         (!lacks.is_empty()).then_some(Happening::NoFallback { lacks })
     }
+}
+
+fn is_in(chunk: &ChunkRef, (file, offset): &(PathBuf, u64)) -> bool {
+    chunk.range_in(file).is_some_and(|range| range.contains(offset))
 }

@@ -22,12 +22,15 @@ pub(super) struct Lanes {
     processor: Processor,
     queued: VecDeque<Job>,
     running: Vec<Running>,
+    /// The answers of a group that has ended, which the node takes one by one, and when it ended.
+    ended: VecDeque<(Micros, Done)>,
     reverting: bool,
 }
 
 struct Running {
     lane: Lane,
-    done: Done,
+    /// One answer for each job of the group.
+    answers: Vec<Done>,
     /// Its number on the disk.
     number: u64,
     /// In its own time, as if it had the disk to itself: its reads and writes, where it can be paused, and its end.
@@ -55,6 +58,7 @@ impl Lanes {
             processor,
             queued: VecDeque::new(),
             running: Vec::new(),
+            ended: VecDeque::new(),
             reverting: false,
         }
     }
@@ -80,7 +84,7 @@ impl Lanes {
 
     /// The answers that are on their way.
     pub fn under_way(&self) -> impl Iterator<Item = &Done> {
-        self.running.iter().map(|job| &job.done)
+        self.running.iter().flat_map(|job| &job.answers)
     }
 
     pub fn queued(&self) -> impl Iterator<Item = &Job> {
@@ -92,7 +96,7 @@ impl Lanes {
         let moving = self.running.iter().filter(|job| job.pace.reached < job.pace.limit || job.may_end());
         moving
             .filter_map(|job| job.pace.when(job.pace.limit))
-            .chain(self.on_second.iter().map(|(ends, _)| *ends))
+            .chain(self.on_second.iter().chain(&self.ended).map(|(ends, _)| *ends))
             .min()
     }
 
@@ -101,16 +105,25 @@ impl Lanes {
         if let Some(at) = self.on_second.iter().position(|(ends, _)| *ends <= now) {
             return Some(self.on_second.remove(at).1);
         }
-        self.next_change().filter(|&at| at <= now)?;
-        let ended = self.running.iter().position(|job| job.may_end() && job.pace.at(now) == job.length);
-        let done = ended.map(|at| self.running.remove(at).done);
-        self.arrange(now);
-        done
+        if self.ended.is_empty() {
+            self.next_change().filter(|&at| at <= now)?;
+            if let Some(at) =
+                self.running.iter().position(|job| job.may_end() && job.pace.at(now) == job.length)
+            {
+                self.ended.extend(self.running.remove(at).answers.into_iter().map(|done| (now, done)));
+            }
+            self.arrange(now);
+        }
+        self.ended.pop_front().map(|(_, done)| done)
     }
 
     fn arrange(&mut self, now: Micros) {
-        for job in std::mem::take(&mut self.queued) {
-            if self.must_wait(&job) { self.queued.push_back(job) } else { self.start(now, job) }
+        let mut waiting = std::mem::take(&mut self.queued);
+        while let Some(job) = waiting.pop_front() {
+            match self.must_wait(&job) {
+                true => self.queued.push_back(job),
+                false => self.start(now, take_group(job, &mut waiting)),
+            }
         }
         if self.queued.iter().any(Job::verifies) {
             self.running.iter_mut().for_each(|job| job.give_up_verifying(now, &self.disk));
@@ -134,23 +147,35 @@ impl Lanes {
     /// Besides its lane, a mark waits for the store's lock while the log is being replaced.
     fn must_wait(&self, job: &Job) -> bool {
         let marks = job.lane() == Lane::Marks;
-        let is_ahead =
-            |other: &Running| other.lane == job.lane() || marks && matches!(other.done, Done::Forget(_));
+        let is_ahead = |other: &Running| {
+            other.lane == job.lane() || marks && matches!(other.answers[0], Done::Forget(_))
+        };
         self.running.iter().any(is_ahead) || self.queued.iter().any(|other| other.lane() == job.lane())
     }
 
-    fn start(&mut self, now: Micros, job: Job) {
-        let (lane, disk) = (job.lane(), self.disk.clone());
+    fn start(&mut self, now: Micros, group: Vec<Job>) {
+        let (lane, disk) = (group[0].lane(), self.disk.clone());
         let run = || {
-            disk.compute(self.processor.time(&job));
-            self.store.run_paced(job, move || disk.note_pause())
+            disk.compute(group.iter().map(|job| self.processor.time(job)).sum());
+            self.store.run_group(group, move || disk.note_pause())
         };
-        let (done, usage) = self.disk.timed(Duration::from_micros(now), run);
+        let (answers, usage) = self.disk.timed(Duration::from_micros(now), run);
         let ((number, pauses), length) = (self.disk.last_job(), usage.took.as_micros() as Micros);
         let pauses = pauses.iter().map(|at| at.as_micros() as Micros).collect();
         let pace = Pace { since: now, reached: 0, limit: length, slowdown: 1 };
-        self.running.push(Running { lane, done, number, pauses, length, pace });
+        self.running.push(Running { lane, answers, number, pauses, length, pace });
     }
+}
+
+/// Takes the jobs that are right behind `first` in its lane, and can share its commit.
+fn take_group(first: Job, waiting: &mut VecDeque<Job>) -> Vec<Job> {
+    let mut group = vec![first];
+    while let Some(at) = waiting.iter().position(|job| job.lane() == group[0].lane())
+        && waiting[at].commits_with(&group[0])
+    {
+        group.extend(waiting.remove(at));
+    }
+    group
 }
 
 impl Running {
@@ -167,7 +192,7 @@ impl Running {
     /// Whatever it would have repaired is repaired all the same, since the disk cannot take that back.
     fn give_up_verifying(&mut self, now: Micros, disk: &MemoryDisk) {
         let end = self.next_pause(now);
-        if let Done::Verify(_, result) | Done::VerifyFactory(result) = &mut self.done
+        if let Done::Verify(_, result) | Done::VerifyFactory(result) = &mut self.answers[0]
             && end < self.length
         {
             (*result, self.length) = (Err(JobError::Disk(ErrorKind::Interrupted.into())), end);

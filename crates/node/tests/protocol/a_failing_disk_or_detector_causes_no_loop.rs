@@ -142,9 +142,9 @@ fn a_block_that_cannot_be_read_is_not_tried_again_while_a_record_is_being_saved(
     let chunk = ChunkId { stream: stream_id(second.release.id(), Part::Model), number: 0 };
     let ask = pull::Message::Ask(pull::Ask { provider: BoatId(1), chunk, missing: 10, lacking: 1 }).into();
     bench.receive(BoatId(2), Body::Messages(vec![ask]));
-    assert!(bench.run_job(Lane::Chunks));
+    assert!(bench.run_job(Lane::Encodes));
     bench.report_jobs();
-    assert!(!bench.run_job(Lane::Chunks));
+    assert!(!bench.run_job(Lane::Encodes));
 }
 
 #[test]

@@ -7,6 +7,7 @@ pub mod fleet;
 
 use std::{
     fs,
+    ops::Range,
     path::{Path, PathBuf},
     sync::{Arc, LazyLock},
 };
@@ -32,6 +33,13 @@ fn with_changes(count: usize) -> MemoryModel {
 
 pub fn chunk(version: &Published, part: Part, number: u16) -> ChunkRef {
     ChunkRef { release: version.release.clone(), part, number }
+}
+
+/// The file that holds a chunk, and where in it the chunk is.
+pub fn place_of(disk: &dyn Disk, chunk: &ChunkRef) -> Option<(PathBuf, Range<u64>)> {
+    let mut files =
+        disk.list(Path::new(CHUNKS)).unwrap().into_iter().map(|name| Path::new(CHUNKS).join(name));
+    files.find_map(|file| chunk.range_in(&file).map(|range| (file, range)))
 }
 
 /// Assembles a chunk from repair symbols.

@@ -1,13 +1,9 @@
 //! What the lab asks of a disk, without taking the boat's word for it. None of it changes the disk.
 
-use std::{
-    path::{Path, PathBuf},
-    sync::Arc,
-    time::Duration,
-};
+use std::{path::Path, sync::Arc, time::Duration};
 
-use driftnet_release::{Hash, Index, Math, Part, Release};
-use driftnet_store::{Disk, ModelFiles, RECORDS, Store, chunk_file, version_folder};
+use driftnet_release::{Hash, Index, Part, Release};
+use driftnet_store::{ChunkRef, ModelFiles, RECORDS, Store, StoredDelta, version_folder};
 
 use super::MemoryDisk;
 use crate::model::MODEL_FILE;
@@ -19,15 +15,14 @@ impl MemoryDisk {
         Some(Index::of(&files, &*self.math).ok()?.model().index)
     }
 
-    /// The files of the delta's chunks that are not synced by `now` with the right bytes.
-    pub fn gaps(&self, now: Duration, release: &Release) -> Vec<PathBuf> {
-        let (synced, layout) = (self.synced(now), release.layout(Part::Delta));
-        let gap = |(number, hash): (u16, &Hash)| {
-            let file = chunk_file(release, Part::Delta, number);
-            let bytes = synced.read(&file, 0..layout.code(number).chunk_len() as u64);
-            (!bytes.is_ok_and(|bytes| self.math.hash(&bytes) == *hash)).then_some(file)
-        };
-        (0..).zip(release.delta.iter().flat_map(|delta| &delta.chunks)).filter_map(gap).collect()
+    /// The delta's chunks that are not synced by `now` with the right bytes.
+    pub fn gaps(&self, now: Duration, release: &Release) -> Vec<ChunkRef> {
+        let synced = self.synced(now);
+        let delta = StoredDelta::open(&synced, release);
+        let mut chunks = delta.iter().flat_map(|delta| delta.chunks(&*self.math));
+        let gaps =
+            (0..release.layout(Part::Delta).chunks()).filter(|_| !matches!(chunks.next(), Some(Ok(_))));
+        gaps.map(|number| ChunkRef { release: release.clone(), part: Part::Delta, number }).collect()
     }
 
     /// Whether a power cut at `now` would leave the model as the lab corrupted it, or it is so at present.
