@@ -13,8 +13,10 @@ use crate::{BoatId, BoatMap, Time, seconds};
 /// As a count of hops: no way to shore is known.
 pub const UNREACHABLE: u8 = 64;
 
-/// More than any one radio cell can serve. It only bounds memory under a flood of false names.
+/// This bounds what a flood of false names can do. A boat in a larger crowd knows only a part of it at a time.
 const MAX_NEIGHBOURS: usize = 1024;
+/// Making room walks the whole table, so it is not done for each newcomer.
+const FORGOTTEN_AT_ONCE: usize = 32;
 /// Neighbours that lack the newest key get it within seconds, so there are seldom many.
 const MAX_WITHOUT_KEY: usize = 8;
 /// A few hellos in a row, even in a crowd.
@@ -136,11 +138,19 @@ impl Neighbours {
 
     fn enter(&mut self, now: Time, boat: BoatId, digest: u64, has_key: bool) {
         let hops = self.get(boat).map_or(UNREACHABLE, |neighbour| neighbour.hops);
-        self.table.insert(boat, Neighbour { heard_at: now, greeted_at: now, digest, hops, has_key });
-        if self.count() > MAX_NEIGHBOURS {
-            let quietest = self.iter().min_by_key(|(_, neighbour)| neighbour.heard_at).map(|(boat, _)| boat);
-            self.table.retain(|boat, _| Some(boat) != quietest);
+        if self.count() == MAX_NEIGHBOURS && !self.contains(boat) {
+            self.make_room();
         }
+        self.table.insert(boat, Neighbour { heard_at: now, greeted_at: now, digest, hops, has_key });
+    }
+
+    /// Forgets the quietest neighbours. Those that are nearer to shore go last, since a crowd may have only one.
+    fn make_room(&mut self) {
+        let hops = self.hops;
+        let worth = |boat, it: &Neighbour| (it.hops < hops, it.heard_at, boat);
+        let mut all: Vec<_> = self.iter().map(|(boat, it)| worth(boat, it)).collect();
+        let least_kept = *all.select_nth_unstable(FORGOTTEN_AT_ONCE).1;
+        self.table.retain(|boat, it| worth(boat, it) >= least_kept);
     }
 
     /// Only shore can be no hops from shore, and any other count in its name is ignored. So a second shore that
@@ -158,8 +168,10 @@ impl Neighbours {
 
     fn record_hops(&mut self, boat: BoatId, hops: u8) {
         if let Some(neighbour) = self.table.get_mut(boat).filter(|neighbour| neighbour.hops != hops) {
-            neighbour.hops = hops;
-            self.count_hops();
+            let was = std::mem::replace(&mut neighbour.hops, hops);
+            if was.min(hops) < self.hops {
+                self.count_hops();
+            }
         }
     }
 
@@ -191,6 +203,14 @@ mod tests {
             neighbours.set_hops(BoatId(boat), hops);
         }
         neighbours
+    }
+
+    #[test]
+    fn a_crowd_that_overfills_the_table_does_not_push_out_the_way_to_shore() {
+        let crowd = (10..3000).map(|boat| (boat, 3));
+        let neighbours = among(&Vec::from_iter([(1, 1)].into_iter().chain(crowd)));
+        assert!(neighbours.count() <= MAX_NEIGHBOURS && neighbours.contains(BoatId(2999)));
+        assert_eq!(neighbours.nearer().collect::<Vec<_>>(), [BoatId(1)]);
     }
 
     #[test]

@@ -166,6 +166,7 @@ impl ChunkTable {
             .retain(|chunk| streams.get(&chunk.stream).is_some_and(|s| s.state.want.contains(chunk.number)));
         self.retry_refused(link.now, out);
         wanted.retain(|item| self.can_take(item.stream));
+        link.lacks_chunks = wanted.iter().any(|item| item.lacking);
         self.priority.set(link.now, &wanted);
         if !self.priority.streams().is_empty() {
             self.verifying.remind(link);

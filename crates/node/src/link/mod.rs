@@ -45,6 +45,8 @@ pub(crate) struct Link {
     pub egress: Egress,
     /// When this station last gained a manifest, or a verified chunk.
     pub gained_at: Option<Time>,
+    /// Whether it is trying to fetch any chunk.
+    pub lacks_chunks: bool,
     /// The last position that this station was told, and when.
     pub fix: Option<(Time, Position)>,
     sweep_at: Time,
@@ -61,6 +63,7 @@ impl Link {
             neighbours: Neighbours::new(id),
             egress: Egress::new(now, radio, sealer, rng.fork()),
             gained_at: None,
+            lacks_chunks: false,
             fix: None,
             rng,
             sweep_at: now,

@@ -9,7 +9,10 @@ use bytes::Bytes;
 use driftnet_base::{Time, crowd, millis, seconds};
 use driftnet_release::{Generation, Question, Stamp, Trust};
 
-use super::flood::{ANSWERERS, next_turn};
+use super::{
+    budget::may_send,
+    flood::{ANSWERERS, next_turn},
+};
 use crate::{
     link::{Class, Link, Turn, Wait},
     wire::{self, Message},
@@ -69,7 +72,7 @@ impl Questions {
 
     pub(super) fn poll(&mut self, link: &mut Link) {
         let Some((_, bytes)) = self.held.as_ref().filter(|_| self.sends_left > 0) else { return };
-        if self.turn.has_come(link, Class::Flood, Wait::ForSlot) {
+        if may_send(link, &mut self.turn, Class::Flood, Wait::ForSlot, bytes.len()) {
             link.send(Class::Flood, None, &[Message::Question(bytes.clone())]);
             self.sends_left -= 1;
             self.turn = next_turn(link, link.now);

@@ -1,10 +1,12 @@
-//! The reports that a boat holds for shore. A relay cannot tell true from forged, so it reads none of them, and
-//! none can displace another except by filling the queue.
+//! The reports that a boat holds for shore.
+//!
+//! A boat's newer report takes the place of its older one, so shore hears the present first. A relay cannot tell true from
+//! forged, so the older report is only sent to the back, and an alarm keeps its place. None is dropped until the queue is full.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{collections::VecDeque, mem, time::Duration};
 
 use driftnet_base::{Time, seconds};
-use driftnet_release::MAX_REPORT_SIZE;
+use driftnet_release::{BoatId, MAX_REPORT_SIZE, Report};
 
 use crate::wire::{Envelope, Priority};
 
@@ -37,39 +39,71 @@ fn linger(priority: Priority) -> Duration {
     }
 }
 
-/// A queue for each [`Priority`] and one for the stale, of envelopes and when each should leave.
+/// A queue for each [`Priority`], and one for the stale.
 #[derive(Default)]
-pub(super) struct Queue([VecDeque<(Envelope, Time)>; STALE + 1]);
+pub(super) struct Queue([VecDeque<Entry>; STALE + 1]);
+
+struct Entry {
+    envelope: Envelope,
+    leave_at: Time,
+    claim: Option<Claim>,
+}
+
+/// What a report says of its origin, unverified.
+#[derive(Clone, Copy)]
+struct Claim {
+    /// The boat, and its boot.
+    writer: (BoatId, u16),
+    serial: u32,
+}
+
+impl Entry {
+    fn new(envelope: Envelope, leave_at: Time) -> Self {
+        let report = Report::claimed(&envelope.report).ok().filter(|_| envelope.priority != Priority::Alarm);
+        let claim = report.map(|it| Claim { writer: (it.boat, it.boot), serial: it.serial });
+        Self { envelope, leave_at, claim }
+    }
+
+    fn supersedes(&self, other: &Self) -> bool {
+        self.claim
+            .zip(other.claim)
+            .is_some_and(|(new, old)| new.writer == old.writer && new.serial > old.serial)
+    }
+
+    fn demoted(self) -> Self {
+        Self { envelope: Envelope { priority: Priority::Whenever, ..self.envelope }, ..self }
+    }
+}
 
 impl Queue {
     /// When the queue is full, the oldest of the least urgent goes.
     pub fn add(&mut self, now: Time, envelope: Envelope) {
-        let leave_at = now + linger(envelope.priority);
-        self.0[envelope.priority as usize].push_back((envelope, leave_at));
-        while self.is_overfull() {
+        let (queue, leave_at) = (&mut self.0[envelope.priority as usize], now + linger(envelope.priority));
+        let new = Entry::new(envelope, leave_at);
+        if let Some(place) = queue.iter_mut().find(|old| new.supersedes(old)) {
+            let old = mem::replace(place, Entry { leave_at: place.leave_at, ..new });
+            self.0[STALE].push_back(Entry { leave_at: now + linger(Priority::Whenever), ..old.demoted() });
+        } else {
+            queue.push_back(new);
+        }
+        while self.len() > CAPACITY || self.bytes() > MOST_BYTES {
             self.0.iter_mut().rev().find_map(VecDeque::pop_front);
         }
     }
 
-    fn is_overfull(&self) -> bool {
-        let bytes = || self.0.iter().flatten().map(|(envelope, _)| envelope.report.len()).sum::<usize>();
-        self.len() > CAPACITY || self.len() * MAX_REPORT_SIZE > MOST_BYTES && bytes() > MOST_BYTES
-    }
-
     /// Envelopes that were taken out, and did not get through, keep their places and their age.
     pub fn put_back(&mut self, envelopes: impl DoubleEndedIterator<Item = (Envelope, Time)>) {
-        envelopes
-            .rev()
-            .for_each(|(envelope, at)| self.0[envelope.priority as usize].push_front((envelope, at)));
+        envelopes.rev().for_each(|(envelope, at)| {
+            self.0[envelope.priority as usize].push_front(Entry::new(envelope, at))
+        });
     }
 
     /// Puts the envelopes that are long overdue behind all others, so that what a liar left here delays nothing newer.
     pub fn age(&mut self, now: Time) {
         let [fresh @ .., stale] = &mut self.0;
         for queue in fresh {
-            let overdue = queue.partition_point(|&(_, leave_at)| is_stale(now, leave_at));
-            let demoted = |(envelope, at)| (Envelope { priority: Priority::Whenever, ..envelope }, at);
-            stale.extend(queue.drain(..overdue).map(demoted));
+            let overdue = queue.partition_point(|entry| is_stale(now, entry.leave_at));
+            stale.extend(queue.drain(..overdue).map(Entry::demoted));
         }
     }
 
@@ -77,23 +111,27 @@ impl Queue {
         self.0.iter().map(VecDeque::len).sum()
     }
 
+    pub fn bytes(&self) -> usize {
+        self.0.iter().flatten().map(|entry| entry.envelope.report.len()).sum()
+    }
+
     pub fn most_urgent(&self) -> Option<Priority> {
-        self.0.iter().find_map(VecDeque::front).map(|(envelope, _)| envelope.priority)
+        self.0.iter().find_map(VecDeque::front).map(|entry| entry.envelope.priority)
     }
 
     /// When the first of those with at least this priority should leave.
     pub fn leave_at(&self, least: Priority) -> Time {
         let firsts = self.0[..=last_queue(least)].iter().filter_map(VecDeque::front);
-        firsts.map(|&(_, at)| at).min().unwrap_or(Time::NEVER)
+        firsts.map(|entry| entry.leave_at).min().unwrap_or(Time::NEVER)
     }
 
-    /// As many with at least this priority as fit in `room` bytes, most urgent first.
+    /// As many with at least this priority as fit in `room` bytes, most urgent first, and when each was to leave.
     pub fn take(&mut self, least: Priority, mut room: usize) -> Vec<(Envelope, Time)> {
         let mut envelopes = Vec::new();
         for queue in &mut self.0[..=last_queue(least)] {
-            while let Some(left) = queue.front().and_then(|(envelope, _)| room.checked_sub(envelope.size())) {
+            while let Some(left) = queue.front().and_then(|entry| room.checked_sub(entry.envelope.size())) {
                 room = left;
-                envelopes.extend(queue.pop_front());
+                envelopes.extend(queue.pop_front().map(|entry| (entry.envelope, entry.leave_at)));
             }
         }
         envelopes

@@ -1,0 +1,72 @@
+//! How reports share the air with a release. journal/155-a-budget-for-reports.md has the measurements.
+//!
+//! | This boat | What travels | When, on a channel with a schedule |
+//! |---|---|---|
+//! | Is downloading | Lists, flooded reports and urgent ones | In the open control slots |
+//! | Hears others download | Everything | In the open control slots |
+//! | Hears no release | Everything | At once |
+//!
+//! A slot is over before anyone can overhear that it is full, so a class's pool cannot keep a crowd from overflowing it.
+//! What a whole crowd has to say therefore draws lots for each slot, and a few hundred bytes win on average.
+
+use std::time::Duration;
+
+use driftnet_base::{crowd, millis, seconds};
+
+use crate::{
+    link::{Class, Link, Turn, Wait},
+    wire::Priority,
+};
+
+/// A download holds routine reports back for only this long after it last gained something. Symbols alone prove
+/// nothing, because a neighbour that cannot save them, or lies, asks for ever.
+const STALLED: Duration = seconds(60);
+/// Bytes of reports in a frame. While a release moves, a frame must fit in a control slot, where it often meets another.
+const ROOM: usize = 1400;
+const ROOM_WHILE_BUSY: usize = 800;
+/// The bytes of an open slot that the boats of one hop may fill with floods, and again with routine reports. A slot holds
+/// about 1,200 bytes, and a listener hears three hops.
+const BULK_BYTES_A_SLOT: f64 = 200.0;
+/// A boat that has lost the draw for a slot looks for the next one after this.
+const REDRAW_AFTER: Duration = millis(500);
+
+/// Whether a release is moving nearby.
+pub(crate) fn is_busy(link: &Link) -> bool {
+    link.egress.is_busy(link.now)
+}
+
+/// Whether this boat is gaining by a release. Under a schedule it may hear no symbols for several rounds meanwhile.
+pub(crate) fn is_downloading(link: &Link) -> bool {
+    (link.lacks_chunks || is_busy(link)) && link.gained_at.is_some_and(|at| link.now - at < STALLED)
+}
+
+/// Whether reports must keep to the control slots. A schedule outlasts the symbols around a boat, by minutes in a deep fleet.
+pub(super) fn keeps_to_slots(link: &Link) -> bool {
+    link.egress.has_control_slots() && (is_busy(link) || is_downloading(link))
+}
+
+/// The least priority that is relayed now.
+pub(super) fn least(link: &Link) -> Priority {
+    if is_downloading(link) { Priority::Urgent } else { Priority::Whenever }
+}
+
+pub(super) fn room(link: &Link) -> usize {
+    if is_busy(link) || is_downloading(link) { ROOM_WHILE_BUSY } else { ROOM }
+}
+
+/// Whether to send a frame of this class, and of about `len` bytes, now.
+pub(super) fn may_send(link: &mut Link, turn: &mut Turn, class: Class, wait: Wait, len: usize) -> bool {
+    if !keeps_to_slots(link) {
+        return turn.has_come(link, class, Wait::No);
+    }
+    if !turn.has_come(link, class, wait) {
+        return false;
+    }
+    let (frames, rivals) = (BULK_BYTES_A_SLOT / len as f64, 1 + link.neighbours.abreast());
+    let wins =
+        !matches!(class, Class::Flood | Class::Routine) || crowd::speaks(&mut link.rng, frames, rivals);
+    if !wins {
+        *turn = Turn::after(link.now + REDRAW_AFTER);
+    }
+    wins
+}
