@@ -13,6 +13,8 @@ use serde::Serialize;
 
 use crate::Unfinished;
 
+const TICK: Duration = Duration::from_millis(100);
+
 #[derive(Args, Clone, Copy)]
 pub struct Format {
     /// Print the result as one JSON object, for programs
@@ -73,8 +75,15 @@ pub fn bar(doing: &'static str, length: u64) -> ProgressBar {
 /// Shows a spinner during work whose length is not known.
 pub fn busy<T>(doing: &'static str, work: impl FnOnce() -> T) -> T {
     let spinner = styled(ProgressBar::no_length(), doing, "{spinner:.cyan} {msg} ({elapsed})");
-    spinner.enable_steady_tick(Duration::from_millis(100));
+    spinner.enable_steady_tick(TICK);
     work()
+}
+
+/// A line with a spinner and a clock, for a long wait. It vanishes when it is dropped.
+pub fn live_line() -> ProgressBar {
+    let line = styled(ProgressBar::no_length(), "", "{spinner:.cyan} {elapsed_precise} {wide_msg}");
+    line.enable_steady_tick(TICK);
+    line
 }
 
 fn styled(bar: ProgressBar, doing: &'static str, template: &str) -> ProgressBar {

@@ -11,10 +11,16 @@ use std::{
 use anyhow::{Context, Result, bail};
 use driftnet_release::Version;
 use driftnet_shore::{Alert, AuditAction, Ending, FleetView};
+use indicatif::ProgressBar;
 use serde::Serialize;
 use serde_json::json;
 
-use super::{Format, restored::Behind, rules::names};
+use super::{
+    Format,
+    restored::Behind,
+    rules::names,
+    terminal::{live_line, shown},
+};
 use crate::{
     control::Client,
     status::{Recall, StationStatus, words},
@@ -22,8 +28,10 @@ use crate::{
 };
 
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// Progress is printed when the stage or the verdict changes, and otherwise no more often than this.
+/// A log gets a line when the stage or the verdict changes, and otherwise no more often than this.
 const REPEAT_AFTER: Duration = Duration::from_secs(10);
+/// Some pipelines end a job that prints nothing for a while.
+const REPEAT_UNCHANGED_AFTER: Duration = Duration::from_secs(60);
 
 /// Each number is an exit code. 1 is any error, and 2 a wrong command line.
 #[derive(Clone, Copy, Serialize)]
@@ -37,14 +45,14 @@ enum Outcome {
 }
 
 pub fn wait(shore: &Client, version: Version, timeout: Option<Duration>, format: Format) -> Result<ExitCode> {
-    let (start, mut progress) = (Instant::now(), Progress::default());
+    let (start, mut progress) = (Instant::now(), Progress::new());
     let mut behind = Behind::default();
     let (outcome, text) = loop {
         let left = timeout.map(|timeout| timeout.saturating_sub(start.elapsed()).max(LOOK_EVERY));
         match left.map_or_else(|| shore.clone(), |left| shore.with_patience(left)).status() {
             Ok(station) => {
                 let fleet = station.fleet.as_ref().context(super::station::NOT_SHORE)?;
-                if !behind.still(fleet)?
+                if !progress.live.suspend(|| behind.still(fleet))?
                     && let Some(end) = ending(&station, fleet, version)?
                 {
                     break end;
@@ -62,6 +70,7 @@ pub fn wait(shore: &Client, version: Version, timeout: Option<Duration>, format:
         }
         thread::sleep(LOOK_EVERY);
     };
+    drop(progress);
     format.tell(json!({ "version": version, "outcome": outcome, "text": text }), &text)?;
     Ok(ExitCode::from(outcome as u8))
 }
@@ -148,18 +157,26 @@ fn counts(fleet: &FleetView, version: Version) -> String {
     format!("{running} of {} boats have said that they run it{left}", fleet.boats.len())
 }
 
-/// Whole lines on stderr, which suit a pipeline's log as well as a terminal.
-#[derive(Default)]
+/// Progress goes to stderr. A terminal gets one live line, and a pipeline's log gets whole lines.
 struct Progress {
+    live: ProgressBar,
+    /// The standing and the detail of the last whole line, and when that was.
     shown: (String, String),
     at: Duration,
 }
 
 impl Progress {
+    fn new() -> Self {
+        Self { live: live_line(), shown: Default::default(), at: Duration::ZERO }
+    }
+
     fn show(&mut self, now: Duration, standing: String, detail: String) {
-        if standing != self.shown.0 || detail != self.shown.1 && now >= self.at + REPEAT_AFTER {
-            warn(format_args!("{:>5} s  {standing}; {detail}.", now.as_secs()));
-            *self = Self { shown: (standing, detail), at: now };
+        self.live.set_message(shown(&format!("{detail}. {standing}.")));
+        let repeat_after = if detail == self.shown.1 { REPEAT_UNCHANGED_AFTER } else { REPEAT_AFTER };
+        if standing != self.shown.0 || self.live.is_hidden() && now >= self.at + repeat_after {
+            self.live.suspend(|| warn(format_args!("{:>5} s  {standing}; {detail}.", now.as_secs())));
+            self.shown = (standing, detail);
+            self.at = now;
         }
     }
 }
