@@ -9,7 +9,7 @@ use bytes::Bytes;
 
 use crate::{
     BLOCK_SIZE, Chunk, Hash, Math, Model, ModelError, ModelFile, ModelSource, Verified, bounded::AtMost,
-    manifest::MAX_CHUNKS,
+    manifest::MAX_CHUNKS, map_in_parallel,
 };
 
 const FORMAT: u8 = 1;
@@ -37,6 +37,13 @@ impl Index {
     /// Reads the whole model.
     pub fn of(source: &dyn ModelSource, math: &dyn Math) -> Result<Self, ModelError> {
         let hashes = (0..block_count(source.files())?).map(|number| Ok(math.hash(&source.block(number)?)));
+        Self::new(source.files().to_vec(), hashes.collect::<Result<_, ModelError>>()?)
+    }
+
+    /// Reads the whole model on several threads, which suits a command but not a daemon.
+    pub fn in_parallel(source: &dyn ModelSource) -> Result<Self, ModelError> {
+        let hashes =
+            map_in_parallel(0..block_count(source.files())?, |number| Ok(Hash::of(&source.block(number)?)));
         Self::new(source.files().to_vec(), hashes.collect::<Result<_, ModelError>>()?)
     }
 

@@ -43,6 +43,8 @@ pub fn places(files: &[ModelFile]) -> impl Iterator<Item = (&ModelFile, Range<u6
 pub enum ModelError {
     #[error("the model could not be read: {0}")]
     Read(#[from] io::Error),
+    #[error("the delta could not be written: {0}")]
+    Write(io::Error),
     #[error("the model is empty")]
     Empty,
     #[error("the model is over 8 GiB, or has over 16,384 files, or their names are too long in all")]
@@ -58,7 +60,7 @@ pub enum ModelError {
 }
 
 /// The bytes are as found. Whoever needs to trust them checks them against an [`Index`](crate::Index).
-pub trait ModelSource {
+pub trait ModelSource: Sync {
     /// In order of their paths.
     fn files(&self) -> &[ModelFile];
 

@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use driftnet_node::{Ledger, ReleaseStatus, Retention, Status};
-use driftnet_release::{Direct, Part, Release, Version};
+use driftnet_release::{Direct, Part, Release, Version, join};
 use driftnet_shore::FleetView;
 use driftnet_store::{JobError, RealDisk, StoredDelta};
 use serde_json::json;
@@ -277,11 +277,27 @@ impl Destination {
         self.out.is_none()
     }
 
-    pub fn deliver(&self, bundle: &[u8], station: &Client) -> Result<()> {
+    /// `write` writes a bundle of about `len` bytes, which is never held in memory whole.
+    pub fn deliver(
+        &self,
+        len: u64,
+        station: &Client,
+        write: impl FnOnce(&mut dyn Write) -> Result<()> + Send,
+    ) -> Result<()> {
         let Some(path) = &self.out else {
-            return station.submit(bar("Saving", bundle.len() as u64).wrap_read(bundle));
+            let (bundle, mut pipe) = io::pipe()?;
+            let (submitted, written) =
+                join(|| station.submit(bar("Saving", len).wrap_read(bundle)), move || write(&mut pipe));
+            // A refusal breaks the pipe. Any other failure to write is why the station found the bundle cut short.
+            let is_refusal = |error: &anyhow::Error| {
+                error.downcast_ref::<io::Error>().is_some_and(|it| it.kind() == io::ErrorKind::BrokenPipe)
+            };
+            return match written {
+                Err(cause) if !is_refusal(&cause) => submitted.context(format!("{cause:#}")),
+                _ => submitted,
+            };
         };
-        files::create(path, bundle, files::SECRET).map_err(files::in_last_step)?;
+        files::create_with(path, files::SECRET, |mut file| write(&mut file)).map_err(files::in_last_step)?;
         warn(format_args!("No station has this until `driftnet import {}`.", path.display()));
         Ok(())
     }

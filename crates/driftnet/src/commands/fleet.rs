@@ -12,9 +12,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use driftnet_node::Ledger;
-use driftnet_release::{
-    BoatId, Change, Charter, Direct, FrameKey, Index, Roster, Secret, Trust, Verified, role,
-};
+use driftnet_release::{BoatId, Change, Charter, FrameKey, Index, Roster, Secret, Trust, Verified, role};
 use driftnet_store::{Done, Job, RealDisk, Store};
 use serde_json::json;
 
@@ -55,7 +53,7 @@ impl NewFleet {
     pub fn run(self, format: Format) -> Result<()> {
         let model = NewModel::open(&self.model)?;
         model.inspect(!self.yes)?;
-        let factory = busy("Reading the model", || Index::of(&model.files, &Direct))?.model();
+        let factory = busy("Reading the model", || Index::in_parallel(&model.files))?.model();
         let [root, release, rollout, frame] = [(); 4].map(|()| random_seed());
         let (root, release, rollout) =
             (Secret::from_seed(root), Secret::from_seed(release), Secret::from_seed(rollout));

@@ -10,6 +10,7 @@ mod fleet;
 mod guard;
 mod introduced;
 mod last_published;
+mod new_delta;
 mod new_model;
 mod notify;
 mod publish;

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use driftnet_release::{Direct, Index, Model, ModelFile, ModelSource};
+use driftnet_release::{Index, Model, ModelFile, ModelSource};
 use driftnet_store::ModelFiles;
 
 use super::{
@@ -78,7 +78,7 @@ impl NewModel {
         let is_same = || {
             let now = ModelFiles::open_only(&self.path, |path| !is_clutter(path))?;
             anyhow::Ok(
-                Index::of(&now, &Direct)?.model() == read && stamps(&self.path, now.files())? == self.stamps,
+                Index::in_parallel(&now)?.model() == read && stamps(&self.path, now.files())? == self.stamps,
             )
         };
         let (is_same, path) = (busy("Reading it again", is_same), self.path.display());

@@ -3,14 +3,11 @@
 
 use std::{fmt, path::PathBuf};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result};
 use clap::{ArgGroup, Args};
 use driftnet_node::{Ledger, Unconfirmed};
-use driftnet_release::{
-    Chunk, Description, Direct, Index, Manifest, ModelSource, Part, Patch, Release, Verified, Version, pack,
-};
+use driftnet_release::{Description, Manifest, Version, join};
 use driftnet_shore::forecast::PastDelivery;
-use driftnet_store::ModelFiles;
 use serde::Serialize;
 
 use super::{
@@ -19,10 +16,11 @@ use super::{
     carry::{self, Destination},
     introduced::{Introduced, PublishedFiles},
     last_published::LastPublished,
+    new_delta::NewDelta,
     new_model::{NewModel, open_copy},
     restored::caught_up,
     review::{self, Listing},
-    terminal::{bar, busy},
+    terminal::busy,
 };
 use crate::{BundleWriter, control::Client, forecast::Forecast, identity, warn};
 
@@ -94,25 +92,27 @@ impl Publish {
         let (hints, unparsed) = driftnet_tensors::hints(&base_model, &model.files);
         unparsed.iter().for_each(|file| warn(format_args!("Warning: {file}.")));
         let radio = config.radio.nominal();
-        let progress = bar("Packing", 0);
-        let show = move |done, total| {
-            progress.set_length(total);
-            progress.set_position(done);
-        };
-        let packed =
-            pack(base, &base_model, &model.files, &hints, |len| driftnet_node::cut(radio.kind, len), show)
-                .inspect_err(|_| _ = self.base_model.is_none().then(|| station.doubt(base.version)))
-                .with_context(|| format!("cannot make a delta from version {}", base.version))
-                .map_err(unread)?;
+        let cut = |len| driftnet_node::cut(radio.kind, len);
+        let (packed, compared) = join(
+            || NewDelta::pack(base, &base_model, &model.files, &hints, cut),
+            || {
+                anyhow::Ok((
+                    Listing::new(&base_model, &model.files)?,
+                    Introduced::find(&base_model, &model.files)?,
+                ))
+            },
+        );
+        let packed = packed
+            .inspect_err(|_| _ = self.base_model.is_none().then(|| station.doubt(base.version)))
+            .with_context(|| format!("cannot make a delta from version {}", base.version))
+            .map_err(unread)?;
         let forecast = Forecast::new(version, base.version, &packed.delta, radio, &deliveries);
         forecast.warn_if_slow();
-        let (files, introduced) = Listing::new(&base_model, &model.files)
-            .and_then(|files| Ok((files, Introduced::find(&base_model, &model.files)?)))
-            .context("cannot compare the model with its base")
-            .map_err(unread)?;
-        let mut concerns = review::concerns(&ledger, version, packed.model, &files);
+        let (files, introduced) =
+            compared.context("cannot compare the model with its base").map_err(unread)?;
+        let mut concerns = review::concerns(&ledger, version, packed.outline.model, &files);
         concerns.extend(published.concerns(&ledger, &introduced));
-        model.ensure_unchanged(packed.model)?;
+        model.ensure_unchanged(packed.outline.model)?;
         let preview = Preview { forecast, description: description.clone(), files, left_out: model.left_out };
         if key.is_some() {
             warn(&preview);
@@ -123,13 +123,13 @@ impl Publish {
         let manifest = Manifest {
             version,
             epoch: ledger.trust().epoch(),
-            model: packed.model,
-            delta: Some(packed.delta),
+            model: packed.outline.model,
+            delta: Some(packed.delta.clone()),
             description,
         };
         let record = manifest.sign(&key, ledger.trust()).context("boats would refuse this release")?;
         let release = record.content.release().expect("a manifest was signed");
-        busy("Trying the delta", || try_out(release, &packed.chunks, base, &base_model))
+        busy("Trying the delta", || packed.try_out(release, base, &base_model))
             .with_context(|| {
                 format!(
                     "version {} changed while it was being read, so nothing was published; try again",
@@ -138,9 +138,11 @@ impl Publish {
             })
             .map_err(unread)?;
 
-        let mut bundle = BundleWriter::new(Vec::new(), &ledger)?;
-        bundle.delta(&record, packed.chunks.into_iter().map(Ok))?;
-        let delivered = self.destination.deliver(&bundle.finish()?, &station);
+        let delivered = self.destination.deliver(packed.delta.len, &station, |out| {
+            let mut bundle = BundleWriter::new(out, &ledger)?;
+            bundle.delta(&record, packed.chunks(release))?;
+            Ok(bundle.finish().map(drop)?)
+        });
         // One that is synced nowhere is at sea too, and is just what a restart makes shore forget.
         let is_out = delivered.as_ref().err().is_none_or(|error| error.is::<Unconfirmed>());
         last.iter().filter(|_| is_out && self.destination.is_station()).for_each(|last| last.note(version));
@@ -165,23 +167,6 @@ impl Publish {
             caught_up(station)?.fleet.context("only shore can publish; name its config with --config")?;
         Ok((station.outline()?, fleet.history.deliveries))
     }
-}
-
-/// Builds the release as a boat will. Packing checks the base only the first time that it reads it.
-fn try_out(
-    release: &Release,
-    chunks: &[Verified<Chunk>],
-    base: &Release,
-    base_model: &ModelFiles,
-) -> Result<()> {
-    const UNSOUND: &str = "the delta does not give the model";
-    let index = Index::of(base_model, &Direct)?;
-    ensure!(index.model() == base.model, UNSOUND);
-    let fetch = |number| chunks.get(usize::from(number)).cloned();
-    let mut patch = Patch::open(release, &index, fetch, &Direct).context(UNSOUND)?;
-    (0..release.layout(Part::Model).chunks())
-        .try_for_each(|number| patch.block(number, |range| base_model.read(range).ok()).map(drop))
-        .context(UNSOUND)
 }
 
 #[derive(Serialize)]

@@ -99,7 +99,8 @@ impl Rollback {
         let mut bundle = BundleWriter::new(Vec::new(), &ledger)?;
         bundle.record(&shore::rollback(&key, &ledger, Version(self.version))?)?;
         let reverts = Reverts::foresee(Version(self.version), &ledger, &station);
-        self.destination.deliver(&bundle.finish()?, &station)?;
+        let bundle = bundle.finish()?;
+        self.destination.deliver(bundle.len() as u64, &station, |out| Ok(out.write_all(&bundle)?))?;
         if self.destination.is_station() {
             warn_unless_shared(&station);
         }

@@ -6,7 +6,7 @@ mod pgp;
 
 use std::io;
 
-use driftnet_release::{BLOCK_SIZE, ModelSource};
+use driftnet_release::{BLOCK_SIZE, ModelSource, map_in_parallel, places};
 use memchr::memmem;
 
 /// More than any mark and what is looked at after it, or the public half of any PGP key.
@@ -39,17 +39,15 @@ const KINDS: [Kind; 6] = [
 
 /// The first file that holds one, and what it is.
 pub fn find(model: &impl ModelSource) -> io::Result<Option<(&str, &'static str)>> {
-    let mut start = 0;
-    for file in model.files() {
-        let end = start + file.len;
-        for from in (start..end).step_by(BLOCK_SIZE) {
-            if let Some(name) = find_in(&model.read(from..end.min(from + BLOCK_SIZE as u64 + OVERLAP))?) {
-                return Ok(Some((&file.path, name)));
-            }
-        }
-        start = end;
-    }
-    Ok(None)
+    let pieces = places(model.files()).flat_map(|(file, place)| {
+        place
+            .clone()
+            .step_by(BLOCK_SIZE)
+            .map(move |from| (file, from..place.end.min(from + BLOCK_SIZE as u64 + OVERLAP)))
+    });
+    map_in_parallel(pieces, |(file, piece)| Ok(find_in(&model.read(piece)?).map(|name| (&*file.path, name))))
+        .find_map(Result::transpose)
+        .transpose()
 }
 
 fn find_in(bytes: &[u8]) -> Option<&'static str> {

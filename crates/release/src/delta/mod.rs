@@ -15,7 +15,7 @@ mod varints;
 use serde::{Deserialize, Serialize};
 
 pub use numbers::Hint;
-pub use pack::{Packed, pack};
+pub use pack::{Outline, Packed, delta_len, pack, write_recipes};
 pub use patch::Patch;
 
 use crate::{Hash, bounded::AtMost, index::FileList, manifest::MAX_CHUNKS};
