@@ -1,80 +1,112 @@
 // Places stations so that the distance between any two is close to the number of hops between them (stress
-// majorisation, begun from pivot MDS). It runs as a worker, since a thousand boats take a second or two.
+// majorisation, begun from pivot MDS). In a large fleet each station heeds only those nearest to it, and a few pivots
+// that stand in for the rest, so the work stays bounded. It runs as a worker.
 //
 // In: each station's list of neighbours, shore first. Out: `x` and `y` in hops, with shore to the left.
 
 const PIVOTS = 24;
 const POWER_STEPS = 60;
-/** Pairs of stations looked at in one layout, which bounds its time in a fleet of any size. */
-const EFFORT = 6e7;
-const MOST_ROUNDS = 80;
+/** The pairs of stations whose distance counts. A fleet of 700 has about this many in all. */
+const PAIRS = 5e5;
+const ROUNDS = 60;
 /** Boats name few neighbours, so two that share one look further apart than they are. This evens it out. */
 const stretch = (hops) => hops - 0.35;
 
-function hopsFrom(start, links) {
-  const hops = new Uint8Array(links.length).fill(255);
-  hops[start] = 0;
-  const queue = [start];
-  for (const station of queue) {
+/** The hops from `start` to each of the `most` stations that are nearest to it. */
+function hopsFrom(start, links, most = Infinity) {
+  const hops = new Map([[start, 0]]);
+  for (const [station, count] of hops) {
     for (const next of links[station]) {
-      if (hops[next] !== 255) continue;
-      hops[next] = Math.min(hops[station] + 1, 254);
-      queue.push(next);
+      if (hops.size >= most) return hops;
+      if (!hops.has(next)) hops.set(next, count + 1);
     }
   }
   return hops;
 }
 
 const sum = (values) => values.reduce((total, value) => total + value, 0);
-const product = (a, b) => sum(a.map((value, index) => value * b[index]));
+const product = (a, b) => {
+  let total = 0;
+  for (let index = 0; index < a.length; index++) total += a[index] * b[index];
+  return total;
+};
+const largest = (values) => values.reduce((most, value) => Math.max(most, Math.abs(value)), 0);
+
+function scaledToOne(values) {
+  const scale = largest(values) || 1;
+  return values.map((value) => value / scale);
+}
 
 function centred(values) {
   const mean = sum(values) / values.length;
   return values.map((value) => value - mean);
 }
 
-/** The two directions in which the distances to a few far-apart stations vary most. */
-function firstGuess(hops) {
-  let nearest = Float64Array.from(hops[0]);
-  const squares = Array.from({ length: PIVOTS }, () => {
-    const from = hops[nearest.indexOf(Math.max(...nearest))];
-    nearest = nearest.map((distance, station) => Math.min(distance, from[station]));
-    return centred(Float64Array.from(from, (distance) => distance ** 2));
+/** Shore and some stations that are far apart, each with its hops to every station. */
+function choosePivots(links) {
+  let nearest = new Float64Array(links.length).fill(Infinity);
+  return Array.from({ length: PIVOTS }, () => {
+    const station = nearest.indexOf(largest(nearest));
+    const hops = new Float64Array(links.length);
+    hopsFrom(station, links).forEach((count, other) => (hops[other] = count));
+    nearest = nearest.map((distance, other) => Math.min(distance, hops[other]));
+    return { station, hops };
   });
-  const rows = hops.map((_, station) => centred(squares.map((square) => square[station])));
-  const axes = [];
-  for (const axis of [0, 1]) {
-    // Never quite flat, so that stations with the same neighbours can come apart.
-    const noise = rows.map((_, station) => Math.sin((station + 1) * (axis + 12.9)));
-    let values = noise;
-    for (let step = 0; step < POWER_STEPS; step++) {
-      const weights = squares.map((_, pivot) => sum(rows.map((row, station) => row[pivot] * values[station])));
-      values = rows.map((row) => product(row, weights));
-      for (const earlier of axes) {
-        const overlap = product(values, earlier) / product(earlier, earlier);
-        values = values.map((value, station) => value - overlap * earlier[station]);
-      }
-      const largest = Math.max(...values.map(Math.abs)) || 1;
-      values = values.map((value) => value / largest);
-    }
-    axes.push(values.map((value, station) => value + noise[station] / 1000));
-  }
-  const depth = Math.max(...hops[0]);
-  return axes.map((values) => Float64Array.from(values, (value) => (value * depth) / 2));
 }
 
-/** Moves each station to where all the others would have it, the near ones counting most. */
-function relax(x, y, hops) {
-  hops.forEach((from, a) => {
+/** The two directions in which the distances to the pivots vary most. */
+function firstGuess(pivots) {
+  const squares = pivots.map(({ hops }) => centred(hops.map((distance) => distance ** 2)));
+  const means = squares[0].map((_, station) => sum(squares.map((square) => square[station])) / PIVOTS);
+  const columns = squares.map((square) => square.map((value, station) => value - means[station]));
+  const covariance = columns.map((one) => columns.map((other) => product(one, other)));
+  const [directions, depth] = [[], largest(pivots[0].hops)];
+  return [0, 1].map((axis) => {
+    // Never quite flat, so that stations with the same neighbours can come apart.
+    const noise = (index) => Math.sin((index + 1) * (axis + 12.9));
+    let weights = pivots.map((_, pivot) => noise(pivot));
+    for (let step = 0; step < POWER_STEPS; step++) {
+      weights = covariance.map((row) => product(row, weights));
+      for (const earlier of directions) {
+        const overlap = product(weights, earlier) / (product(earlier, earlier) || 1);
+        weights = weights.map((weight, pivot) => weight - overlap * earlier[pivot]);
+      }
+      weights = scaledToOne(weights);
+    }
+    directions.push(weights);
+    const values = means.map((_, station) => sum(columns.map((column, pivot) => column[station] * weights[pivot])));
+    return scaledToOne(values).map((value, station) => ((value + noise(station) / 1000) * depth) / 2);
+  });
+}
+
+/** What pulls on a station: other stations, the distance that each wants, and its weight. The near ones count most. */
+function springs(station, links, pivots) {
+  const near = hopsFrom(station, links, PAIRS / links.length);
+  const [others, lengths, weights] = [[], [], []];
+  const add = (other, hops, standsFor) => {
+    others.push(other);
+    lengths.push(stretch(hops));
+    weights.push(standsFor / stretch(hops) ** 2);
+  };
+  near.forEach((hops, other) => hops > 0 && add(other, hops, 1));
+  for (const pivot of pivots) {
+    if (!near.has(pivot.station)) add(pivot.station, pivot.hops[station], (links.length - near.size) / PIVOTS);
+  }
+  return { others, lengths, weights };
+}
+
+/** Moves each station to where its springs would have it. */
+function relax(x, y, allSprings) {
+  allSprings.forEach(({ others, lengths, weights }, a) => {
     let [toX, toY, total] = [0, 0, 0];
-    for (let b = 0; b < from.length; b++) {
-      if (a === b) continue;
-      const [dx, dy, wanted] = [x[a] - x[b], y[a] - y[b], stretch(from[b])];
-      const scale = wanted / (Math.sqrt(dx * dx + dy * dy) || 1);
-      const weight = 1 / (wanted * wanted);
-      toX += weight * (x[b] + scale * dx);
-      toY += weight * (y[b] + scale * dy);
-      total += weight;
+    for (let spring = 0; spring < others.length; spring++) {
+      const b = others[spring];
+      const dx = x[a] - x[b];
+      const dy = y[a] - y[b];
+      const scale = lengths[spring] / (Math.sqrt(dx * dx + dy * dy) || 1);
+      toX += weights[spring] * (x[b] + scale * dx);
+      toY += weights[spring] * (y[b] + scale * dy);
+      total += weights[spring];
     }
     if (total) [x[a], y[a]] = [toX / total, toY / total];
   });
@@ -92,8 +124,9 @@ function orient(x, y) {
 }
 
 onmessage = ({ data: links }) => {
-  const hops = links.map((_, station) => hopsFrom(station, links));
-  const [x, y] = firstGuess(hops);
-  for (let round = 0; round < Math.min(MOST_ROUNDS, EFFORT / links.length ** 2); round++) relax(x, y, hops);
+  const pivots = choosePivots(links);
+  const [x, y] = firstGuess(pivots);
+  const allSprings = links.map((_, station) => springs(station, links, pivots));
+  for (let round = 0; round < ROUNDS; round++) relax(x, y, allSprings);
   postMessage(orient(x, y));
 };
