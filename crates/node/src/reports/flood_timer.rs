@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use driftnet_base::{Time, seconds};
-use driftnet_release::{Stamp, State, Waiting};
+use driftnet_base::{Time, UNREACHABLE, millis, seconds};
+use driftnet_release::{MissingList, Stamp, State, Waiting};
 
 use crate::{
     link::Link,
@@ -16,19 +16,28 @@ use crate::{
 const URGENT: [Duration; 2] = [seconds(20), seconds(45)];
 /// Routine reports wait for the release to pass. But a greedy neighbour can keep one moving for ever.
 const ROUTINE: [Duration; 2] = [seconds(75), seconds(180)];
+/// A deep or large fleet needs longer than those. A routine report lingers at each hop, and may queue at one relay behind
+/// those of all the other awaited boats. Flooding them would only jam that relay.
+const FOR_EACH_HOP: Duration = seconds(3);
+const FOR_EACH_AWAITED: Duration = millis(75);
 
 #[derive(Default)]
 pub(super) struct FloodTimer {
     /// The latest missing-report list that misses this boat, and when it began to wait.
     unheard: Option<(Stamp, Time)>,
+    /// How many boats shore awaited when the wait began.
+    awaited: u32,
     flooded_under: Stamp,
 }
 
 impl FloodTimer {
-    /// Takes the latest missing-report list's stamp, if it misses this boat. Returns whether that has just begun.
-    pub fn notice(&mut self, now: Time, missed_by: Option<Stamp>) -> bool {
+    /// Takes the latest missing-report list, if it misses this boat. Returns whether that has just begun.
+    pub fn notice(&mut self, now: Time, missed_by: Option<&MissingList>) -> bool {
         let since = self.unheard.map(|(_, since)| since);
-        self.unheard = missed_by.map(|stamp| (stamp, since.unwrap_or(now)));
+        self.unheard = missed_by.map(|list| (list.stamp, since.unwrap_or(now)));
+        if since.is_none() {
+            self.awaited = missed_by.map_or(0, |list| list.awaited.len() as u32);
+        }
         since.is_none() && missed_by.is_some()
     }
 
@@ -44,11 +53,22 @@ impl FloodTimer {
             }
             _ => ROUTINE,
         };
-        let runs_out =
-            link.now - *since >= patience[usize::from(is_busy(link))] && *stamp != self.flooded_under;
+        let on_its_way = match priority {
+            Priority::Alarm => Duration::ZERO,
+            Priority::Urgent => across(link),
+            _ => across(link) + FOR_EACH_AWAITED * self.awaited,
+        };
+        let patience = patience[usize::from(is_busy(link))].max(on_its_way);
+        let runs_out = link.now - *since >= patience && *stamp != self.flooded_under;
         if runs_out {
             (self.flooded_under, *since) = (*stamp, link.now);
         }
         runs_out
     }
+}
+
+/// The time that a routine report takes from here to shore. With no way there, none is under way.
+fn across(link: &Link) -> Duration {
+    let hops = link.neighbours.hops();
+    if hops < UNREACHABLE { FOR_EACH_HOP * hops.into() } else { Duration::ZERO }
 }

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftnet_base::{BoatId, RadioKind, Time, UNREACHABLE, backoff, seconds};
+use driftnet_base::{BoatId, MAX_DATAGRAM, RadioKind, Time, UNREACHABLE, backoff, seconds};
 use driftnet_release::{
     Diagnosis, Health, Report, Secret, Stage, Stamp, State, SteppedBack, Version, Waiting, role,
     verdict::{Clock, Logbook, Radio, Urgency},
@@ -26,6 +26,8 @@ use crate::{
 /// The least leaves the air to a rollback.
 const SOONEST: Duration = seconds(5);
 const LATEST: Duration = seconds(20);
+/// Reports that have waited together leave over the time of this many full frames for each neighbour.
+const SPREAD_FRAMES: u32 = 4;
 /// A report may be lost with a relay, so one that a verdict rests on is repeated, at intervals that double.
 /// A canary's do not, so that the operator sees its scores.
 const FIRST_REPEAT: Duration = seconds(60);
@@ -182,7 +184,14 @@ impl Reporter {
         }
         // Shore cannot count a report that names none of its lists. But a shore without the rollout key signs none.
         let awaits_a_list = router.flood.list().is_none() && link.now - self.booted_at < LATEST;
-        if link.now >= self.due.0 && !awaits_a_list && router.relay.has_way(link, self.due.1) {
+        let can_leave = !awaits_a_list && router.relay.has_way(link, self.due.1);
+        if link.now >= self.due.0 && !can_leave && self.due.1 > Priority::Urgent {
+            // The way opens for a whole crowd at once, so a report that has had to wait draws a new moment.
+            let for_each_neighbour = link.radio.airtime(MAX_DATAGRAM) * SPREAD_FRAMES;
+            self.due.0 =
+                link.between(Duration::ZERO, LATEST.min(for_each_neighbour * link.egress.listeners() as u32));
+        }
+        if link.now >= self.due.0 && can_leave {
             let has_line = !(in_a_crowd && self.repeat == FIRST_REPEAT);
             let report = self.write(link, router, &draft, has_line);
             self.last_sent = (link.now, report.len());
@@ -240,7 +249,7 @@ impl Reporter {
                 || list.polled.contains(&link.id) && !is_downloading;
             is_needed || list.misses(link.id, news.unhealthy) && !stage.is_some_and(is_early)
         });
-        let is_missed = self.flood_timer.notice(link.now, missed_by.map(|list| list.stamp));
+        let is_missed = self.flood_timer.notice(link.now, missed_by);
         if self.news.replace(news) != Some(news) || is_missed {
             self.due.1 = priority;
             self.bring_forward(link, priority);
