@@ -27,6 +27,8 @@ pub struct Neighbours {
     table: BoatMap<Neighbour>,
     hops: u8,
     crowd: usize,
+    /// Whether this boat reaches a shore by other means than the radio.
+    has_uplink: bool,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -44,7 +46,8 @@ pub struct Neighbour {
 
 impl Neighbours {
     pub fn new(own: BoatId) -> Self {
-        let mut neighbours = Self { own, table: BoatMap::default(), hops: UNREACHABLE, crowd: 0 };
+        let mut neighbours =
+            Self { own, table: BoatMap::default(), hops: UNREACHABLE, crowd: 0, has_uplink: false };
         neighbours.count_hops();
         neighbours
     }
@@ -144,6 +147,11 @@ impl Neighbours {
         }
     }
 
+    pub fn set_uplink(&mut self, has_uplink: bool) {
+        self.has_uplink = has_uplink;
+        self.count_hops();
+    }
+
     /// The boat does not answer, so it is no way to shore until it says so again.
     pub fn lose_route(&mut self, boat: BoatId) {
         self.record_hops(boat, UNREACHABLE);
@@ -168,7 +176,8 @@ impl Neighbours {
     }
 
     fn count_hops(&mut self) {
-        let nearest = self.iter().map(|(_, neighbour)| neighbour.hops).min().unwrap_or(UNREACHABLE);
+        let ways = self.iter().map(|(_, neighbour)| neighbour.hops).chain(self.has_uplink.then_some(0));
+        let nearest = ways.min().unwrap_or(UNREACHABLE);
         self.hops = if self.own.is_shore() { 0 } else { UNREACHABLE.min(nearest + 1) };
     }
 }

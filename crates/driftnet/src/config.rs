@@ -54,6 +54,8 @@ pub struct Config {
     pub log: Log,
     #[serde(default)]
     pub web: Web,
+    /// Only gateways, and shores that have gateways or other shores, need it.
+    pub backhaul: Option<driftnet_backhaul::Settings>,
     /// Only shore uses it.
     #[serde(default)]
     pub notify: crate::notify::Settings,

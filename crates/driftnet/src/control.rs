@@ -90,6 +90,8 @@ pub enum Reply {
     Unsynced(String),
     /// The start of the bundle has taken effect, and the rest is refused.
     Unfinished(String),
+    /// The order went to the shores' shared log, and this is why nothing more is known.
+    Unknown(String),
 }
 
 impl From<Unconfirmed> for Reply {
@@ -97,6 +99,7 @@ impl From<Unconfirmed> for Reply {
         match unconfirmed {
             Unconfirmed::Refused(reason) => Self::Refused(reason),
             Unconfirmed::Unsynced(reason) => Self::Unsynced(reason),
+            Unconfirmed::Unknown(reason) => Self::Unknown(reason),
         }
     }
 }
@@ -139,6 +142,10 @@ pub fn ledger_from(reply: Reply) -> Result<Ledger> {
     Ok(Ledger::with_records(trust, records))
 }
 
+fn is_in_shared_log(station: &StationStatus) -> bool {
+    station.fleet.iter().flat_map(|fleet| &fleet.shores).any(|shore| shore.has_shared_all)
+}
+
 /// The command's end of the socket.
 #[derive(Clone)]
 pub struct Client {
@@ -172,7 +179,7 @@ impl Client {
     /// Whether a neighbour says in time that it has the same records. One that only this computer has would be lost with it.
     pub fn is_soon_in_step(&self) -> bool {
         let (start, station) = (Instant::now(), self.with_patience(SHARING_TIME));
-        while !station.status().is_ok_and(|it| it.status.neighbours_in_step > 0) {
+        while !station.status().is_ok_and(|it| it.status.neighbours_in_step > 0 || is_in_shared_log(&it)) {
             if start.elapsed() >= SHARING_TIME {
                 return false;
             }
@@ -256,6 +263,7 @@ impl Client {
         match reply? {
             Reply::Refused(reason) => Err(anyhow!(reason)),
             Reply::Unsynced(reason) => Err(Unconfirmed::Unsynced(reason).into()),
+            Reply::Unknown(reason) => Err(anyhow!("{}", Unconfirmed::Unknown(reason)).context(Unanswered)),
             Reply::Unfinished(reason) => Err(Unfinished(reason).into()),
             reply => Ok(reply),
         }

@@ -5,7 +5,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use driftnet_release::{
     BoatId, FrameKey, KeyError, Licence, Public, Role, Roster, Secret, Trust, Verified, role,
@@ -30,6 +30,16 @@ pub struct Nameplate {
 impl Nameplate {
     pub fn shore() -> Self {
         Self { number: BoatId::SHORE, name: "shore".into() }
+    }
+
+    /// Only a shore that was made to join others has a nameplate on its disk.
+    pub fn of_joining_shore(folder: &Path) -> Result<Option<Self>> {
+        let plate = folder.join(NAMEPLATE).exists().then(|| Self::read(folder)).transpose()?;
+        Ok(plate.filter(|plate| plate.number.is_shore()))
+    }
+
+    pub fn of_shore(folder: &Path) -> Result<Self> {
+        Ok(Self::of_joining_shore(folder)?.unwrap_or_else(Self::shore))
     }
 
     pub fn read(folder: &Path) -> Result<Self> {
@@ -148,7 +158,16 @@ pub fn read_roster(folder: &Path, trust: &Trust) -> Result<Verified<Roster>> {
     let path = roster_path(folder);
     let advice =
         || format!("cannot use {}; the roster that `driftnet enrol` wrote is needed", path.display());
-    Roster::verify(&fs::read(&path).with_context(advice)?, trust).with_context(advice)
+    let roster = Roster::verify(&fs::read(&path).with_context(advice)?, trust).with_context(advice)?;
+    if let Some(boat) = roster.amended(trust).boats.iter().find(|boat| boat.id.is_shore()) {
+        bail!(
+            "{} has the number {}, which this release keeps for a shore; revoke boats 65,001 to 65,015 with the \
+             earlier release, and then upgrade",
+            boat.name,
+            boat.id
+        );
+    }
+    Ok(roster)
 }
 
 /// Whether these are a station's keys, all of them, and of the fleet that `trust` is of.

@@ -13,7 +13,7 @@ use rayon::prelude::*;
 
 use crate::{
     fleets::{self, Kind},
-    history::Happening,
+    history::{Happening, is_shore},
     hostile::{Lie, Moment, Names, Scheme, Tactic},
     scenario::{Chart, Override, Scenario, Station},
     seed::{Dice, dice},
@@ -196,8 +196,11 @@ impl Place {
             outcome.report.violations[0]
         );
         let delivered =
-            outcome.history.into_iter().filter(|line| matches!(line.event, Happening::Delivered { .. }));
-        Ok(delivered.filter(|line| !line.boat.starts_with("shore")).map(|line| (line.boat, line.t)).collect())
+            outcome.history.iter().filter(|line| matches!(line.event, Happening::Delivered { .. }));
+        Ok(delivered
+            .filter(|line| !is_shore(&outcome.history, &line.boat))
+            .map(|line| (line.boat.clone(), line.t))
+            .collect())
     }
 }
 

@@ -32,6 +32,9 @@ pub enum Happening {
     Install {
         version: Version,
         hash: String,
+        /// The names of any shores but the one whose line this is.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        further_shores: Vec<String>,
     },
     Publish {
         version: Version,
@@ -65,6 +68,15 @@ pub enum Happening {
     Revoke,
     Cut,
     Heal,
+    /// Stations with the same `side` still reach each other.
+    #[serde(rename = "cut-backhaul")]
+    CutBackhaul {
+        side: usize,
+    },
+    #[serde(rename = "heal-backhaul")]
+    HealBackhaul,
+    /// This follows a `Kill`, after which the station never starts again.
+    Destroy,
     Move {
         by: Point,
         over: Span,
@@ -179,6 +191,12 @@ pub enum Happening {
         version: Version,
     },
 
+    /// One of several shores has answered the order of this event, counted from 1.
+    Answered {
+        order: usize,
+        answer: Answer,
+    },
+
     /// An entry of shore's audit log.
     Audit {
         version: Version,
@@ -219,10 +237,27 @@ pub enum Happening {
     FalseStatus {
         version: Version,
     },
+    /// At the end, this shore reached a majority, and its log lacked an order that had been confirmed.
+    OrderLost {
+        order: usize,
+    },
+    /// At the end, this shore's log had an order that had been refused.
+    RefusedOrderObeyed {
+        order: usize,
+    },
     /// The daemon stopped, or failed to start, without being asked.
     Exited {
         reason: String,
     },
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Answer {
+    Confirmed,
+    Refused(String),
+    /// The shore died, or lost its majority, while the order was under way. The order may have taken effect.
+    Unknown,
 }
 
 /// What can befall either of a station's places apart from the other.
@@ -253,6 +288,15 @@ impl Happening {
             self,
             Self::Kill | Self::PowerCut | Self::Restore { .. } | Self::Wipe { .. } | Self::Exited { .. }
         )
+    }
+}
+
+pub fn is_shore(history: &[Line], name: &str) -> bool {
+    match history.first() {
+        Some(Line { boat, event: Happening::Install { further_shores, .. }, .. }) => {
+            further_shores.iter().chain([boat]).any(|shore| shore == name)
+        }
+        _ => name == "shore",
     }
 }
 

@@ -12,12 +12,12 @@ use driftnet_release::{
     MemoryModel, Packed, Record, Release, Role, Roster, Rotation, Secret, Trust, Verified, Version, pack,
     role,
 };
-use driftnet_shore::Credentials;
+use driftnet_shore::{Credentials, Membership};
 use rand::RngExt;
 
 use crate::{
     model::Model,
-    scenario::{Action, Scenario, Station},
+    scenario::{Action, SHORE, Scenario, Station},
     seed::dice,
 };
 
@@ -71,8 +71,16 @@ impl Signer {
 
     /// What a station is provisioned to be.
     pub fn role(&self, scenario: &Scenario, station: Station) -> StationRole {
+        let chart = &scenario.chart;
+        let credentials = || match chart.has_several_shores() {
+            true => self
+                .shore
+                .clone()
+                .among_several(Membership { name: chart.name(station).into(), is_founder: station == SHORE }),
+            false => self.shore.clone(),
+        };
         StationRole {
-            credentials: scenario.chart.is_shore(station).then(|| self.shore.clone()),
+            credentials: chart.is_shore(station).then(credentials),
             sample_every: Duration::from_micros(scenario.fleet.sample_every.0),
         }
     }

@@ -5,7 +5,7 @@ use std::{collections::VecDeque, path::PathBuf};
 use bytes::Bytes;
 pub use driftnet_release::Hook;
 use driftnet_release::{BoatId, Record, Stage, Verified, Version};
-use driftnet_store::{Job, JobError};
+use driftnet_store::{ChunkRef, Job, JobError};
 use serde::{Deserialize, Serialize};
 
 use crate::wire::Unsealed;
@@ -76,6 +76,9 @@ pub enum Unconfirmed {
     Refused(String),
     #[error("it is in force, but synced nowhere, so a restart may undo it; see to the disk: {0}")]
     Unsynced(String),
+    /// The order was sent to the log that shores share, and no answer came.
+    #[error("the order was sent to the shared log, and may or may not be in it: {0}")]
+    Unknown(String),
 }
 
 /// Matches an [`Output::Submitted`] to the request that it answers.
@@ -86,6 +89,14 @@ pub struct Ticket(pub(crate) u64);
 pub enum Notice {
     /// A boat's signed report has reached shore. It is not verified yet.
     Report(Bytes),
+    /// A report has come by the backhaul, and must not be passed on again.
+    ForwardedReport(Bytes),
+    /// The answer to [`Node::read_chunk`](crate::Node::read_chunk), with the bytes if they were sound.
+    ChunkRead(ChunkRef, Option<Bytes>),
+    /// The answer to [`Node::save_chunk`](crate::Node::save_chunk).
+    ChunkSaved { chunk: ChunkRef, is_saved: bool },
+    /// A submission is [held](crate::Node::hold_submissions).
+    Held(Ticket),
     /// These new records are about to be saved: the operator's, with a ticket, or else a neighbour's. Shore can still
     /// [annotate](crate::Node::annotate) them.
     Saving(Vec<Verified<Record>>, Option<Ticket>),

@@ -34,6 +34,8 @@ pub(crate) struct Submissions {
     saving_delta: VecDeque<(Option<Submission>, BitSet, Time)>,
     /// The chunks saved so far of deltas that are not complete.
     partial: Recent<(Release, BitSet), MAX_PARTIAL>,
+    /// At one of several shores: the submissions that wait for a majority.
+    pub held: Option<Vec<Submission>>,
 }
 
 pub(crate) struct Submission {
@@ -77,6 +79,10 @@ impl Submissions {
     pub fn ticket(&mut self) -> Ticket {
         self.issued += 1;
         Ticket(self.issued)
+    }
+
+    pub fn holds_any(&self) -> bool {
+        self.held.as_ref().is_some_and(|held| !held.is_empty())
     }
 
     pub fn is_saving(&self) -> bool {

@@ -3,7 +3,7 @@
 use driftnet_release::{BoatId, Version};
 use serde::{Deserialize, Serialize};
 
-use crate::{AuditAction, LATELY, Shore, signing::has_twin};
+use crate::{AuditAction, LATELY, Shore, Trouble, signing::has_twin};
 use driftnet_node::Time;
 
 /// New kinds go at the end.
@@ -36,6 +36,8 @@ pub enum Alert {
     HearsNoBoat,
     /// Only in the audit log's entries from version 0.1.0: boats obeyed a signed summary whose rollback had not followed.
     UnrecordedRollback(Version),
+    /// One of several shores is out of reach, or cannot do its work.
+    Shore { name: String, trouble: Trouble },
 }
 
 impl Shore {
@@ -62,6 +64,7 @@ impl Shore {
             .chain(self.lost_bytes())
             .chain(self.judging.older_in_doubt().map(Alert::OlderInDoubt))
             .chain(cloned)
+            .chain(self.shore_alerts(now))
             .collect()
     }
 

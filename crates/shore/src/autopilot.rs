@@ -23,13 +23,14 @@ impl Shore {
             return false;
         }
         self.look_at = self.now + LOOK_EVERY;
-        let stands_by = self.stands_by();
-        if stands_by {
+        if self.cluster.is_none() && self.stands_by() {
             self.judging.stop();
             self.repeat_missing_list();
         } else {
             self.judge();
-            self.call_missing_list();
+            if self.is_in_charge() {
+                self.call_missing_list();
+            }
         }
         true
     }

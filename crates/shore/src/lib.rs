@@ -11,12 +11,16 @@
 //! - `orders`, `autopilot`: what the operator asks for, and the steps that shore takes by itself.
 //! - `log`, `state`: the ordered log of it all, and what that adds up to. Only these outlast a restart.
 //! - `recovery`: what shore does after a start, a restore or a rotation, while it may know less than it did.
+//! - `backhaul`, `boat`, `cluster`: what shores and gateways pass to each other, and how several shores act as one.
 //! - `view`: the picture for the operator.
-//! - `alerts`, `troubles`, `second_shore`: what needs the operator, and how two shores keep out of each other's way.
+//! - `alerts`, `troubles`, `second_shore`: what needs the operator, and how two lone shores keep out of each other's way.
 
 mod alerts;
 mod autopilot;
+pub mod backhaul;
+mod boat;
 mod boots;
+mod cluster;
 mod delivery;
 mod event;
 mod log;
@@ -36,6 +40,7 @@ mod view;
 
 pub use self::{
     alerts::Alert,
+    cluster::{Membership, ShoreView, Trouble},
     delivery::{Delivery, Point, Timing, forecast},
     event::Event,
     log::{AuditAction, Author, Basis, Ending, Entry, Heading, PastGroup, PastVerdict},

@@ -28,13 +28,32 @@ pub(crate) struct MissingLists {
     key: Option<Public<role::Rollout>>,
     called_at: Time,
     repeat: Duration,
+    quiet_until: Time,
     /// While another shore leads: the clock in its latest list, and when that was heard.
     leaders_clock: (u32, Time),
 }
 
 impl MissingLists {
     pub fn new(now: Time) -> Self {
-        Self { last: None, key: None, called_at: now, repeat: FIRST_REPEAT, leaders_clock: (0, now) }
+        Self {
+            last: None,
+            key: None,
+            called_at: now,
+            quiet_until: now,
+            repeat: FIRST_REPEAT,
+            leaders_clock: (0, now),
+        }
+    }
+
+    /// Has the next list signed at once.
+    pub fn begin_again(&mut self) {
+        self.last = None;
+    }
+
+    /// Lets another shore's list stand in this shore's place, and gives the boats time to answer it.
+    pub fn give_way_to(&mut self, now: Time, stamp: Stamp) {
+        self.last.iter_mut().for_each(|last| last.stamp = stamp);
+        self.quiet_until = now + SOONEST / 2;
     }
 
     pub fn stamp(&self) -> Stamp {
@@ -80,7 +99,7 @@ impl Shore {
         // After a start, the boats hold a missing-report list of an earlier boot, and heed only a higher number.
         let standing = lists.last.as_ref().filter(|last| last.stamp == at_sea);
         let waited = self.now - lists.called_at;
-        if standing.is_some() && waited < SOONEST {
+        if standing.is_some() && (waited < SOONEST || self.now < lists.quiet_until) {
             return;
         }
         let roster = self.credentials.roster(ledger);

@@ -1,4 +1,4 @@
-//! What shore does when another shore is running too, which would split the boats' reports between the two.
+//! What a shore that shares no log does when another is running too, as when a lost shore turns up after it was replaced.
 //!
 //! - Each missing-report list names the other shore that its signer last heard. A boot is drawn at the start, so a
 //!   missing-report list that names this one was signed while this shore ran. No replay, and no missing-report list
@@ -48,6 +48,10 @@ impl SecondShore {
                 (self.running, self.last_ran) = (Some((signer, now)), Some(now));
             }
         }
+    }
+
+    pub fn note_heard(&mut self, boot: u32) {
+        self.own.heard = boot;
     }
 
     /// For this shore's missing-report lists.

@@ -9,6 +9,8 @@ use driftnet_store::Contents;
 
 use crate::{
     Credentials, Event, ReportTable, State,
+    backhaul::Backhaul,
+    cluster::Cluster,
     delivery::Tracker,
     log::{LocalLog, Revision, Volumes},
     missing_lists::MissingLists,
@@ -40,6 +42,8 @@ pub struct Shore {
     pub(crate) revision: Revision,
 
     // Each part below is rebuilt after a start.
+    pub(crate) backhaul: Backhaul,
+    pub(crate) cluster: Option<Cluster>,
     pub(crate) desk: Desk,
     pub(crate) recovery: Recovery,
     pub(crate) troubles: Troubles,
@@ -72,11 +76,15 @@ impl Shore {
         now: Time,
         unix_s: u64,
     ) -> Self {
+        let cluster = credentials.membership.clone().map(Cluster::new);
         let log = LocalLog::open(&contents.notes);
         let volumes = Volumes::new(settings.retention.audit_volumes.get());
-        let recovery = Recovery::new(now, &contents, log.entries());
+        let recovery = Recovery::new(now, &contents, log.entries(), cluster.is_none());
         let second_is_blank = contents.second_is_blank;
-        let node = Node::new(settings, contents, now);
+        let mut node = Node::new(settings, contents, now);
+        if cluster.is_some() {
+            node.hold_submissions();
+        }
         let mut shore = Self {
             reports: ReportTable::new(node.boot()),
             second_shore: SecondShore::new(node.boot()),
@@ -93,6 +101,8 @@ impl Shore {
             volumes,
             state: State::default(),
             revision: Revision::default(),
+            backhaul: Backhaul::default(),
+            cluster,
             desk: Desk::default(),
             recovery,
             troubles: Troubles::default(),
@@ -126,15 +136,22 @@ impl Shore {
             }
             match self.node.poll_output() {
                 None => return,
+                Some(Output::Submitted { ticket, result: Ok(()) }) if self.cluster.is_some() => {
+                    self.confirm_once_shared(ticket, None);
+                }
                 Some(output) => self.out.push(output.map_event(Event::Node)),
             }
         }
     }
 
     fn handle_notice(&mut self, notice: Notice) {
+        self.backhaul.handle_notice(self.now, &notice);
         let ledger = self.node.ledger();
         match notice {
-            Notice::Report(bytes) => {
+            Notice::ChunkRead(..) | Notice::ChunkSaved { .. } => {}
+            Notice::Held(ticket) => self.await_majority(ticket, None),
+            Notice::Saving(records, None) if self.cluster.is_some() => self.await_entries(records),
+            Notice::Report(bytes) | Notice::ForwardedReport(bytes) => {
                 let Ok(report) = Report::verify(&bytes, &self.credentials.roster, ledger.trust()) else {
                     return;
                 };
@@ -149,6 +166,7 @@ impl Shore {
             }
             Notice::Reviewed { has_neighbours, in_doubt } => {
                 self.recovery.review(self.now, has_neighbours, in_doubt);
+                self.review_peers();
                 self.review();
             }
         }
@@ -175,11 +193,12 @@ impl Shore {
     }
 
     fn take_a_step(&mut self) {
-        if self.rejoin_if_forked()
-            || self.repeat_rollback()
-            || self.send_committed_stage()
-            || self.log_withdrawals()
-            || self.sign_next_order()
+        if self.is_in_charge()
+            && (self.rejoin_if_forked()
+                || self.repeat_rollback()
+                || self.send_committed_stage()
+                || self.log_withdrawals()
+                || self.sign_next_order())
         {
             return;
         }
@@ -190,7 +209,7 @@ impl Shore {
             self.log_boats_without_fallback();
             self.log_alerts();
         }
-        if !self.recall_if_sick() {
+        if !self.recall_if_sick() && self.may_steer() {
             self.steer();
         }
     }

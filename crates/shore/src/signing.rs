@@ -2,7 +2,7 @@
 
 use driftnet_release::{Record, Release, Rollback, Roster, Secret, Verified, Version, role};
 
-use crate::Refusal;
+use crate::{Membership, Refusal};
 use driftnet_node::{Ledger, LedgerError};
 
 /// What makes a station shore: the rollout key and the roster.
@@ -11,11 +11,17 @@ pub struct Credentials {
     /// More than one, so that shore can be given the next before the rotation and never be without.
     keys: Vec<Secret<role::Rollout>>,
     pub(crate) roster: Verified<Roster>,
+    pub(crate) membership: Option<Membership>,
 }
 
 impl Credentials {
     pub fn new(keys: Vec<Secret<role::Rollout>>, roster: Verified<Roster>) -> Self {
-        Self { keys, roster }
+        Self { keys, roster, membership: None }
+    }
+
+    /// For a shore that shares its log with others. Its driver must then serve the [`backhaul`](crate::backhaul).
+    pub fn among_several(self, membership: Membership) -> Self {
+        Self { membership: Some(membership), ..self }
     }
 
     /// The fleet as it is now, after enrolments and revocations.

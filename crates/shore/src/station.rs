@@ -5,12 +5,12 @@ use std::ops::{Deref, DerefMut};
 use driftnet_node::{BundlePart, Node, Output, Settings, Ticket, Time};
 use driftnet_store::Contents;
 
-use crate::{Credentials, Event, FleetView, Order, Refusal, Shore, shore::WallClock};
+use crate::{Boat, Credentials, Event, FleetView, Order, Refusal, Shore, backhaul, shore::WallClock};
 
 /// Drive it as [`Node`] describes. Calls go straight to the node, through `Deref`. Shore acts on what came of one
 /// when the outputs are [polled](Self::poll_output), or before the next call.
 pub enum Station {
-    Boat(Box<Node>),
+    Boat(Box<Boat>),
     Shore(Box<Shore>),
 }
 
@@ -24,7 +24,7 @@ impl Station {
         unix_s: u64,
     ) -> Self {
         match credentials {
-            None => Self::Boat(Node::new(settings, contents, now).into()),
+            None => Self::Boat(Boat { node: Node::new(settings, contents, now), backhaul: None }.into()),
             Some(credentials) => Self::Shore(Shore::new(settings, credentials, contents, now, unix_s).into()),
         }
     }
@@ -53,15 +53,31 @@ impl Station {
     /// As [`order`](Self::order), with the name that the audit log is to give.
     pub fn order_as(&mut self, now: Time, order: Order, who: Option<String>) -> Ticket {
         match self {
-            Self::Boat(node) => node.refuse(Refusal::NotShore.to_string()),
+            Self::Boat(boat) => boat.node.refuse(Refusal::NotShore.to_string()),
             Self::Shore(shore) => shore.order(now, order, who),
         }
     }
 
     pub fn poll_output(&mut self) -> Option<Output<Event>> {
         match self {
-            Self::Boat(node) => Some(node.poll_output()?.map_event(Event::Node)),
+            Self::Boat(boat) => Some(boat.poll_output()?.map_event(Event::Node)),
             Self::Shore(shore) => shore.poll_output(),
+        }
+    }
+
+    /// Poll both kinds of output afterwards.
+    pub fn handle_backhaul(&mut self, now: Time, input: backhaul::Input) {
+        match self {
+            Self::Boat(boat) => boat.handle_backhaul(now, input),
+            Self::Shore(shore) => shore.handle_backhaul(now, input),
+        }
+    }
+
+    /// A driver that has a backhaul empties this whenever [`poll_output`](Self::poll_output) is empty.
+    pub fn poll_backhaul(&mut self) -> Option<backhaul::Output> {
+        match self {
+            Self::Boat(boat) => boat.backhaul.as_mut()?.poll_output(),
+            Self::Shore(shore) => shore.poll_backhaul(),
         }
     }
 
@@ -76,7 +92,7 @@ impl Deref for Station {
 
     fn deref(&self) -> &Node {
         match self {
-            Self::Boat(node) => node,
+            Self::Boat(boat) => &boat.node,
             Self::Shore(shore) => &shore.node,
         }
     }
@@ -85,7 +101,7 @@ impl Deref for Station {
 impl DerefMut for Station {
     fn deref_mut(&mut self) -> &mut Node {
         match self {
-            Self::Boat(node) => node,
+            Self::Boat(boat) => &mut boat.node,
             Self::Shore(shore) => {
                 // Each notice is acted on before the node has moved on, even if the outputs were not polled.
                 shore.listen();

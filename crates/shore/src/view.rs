@@ -6,7 +6,7 @@ use driftnet_release::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Alert, Delivery, Entry, Finding, History, Rollout, Shore, Watch};
+use crate::{Alert, Delivery, Entry, Finding, History, Rollout, Shore, ShoreView, Watch};
 use driftnet_node::Time;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -25,6 +25,10 @@ pub struct FleetView {
     pub delivery: Option<Delivery>,
     /// The whole roster.
     pub boats: Vec<BoatView>,
+    /// Every shore, this one first. The list is empty at a shore that stands alone.
+    pub shores: Vec<ShoreView>,
+    /// The boats that are connected to this shore by the backhaul.
+    pub gateways: Vec<String>,
     pub history: History,
     /// The latest entries, oldest first.
     pub audit: Vec<Entry>,
@@ -125,6 +129,8 @@ impl Shore {
             trial,
             delivery: self.tracker.as_ref().map(|tracker| tracker.delivery.clone()),
             boats: boats.collect(),
+            shores: self.shores(now),
+            gateways: self.gateways(),
             history: self.state.history(),
             audit: self.log.entries().to_vec(),
         }

@@ -4,6 +4,7 @@
 
 use std::{io, ops::Range, path::Path, sync::Mutex};
 
+use bytes::Bytes;
 use driftnet_release::{BitSet, Chunk, Hash, Index, Part, Release, Symbol, Verified, XorSet};
 
 use crate::{
@@ -101,6 +102,14 @@ impl Store {
             })
         };
         xor.chunks().iter().map(read).collect()
+    }
+
+    pub(crate) fn read_chunk(&self, chunk: &ChunkRef) -> Result<Bytes, JobError> {
+        Ok(self.loose(&chunk.release, chunk.part, chunk.number, self.hash_of(chunk)?)?.bytes.clone())
+    }
+
+    pub(crate) fn save_chunk(&self, chunk: &ChunkRef, bytes: Bytes) -> Result<(), JobError> {
+        self.save_delta(&chunk.release, &[Chunk::verify(bytes, self.hash_of(chunk)?, &*self.math)?])
     }
 
     fn hash_of(&self, chunk: &ChunkRef) -> Result<Hash, JobError> {

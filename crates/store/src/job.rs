@@ -47,6 +47,10 @@ pub enum Job {
     /// Reads a chunk (from a built version too), checks it and makes these symbols. A loose chunk that
     /// fails the check is removed. The last two that passed it are kept in memory.
     Encode(ChunkRef, XorSet, Range<u16>),
+    /// Reads a chunk of a delta for the backhaul, and checks it. A chunk that fails the check is removed.
+    ReadChunk(ChunkRef),
+    /// Checks a chunk from the backhaul against its hash, and saves it.
+    SaveChunk(ChunkRef, Bytes),
     /// Makes the version's folder whole. Each block comes from wherever it verifies: the folder itself, the
     /// delta applied to `base`, a chunk fetched for it, or any other built version. For the factory version,
     /// its parity too. A folder that is not whole is never visible under its final name for the first time.
@@ -156,6 +160,7 @@ impl Job {
             Self::SaveDelta(..) | Self::Assemble(..) | Self::Encode(..) | Self::RemoveDelta(_) => {
                 Lane::Chunks
             }
+            Self::ReadChunk(_) | Self::SaveChunk(..) => Lane::Chunks,
             Self::Build { .. } | Self::Scrub(_) | Self::SaveSlowestLoad(_) => Lane::Builds,
             Self::SaveSecond(_) => Lane::Second,
             Self::SpareDelta(_) | Self::SpareAudit(_) => Lane::Spares,
@@ -179,6 +184,8 @@ pub enum Done {
     SaveDelta(Release, Result<(), JobError>),
     Assemble(ChunkRef, Result<(), JobError>),
     Encode(ChunkRef, Result<Vec<Verified<Symbol>>, JobError>),
+    ReadChunk(ChunkRef, Result<Bytes, JobError>),
+    SaveChunk(ChunkRef, Result<(), JobError>),
     Build(Release, Result<(), JobError>),
     Verify(Release, Result<Repairs, JobError>),
     VerifyFactory(Result<Repairs, JobError>),

@@ -210,6 +210,8 @@ impl Store {
             }
             Job::Assemble(chunk, symbols) => Done::Assemble(chunk.clone(), self.assemble(&chunk, symbols)),
             Job::Encode(chunk, xor, wanted) => Done::Encode(chunk.clone(), self.encode(&chunk, xor, wanted)),
+            Job::ReadChunk(chunk) => Done::ReadChunk(chunk.clone(), self.read_chunk(&chunk)),
+            Job::SaveChunk(chunk, bytes) => Done::SaveChunk(chunk.clone(), self.save_chunk(&chunk, bytes)),
             Job::Build { release, base } => Done::Build(release.clone(), self.build(&release, base.as_ref())),
             Job::Verify(release) => Done::Verify(release.clone(), self.verify(&release)),
             Job::KeepParity(release) => Done::KeepParity(release.clone(), self.keep_parity(&release)),

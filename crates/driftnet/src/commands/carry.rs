@@ -199,6 +199,10 @@ fn ensure_kept(release: &Release, outline: &Ledger, config: &Config, station: &C
 /// A delta takes minutes to spread, and meanwhile only shore's second place can have another copy.
 pub fn tell_of_copies(station: &Client, release: &Release) {
     let version = release.version;
+    let shores = station.status().ok().and_then(|it| it.fleet).map(|fleet| fleet.shores).unwrap_or_default();
+    if !shores.is_empty() {
+        return warn(crate::status::shores::copies(&shores, version));
+    }
     match wait_for_spare(station, release) {
         Ok(()) => warn(format_args!(
             "Version {version} is saved here and in the second place, and no other station has it until it has spread."

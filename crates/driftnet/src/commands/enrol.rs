@@ -19,6 +19,7 @@ use serde_json::json;
 use super::{
     Format,
     fleet::{Fleet, FleetArgs},
+    shores::Shores,
     terminal::bar,
 };
 use crate::{
@@ -71,7 +72,7 @@ impl Enrol {
         let mut boats = roster.amended(fleet.trust()).boats.len();
         let is_taken = |name: &String| so_far.iter().any(|boat| boat.name == *name);
         if enrolled.is_empty() || !self.names.iter().all(is_taken) {
-            let recruits = self.recruits(&so_far)?;
+            let recruits = self.recruits(&so_far, Shores::read(&fleet)?)?;
             self.enrol(&mut fleet, &recruits)?;
             boats += recruits.len();
             enrolled.extend(recruits.into_iter().map(|new| (new.plate.name, new.plate.number)));
@@ -141,10 +142,10 @@ impl Enrol {
         Ok(finished)
     }
 
-    fn recruits(&self, so_far: &[Member]) -> Result<Vec<Recruit>> {
+    fn recruits(&self, so_far: &[Member], shores: Shores) -> Result<Vec<Recruit>> {
         let last = so_far.last().map_or(BoatId::SHORE, |boat| boat.id);
         let mut taken: BTreeSet<_> = so_far.iter().map(|boat| boat.name.clone()).collect();
-        taken.insert(Nameplate::shore().name);
+        taken.extend(shores.into_names());
         let recruit = |place: usize| {
             let number = u16::try_from(usize::from(last.0) + 1 + place).ok();
             let number = number.filter(|&number| number <= BoatId::LAST_BOAT.0);
@@ -199,7 +200,7 @@ fn announce(fleet: &mut Fleet, boats: Vec<Member>, root: &Secret<role::Root>) ->
     fleet.amend(Change::Enrol { boats, frame_key }, root)
 }
 
-fn is_name(name: &str) -> bool {
+pub fn is_name(name: &str) -> bool {
     (1..=MAX_NAME).contains(&name.len())
         && name.chars().all(|c| c.is_ascii_alphanumeric() || "-_".contains(c))
 }

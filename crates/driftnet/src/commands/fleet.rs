@@ -18,12 +18,12 @@ use driftnet_release::{
 use driftnet_store::{Done, Job, RealDisk, Store};
 use serde_json::json;
 
-use super::{Format, carry, new_model::NewModel, restored, terminal::busy};
+use super::{Format, carry, new_model::NewModel, restored, shores::Shores, terminal::busy};
 use crate::{
     BundleWriter, config,
     data::Data,
     files::{self, DraftFolder},
-    identity::{self, random_seed},
+    identity::{self, Nameplate, random_seed},
     lock::Lock,
     warn,
 };
@@ -97,6 +97,9 @@ pub struct NewShore {
     /// The folder to make
     #[arg(long, value_name = "FOLDER")]
     out: PathBuf,
+    /// A new name, such as shore-west, adds a shore. One that the fleet has replaces that shore
+    #[arg(long, default_value = "shore", value_parser = super::quantities::name)]
+    name: String,
 }
 
 impl NewShore {
@@ -106,20 +109,27 @@ impl NewShore {
         let boats = fleet.roster()?.amended(fleet.trust()).boats.len();
         let roster = fs::read(identity::roster_path(&fleet.folder))?;
 
+        let (draft, mut shores) = (DraftFolder::new(&self.out)?, Shores::read(&fleet)?);
+        let plate = Nameplate { number: shores.enrol(&fleet, &self.name)?, name: self.name };
+        let mark = fleet.folder.join(HAS_SHORE);
+        let has_shore = fs::exists(&mark).with_context(|| format!("cannot look for {}", mark.display()))?;
+        // Such a shore learns the past from the shared log.
+        let joins = plate.number != BoatId::SHORE || has_shore && shores.are_several();
+
         fleet.mend_factory()?;
-        let station = fleet.draft_station(DraftFolder::new(&self.out)?, self.fleet.link, |folder| {
+        let station = fleet.draft_station(draft, self.fleet.link, |folder| {
             identity::write_key(folder, &key)?;
             identity::write_station_key(
                 folder,
-                BoatId::SHORE,
+                plate.number,
                 &fleet.shore_key()?,
                 &fleet.root_key()?,
                 fleet.trust(),
             )?;
+            joins.then(|| plate.write(folder)).transpose()?;
             files::replace(&identity::roster_path(folder), &roster)
         })?;
-        let mark = fleet.folder.join(HAS_SHORE);
-        let replaces = fs::exists(&mark).with_context(|| format!("cannot look for {}", mark.display()))?;
+        let replaces = has_shore && !joins;
         if replaces {
             restored::mark(&Data::open(&station.path().join(config::DATA))?)?;
         }
@@ -128,7 +138,10 @@ impl NewShore {
             "Made the shore station for {boats} boats. Set its radio in {}, then run `driftnet shore` there.",
             self.out.join(config::FILE_NAME).display()
         );
-        if replaces {
+        if joins {
+            text +=
+                "\nIt is one of several, so it first needs `driftnet certify`, and [backhaul] in its config.";
+        } else if replaces {
             text += &format!(
                 "\nThe fleet has had another, so this one publishes nothing until it has met a boat. If no other ever \
                  published, you can remove {} and make it again.",

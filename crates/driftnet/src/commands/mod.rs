@@ -4,6 +4,7 @@ mod amend;
 mod backup;
 mod base;
 mod carry;
+mod certify;
 mod clutter;
 mod enrol;
 mod fleet;
@@ -20,6 +21,7 @@ mod reverts;
 mod review;
 mod rollout;
 mod rules;
+mod shores;
 mod stage;
 mod station;
 mod terminal;
@@ -60,8 +62,10 @@ enum Command {
     NewFleet(fleet::NewFleet),
     /// Add boats to the fleet, and make a ready folder for each
     Enrol(enrol::Enrol),
-    /// Make the shore station's folder, for the boats enrolled so far
+    /// Make a shore station's folder, for the boats enrolled so far
     NewShore(fleet::NewShore),
+    /// Make the certificates by which shores and gateways know each other, and etcd knows shores
+    Certify(certify::Certify),
     /// Replace the root, release or rollout key
     Rotate(amend::Rotate),
     /// Shut boats out of the fleet, and replace the key that models travel under
@@ -132,6 +136,7 @@ impl Cli {
             Command::NewFleet(command) => command.run(format),
             Command::Enrol(command) => command.run(format),
             Command::NewShore(command) => command.run(format),
+            Command::Certify(command) => command.run(format),
             Command::Boat(station) => daemon::run(&station.config, Role::Boat),
             Command::Shore(station) => daemon::run(&station.config, Role::Shore),
             Command::Publish(command) => command.run(format),

@@ -21,6 +21,7 @@ use super::{detector::Exit, server::Call};
 const CAPACITY: usize = 64;
 
 pub enum Input {
+    Backhaul(driftnet_shore::backhaul::Input),
     Done(Done),
     Detector(Exit),
     Diagnosis(Diagnosis),

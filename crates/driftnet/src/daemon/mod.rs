@@ -9,6 +9,7 @@
 //! The store is safe against a kill at any moment. A signal to end waits only for a revert, or its `stop`.
 
 mod addresses;
+pub mod backhaul;
 pub mod detector;
 mod diagnosis;
 mod inbox;
@@ -123,6 +124,7 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
         Role::Boat => Udp::open_when_possible(&config.radio),
         Role::Shore => Udp::open(&config.radio)?,
     };
+    let backhaul = backhaul::start(config, id, &charter, post.clone())?;
     let dashboard = serve_web(config, role);
     let note = (role == Role::Shore).then(|| Note::read(&replicas));
     server::open(config, dashboard, note.clone(), &post).context("cannot make the control socket")?;
@@ -146,6 +148,7 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
         id,
         clock,
         udp,
+        backhaul,
         addresses: Addresses::new(config.radio.neighbours.clone()),
         workers: Workers::start(store, &post)?,
         symptoms: match role {
@@ -171,7 +174,11 @@ fn settings(config: &Config, role: Role, trust: &Trust) -> Result<(String, Setti
         Role::Shore => {
             let keys = identity::read_keys::<role::Rollout>(folder)?;
             let credentials = Credentials::new(keys, identity::read_roster(folder, trust)?);
-            (Nameplate::shore(), Some(credentials), Retention::SHORE)
+            (
+                Nameplate::of_shore(folder)?,
+                Some(backhaul::with_membership(config, credentials)?),
+                Retention::SHORE,
+            )
         }
     };
     // It can still keep its model running, and may hear a rollback.

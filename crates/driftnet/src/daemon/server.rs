@@ -210,10 +210,10 @@ impl Server {
             releases.extend(
                 part.records.first().filter(|_| !is_records).and_then(|it| Some(it.content.release()?.id())),
             );
-            if let unsynced @ Reply::Unsynced(_) =
-                self.ask(stream, VerifiedRequest::Submit(part, who.clone()))?
-            {
-                reply = unsynced;
+            match self.ask(stream, VerifiedRequest::Submit(part, who.clone()))? {
+                unsynced @ Reply::Unsynced(_) => reply = unsynced,
+                unknown @ Reply::Unknown(_) => return Ok(unknown),
+                _ => {}
             }
             *has_begun |= is_news;
         }

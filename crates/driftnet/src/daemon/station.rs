@@ -35,6 +35,7 @@ pub struct Station {
     pub id: BoatId,
     pub clock: Clock,
     pub udp: Udp,
+    pub backhaul: Option<driftnet_backhaul::Backhaul>,
     pub addresses: Addresses,
     pub workers: Workers,
     pub detector: Detector,
@@ -70,6 +71,7 @@ impl Station {
             }
             for input in if ready.inputs { inbox.collect()? } else { Vec::new() } {
                 match input {
+                    Input::Backhaul(input) => self.node.handle_backhaul(self.clock.now(), input),
                     Input::Done(done) => self.node.handle_done(self.clock.now(), done),
                     Input::Detector(exit) => self.finish_command(exit),
                     Input::Diagnosis(diagnosis) => self.node.set_diagnosis(diagnosis),
@@ -185,6 +187,9 @@ impl Station {
                 Output::Event(event) if needs_operator(&event) => log::alert(&event),
                 Output::Event(event) => log::event(&event),
             }
+        }
+        if let Some(backhaul) = &self.backhaul {
+            std::iter::from_fn(|| self.node.poll_backhaul()).for_each(|output| backhaul.send(output));
         }
         self.stop_deadline.follow(&self.node);
         self.workers.set_reverting(self.node.is_reverting());

@@ -62,7 +62,7 @@ pub fn examine(config_file: &Path, with_radio: bool) -> Findings {
     cap(config.radio.nominal(), &mut findings);
     bind(&config, &mut findings);
     let plate = if identity::roster_path(&config.identity).exists() {
-        Ok(Nameplate::shore())
+        Nameplate::of_shore(&config.identity)
     } else {
         Nameplate::read(&config.identity)
     };
@@ -129,6 +129,7 @@ fn records(config: &Config) -> Result<Ledger> {
 fn keys(config: &Config, plate: &Nameplate, ledger: &Ledger) -> Result<String> {
     let folder = &config.identity;
     identity::check(folder, plate.number, ledger.trust())?;
+    crate::daemon::backhaul::check(config, plate.number)?;
     ensure!(
         identity::read_keys::<role::Root>(folder).is_err()
             && identity::read_keys::<role::Release>(folder).is_err(),

@@ -54,6 +54,7 @@ pub enum Kind {
     CannotGoOn,
     Twins,
     Cloned,
+    ShoreInTrouble,
     Test,
 }
 

@@ -149,6 +149,7 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
             Alert::NoRolloutKey | Alert::CannotSave | Alert::Stuck(_) | Alert::HearsNoBoat,
         ) => Kind::CannotGoOn,
         AuditAction::Alerted(Alert::UnrecordedRollback(_)) => Kind::Recalled,
+        AuditAction::Alerted(Alert::Shore { .. }) => Kind::ShoreInTrouble,
         AuditAction::Alerted(Alert::Twins(_)) => Kind::Twins,
         AuditAction::Alerted(Alert::Cloned { .. }) => Kind::Cloned,
         _ => return None,
@@ -209,6 +210,8 @@ mod tests {
         };
         let (audit, boats) = ((1..).zip(actions).map(entry).collect(), (1..).zip(boats).map(boat).collect());
         FleetView {
+            shores: Vec::new(),
+            gateways: Vec::new(),
             unix_s: 0,
             recovered: true,
             restored: false,

@@ -9,6 +9,7 @@ mod health;
 mod offers;
 mod overview;
 mod recall;
+pub mod shores;
 pub mod unreverted;
 pub mod verdict;
 pub mod words;
@@ -77,6 +78,7 @@ impl fmt::Display for StationStatus {
             None => writeln!(f, "Boat {name} (number {}): {}.", status.id, words::unconfirmed(status.stop))?,
         }
         writeln!(f, "Neighbours: {}. Records: {}.", status.neighbours, status.records)?;
+        self.fleet.iter().flat_map(shores::lines).try_for_each(|line| writeln!(f, "{line}"))?;
         if let Some(Coordinates { latitude, longitude }) = status.position {
             writeln!(f, "Latitude {latitude:.5}, longitude {longitude:.5}.")?;
         }

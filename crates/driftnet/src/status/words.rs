@@ -108,6 +108,9 @@ pub fn alert(alert: &Alert) -> String {
         }
         Alert::Twins(_) => "Roll it back, and publish the right one under a higher number",
         Alert::SecondShore { .. } => "Stop one of them. If the other is not yours, rotate the rollout key",
+        Alert::Shore { .. } => {
+            "See to that shore, its etcd member and its link. `driftnet status` there says more"
+        }
         Alert::Cloned { .. } => "Enrol one under a name of its own, or revoke the boat",
     };
     format!("ALERT: {}. {remedy}", trouble(alert))
@@ -136,6 +139,7 @@ fn trouble(alert: &Alert) -> String {
             "a second shore is running, and this one leaves the reports, the verdict and the rollout to it"
                 .into()
         }
+        Alert::Shore { name, trouble } => format!("{name} {}", super::shores::trouble(*trouble)),
         Alert::Cloned { name, .. } => format!("two boats are running as {name}"),
     }
 }

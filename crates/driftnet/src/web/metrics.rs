@@ -108,6 +108,7 @@ fn alerts(out: &mut Metrics, alerts: &[Alert]) {
         ("hears_no_boat", count(|alert| *alert == Alert::HearsNoBoat)),
         ("twins", count(|alert| matches!(alert, Alert::Twins(_)))),
         ("second_shore", count(|alert| matches!(alert, Alert::SecondShore { .. }))),
+        ("shore", count(|alert| matches!(alert, Alert::Shore { .. }))),
         ("cloned", count(|alert| matches!(alert, Alert::Cloned { .. }))),
     ];
     out.gauges("alerts", "What needs the operator. `driftnet status` says more", "reason", reasons);

@@ -9,7 +9,7 @@ use crate::history::Happening;
 /// loading 600 MB at the default disk speed takes 12.
 const RESTART_LIMIT: f64 = 300.0;
 
-pub(super) fn check(boat: &str, log: &Log) -> Vec<Breach> {
+pub(super) fn check(is_shore: bool, log: &Log) -> Vec<Breach> {
     let mut breaches = Vec::new();
     let mut without_model_since = None;
     for entry in &log.entries {
@@ -27,9 +27,7 @@ pub(super) fn check(boat: &str, log: &Log) -> Vec<Breach> {
     }
     let end = log.end();
     // Shore has no detector.
-    if !boat.starts_with("shore")
-        && without_model_since.is_some_and(|since| end.awake - since > RESTART_LIMIT)
-    {
+    if !is_shore && without_model_since.is_some_and(|since| end.awake - since > RESTART_LIMIT) {
         breaches.push((end.t, "ran no model after it was restarted".into()));
     }
     breaches

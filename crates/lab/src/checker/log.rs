@@ -88,7 +88,7 @@ impl<'a> Logs<'a> {
         let (mut boats, mut signed) = (BTreeMap::<_, Log>::new(), Signed::default());
         for Line { t, boat, event } in history {
             match event {
-                Happening::Install { version, hash } | Happening::Publish { version, hash, .. } => {
+                Happening::Install { version, hash, .. } | Happening::Publish { version, hash, .. } => {
                     signed.models.entry(*version).or_insert((*t, hash));
                 }
                 Happening::Stage { version, includes, step_back, .. } => {

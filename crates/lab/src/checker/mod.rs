@@ -20,7 +20,7 @@ pub(crate) use self::{
     log::{Entry, Log, Logs},
     rollback::reverts,
 };
-use crate::history::Line;
+use crate::history::{Line, is_shore};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Violation {
@@ -47,7 +47,7 @@ pub fn check(history: &[Line]) -> Vec<Violation> {
         let breaches = [
             integrity::check(log, &signed),
             rollback::check(log, &boats),
-            fallback::check(boat, log),
+            fallback::check(is_shore(history, boat), log),
             staging::check(boat, log, &signed),
         ];
         for (promise, breaches) in (1..).zip(breaches) {

@@ -51,6 +51,12 @@ pub(super) fn check(boat: &str, log: &Log, signed: &Signed) -> Vec<Breach> {
                 }
                 course.run(version, entry.awake);
             }
+            Happening::OrderLost { order } => {
+                breaches.push((entry.t, format!("lost the order of event {order}, which was confirmed")));
+            }
+            Happening::RefusedOrderObeyed { order } => {
+                breaches.push((entry.t, format!("obeyed the order of event {order}, which was refused")));
+            }
             Happening::Activated { version } => course.activate(version),
             Happening::LoadFailed { version } if revert.hindered == Some(true) => {
                 _ = course.refused.insert(version)

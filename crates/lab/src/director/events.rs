@@ -7,7 +7,7 @@ use driftnet_shore::Plan;
 
 use super::{Director, Fleet, Tamper, disks::strike};
 use crate::{
-    history::{Happening, Life, Mishap},
+    history::{Answer, Happening, Life, Mishap},
     scenario::{Action, Boats, HoldBack, Publish, SHORE, Selector, Station, Trigger, Version, When},
     sickness::Sickness,
     units::{MILLISECOND, Micros, SECOND, Span},
@@ -23,12 +23,24 @@ const STAGE_PATIENCE: Micros = 40 * SECOND;
 #[derive(Clone, Default)]
 pub(super) struct Progress {
     pub fired: Option<Micros>,
+    /// Where there are several shores: whether its order has yet to be answered, and then when and how it was.
+    pub awaits_answer: bool,
+    pub answer: Option<(Micros, Answer)>,
+    /// The rollout that was under way when its order was given, and the version that held boats back.
+    pub rollout_before: (Option<Version>, Option<Version>),
     /// What its own `boats` chose.
     pub chosen: Vec<Station>,
     /// What the `random` selectors of its `when` chose. They are drawn once.
     pub watched: Option<Vec<Station>>,
     /// The chunks that the boats of a `when` with `together` have not yet been seen to hold, and how many there are.
     pub unseen: (Vec<PathBuf>, usize),
+}
+
+impl Progress {
+    /// When the event fired, or when its order was answered.
+    fn ended(&self) -> Option<Micros> {
+        self.answer.as_ref().map(|(at, _)| *at).or(self.fired).filter(|_| !self.awaits_answer)
+    }
 }
 
 impl Director<'_> {
@@ -49,7 +61,7 @@ impl Director<'_> {
                 now = fleet.now(now);
                 self.events[index].fired = Some(now);
                 if let Err(refusal) = self.fire(now, index, fleet) {
-                    self.refusals.push(format!("event {} was refused: {refusal:#}", index + 1));
+                    self.note_refusal(index, &format!("{refusal:#}"));
                 }
             }
         }
@@ -70,12 +82,13 @@ impl Director<'_> {
                 .due_at(index)
                 .map(|at| if at <= now && self.is_staging(now) { now + WHEN_EVERY } else { at }),
         });
-        times.min().unwrap_or(Micros::MAX)
+        let answers = self.events.iter().any(|event| event.awaits_answer).then_some(now + WHEN_EVERY);
+        times.chain(answers).min().unwrap_or(Micros::MAX)
     }
 
     /// When the last event fired (time zero if there are none), once they all have.
     pub(super) fn last_event(&self) -> Option<Micros> {
-        self.events.iter().try_fold(self.scenario.warm_up.0, |last, event| Some(last.max(event.fired?)))
+        self.events.iter().try_fold(self.scenario.warm_up.0, |last, event| Some(last.max(event.ended()?)))
     }
 
     pub(super) fn unfired(&self) -> impl Iterator<Item = String> {
@@ -87,7 +100,7 @@ impl Director<'_> {
         let zero = self.scenario.warm_up.0;
         match (&self.scenario.events[index].trigger, index.checked_sub(1)) {
             (Trigger::At(span), _) | (Trigger::After(span), None) => Some(zero + span.0),
-            (Trigger::After(span), Some(previous)) => Some(self.events[previous].fired? + span.0),
+            (Trigger::After(span), Some(previous)) => Some(self.events[previous].ended()? + span.0),
             (Trigger::When(_), _) => None,
         }
     }
@@ -107,12 +120,14 @@ impl Director<'_> {
 
     fn fire(&mut self, now: Micros, index: usize, fleet: &mut impl Fleet) -> Result<()> {
         let action = &self.scenario.events[index].action;
-        let chosen = match (action.boats(), action) {
+        let mut chosen = match (action.boats(), action) {
             (Some(boats), _) => self.select(index, boats, fleet),
             (None, Action::Heal { .. }) => fleet
                 .with_medium(|medium| self.scenario.chart.stations().filter(|&s| medium.is_cut(s)).collect()),
+            (None, Action::HealBackhaul { .. }) => self.scenario.on_backhaul(),
             (None, _) => self.scenario.chart.boats().collect(),
         };
+        chosen.retain(|station| !self.knowledge.destroyed.contains(station));
         self.events[index].chosen.clone_from(&chosen);
         let mut on_disks = |(tamper, event): (Tamper, Happening)| {
             chosen.iter().try_for_each(|&at| self.tamper(now, at, (tamper.clone(), event.clone()), fleet))
@@ -140,24 +155,46 @@ impl Director<'_> {
             }
             Action::Rot { what, .. } => return self.corrupt(now, &chosen, what, fleet),
             Action::Publish(ref release) => return self.publish(now, index, release, fleet),
-            Action::Stage { version, percent, step_back } => {
-                return fleet.stage(version, percent, step_back).map(|()| self.staging_since = Some(now));
+            Action::Stage { version, percent, step_back, .. } => {
+                let given = self.give(index, fleet)?;
+                return fleet
+                    .stage(given, version, percent, step_back)
+                    .map(|()| self.staging_since = Some(now));
             }
-            Action::Rollout { version, ref stages, soak, hold_back, step_back } => {
+            Action::Rollout { version, ref stages, soak, hold_back, step_back, .. } => {
                 let plan = plan(stages.as_deref(), soak, hold_back, step_back)?;
                 let (stages, soak) = (plan.stages.clone(), Span(u64::from(plan.watch.soak_s) * SECOND));
-                fleet.rollout(version, plan)?;
+                let given = self.give(index, fleet)?;
+                fleet.rollout(given, version, plan)?;
                 self.staging_since = Some(now);
-                self.record(now, SHORE, Happening::Rollout { version, stages, soak, hold_back, step_back });
+                self.record(
+                    now,
+                    given.via,
+                    Happening::Rollout { version, stages, soak, hold_back, step_back },
+                );
                 return Ok(());
             }
             Action::Rollback { version, ref via } => {
-                let shore = Boats(vec![Selector::Name("shore".into())]);
-                let via = self.select(index, via.as_ref().unwrap_or(&shore), fleet);
+                let via = via.as_ref().map_or(vec![self.first_shore()], |via| self.select(index, via, fleet));
                 return self.rollback(now, version, &via, fleet);
             }
-            Action::Rotate {} => return fleet.rotate().map(|()| self.record(now, SHORE, Happening::Rotate)),
-            Action::Revoke { .. } => fleet.revoke(&chosen).map(|()| Happening::Revoke)?,
+            Action::Rotate {} => {
+                return fleet.rotate(self.first_shore()).map(|()| self.record(now, SHORE, Happening::Rotate));
+            }
+            Action::Revoke { .. } => fleet.revoke(self.first_shore(), &chosen).map(|()| Happening::Revoke)?,
+            Action::CutBackhaul { .. } => {
+                fleet.set_backhaul_side(&chosen, index + 1);
+                Happening::CutBackhaul { side: index + 1 }
+            }
+            Action::HealBackhaul { .. } => {
+                fleet.set_backhaul_side(&chosen, 0);
+                Happening::HealBackhaul
+            }
+            Action::Destroy { .. } => {
+                self.inflict(now, &Happening::Kill, &chosen, fleet);
+                chosen.iter().for_each(|&station| fleet.destroy(station));
+                Happening::Destroy
+            }
             Action::Cut { .. } => Happening::Cut,
             Action::Heal { .. } => Happening::Heal,
             Action::Move { by, over, .. } => Happening::Move { by, over },
@@ -224,12 +261,13 @@ impl Director<'_> {
         let base = base.unwrap_or_else(|| self.knowledge.newest_live());
         let model = self.models.get(&base).with_context(|| format!("version {base} is not published yet"))?;
         let model = model.changed(self.scenario.seed, version, delta.0);
-        fleet.prepare(version, base, &model)?;
+        let given = self.give(index, fleet)?;
+        fleet.prepare(given.via, version, base, &model)?;
         let now = fleet.now(now);
-        fleet.publish(version, base, &model, &refused_by)?;
+        fleet.publish(given, version, base, &model, &refused_by)?;
         self.record(
             now,
-            SHORE,
+            given.via,
             Happening::Publish { version, delta, base, starts, hash: model.hash().to_owned() },
         );
         self.knowledge.releases.entry(version).and_modify(|release| release.refused_by = refused_by);

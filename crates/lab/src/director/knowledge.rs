@@ -12,7 +12,7 @@ use driftnet_shore::{AuditAction, Doubt, Verdict};
 use super::blame::Blame;
 use crate::{
     history::{Happening, Life, Memory},
-    scenario::{Chart, FACTORY, Rot, SHORE, Station, Version},
+    scenario::{Chart, FACTORY, Rot, SHORE, Scenario, Station, Version},
     units::Micros,
 };
 
@@ -20,6 +20,9 @@ pub(crate) struct Knowledge {
     pub stations: Vec<State>,
     /// Those of the stations that are not shores.
     pub boats: Range<Station>,
+    /// The stations on the backhaul. Those with the same number reach each other.
+    pub backhaul_sides: BTreeMap<Station, usize>,
+    pub destroyed: BTreeSet<Station>,
     pub releases: BTreeMap<Version, Release>,
     /// Each rolled-back version, and the stations that its rollback was handed to.
     pub rollbacks: BTreeMap<Version, Vec<Station>>,
@@ -80,17 +83,20 @@ impl State {
 }
 
 impl Knowledge {
-    pub fn new(chart: &Chart, kept_deltas: usize) -> Self {
+    pub fn new(scenario: &Scenario) -> Self {
+        let chart = &scenario.chart;
         let stations = vec![State::default(); chart.stations().len()];
         Self {
             stations,
             boats: chart.boats(),
+            backhaul_sides: scenario.on_backhaul().into_iter().map(|station| (station, 0)).collect(),
+            destroyed: BTreeSet::new(),
             releases: BTreeMap::new(),
             rollbacks: BTreeMap::new(),
             rollout: None,
             held_back: None,
             confirming: false,
-            kept_deltas,
+            kept_deltas: scenario.fleet.keep.deltas(),
         }
     }
 
@@ -131,6 +137,11 @@ impl Knowledge {
                 self.confirming =
                     matches!(action, AuditAction::Judged { finding, .. } if sick.contains(&finding.verdict));
             }
+            Happening::CutBackhaul { side } => {
+                _ = self.backhaul_sides.entry(station).and_modify(|it| *it = side)
+            }
+            Happening::HealBackhaul => _ = self.backhaul_sides.entry(station).and_modify(|it| *it = 0),
+            Happening::Destroy => _ = self.destroyed.insert(station),
             _ if stale => {}
             Happening::HeardStage { version, percent } => state.hear_stage(version, percent),
             Happening::HeardRollback { version } => self.hear_rollback(station, version),

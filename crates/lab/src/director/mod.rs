@@ -6,21 +6,22 @@ mod company;
 mod disks;
 mod events;
 mod knowledge;
+mod orders;
 mod select;
 mod settled;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Result, bail};
-use driftnet_shore::Plan;
+use driftnet_shore::{FleetView, Plan};
 use driftnet_store::Disk;
 
-pub use self::disks::Tamper;
 pub(crate) use self::knowledge::Knowledge;
 use self::{company::Company, events::Progress};
+pub use self::{disks::Tamper, orders::Given};
 use crate::{
     checker::Logs,
-    history::{Happening, Life, Line},
+    history::{Answer, Happening, Life, Line},
     misbehaviour::Misbehaviour,
     model::Model,
     radio::Medium,
@@ -46,13 +47,14 @@ pub trait Fleet {
     }
 
     /// Whatever must be done before a release can be published, and is no part of its time.
-    fn prepare(&mut self, _version: Version, _base: Version, _model: &Model) -> Result<()> {
+    fn prepare(&mut self, _via: Station, _version: Version, _base: Version, _model: &Model) -> Result<()> {
         Ok(())
     }
 
     /// Signs a release at shore. The detectors of the boats that it is `refused_by` must fail to load it.
     fn publish(
         &mut self,
+        given: Given,
         version: Version,
         base: Version,
         model: &Model,
@@ -71,21 +73,33 @@ pub trait Fleet {
     }
 
     /// Orders shore to sign a stage. Shore itself says whom that includes.
-    fn stage(&mut self, version: Version, percent: f64, step_back: bool) -> Result<()>;
+    fn stage(&mut self, given: Given, version: Version, percent: f64, step_back: bool) -> Result<()>;
 
     /// Orders shore to walk these stages by itself.
-    fn rollout(&mut self, version: Version, plan: Plan) -> Result<()>;
+    fn rollout(&mut self, given: Given, version: Version, plan: Plan) -> Result<()>;
+
+    /// How the orders that were accepted above have ended since the last call, and when.
+    fn take_answers(&mut self) -> Vec<(Micros, Given, Answer)>;
+
+    /// What a shore that is awake knows.
+    fn view_from(&mut self, shore: Station) -> Result<FleetView>;
+
+    /// Lets these stations reach, over the backhaul, only those that are on the same side. All begin on side 0.
+    fn set_backhaul_side(&mut self, stations: &[Station], side: usize);
+
+    /// Does away with the disks of a station that is down for good.
+    fn destroy(&mut self, station: Station);
 
     /// Signs a rollback, and hands it to that station alone.
     fn rollback(&mut self, version: Version, via: Station) -> Result<()>;
 
     /// Replaces the root, release and rollout keys, by way of shore.
-    fn rotate(&mut self) -> Result<()> {
+    fn rotate(&mut self, _via: Station) -> Result<()> {
         bail!("only `sim` can rotate keys")
     }
 
     /// Shuts these boats out and replaces the frame key, by way of shore.
-    fn revoke(&mut self, _boats: &[Station]) -> Result<()> {
+    fn revoke(&mut self, _via: Station, _boats: &[Station]) -> Result<()> {
         bail!("only `sim` can revoke boats")
     }
 
@@ -114,7 +128,8 @@ pub trait Fleet {
 /// All times are counted from the start of the warm-up, when every station is started.
 ///
 /// Pass on what the boats do with [`record`](Self::record), and call [`step`](Self::step) at the moment
-/// that it last asked for (or any other), until it says that the run is over. Then [`finish`](Self::finish).
+/// that it last asked for (or any other), until it says that the run is over. Then
+/// [`check_orders`](Self::check_orders) while the stations still run, and [`finish`](Self::finish).
 pub struct Director<'a> {
     scenario: &'a Scenario,
     models: BTreeMap<Version, Model>,
@@ -143,13 +158,16 @@ pub struct Outcome {
 impl<'a> Director<'a> {
     pub fn new(scenario: &'a Scenario) -> Self {
         let factory = Model::factory(scenario.seed, scenario.fleet.model.0);
-        let install = Happening::Install { version: FACTORY, hash: factory.hash().to_owned() };
+        let further_shores =
+            scenario.chart.shores().skip(1).map(|shore| scenario.chart.name(shore).into()).collect();
+        let install =
+            Happening::Install { version: FACTORY, hash: factory.hash().to_owned(), further_shores };
         let mut director = Self {
             scenario,
             models: BTreeMap::from([(FACTORY, factory)]),
             sicknesses: BTreeMap::new(),
             history: Vec::new(),
-            knowledge: Knowledge::new(&scenario.chart, scenario.fleet.keep.deltas()),
+            knowledge: Knowledge::new(scenario),
             company: Company::default(),
             events: vec![Progress::default(); scenario.events.len()],
             refusals: Vec::new(),
@@ -176,9 +194,10 @@ impl<'a> Director<'a> {
             Happening::SentBad { .. } if self.knowledge.stations[station].life.is_hostile() => return,
             Happening::Stage { .. } => self.staging_since = None,
             Happening::HeardRollback { version }
-                if station == SHORE && !self.knowledge.rollbacks.contains_key(&version) =>
+                if self.scenario.chart.is_shore(station)
+                    && !self.knowledge.rollbacks.contains_key(&version) =>
             {
-                let via = self.scenario.chart.name(SHORE).to_owned();
+                let via = self.scenario.chart.name(station).to_owned();
                 self.record(at, SHORE, Happening::Rollback { version, via });
             }
             _ => {}
@@ -210,6 +229,7 @@ impl<'a> Director<'a> {
     /// Does what is due. Returns when to call again at the latest, or `None` when the run is over.
     pub fn step(&mut self, now: Micros, fleet: &mut impl Fleet) -> Option<Micros> {
         self.hops.get_or_insert_with(|| fleet.with_medium(|medium| medium.hops()));
+        self.take_answers(fleet);
         let limit = self.scenario.warm_up.0 + self.scenario.limit.0;
         if self.fire_due(now.min(limit), fleet) || now >= self.next_review.min(limit) {
             self.review(now, fleet);

@@ -70,7 +70,9 @@ fn islands(knowledge: &Knowledge, medium: &Medium, talks: &[bool]) -> Vec<Vec<St
         }
         let (mut island, mut explored) = (vec![first], 0);
         while let Some(&station) = island.get(explored).filter(|&&station| talks[station]) {
-            let near = medium.neighbours(station).iter().copied();
+            let sides = &knowledge.backhaul_sides;
+            let linked = sides.keys().filter(|other| sides.get(other) == sides.get(&station));
+            let near = medium.neighbours(station).iter().chain(linked).copied();
             island.extend(near.filter(|&near| talks[near] && !std::mem::replace(&mut placed[near], true)));
             explored += 1;
         }

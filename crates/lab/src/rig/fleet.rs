@@ -5,24 +5,26 @@ use std::{collections::BTreeMap, sync::Arc, thread, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 use driftnet_node::{Settings, Time};
 use driftnet_release::{BoatId, Content, Trust};
-use driftnet_shore::Plan;
+use driftnet_shore::{FleetView, Plan};
 use driftnet_store::{Disk, RealDisk};
 
 use super::{
     air::Air,
     attacker::Captured,
+    backhaul::Backhaul,
     clock::Clock,
     crew::Crew,
     disks::Disks,
     hosts::{self, Hub, Port},
     inspector::{Finding, Truth},
     operator::{BundleFile, Operator},
+    orders::Orders,
     radio::Antennas,
     usage::RigFigures,
 };
 use crate::{
-    director::{Fleet, Tamper},
-    history::{Happening, Life},
+    director::{Fleet, Given, Tamper},
+    history::{Answer, Happening, Life},
     hostile::{Attacker, Charge, Tactic, Tariff},
     misbehaviour::Misbehaviour,
     model::Model,
@@ -45,6 +47,8 @@ pub struct Processes<'a> {
     antennas: Arc<Antennas>,
     operator: Operator<'a>,
     air: Air,
+    backhaul: Backhaul,
+    orders: Orders,
     disks: Disks,
     trust: Trust,
     /// Releases that are signed and not yet handed to shore, by version and base.
@@ -65,17 +69,29 @@ impl<'a> Processes<'a> {
         }
         let disks = Disks::new(scenario, &operator);
         let (crew, antennas) = Crew::new(scenario, &operator, &operator.root, factory)?;
+        let backhaul = Backhaul::new(scenario, &operator)?;
+        let orders = Orders::new(scenario.chart.has_several_shores());
         let tap = crew.inspector.wiretap(operator.frame_key()?);
         let (clock, air) = Air::start(scenario, port, antennas.clone(), tap)?;
         let (trust, (captured, packed)) = (operator.trust()?, Default::default());
-        Ok(Self { scenario, clock, crew, captured, antennas, operator, air, disks, trust, packed })
+        Ok(Self {
+            scenario,
+            clock,
+            crew,
+            captured,
+            antennas,
+            operator,
+            air,
+            backhaul,
+            orders,
+            disks,
+            trust,
+            packed,
+        })
     }
 
     pub fn start_all(&mut self) {
-        self.operator
-            .stations
-            .clone()
-            .for_each(|station| self.crew.start(station, &self.operator, self.clock));
+        self.operator.stations.clone().for_each(|station| self.set_life(station, Life::Down, Life::Awake));
     }
 
     /// Moves the stations' receivers to where the radio has the stations.
@@ -163,12 +179,12 @@ impl Fleet for Processes<'_> {
         self.air.with_medium(act)
     }
 
-    fn prepare(&mut self, version: Version, base: Version, model: &Model) -> Result<()> {
+    fn prepare(&mut self, via: Station, version: Version, base: Version, model: &Model) -> Result<()> {
         if self.packed.contains_key(&(version, base)) {
             return Ok(());
         }
-        self.reach(SHORE)?;
-        let bundle = self.operator.pack(version, base, model)?;
+        self.reach(via)?;
+        let bundle = self.operator.pack(via, version, base, model)?;
         let contents = self.operator.read(&bundle, &self.trust)?;
         let manifest = contents.records.first().context("the bundle is empty")?;
         let chunks = contents.chunks.iter().map(|chunk| chunk.bytes.clone()).collect();
@@ -177,11 +193,18 @@ impl Fleet for Processes<'_> {
         Ok(())
     }
 
-    fn publish(&mut self, version: Version, base: Version, _: &Model, _: &[Station]) -> Result<()> {
+    fn publish(
+        &mut self,
+        given: Given,
+        version: Version,
+        base: Version,
+        _: &Model,
+        _: &[Station],
+    ) -> Result<()> {
         let (bundle, truth) = self.packed.remove(&(version, base)).expect("a release is prepared first");
-        self.reach(SHORE)?;
+        self.reach(given.via)?;
         self.crew.inspector.publish(truth);
-        self.operator.import(&bundle, SHORE)
+        self.orders.follow(given, self.operator.publish(given.via, &bundle)?)
     }
 
     fn sicken(&mut self, version: Version, sickness: Sickness) -> Result<()> {
@@ -196,28 +219,55 @@ impl Fleet for Processes<'_> {
         self.operator.misbehave(boat, misbehaviour)
     }
 
-    fn stage(&mut self, version: Version, percent: f64, step_back: bool) -> Result<()> {
-        self.reach(SHORE)?;
-        self.operator.stage(version, percent, step_back)
+    fn stage(&mut self, given: Given, version: Version, percent: f64, step_back: bool) -> Result<()> {
+        self.reach(given.via)?;
+        self.orders.follow(given, self.operator.stage(given.via, version, percent, step_back)?)
     }
 
-    fn rollout(&mut self, version: Version, plan: Plan) -> Result<()> {
-        self.reach(SHORE)?;
-        self.operator.rollout(version, &plan)
+    fn rollout(&mut self, given: Given, version: Version, plan: Plan) -> Result<()> {
+        self.reach(given.via)?;
+        self.orders.follow(given, self.operator.rollout(given.via, version, &plan)?)
     }
 
     fn rollback(&mut self, version: Version, via: Station) -> Result<()> {
         self.reach(via)?;
         // Shore knows every release. Without it the operator must go by what the boat knows.
-        let signer = if self.reach(SHORE).is_ok() { SHORE } else { via };
+        let signer = self
+            .scenario
+            .chart
+            .shores()
+            .filter(|_| !self.scenario.chart.is_shore(via))
+            .find(|&shore| self.reach(shore).is_ok())
+            .unwrap_or(via);
         let bundle = self.operator.sign_rollback(version, signer)?;
         self.crew.inspector.roll_back(version);
         self.operator.import(&bundle, via)
     }
 
+    fn take_answers(&mut self) -> Vec<(Micros, Given, Answer)> {
+        self.orders.take_answers(self.clock)
+    }
+
+    fn view_from(&mut self, shore: Station) -> Result<FleetView> {
+        self.reach(shore)?;
+        self.operator.view_from(shore)
+    }
+
+    fn set_backhaul_side(&mut self, stations: &[Station], side: usize) {
+        self.backhaul.wires.set_side(stations, side);
+    }
+
+    fn destroy(&mut self, station: Station) {
+        self.backhaul.etcd.iter().for_each(|etcd| etcd.lose_disk(station));
+    }
+
     fn set_life(&mut self, station: Station, from: Life, to: Life) {
         // A log that cannot be read now cannot be read by `take_news` either, which ends the run.
         let _ = self.crew.catch_up(station, self.clock);
+        if let Some(Err(error)) = self.backhaul.etcd.as_ref().map(|etcd| etcd.set_life(station, to)) {
+            let reason = format!("its etcd member failed: {error:#}");
+            self.crew.seen.push((self.clock.now(), station, Happening::Exited { reason }));
+        }
         match (from, to) {
             (_, Life::Down) => {
                 self.crew[station].kill();
@@ -249,6 +299,7 @@ impl Fleet for Processes<'_> {
         self.crew.inspector.allow_for(station, &tamper);
         if tamper.replaces_data() {
             self.crew[station].forget();
+            self.backhaul.etcd.iter().for_each(|etcd| etcd.lose_disk(station));
         }
         // A copy of a folder that is being written to could hold what no crash would leave.
         let freeze = tamper == Tamper::Snapshot && self.crew[station].is_awake();

@@ -1,19 +1,22 @@
 //! Plays a scenario on real processes: one shipped `driftnet` for each station, behind the lab's radio in
 //! real time. docs/rig.md says how to use it.
 //!
-//! - `operator`, `daemon`, `crew`, `fleet`: set the stations up and command them, as a person would.
+//! - `operator`, `orders`, `daemon`, `crew`, `fleet`: set the stations up and command them, as a person would.
 //! - `disks`, `volume`: wipe, corrupt and fill their disks, and cut their power.
 //! - `air`: carries their datagrams, by `radio` on one machine, or between `hosts`.
+//! - `backhaul`, `wires`, `etcd`: join shores and gateways by other means.
 //! - `gpsd`: tells them where they are.
 //! - `log`, `stand_in`, `health`, `inspector`: find out what they did.
 
 mod air;
 mod attacker;
+mod backhaul;
 mod binary;
 mod clock;
 mod crew;
 mod daemon;
 mod disks;
+mod etcd;
 mod fleet;
 mod gpsd;
 mod health;
@@ -21,11 +24,13 @@ mod hosts;
 mod inspector;
 mod log;
 mod operator;
+mod orders;
 mod radio;
 mod room;
 mod stand_in;
 mod usage;
 mod volume;
+mod wires;
 
 use std::{
     fs,
@@ -51,7 +56,7 @@ pub use self::{
 };
 use crate::{
     director::{Director, Fleet, Outcome},
-    scenario::{FACTORY, Publish, Scenario, Station, Version},
+    scenario::{FACTORY, Publish, SHORE, Scenario, Station, Version},
     units::{MILLISECOND, Micros, SECOND},
 };
 
@@ -137,6 +142,7 @@ pub fn watch(
         watcher(&View { now, director: &director, fleet: &fleet })?;
         thread::sleep(fleet.clock.until(next.min(now + READ_EVERY)));
     }
+    director.check_orders(fleet.clock.now(), &mut fleet);
     let end = fleet.clock.now();
     // What the boats do while they are being stopped is no part of the run.
     for (at, station, event) in fleet.halt()?.into_iter().filter(|&(at, ..)| at <= end) {
@@ -152,7 +158,12 @@ pub fn watch(
 fn prepare_first_release(scenario: &Scenario, director: &Director, fleet: &mut Processes) {
     if let Some(&Publish { version, delta, .. }) = scenario.releases().next() {
         // If shore refuses it will do so again when the event is due, and that goes in the report.
-        let _ = fleet.prepare(version, FACTORY, &director.factory().changed(scenario.seed, version, delta.0));
+        let _ = fleet.prepare(
+            SHORE,
+            version,
+            FACTORY,
+            &director.factory().changed(scenario.seed, version, delta.0),
+        );
     }
 }
 

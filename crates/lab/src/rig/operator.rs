@@ -14,7 +14,7 @@ use bytes::Bytes;
 use driftnet::{BundleReader, Group};
 use driftnet_node::BundlePart;
 use driftnet_release::{Direct, FrameKey, Secret, Trust, role};
-use driftnet_shore::{HoldBack, Plan};
+use driftnet_shore::{FleetView, HoldBack, Plan};
 use driftnet_store::{Contents, RealDisk, Store};
 
 use super::{gpsd::Gpsd, health, radio::Antennas};
@@ -88,7 +88,25 @@ impl<'a> Operator<'a> {
         let mut enrol = vec!["enrol", "--fleet", FLEET, "--out", STATIONS, "--link", "--"];
         enrol.extend(self.chart.boats().map(|boat| self.chart.name(boat)));
         self.run(&enrol)?;
-        self.run(&["new-shore", "--fleet", FLEET, "--out", &format!("{STATIONS}/shore"), "--link"]).map(drop)
+        self.chart.shores().map(|shore| self.chart.name(shore)).try_for_each(|name| {
+            self.run(&[
+                "new-shore",
+                "--fleet",
+                FLEET,
+                "--out",
+                &format!("{STATIONS}/{name}"),
+                "--name",
+                name,
+                "--link",
+            ])
+            .map(drop)
+        })
+    }
+
+    pub fn certify(&self, station: Station, options: &[&str]) -> Result<()> {
+        let name = self.chart.name(station);
+        let out = format!("{STATIONS}/{name}/identity");
+        self.run(&[&["certify", "--fleet", FLEET, "--out", &out], options, &["--", name]].concat()).map(drop)
     }
 
     pub fn configure(
@@ -126,7 +144,7 @@ impl<'a> Operator<'a> {
             if let Some(deltas) = scenario.fleet.keep.deltas.map(|deltas| deltas.get() as i64) {
                 config.insert("disk".into(), toml::toml! { deltas = deltas }.into());
             }
-            if station == SHORE {
+            if self.chart.is_shore(station) {
                 // Any free port, so that rigs can run side by side.
                 config.insert("web".into(), toml::toml! { listen = "127.0.0.1:0" }.into());
             } else {
@@ -156,7 +174,7 @@ impl<'a> Operator<'a> {
 
     /// The daemon's log and what its detector commands print both go to `log`.
     pub fn start(&self, station: Station, log: File) -> Result<Child> {
-        let role = if station == SHORE { "shore" } else { "boat" };
+        let role = if self.chart.is_shore(station) { "shore" } else { "boat" };
         let mut command = Command::new(&self.binary);
         if self.stations.len() > CROWD {
             command = Command::new("chrt");
@@ -167,11 +185,11 @@ impl<'a> Operator<'a> {
     }
 
     /// Packs and signs a release. Nobody knows of it until the bundle is imported.
-    pub fn pack(&self, version: Version, base: Version, model: &Model) -> Result<BundleFile> {
+    pub fn pack(&self, via: Station, version: Version, base: Version, model: &Model) -> Result<BundleFile> {
         let (name, version, base) = (format!("release-{version}"), version.to_string(), base.to_string());
         self.with_file(model, |file| {
             let publish = ["publish", file, "--version", &version, "--base", &base, "--yes"];
-            self.run_at(SHORE, &[&publish[..], &["--key", RELEASE_KEY, "--out", &name]].concat())
+            self.run_at(via, &[&publish[..], &["--key", RELEASE_KEY, "--out", &name]].concat())
         })?;
         Ok(BundleFile(name))
     }
@@ -191,6 +209,17 @@ impl<'a> Operator<'a> {
         self.run_at(station, &["import", name]).map(drop)
     }
 
+    /// This and the other orders return the running command.
+    pub fn publish(&self, via: Station, BundleFile(name): &BundleFile) -> Result<Child> {
+        self.order(via, format!("import {name}"), false)
+    }
+
+    pub fn view_from(&self, shore: Station) -> Result<FleetView> {
+        let mut status: serde_json::Value =
+            serde_json::from_slice(&self.run_at(shore, &["status", "--json"])?)?;
+        Ok(serde_json::from_value(status["fleet"].take())?)
+    }
+
     pub fn dashboard(&self) -> Result<String> {
         Ok(String::from_utf8(self.run_at(SHORE, &["dashboard"])?)?.trim().into())
     }
@@ -206,11 +235,11 @@ impl<'a> Operator<'a> {
         health::sicken(&self.root, version, sickness)
     }
 
-    pub fn stage(&self, version: Version, percent: f64, step_back: bool) -> Result<()> {
-        self.order(format!("stage {version} --percent {percent}"), step_back)
+    pub fn stage(&self, via: Station, version: Version, percent: f64, step_back: bool) -> Result<Child> {
+        self.order(via, format!("stage {version} --percent {percent}"), step_back)
     }
 
-    pub fn rollout(&self, version: Version, plan: &Plan) -> Result<()> {
+    pub fn rollout(&self, via: Station, version: Version, plan: &Plan) -> Result<Child> {
         let stages = plan.stages.iter().map(f64::to_string).collect::<Vec<_>>().join(",");
         let hold_back = match plan.hold_back {
             Some(HoldBack { percent: Some(percent), for_s }) => {
@@ -220,13 +249,13 @@ impl<'a> Operator<'a> {
             None => "--hold-back 0".to_owned(),
         };
         let line = format!("rollout {version} --stages {stages} --soak {}s {hold_back}", plan.watch.soak_s);
-        self.order(line, plan.watch.step_back)
+        self.order(via, line, plan.watch.step_back)
     }
 
     /// No argument in `line` has a space in it.
-    fn order(&self, line: String, step_back: bool) -> Result<()> {
+    fn order(&self, via: Station, line: String, step_back: bool) -> Result<Child> {
         let arguments: Vec<_> = line.split(' ').chain(step_back.then_some("--step-back")).collect();
-        self.run_at(SHORE, &arguments).map(drop)
+        self.launch(&[&arguments[..], &["--config", &self.config(via)]].concat())
     }
 
     /// Signs a rollback of a release that `signer` knows. Nobody hears of it until the bundle is imported.
@@ -236,7 +265,7 @@ impl<'a> Operator<'a> {
         Ok(BundleFile(name))
     }
 
-    fn config(&self, station: Station) -> String {
+    pub fn config(&self, station: Station) -> String {
         format!("{STATIONS}/{}/driftnet.toml", self.chart.name(station))
     }
 
@@ -260,13 +289,21 @@ impl<'a> Operator<'a> {
 
     /// Returns what the command printed.
     fn run(&self, arguments: &[&str]) -> Result<Vec<u8>> {
+        output_of(self.launch(arguments)?).with_context(|| format!("`driftnet {}` failed", arguments[0]))
+    }
+
+    fn launch(&self, arguments: &[&str]) -> Result<Child> {
         let mut command = Command::new(&self.binary);
         command.args(arguments).stdout(Stdio::piped()).stderr(Stdio::piped());
-        let output = self.spawn(&mut command)?.wait_with_output()?;
-        let complaint = String::from_utf8_lossy(&output.stderr);
-        ensure!(output.status.success(), "`driftnet {}` failed: {}", arguments[0], complaint.trim());
-        Ok(output.stdout)
+        self.spawn(&mut command)
     }
+}
+
+/// Waits for a command, and returns what it printed or fails with its complaint.
+pub fn output_of(command: Child) -> Result<Vec<u8>> {
+    let output = command.wait_with_output()?;
+    ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr).trim());
+    Ok(output.stdout)
 }
 
 /// A file of signed records, by its name in the run's folder.

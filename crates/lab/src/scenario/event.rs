@@ -48,12 +48,18 @@ pub enum Action {
         hold_back: Option<HoldBack>,
         #[serde(default)]
         step_back: bool,
+        via: Option<Boats>,
+        #[serde(default)]
+        may_be_refused: bool,
     },
     Stage {
         version: Version,
         percent: f64,
         #[serde(default)]
         step_back: bool,
+        via: Option<Boats>,
+        #[serde(default)]
+        may_be_refused: bool,
     },
     Rollback {
         version: Version,
@@ -68,6 +74,15 @@ pub enum Action {
     },
     Heal {
         boats: Option<Boats>,
+    },
+    CutBackhaul {
+        boats: Boats,
+    },
+    HealBackhaul {
+        boats: Option<Boats>,
+    },
+    Destroy {
+        boats: Boats,
     },
     Move {
         boats: Boats,
@@ -196,6 +211,9 @@ pub struct Publish {
     pub health: Option<Share>,
     pub sick: Option<Boats>,
     pub sick_after: Option<Span>,
+    pub via: Option<Boats>,
+    #[serde(default)]
+    pub may_be_refused: bool,
 }
 
 impl Event {
@@ -207,6 +225,16 @@ impl Event {
 }
 
 impl Action {
+    /// If this is an order that needs a majority: its `via`, and its `may_be_refused`.
+    pub fn order(&self) -> Option<(Option<&Boats>, bool)> {
+        match self {
+            Self::Publish(Publish { via, may_be_refused, .. })
+            | Self::Rollout { via, may_be_refused, .. }
+            | Self::Stage { via, may_be_refused, .. } => Some((via.as_ref(), *may_be_refused)),
+            _ => None,
+        }
+    }
+
     /// Its own `boats` key, if it has one.
     pub fn boats(&self) -> Option<&Boats> {
         match self {
@@ -215,8 +243,13 @@ impl Action {
             | Self::Stage { .. }
             | Self::Rollback { .. }
             | Self::Rotate {} => None,
-            Self::Heal { boats } | Self::Radio { boats, .. } | Self::Weather { boats, .. } => boats.as_ref(),
+            Self::Heal { boats }
+            | Self::HealBackhaul { boats }
+            | Self::Radio { boats, .. }
+            | Self::Weather { boats, .. } => boats.as_ref(),
             Self::Cut { boats }
+            | Self::CutBackhaul { boats }
+            | Self::Destroy { boats }
             | Self::Revoke { boats }
             | Self::Move { boats, .. }
             | Self::Hostile { boats, .. }

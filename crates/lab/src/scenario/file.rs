@@ -41,6 +41,7 @@ impl Scenario {
             ("fleet.shared_disk", fleet.shared_disk.map_or(1, |disk| disk.read.0.min(disk.write.0))),
             ("radio.rate", radio.rate.0),
             ("radio.nominal_rate", radio.nominal_rate().0),
+            ("backhaul.rate", self.backhaul.rate.0),
             ("radio.window", radio.window),
         ] {
             ensure!(value > 0, "{key} must be above zero");
@@ -62,6 +63,10 @@ impl Scenario {
         ensure!(radio.as_told().share >= LEAST_SHARE, "radio.share must be {LEAST_SHARE} or more");
         self.transfer.check_cap(radio.as_told()).map_err(anyhow::Error::msg)?;
         ensure!(fleet.sample_every.0 >= SECOND, "fleet.sample_every must be a second or more");
+        for name in &self.backhaul.gateways {
+            let is_boat = self.chart.find(name).is_some_and(|station| !self.chart.is_shore(station));
+            ensure!(is_boat, "backhaul.gateways: no boat is named {name:?}");
+        }
         for (index, event) in self.events.iter().enumerate() {
             self.check_event(event, &self.events[..index]).with_context(|| format!("event {}", index + 1))?;
         }
@@ -72,6 +77,9 @@ impl Scenario {
         if let Trigger::When(when) = &event.trigger {
             self.check_version(when.version)?;
             self.check_boats(&when.boats, earlier)?;
+        }
+        if let Some((Some(via), _)) = event.action.order() {
+            self.check_boats(via, earlier)?;
         }
         match &event.action {
             &Action::Publish(Publish { version, delta, base, ref sick, ref refused_by, .. }) => {

@@ -49,6 +49,8 @@ pub struct Scenario {
     pub fleet: FleetSettings,
     #[serde(default)]
     pub radio: RadioSettings,
+    #[serde(default)]
+    pub backhaul: BackhaulSettings,
     /// Every station's `[transfer]` table.
     #[serde(default)]
     pub transfer: transfer::Config,
@@ -64,6 +66,14 @@ pub struct Scenario {
 impl Scenario {
     pub fn strategy(&self) -> Box<dyn transfer::Strategy> {
         self.transfer.build(self.radio.kind).expect("checked as the scenario was read")
+    }
+
+    /// The shores and then the gateways, or nothing if one shore is all that there is.
+    pub fn on_backhaul(&self) -> Vec<Station> {
+        let is_gateway =
+            |&boat: &Station| self.backhaul.gateways.iter().any(|name| name == self.chart.name(boat));
+        let stations = Vec::from_iter(self.chart.shores().chain(self.chart.boats().filter(is_gateway)));
+        if stations.len() > 1 { stations } else { Vec::new() }
     }
 
     /// The sum of the `delta` sizes: one copy, when the air is counted.
@@ -117,6 +127,22 @@ pub struct FleetSettings {
     pub score_spread: f64,
     #[serde(default)]
     pub keep: Keep,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct BackhaulSettings {
+    /// Of each station, each way.
+    pub rate: BitRate,
+    pub latency: Span,
+    /// The names of the boats that are on the backhaul too.
+    pub gateways: Vec<String>,
+}
+
+impl Default for BackhaulSettings {
+    fn default() -> Self {
+        Self { rate: BitRate(20_000_000), latency: Span(50 * MILLISECOND), gateways: Vec::new() }
+    }
 }
 
 /// One disk, of which each job that is running gets an equal share.

@@ -1,7 +1,7 @@
 //! One simulated station, boat or shore: a clock, a disk, and a daemon that can be killed or paused.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeMap, BTreeSet},
     ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
     path::PathBuf,
@@ -9,11 +9,9 @@ use std::{
     time::Duration,
 };
 
-use driftnet_node::{
-    BundlePart, Frame, Ledger, Output, Retention, Settings, Time, Unconfirmed, wire::Unsealed,
-};
+use driftnet_node::{Frame, Ledger, Output, Retention, Settings, Time, wire::Unsealed};
 use driftnet_release::{BoatId, Version, verdict::Metric};
-use driftnet_shore::{Event, Order};
+use driftnet_shore::{Event, backhaul};
 use driftnet_store::{Done, Store};
 use rand::RngExt;
 
@@ -22,6 +20,7 @@ use super::{
     clock::Clock,
     daemon::{Daemon, Work},
     disk::MemoryDisk,
+    errands::Errands,
     inspector::Inspector,
     notes::Notebook,
     packet::{Incoming, Outgoing, Packet},
@@ -44,26 +43,13 @@ use crate::{
 /// Frames that wait for a paused daemon: about what Linux's default receive buffer holds.
 const SOCKET_BUFFER: usize = 92;
 
-#[derive(Clone)]
-pub(super) enum Errand {
-    Submit(BundlePart),
-    Order(Order),
-}
-
-impl Errand {
-    fn publishes(&self) -> Option<u32> {
-        let Self::Submit(bundle) = self else { return None };
-        Some(bundle.records.first().filter(|_| !bundle.chunks.is_empty())?.content.version()?.0)
-    }
-}
-
 pub(super) struct Boat {
     pub station: Station,
     /// What it sent, and its lines for the history, since they were last taken.
     pub sent: Vec<Outgoing>,
     pub lines: Vec<(Micros, Happening)>,
-    /// Why it turned errands down: other records reached it between their signing and their turn.
-    pub refusals: Vec<String>,
+    pub to_backhaul: Vec<(Micros, backhaul::Output)>,
+    pub from_backhaul: Vec<backhaul::Input>,
     pub notebook: Option<Box<Notebook>>,
     role: StationRole,
     now: Micros,
@@ -87,8 +73,7 @@ pub(super) struct Boat {
     paused_at: Option<Micros>,
     /// In all its pauses that have ended.
     paused_for: Micros,
-    /// From the operator, who waits for each to be confirmed and tries again after a restart.
-    errands: VecDeque<Errand>,
+    pub errands: Errands,
     seeds: Dice,
     /// When the detector first loaded each version, and the noise in its scores.
     loaded_at: BTreeMap<u32, Micros>,
@@ -105,7 +90,8 @@ impl Boat {
             station,
             sent: Vec::new(),
             lines: Vec::new(),
-            refusals: Vec::new(),
+            to_backhaul: Vec::new(),
+            from_backhaul: Vec::new(),
             notebook: Notebook::new(station),
             role,
             now: 0,
@@ -124,7 +110,7 @@ impl Boat {
             timer: None,
             paused_at: None,
             paused_for: 0,
-            errands: VecDeque::new(),
+            errands: Errands::new(scenario.chart.has_several_shores() && scenario.chart.is_shore(station)),
             loaded_at: BTreeMap::new(),
             noise: dice(scenario.seed, "health", station as u64),
             score_offset: sickness::offset(scenario, station),
@@ -227,10 +213,6 @@ impl Boat {
         }
     }
 
-    pub fn hand_over(&mut self, errand: Errand) {
-        self.errands.push_back(errand);
-    }
-
     pub fn ledger(&self) -> Option<&Ledger> {
         self.daemon.as_ref().map(|daemon| daemon.node.ledger())
     }
@@ -287,6 +269,10 @@ impl Boat {
     fn serve(&mut self, frames: &[Incoming], until: Micros, world: &World) -> Micros {
         let Some(mut daemon) = self.daemon.take() else { return Micros::MAX };
         self.react(&mut daemon, world);
+        for input in std::mem::take(&mut self.from_backhaul) {
+            daemon.node.handle_backhaul(self.time(), input);
+            self.react(&mut daemon, world);
+        }
         for &Incoming { at, ref packet, flips } in frames {
             self.catch_up(&mut daemon, at, world);
             self.now = self.now.max(at);
@@ -332,6 +318,7 @@ impl Boat {
 
     fn start(&mut self, world: &World) {
         self.inspector.start();
+        self.from_backhaul.clear();
         match Daemon::start(
             self.settings(world),
             self.role.credentials.clone(),
@@ -349,6 +336,7 @@ impl Boat {
         self.second.kill(self.disk_time());
         self.corrupt_what_waited();
         self.suspicion.outlive_the_daemon();
+        self.errands.outlive_the_daemon(self.now);
         self.timer = None;
         if let Some(daemon) = self.daemon.take() {
             self.note(self.inspector.fallbacks(self.disk_time(), daemon.node.ledger()));
@@ -369,7 +357,7 @@ impl Boat {
                     if matches!(done, Done::RemoveVersion(..) | Done::Build(..)) {
                         self.note(self.inspector.fallbacks(self.disk_time(), daemon.node.ledger()));
                     }
-                    if let Done::Assemble(chunk, Ok(())) = &done {
+                    if let Done::Assemble(chunk, Ok(())) | Done::SaveChunk(chunk, Ok(())) = &done {
                         self.inspector.fetched(chunk);
                         self.jot(|notebook, now| notebook.decoded(now, chunk));
                     }
@@ -408,7 +396,7 @@ impl Boat {
 
     /// Does what the node asks for, and sets its timer.
     fn react(&mut self, daemon: &mut Daemon, world: &World) {
-        self.submit(daemon);
+        self.errands.submit(self.time(), &mut daemon.node);
         self.suspicion.follow(self.now, &mut daemon.node);
         while let Some(output) = daemon.node.poll_output() {
             match output {
@@ -422,21 +410,15 @@ impl Boat {
                     .node
                     .handle_sample(self.time(), &[(Metric::SCORE, self.score(call.version, world))]),
                 Output::Submitted { ticket, result } => {
-                    if daemon.errand.take_if(|errand| *errand == ticket).is_some() {
-                        let version = self.errands.pop_front().and_then(|errand| errand.publishes());
-                        let result = result.or_else(|unconfirmed| match unconfirmed {
-                            Unconfirmed::Refused(reason) => Err(reason),
-                            Unconfirmed::Unsynced(_) => Ok(()),
-                        });
-                        self.note(
-                            version.filter(|_| result.is_err()).map(|version| Happening::Refused { version }),
-                        );
-                        self.refusals.extend(result.err());
-                        self.submit(daemon);
-                    }
+                    let refusal = self.errands.finish(self.now, ticket, result);
+                    self.note(refusal);
+                    self.errands.submit(self.time(), &mut daemon.node);
                 }
                 Output::Event(event) => self.witness(&event, daemon, world),
             }
+        }
+        while let Some(output) = daemon.node.poll_backhaul() {
+            self.to_backhaul.push((self.now, output));
         }
         daemon.lanes.set_reverting(self.awake(), daemon.node.is_reverting());
         if !self.corruption_due.is_empty() && !daemon.is_about_to_load() {
@@ -468,21 +450,6 @@ impl Boat {
         let to = to.map(|to| world.chart.station(to));
         let packet = Arc::new(Packet { frame: Some(frame), datagram });
         self.sent.push(Outgoing { at: self.now, from: self.station, to, length, packet });
-    }
-
-    fn submit(&mut self, daemon: &mut Daemon) {
-        while let Some(errand) = self.errands.front().filter(|_| daemon.errand.is_none()) {
-            let ledger = daemon.node.ledger();
-            match errand.clone() {
-                Errand::Submit(bundle)
-                    if bundle.records.iter().all(|record| ledger.record(record.id.into()).is_some()) =>
-                {
-                    self.errands.pop_front();
-                }
-                Errand::Submit(bundle) => daemon.errand = Some(daemon.node.submit(self.time(), bundle)),
-                Errand::Order(order) => daemon.errand = Some(daemon.node.order(self.time(), order)),
-            }
-        }
     }
 
     fn score(&mut self, version: Version, world: &World) -> f64 {

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use driftnet_node::{Answer, Hook, Settings, Ticket, Time};
+use driftnet_node::{Answer, Hook, Settings, Time};
 use driftnet_shore::{Credentials, Station};
 use driftnet_store::{Done, Job, Remembered, Store, StoreError};
 
@@ -13,8 +13,6 @@ use crate::{history::Happening, units::Micros};
 
 pub(super) struct Daemon {
     pub node: Station,
-    /// For the first of the operator's errands, once the node has it.
-    pub errand: Option<Ticket>,
     pub lanes: Lanes,
     /// What the detector's command will do, and when.
     under_way: Vec<(Micros, Work)>,
@@ -46,7 +44,6 @@ impl Daemon {
         let node = Station::new(settings, credentials, contents, now, 0);
         Ok(Self {
             node,
-            errand: None,
             lanes: Lanes::new(store, disk.clone(), second.clone(), world.processor),
             under_way: Vec::new(),
         })

@@ -10,16 +10,18 @@ use driftnet_store::{Disk, Store};
 use rayon::prelude::*;
 
 use super::{
-    boat::{Boat, Errand},
+    backhaul::Backhaul,
+    boat::Boat,
     disk::MemoryDisk,
+    errands::Errand,
     notes::Note,
     packet::{Incoming, Outgoing, Packet},
     world::World,
 };
 use crate::{
-    director::{Fleet, Tamper},
+    director::{Fleet, Given, Tamper},
     gnss::FIX_EVERY,
-    history::{Happening, Life},
+    history::{Answer, Happening, Life},
     misbehaviour::Misbehaviour,
     model::Model,
     radio::{Arrival, Medium, Radio},
@@ -37,6 +39,7 @@ pub(super) struct SimFleet {
     /// The radio's latency, or one tick if it has none.
     window: Micros,
     radio: Radio<Arc<Packet>>,
+    backhaul: Backhaul,
     world: World,
     signer: Signer,
     /// What every disk holds at first, and after a wipe.
@@ -74,6 +77,7 @@ impl SimFleet {
             now: 0,
             window: scenario.radio.latency.0.max(1),
             radio: Radio::new(scenario),
+            backhaul: Backhaul::new(scenario),
             boats: boats.collect(),
             inboxes: stations.clone().map(|_| Vec::new()).collect(),
             due: vec![0; stations.len()],
@@ -101,7 +105,10 @@ impl SimFleet {
     }
 
     pub fn refusals(&self) -> impl Iterator<Item = String> {
-        self.boats.iter().flat_map(|boat| &boat.refusals).map(|why| format!("a record was refused: {why}"))
+        self.boats
+            .iter()
+            .flat_map(|boat| &boat.errands.refusals)
+            .map(|why| format!("a record was refused: {why}"))
     }
 
     /// What the boats have noted since the last call, in time order.
@@ -120,10 +127,20 @@ impl SimFleet {
         mut tap: impl FnMut(&Frame),
     ) {
         while self.now < until {
-            let next = self.due.iter().copied().chain(self.radio.next_change()).min();
+            let next = self
+                .due
+                .iter()
+                .copied()
+                .chain(self.radio.next_change())
+                .chain(self.backhaul.next_change())
+                .min();
             let start = next.map_or(until, |next| next.clamp(self.now, until));
             self.now = until.min(start + self.window);
             self.place_boats(start);
+            while let Some((station, input)) = self.backhaul.poll(start) {
+                self.boats[station].from_backhaul.push(input);
+                self.due[station] = start;
+            }
             self.run_boats(start, &mut record);
             self.sent.iter().filter_map(|sent| sent.packet.frame.as_ref()).for_each(&mut tap);
             self.run_radio();
@@ -151,6 +168,7 @@ impl SimFleet {
         turn(&mut busy);
         for ((boat, _), _) in busy {
             self.sent.append(&mut boat.sent);
+            boat.to_backhaul.drain(..).for_each(|(at, output)| self.backhaul.send(at, boat.station, output));
             for (at, event) in boat.lines.drain(..) {
                 if let Happening::HeardRollback { version } = event {
                     self.world.rolled_back.insert(version);
@@ -189,7 +207,14 @@ impl Fleet for SimFleet {
         act(self.radio.medium())
     }
 
-    fn publish(&mut self, version: u32, base: u32, model: &Model, refused_by: &[Station]) -> Result<()> {
+    fn publish(
+        &mut self,
+        given: Given,
+        version: u32,
+        base: u32,
+        model: &Model,
+        refused_by: &[Station],
+    ) -> Result<()> {
         let version = Version(version);
         let (release, bundle) = self.signer.publish(version, Version(base), model, self.world.radio)?;
         self.world.add_model(&release, self.signer.model(version), model.hash())?;
@@ -199,7 +224,7 @@ impl Fleet for SimFleet {
             bundle.chunks.iter().map(|chunk| chunk.bytes.clone()),
         );
         refused_by.iter().for_each(|&boat| self.boats[boat].stand_in.duds.push(version.0));
-        self.disturb(SHORE).0.hand_over(Errand::Submit(bundle));
+        self.disturb(given.via).0.errands.add(Errand::Submit(bundle), Some(given));
         Ok(())
     }
 
@@ -218,39 +243,63 @@ impl Fleet for SimFleet {
         Ok(())
     }
 
-    fn stage(&mut self, version: u32, percent: f64, step_back: bool) -> Result<()> {
+    fn stage(&mut self, given: Given, version: u32, percent: f64, step_back: bool) -> Result<()> {
         let watch = Watch { step_back, ..Watch::default() };
         let staging = Staging { version: Version(version), percent, watch, picks: Picks::default() };
-        self.disturb(SHORE).0.hand_over(Errand::Order(Order::Stage(staging)));
+        self.disturb(given.via).0.errands.add(Errand::Order(Order::Stage(staging)), Some(given));
         Ok(())
     }
 
-    fn rollout(&mut self, version: u32, plan: Plan) -> Result<()> {
-        self.disturb(SHORE).0.hand_over(Errand::Order(Order::Begin(Version(version), plan)));
+    fn rollout(&mut self, given: Given, version: u32, plan: Plan) -> Result<()> {
+        self.disturb(given.via)
+            .0
+            .errands
+            .add(Errand::Order(Order::Begin(Version(version), plan)), Some(given));
         Ok(())
     }
 
     fn rollback(&mut self, version: u32, via: Station) -> Result<()> {
         let bundle = self.signer.rollback(Version(version), self.world.chart.id(via))?;
-        self.disturb(via).0.hand_over(Errand::Submit(bundle));
+        self.disturb(via).0.errands.add(Errand::Submit(bundle), None);
         Ok(())
     }
 
-    fn rotate(&mut self) -> Result<()> {
+    fn rotate(&mut self, via: Station) -> Result<()> {
         let bundle =
-            self.signer.rotate(self.boats[SHORE].ledger().context("shore is down, and cannot export")?)?;
-        self.disturb(SHORE).0.hand_over(Errand::Submit(bundle));
+            self.signer.rotate(self.boats[via].ledger().context("shore is down, and cannot export")?)?;
+        self.disturb(via).0.errands.add(Errand::Submit(bundle), None);
         Ok(())
     }
 
-    fn revoke(&mut self, boats: &[Station]) -> Result<()> {
+    fn revoke(&mut self, via: Station, boats: &[Station]) -> Result<()> {
         let bundle = self.signer.revoke(boats)?;
-        self.disturb(SHORE).0.hand_over(Errand::Submit(bundle));
+        self.disturb(via).0.errands.add(Errand::Submit(bundle), None);
         Ok(())
+    }
+
+    fn take_answers(&mut self) -> Vec<(Micros, Given, Answer)> {
+        self.world
+            .chart
+            .shores()
+            .flat_map(|shore| std::mem::take(&mut self.boats[shore].errands.answers))
+            .collect()
+    }
+
+    fn view_from(&mut self, shore: Station) -> Result<driftnet_shore::FleetView> {
+        self.boats[shore].view().context("it is down")
+    }
+
+    fn set_backhaul_side(&mut self, stations: &[Station], side: usize) {
+        self.backhaul.set_side(self.now, stations, side);
+    }
+
+    fn destroy(&mut self, station: Station) {
+        self.backhaul.lose_disk(station);
     }
 
     fn set_life(&mut self, station: Station, from: Life, to: Life) {
         let now = self.now;
+        self.backhaul.set_life(now, station, to);
         let (boat, world) = self.disturb(station);
         boat.set_life(now, from, to, world);
     }
@@ -260,6 +309,9 @@ impl Fleet for SimFleet {
     }
 
     fn tamper(&mut self, station: Station, tamper: Tamper) -> Result<()> {
+        if tamper.replaces_data() {
+            self.backhaul.lose_disk(station);
+        }
         self.boats[station].tamper(self.now, tamper, &self.provisioned);
         Ok(())
     }

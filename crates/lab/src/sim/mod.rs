@@ -5,11 +5,13 @@
 //! it, so the boats go through it side by side, and then the radio does. Boats share nothing but remembered
 //! answers to pure computations, so the history depends on the seed and never on the number of threads.
 
+mod backhaul;
 mod boat;
 mod captured;
 mod clock;
 mod daemon;
 pub mod disk;
+mod errands;
 mod fleet;
 mod forecasts;
 mod inspector;
@@ -18,6 +20,7 @@ pub mod math;
 mod notes;
 mod packet;
 mod processor;
+mod shared_log;
 mod stand_in;
 mod suspicion;
 mod world;
@@ -92,6 +95,7 @@ pub(crate) fn play(
             next_progress = fleet.now() + PROGRESS_EVERY;
         }
     }
+    director.check_orders(fleet.now(), &mut fleet);
     let mut outcome = director.finish(fleet.now(), &mut fleet);
     outcome.report.unmet.extend(fleet.refusals());
     Ok(outcome)

@@ -4,7 +4,7 @@
 use std::time::Duration;
 
 use driftnet_base::{Recent, Time, seconds};
-use driftnet_release::Release;
+use driftnet_release::{Part, Release};
 use driftnet_store::Job;
 
 use super::Node;
@@ -24,6 +24,12 @@ impl Leftovers {
         self.0.push((release.clone(), Some(if is_saved { now + ABANDONED_AFTER } else { now })));
     }
 
+    /// Keeps a whole delta whose manifest may yet come from the log that shores share.
+    pub fn await_manifest(&mut self, release: &Release) {
+        self.0.take(|(other, _)| other == release);
+        self.0.push((release.clone(), Some(Time::NEVER)));
+    }
+
     /// Whether this part goes on from chunks that have been cleared away. Its release could never be whole.
     pub fn lacks_the_start_of(&self, BundlePart { records, chunks }: &BundlePart) -> bool {
         let is_cleared = |release: &&Release| self.0.iter().any(|(it, at)| it == *release && at.is_none());
@@ -36,6 +42,12 @@ impl Leftovers {
 
 impl Node {
     pub(super) fn clear_leftovers(&mut self) {
+        let has_come = |(release, at): &(Release, _)| {
+            *at == Some(Time::NEVER) && self.ledger.releases().contains(&release)
+        };
+        while let Some((release, _)) = self.leftovers.0.take(has_come) {
+            self.table.add(&mut self.out, &release, 0..release.layout(Part::Delta).chunks());
+        }
         if self.leftovers.0.is_empty() || self.is_publishing() {
             return;
         }

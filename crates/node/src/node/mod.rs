@@ -1,5 +1,6 @@
 //! One station, boat or shore: the parts of the protocol, wired together.
 
+mod backhaul;
 mod for_shore;
 mod leftovers;
 mod records;
@@ -273,6 +274,8 @@ impl Node {
                     link.gained_at = Some(now);
                 }
             }
+            Done::ReadChunk(chunk, result) => return self.handle_chunk_read(chunk, result),
+            Done::SaveChunk(chunk, result) => self.handle_chunk_saved(chunk, result),
             Done::SaveRecords(_, result) | Done::SaveOrders(result) => self.handle_saved(result),
             Done::SaveSecond(found, result) => self.handle_second_saved(found, result),
             Done::SpareDelta(release, spared, result) => {
@@ -441,7 +444,9 @@ impl Node {
     }
 
     fn is_publishing(&self) -> bool {
-        self.submissions.is_saving() || self.saves.undecided().any(|save| save.delta.is_some())
+        self.submissions.is_saving()
+            || self.submissions.holds_any()
+            || self.saves.undecided().any(|save| save.delta.is_some())
     }
 
     /// Lends the track the parts that it shares with the rest of the station.

@@ -62,6 +62,12 @@ impl Node {
             self.ledger.record(record.id.into()).is_some() || self.saves.will_bring(record)
         };
         let (known, new): (Vec<_>, Vec<_>) = records.into_iter().partition(is_known);
+        if let Some(held) =
+            self.submissions.held.as_mut().filter(|_| urgency != Urgency::Urgent && !new.is_empty())
+        {
+            held.push(Submission { ticket, records: new, delta });
+            return self.out.notice(Notice::Held(ticket));
+        }
         let mut save = Save::new(self.link.now, urgency, new.iter().cloned().map(Into::into).collect());
         (save.known, save.ticket, save.delta) = (known, Some(ticket), delta);
         // A boat's disk may hang, and the time for a revert runs from now.

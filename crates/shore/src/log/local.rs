@@ -1,4 +1,4 @@
-//! The log of a shore that stands alone: notes in its data folder and its second place, merged by union.
+//! A shore's own log: notes in its data folder and its second place, merged by union.
 //!
 //! Invariants:
 //! - The order of the entries, and which of them are void, depend only on the set of notes. A restart changes neither.
@@ -91,6 +91,21 @@ impl LocalLog {
         entry.basis.term = self.term.clone();
         entry.basis.overtakes = self.overtaken.clone();
         entry.to_note()
+    }
+
+    /// The note of an entry that is to follow all that is known and `ahead` other drafts. The entry takes up no position
+    /// until it is committed.
+    pub fn draft(&self, mut entry: Entry, ahead: usize) -> Bytes {
+        entry.serial = self.serial + 1 + ahead as u64;
+        entry.basis.term = self.term.clone();
+        entry.to_note()
+    }
+
+    /// Whether the note is neither here nor from a time that has been archived.
+    pub fn lacks(&self, note: &Bytes) -> bool {
+        let heading = self.entries.first().filter(|first| matches!(first.action, AuditAction::Heading(_)));
+        self.entries.iter().all(|entry| entry.basis.note != note)
+            && heading.is_none_or(|heading| heading.position() <= Entry::from_note(note).position())
     }
 
     /// Has new entries come after all that is known, and after any late ones of the terms in `heads`.

@@ -1,11 +1,13 @@
 //! The ordered log of shore's orders, verdicts and signatures. Shore's [`State`](crate::State) is a function of it.
 //!
 //! [`OrderLog`] is all that the state and the orders need of a log. [`LocalLog`] keeps one on shore's own disks.
+//! Several shores each keep one too, and [`shared`] is how they come to hold the same entries.
 
 mod entry;
 mod local;
 mod note;
 mod past_verdict;
+pub(crate) mod shared;
 mod term;
 mod volumes;
 

@@ -97,7 +97,11 @@ impl Shore {
         self.now = now;
         let ticket = self.node.ticket();
         self.desk.callers.extend(who.map(|who| (ticket, who)));
-        self.obey(ticket, order).unwrap_or_else(|refusal| self.out.answer(ticket, Err(refusal.to_string())));
+        if self.cluster.is_some() && !matches!(order, Order::Abort(_)) {
+            self.await_majority(ticket, Some(order));
+        } else if let Err(refusal) = self.obey(ticket, order) {
+            self.out.answer(ticket, Err(refusal.to_string()));
+        }
         self.node.review_now(now);
         ticket
     }
@@ -121,6 +125,13 @@ impl Shore {
         for Queued { ticket, .. } in self.desk.queue.drain(..overdue) {
             self.out.answer(ticket, Err(Refusal::DiskHangs.to_string()));
         }
+    }
+
+    /// For one of several shores, whose orders have had their wait already.
+    pub(crate) fn obey_now(&mut self, ticket: Ticket, order: Order) -> Result<(), Refusal> {
+        self.obey(ticket, order)?;
+        let Some(order) = self.desk.queue.pop_front() else { return Ok(()) };
+        self.stage(ticket, &self.step(order)?, Author::Operator)
     }
 
     fn obey(&mut self, ticket: Ticket, order: Order) -> Result<(), Refusal> {

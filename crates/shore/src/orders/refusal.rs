@@ -76,6 +76,10 @@ pub enum Refusal {
     SecondPlaceBlank,
     #[error("another shore leads, and this one stands by; give the order there, or stop that shore first")]
     StandingBy,
+    #[error(
+        "this shore reaches no majority, so it takes only rollbacks; give the order at another shore, or see to etcd: {0}"
+    )]
+    NoMajority(String),
     #[error("only shore can do that; name its config with --config")]
     NotShore,
     #[error("the record would be refused by the boats: {0}")]

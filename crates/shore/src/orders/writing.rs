@@ -26,7 +26,11 @@ impl Shore {
     }
 
     /// Adds an entry to the log. With a ticket it is an order, in the name of the caller, who is answered.
+    /// Without one it is a conclusion, which every shore draws and only the one in charge writes down.
     pub(crate) fn audit(&mut self, version: Version, action: AuditAction, ticket: Option<Ticket>) {
+        if ticket.is_none() && !self.is_in_charge() {
+            return;
+        }
         self.desk.unsaved = self.node.cannot_save().map_or(0, |_| self.desk.unsaved + 1);
         let entry = self.entry(version, action, ticket);
         self.append(None, Proposal { entry, record: None, ticket });
@@ -35,7 +39,7 @@ impl Shore {
     /// Enters a record that shore has just signed. The record spreads once its entry is committed.
     pub(crate) fn issue(&mut self, record: Verified<Record>, by: Author, ticket: Ticket) {
         let (mut entry, ticket) = (self.entry_for(&record, by, Some(ticket)), Some(ticket));
-        if by == Author::Shore && matches!(record.content, Content::Stage(_)) {
+        if self.cluster.is_none() && by == Author::Shore && matches!(record.content, Content::Stage(_)) {
             // A pause must be able to overtake this stage. So the stage stays inside its entry until that is committed,
             // where no restart takes it for a record and sends it.
             entry.basis.stage = Some(record.bytes.clone());
@@ -93,7 +97,9 @@ impl Shore {
     pub(crate) fn tidy_log(&mut self) {
         self.log.handle_idle();
         let Some(last) = self.log.entries().last() else { return };
-        if let Some(heading) = self.volumes.heading_due(self.now, &self.log, &self.state) {
+        if self.may_steer()
+            && let Some(heading) = self.volumes.heading_due(self.now, &self.log, &self.state)
+        {
             let mut entry = self.entry(last.version, AuditAction::Heading(heading), None);
             entry.basis.snapshot = Some(Box::new(self.state.clone()));
             self.append(None, Proposal { entry, record: None, ticket: None });
@@ -116,7 +122,10 @@ impl Shore {
         self.node.ledger().releases()[0].version
     }
 
-    fn append(&mut self, expected: Option<Revision>, proposal: Proposal) {
+    pub(crate) fn append(&mut self, expected: Option<Revision>, proposal: Proposal) {
+        if self.cluster.is_some() && proposal.needs_majority() {
+            return self.propose(vec![(proposal.entry, proposal.record)]);
+        }
         self.open_term_if_blind();
         self.log.append(expected, proposal);
         while let Some(write) = self.log.poll_write() {
@@ -129,7 +138,7 @@ impl Shore {
         Entry { who, ..Entry::new(self.clock.unix_s(self.now), version, action) }
     }
 
-    fn entry_for(&self, record: &Record, by: Author, ticket: Option<Ticket>) -> Entry {
+    pub(crate) fn entry_for(&self, record: &Record, by: Author, ticket: Option<Ticket>) -> Entry {
         let action = match &record.content {
             Content::Release(_) => AuditAction::Published { by },
             Content::Stage(stage) if stage.retry > 0 => {

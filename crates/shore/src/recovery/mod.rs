@@ -36,13 +36,15 @@ pub(crate) struct Recovery {
 }
 
 impl Recovery {
-    pub fn new(now: Time, contents: &Contents, entries: &[Entry]) -> Self {
+    /// Only a shore that `stands_alone` depends on its second place for its orders.
+    pub fn new(now: Time, contents: &Contents, entries: &[Entry], stands_alone: bool) -> Self {
+        let is_unsure = stands_alone && contents.second_is_unread;
         Self {
             has_met_a_boat: false,
             has_neighbours_since: None,
-            unsure_since: contents.second_is_unread.then_some(now),
-            is_blind: contents.second_is_unread,
-            last_at_start: entries.last().map(Entry::position),
+            unsure_since: is_unsure.then_some(now),
+            is_blind: is_unsure,
+            last_at_start: entries.last().filter(|_| stands_alone).map(Entry::position),
             withdrawals_logged: Epoch::FIRST,
         }
     }

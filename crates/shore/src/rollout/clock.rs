@@ -36,6 +36,10 @@ impl ShoreClock {
             self.lead = (0, ledger.trust().epoch());
         }
         let latest = ledger.staged().map(|(_, stage)| stage.plan.signed_at.0).max().unwrap_or(0);
-        self.lead.0 += latest.saturating_sub(self.at(now).0);
+        self.put_forward_to(now, latest);
+    }
+
+    pub fn put_forward_to(&mut self, now: Time, reading: u32) {
+        self.lead.0 += reading.saturating_sub(self.at(now).0);
     }
 }

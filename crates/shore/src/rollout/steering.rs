@@ -30,7 +30,7 @@ enum Move {
 impl Shore {
     /// Returns whether any version is sick.
     pub(crate) fn recall_if_sick(&mut self) -> bool {
-        let Some(version) = self.take_sick() else { return false };
+        let Some(version) = self.is_in_charge().then(|| self.take_sick()).flatten() else { return false };
         let ticket = self.node.ticket();
         self.roll_back(ticket, version, Author::Shore)
             .unwrap_or_else(|why| self.out.event(Event::CannotSign { reason: why.to_string() }));

@@ -59,6 +59,12 @@ impl Judging {
         }
     }
 
+    /// Boats take their clocks from any shore's lists, so the shores go by the one that is furthest ahead.
+    pub fn keep_clock_up_with(&mut self, now: Time, reading: u32) {
+        // Readings are whole seconds, so two shores that followed each other exactly would push each other on.
+        self.clock.put_forward_to(now, reading.saturating_sub(1));
+    }
+
     /// For a shore that leaves the verdict to another.
     pub fn stop(&mut self) {
         self.trials.clear();

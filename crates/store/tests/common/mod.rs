@@ -67,7 +67,9 @@ pub fn upgrade(version: &Published, base: &Published) -> Vec<Job> {
 pub fn outcome(done: Done) -> Result<(), JobError> {
     match done {
         Done::Encode(_, result) => result.map(drop),
+        Done::ReadChunk(_, result) => result.map(drop),
         Done::SaveOrders(result)
+        | Done::SaveChunk(_, result)
         | Done::SaveMeasurements(result)
         | Done::SaveStarts(result)
         | Done::SaveSlowestLoad(result)

@@ -20,7 +20,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use driftnet_node::Ledger;
-use driftnet_release::{BoatId, Part, role};
+use driftnet_release::{Part, role};
 use driftnet_store::{Done, Job, RECORDS, RealDisk, Remembered, Scrub};
 use serde_json::json;
 
@@ -147,7 +147,8 @@ fn verify(copy: &Path, remembered: Remembered) -> Result<Data> {
         contents.records.iter().any(|it| it.content.release().is_some()) || is_new(&folder),
         "both copies of its records are lost"
     );
-    identity::check(&copy.join(config::IDENTITY), BoatId::SHORE, &contents.trust)?;
+    let keys = copy.join(config::IDENTITY);
+    identity::check(&keys, identity::Nameplate::of_shore(&keys)?.number, &contents.trust)?;
     // Some may have been only in the second place.
     carry_out(&data, Job::SaveRecords(contents.records.clone()))?;
     for release in contents.built.iter().filter(|release| !contents.is_rolled_back(release)) {

@@ -1,10 +1,11 @@
 //! Which events can be played when no host can command another: those at shore, and those of the radio.
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 
 use crate::scenario::{Action, Boats, Event, Scenario, Selector, Trigger};
 
 pub fn check(scenario: &Scenario) -> Result<()> {
+    ensure!(scenario.on_backhaul().is_empty(), "several shores, or gateways, can be played only on one host");
     let first_release = scenario.releases().next().map(|release| release.version);
     for (event, number) in scenario.events.iter().zip(1..) {
         let why = match event {

@@ -1,0 +1,108 @@
+//! Mutual TLS between stations. After the handshake each end says its number, which its certificate must bear out.
+
+use std::{path::Path, sync::Arc};
+
+use anyhow::{Context, Result, ensure};
+use driftnet_release::BoatId;
+use socket2::SockRef;
+use tokio::{
+    io::{AsyncReadExt, AsyncWriteExt},
+    net::TcpStream,
+};
+use tokio_rustls::{
+    TlsAcceptor, TlsConnector, TlsStream,
+    rustls::{
+        ClientConfig, RootCertStore, ServerConfig,
+        client::verify_server_name,
+        crypto::aws_lc_rs,
+        pki_types::{CertificateDer, PrivateKeyDer, pem::PemObject},
+        server::{ParsedCertificate, WebPkiClientVerifier},
+        version::TLS13,
+    },
+};
+
+use crate::certificates::{ANY_SHORE, Service, station_name};
+
+/// The kernel takes no more than this ahead of the network, so that an urgent message can overtake a release.
+const UNSENT: u32 = 32 << 10;
+
+pub(crate) type Stream = TlsStream<TcpStream>;
+
+pub(crate) struct Credentials {
+    authority: Arc<RootCertStore>,
+    certificate: CertificateDer<'static>,
+    key: PrivateKeyDer<'static>,
+}
+
+impl Credentials {
+    pub fn load(folder: &Path, service: Service) -> Result<Self> {
+        fn read<T: PemObject>(path: &Path) -> Result<T> {
+            T::from_pem_file(path)
+                .with_context(|| format!("cannot use {}; `driftnet certify` writes it", path.display()))
+        }
+        let (names, mut authority) = (service.file_names(), RootCertStore::empty());
+        authority.add(read(&folder.join(names.authority))?)?;
+        Ok(Self {
+            authority: authority.into(),
+            certificate: read(&folder.join(names.certificate))?,
+            key: read(&folder.join(names.key))?,
+        })
+    }
+}
+
+pub(crate) struct Tls {
+    pub own: BoatId,
+    acceptor: TlsAcceptor,
+    connector: TlsConnector,
+}
+
+impl Tls {
+    pub fn load(folder: &Path, own: BoatId) -> Result<Self> {
+        let Credentials { authority, certificate, key } = Credentials::load(folder, Service::Backhaul)?;
+        ensure!(
+            is_of(&certificate, own)?,
+            "the backhaul's certificate in {} is another station's",
+            folder.display()
+        );
+        let crypto = Arc::new(aws_lc_rs::default_provider());
+        let server = ServerConfig::builder_with_provider(crypto.clone())
+            .with_protocol_versions(&[&TLS13])?
+            .with_client_cert_verifier(
+                WebPkiClientVerifier::builder_with_provider(authority.clone(), crypto.clone()).build()?,
+            )
+            .with_single_cert(vec![certificate.clone()], key.clone_key())
+            .context("backhaul.key is not the key of backhaul.pem; copy both again")?;
+        let client = ClientConfig::builder_with_provider(crypto)
+            .with_protocol_versions(&[&TLS13])?
+            .with_root_certificates(authority)
+            .with_client_auth_cert(vec![certificate], key)?;
+        Ok(Self { own, acceptor: Arc::new(server).into(), connector: Arc::new(client).into() })
+    }
+
+    pub async fn accept(&self, socket: TcpStream) -> Result<(BoatId, Stream)> {
+        self.introduce(self.acceptor.accept(socket).await?.into()).await
+    }
+
+    pub async fn connect(&self, address: &str) -> Result<(BoatId, Stream)> {
+        let socket = TcpStream::connect(address).await?;
+        self.introduce(self.connector.connect(ANY_SHORE.try_into()?, socket).await?.into()).await
+    }
+
+    async fn introduce(&self, mut stream: Stream) -> Result<(BoatId, Stream)> {
+        stream.write_u16(self.own.0).await?;
+        stream.flush().await?;
+        let peer = BoatId(stream.read_u16().await?);
+        let (socket, session) = stream.get_ref();
+        let certificate =
+            session.peer_certificates().and_then(<[_]>::first).context("the peer has no certificate")?;
+        ensure!(is_of(certificate, peer)?, "the peer's certificate is not that of station {peer}");
+        socket.set_nodelay(true)?;
+        SockRef::from(socket).set_tcp_notsent_lowat(UNSENT)?;
+        Ok((peer, stream))
+    }
+}
+
+fn is_of(certificate: &CertificateDer, station: BoatId) -> Result<bool> {
+    Ok(verify_server_name(&ParsedCertificate::try_from(certificate)?, &station_name(station).try_into()?)
+        .is_ok())
+}

@@ -1,0 +1,227 @@
+//! A real etcd member beside each shore. It is killed, paused and cut off together with its shore.
+//!
+//! A thread plays the operator of docs/shores.md. It removes a member whose disk was lost or put back and adds it again
+//! empty, or starts an empty cluster if that has befallen most of them.
+
+use std::{
+    collections::BTreeMap,
+    fs::{self, File},
+    net::SocketAddr,
+    path::PathBuf,
+    process::{Child, Command, Stdio},
+    sync::{Arc, Mutex, MutexGuard},
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use driftnet::Group;
+use nix::{
+    sys::signal::{Signal, kill},
+    unistd::Pid,
+};
+use procfs::process::{FDTarget, Process};
+
+use super::{
+    operator::Operator,
+    wires::{Reserved, Wires},
+};
+use crate::{history::Life, scenario::Station};
+
+const MEND_EVERY: Duration = Duration::from_millis(500);
+
+pub struct Etcd {
+    members: BTreeMap<Station, Member>,
+    state: Mutex<BTreeMap<Station, State>>,
+    wires: Arc<Wires>,
+    group: Group,
+}
+
+struct Member {
+    name: String,
+    /// The shore's folder.
+    folder: PathBuf,
+    client: Reserved,
+    peer: Reserved,
+}
+
+#[derive(Default)]
+struct State {
+    life: Life,
+    process: Option<Child>,
+    /// The member's data is gone, and the others do not know that yet.
+    is_stale: bool,
+    /// Whether the member was added to a running cluster.
+    has_rejoined: bool,
+}
+
+impl Etcd {
+    /// The members are all down.
+    pub fn new(operator: &Operator, wires: &Arc<Wires>) -> Result<Arc<Self>> {
+        for (program, argument) in [("etcd", "--version"), ("etcdctl", "version")] {
+            Command::new(program).arg(argument).output().with_context(|| {
+                format!("several shores need {program}; on Debian, install etcd-server and etcd-client")
+            })?;
+        }
+        let member = |shore| {
+            let (name, folder) = (operator.chart.name(shore).into(), operator.folder(shore));
+            Ok((shore, Member { name, folder, client: Reserved::new()?, peer: Reserved::new()? }))
+        };
+        let etcd = Arc::new(Self {
+            members: operator.chart.shores().map(member).collect::<Result<_>>()?,
+            state: Mutex::new(operator.chart.shores().map(|shore| (shore, State::default())).collect()),
+            wires: wires.clone(),
+            group: Group::new()?,
+        });
+        for (&shore, member) in &etcd.members {
+            let etcd = Arc::downgrade(&etcd);
+            wires
+                .relay(&member.peer, (shore, member.peer.inner), move |from| etcd.upgrade()?.caller(from))?;
+        }
+        let weak = Arc::downgrade(&etcd);
+        thread::Builder::new().name("etcd".into()).spawn(move || {
+            // A repair that fails, as it does without a majority, is tried again.
+            while weak.upgrade().map(|etcd| etcd.mend()).is_some() {
+                thread::sleep(MEND_EVERY);
+            }
+        })?;
+        Ok(etcd)
+    }
+
+    /// Where a shore reaches its own member.
+    pub fn address(&self, shore: Station) -> SocketAddr {
+        self.members[&shore].client.inner
+    }
+
+    pub fn set_life(&self, shore: Station, life: Life) -> Result<()> {
+        let mut all = self.state();
+        let Some(state) = all.get_mut(&shore) else { return Ok(()) };
+        state.life = life;
+        self.enforce(shore, state)
+    }
+
+    pub fn lose_disk(&self, shore: Station) {
+        self.state().get_mut(&shore).into_iter().for_each(|state| self.erase(shore, state));
+    }
+
+    fn erase(&self, shore: Station, state: &mut State) {
+        state.end();
+        state.is_stale = true;
+        // The member may never have run.
+        let _ = fs::remove_dir_all(self.members[&shore].folder.join("etcd"));
+    }
+
+    /// Brings the member's process into line with its state.
+    fn enforce(&self, shore: Station, state: &mut State) -> Result<()> {
+        match (&state.process, state.life) {
+            (None, Life::Awake) if !state.is_stale => {
+                state.process = Some(self.start(shore, state.has_rejoined)?)
+            }
+            (Some(child), Life::Awake) => kill(Pid::from_raw(child.id() as i32), Signal::SIGCONT)?,
+            (Some(child), Life::Paused) => kill(Pid::from_raw(child.id() as i32), Signal::SIGSTOP)?,
+            _ => state.end(),
+        }
+        Ok(())
+    }
+
+    fn start(&self, shore: Station, has_rejoined: bool) -> Result<Child> {
+        let Member { name, folder, client, peer } = &self.members[&shore];
+        let cluster =
+            Vec::from_iter(self.members.values().map(|it| format!("{}=https://{}", it.name, it.peer.outer)));
+        let mut etcd = Command::new("etcd");
+        etcd.args(["--name", name, "--data-dir", "etcd", "--logger", "zap", "--enable-grpc-gateway=false"])
+            .args(["--initial-cluster", &cluster.join(",")])
+            .args(["--initial-cluster-state", if has_rejoined { "existing" } else { "new" }])
+            .arg(format!("--initial-advertise-peer-urls=https://{}", peer.outer))
+            .arg(format!("--listen-peer-urls=https://{}", peer.inner))
+            .args(
+                ["listen", "advertise"].map(|verb| format!("--{verb}-client-urls=https://{}", client.inner)),
+            );
+        for prefix in ["--", "--peer-"] {
+            let tls = [
+                "cert-file=identity/etcd.pem",
+                "key-file=identity/etcd.key",
+                "trusted-ca-file=identity/etcd-ca.pem",
+                "client-cert-auth",
+            ];
+            etcd.args(tls.map(|flag| format!("{prefix}{flag}")));
+        }
+        let log = File::options().create(true).append(true).open(folder.join("etcd.log"))?;
+        Ok(self
+            .group
+            .spawn(etcd.current_dir(folder).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log))?)
+    }
+
+    fn mend(&self) -> Result<()> {
+        let mut all = self.state();
+        let (needed, sound) = (all.len() / 2 + 1, all.values().filter(|it| !it.is_stale).count());
+        let awake = all.iter().filter(|(_, it)| it.life == Life::Awake).map(|(&shore, _)| shore);
+        let (stale, running): (Vec<_>, Vec<_>) = awake.partition(|shore| all[shore].is_stale);
+        if sound < needed && stale.len() + running.len() >= needed {
+            all.iter_mut().for_each(|(&shore, state)| self.erase(shore, state));
+            return all.iter_mut().try_for_each(|(&shore, state)| {
+                *state = State { life: state.life, ..State::default() };
+                self.enforce(shore, state)
+            });
+        }
+        drop(all);
+        let Some(&shore) = stale.first() else { return Ok(()) };
+        let helper =
+            running.into_iter().find(|&other| self.wires.join(shore, other)).context("it is cut off")?;
+        self.add_again(&self.members[&shore], &self.members[&helper])?;
+        let mut all = self.state();
+        let state = all.get_mut(&shore).expect("every shore has a member");
+        *state = State { life: state.life, has_rejoined: true, ..State::default() };
+        self.enforce(shore, state)
+    }
+
+    fn add_again(&self, member: &Member, helper: &Member) -> Result<()> {
+        let url = format!("https://{}", member.peer.outer);
+        let list = helper.etcdctl(&["member", "list"])?;
+        let row = list.lines().find(|row| row.split(", ").any(|cell| cell == url));
+        if let Some((id, _)) = row.and_then(|row| row.split_once(',')) {
+            helper.etcdctl(&["member", "remove", id])?;
+        }
+        helper.etcdctl(&["member", "add", &member.name, "--peer-urls", &url]).map(drop)
+    }
+
+    /// The member that owns the socket at this address. All members dial the same address of a peer, so nothing else tells.
+    fn caller(&self, address: SocketAddr) -> Option<Station> {
+        let sockets = procfs::net::tcp().ok()?.into_iter().filter(|socket| socket.local_address == address);
+        let sockets = Vec::from_iter(sockets.map(|socket| FDTarget::Socket(socket.inode)));
+        let owns = |child: &Child| {
+            let files = Process::new(child.id() as i32).and_then(|process| process.fd());
+            files.into_iter().flatten().flatten().any(|file| sockets.contains(&file.target))
+        };
+        self.state()
+            .iter()
+            .find(|(_, state)| state.process.as_ref().is_some_and(owns))
+            .map(|(&shore, _)| shore)
+    }
+
+    fn state(&self) -> MutexGuard<'_, BTreeMap<Station, State>> {
+        self.state.lock().expect("no thread of the rig panics")
+    }
+}
+
+impl Member {
+    fn etcdctl(&self, arguments: &[&str]) -> Result<String> {
+        let mut etcdctl = Command::new("etcdctl");
+        etcdctl.args([
+            "--cacert=identity/etcd-ca.pem",
+            "--cert=identity/etcd.pem",
+            "--key=identity/etcd.key",
+        ]);
+        etcdctl.arg(format!("--endpoints=https://{}", self.client.inner)).args(arguments);
+        let output = etcdctl.current_dir(&self.folder).output()?;
+        ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+        Ok(String::from_utf8(output.stdout)?)
+    }
+}
+
+impl State {
+    fn end(&mut self) {
+        // These fail only if the process has ended already.
+        self.process.take().into_iter().for_each(|mut child| _ = child.kill().and_then(|()| child.wait()));
+    }
+}

@@ -1,0 +1,81 @@
+//! The log that shores share, in memory. It stands for etcd, with one member beside each shore.
+//!
+//! The model keeps one true copy, and serves a shore only while a majority of the members are awake on its side of any cut.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use driftnet_release::BoatId;
+use driftnet_shore::backhaul::{Head, LEASE, LogReply, LogRequest};
+
+use crate::{
+    scenario::Station,
+    units::{Micros, SECOND},
+};
+
+/// Any change among the members is taken to cost an election, which takes etcd up to this long by default.
+const ELECTION: Micros = 2 * SECOND;
+const PAGE: usize = 16;
+
+#[derive(Default)]
+pub(super) struct SharedLog {
+    members: usize,
+    /// The members whose disks were lost or put back. They do not vote until they have rejoined.
+    stale: BTreeSet<Station>,
+    /// The members that form a majority, if any do, and from when they serve.
+    majority: (BTreeSet<Station>, Micros),
+    batches: Vec<Bytes>,
+    head: Head,
+    /// Who leads, and until when.
+    lease: Option<(BoatId, Micros)>,
+}
+
+impl SharedLog {
+    pub fn new(members: usize) -> Self {
+        Self { members, ..Self::default() }
+    }
+
+    pub fn lose_disk(&mut self, member: Station) {
+        self.stale.insert(member);
+    }
+
+    /// `group` is the largest set of members that are awake and reach each other.
+    pub fn regroup(&mut self, now: Micros, group: BTreeSet<Station>) {
+        let needed = self.members / 2 + 1;
+        if self.members - self.stale.len() < needed && group.len() >= needed {
+            // Most disks are gone, so the operator starts an empty etcd, as the manual says.
+            *self = Self::new(self.members);
+        }
+        let majority = if group.difference(&self.stale).count() >= needed { group } else { BTreeSet::new() };
+        self.stale.retain(|member| !majority.contains(member));
+        if majority != self.majority.0 {
+            self.majority = (majority, now + ELECTION);
+            // An etcd member that wins an election gives every lease its full time again.
+            self.lease
+                .iter_mut()
+                .filter(|(_, until)| now < *until)
+                .for_each(|(_, until)| *until = lease_from(now + ELECTION));
+        }
+    }
+
+    pub fn serves(&self, now: Micros, shore: Station) -> bool {
+        self.majority.0.contains(&shore) && now >= self.majority.1
+    }
+
+    pub fn carry_out(&mut self, now: Micros, shore: BoatId, request: LogRequest) -> LogReply {
+        if let Some(batch) = request.append.filter(|_| request.head == self.head) {
+            self.head = self.head.after(&batch);
+            self.batches.push(batch);
+        }
+        self.lease.take_if(|(_, until)| now >= *until);
+        if request.wants_lead && self.lease.is_none_or(|(leader, _)| leader == shore) {
+            self.lease = Some((shore, lease_from(now)));
+        }
+        let batches = self.batches.iter().skip(request.head.length as usize).take(PAGE).cloned().collect();
+        LogReply { head: self.head, batches, leader: self.lease.map(|(leader, _)| leader) }
+    }
+}
+
+fn lease_from(now: Micros) -> Micros {
+    now + LEASE.as_micros() as Micros
+}

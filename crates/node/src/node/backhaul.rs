@@ -1,0 +1,118 @@
+//! What a shore or a gateway needs of its node, to share records, reports and chunks by other means than the radio.
+
+use bytes::Bytes;
+use driftnet_base::Time;
+use driftnet_release::{BitSet, BoatId, Part, Record, Release, ReleaseId, Verified};
+use driftnet_store::{ChunkRef, Job, JobError};
+
+use super::Node;
+use crate::{
+    ledger::LedgerError,
+    output::{Notice, Ticket},
+};
+
+impl Node {
+    pub fn id(&self) -> BoatId {
+        self.link.id
+    }
+
+    /// Moves the node's time on, for a caller that acts between two of the node's own inputs.
+    pub fn set_time(&mut self, now: Time) {
+        self.link.now = now;
+    }
+
+    /// A boat with an uplink is one hop from shore, wherever it is.
+    pub fn set_uplink(&mut self, has_uplink: bool) {
+        self.link.neighbours.set_uplink(has_uplink);
+        self.router.relay.is_home = has_uplink;
+    }
+
+    /// With an uplink, turns the reports that wait for the radio into [`Notice::Report`]s.
+    pub fn hand_over_reports(&mut self) {
+        self.router.relay.hand_over(&self.link, &mut self.out);
+    }
+
+    /// Takes a report that another station heard.
+    pub fn hear_report(&mut self, signed: Bytes) {
+        self.out.notice(Notice::ForwardedReport(signed));
+    }
+
+    /// Takes a record as from a neighbour.
+    pub fn hear_record(&mut self, now: Time, record: Verified<Record>) {
+        self.link.now = now;
+        self.hear(record);
+    }
+
+    /// The latest missing-report list, as it was signed.
+    pub fn signed_list(&self) -> Option<&Bytes> {
+        self.router.flood.signed_list()
+    }
+
+    /// The releases whose deltas belong on this station's disk, newest first, each with the chunks that are there.
+    pub fn deltas_to_keep(&self) -> Vec<(Release, BitSet)> {
+        let releases = self.ledger.in_demand(self.track.retention().deltas_on_disk()).into_iter();
+        releases
+            .map(|it| (it.clone(), self.table.held(it, Part::Delta).cloned().unwrap_or_default()))
+            .collect()
+    }
+
+    /// Returns whether this chunk of a delta is held. If so, [`Notice::ChunkRead`] follows.
+    pub fn read_chunk(&mut self, release: ReleaseId, number: u16) -> bool {
+        let is_held =
+            |it: &Release| self.table.held(it, Part::Delta).is_some_and(|held| held.contains(number));
+        let Some(release) = self.table.deltas().find(|it| it.id() == release && is_held(it)) else {
+            return false;
+        };
+        self.out.job(Job::ReadChunk(ChunkRef { release: release.clone(), part: Part::Delta, number }));
+        true
+    }
+
+    /// Verifies a chunk and saves it. [`Notice::ChunkSaved`] follows.
+    pub fn save_chunk(&mut self, chunk: ChunkRef, bytes: Bytes) {
+        self.out.job(Job::SaveChunk(chunk, bytes));
+    }
+
+    pub(super) fn handle_chunk_read(&mut self, chunk: ChunkRef, result: Result<Bytes, JobError>) {
+        if let Err(error) = &result {
+            self.with_track(|track, shared| track.handle_unreadable(shared, &chunk, error));
+        }
+        self.out.notice(Notice::ChunkRead(chunk, result.ok()));
+    }
+
+    pub(super) fn handle_chunk_saved(&mut self, chunk: ChunkRef, result: Result<(), JobError>) {
+        match &result {
+            Ok(()) if self.table.is_removing(&chunk.release) => {}
+            Ok(()) => self.table.add(&mut self.out, &chunk.release, [chunk.number]),
+            Err(error) => self.out.disk_error(error),
+        }
+        self.out.notice(Notice::ChunkSaved { chunk, is_saved: result.is_ok() });
+    }
+
+    /// From now on, new manifests and stages that are [submitted](Self::submit) take no effect. Each such submission gives
+    /// a [`Notice::Held`], and the caller answers its ticket.
+    pub fn hold_submissions(&mut self) {
+        self.submissions.held.get_or_insert_default();
+    }
+
+    /// The records of a held submission that are still new, or why its release can no longer be published.
+    pub fn held_records(&self, ticket: Ticket) -> Result<Vec<Verified<Record>>, LedgerError> {
+        let mut held = self.submissions.held.iter().flatten();
+        let held = held.find(|it| it.ticket == ticket).expect("the ticket came with a notice");
+        if let Some(release) = held.delta.as_ref().filter(|it| !self.ledger.releases().contains(it)) {
+            self.ledger.check_release(release)?;
+        }
+        Ok(held.records.iter().filter(|it| self.ledger.record(it.id.into()).is_none()).cloned().collect())
+    }
+
+    /// Forgets any submission that is held under the ticket, and returns the release whose delta came with it. With
+    /// `keeps_delta`, that delta is served as soon as the ledger has its manifest.
+    pub fn end_hold(&mut self, ticket: Ticket, keeps_delta: bool) -> Option<Release> {
+        let release =
+            self.submissions.held.as_mut()?.extract_if(.., |it| it.ticket == ticket).next()?.delta?;
+        if keeps_delta {
+            self.leftovers.await_manifest(&release);
+            self.review_at = self.link.now;
+        }
+        Some(release)
+    }
+}

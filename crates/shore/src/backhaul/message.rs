@@ -1,0 +1,41 @@
+//! What stations say to each other on the backhaul.
+
+use bytes::Bytes;
+use driftnet_node::wire::RecordTag;
+use driftnet_release::{BitSet, ReleaseId};
+use serde::{Deserialize, Serialize};
+
+use crate::cluster::Standing;
+
+/// Drivers only carry messages, so the contents are private.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Message(pub(super) Body);
+
+/// One chunk of one release's delta.
+pub(super) type ChunkName = (ReleaseId, u16);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(super) enum Body {
+    /// A station sends this every second, so that silence shows a dead connection. A gateway has no standing.
+    Hello(Option<Standing>),
+    /// The sender's records at the start of the connection.
+    Inventory(Vec<RecordTag>),
+    Record(Bytes),
+    Report(Bytes),
+    MissingList(Bytes),
+    /// The chunks of a delta that the sender holds now.
+    Holds(ReleaseId, BitSet),
+    Want(ChunkName),
+    Piece {
+        chunk: ChunkName,
+        offset: u32,
+        bytes: Bytes,
+    },
+}
+
+impl Message {
+    /// Whether other messages should overtake this one, so that a rollback never waits behind a release.
+    pub fn is_bulk(&self) -> bool {
+        matches!(self.0, Body::Piece { .. })
+    }
+}

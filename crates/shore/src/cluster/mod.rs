@@ -1,0 +1,142 @@
+//! What a shore does as one of several. A shore that stands alone has no [`Cluster`], and does none of this.
+//!
+//! - `replication`: each shore's own log and ledger are kept equal to the [shared log](crate::log::shared).
+//! - `orders`: an order takes effect only by coming back from the shared log. Rollbacks do not wait for that.
+//! - `charge`: which shore judges the fleet and signs the missing-report lists.
+//! - `view`: what the operator is shown of the shores.
+
+mod charge;
+mod orders;
+mod replication;
+mod view;
+
+use std::collections::BTreeMap;
+
+use driftnet_base::Time;
+use driftnet_release::BoatId;
+use serde::{Deserialize, Serialize};
+
+pub use self::view::{ShoreView, Trouble};
+use crate::{
+    Shore,
+    backhaul::{Input, Output},
+    log::shared::SharedLog,
+};
+
+/// What makes a shore one of several.
+#[derive(Clone)]
+pub struct Membership {
+    pub name: String,
+    /// Whether this is the fleet's first shore, whose own log is all the history that there is before the log is shared.
+    pub is_founder: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct Cluster {
+    name: String,
+    is_founder: bool,
+    log: SharedLog,
+    /// What this shore had when the shared log was last found to lack none of it.
+    shared_up_to: Option<replication::Mark>,
+    orders: orders::Orders,
+    charge: charge::Charge,
+    /// The name of each other shore that has been heard since the start, and when it last was.
+    seen: BTreeMap<BoatId, (String, Time)>,
+    /// The addresses of those that have not.
+    unanswered: Vec<String>,
+    /// The longest log that a connected shore has told of.
+    longest_heard: u64,
+    /// Whether this shore is fit to sign stages.
+    wants_lead: bool,
+}
+
+/// What a shore tells the others of itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    name: String,
+    leads: bool,
+    /// If the shore is in charge: the boot that its missing-report lists carry.
+    boot: Option<u32>,
+    /// How far the shore has read the shared log. A shore that has read less reads again at once.
+    log_length: u64,
+    trouble: Option<Trouble>,
+}
+
+impl Cluster {
+    pub fn new(Membership { name, is_founder }: Membership) -> Self {
+        Self { name, is_founder, ..Self::default() }
+    }
+}
+
+impl Shore {
+    pub(crate) fn handle_backhaul(&mut self, now: Time, input: Input) {
+        self.listen();
+        self.node.set_time(now);
+        self.now = now;
+        let needs_review = match (input, &mut self.cluster) {
+            (Input::Log(reply), Some(_)) => return self.handle_log_reply(reply),
+            (Input::Unanswered(addresses), Some(cluster)) => return cluster.unanswered = addresses,
+            (input, cluster) => {
+                if let (Input::Connected(peer), Some(cluster)) = (&input, cluster) {
+                    cluster.charge.has_newcomer |= peer.is_shore();
+                }
+                self.backhaul.handle(now, &mut self.node, input)
+            }
+        };
+        self.listen();
+        if needs_review {
+            self.review_peers();
+        }
+    }
+
+    pub(crate) fn poll_backhaul(&mut self) -> Option<Output> {
+        self.backhaul.poll_output().or_else(|| {
+            let cluster = self.cluster.as_mut()?;
+            cluster.log.poll_request(self.now, cluster.wants_lead).map(Output::Log)
+        })
+    }
+
+    /// Does whatever is due towards the shared log, other shores and gateways.
+    pub(crate) fn review_peers(&mut self) {
+        if let Some(cluster) = &mut self.cluster {
+            for (id, peer) in self.backhaul.shores() {
+                cluster.seen.insert(id, (peer.name.clone(), self.now));
+            }
+            let longest = self.backhaul.shores().map(|(_, peer)| peer.log_length).max().unwrap_or(0);
+            if std::mem::replace(&mut cluster.longest_heard, longest) != longest
+                && longest > cluster.log.length()
+            {
+                cluster.log.read_now();
+            }
+            self.review_charge();
+            self.review_orders();
+        }
+        let standing = self.standing();
+        self.backhaul.review(self.now, &mut self.node, standing);
+    }
+
+    /// Whether this shore may now decide something by itself that the others must agree on, such as the next stage.
+    pub(crate) fn may_steer(&self) -> bool {
+        self.cluster.as_ref().is_none_or(|it| self.leads() && !it.log.has_draft() && it.orders.is_idle())
+    }
+
+    fn leads(&self) -> bool {
+        let holds_lease = |log: &SharedLog| log.is_in_touch(self.now) && log.leader == Some(self.node.id());
+        self.cluster.as_ref().is_some_and(|it| it.wants_lead && holds_lease(&it.log))
+    }
+
+    fn standing(&self) -> Option<Standing> {
+        let cluster = self.cluster.as_ref()?;
+        Some(Standing {
+            name: cluster.name.clone(),
+            leads: self.leads(),
+            boot: self.is_in_charge().then(|| self.reports.boot()),
+            log_length: cluster.log.length(),
+            trouble: self.own_trouble(),
+        })
+    }
+
+    fn cluster(&mut self) -> &mut Cluster {
+        self.cluster.as_mut().expect("only one of several shores comes here")
+    }
+}

@@ -1,0 +1,117 @@
+//! What the operator is shown of the shores, and the alerts about them.
+
+use std::time::Duration;
+
+use driftnet_base::{Time, seconds};
+use driftnet_release::{Part, Release, Version};
+use serde::{Deserialize, Serialize};
+
+use super::Cluster;
+use crate::{Alert, Shore};
+
+/// A shore or an etcd member can be restarted within this time, and wake nobody.
+const GRACE: Duration = seconds(30);
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ShoreView {
+    /// A shore that has not answered since this one started goes by its address.
+    pub name: String,
+    /// Whether this is the shore that was asked.
+    pub is_here: bool,
+    /// Whether it signs the stages of a rollout.
+    pub leads: bool,
+    /// How long it has been out of reach on the backhaul, if it is. Nothing else is known of it then.
+    pub unreachable_s: Option<u64>,
+    pub trouble: Option<Trouble>,
+    /// Only for the shore that was asked: why it takes no order but a rollback.
+    pub log_error: Option<String>,
+    /// Only for the shore that was asked: whether the shared log has every record and entry that it has.
+    pub has_shared_all: bool,
+    /// The versions whose whole deltas it has synced, newest first.
+    pub holds: Vec<Version>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Trouble {
+    Unreachable,
+    NoMajority,
+    NoRolloutKey,
+    CannotSave,
+}
+
+impl Cluster {
+    pub(super) fn why_no_majority(&self) -> String {
+        match &self.log.failure {
+            Some((_, why)) => why.clone(),
+            None if self.log.current_as_of.is_some() && !self.log.is_complete => {
+                "the log is empty until the fleet's first shore, named `shore`, has been started on it".into()
+            }
+            None => "the log has not answered in time".into(),
+        }
+    }
+}
+
+impl Shore {
+    /// Every shore, this one first. A shore that stands alone lists none.
+    pub(crate) fn shores(&self, now: Time) -> Vec<ShoreView> {
+        let Some(cluster) = &self.cluster else { return Vec::new() };
+        let deltas = self.node.deltas_to_keep();
+        let whole = |release: &Release, held| {
+            (held >= usize::from(release.layout(Part::Delta).chunks())).then_some(release.version)
+        };
+        let takes_orders = cluster.log.is_in_touch(now) && cluster.log.is_complete;
+        let here = ShoreView {
+            name: cluster.name.clone(),
+            is_here: true,
+            leads: self.leads(),
+            unreachable_s: None,
+            trouble: self.own_trouble(),
+            log_error: (!takes_orders).then(|| cluster.why_no_majority()),
+            has_shared_all: cluster.shared_up_to == Some(self.mark(cluster)),
+            holds: deltas.iter().filter_map(|(release, held)| whole(release, held.len())).collect(),
+        };
+        let connected = self.backhaul.shores().map(|(id, peer)| ShoreView {
+            name: peer.name.clone(),
+            leads: peer.leads,
+            trouble: peer.trouble,
+            holds: deltas.iter().filter_map(|(it, _)| whole(it, self.backhaul.chunks_at(id, it))).collect(),
+            ..ShoreView::default()
+        });
+        let lost =
+            cluster.seen.iter().filter(|(id, _)| self.backhaul.shores().all(|(other, _)| other != **id));
+        let lost = lost.map(|(_, (name, at))| (name, *at));
+        let unreachable = lost.chain(cluster.unanswered.iter().map(|address| (address, self.started)));
+        let unreachable = unreachable.map(|(name, since)| ShoreView {
+            name: name.clone(),
+            unreachable_s: Some((now - since).as_secs()),
+            trouble: (now - since >= GRACE).then_some(Trouble::Unreachable),
+            ..ShoreView::default()
+        });
+        [here].into_iter().chain(connected).chain(unreachable).collect()
+    }
+
+    /// The names of the boats that are connected to this shore by the backhaul.
+    pub(crate) fn gateways(&self) -> Vec<String> {
+        let member = |id| self.credentials.roster.member(self.node.ledger().trust(), id);
+        self.backhaul.peers().filter_map(member).map(|boat| boat.name.clone()).collect()
+    }
+
+    pub(crate) fn shore_alerts(&self, now: Time) -> impl Iterator<Item = Alert> {
+        // This shore's own disk and key have alerts of their own.
+        let shores = self.shores(now).into_iter().filter(|it| !it.is_here || self.unfitness().is_none());
+        shores.filter_map(|ShoreView { name, trouble, .. }| Some(Alert::Shore { name, trouble: trouble? }))
+    }
+
+    pub(super) fn own_trouble(&self) -> Option<Trouble> {
+        let log = &self.cluster.as_ref()?.log;
+        let since = log.current_as_of.filter(|_| log.is_complete).unwrap_or(self.started);
+        self.unfitness().or((self.now - since >= GRACE).then_some(Trouble::NoMajority))
+    }
+
+    /// Why this shore should leave the lead to another.
+    pub(super) fn unfitness(&self) -> Option<Trouble> {
+        let lacks_key = self.credentials.key(self.node.ledger()).is_err();
+        lacks_key.then_some(Trouble::NoRolloutKey).or(self.node.cannot_save().map(|_| Trouble::CannotSave))
+    }
+}

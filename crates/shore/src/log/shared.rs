@@ -1,0 +1,192 @@
+//! One shore's client of the log that several shores share. A daemon keeps that log in etcd, and the simulator in memory.
+//!
+//! The log is a list of batches of notes and records. Its only write is a compare-and-swap: a batch is appended only if the
+//! log still ends where its writer had read to. So whoever wrote a batch knew every earlier one, however slow it was, and
+//! whatever it believed about who leads.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use bytes::Bytes;
+use driftnet_base::{Time, millis, seconds};
+use driftnet_release::{BoatId, Hash};
+use serde::{Deserialize, Serialize};
+
+/// The lead lapses this long after the last request that asked for it.
+pub const LEASE: Duration = seconds(8);
+/// A shore reads again at its first turn after this long. Shore has a turn at least once a second.
+const READ_AFTER: Duration = millis(500);
+
+/// Names a log's whole contents.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Head {
+    /// How many batches there are.
+    pub length: u64,
+    hash: [u8; 32],
+}
+
+impl Head {
+    /// The head once `batch` has been appended.
+    pub fn after(self, batch: &[u8]) -> Self {
+        Self { length: self.length + 1, hash: Hash::of(&[self.hash, Hash::of(batch).0].concat()).0 }
+    }
+}
+
+/// The driver must carry out the append and the read as one linearizable step.
+#[derive(Clone, Debug)]
+pub struct LogRequest {
+    /// How far this shore has read.
+    pub head: Head,
+    /// A batch to append, but only if the log's head is still `head`.
+    pub append: Option<Bytes>,
+    /// Whether to take the lead if it is free, and to renew it if this shore has it.
+    pub wants_lead: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct LogReply {
+    pub head: Head,
+    /// The batches that follow the request's head, or the first few of them.
+    pub batches: Vec<Bytes>,
+    pub leader: Option<BoatId>,
+}
+
+/// A stored value. A later format must be a further variant.
+#[derive(Serialize, Deserialize)]
+enum Batch {
+    First {
+        items: Vec<Item>,
+        /// The writer knew of nothing more. Until some batch says so, the log may lack the history of a shore that stood alone.
+        is_complete: bool,
+    },
+}
+
+/// A signed record, an entry's note, or both if they must be saved together.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Item {
+    pub record: Option<Bytes>,
+    pub note: Option<Bytes>,
+}
+
+impl Item {
+    pub fn parts(&self) -> impl Iterator<Item = &Bytes> {
+        self.record.iter().chain(&self.note)
+    }
+}
+
+/// A reply whose batches have been decoded.
+pub(crate) struct Page {
+    reply: LogReply,
+    pub items: Vec<Item>,
+    is_complete: bool,
+}
+
+impl Page {
+    /// Fails rather than pass over a batch, which might hold a pause.
+    pub fn decode(reply: LogReply) -> Result<Self, String> {
+        let mut page = Self { items: Vec::new(), is_complete: false, reply };
+        for batch in &page.reply.batches {
+            let Ok(Batch::First { items, is_complete }) = postcard::from_bytes(batch) else {
+                return Err("a later release of Driftnet has written to the log; upgrade this shore".into());
+            };
+            page.items.extend(items);
+            page.is_complete |= is_complete;
+        }
+        Ok(page)
+    }
+}
+
+#[derive(Default)]
+pub(crate) struct SharedLog {
+    head: Head,
+    /// The hash of each note and record up to `head`.
+    contents: BTreeSet<Hash>,
+    pub is_complete: bool,
+    pub leader: Option<BoatId>,
+    /// This shore has everything that was committed before this time.
+    pub current_as_of: Option<Time>,
+    /// If the last request failed: when it was sent, and why.
+    pub failure: Option<(Time, String)>,
+    /// The batch to append at `head`. It is sent again and again until the log shows which batch took that place.
+    draft: Option<Bytes>,
+    pub is_draft_sent: bool,
+    /// When the request under way was sent.
+    sent_at: Option<Time>,
+    read_at: Time,
+}
+
+impl SharedLog {
+    pub fn length(&self) -> u64 {
+        self.head.length
+    }
+
+    pub fn contains(&self, note_or_record: &[u8]) -> bool {
+        self.contents.contains(&Hash::of(note_or_record))
+    }
+
+    /// Whether a majority has answered so lately that a lease from then still holds.
+    pub fn is_in_touch(&self, now: Time) -> bool {
+        self.current_as_of.is_some_and(|at| now - at < LEASE)
+    }
+
+    pub fn has_draft(&self) -> bool {
+        self.draft.is_some()
+    }
+
+    pub fn propose(&mut self, items: Vec<Item>, is_complete: bool) {
+        assert!(!self.has_draft(), "a shore decides one thing at a time");
+        let batch = postcard::to_stdvec(&Batch::First { items, is_complete });
+        self.draft = Some(batch.expect("a Vec always has room").into());
+        self.read_now();
+    }
+
+    /// Stops sending the draft. A draft that was sent may be committed all the same.
+    pub fn abandon_draft(&mut self) -> Option<Bytes> {
+        self.is_draft_sent = false;
+        self.draft.take()
+    }
+
+    /// Brings the next request forward, unless requests are failing.
+    pub fn read_now(&mut self) {
+        if self.failure.is_none() {
+            self.read_at = Time::default();
+        }
+    }
+
+    pub fn poll_request(&mut self, now: Time, wants_lead: bool) -> Option<LogRequest> {
+        if self.sent_at.is_some() || now < self.read_at {
+            return None;
+        }
+        self.sent_at = Some(now);
+        self.read_at = now + READ_AFTER;
+        self.is_draft_sent = self.has_draft();
+        Some(LogRequest { head: self.head, append: self.draft.clone(), wants_lead })
+    }
+
+    pub fn handle_failure(&mut self, why: String) {
+        self.failure = self.sent_at.take().map(|at| (at, why));
+    }
+
+    /// Call once the page's items have taken effect. Returns whether the draft was among them. If another batch has taken
+    /// its place, the draft is dropped, and its writer must decide again.
+    pub fn handle_page(&mut self, Page { reply, items, is_complete }: Page) -> bool {
+        let sent_at = self.sent_at.take();
+        self.failure = None;
+        self.leader = reply.leader;
+        self.is_complete |= is_complete;
+        self.contents.extend(items.iter().flat_map(Item::parts).map(|bytes| Hash::of(bytes)));
+        self.head = reply.batches.iter().fold(self.head, |head, batch| head.after(batch));
+        let is_committed =
+            reply.batches.first().is_some_and(|first| self.abandon_draft().as_ref() == Some(first));
+        if self.head == reply.head {
+            self.current_as_of = sent_at;
+        } else if self.head.length >= reply.head.length {
+            // The log has been emptied or put back. The shores read it afresh, and fill it again from their own disks.
+            *self = Self { read_at: self.read_at, ..Self::default() };
+        } else if reply.batches.is_empty() {
+            self.failure = sent_at.map(|at| (at, "some of the log has been deleted; delete the rest".into()));
+        } else {
+            self.read_now();
+        }
+        is_committed
+    }
+}
