@@ -21,7 +21,7 @@ use super::{
     daemon::{Daemon, Work},
     disk::MemoryDisk,
     errands::Errands,
-    inspector::Inspector,
+    inspector::{Corrupted, Inspector},
     notes::Notebook,
     packet::{Incoming, Outgoing, Packet},
     stand_in::StandIn,
@@ -42,6 +42,8 @@ use crate::{
 
 /// Frames that wait for a paused daemon: about what Linux's default receive buffer holds.
 const SOCKET_BUFFER: usize = 92;
+/// One frame in this many is sealed and opened again as a check. Doing that to all takes a third of a run on links.
+const SEALED_ONE_IN: u64 = 64;
 
 pub(super) struct Boat {
     pub station: Station,
@@ -53,6 +55,7 @@ pub(super) struct Boat {
     pub notebook: Option<Box<Notebook>>,
     role: StationRole,
     now: Micros,
+    frames_sent: u64,
     clock: Clock,
     gnss: Option<Gnss>,
     /// The [`World::placed_at`] of its last fix.
@@ -61,7 +64,7 @@ pub(super) struct Boat {
     /// Its second place. Whatever befalls `disk` befalls this too, but for corruption and what names one place.
     second: Arc<MemoryDisk>,
     /// Of the two disks, with the files that were corrupt.
-    snapshot: Option<([MemoryDisk; 2], BTreeSet<PathBuf>)>,
+    snapshot: Option<([MemoryDisk; 2], Corrupted)>,
     corruption_due: Vec<(PathBuf, u64)>,
     inspector: Inspector,
     pub stand_in: StandIn,
@@ -95,6 +98,7 @@ impl Boat {
             notebook: Notebook::new(station),
             role,
             now: 0,
+            frames_sent: 0,
             clock: Clock::new(scenario.fleet.clock_ppm, dice(scenario.seed, "clock", station as u64)),
             gnss: Gnss::new(scenario, station),
             fixed_at: None,
@@ -209,7 +213,7 @@ impl Boat {
         for (file, offset) in places {
             // If it had to wait, the file may be gone.
             let _ = self.disk.flip(&file, offset);
-            self.inspector.corrupted.insert(file);
+            self.inspector.corrupted.insert((file, offset));
         }
     }
 
@@ -432,9 +436,10 @@ impl Boat {
     }
 
     /// Opening a datagram undoes its sealing, so both are left out unless the radio can flip its bits in between.
-    /// Tests check that for every frame.
+    /// Each boat checks that on a sample of its frames.
     fn send(&mut self, to: Option<BoatId>, unsealed: Unsealed, daemon: &Daemon, world: &World) {
-        if cfg!(debug_assertions) {
+        self.frames_sent += 1;
+        if self.frames_sent % SEALED_ONE_IN == 1 {
             let datagram = unsealed.seal();
             assert_eq!(datagram.len(), unsealed.datagram_size());
             assert_eq!(Frame::open(daemon.node.keyring(), &datagram), unsealed.clone().into_frame());
