@@ -50,9 +50,9 @@ impl MissingLists {
         self.last = None;
     }
 
-    /// Lets another shore's list stand in this shore's place, and gives the boats time to answer it.
-    pub fn give_way_to(&mut self, now: Time, stamp: Stamp) {
-        self.last.iter_mut().for_each(|last| last.stamp = stamp);
+    /// Counts another shore's list as this shore's last, and gives the boats time to answer it before it is replaced.
+    pub fn give_way_to(&mut self, now: Time, list: MissingList) {
+        self.last = Some(list);
         self.quiet_until = now + SOONEST / 2;
     }
 

@@ -5,7 +5,7 @@ use std::ops::{Deref, DerefMut};
 use driftnet_node::{BundlePart, Node, Output, Settings, Ticket, Time};
 use driftnet_store::Contents;
 
-use crate::{Boat, Credentials, Event, FleetView, Order, Refusal, Shore, backhaul, shore::WallClock};
+use crate::{Credentials, Event, FleetView, Order, Refusal, Shore, backhaul, boat::Boat, shore::WallClock};
 
 /// Drive it as [`Node`] describes. Calls go straight to the node, through `Deref`. Shore acts on what came of one
 /// when the outputs are [polled](Self::poll_output), or before the next call.

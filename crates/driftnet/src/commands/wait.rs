@@ -45,9 +45,10 @@ pub fn wait(shore: &Client, version: Version, timeout: Option<Duration>, format:
             Ok(station) => {
                 let fleet = station.fleet.as_ref().context(super::station::NOT_SHORE)?;
                 if !behind.still(fleet)?
-                    && let Some(end) = ending(&station, fleet, version)?
+                    && let Some(end) = ending(&station, fleet, version).transpose()
+                    && (knows_all_orders(fleet, start) || matches!(end, Ok((Outcome::Recalled, _))))
                 {
-                    break end;
+                    break end?;
                 }
                 progress.show(start.elapsed(), standing(fleet, version), counts(fleet, version));
             }
@@ -116,6 +117,11 @@ fn ending(station: &StationStatus, fleet: &FleetView, version: Version) -> Resul
             bail!("shore knows of no rollout of version {version}; `driftnet rollout {version}` begins one")
         }
     }))
+}
+
+/// One of several shores lacks the latest orders while it reaches no majority, and for a moment after another takes one.
+fn knows_all_orders(fleet: &FleetView, start: Instant) -> bool {
+    fleet.shores.first().is_none_or(|here| here.log_error.is_none() && start.elapsed() >= 2 * LOOK_EVERY)
 }
 
 fn is_under_way(fleet: &FleetView, version: Version) -> bool {

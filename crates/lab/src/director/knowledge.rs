@@ -124,6 +124,8 @@ impl Knowledge {
             }
             Happening::Rollback { version, ref via } => {
                 self.held_back.take_if(|held| *held == version);
+                // Several shores can recall with no majority, and then cannot write that the rollout has ended.
+                self.rollout.take_if(|rollout| *rollout == version && chart.has_several_shores());
                 self.rollbacks.entry(version).or_default().extend(chart.find(via));
             }
             Happening::Rollout { version, ref stages, hold_back, .. } => {

@@ -19,7 +19,7 @@ const ROLLOUT: &str = "{ after = '0s', do = 'rollout', version = 2, stages = [25
 #[track_caller]
 fn play_on(positions: &str, events: &str, rest: &str) -> Run {
     let text = format!(
-        "warm_up = '30s'\nlimit = '20m'\nsettled_for = '20s'\nevent = [{events}]\n{rest}\n[fleet]\npositions = ''\nmodel = '10MB'"
+        "warm_up = '30s'\nlimit = '20m'\nsettled_for = '3m'\nevent = [{events}]\n{rest}\n[fleet]\npositions = ''\nmodel = '10MB'"
     );
     let scenario = Scenario::parse(&text, Chart::read(positions.as_bytes()).unwrap()).unwrap();
     let Outcome { report, history } = sim::run(&scenario, sim::Options::default()).unwrap();
@@ -55,7 +55,7 @@ fn a_rollout_that_any_shore_takes_is_in_every_log_once() {
         let rollout = ROLLOUT.replace("soak", &format!("via = '{via}', soak"));
         let run = play(
             &format!("{PUBLISH}{rollout}"),
-            "expect = { running = 2, rollout_within = { version = 2, time = '6m' } }",
+            "expect = { running = 2, rollout_within = { version = 2, time = '8m' } }",
         );
         for shore in SHORES {
             assert_eq!(entered(&run, shore, |it| matches!(it, AuditAction::Staged { .. })).len(), 3);

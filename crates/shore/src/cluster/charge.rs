@@ -9,7 +9,7 @@
 use std::{mem, time::Duration};
 
 use driftnet_base::{Time, seconds};
-use driftnet_release::Stamp;
+use driftnet_release::{MissingList, Stamp};
 
 use super::Trouble;
 use crate::Shore;
@@ -77,7 +77,7 @@ impl Shore {
 
     /// Treats another shore's list as this shore's own, unless it may be from before this shore's boot was drawn.
     fn follow_missing_lists(&mut self) {
-        let Some(list) = self.node.latest_list().0 else { return };
+        let Some(list) = self.node.latest_list().0.cloned() else { return };
         let (stamp, signer, clock) = (list.stamp, list.signer, list.clock);
         if mem::replace(&mut self.cluster().charge.seen, stamp) == stamp || signer.boot == self.node.boot() {
             return;
@@ -87,7 +87,8 @@ impl Shore {
         {
             self.reports.set_boot(stamp.shore_boot);
             self.reports.note_stamp(self.now, stamp);
-            self.missing_lists.give_way_to(self.now, stamp);
+            self.missing_lists
+                .give_way_to(self.now, MissingList { signer: self.second_shore.signer(), ..list });
             self.judging.keep_clock_up_with(self.now, clock);
         } else {
             // Naming the other boot in this shore's lists proves to a shore beyond a partition that they are new.

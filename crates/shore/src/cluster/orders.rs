@@ -10,7 +10,7 @@ use std::{collections::VecDeque, mem, time::Duration};
 
 use driftnet_base::{Time, seconds};
 use driftnet_node::{Output, Ticket, Unconfirmed, wire::Digest};
-use driftnet_release::{Part, Record, Release, Verified};
+use driftnet_release::{Content, Part, Record, Release, Verified};
 
 use crate::{
     AuditAction, Author, Entry, Order, Refusal, Shore,
@@ -93,7 +93,8 @@ impl Shore {
             note: Some(self.log.draft(entry, place)),
         };
         let items = entries.into_iter().enumerate().map(item).collect();
-        self.cluster().log.propose(items, false);
+        let writer = self.node.id();
+        self.cluster().log.propose(writer, items, false);
     }
 
     /// Notes records that came without an entry. As a rule, the shore that took them is about to write one.
@@ -207,14 +208,14 @@ impl Shore {
         let now = self.now;
         let heard = &mut self.cluster().orders.heard;
         let due = heard.partition_point(|(at, _)| now - *at >= ENTERED_WITHIN);
-        // The others keep theirs, since the shore in charge may be lost before it has entered them.
         let mut strays = Vec::from_iter(heard.drain(..due));
         strays.retain(|(_, record)| {
             let entry = self.entry_for(record, Author::Elsewhere, None);
             !self.log.entries().iter().any(|other| tell_of_one_record(&entry, other))
         });
         for (_, record) in strays {
-            if self.is_in_charge() {
+            // Without a majority the entry may only be unread. A rollback is entered all the same, so that it wakes someone.
+            if self.leads() || self.is_in_charge() && matches!(record.content, Content::Rollback(_)) {
                 let entry = self.entry_for(&record, Author::Elsewhere, None);
                 self.append(None, Proposal { entry, record: None, ticket: None });
             } else {

@@ -95,7 +95,7 @@ impl Shore {
             cluster.shared_up_to = mark;
         } else {
             let is_complete = lacking.next().is_none();
-            log.propose(items, is_complete);
+            log.propose(self.node.id(), items, is_complete);
         }
         is_shared
     }

@@ -54,6 +54,8 @@ pub struct LogReply {
 #[derive(Serialize, Deserialize)]
 enum Batch {
     First {
+        /// This keeps two shores that draft the same entry from both taking it for their own.
+        writer: BoatId,
         items: Vec<Item>,
         /// The writer knew of nothing more. Until some batch says so, the log may lack the history of a shore that stood alone.
         is_complete: bool,
@@ -85,7 +87,7 @@ impl Page {
     pub fn decode(reply: LogReply) -> Result<Self, String> {
         let mut page = Self { items: Vec::new(), is_complete: false, reply };
         for batch in &page.reply.batches {
-            let Ok(Batch::First { items, is_complete }) = postcard::from_bytes(batch) else {
+            let Ok(Batch::First { items, is_complete, .. }) = postcard::from_bytes(batch) else {
                 return Err("a later release of Driftnet has written to the log; upgrade this shore".into());
             };
             page.items.extend(items);
@@ -132,9 +134,9 @@ impl SharedLog {
         self.draft.is_some()
     }
 
-    pub fn propose(&mut self, items: Vec<Item>, is_complete: bool) {
+    pub fn propose(&mut self, writer: BoatId, items: Vec<Item>, is_complete: bool) {
         assert!(!self.has_draft(), "a shore decides one thing at a time");
-        let batch = postcard::to_stdvec(&Batch::First { items, is_complete });
+        let batch = postcard::to_stdvec(&Batch::First { writer, items, is_complete });
         self.draft = Some(batch.expect("a Vec always has room").into());
         self.read_now();
     }
