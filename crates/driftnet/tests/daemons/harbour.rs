@@ -122,7 +122,7 @@ impl Harbour {
 
     pub fn configure_radio(&self, station: &str, radio: &str) {
         // Only shore needs a route for alerts.
-        let lacks_a_route = station == "shore" && !radio.contains("[notify]");
+        let lacks_a_route = station.starts_with("shore") && !radio.contains("[notify]");
         let waiver = if lacks_a_route { "notify.required = false\n" } else { "" };
         let config = format!(
             "{waiver}web.listen = '127.0.0.1:0'\nlog.format = 'json'\n[radio]\nrate = '8Mbps'\n{radio}\n"
@@ -204,7 +204,9 @@ impl Harbour {
 
     /// Each start begins a new log.
     pub fn start_with(&mut self, station: &str, mut driftnet: Command) {
-        driftnet.arg(if station == "shore" { "shore" } else { "boat" }).current_dir(self.path(station));
+        driftnet
+            .arg(if station.starts_with("shore") { "shore" } else { "boat" })
+            .current_dir(self.path(station));
         driftnet.stdout(Stdio::null()).stderr(File::create(self.path(station).join("log")).unwrap());
         self.daemons.insert(station.into(), self.group.spawn(&mut driftnet).unwrap());
         self.wait_until(&format!("{station} starts"), || !self.events(station, "started").is_empty());

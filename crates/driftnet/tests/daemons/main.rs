@@ -43,6 +43,7 @@ mod releases_travel_by_hand;
 mod rollbacks_outlive_the_data_folder;
 mod rollouts_run_themselves;
 mod root_locks_no_daemon_out;
+mod several_shores_share_one_log;
 mod shore_keeps_spare_copies;
 mod shore_says_why_a_boat_is_stuck;
 mod silence_is_no_all_clear;
