@@ -66,7 +66,7 @@ impl RigFigures {
     }
 
     /// Why the run does not count, if it does not.
-    pub(super) fn complaints(&self, hosts_may_fail: bool) -> impl Iterator<Item = String> {
+    pub fn complaints(&self, hosts_may_fail: bool) -> impl Iterator<Item = String> {
         let between_hosts = self.between_hosts.iter().flat_map(move |it| it.complaints(hosts_may_fail));
         self.lag.complaint().into_iter().chain(between_hosts)
     }

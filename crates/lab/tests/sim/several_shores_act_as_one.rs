@@ -58,7 +58,19 @@ fn a_rollout_that_any_shore_takes_is_in_every_log_once() {
             "expect = { running = 2, rollout_within = { version = 2, time = '8m' } }",
         );
         for shore in SHORES {
-            assert_eq!(entered(&run, shore, |it| matches!(it, AuditAction::Staged { .. })).len(), 3);
+            for percent in [25.0, 50.0, 100.0] {
+                assert_eq!(
+                    entered(&run, shore, |it| *it == AuditAction::Staged { percent, by: Author::Shore })
+                        .len(),
+                    1
+                );
+            }
+            // The verdict may ask for an extra draw between the planned stages.
+            let signed = run.history.iter().filter(|line| matches!(line.event, Happening::Stage { .. }));
+            assert_eq!(
+                entered(&run, shore, |it| matches!(it, AuditAction::Staged { .. })).len(),
+                signed.count()
+            );
             assert_eq!(entered(&run, shore, |it| matches!(it, AuditAction::Published { .. })).len(), 1);
             assert_eq!(entered(&run, shore, |it| matches!(it, AuditAction::Alerted(_))), [0.0; 0]);
         }

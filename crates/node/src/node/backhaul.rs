@@ -43,6 +43,11 @@ impl Node {
         self.hear(record);
     }
 
+    /// The station has compared records over the backhaul, so it need not meet another by radio before it moves forward.
+    pub fn note_in_step(&mut self) {
+        self.gossip.waking.note_import();
+    }
+
     /// The latest missing-report list, as it was signed.
     pub fn signed_list(&self) -> Option<&Bytes> {
         self.router.flood.signed_list()

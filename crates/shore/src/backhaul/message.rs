@@ -21,6 +21,8 @@ pub(super) enum Body {
     /// The sender's records at the start of the connection.
     Inventory(Vec<RecordTag>),
     Record(Bytes),
+    /// Every record that the inventory lacked has been sent.
+    InStep,
     Report(Bytes),
     MissingList(Bytes),
     /// The chunks of a delta that the sender holds now.

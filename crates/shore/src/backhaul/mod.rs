@@ -122,7 +122,12 @@ impl Backhaul {
         let needs_review = !matches!(body, Body::Report(_) | Body::Want(_) | Body::Piece { .. });
         match body {
             Body::Hello(standing) => peer.standing = standing.filter(|_| from.is_shore()),
-            Body::Inventory(tags) => peer.records = Some(tags.into_iter().collect()),
+            Body::Inventory(tags) => {
+                peer.records = Some(tags.into_iter().collect());
+                let records = peer.unsent_records(node.ledger()).into_iter().map(Body::Record);
+                records.chain([Body::InStep]).for_each(|body| self.out.send(from, body));
+            }
+            Body::InStep => node.note_in_step(),
             Body::Record(bytes) => {
                 let Ok(record) = node.ledger().trust().verify(bytes) else { return false };
                 peer.records.iter_mut().for_each(|known| _ = known.insert(record.id.into()));
