@@ -42,8 +42,8 @@ impl Forecast {
     pub fn warn_if_slow(&self) {
         if self.delivery_s > PROMISED.as_secs() {
             warn(format_args!(
-                "Warning: this release will take over 15 minutes to arrive. To send less, tune fewer layers, \
-                 keep the weights in 16 bits, or choose a closer --base."
+                "Warning: this release will take over 15 minutes to arrive. If it is a fine-tune, \
+                 `driftnet fit MODEL --budget 15min --out FITTED` writes a model like it that arrives in time."
             ));
         }
     }

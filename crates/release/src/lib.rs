@@ -36,7 +36,7 @@ mod voucher;
 pub use amendment::{Amendment, Change, Keys, Rotation};
 pub use chunk::{BadChunk, Chunk, Symbol};
 pub use code::{Code, SYMBOL_SIZE, xor_into};
-pub use delta::{Hint, Packed, Patch, pack};
+pub use delta::{Derived, Element, Grid, Hint, LowRank, Packed, Patch, Precision, View, delta_len, pack};
 pub use description::{Description, escape_bidi};
 pub use diagnosis::{Diagnosis, DiskTrouble, HookFailure, Line};
 pub use driftnet_base::{BitSet, BoatId, XorSet};

@@ -17,7 +17,8 @@ pub enum Width {
 }
 
 impl Width {
-    pub(crate) fn bytes(self) -> usize {
+    #[inline]
+    pub fn bytes(self) -> usize {
         1 << self as usize
     }
 

@@ -7,7 +7,7 @@ use std::{collections::BTreeSet, ops::Range, path::Path};
 use driftnet_release::{ModelFile, ModelSource, places};
 use serde_json::Value;
 
-use crate::{Parsed, Tensor, extension, file_beside, float::Class, lengths::ensure_whole, tensors_in};
+use crate::{Parsed, Tensor, Unknown, extension, file_beside, float::Class, lengths::ensure_whole, parse};
 
 /// The endings of files that hold weights, which are never empty and never a web page.
 const WEIGHTS: [&str; 19] = [
@@ -82,7 +82,10 @@ fn inspect_file(model: &dyn ModelSource, path: &str, place: &Range<u64>) -> Pars
     if holds_weights || path.contains(".data-") {
         ensure_next_shard(model, path)?;
     }
-    tensors_in(model, path, place).map_or(Ok(()), |tensors| ensure_numbers(model, &tensors?))
+    match parse(model, path, place) {
+        Err(error) if error.is::<Unknown>() => Ok(()),
+        contents => ensure_numbers(model, &contents?.tensors),
+    }
 }
 
 /// The index of a sharded checkpoint maps each tensor to the file that holds it.

@@ -1,26 +1,39 @@
-//! Reads the formats that models come in. Only the publisher does this, for two purposes:
+//! Reads the formats that models come in. Only the publisher does this, for three purposes:
 //!
 //! - [`inspect()`] finds files that are broken, before they are signed.
-//! - [`hints`] pairs a new model's tensors with its base's. A file that cannot be parsed is matched as plain bytes.
+//! - [`hints()`] pairs a new model's tensors with its base's. A file that cannot be parsed is matched as plain bytes.
+//! - [`pairs`] and [`Note`] give `fit` the tensors to work on, and a place for what it has to say.
 
 mod float;
+mod gguf;
+mod grids;
+mod hints;
 mod inspect;
 mod lengths;
+mod likeness;
+mod note;
 mod npy;
 mod onnx;
+mod pairing;
+mod reader;
 mod safetensors;
+mod tensor;
+mod torch;
 
 use std::{
-    collections::{BTreeMap, VecDeque},
+    collections::BTreeMap,
     error::Error,
     ops::Range,
     path::{Component, Path},
 };
 
-use driftnet_release::{Hint, ModelSource, Width, places};
+use driftnet_release::{ModelSource, places};
 
-use float::Float;
+pub use grids::MIN_FITTED;
+pub use hints::{Pair, hints, pairs};
 pub use inspect::{Defect, inspect};
+pub use note::{Edit, FactorText, Note, hash_of_weights};
+pub use tensor::Tensor;
 
 /// A file that is named like a format we know, but is not one.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -32,97 +45,69 @@ pub struct Unparsed {
 
 type Parsed<T> = Result<T, Box<dyn Error>>;
 
-struct Tensor {
-    name: String,
-    width: Width,
-    /// `None` for integers and the like.
-    float: Option<Float>,
-    /// If each value is a varint of a protocol buffer, the bytes that they would take at their fixed width.
-    varints: Option<u64>,
-    /// Its place in the model.
-    range: Range<u64>,
-    origin: Option<Range<u64>>,
+/// The error for a file that is not understood here, but may well be sound.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+struct Unknown(String);
+
+/// What one file describes.
+struct Contents {
+    tensors: Vec<Tensor>,
+    /// The place in the model of its [`Note`].
+    note: Option<Range<u64>>,
 }
 
-impl Tensor {
-    /// `within` counts from the start of `file`.
-    fn new(
-        name: &str,
-        width: Width,
-        float: Option<Float>,
-        file: &Range<u64>,
-        within: Range<u64>,
-    ) -> Parsed<Self> {
-        if within.start > within.end || within.end > file.end - file.start {
-            return Err(format!("the file that holds {name:?} is cut short").into());
-        }
-        let range = file.start + within.start..file.start + within.end;
-        Ok(Self { name: name.to_owned(), width, float, varints: None, range, origin: None })
-    }
-
-    fn shape(&self) -> (Width, u64, bool) {
-        (self.width, self.varints.unwrap_or(self.range.end - self.range.start), self.varints.is_some())
-    }
+/// What a whole model holds.
+#[derive(Default)]
+struct Found {
+    /// In order of place. None is empty, and no two overlap.
+    tensors: Vec<Tensor>,
+    /// By the number of the file.
+    notes: BTreeMap<usize, Range<u64>>,
+    unparsed: Vec<Unparsed>,
 }
 
-/// Hints for [`pack`](driftnet_release::pack), and the files of either model that gave none.
-pub fn hints(base: &dyn ModelSource, new: &dyn ModelSource) -> (Vec<Hint>, Vec<Unparsed>) {
-    let (old, mut unparsed) = find(base);
-    unparsed.iter_mut().for_each(|file| file.path.insert_str(0, "the base's "));
-    let (mut tensors, also_unparsed) = find(new);
-    unparsed.extend(also_unparsed);
-
-    let left = pair_by(old, &mut tensors, |tensor| (tensor.name.clone(), tensor.shape()));
-    // Exporters number the tensors that have no name, so one new layer can rename all that follow it.
-    pair_by(left, &mut tensors, Tensor::shape);
-    let hint = |Tensor { range, width, origin, varints, .. }| {
-        let varints = varints.map(|_| origin.as_ref().map_or(0, |origin| origin.end - origin.start));
-        Hint { range, width, origin: origin.map(|origin| origin.start), varints }
-    };
-    (tensors.into_iter().map(hint).collect(), unparsed)
+/// The files of a model that are named like a known format, and cannot be read as one.
+pub fn unparsed(model: &dyn ModelSource) -> Vec<Unparsed> {
+    find(model).unparsed
 }
 
-/// Gives each tensor that has no origin the first unused one with the same key. Returns those still unused.
-fn pair_by<K: Ord>(old: Vec<Tensor>, new: &mut [Tensor], key: impl Fn(&Tensor) -> K) -> Vec<Tensor> {
-    let mut unused = BTreeMap::<K, VecDeque<Tensor>>::new();
-    for tensor in old {
-        unused.entry(key(&tensor)).or_default().push_back(tensor);
-    }
-    for tensor in new.iter_mut().filter(|tensor| tensor.origin.is_none()) {
-        let origin = unused.get_mut(&key(tensor)).and_then(VecDeque::pop_front);
-        tensor.origin = origin.map(|origin| origin.range);
-    }
-    let mut left: Vec<_> = unused.into_values().flatten().collect();
-    left.sort_by_key(|tensor| tensor.range.start);
-    left
-}
-
-fn find(model: &dyn ModelSource) -> (Vec<Tensor>, Vec<Unparsed>) {
-    let (mut tensors, mut unparsed) = (Vec::new(), Vec::new());
-    for (file, place) in places(model.files()) {
-        match tensors_in(model, &file.path, &place) {
-            Some(Ok(found)) => tensors.extend(found),
-            Some(Err(error)) => {
-                unparsed.push(Unparsed { path: file.path.clone(), reason: error.to_string() })
+fn find(model: &dyn ModelSource) -> Found {
+    let mut found = Found::default();
+    for (number, (file, place)) in places(model.files()).enumerate() {
+        match parse(model, &file.path, &place) {
+            Ok(Contents { mut tensors, note }) => {
+                tensors.iter_mut().for_each(|tensor| tensor.file = number);
+                found.tensors.extend(tensors);
+                found.notes.extend(note.map(|note| (number, note)));
             }
-            None => {}
+            Err(error) => found.unparsed.push(Unparsed { path: file.path.clone(), reason: error.to_string() }),
         }
     }
-    tensors.retain(|tensor| !tensor.range.is_empty());
-    tensors.sort_by_key(|tensor| tensor.range.start);
+    found.tensors.retain(|tensor| !tensor.range.is_empty());
+    found.tensors.sort_by_key(|tensor| tensor.range.start);
     // Tied weights share their bytes.
-    tensors.dedup_by(|later, earlier| later.range.start < earlier.range.end);
-    (tensors, unparsed)
+    found.tensors.dedup_by(|later, earlier| later.range.start < earlier.range.end);
+    found
 }
 
-/// `None` if the file is not named like a format that is known here.
-fn tensors_in(model: &dyn ModelSource, path: &str, place: &Range<u64>) -> Option<Parsed<Vec<Tensor>>> {
-    match extension(path).as_str() {
-        "npy" => Some(npy::tensors(model, place)),
-        "onnx" => Some(onnx::tensors(model, path, place)),
-        "safetensors" => Some(safetensors::tensors(model, place)),
-        _ => None,
-    }
+/// A file that is not named like a known format has no tensors.
+fn parse(model: &dyn ModelSource, path: &str, place: &Range<u64>) -> Parsed<Contents> {
+    let tensors = match extension(path).as_str() {
+        "onnx" => return onnx::contents(model, path, place),
+        "safetensors" => return safetensors::contents(model, place),
+        "bin" | "ckpt" | "pt" | "pth" => torch::tensors(model, place)?,
+        "gguf" => gguf::tensors(model, place)?,
+        "npy" => npy::tensors(model, place)?,
+        _ => Vec::new(),
+    };
+    Ok(Contents { tensors, note: None })
+}
+
+/// The place of `part`, which was borrowed from `whole`, if `whole` begins at `start`.
+fn place_of(part: &[u8], whole: &[u8], start: u64) -> Range<u64> {
+    let start = start + (part.as_ptr().addr() - whole.as_ptr().addr()) as u64;
+    start..start + part.len() as u64
 }
 
 fn extension(path: &str) -> String {

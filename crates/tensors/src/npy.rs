@@ -22,24 +22,24 @@ pub(super) fn tensors(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<Vec<
         return Err("it is cut short within its header".into());
     }
     let header = String::from_utf8_lossy(&head[start as usize..head.len().min(data as usize)]);
-    let Some((width, float, bytes)) = layout(&header) else { return Ok(Vec::new()) };
-    Ok(vec![Tensor::new("array", width, float, file, data..data.saturating_add(bytes))?])
+    let Some((width, float, shape)) = layout(&header) else { return Ok(Vec::new()) };
+    let bytes = shape.iter().copied().fold(width.bytes() as u64, u64::saturating_mul);
+    Ok(vec![Tensor::new("array", (width, float), shape, file, data..data.saturating_add(bytes))?])
 }
 
-/// The header is such as `{'descr': '<f4', 'fortran_order': False, 'shape': (3, 4), }`.
-fn layout(header: &str) -> Option<(Width, Option<Float>, u64)> {
+/// The header is such as `{'descr': '<f4', 'fortran_order': False, 'shape': (3), }`.
+fn layout(header: &str) -> Option<(Width, Option<Float>, Vec<u64>)> {
     let between = |start, end| Some(header.split_once(start)?.1.split_once(end)?.0);
-    let (width, float, element) = match between("'descr': '", '\'')? {
-        "<f2" => (Width::Two, Some(Float::F16), 2),
-        "<f4" => (Width::Four, Some(Float::F32), 4),
-        "<f8" => (Width::Eight, Some(Float::F64), 8),
-        "|i1" | "|u1" | "|b1" => (Width::One, None, 1),
-        "<i2" | "<u2" => (Width::Two, None, 2),
-        "<i4" | "<u4" => (Width::Four, None, 4),
-        "<i8" | "<u8" => (Width::Eight, None, 8),
+    let (width, float) = match between("'descr': '", '\'')? {
+        "<f2" => (Width::Two, Some(Float::F16)),
+        "<f4" => (Width::Four, Some(Float::F32)),
+        "<f8" => (Width::Eight, Some(Float::F64)),
+        "|i1" | "|u1" | "|b1" => (Width::One, None),
+        "<i2" | "<u2" => (Width::Two, None),
+        "<i4" | "<u4" => (Width::Four, None),
+        "<i8" | "<u8" => (Width::Eight, None),
         _ => return None,
     };
-    let mut sizes = between("'shape': (", ')')?.split_terminator(',');
-    let bytes = sizes.try_fold(element, |bytes: u64, size| bytes.checked_mul(size.trim().parse().ok()?))?;
-    Some((width, float, bytes))
+    let sizes = between("'shape': (", ')')?.split_terminator(',');
+    Some((width, float, sizes.map(|size| size.trim().parse().ok()).collect::<Option<_>>()?))
 }

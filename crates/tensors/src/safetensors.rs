@@ -2,17 +2,20 @@
 
 use std::ops::Range;
 
+use bytes::Bytes;
 use driftnet_release::{ModelSource, Width};
 use safetensors::{Dtype, tensor::Metadata};
+use serde_json::Value;
 
-use crate::{Parsed, Tensor, float::Float};
+use crate::{Contents, Edit, Parsed, Tensor, float::Float, note};
 
 const PREFIX_SIZE: u64 = 8;
 
 /// The format's own limit.
 const MAX_HEADER_SIZE: u64 = 100_000_000;
 
-pub(super) fn tensors(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<Vec<Tensor>> {
+/// The text of the header, and the place of the data.
+fn split(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<(Bytes, Range<u64>)> {
     let room = (file.end - file.start).checked_sub(PREFIX_SIZE).ok_or("it has no header")?;
     let prefix = model.read(file.start..file.start + PREFIX_SIZE)?;
     let header_len = u64::from_le_bytes(prefix[..].try_into()?);
@@ -20,7 +23,12 @@ pub(super) fn tensors(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<Vec<
         return Err("it is cut short within its header, or is not a safetensors file".into());
     }
     let data = file.start + PREFIX_SIZE + header_len..file.end;
-    let header: Metadata = serde_json::from_slice(&model.read(file.start + PREFIX_SIZE..data.start)?)
+    Ok((model.read(file.start + PREFIX_SIZE..data.start)?, data))
+}
+
+pub(super) fn contents(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<Contents> {
+    let (text, data) = split(model, file)?;
+    let header: Metadata = serde_json::from_slice(&text)
         .map_err(|error| format!("its header is not valid ({})", error.to_string().escape_debug()))?;
     match (header.data_len() as u64, data.end - data.start) {
         (named, held) if held < named => {
@@ -40,15 +48,32 @@ pub(super) fn tensors(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<Vec<
             64 => Width::Eight,
             _ => Width::One,
         };
-        Tensor::new(
-            name,
-            width,
-            float(info.dtype),
-            &data,
-            info.data_offsets.0 as u64..info.data_offsets.1 as u64,
-        )
+        let (shape, (start, end)) = (info.shape.iter().map(|&len| len as u64), info.data_offsets);
+        Tensor::new(name, (width, float(info.dtype)), shape, &data, start as u64..end as u64)
     };
-    header.offset_keys().iter().map(tensor).collect()
+    // A note needs no escapes, so the header has its very bytes.
+    let note = header.metadata().as_ref().and_then(|metadata| {
+        let note = metadata.get(note::KEY)?;
+        let start = file.start + PREFIX_SIZE + str::from_utf8(&text).ok()?.find(note)? as u64;
+        Some(start..start + note.len() as u64)
+    });
+    Ok(Contents { tensors: header.offset_keys().iter().map(tensor).collect::<Parsed<_>>()?, note })
+}
+
+/// Writes the header anew. Its places count from its end, so they do not change.
+pub(super) fn add_note(model: &dyn ModelSource, file: &Range<u64>, note: String) -> Parsed<Edit> {
+    let (text, data) = split(model, file)?;
+    let mut header: serde_json::Map<_, _> = serde_json::from_slice(&text)?;
+    // Transformers loads a file that has no metadata, but some of its versions refuse metadata that names no format.
+    let mut metadata = match header.remove("__metadata__") {
+        Some(Value::Object(metadata)) => metadata,
+        _ => [("format".into(), "pt".into())].into_iter().collect(),
+    };
+    metadata.insert(note::KEY.into(), note.into());
+    header.insert("__metadata__".into(), metadata.into());
+    let mut text = serde_json::to_vec(&header)?;
+    text.resize(text.len().next_multiple_of(8), b' ');
+    Ok(Edit { range: file.start..data.start, bytes: [&(text.len() as u64).to_le_bytes()[..], &text].concat() })
 }
 
 fn float(dtype: Dtype) -> Option<Float> {

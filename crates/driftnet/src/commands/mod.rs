@@ -6,6 +6,7 @@ mod base;
 mod carry;
 mod clutter;
 mod enrol;
+mod fit;
 mod fleet;
 mod guard;
 mod introduced;
@@ -70,6 +71,8 @@ enum Command {
     Boat(StationArgs),
     /// Run the shore station
     Shore(StationArgs),
+    /// Write a model that is near to a fine-tuned one, and small enough to arrive in time
+    Fit(fit::Fit),
     /// Sign a new model and start sending it to every boat. None runs it until it is staged
     Publish(publish::Publish),
     /// Let shore take a version through its stages, and roll it back if health drops
@@ -134,6 +137,7 @@ impl Cli {
             Command::NewShore(command) => command.run(format),
             Command::Boat(station) => daemon::run(&station.config, Role::Boat),
             Command::Shore(station) => daemon::run(&station.config, Role::Shore),
+            Command::Fit(command) => command.run(format),
             Command::Publish(command) => command.run(format),
             Command::Rollout(command) => return command.run(format),
             Command::Stage(command) => command.run(format),

@@ -96,7 +96,7 @@ pub fn open_copy(path: &Path, released: Model) -> Result<ModelFiles> {
     if tidy.resembles(released) { Ok(tidy) } else { Ok(open_model(path)?.expecting(released)) }
 }
 
-fn open_without_clutter(path: &Path) -> Result<(ModelFiles, Vec<String>)> {
+pub fn open_without_clutter(path: &Path) -> Result<(ModelFiles, Vec<String>)> {
     let mut left_out = Vec::new();
     let keep = |path: &str| {
         left_out.extend(is_clutter(path).then(|| path.to_owned()));

@@ -106,6 +106,7 @@ impl Publish {
                 .map_err(unread)?;
         let forecast = Forecast::new(version, base.version, &packed.delta, radio, &deliveries);
         forecast.warn_if_slow();
+        super::fit::warn_if_unfitted(&model.files, packed.delta.len, base, &base_model, &ledger);
         let (files, introduced) = Listing::new(&base_model, &model.files)
             .and_then(|files| Ok((files, Introduced::find(&base_model, &model.files)?)))
             .context("cannot compare the model with its base")

@@ -4,19 +4,29 @@
 //! and each block that changed has a recipe. The publisher may find recipes in any way it likes: boats only
 //! follow them, and check each block against the index.
 
+mod codes;
+mod grid;
+mod literals;
+mod low_rank;
 mod matcher;
 mod numbers;
 mod pack;
 mod patch;
+mod precision;
 mod recipe;
 mod repeats;
 mod varints;
+mod view;
 
 use serde::{Deserialize, Serialize};
 
-pub use numbers::Hint;
-pub use pack::{Packed, pack};
+pub use grid::Grid;
+pub use low_rank::LowRank;
+pub use numbers::{Derived, Hint};
+pub use pack::{Packed, delta_len, pack};
 pub use patch::Patch;
+pub use precision::Precision;
+pub use view::{Element, View};
 
 use crate::{Hash, bounded::AtMost, index::FileList, manifest::MAX_CHUNKS};
 

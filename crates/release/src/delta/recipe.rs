@@ -1,15 +1,12 @@
 //! How to make one block: steps that copy from the base or take the next literals, then the literals.
 
-use std::{
-    io::{self, Write},
-    ops::Range,
-};
+use std::{io, ops::Range};
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zstd::zstd_safe::CParameter;
 
 use super::{
+    Grid, View, codes, literals::{Coding, Literals},
     matcher::MIN_MATCH,
     varints::{MAX_ORIGIN, narrow, widen, widen_to},
 };
@@ -20,20 +17,6 @@ pub(super) const MAX_RECIPE_SIZE: u32 = BLOCK_SIZE as u32 + 1024;
 
 /// The most that the matcher can find: the shortest copies, with literals around each.
 pub(super) const MAX_STEPS: usize = 2 * (BLOCK_SIZE / MIN_MATCH) + 1;
-
-/// See journal/06-deltas.md for what other levels cost and save.
-const THOROUGH: &[CParameter] = &[CParameter::CompressionLevel(9)];
-
-/// Planes of noise repeat only by chance, and such matches cost more than they save. This finds as few as zstd
-/// allows. See journal/28-tensors.md.
-const FOR_NOISE: &[CParameter] =
-    &[CParameter::CompressionLevel(1), CParameter::MinMatch(7), CParameter::HashLog(6)];
-
-/// A plane of this many bytes pays for an entropy table of its own. The same journal has the figures.
-const MIN_PLANE_APART: usize = 64;
-
-/// Statistics drift along a plane, so it gets a new table this often. Likewise.
-const TABLE_EVERY: usize = 8192;
 
 /// Each makes `len` bytes. New kinds go at the end: a boat that does not know one fetches that block whole.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -65,6 +48,14 @@ pub(super) enum Step {
         width: Width,
         signed: bool,
     },
+    /// Numbers that follow those of a view, from its number `first` on. With a grid, the next literals say how many steps
+    /// each moved. Otherwise they are planes of differences, as for `Numbers`.
+    Viewed {
+        view: View,
+        first: u64,
+        len: u32,
+        grid: Option<Grid>,
+    },
 }
 
 impl Step {
@@ -73,7 +64,8 @@ impl Step {
         | Self::Copy { len, .. }
         | Self::Numbers { len, .. }
         | Self::Repeat { len, .. }
-        | Self::Varints { len, .. }) = self;
+        | Self::Varints { len, .. }
+        | Self::Viewed { len, .. }) = self;
         len as usize
     }
 }
@@ -95,65 +87,49 @@ pub(super) fn excerpt(plain: &[Step], part: Range<usize>) -> Vec<Step> {
     clipped.collect()
 }
 
-#[derive(Serialize, Deserialize)]
-enum Literals {
-    Raw,
-    Zstd,
+/// The two models that a delta lies between.
+#[derive(Clone, Copy)]
+pub(super) struct Models<'a> {
+    pub base: &'a dyn ModelSource,
+    pub new: &'a dyn ModelSource,
 }
 
 /// The recipe that makes `block` by `steps`.
-pub(super) fn write(block: &[u8], steps: &[Step], base: &dyn ModelSource) -> io::Result<Vec<u8>> {
-    let (mut raw, mut breaks, mut rest) = (Vec::new(), Vec::new(), block);
+pub(super) fn write(block: &[u8], steps: &[Step], Models { base, new }: Models) -> io::Result<Vec<u8>> {
+    let (mut literals, mut rest) = (Literals::default(), block);
     for step in steps {
         let bytes = rest.split_off(..step.len()).expect("the steps cover the block");
         match *step {
-            Step::Literal { .. } => raw.extend_from_slice(bytes),
+            Step::Literal { .. } => literals.add(bytes),
             Step::Copy { .. } | Step::Repeat { .. } => {}
             Step::Numbers { from, len, width } => {
                 let old = from.map(|from| base.read(from..from + u64::from(len))).transpose()?;
-                add_planes(&mut raw, &mut breaks, width.split(bytes, old.as_deref()), width);
+                literals.add_planes(&width.split(bytes, old.as_deref()), width);
             }
             Step::Varints { origin, wide_len, width, .. } => {
                 let old = origin.map(|(from, len)| base.read(from..from + u64::from(len))).transpose()?;
                 let old = old.map(|old| widen_to(&old, width, wide_len));
-                add_planes(&mut raw, &mut breaks, width.split(&widen(bytes, width), old.as_deref()), width);
+                literals.add_planes(&width.split(&widen(bytes, width), old.as_deref()), width);
+            }
+            Step::Viewed { view, first, len, grid } => {
+                let old = view.read(numbers_of(view, first, len), base, new)?;
+                match grid.zip(view.precision()) {
+                    Some((grid, precision)) => {
+                        literals.add_apart(&codes::encode(grid, precision, &old, bytes, Literals::cost)?);
+                    }
+                    None => literals.add_planes(&view.width().split(bytes, Some(&old)), view.width()),
+                }
             }
         }
     }
-    let mut squeezed = compress(&raw, &breaks, THOROUGH)?;
-    if !breaks.is_empty() {
-        squeezed = std::cmp::min_by_key(squeezed, compress(&raw, &breaks, FOR_NOISE)?, Vec::len);
-    }
-    let (kind, literals) =
-        if squeezed.len() < raw.len() { (Literals::Zstd, squeezed) } else { (Literals::Raw, raw) };
-    let mut recipe = postcard::to_stdvec(&(steps, kind)).expect("a Vec always has room");
+    let (coding, literals) = literals.finish()?;
+    let mut recipe = postcard::to_stdvec(&(steps, coding)).expect("a Vec always has room");
     recipe.extend(literals);
     Ok(recipe)
 }
 
-fn add_planes(raw: &mut Vec<u8>, breaks: &mut Vec<usize>, planes: Vec<u8>, width: Width) {
-    let plane_len = planes.len() / width.bytes();
-    if plane_len >= MIN_PLANE_APART {
-        breaks.extend((raw.len()..=raw.len() + planes.len()).step_by(plane_len));
-    }
-    raw.extend(planes);
-}
-
-/// At each break, and often between them, zstd is flushed, which lets it begin a new entropy table.
-fn compress(raw: &[u8], breaks: &[usize], settings: &[CParameter]) -> io::Result<Vec<u8>> {
-    let mut encoder = zstd::Encoder::new(Vec::new(), zstd::DEFAULT_COMPRESSION_LEVEL)?;
-    settings.iter().try_for_each(|&setting| encoder.set_parameter(setting))?;
-    encoder.set_pledged_src_size(Some(raw.len() as u64))?;
-    let mut start = 0;
-    for &end in breaks {
-        for run in raw[start..end].chunks(TABLE_EVERY) {
-            encoder.write_all(run)?;
-            encoder.flush()?;
-        }
-        start = end;
-    }
-    encoder.write_all(&raw[start..])?;
-    encoder.finish()
+fn numbers_of(view: View, first: u64, len: u32) -> Range<u64> {
+    first..first.saturating_add(u64::from(len) / view.width().bytes() as u64)
 }
 
 /// `None` if the recipe is malformed, or `base` or `repeated` cannot give a range. Never makes more than a block.
@@ -165,8 +141,8 @@ pub(super) fn follow(
 ) -> Option<Bytes> {
     let ((steps, kind), rest): ((AtMost<Step, MAX_STEPS>, _), _) = postcard::take_from_bytes(recipe).ok()?;
     let mut literals = match kind {
-        Literals::Raw => recipe.slice_ref(rest),
-        Literals::Zstd => math.decompress(&recipe.slice_ref(rest))?,
+        Coding::Raw => recipe.slice_ref(rest),
+        Coding::Zstd => math.decompress(&recipe.slice_ref(rest))?,
     };
     let mut take = |len| (len <= literals.len()).then(|| literals.split_to(len));
     let copy = |from: u64, len| base(from..from.checked_add(len as u64)?).filter(|old| old.len() == len);
@@ -188,6 +164,14 @@ pub(super) fn follow(
                 let made = narrow(&math.weave(width, &planes, old.as_ref()), width, signed);
                 (made.len() == len).then(|| made.into())
             }
+            Step::Viewed { view, first, len, grid } => {
+                let numbers = numbers_of(view, first, len);
+                let mut old = view.read_with(numbers, &mut exactly(&base), &mut exactly(&mut repeated)).ok()?;
+                let Some((grid, precision)) = grid.zip(view.precision()) else {
+                    return Some(math.weave(view.width(), &take(old.len())?, Some(&old.into())));
+                };
+                codes::decode(grid, precision, &mut old, &mut take).map(|()| old.into())
+            }
             Step::Numbers { from: None, width, .. } => Some(math.weave(width, &take(len)?, None)),
             Step::Numbers { from: Some(from), width, .. } => {
                 Some(math.weave(width, &take(len)?, Some(&copy(from, len)?)))
@@ -195,4 +179,12 @@ pub(super) fn follow(
         }
     });
     Some(math.join(&pieces.collect::<Option<Vec<_>>>()?))
+}
+
+/// Makes an error of a reading that failed or was short.
+fn exactly(mut read: impl FnMut(Range<u64>) -> Option<Bytes>) -> impl FnMut(Range<u64>) -> io::Result<Bytes> {
+    move |range| {
+        let len = range.end - range.start;
+        read(range).filter(|bytes| bytes.len() as u64 == len).ok_or(io::ErrorKind::UnexpectedEof.into())
+    }
 }

@@ -3,13 +3,14 @@
 //! Links to a library, a copy of a file and the same tensors in two formats are all found in one way: the changed parts of
 //! each file are cut where their content says, and a piece whose hash has been seen before repeats the first such piece.
 //!
-//! Invariant: no repeat's original lies within a repeat, so a boat never follows a chain.
+//! Invariant: no repeat's original lies within a repeat, so a boat never follows a chain. A tensor with low-rank factors
+//! draws on the new model as a repeat does, so neither it nor its factors take part in any.
 
 use std::{collections::HashMap, io, ops::Range};
 
 use fastcdc::v2020::FastCDC;
 
-use super::recipe::{Step, excerpt};
+use super::{Hint, recipe::{Step, excerpt}};
 use crate::{BLOCK_SIZE, Hash, ModelSource, places};
 
 /// Least, usual and most bytes in a piece. Up to a piece is missed at each end of a repeat that is not a whole file.
@@ -29,11 +30,16 @@ pub(super) struct Repeats(Vec<Repeat>);
 
 impl Repeats {
     /// Looks only within `changed`, whose ranges are in order and do not touch.
-    pub fn find(model: &dyn ModelSource, changed: &[Range<u64>]) -> io::Result<Self> {
+    pub fn find(model: &dyn ModelSource, changed: &[Range<u64>], hints: &[Hint]) -> io::Result<Self> {
+        let barred = low_rank_places(hints);
         let (mut repeats, mut first_seen) = (Self::default(), HashMap::new());
         for (_, file) in places(model.files()) {
             for part in changed {
                 for_each_piece(model, part.start.max(file.start)..part.end.min(file.end), |start, piece| {
+                    let next_barred = barred.get(barred.partition_point(|place| place.end <= start));
+                    if next_barred.is_some_and(|place| place.start < start + piece.len() as u64) {
+                        return;
+                    }
                     let from = *first_seen.entry(Hash::of(piece).0).or_insert(start);
                     if from != start {
                         repeats.push(start..start + piece.len() as u64, from);
@@ -73,6 +79,17 @@ impl Repeats {
         steps.extend(excerpt(plain, covered..(block.end - block.start) as usize));
         steps
     }
+}
+
+/// The places of the tensors that have factors, and of those factors, in order.
+fn low_rank_places(hints: &[Hint]) -> Vec<Range<u64>> {
+    let both = |hint: &Hint| {
+        let view = hint.derived?.view;
+        Some([hint.range.clone(), view.low_rank?.place(view.new)])
+    };
+    let mut places: Vec<_> = hints.iter().filter_map(both).flatten().collect();
+    places.sort_by_key(|place| place.start);
+    places
 }
 
 fn for_each_piece(

@@ -50,6 +50,7 @@ pub(super) fn cut_at_blocks(
                     width: hint.width,
                     origin: hint.origin.map(|_| origin.start),
                     varints,
+                    derived: None,
                 });
             }
             (start, is_within_number) = (end, ends.last() != Some(&end));

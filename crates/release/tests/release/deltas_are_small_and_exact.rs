@@ -84,6 +84,7 @@ fn tuned_numbers_cost_as_little_when_written_as_varints() {
                 width: Width::Two,
                 origin: Some(0),
                 varints: Some(origin_len as u64),
+derived: None,
             };
             let len = hinted_len(one_file(&old), one_file(&new), &[hint]);
             assert!(len < count / 3 || origin_len == 1000, "{len} bytes for {count} changes of two bits");
@@ -126,7 +127,7 @@ fn a_tuned_tensor_costs_only_the_bits_that_moved_wherever_it_lies() {
     let old = noise(1, 2_400_000);
     for (width, size) in WIDTHS {
         let (base, new) = ([&b"ab"[..], &old].concat(), [&b"abcde"[..], &nudged(&old, size)].concat());
-        let hint = Hint { range: 5..new.len() as u64, width, origin: Some(2), varints: None };
+        let hint = Hint { range: 5..new.len() as u64, width, origin: Some(2), varints: None, derived: None };
         let two_bits_each = old.len() / size / 4;
         let len = hinted_len(one_file(&base), one_file(&new), &[hint]);
         assert!(len < two_bits_each + two_bits_each / 4, "{width:?}: {len}");
@@ -178,6 +179,7 @@ fn a_malformed_delta_gives_the_right_block_or_none() {
             width: Width::Four,
             origin: Some(0),
             varints: None,
+derived: None,
         };
         let honest =
             fleet.publish_with(&fleet.factory, model(&[("a", &base[9000..]), ("b", &literals)]), &[hint]);
@@ -225,7 +227,7 @@ proptest! {
                 _ => nudged(&base[..len], size),
             });
             let origin = [Some(0), None, Some(0), Some(77)][usize::from(change)];
-            hints.push(Hint { range: start..new.len() as u64, width, origin, varints: None });
+            hints.push(Hint { range: start..new.len() as u64, width, origin, varints: None, derived: None });
         }
         let plain = delta_len(one_file(&base), one_file(&new));
         prop_assert!(hinted_len(one_file(&base), one_file(&new), &hints) <= plain);

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use driftnet_release::{ModelSource, Width};
 use prost::Message;
 
-use crate::{Parsed, Tensor, file_beside, float::Float};
+use crate::{Contents, Edit, Parsed, Tensor, file_beside, float::Float, note, place_of};
 
 /// The limit of any protocol buffer. The file is held in memory while it is parsed.
 const MAX_FILE_SIZE: u64 = 2 << 30;
@@ -16,13 +16,19 @@ const MAX_FILE_SIZE: u64 = 2 << 30;
 /// From this version of the format on, a file must say which operators it uses. That list follows the graph.
 const FIRST_WITH_OPSETS: i64 = 3;
 
-pub(super) fn tensors(model: &dyn ModelSource, path: &str, file: &Range<u64>) -> Parsed<Vec<Tensor>> {
+/// The file's bytes, and what they say. Decoding `Bytes` copies nothing, so the address of a field tells its place.
+fn decode(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<(Bytes, proto::Model)> {
     if file.end - file.start > MAX_FILE_SIZE {
         return Err("it is over 2 GiB, the limit of an ONNX file; export it with external data".into());
     }
     let bytes = model.read(file.clone())?;
     let onnx = proto::Model::decode(bytes.clone())
         .map_err(|_| "it is cut short, has bytes after its end, or is not an ONNX file")?;
+    Ok((bytes, onnx))
+}
+
+pub(super) fn contents(model: &dyn ModelSource, path: &str, file: &Range<u64>) -> Parsed<Contents> {
+    let (bytes, onnx) = decode(model, file)?;
     match onnx.graph.len() {
         0 => return Err("it has no graph".into()),
         1 if onnx.ir_version >= FIRST_WITH_OPSETS && onnx.opset_import.is_empty() => {
@@ -35,7 +41,21 @@ pub(super) fn tensors(model: &dyn ModelSource, path: &str, file: &Range<u64>) ->
         Some(location) => tensor.in_file(name, &file_beside(model, path, location)?, location),
         None => tensor.inline(name, file, &bytes),
     };
-    onnx.tensors().into_iter().map(locate).collect()
+    let note = onnx.property(note::KEY).map(|(_, note)| note).filter(|note| !note.is_empty());
+    let note = note.map(|note| place_of(&note, &bytes, file.start));
+    Ok(Contents { tensors: onnx.tensors().into_iter().map(locate).collect::<Parsed<_>>()?, note })
+}
+
+/// A protocol buffer's fields may come in any order, so a new property goes at the file's end.
+pub(super) fn add_note(model: &dyn ModelSource, file: &Range<u64>, note: String) -> Parsed<Edit> {
+    let (bytes, onnx) = decode(model, file)?;
+    let field = |entry| proto::Model { metadata_props: vec![entry], ..Default::default() };
+    let range = onnx.property(note::KEY).map_or(file.end..file.end, |(entry, _)| {
+        let end = place_of(&entry, &bytes, file.start).end;
+        end - field(entry).encoded_len() as u64..end
+    });
+    let entry = proto::Property { key: note::KEY.into(), value: note.into() }.encode_to_vec();
+    Ok(Edit { range, bytes: field(entry.into()).encode_to_vec() })
 }
 
 impl proto::Tensor {
@@ -75,7 +95,7 @@ impl proto::Tensor {
             8 => Width::Eight,
             _ => Width::One,
         };
-        Tensor::new(name, width, float, file, within)
+        Tensor::new(name, (width, float), self.dims.iter().map(|&len| len as u64), file, within)
     }
 
     /// `bytes` are those of the ONNX file, from which this tensor was decoded.
@@ -88,12 +108,10 @@ impl proto::Tensor {
         if let Some(needed) = self.needed().filter(|needed| varints.is_none() && held < *needed) {
             return Err(format!("the tensor {name:?} has {held} of its {needed} bytes").into());
         }
-        // Decoding `Bytes` copies nothing, so the data's address tells its place.
-        let within = fixed.as_ref().or(varints.as_ref()).map_or(0..0, |data| {
-            let start = (data.as_ptr().addr() - bytes.as_ptr().addr()) as u64;
-            start..start + data.len() as u64
-        });
-        Ok(Tensor { varints: varints.map(|_| self.needed().unwrap_or(0)), ..self.at(name, file, within)? })
+        let within = fixed.as_ref().or(varints.as_ref()).map_or(0..0, |data| place_of(data, bytes, 0));
+        let mut tensor = self.at(name, file, within)?;
+        tensor.varints = varints.map(|_| self.needed().unwrap_or(0));
+        Ok(tensor)
     }
 
     fn external(&self, key: &str) -> Option<&str> {

@@ -15,14 +15,25 @@ pub struct Model {
     pub graph: Vec<Graph>,
     #[prost(bytes = "bytes", repeated, tag = "8")]
     pub opset_import: Vec<Bytes>,
+    /// Each is a [`Property`]. They are taken as bytes, so that their places are known.
+    #[prost(bytes = "bytes", repeated, tag = "14")]
+    pub metadata_props: Vec<Bytes>,
     #[prost(message, repeated, tag = "20")]
-    training_info: Vec<Training>,
+    pub training_info: Vec<Training>,
     #[prost(message, repeated, tag = "25")]
-    functions: Vec<Function>,
+    pub functions: Vec<Function>,
 }
 
 #[derive(Message)]
-struct Training {
+pub struct Property {
+    #[prost(string, tag = "1")]
+    pub key: String,
+    #[prost(bytes = "bytes", tag = "2")]
+    pub value: Bytes,
+}
+
+#[derive(Message)]
+pub struct Training {
     #[prost(message, tag = "1")]
     initialization: Option<Graph>,
     #[prost(message, tag = "2")]
@@ -30,7 +41,7 @@ struct Training {
 }
 
 #[derive(Message)]
-struct Function {
+pub struct Function {
     #[prost(message, repeated, tag = "7")]
     node: Vec<Node>,
 }
@@ -150,6 +161,14 @@ impl Message for AnyTensor {
 type Named<'a> = Vec<(&'a str, &'a Tensor)>;
 
 impl Model {
+    /// The encoded property that has this key, and its value.
+    pub fn property(&self, key: &str) -> Option<(Bytes, Bytes)> {
+        self.metadata_props.iter().find_map(|entry| {
+            let property = Property::decode(entry.clone()).ok().filter(|property| property.key == key)?;
+            Some((entry.clone(), property.value))
+        })
+    }
+
     pub fn tensors(&self) -> Named<'_> {
         let training = self.training_info.iter().flat_map(|it| it.initialization.iter().chain(&it.algorithm));
         let in_functions = self.functions.iter().flat_map(|function| &function.node).flat_map(Node::tensors);

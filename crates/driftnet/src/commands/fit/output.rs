@@ -1,0 +1,47 @@
+//! The place of a fitted model. It appears there whole, or not at all.
+
+use std::path::{self, Path, PathBuf};
+
+use anyhow::{Context, Result, ensure};
+
+use crate::files::{self, DraftFolder};
+
+pub struct Output {
+    path: PathBuf,
+    draft: DraftFolder,
+    /// The file's name in the draft, if the model is one file.
+    only_file: Option<PathBuf>,
+}
+
+impl Output {
+    /// A file goes into `out` under its own name if that is a folder, as with `cp`.
+    pub fn new(model: &Path, out: &Path) -> Result<Self> {
+        let only_file = model.file_name().filter(|_| model.is_file()).map(PathBuf::from);
+        let is_folder = out.is_dir() || out.as_os_str().as_encoded_bytes().ends_with(b"/") || out.extension().is_none();
+        let path = only_file.as_ref().filter(|_| is_folder).map_or_else(|| out.to_owned(), |name| out.join(name));
+        if only_file.is_some() {
+            ensure!(
+                path.extension() == model.extension(),
+                "the fitted model has the format of {}, so give --out the same ending",
+                model.display()
+            );
+        } else {
+            let absolute = path::absolute(&path).context("--out names no place")?;
+            let existing = absolute.ancestors().find_map(|folder| folder.canonicalize().ok()).unwrap_or_default();
+            ensure!(!existing.starts_with(model.canonicalize()?), "--out must lie outside {}", model.display());
+        }
+        Ok(Self { draft: DraftFolder::new(&path)?, path, only_file })
+    }
+
+    pub fn draft(&self) -> &Path {
+        self.draft.path()
+    }
+
+    pub fn finish(self) -> Result<String> {
+        match self.only_file {
+            Some(name) => files::finish_draft(&self.draft.path().join(name), &self.path).map_err(files::in_last_step)?,
+            None => self.draft.finish()?,
+        }
+        Ok(self.path.display().to_string())
+    }
+}

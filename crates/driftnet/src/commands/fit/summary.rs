@@ -1,0 +1,103 @@
+//! What `fit` tells the user.
+
+use std::fmt;
+
+use bytesize::ByteSize;
+use driftnet_fit::{Kept, Moved, Outcome, Reason};
+use driftnet_release::Version;
+use serde::Serialize;
+
+use crate::commands::terminal::shown;
+
+/// `--json` has them all.
+const TENSORS_SHOWN: usize = 5;
+
+/// With fewer bits than this for each weight, the models that were tried began to lose accuracy.
+const TRUSTED_BITS: f64 = 1.0;
+/// Low-rank factors take very few bits, and are trusted if the error is under this share of the change.
+const SMALL_ERROR: f64 = 0.25;
+/// An error of over this share of the weights changed many answers, however many bits it took.
+const TRUSTED_ERROR: f64 = 0.03;
+
+#[derive(Serialize)]
+pub struct Summary {
+    pub out: String,
+    pub base: Option<Version>,
+    pub budget_bytes: u64,
+    #[serde(flatten)]
+    pub outcome: Outcome,
+}
+
+impl Summary {
+    pub fn warnings(&self) -> impl Iterator<Item = String> {
+        let Outcome { bits_per_weight: bits, error, moved, .. } = self.outcome;
+        let cause = if bits < TRUSTED_BITS && error > SMALL_ERROR * moved {
+            Some(format!("each weight got only {bits:.2} bits"))
+        } else {
+            (error > TRUSTED_ERROR).then(|| format!("the weights are still {} from the trained ones", percent(error)))
+        };
+        cause.into_iter().map(|cause| format!("this budget is too small to trust, since {cause}. Raise it, or evaluate with extra care."))
+    }
+}
+
+impl fmt::Display for Summary {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Outcome { delta_bytes, fitted_weights, bits_per_weight, tensors, kept, .. } = &self.outcome;
+        let base = self.base.map_or("its base".into(), |version| format!("version {version}"));
+        let (out, delta, budget) = (shown(&self.out), size(*delta_bytes), size(self.budget_bytes));
+        writeln!(f, "Wrote {out}, which is a delta of {delta} from {base}. The budget was {budget}.")?;
+        if self.outcome.exact {
+            return write!(f, "The model was within that already, so this is an exact copy.");
+        }
+        let weights = indicatif::HumanCount(*fitted_weights);
+        writeln!(f, "{weights} weights in {} got {bits_per_weight:.2} bits each.", count(tensors.len()))?;
+        let low_rank = tensors.iter().filter(|tensor| tensor.rank.is_some()).count();
+        if low_rank > 0 {
+            writeln!(f, "The change to {} has a low rank. The factors are in the metadata, so keep that.", count(low_rank))?;
+        }
+        writeln!(f, "These moved most, as a share of their size:\n    moved    error  tensor")?;
+        for Moved { name, moved, error, .. } in tensors.iter().take(TENSORS_SHOWN) {
+            writeln!(f, "  {:>7}  {:>7}  {}", percent(*moved), percent(*error), shown(name))?;
+        }
+        writeln!(f, "  {:>7}  {:>7}  (all that were fitted)", percent(self.outcome.moved), percent(self.outcome.error))?;
+        if !kept.is_empty() {
+            writeln!(f, "These were kept exactly: {}.", list(kept))?;
+        }
+        write!(f, "Evaluate it, and then publish it as usual.")
+    }
+}
+
+pub fn over_budget(budget: u64, least: u64, kept: &[Kept]) -> String {
+    let parts = if kept.is_empty() { String::new() } else { format!("{}; and ", list(kept)) };
+    format!(
+        "a budget of {} cannot be met, so nothing was written. What must be sent exactly makes a delta of {}. That is \
+         {parts}any change to the model that is not in a tensor",
+        size(budget),
+        size(least)
+    )
+}
+
+fn list(kept: &[Kept]) -> String {
+    let part = |&Kept { reason, tensors, bytes }| {
+        let which = match reason {
+            Reason::Format => "outside safetensors and ONNX files",
+            Reason::Type => "not in raw fp32, fp16 or bf16",
+            Reason::NoPartner => "with no partner in the base",
+            Reason::Small => "too small to fit",
+        };
+        format!("{} {which} ({})", count(tensors), size(bytes))
+    };
+    kept.iter().map(part).collect::<Vec<_>>().join("; ")
+}
+
+fn count(tensors: usize) -> String {
+    format!("{tensors} tensor{}", if tensors == 1 { "" } else { "s" })
+}
+
+fn size(bytes: u64) -> impl fmt::Display {
+    ByteSize(bytes).display().si()
+}
+
+fn percent(share: f64) -> String {
+    format!("{:.2}%", 100.0 * share)
+}

@@ -1,0 +1,90 @@
+//! A tensor is worked on a band of rows at a time, so that a model of any size takes little memory.
+
+use std::{io, ops::Range};
+
+use driftnet_release::{ModelSource, Precision, View};
+use nalgebra::DMatrix;
+
+use crate::Models;
+
+/// This holds the largest matrix of a model such as BERT or ViT whole.
+const MOST_WEIGHTS: u64 = 2_400_000;
+
+/// Some weights as the base has them, and as the new model does.
+pub(crate) struct Band {
+    pub precision: Precision,
+    /// The weights in each row.
+    pub columns: usize,
+    pub old: Vec<u8>,
+    pub new: Vec<u8>,
+}
+
+impl Band {
+    /// The bands of the tensor that begins at `start` in the new model. `noted` is the model that has the view's factors.
+    pub fn all<'a>(
+        start: u64,
+        view: View,
+        models: Models<'a>,
+        noted: &'a dyn ModelSource,
+    ) -> impl Iterator<Item = io::Result<Self>> {
+        let precision = view.precision().expect("only floats are fitted");
+        let place = move |number| start + number * view.width().bytes() as u64;
+        ranges(view.new).map(move |numbers| {
+            let columns = (numbers.end - numbers.start).min(view.new[1].into()) as usize;
+            let new = models.new.read(place(numbers.start)..place(numbers.end))?.into();
+            Ok(Self { precision, columns, old: view.read(numbers, models.base, noted)?, new })
+        })
+    }
+
+    pub fn pairs(&self) -> impl Iterator<Item = (f32, f32)> {
+        self.precision.values(&self.old).zip(self.precision.values(&self.new))
+    }
+
+    /// How far each weight moved, in `unit`s. A move that is over `most` of them, or is no number, counts as none.
+    pub fn moves(&self, unit: f32, most: f32) -> impl Iterator<Item = f32> {
+        self.pairs().map(move |(old, new)| (new - old) / unit).map(move |it| if it.abs() <= most { it } else { 0.0 })
+    }
+
+    /// The [moves](Self::moves), with a column for each of the tensor's rows.
+    pub fn matrix(&self, unit: f32, most: f32) -> DMatrix<f32> {
+        let moves: Vec<_> = self.moves(unit, most).collect();
+        DMatrix::from_vec(self.columns, moves.len() / self.columns, moves)
+    }
+}
+
+/// Bands of about equal height. A row that is too long for one is cut.
+fn ranges(shape: [u32; 2]) -> impl Iterator<Item = Range<u64>> {
+    let [rows, columns] = shape.map(u64::from);
+    let count = rows * columns;
+    let len = if columns > MOST_WEIGHTS { MOST_WEIGHTS } else { rows.div_ceil(count.div_ceil(MOST_WEIGHTS)) * columns };
+    (0..count).step_by(len as usize).map(move |first| first..count.min(first + len))
+}
+
+/// Sums over the weights that moved. Those that did not may be a mask, whose huge numbers say nothing of the others.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Change {
+    pub weights: u64,
+    /// The sum of the squares of their moves.
+    pub moved: f64,
+    /// The sum of the squares of their values, old or new, whichever is larger.
+    pub size: f64,
+}
+
+impl Change {
+    pub fn add(&mut self, band: &Band) {
+        for (old, new) in band.pairs().filter(|(old, new)| old != new && (new - old).is_finite()) {
+            self.weights += 1;
+            self.moved += f64::from(new - old).powi(2);
+            self.size += f64::from(old.abs().max(new.abs())).powi(2);
+        }
+    }
+
+    /// The root mean square of the moves.
+    pub fn usual_move(&self) -> f64 {
+        (self.moved / self.weights.max(1) as f64).sqrt()
+    }
+
+    pub fn usual_size(&self) -> f64 {
+        (self.size / self.weights.max(1) as f64).sqrt()
+    }
+}

@@ -1,0 +1,133 @@
+//! Fits a fine-tuned model to a budget, by writing a model that is near to it and far cheaper to send.
+//!
+//! Each weight of the fitted model is the base's, moved by a whole number of steps. [`fit`] goes as follows:
+//!
+//! 1. `selection` chooses the tensors to fit. All else is kept exactly.
+//! 2. `factors` looks for a change of low rank, as a merged LoRA has.
+//! 3. `draft` copies the model, with a note in its metadata.
+//! 4. `target` measures how far each tensor moved, and takes a sample of its weights.
+//! 5. `plan` finds the finest steps that the budget allows, going by the samples.
+//! 6. `rounding` moves the weights. The real delta is then measured, and if it missed, the last two are done again.
+
+mod band;
+mod directions;
+mod draft;
+mod factors;
+mod outcome;
+mod plan;
+mod progress;
+mod rounding;
+mod selection;
+mod target;
+
+use std::{io, num::NonZero, path::Path, thread};
+
+use driftnet_release::{Direct, Index, ModelError, delta_len};
+use driftnet_store::ModelFiles;
+use driftnet_tensors::{Note, hash_of_weights, hints};
+
+use self::{draft::Draft, plan::Treatment, progress::Progress, selection::Selection, target::Target};
+pub use self::{
+    outcome::{FitError, Kept, Moved, Outcome, Reason},
+    progress::Watcher,
+};
+
+/// Each thread takes about 100 MB.
+const MAX_THREADS: usize = 8;
+
+/// A delta that uses less of its budget than this is worth another attempt.
+const WELL_USED: f64 = 0.98;
+
+/// After this many attempts, the first that is within the budget is taken.
+const CAREFUL_ATTEMPTS: i32 = 3;
+
+/// The two models that a fitted one lies between.
+#[derive(Clone, Copy)]
+struct Models<'a> {
+    base: &'a ModelFiles,
+    new: &'a ModelFiles,
+}
+
+/// Writes into `folder` a model like `new`, whose delta from `base` has at most `budget` bytes.
+/// After an error, the folder holds nothing of use.
+pub fn fit(base: &ModelFiles, new: &ModelFiles, budget: u64, folder: &Path, watcher: Watcher) -> Result<Outcome, FitError> {
+    let threads = thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREADS);
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().map_err(io::Error::other)?;
+    let job = Job { models: Models { base, new }, budget, folder, progress: Progress(watcher) };
+    pool.install(|| {
+        let mut selection = Selection::new(job.models, job.progress)?;
+        match job.run(&selection) {
+            Err(FitError::OverBudget { .. }) if selection.drop_factors() => job.run(&selection),
+            result => result,
+        }
+    })
+}
+
+struct Job<'a> {
+    models: Models<'a>,
+    budget: u64,
+    folder: &'a Path,
+    progress: Progress<'a>,
+}
+
+/// The delta's bytes after one attempt, and each tensor's sum of squared errors.
+struct Attempt {
+    len: u64,
+    errors: Vec<f64>,
+}
+
+impl Job<'_> {
+    fn run(&self, selection: &Selection) -> Result<Outcome, FitError> {
+        let Self { models: Models { base, new }, budget, .. } = *self;
+        let base_index = Index::of(base, &Direct)?.model().index;
+        let note = Note { base_index, base_weights: hash_of_weights(base)?, budget };
+        let draft = Draft::copy(new, &selection.edits(&note, new)?, self.folder)?;
+        let targets = Target::survey_all(selection, self.models, &draft, self.progress)?;
+
+        if plan::may_fit_exactly(&targets, budget)? {
+            let len = self.measure(new)?;
+            if len <= budget {
+                Draft::copy(new, &[], self.folder)?.sync()?;
+                return Ok(Outcome::exact(len));
+            }
+        }
+        let floor = self.attempt(&targets, &vec![Treatment::Drop; targets.len()], &draft)?.len;
+        if floor > budget {
+            return Err(FitError::OverBudget { least: floor, kept: selection.kept.clone() });
+        }
+        let Attempt { len, errors } = self.use_the_budget(&targets, floor, &draft)?;
+        draft.sync()?;
+        Ok(Outcome::fitted(selection, &targets, &errors, len, floor))
+    }
+
+    /// `floor` is the delta's length if no fitted weight moves, which is within the budget.
+    fn use_the_budget(&self, targets: &[Target], floor: u64, draft: &Draft) -> Result<Attempt, FitError> {
+        let room = (self.budget - floor) as f64;
+        let (mut allowance, mut attempts) = (room, 0);
+        loop {
+            let treatments = plan::within(targets, allowance, self.progress)?;
+            let attempt = self.attempt(targets, &treatments, draft)?;
+            let used = attempt.len.saturating_sub(floor).max(1) as f64;
+            attempts += 1;
+            if attempt.len <= self.budget && (used >= WELL_USED * room || attempts >= CAREFUL_ATTEMPTS) {
+                return Ok(attempt);
+            }
+            // The margin doubles until the allowance is nothing, and then the delta is the floor.
+            let margin = (0.0025 * 2_f64.powi(attempts)).min(1.0);
+            allowance *= (1.0 - margin) * (room / used).min(2.0);
+        }
+    }
+
+    fn attempt(&self, targets: &[Target], treatments: &[Treatment], draft: &Draft) -> Result<Attempt, FitError> {
+        let work: Vec<_> = targets.iter().zip(treatments).collect();
+        let write = |&(target, &treatment): &(&Target, _)| target.write(treatment, self.models, draft);
+        let errors = self.progress.map("Fitting", &work, |(target, _)| target.count, write)?;
+        Ok(Attempt { len: self.measure(draft.model())?, errors })
+    }
+
+    /// Packs the delta just as `publish` will.
+    fn measure(&self, model: &ModelFiles) -> Result<u64, ModelError> {
+        let (hints, _) = hints(self.models.base, model);
+        delta_len(self.models.base, model, &hints, |done, total| self.progress.0("Measuring", done, total))
+    }
+}
