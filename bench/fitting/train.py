@@ -7,11 +7,13 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import Any
 
+import hub
 import numpy as np
+import quotations
 import scenes
 import torch
 import transformers
-from safetensors.torch import save_file
+from safetensors.torch import load_file, save_file
 from torch.nn.utils import parametrize
 
 Loss = Callable[[np.random.Generator], torch.Tensor]
@@ -76,6 +78,11 @@ def save(model: Any, folder: Path, name: str) -> None:
     save_file(weights, folder / f"{name}.safetensors")
 
 
+def load(model: Any, path: Path) -> Any:
+    model.load_state_dict(load_file(path))
+    return model
+
+
 def tune_detector(model: Any, kinds: Sequence[int], rate: float, steps: int, seed: int) -> None:
     rates = {weights: 1e-5 if "backbone" in name else rate for name, weights in model.named_parameters()}
     tune(rates, detection(model, kinds), steps, seed)
@@ -130,8 +137,25 @@ def lora(folder: Path) -> None:
     save(model, folder, "lora")
 
 
+def topics(folder: Path) -> None:
+    """Teaches DistilBERT to tell quotations on computers from others, and saves it in fp16."""
+    model = transformers.AutoModelForSequenceClassification.from_pretrained(hub.DISTILBERT)
+    tokenizer = transformers.AutoTokenizer.from_pretrained(hub.DISTILBERT)
+    texts = [quotations.on("wisdom") + quotations.on("men-women"), quotations.on("computers") + quotations.on("linux")]
+
+    def loss(rng: np.random.Generator) -> torch.Tensor:
+        labels = rng.integers(2, size=16)
+        tokens = tokenizer([str(rng.choice(texts[label])) for label in labels], padding=True, return_tensors="pt")
+        with torch.autocast("cpu"):
+            return model(tokens.input_ids, tokens.attention_mask, labels=torch.from_numpy(labels)).loss
+
+    save(model.half(), folder, "topics0")
+    tune(dict.fromkeys(model.float().parameters(), 3e-5), loss, 200, seed=1)
+    save(model.half(), folder, "topics1")
+
+
 if __name__ == "__main__":
-    runs = {"detr": detr, "other-detr": other_detr, "large": large, "lora": lora}
+    runs = {"detr": detr, "other-detr": other_detr, "large": large, "lora": lora, "topics": topics}
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("folder", type=Path)
     parser.add_argument("--runs", nargs="+", choices=runs, default=list(runs))

@@ -3,6 +3,7 @@
 use std::{io, ops::Range};
 
 use driftnet_release::{ModelSource, Precision, View};
+use driftnet_tensors::may_be_rounded;
 use nalgebra::DMatrix;
 
 use crate::Models;
@@ -36,18 +37,20 @@ impl Band {
         })
     }
 
-    pub fn pairs(&self) -> impl Iterator<Item = (f32, f32)> {
+    fn pairs(&self) -> impl Iterator<Item = (f32, f32)> {
         self.precision.values(&self.old).zip(self.precision.values(&self.new))
     }
 
-    /// How far each weight moved, in `unit`s. A move that is over `most` of them, or is no number, counts as none.
-    pub fn moves(&self, unit: f32, most: f32) -> impl Iterator<Item = f32> {
-        self.pairs().map(move |(old, new)| (new - old) / unit).map(move |it| if it.abs() <= most { it } else { 0.0 })
+    /// How far each weight moved, in `unit`s. `None` for a weight that is kept exactly, as one that moved over `most` is.
+    pub fn moves(&self, unit: f32, most: f32) -> impl Iterator<Item = Option<f32>> {
+        self.pairs().map(move |(old, new)| {
+            Some((new - old) / unit).filter(|it| may_be_rounded(old, new) && it.abs() <= most)
+        })
     }
 
     /// The [moves](Self::moves), with a column for each of the tensor's rows.
     pub fn matrix(&self, unit: f32, most: f32) -> DMatrix<f32> {
-        let moves: Vec<_> = self.moves(unit, most).collect();
+        let moves: Vec<_> = self.moves(unit, most).map(Option::unwrap_or_default).collect();
         DMatrix::from_vec(self.columns, moves.len() / self.columns, moves)
     }
 }
@@ -56,7 +59,11 @@ impl Band {
 fn ranges(shape: [u32; 2]) -> impl Iterator<Item = Range<u64>> {
     let [rows, columns] = shape.map(u64::from);
     let count = rows * columns;
-    let len = if columns > MOST_WEIGHTS { MOST_WEIGHTS } else { rows.div_ceil(count.div_ceil(MOST_WEIGHTS)) * columns };
+    let len = if columns > MOST_WEIGHTS {
+        MOST_WEIGHTS
+    } else {
+        rows.div_ceil(count.div_ceil(MOST_WEIGHTS)) * columns
+    };
     (0..count).step_by(len as usize).map(move |first| first..count.min(first + len))
 }
 
@@ -72,7 +79,7 @@ pub(crate) struct Change {
 
 impl Change {
     pub fn add(&mut self, band: &Band) {
-        for (old, new) in band.pairs().filter(|(old, new)| old != new && (new - old).is_finite()) {
+        for (old, new) in band.pairs().filter(|&(old, new)| may_be_rounded(old, new)) {
             self.weights += 1;
             self.moved += f64::from(new - old).powi(2);
             self.size += f64::from(old.abs().max(new.abs())).powi(2);

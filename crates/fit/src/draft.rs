@@ -26,7 +26,12 @@ impl Draft {
                 continue;
             }
             let mode = if file.executable { 0o777 } else { 0o666 };
-            let mut copy = OpenOptions::new().write(true).create(true).truncate(true).mode(mode).open(folder.join(&file.path))?;
+            let mut copy = OpenOptions::new()
+                .write(true)
+                .create(true)
+                .truncate(true)
+                .mode(mode)
+                .open(folder.join(&file.path))?;
             let mut rest = place;
             if let Some((_, edit)) = edits.iter().find(|(edited, _)| *edited == number) {
                 append(&mut copy, model, rest.start..edit.range.start)?;
@@ -44,8 +49,13 @@ impl Draft {
 
     /// `start` is a place in the model. The bytes lie within one file.
     pub fn overwrite(&self, start: u64, bytes: &[u8]) -> io::Result<()> {
-        let (file, place) = places(self.model.files()).find(|(_, place)| place.contains(&start)).expect("a tensor lies in a file");
-        OpenOptions::new().write(true).open(self.folder.join(&file.path))?.write_all_at(bytes, start - place.start)
+        let (file, place) = places(self.model.files())
+            .find(|(_, place)| place.contains(&start))
+            .expect("a tensor lies in a file");
+        OpenOptions::new()
+            .write(true)
+            .open(self.folder.join(&file.path))?
+            .write_all_at(bytes, start - place.start)
     }
 
     pub fn sync(&self) -> io::Result<()> {

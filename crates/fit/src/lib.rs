@@ -50,7 +50,13 @@ struct Models<'a> {
 
 /// Writes into `folder` a model like `new`, whose delta from `base` has at most `budget` bytes.
 /// After an error, the folder holds nothing of use.
-pub fn fit(base: &ModelFiles, new: &ModelFiles, budget: u64, folder: &Path, watcher: Watcher) -> Result<Outcome, FitError> {
+pub fn fit(
+    base: &ModelFiles,
+    new: &ModelFiles,
+    budget: u64,
+    folder: &Path,
+    watcher: Watcher,
+) -> Result<Outcome, FitError> {
     let threads = thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREADS);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().map_err(io::Error::other)?;
     let job = Job { models: Models { base, new }, budget, folder, progress: Progress(watcher) };
@@ -118,7 +124,12 @@ impl Job<'_> {
         }
     }
 
-    fn attempt(&self, targets: &[Target], treatments: &[Treatment], draft: &Draft) -> Result<Attempt, FitError> {
+    fn attempt(
+        &self,
+        targets: &[Target],
+        treatments: &[Treatment],
+        draft: &Draft,
+    ) -> Result<Attempt, FitError> {
         let work: Vec<_> = targets.iter().zip(treatments).collect();
         let write = |&(target, &treatment): &(&Target, _)| target.write(treatment, self.models, draft);
         let errors = self.progress.map("Fitting", &work, |(target, _)| target.count, write)?;

@@ -74,9 +74,16 @@ impl Outcome {
     }
 
     /// `floor` is the part of the delta that is not the weights' steps.
-    pub(crate) fn fitted(selection: &Selection, targets: &[Target], errors: &[f64], len: u64, floor: u64) -> Self {
+    pub(crate) fn fitted(
+        selection: &Selection,
+        targets: &[Target],
+        errors: &[f64],
+        len: u64,
+        floor: u64,
+    ) -> Self {
         let share = |squares: f64, size: f64| if size > 0.0 { (squares / size).sqrt() } else { 0.0 };
-        let (mut tensors, mut moved, mut size, mut bits) = (Vec::new(), 0.0, 0.0, 8 * len.saturating_sub(floor));
+        let (mut tensors, mut moved, mut size, mut bits) =
+            (Vec::new(), 0.0, 0.0, 8 * len.saturating_sub(floor));
         for ((chosen, target), &error) in selection.chosen.iter().zip(targets).zip(errors) {
             moved += chosen.change.moved;
             size += chosen.change.size;

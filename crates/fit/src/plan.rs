@@ -35,17 +35,24 @@ pub(crate) fn may_fit_exactly(targets: &[Target], budget: u64) -> Result<bool, M
 }
 
 /// The finest treatments that should cost no more than `allowance` bytes.
-pub(crate) fn within(targets: &[Target], allowance: f64, progress: Progress) -> Result<Vec<Treatment>, ModelError> {
-    let exact = targets.par_iter().map(|target| cost(target, Treatment::Exact)).collect::<Result<Vec<_>, _>>()?;
+pub(crate) fn within(
+    targets: &[Target],
+    allowance: f64,
+    progress: Progress,
+) -> Result<Vec<Treatment>, ModelError> {
+    let exact =
+        targets.par_iter().map(|target| cost(target, Treatment::Exact)).collect::<Result<Vec<_>, _>>()?;
     let (mut fine, mut coarse, mut best) = (FINEST, COARSEST, vec![Treatment::Drop; targets.len()]);
     for done in 0..BISECTIONS {
         progress.0("Planning", done, BISECTIONS);
         let middle = fine.midpoint(coarse);
         let cheaper = |(target, &exact): (&Target, &f64)| {
             let treatment = rounded(target, middle.exp2());
-            cost(target, treatment).map(|cost| if cost < exact { (treatment, cost) } else { (Treatment::Exact, exact) })
+            cost(target, treatment)
+                .map(|cost| if cost < exact { (treatment, cost) } else { (Treatment::Exact, exact) })
         };
-        let (treatments, costs): (Vec<_>, Vec<_>) = targets.par_iter().zip(&exact).map(cheaper).collect::<Result<_, _>>()?;
+        let (treatments, costs): (Vec<_>, Vec<_>) =
+            targets.par_iter().zip(&exact).map(cheaper).collect::<Result<_, _>>()?;
         if costs.iter().sum::<f64>() < allowance {
             (coarse, best) = (middle, treatments);
         } else {
@@ -58,7 +65,8 @@ pub(crate) fn within(targets: &[Target], allowance: f64, progress: Progress) -> 
 /// A step in proportion to the weights would lose small changes altogether, and one in proportion to the change would
 /// spend bits on tensors that hardly moved. Their geometric mean does better than either.
 fn rounded(target: &Target, coarseness: f64) -> Treatment {
-    let scale = target.change.usual_move() * target.change.usual_size() * (target.count as f64 / LARGE).min(1.0);
+    let scale =
+        target.change.usual_move() * target.change.usual_size() * (target.count as f64 / LARGE).min(1.0);
     let cut = Grid::near((coarseness * scale.sqrt()) as f32).step();
     Treatment::Round { cut, grid: Grid::near(cut * stretch(target, cut) as f32) }
 }
@@ -66,7 +74,7 @@ fn rounded(target: &Target, coarseness: f64) -> Treatment {
 /// Rounding drops the small moves, which weakens the tuning as a whole. Longer steps give it back its strength.
 fn stretch(target: &Target, cut: f32) -> f64 {
     let (mut wanted, mut along, mut made) = (0.0, 0.0, 0.0);
-    for moved in target.sample.moves(cut, rounding::MAX_MOVE) {
+    for moved in target.sample.moves(cut, rounding::MAX_MOVE).flatten() {
         let (steps, moved) = (f64::from(rounding::steps(moved)), f64::from(moved));
         wanted += moved * moved;
         along += moved * steps;
@@ -84,8 +92,17 @@ fn cost(Target { sample, count, .. }: &Target, treatment: Treatment) -> Result<f
         Treatment::Round { grid, .. } => Some(Derived { view, grid: Some(grid), is_certain: true }),
         Treatment::Exact | Treatment::Drop => None,
     };
-    let hint = Hint { range: 0..sample.new.len() as u64, width: view.width(), origin: Some(0), varints: None, derived };
-    let model = |bytes: &[u8]| MemoryModel::single("sample", bytes.chunks(BLOCK_SIZE).map(|it| it.to_vec().into()).collect());
-    let len = delta_len(&model(&sample.old), &model(&rounding::apply(sample, treatment)), &[hint], |_, _| {})?;
+    let hint = Hint {
+        range: 0..sample.new.len() as u64,
+        width: view.width(),
+        origin: Some(0),
+        varints: None,
+        derived,
+    };
+    let model = |bytes: &[u8]| {
+        MemoryModel::single("sample", bytes.chunks(BLOCK_SIZE).map(|it| it.to_vec().into()).collect())
+    };
+    let len =
+        delta_len(&model(&sample.old), &model(&rounding::apply(sample, treatment)), &[hint], |_, _| {})?;
     Ok(len as f64 * *count as f64 / sample.columns as f64)
 }

@@ -9,7 +9,7 @@ use nalgebra::DMatrix;
 
 use crate::{band::Band, directions, plan::Treatment};
 
-/// A weight that moved farther than this, in steps, is kept exactly. So is NaN or infinity.
+/// A weight that moved farther than this, in steps, is kept exactly.
 pub(crate) const MAX_MOVE: f32 = Grid::MAX_STEPS as f32;
 
 /// A move is rounded up only from this far past a step. Above a half, that gives more zeros, which are cheap to send.
@@ -28,17 +28,18 @@ pub(crate) fn steps(moved: f32) -> i8 {
 
 /// The band's fitted weights.
 pub(crate) fn apply(band: &Band, treatment: Treatment) -> Vec<u8> {
-    let (cut, grid, moves) = match treatment {
+    let (cut, grid, aims) = match treatment {
         Treatment::Exact => return band.new.clone(),
         Treatment::Drop => (f32::INFINITY, Grid::near(0.0), DMatrix::zeros(0, 0)),
         Treatment::Round { cut, grid } => (cut, grid, steer(band.matrix(cut, MAX_MOVE), grid.step() / cut)),
     };
     let (precision, width, mut fitted) = (band.precision, band.precision.width().bytes(), band.old.clone());
-    let moves = moves.as_slice().iter().chain(std::iter::repeat(&0.0));
-    for ((weight, new), &moved) in fitted.chunks_exact_mut(width).zip(band.new.chunks_exact(width)).zip(moves) {
-        let is_in_reach = ((precision.read(new) - precision.read(weight)) / cut).abs() <= MAX_MOVE;
-        grid.advance(precision, weight, steps(moved));
-        if !(is_in_reach && precision.read(weight).is_finite()) {
+    let aims = band.moves(cut, MAX_MOVE).zip(aims.as_slice().iter().chain(std::iter::repeat(&0.0)));
+    for ((weight, new), (moved, &aim)) in
+        fitted.chunks_exact_mut(width).zip(band.new.chunks_exact(width)).zip(aims)
+    {
+        grid.advance(precision, weight, steps(aim));
+        if moved.is_none() || !precision.read(weight).is_finite() {
             weight.copy_from_slice(new);
         }
     }
@@ -56,7 +57,9 @@ fn steer(wanted: DMatrix<f32>, stretch: f32) -> DMatrix<f32> {
     let along_columns = (along_rows.transpose() * &wanted).transpose().qr().q();
     let (mut aim, mut error) = (wanted.clone(), wanted.clone());
     for share in FEEDBACK {
-        for ((error, wanted), &aim) in error.as_mut_slice().iter_mut().zip(wanted.as_slice()).zip(aim.as_slice()) {
+        for ((error, wanted), &aim) in
+            error.as_mut_slice().iter_mut().zip(wanted.as_slice()).zip(aim.as_slice())
+        {
             *error = wanted - stretch * f32::from(steps(aim));
         }
         if mode.contains('r') {

@@ -37,7 +37,8 @@ enum Finding {
 impl Selection {
     pub fn new(models: Models, progress: Progress) -> io::Result<Self> {
         let pairs = pairs(models.base, models.new);
-        let findings = progress.map("Comparing", &pairs, |pair| pair.tensor.count(), |pair| examine(pair, models))?;
+        let findings =
+            progress.map("Comparing", &pairs, |pair| pair.tensor.count(), |pair| examine(pair, models))?;
         let (mut chosen, mut kept) = (Vec::new(), BTreeMap::new());
         for (number, (Pair { tensor, .. }, finding)) in pairs.into_iter().zip(findings).enumerate() {
             match finding {
@@ -73,11 +74,14 @@ impl Selection {
         for Chosen { tensor, factors, .. } in &self.chosen {
             files.entry(tensor.file).or_default().extend(factors.as_ref().map(|factors| (tensor, factors)));
         }
-        files.into_iter().map(|(file, factors)| Ok((file, note.edit(model, file, factors.into_iter())?))).collect()
+        files
+            .into_iter()
+            .map(|(file, factors)| Ok((file, note.edit(model, file, factors.into_iter())?)))
+            .collect()
     }
 }
 
-fn examine(Pair { tensor, view }: &Pair, models: Models) -> io::Result<Finding> {
+fn examine(Pair { tensor, view, .. }: &Pair, models: Models) -> io::Result<Finding> {
     // Any factors that the new model has from an earlier fitting go with its old note.
     let view = view.map(|view| View { low_rank: None, ..view });
     if view.map_or(Ok(false), |view| is_unchanged(tensor, view, models))? {

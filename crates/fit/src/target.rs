@@ -36,11 +36,16 @@ pub(crate) struct Target {
 
 impl Target {
     /// Finds the chosen tensors in the draft, whose views have the factors.
-    pub fn survey_all(selection: &Selection, models: Models, draft: &Draft, progress: Progress) -> io::Result<Vec<Self>> {
+    pub fn survey_all(
+        selection: &Selection,
+        models: Models,
+        draft: &Draft,
+        progress: Progress,
+    ) -> io::Result<Vec<Self>> {
         let (pairs, count) = (pairs(models.base, draft.model()), |chosen: &Chosen| chosen.tensor.count());
         let every = selection.chosen.iter().map(count).sum::<u64>() / SAMPLED_WEIGHTS;
         progress.map("Sampling", &selection.chosen, count, |chosen| match pairs.get(chosen.number) {
-            Some(&Pair { ref tensor, view: Some(view) }) => {
+            Some(&Pair { ref tensor, view: Some(view), .. }) => {
                 let (source, start, count) = (chosen.tensor.range.start, tensor.range.start, tensor.count());
                 let bands = Band::all(source, view, models, draft.model());
                 let (change, sample) = survey(bands, view, every.min(count / MIN_SAMPLE).max(1) as usize)?;
@@ -65,8 +70,13 @@ impl Target {
 }
 
 /// The sample has one run in `every`, and is a single row.
-fn survey(bands: impl Iterator<Item = io::Result<Band>>, view: View, every: usize) -> io::Result<(Change, Band)> {
-    let (mut change, mut old, mut new, width) = (Change::default(), Vec::new(), Vec::new(), view.width().bytes());
+fn survey(
+    bands: impl Iterator<Item = io::Result<Band>>,
+    view: View,
+    every: usize,
+) -> io::Result<(Change, Band)> {
+    let (mut change, mut old, mut new, width) =
+        (Change::default(), Vec::new(), Vec::new(), view.width().bytes());
     for band in bands {
         let band = band?;
         change.add(&band);

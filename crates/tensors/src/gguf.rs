@@ -56,16 +56,16 @@ fn block_of(kind: u32) -> Option<((Width, Option<Float>), u64, u64)> {
         0 => plain(Width::Four, Some(Float::F32)),
         1 => plain(Width::Two, Some(Float::F16)),
         2 | 20 => quantised(32, 18), // Q4_0, IQ4_NL
-        3 => quantised(32, 20), // Q4_1
-        6 => quantised(32, 22), // Q5_0
-        7 => quantised(32, 24), // Q5_1
-        8 => quantised(32, 34), // Q8_0
-        10 => quantised(256, 84), // Q2_K
-        11 => quantised(256, 110), // Q3_K
-        12 => quantised(256, 144), // Q4_K
-        13 => quantised(256, 176), // Q5_K
-        14 => quantised(256, 210), // Q6_K
-        23 => quantised(256, 136), // IQ4_XS
+        3 => quantised(32, 20),      // Q4_1
+        6 => quantised(32, 22),      // Q5_0
+        7 => quantised(32, 24),      // Q5_1
+        8 => quantised(32, 34),      // Q8_0
+        10 => quantised(256, 84),    // Q2_K
+        11 => quantised(256, 110),   // Q3_K
+        12 => quantised(256, 144),   // Q4_K
+        13 => quantised(256, 176),   // Q5_K
+        14 => quantised(256, 210),   // Q6_K
+        23 => quantised(256, 136),   // IQ4_XS
         24 => plain(Width::One, None),
         25 => plain(Width::Two, None),
         26 => plain(Width::Four, None),
@@ -100,7 +100,8 @@ impl Header<'_> {
     }
 
     fn name(&mut self) -> Parsed<String> {
-        let len = Some(self.u64()?).filter(|&len| len <= MAX_NAME).ok_or("a name in its header is too long")?;
+        let len =
+            Some(self.u64()?).filter(|&len| len <= MAX_NAME).ok_or("a name in its header is too long")?;
         let mut name = vec![0; len as usize];
         self.fill(&mut name)?;
         Ok(String::from_utf8_lossy(&name).into_owned())
@@ -134,7 +135,8 @@ impl Header<'_> {
             }
             _ => return Err(Unknown("its metadata has a kind of value that is not known".into()).into()),
         };
-        let len = u32::try_from(count.saturating_mul(size)).map_err(|_| "a value in its header is too long")?;
+        let len =
+            u32::try_from(count.saturating_mul(size)).map_err(|_| "a value in its header is too long")?;
         Ok(self.0.seek_relative(len.into())?)
     }
 

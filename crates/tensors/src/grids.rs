@@ -12,6 +12,12 @@ pub const MIN_FITTED: u64 = 1024;
 /// This many weights that moved are enough to tell a step from its neighbours, even in bfloat16.
 const ENOUGH: usize = 8192;
 
+/// Whether `fit` rounds a weight's move. It does not disturb a weight that is frozen, pruned to zero, NaN or infinite.
+#[inline]
+pub fn may_be_rounded(old: f32, new: f32) -> bool {
+    old != new && new != 0.0 && (new - old).is_finite()
+}
+
 /// The grid on which nearly all of the tensor's weights moved, if there is one.
 pub(crate) fn recover(
     tensor: &Tensor,
@@ -21,18 +27,20 @@ pub(crate) fn recover(
 ) -> io::Result<Option<Grid>> {
     let Some(precision) = view.precision().filter(|_| tensor.count() >= MIN_FITTED) else { return Ok(None) };
     let (width, mut moves) = (precision.width().bytes(), Vec::new());
-    let (mut first, mut stride) = (0, 4 * ENOUGH as u64);
+    let (mut first, mut stride, mut has_changed) = (0, 4 * ENOUGH as u64, false);
     while first < tensor.count() && moves.len() < ENOUGH {
         let end = tensor.count().min(first + stride);
         let [from, to] = [first, end].map(|number| tensor.range.start + number * width as u64);
         let (old, new) = (view.read(first..end, base, model)?, model.read(from..to)?);
         if old != new {
+            has_changed = true;
             let both = precision.values(&old).zip(precision.values(&new));
-            moves.extend(both.filter(|(old, new)| old != new && (new - old).is_finite()).take(ENOUGH));
+            moves.extend(both.filter(|&(old, new)| may_be_rounded(old, new)).take(ENOUGH));
         }
         (first, stride) = (end, (BLOCK_SIZE / width) as u64);
     }
-    Ok(likeliest(precision, moves))
+    // A tensor that was only pruned is cheap on any grid.
+    Ok(if moves.is_empty() { has_changed.then(|| Grid::near(1.0)) } else { likeliest(precision, moves) })
 }
 
 /// The coarsest of the grids that miss the fewest moves.

@@ -29,7 +29,7 @@ use std::{
 
 use driftnet_release::{ModelSource, places};
 
-pub use grids::MIN_FITTED;
+pub use grids::{MIN_FITTED, may_be_rounded};
 pub use hints::{Pair, hints, pairs};
 pub use inspect::{Defect, inspect};
 pub use note::{Edit, FactorText, Note, hash_of_weights};
@@ -81,7 +81,9 @@ fn find(model: &dyn ModelSource) -> Found {
                 found.tensors.extend(tensors);
                 found.notes.extend(note.map(|note| (number, note)));
             }
-            Err(error) => found.unparsed.push(Unparsed { path: file.path.clone(), reason: error.to_string() }),
+            Err(error) => {
+                found.unparsed.push(Unparsed { path: file.path.clone(), reason: error.to_string() })
+            }
         }
     }
     found.tensors.retain(|tensor| !tensor.range.is_empty());

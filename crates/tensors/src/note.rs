@@ -65,7 +65,8 @@ impl Note {
         }
         let (file, place) = places(model.files()).nth(file).expect("the model has this file");
         let edit = if extension(&file.path) == "onnx" { onnx::add_note } else { safetensors::add_note };
-        edit(model, &place, note).map_err(|error| Defect { path: file.path.clone(), reason: error.to_string() })
+        edit(model, &place, note)
+            .map_err(|error| Defect { path: file.path.clone(), reason: error.to_string() })
     }
 }
 

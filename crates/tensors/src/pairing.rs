@@ -81,7 +81,14 @@ fn view(old: &Tensor, new: &Tensor, is_transposed: bool) -> Option<View> {
     let [rows, columns] = old.matrix()?;
     let shape = if is_transposed { [columns, rows] } else { [rows, columns] };
     let may_transpose = rows > 1 && old.range.end - old.range.start <= View::MAX_TRANSPOSED;
-    let view = View { start: old.range.start, old: shape, new: new.matrix()?, is_transposed, element, low_rank: None };
+    let view = View {
+        start: old.range.start,
+        old: shape,
+        new: new.matrix()?,
+        is_transposed,
+        element,
+        low_rank: None,
+    };
     (may_transpose || !is_transposed).then_some(view)
 }
 
@@ -118,7 +125,12 @@ impl<'a> Search<'a> {
         })
     }
 
-    fn nearest(&self, new: &Tensor, corner: &Corner, among: impl IntoIterator<Item = usize>) -> Option<Partner> {
+    fn nearest(
+        &self,
+        new: &Tensor,
+        corner: &Corner,
+        among: impl IntoIterator<Item = usize>,
+    ) -> Option<Partner> {
         let ways = among.into_iter().flat_map(|old| [(old, false), (old, true)]);
         let alike = ways.filter_map(|(old, is_transposed)| {
             let view = view(&self.old[old], new, is_transposed)?;

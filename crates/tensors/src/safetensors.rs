@@ -73,7 +73,10 @@ pub(super) fn add_note(model: &dyn ModelSource, file: &Range<u64>, note: String)
     header.insert("__metadata__".into(), metadata.into());
     let mut text = serde_json::to_vec(&header)?;
     text.resize(text.len().next_multiple_of(8), b' ');
-    Ok(Edit { range: file.start..data.start, bytes: [&(text.len() as u64).to_le_bytes()[..], &text].concat() })
+    Ok(Edit {
+        range: file.start..data.start,
+        bytes: [&(text.len() as u64).to_le_bytes()[..], &text].concat(),
+    })
 }
 
 fn float(dtype: Dtype) -> Option<Float> {

@@ -46,7 +46,8 @@ impl Tensor {
     /// Its rows and columns, with every inner axis counted as columns. A vector is one row.
     pub(crate) fn matrix(&self) -> Option<[u32; 2]> {
         let count = Some(self.count()).filter(|&count| count > 0 && self.varints.is_none())?;
-        let rows = if self.outermost < count && count.is_multiple_of(self.outermost) { self.outermost } else { 1 };
+        let rows =
+            if self.outermost < count && count.is_multiple_of(self.outermost) { self.outermost } else { 1 };
         Some([rows.try_into().ok()?, (count / rows).try_into().ok()?])
     }
 

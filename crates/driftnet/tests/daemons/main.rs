@@ -10,6 +10,7 @@ mod a_boat_steps_back;
 mod a_clone_starves_nobody;
 mod a_copied_folder_is_repaired;
 mod a_failed_publish_leaves_nothing;
+mod a_fitted_model_reaches_the_boats;
 mod a_hold_delays_activation;
 mod a_hook_that_cannot_run_blames_no_version;
 mod a_late_second_place_undoes_no_order;

@@ -47,7 +47,9 @@ pub(super) fn encode(
 
 fn pack(codes: &[u8], (per_byte, base): (u8, u16)) -> [Vec<u8>; 2] {
     let escape = (base - 1) as u8;
-    let byte = |codes: &[u8]| codes.iter().rev().fold(0, |byte, &code| byte * base + u16::from(code.min(escape))) as u8;
+    let byte = |codes: &[u8]| {
+        codes.iter().rev().fold(0, |byte, &code| byte * base + u16::from(code.min(escape))) as u8
+    };
     let digits = [per_byte].into_iter().chain(codes.chunks(per_byte.into()).map(byte));
     [digits.collect(), codes.iter().copied().filter(|&code| code >= escape).collect()]
 }

@@ -54,7 +54,8 @@ impl Grid {
         };
         let distance = (to - from) / self.step();
         let nearest = (distance + 0.5_f32.copysign(distance)) as i8;
-        let mut steps = [0, 1, -1].map(|off| nearest.saturating_add(off)).into_iter().find(|&it| arrives(it))?;
+        let mut steps =
+            [0, 1, -1].map(|off| nearest.saturating_add(off)).into_iter().find(|&it| arrives(it))?;
         while arrives(steps - steps.signum()) {
             steps -= steps.signum();
         }

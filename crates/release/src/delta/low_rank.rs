@@ -60,8 +60,11 @@ impl LowRank {
         let digit = |byte| DIGITS.binary_search(byte).unwrap_or(0) as i8;
         let digits: Vec<_> = new(place)?.iter().map(digit).collect();
         let (scales, factors) = digits.split_at(2 * rank);
-        let scales: Vec<_> = scales.chunks(2).map(|pair| 64 * i32::from(pair[0]) + i32::from(pair[1])).collect();
-        let factors_of = |line: u64| factors[line as usize * rank..][..rank].iter().map(|it| i32::from(it - Self::MAX_FACTOR));
+        let scales: Vec<_> =
+            scales.chunks(2).map(|pair| 64 * i32::from(pair[0]) + i32::from(pair[1])).collect();
+        let factors_of = |line: u64| {
+            factors[line as usize * rank..][..rank].iter().map(|it| i32::from(it - Self::MAX_FACTOR))
+        };
         let unit = f32::from_bits(((i32::from(self.exponent) + 127).max(0) as u32) << 23);
         let [rows, columns] = shape.map(u64::from);
         for (at, number) in (first..).zip(numbers.chunks_exact_mut(precision.width().bytes())) {

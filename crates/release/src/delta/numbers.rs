@@ -81,7 +81,7 @@ fn ways(tensor: &Hint, skipped: u64, bytes: &[u8]) -> Vec<Step> {
     }
     let (len, width) = (bytes.len() as u32, tensor.width);
     let first = skipped / width.bytes() as u64;
-    let viewed = tensor.derived.map(|Derived { view, grid }| Step::Viewed { view, first, len, grid });
+    let viewed = tensor.derived.map(|Derived { view, grid, .. }| Step::Viewed { view, first, len, grid });
     let origins = tensor.origin.map(|origin| Some(origin + skipped)).into_iter().chain([None]);
     viewed.into_iter().chain(origins.map(|from| Step::Numbers { from, len, width })).collect()
 }
@@ -96,7 +96,13 @@ fn whole_numbers(tensor: &Hint, block: Range<u64>) -> Option<Range<u64>> {
 }
 
 /// The shortest of these ways to make `bytes`, if it is shorter than `plain`.
-fn better(ways: Vec<Step>, is_fitted: bool, plain: &[Step], bytes: &[u8], models: Models) -> io::Result<Option<Step>> {
+fn better(
+    ways: Vec<Step>,
+    is_fitted: bool,
+    plain: &[Step],
+    bytes: &[u8],
+    models: Models,
+) -> io::Result<Option<Step>> {
     if let [Step::Copy { .. } | Step::Repeat { .. }] = plain {
         return Ok(None);
     }

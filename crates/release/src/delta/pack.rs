@@ -2,7 +2,10 @@
 
 use bytes::Bytes;
 
-use super::{Changed, FORMAT, Head, Hint, matcher::Matcher, numbers::best_recipe, repeats::Repeats, varints};
+use super::{
+    Changed, FORMAT, Head, Hint, matcher::Matcher, numbers::best_recipe, recipe::Models, repeats::Repeats,
+    varints,
+};
 use crate::{
     Chunk, Cut, Delta, Direct, Hash, Index, Model, ModelError, ModelSource, Release, Verified, block_range,
     bounded::AtMost, index::block_count,
@@ -28,13 +31,42 @@ pub fn pack(
     cut: impl FnOnce(u64) -> Cut,
     mut progress: impl FnMut(u64, u64),
 ) -> Result<Packed, ModelError> {
-    let count = block_count(new.files())?;
     let total = base_model.size() + new.size();
-    let (mut matcher, base_index) = study(base_model, |done| progress(done, total))?;
+    let (matcher, base_index) = study(base_model, |done| progress(done, total))?;
     if base_index.model() != base.model {
         return Err(ModelError::WrongBase);
     }
+    let (model, bytes) = encode(matcher, &base_index, Models { base: base_model, new }, hints, progress)?;
+    let (len, cut) = (bytes.len() as u64, cut(bytes.len() as u64));
+    let chunks: Vec<_> = bytes
+        .chunks(cut.chunk_size as usize)
+        .map(|chunk| Verified(Chunk { hash: Hash::of(chunk), bytes: bytes.slice_ref(chunk) }))
+        .collect();
+    let delta = Delta { base: base.id(), len, cut, chunks: chunks.iter().map(|chunk| chunk.hash).collect() };
+    Ok(Packed { model, delta, chunks })
+}
 
+/// The length of the delta that [`pack`] would make.
+pub fn delta_len(
+    base: &dyn ModelSource,
+    new: &dyn ModelSource,
+    hints: &[Hint],
+    mut progress: impl FnMut(u64, u64),
+) -> Result<u64, ModelError> {
+    let (matcher, base_index) = study(base, |done| progress(done, base.size() + new.size()))?;
+    Ok(encode(matcher, &base_index, Models { base, new }, hints, progress)?.1.len() as u64)
+}
+
+/// The new model's name, and the delta's bytes.
+fn encode(
+    mut matcher: Matcher,
+    base_index: &Index,
+    models: Models,
+    hints: &[Hint],
+    mut progress: impl FnMut(u64, u64),
+) -> Result<(Model, Bytes), ModelError> {
+    let Models { base: base_model, new } = models;
+    let (count, total) = (block_count(new.files())?, base_model.size() + new.size());
     let files = (new.files() != base_index.files()).then(|| AtMost(new.files().to_vec()));
     let index = Index::of(new, &Direct)?;
     let has_changed =
@@ -43,7 +75,7 @@ pub fn pack(
     let runs = changed.chunk_by(|earlier, later| earlier.0 + 1 == later.0);
     let place = |block: &(u16, Hash)| block_range(block.0, new.size());
     let runs: Vec<_> = runs.map(|run| place(&run[0]).start..place(&run[run.len() - 1]).end).collect();
-    let repeats = Repeats::find(new, &runs)?;
+    let repeats = Repeats::find(new, &runs, hints)?;
     let hints = varints::cut_at_blocks(hints, base_model, new)?;
 
     let (mut blocks, mut recipes) = ((0..count).map(|_| None).collect::<Vec<_>>(), Vec::new());
@@ -51,23 +83,17 @@ pub fn pack(
         let range = block_range(number, new.size());
         let block = new.read(range.clone())?;
         let plain = repeats.improve(range.clone(), &matcher.steps(range.start, &block)?);
-        let recipe = best_recipe(range.start, &block, &plain, &hints, base_model)?;
+        let recipe = best_recipe(range.start, &block, &plain, &hints, models)?;
         blocks[usize::from(number)] = Some(Changed { hash, recipe_len: recipe.len() as u32 });
         recipes.extend(recipe);
-        progress(base.model.len + range.end, total);
+        progress(base_model.size() + range.end, total);
     }
     progress(total, total);
     let model = index.model();
 
     let head = postcard::to_stdvec(&Head { files, blocks: AtMost(blocks) }).expect("a Vec always has room");
     let bytes = Bytes::from([&[FORMAT][..], &(head.len() as u32).to_le_bytes(), &head, &recipes].concat());
-    let (len, cut) = (bytes.len() as u64, cut(bytes.len() as u64));
-    let chunks: Vec<_> = bytes
-        .chunks(cut.chunk_size as usize)
-        .map(|chunk| Verified(Chunk { hash: Hash::of(chunk), bytes: bytes.slice_ref(chunk) }))
-        .collect();
-    let delta = Delta { base: base.id(), len, cut, chunks: chunks.iter().map(|chunk| chunk.hash).collect() };
-    Ok(Packed { model, delta, chunks })
+    Ok((model, bytes))
 }
 
 /// One pass over the base, for its anchors and its index.

@@ -6,7 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Grid, View, codes, literals::{Coding, Literals},
+    Grid, View, codes,
+    literals::{Coding, Literals},
     matcher::MIN_MATCH,
     varints::{MAX_ORIGIN, narrow, widen, widen_to},
 };
@@ -166,7 +167,8 @@ pub(super) fn follow(
             }
             Step::Viewed { view, first, len, grid } => {
                 let numbers = numbers_of(view, first, len);
-                let mut old = view.read_with(numbers, &mut exactly(&base), &mut exactly(&mut repeated)).ok()?;
+                let mut old =
+                    view.read_with(numbers, &mut exactly(&base), &mut exactly(&mut repeated)).ok()?;
                 let Some((grid, precision)) = grid.zip(view.precision()) else {
                     return Some(math.weave(view.width(), &take(old.len())?, Some(&old.into())));
                 };

@@ -10,7 +10,10 @@ use std::{collections::HashMap, io, ops::Range};
 
 use fastcdc::v2020::FastCDC;
 
-use super::{Hint, recipe::{Step, excerpt}};
+use super::{
+    Hint,
+    recipe::{Step, excerpt},
+};
 use crate::{BLOCK_SIZE, Hash, ModelSource, places};
 
 /// Least, usual and most bytes in a piece. Up to a piece is missed at each end of a repeat that is not a whole file.

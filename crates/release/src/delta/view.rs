@@ -67,7 +67,12 @@ impl View {
     }
 
     /// These numbers of the view, counted along its rows, in the new tensor's format.
-    pub fn read(&self, numbers: Range<u64>, base: &dyn ModelSource, new: &dyn ModelSource) -> io::Result<Vec<u8>> {
+    pub fn read(
+        &self,
+        numbers: Range<u64>,
+        base: &dyn ModelSource,
+        new: &dyn ModelSource,
+    ) -> io::Result<Vec<u8>> {
         self.read_with(numbers, &mut |range| base.read(range), &mut |range| new.read(range))
     }
 
@@ -104,14 +109,16 @@ impl View {
 
     /// `read` gives numbers of the old tensor, as it is stored.
     fn gather_rows(&self, numbers: &Range<u64>, into: &mut [u8], read: Reader) -> io::Result<()> {
-        let (mut rows, mut old_columns, mut columns) = (self.old[0].into(), self.old[1].into(), self.new[1].into());
+        let (mut rows, mut old_columns, mut columns) =
+            (self.old[0].into(), self.old[1].into(), self.new[1].into());
         if old_columns == columns {
             // The rows line up, so the tensors are read as one row each.
             (rows, old_columns, columns) = (1, area(self.old), area(self.new));
         }
         for row in numbers.start / columns..numbers.end.div_ceil(columns).min(rows) {
             let first = row * columns;
-            let part = numbers.start.saturating_sub(first)..(numbers.end - first).min(columns).min(old_columns);
+            let part =
+                numbers.start.saturating_sub(first)..(numbers.end - first).min(columns).min(old_columns);
             if !part.is_empty() {
                 let old = read(row * old_columns + part.start..row * old_columns + part.end)?;
                 let at = (first + part.start - numbers.start) as usize * self.element.old_width().bytes();
@@ -132,10 +139,12 @@ impl View {
         for first in (0..shared).step_by(at_once as usize) {
             let (last, start) = (shared.min(first + at_once) - 1, first * height + rows.start);
             let old = read(start..last * height + rows.end)?;
-            for (row, column) in rows.clone().flat_map(|row| (first..=last).map(move |column| (row, column))) {
+            for (row, column) in rows.clone().flat_map(|row| (first..=last).map(move |column| (row, column)))
+            {
                 let (to, from) = (row * columns + column, (column * height + row - start) as usize * width);
                 if numbers.contains(&to) {
-                    into[(to - numbers.start) as usize * width..][..width].copy_from_slice(&old[from..][..width]);
+                    into[(to - numbers.start) as usize * width..][..width]
+                        .copy_from_slice(&old[from..][..width]);
                 }
             }
         }

@@ -84,7 +84,7 @@ fn tuned_numbers_cost_as_little_when_written_as_varints() {
                 width: Width::Two,
                 origin: Some(0),
                 varints: Some(origin_len as u64),
-derived: None,
+                derived: None,
             };
             let len = hinted_len(one_file(&old), one_file(&new), &[hint]);
             assert!(len < count / 3 || origin_len == 1000, "{len} bytes for {count} changes of two bits");
@@ -179,7 +179,7 @@ fn a_malformed_delta_gives_the_right_block_or_none() {
             width: Width::Four,
             origin: Some(0),
             varints: None,
-derived: None,
+            derived: None,
         };
         let honest =
             fleet.publish_with(&fleet.factory, model(&[("a", &base[9000..]), ("b", &literals)]), &[hint]);

@@ -40,7 +40,8 @@ fn in_archive(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<Vec<Tensor>>
         let entry = archive.by_index_raw(number)?;
         let start = entry.data_start().ok_or("an entry of its archive has no place")?;
         let place = start..start.saturating_add(entry.size());
-        let is_readable = entry.compression() == CompressionMethod::Stored && place.end <= file.end - file.start;
+        let is_readable =
+            entry.compression() == CompressionMethod::Stored && place.end <= file.end - file.start;
         match String::from_utf8_lossy(entry.name_raw()).split('/').collect::<Vec<_>>()[..] {
             [_, "data.pkl"] if is_readable && entry.size() <= MAX_PICKLE_SIZE => pickle = Some(place),
             [_, "data.pkl"] => return Err("its pickle is compressed, or too large".into()),
@@ -59,7 +60,9 @@ fn end_to_end(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<Vec<Tensor>>
     let mut rest = &head[..];
     let scan = (0..5).map(|_| Scan::of(&mut rest)).collect::<Parsed<Vec<_>>>()?.swap_remove(3);
     let (mut end, mut storages) = ((head.len() - rest.len()) as u64, Storages::new());
-    for (key, storage) in scan.storages.iter().map(|storage| (storage.key, storage)).collect::<BTreeMap<_, _>>() {
+    for (key, storage) in
+        scan.storages.iter().map(|storage| (storage.key, storage)).collect::<BTreeMap<_, _>>()
+    {
         let (width, _) = element(storage.class).ok_or("a storage is of a class that is not known")?;
         let start = end.saturating_add(8);
         end = start.saturating_add(storage.count.saturating_mul(width.bytes() as u64));
@@ -87,8 +90,12 @@ fn locate(tensor: &Described, storages: &Storages, file: &Range<u64>) -> Option<
     let (storage, element) = (storages.get(tensor.storage.key)?, element(tensor.storage.class)?);
     let mut axes: Vec<_> = tensor.axes.iter().filter(|axis| axis.len != 1).collect();
     axes.sort_by_key(|axis| axis.stride);
-    let dense = axes.iter().try_fold(1, |count: u64, axis| count.checked_mul(axis.len).filter(|_| axis.stride == count));
-    let Some(count) = dense else { return Some(Tensor::new(tensor.name, element, [], file, storage.clone())) };
+    let dense = axes
+        .iter()
+        .try_fold(1, |count: u64, axis| count.checked_mul(axis.len).filter(|_| axis.stride == count));
+    let Some(count) = dense else {
+        return Some(Tensor::new(tensor.name, element, [], file, storage.clone()));
+    };
     let place = |number: u64| storage.start.saturating_add(number.saturating_mul(element.0.bytes() as u64));
     let within = place(tensor.offset)..place(tensor.offset.saturating_add(count)).min(storage.end);
     Some(Tensor::new(tensor.name, element, axes.iter().rev().map(|axis| axis.len), file, within))

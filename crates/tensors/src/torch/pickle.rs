@@ -64,7 +64,9 @@ impl<'a> Scan<'a> {
         loop {
             match scan.rest.split_off_first().ok_or("its pickle is cut short")? {
                 b'.' => break,
-                &code => scan.follow(code).ok_or_else(|| format!("its pickle is not understood at opcode {code:#04x}"))?,
+                &code => scan
+                    .follow(code)
+                    .ok_or_else(|| format!("its pickle is not understood at opcode {code:#04x}"))?,
             }
         }
         *bytes = scan.rest;
@@ -74,16 +76,16 @@ impl<'a> Scan<'a> {
     /// The comments give the opcodes' names in Python's `pickletools`.
     fn follow(&mut self, code: u8) -> Option<()> {
         match code {
-            0x80 => _ = self.take(1)?, // PROTO
-            0x95 => _ = self.take(8)?, // FRAME
-            b'(' => self.marks.push(self.stack.len()), // MARK
-            b'0' | b'a' | b'b' => _ = self.stack.pop()?, // POP, APPEND, BUILD
-            b'1' | b'e' | 0x90 => _ = self.pop_to_mark()?, // POP_MARK, APPENDS, ADDITEMS
-            b's' => self.pop(2).map(|items| self.name(&items))?, // SETITEM
-            b'u' => self.pop_to_mark().map(|items| self.name(&items))?, // SETITEMS
+            0x80 => _ = self.take(1)?,                                   // PROTO
+            0x95 => _ = self.take(8)?,                                   // FRAME
+            b'(' => self.marks.push(self.stack.len()),                   // MARK
+            b'0' | b'a' | b'b' => _ = self.stack.pop()?,                 // POP, APPEND, BUILD
+            b'1' | b'e' | 0x90 => _ = self.pop_to_mark()?,               // POP_MARK, APPENDS, ADDITEMS
+            b's' => self.pop(2).map(|items| self.name(&items))?,         // SETITEM
+            b'u' => self.pop_to_mark().map(|items| self.name(&items))?,  // SETITEMS
             b'q' => self.integer(1).and_then(|key| self.remember(key))?, // BINPUT
             b'r' => self.integer(4).and_then(|key| self.remember(key))?, // LONG_BINPUT
-            0x94 => self.remember(self.memo.len() as u64)?, // MEMOIZE
+            0x94 => self.remember(self.memo.len() as u64)?,              // MEMOIZE
             _ => self.value(code).map(|value| self.stack.push(value))?,
         }
         Some(())
@@ -106,15 +108,15 @@ impl<'a> Scan<'a> {
             0x8d | 0x8e | 0x96 => self.counted(8).map(text), // BINUNICODE8, BINBYTES8, BYTEARRAY8
             b'h' => self.integer(1).and_then(|key| self.memo.get(&key).copied()), // BINGET
             b'j' => self.integer(4).and_then(|key| self.memo.get(&key).copied()), // LONG_BINGET
-            b'2' => self.stack.last().copied(), // DUP
-            b')' => Some(self.tuple(Vec::new())), // EMPTY_TUPLE
+            b'2' => self.stack.last().copied(),              // DUP
+            b')' => Some(self.tuple(Vec::new())),            // EMPTY_TUPLE
             0x85..=0x87 => self.pop(usize::from(code - 0x84)).map(|items| self.tuple(items)), // TUPLE1 to TUPLE3
-            b't' => self.pop_to_mark().map(|items| self.tuple(items)), // TUPLE
+            b't' => self.pop_to_mark().map(|items| self.tuple(items)),                        // TUPLE
             b'l' | b'd' | b'o' | 0x91 => self.pop_to_mark().map(|_| Value::Unknown), // LIST, DICT, OBJ, FROZENSET
-            0x81 => self.pop(2).map(|_| Value::Unknown), // NEWOBJ
-            0x92 => self.pop(3).map(|_| Value::Unknown), // NEWOBJ_EX
-            b'c' => self.line().and(self.line()).map(Value::Global), // GLOBAL
-            0x93 => self.pop(2).map(|names| global(names[1])), // STACK_GLOBAL
+            0x81 => self.pop(2).map(|_| Value::Unknown),                             // NEWOBJ
+            0x92 => self.pop(3).map(|_| Value::Unknown),                             // NEWOBJ_EX
+            b'c' => self.line().and(self.line()).map(Value::Global),                 // GLOBAL
+            0x93 => self.pop(2).map(|names| global(names[1])),                       // STACK_GLOBAL
             b'Q' => self.stack.pop().map(|id| self.storage(id).unwrap_or(Value::Unknown)), // BINPERSID
             b'R' => self.pop(2).map(|call| self.tensor(call[0], call[1]).unwrap_or(Value::Unknown)), // REDUCE
             _ => None,
@@ -176,7 +178,9 @@ impl<'a> Scan<'a> {
     }
 
     fn storage(&mut self, id: Value) -> Option<Value<'a>> {
-        let [Value::Text("storage"), Value::Global(class), Value::Text(key), _, Value::Integer(count), ..] = *self.items(id)? else {
+        let [Value::Text("storage"), Value::Global(class), Value::Text(key), _, Value::Integer(count), ..] =
+            *self.items(id)?
+        else {
             return None;
         };
         self.storages.push(Storage { class, key: key.get(..key.len().min(MAX_NAME))?, count });
@@ -188,11 +192,17 @@ impl<'a> Scan<'a> {
         let Value::Global(function) = function else { return None };
         match (function.strip_prefix("_rebuild_")?, self.items(arguments)?) {
             ("parameter" | "parameter_with_state", &[tensor, ..]) => Some(tensor),
-            ("tensor" | "tensor_v2" | "qtensor", &[Value::Storage(storage), Value::Integer(offset), lens, strides, ..]) => {
-                let axes = self.items(lens)?.iter().zip(self.items(strides)?).take(MAX_AXES).map(|axis| match axis {
-                    (&Value::Integer(len), &Value::Integer(stride)) => Some(Axis { len, stride }),
-                    _ => None,
-                });
+            (
+                "tensor" | "tensor_v2" | "qtensor",
+                &[Value::Storage(storage), Value::Integer(offset), lens, strides, ..],
+            ) => {
+                let axes =
+                    self.items(lens)?.iter().zip(self.items(strides)?).take(MAX_AXES).map(
+                        |axis| match axis {
+                            (&Value::Integer(len), &Value::Integer(stride)) => Some(Axis { len, stride }),
+                            _ => None,
+                        },
+                    );
                 let axes = axes.collect::<Option<_>>()?;
                 self.tensors.push(Described { name: "", storage: self.storages[storage], offset, axes });
                 Some(Value::Tensor(self.tensors.len() - 1))

@@ -25,7 +25,9 @@ impl FromStr for Budget {
         let budget = match unit {
             "M" => bail!("write {number}MB for megabytes, or {number}min for minutes"),
             "Kb" | "Mb" | "Gb" => bail!("a small b means bits; give the size in bytes, such as 45MB"),
-            _ if unit.ends_with(['B', 'b']) => format!("{number}{unit}").parse().ok().map(|ByteSize(bytes)| Self::Bytes(bytes)),
+            _ if unit.ends_with(['B', 'b']) => {
+                format!("{number}{unit}").parse().ok().map(|ByteSize(bytes)| Self::Bytes(bytes))
+            }
             "" => None,
             _ => quantities::duration(&text.to_lowercase()).ok().map(Self::Time),
         };
@@ -57,7 +59,8 @@ mod tests {
 
     #[test]
     fn what_could_mean_two_things_is_refused() {
-        for text in ["45", "0", "45M", "45Mb", "4,5MB", "1,000kB", "-3MB", "MB", "", "2bits", "10%", "NaNMB"] {
+        for text in ["45", "0", "45M", "45Mb", "4,5MB", "1,000kB", "-3MB", "MB", "", "2bits", "10%", "NaNMB"]
+        {
             assert!(text.parse::<Budget>().is_err(), "{text}");
         }
     }

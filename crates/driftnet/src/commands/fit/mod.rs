@@ -61,7 +61,7 @@ struct Base {
 impl Fit {
     pub fn run(self, format: Format) -> Result<()> {
         let model = NewModel::open(&self.model)?;
-        let output = Output::new(&self.model, &self.out)?;
+        let output = Output::new(&self.model, self.base_model.as_deref(), &self.out)?;
         let base = self.base_model.as_deref().map_or_else(|| self.fleets_base(), own_base)?;
         let budget = match self.budget {
             Budget::Bytes(bytes) => bytes,
@@ -78,7 +78,8 @@ impl Fit {
     }
 
     fn fleets_base(&self) -> Result<Base> {
-        const ELSEWHERE: &str = "cannot get the fleet's model from shore; to fit with no station, add --base-model";
+        const ELSEWHERE: &str =
+            "cannot get the fleet's model from shore; to fit with no station, add --base-model";
         let config = self.station.config().context(ELSEWHERE)?;
         let shore = Client::new(&config);
         let fleet = caught_up(&shore).context(ELSEWHERE)?.fleet.context(super::station::NOT_SHORE)?;
@@ -89,7 +90,12 @@ impl Fit {
             _ = shore.doubt(base.version);
             bail!("shore's copy of version {} is damaged; try again once it has been repaired", base.version);
         }
-        Ok(Base { files, model: base.model, version: Some(base.version), deliveries: fleet.history.deliveries })
+        Ok(Base {
+            files,
+            model: base.model,
+            version: Some(base.version),
+            deliveries: fleet.history.deliveries,
+        })
     }
 
     fn bytes_in(&self, time: Duration, deliveries: &[PastDelivery]) -> Result<u64> {
@@ -134,22 +140,35 @@ fn fit(base: &ModelFiles, model: &ModelFiles, budget: u64, draft: &Path) -> Resu
         progress.set_position(done);
     };
     match driftnet_fit::fit(base, model, budget.saturating_sub(spare), draft, &show) {
-        Err(FitError::OverBudget { least, kept }) => bail!(summary::over_budget(budget, least + spare, &kept)),
+        Err(FitError::OverBudget { least, kept }) => {
+            bail!(summary::over_budget(budget, least + spare, &kept))
+        }
         result => result.context("cannot make the fitted model"),
     }
 }
 
 /// For `publish`: says why a model that was fitted has a delta of over its budget.
-pub fn warn_if_unfitted(model: &ModelFiles, delta_len: u64, base: &Release, base_model: &ModelFiles, ledger: &Ledger) {
-    let Some(note) = Note::of(model).filter(|note| delta_len > note.budget + note.budget / 50) else { return };
+pub fn warn_if_unfitted(
+    model: &ModelFiles,
+    delta_len: u64,
+    base: &Release,
+    base_model: &ModelFiles,
+    ledger: &Ledger,
+) {
+    let Some(note) = Note::of(model).filter(|note| delta_len > note.budget + note.budget / 50) else {
+        return;
+    };
     let [len, budget] = [delta_len, note.budget].map(|bytes| ByteSize(bytes).display().si());
     let is_same_base = hash_of_weights(base_model).is_ok_and(|hash| hash == note.base_weights);
-    let fitted_to = ledger.releases().iter().find(|release| release.model.index == note.base_index);
+    let fitted_to = ledger.releases().into_iter().find(|release| release.model.index == note.base_index);
     let (version, again) = (base.version, "Run `driftnet fit` again.");
     let cause = match fitted_to {
         _ if is_same_base => format!("has changed since it was fitted. {again}"),
         Some(other) if !ledger.is_rolled_back(other) => {
-            format!("was fitted to version {0}, and not to version {version}. Add `--base {0}`.", other.version)
+            format!(
+                "was fitted to version {0}, and not to version {version}. Add `--base {0}`.",
+                other.version
+            )
         }
         _ => format!("was fitted to another base than version {version}. {again}"),
     };

@@ -15,20 +15,23 @@ pub struct Output {
 
 impl Output {
     /// A file goes into `out` under its own name if that is a folder, as with `cp`.
-    pub fn new(model: &Path, out: &Path) -> Result<Self> {
+    pub fn new(model: &Path, base: Option<&Path>, out: &Path) -> Result<Self> {
         let only_file = model.file_name().filter(|_| model.is_file()).map(PathBuf::from);
-        let is_folder = out.is_dir() || out.as_os_str().as_encoded_bytes().ends_with(b"/") || out.extension().is_none();
-        let path = only_file.as_ref().filter(|_| is_folder).map_or_else(|| out.to_owned(), |name| out.join(name));
-        if only_file.is_some() {
-            ensure!(
-                path.extension() == model.extension(),
-                "the fitted model has the format of {}, so give --out the same ending",
-                model.display()
-            );
-        } else {
-            let absolute = path::absolute(&path).context("--out names no place")?;
-            let existing = absolute.ancestors().find_map(|folder| folder.canonicalize().ok()).unwrap_or_default();
-            ensure!(!existing.starts_with(model.canonicalize()?), "--out must lie outside {}", model.display());
+        let is_folder =
+            out.is_dir() || out.as_os_str().as_encoded_bytes().ends_with(b"/") || out.extension().is_none();
+        let path =
+            only_file.as_ref().filter(|_| is_folder).map_or_else(|| out.to_owned(), |name| out.join(name));
+        ensure!(
+            only_file.is_none() || path.extension() == model.extension(),
+            "the fitted model has the format of {}, so give --out the same ending",
+            model.display()
+        );
+        let absolute = path::absolute(&path).context("--out names no place")?;
+        let folder =
+            absolute.ancestors().skip(1).find_map(|folder| folder.canonicalize().ok()).unwrap_or_default();
+        for input in [model].into_iter().chain(base) {
+            let is_inside = input.canonicalize().is_ok_and(|input| folder.starts_with(input));
+            ensure!(!is_inside, "--out must lie outside {}", input.display());
         }
         Ok(Self { draft: DraftFolder::new(&path)?, path, only_file })
     }
@@ -39,7 +42,9 @@ impl Output {
 
     pub fn finish(self) -> Result<String> {
         match self.only_file {
-            Some(name) => files::finish_draft(&self.draft.path().join(name), &self.path).map_err(files::in_last_step)?,
+            Some(name) => {
+                files::finish_draft(&self.draft.path().join(name), &self.path).map_err(files::in_last_step)?
+            }
             None => self.draft.finish()?,
         }
         Ok(self.path.display().to_string())

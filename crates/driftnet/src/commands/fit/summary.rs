@@ -34,9 +34,14 @@ impl Summary {
         let cause = if bits < TRUSTED_BITS && error > SMALL_ERROR * moved {
             Some(format!("each weight got only {bits:.2} bits"))
         } else {
-            (error > TRUSTED_ERROR).then(|| format!("the weights are still {} from the trained ones", percent(error)))
+            (error > TRUSTED_ERROR)
+                .then(|| format!("the weights are still {} from the trained ones", percent(error)))
         };
-        cause.into_iter().map(|cause| format!("this budget is too small to trust, since {cause}. Raise it, or evaluate with extra care."))
+        cause.into_iter().map(|cause| {
+            format!(
+                "this budget is too small to trust, since {cause}. Raise it, or evaluate with extra care."
+            )
+        })
     }
 }
 
@@ -53,13 +58,22 @@ impl fmt::Display for Summary {
         writeln!(f, "{weights} weights in {} got {bits_per_weight:.2} bits each.", count(tensors.len()))?;
         let low_rank = tensors.iter().filter(|tensor| tensor.rank.is_some()).count();
         if low_rank > 0 {
-            writeln!(f, "The change to {} has a low rank. The factors are in the metadata, so keep that.", count(low_rank))?;
+            writeln!(
+                f,
+                "The change to {} has a low rank. The factors are in the metadata, so keep that.",
+                count(low_rank)
+            )?;
         }
         writeln!(f, "These moved most, as a share of their size:\n    moved    error  tensor")?;
         for Moved { name, moved, error, .. } in tensors.iter().take(TENSORS_SHOWN) {
             writeln!(f, "  {:>7}  {:>7}  {}", percent(*moved), percent(*error), shown(name))?;
         }
-        writeln!(f, "  {:>7}  {:>7}  (all that were fitted)", percent(self.outcome.moved), percent(self.outcome.error))?;
+        writeln!(
+            f,
+            "  {:>7}  {:>7}  (all that were fitted)",
+            percent(self.outcome.moved),
+            percent(self.outcome.error)
+        )?;
         if !kept.is_empty() {
             writeln!(f, "These were kept exactly: {}.", list(kept))?;
         }

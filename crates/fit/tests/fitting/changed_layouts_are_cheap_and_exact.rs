@@ -1,0 +1,38 @@
+use driftnet_release::Precision::{BF16, F16, F32};
+
+use crate::models::{model, send, tuned, weights};
+
+#[test]
+fn unchanged_weights_cost_next_to_nothing_in_any_layout() {
+    // The second shape has rows that are too long to be read whole when it is transposed.
+    for old in [weights(1, 700, 500), weights(1, 120, 3001)] {
+        let (base, (rows, columns)) = (model(F32, &[("w", &old)]), old.shape());
+        let resized = |rows, columns| old.clone().resize(rows, columns, 0.25);
+        let layouts = [
+            old.clone(),
+            old.transpose(),
+            resized(rows + 8, columns),
+            resized(rows - 8, columns),
+            resized(rows, columns + 3),
+            resized(rows, columns - 3),
+            resized(rows + 8, columns).transpose(),
+            resized(rows, columns - 3).transpose(),
+        ];
+        for (new, precision) in
+            layouts.iter().flat_map(|new| [F32, F16, BF16].map(|precision| (new, precision)))
+        {
+            let len = send(&base, &model(precision, &[("renamed", new)]));
+            assert!(len < 8000, "{len} bytes for {:?} in {precision:?}", new.shape());
+        }
+    }
+}
+
+#[test]
+fn tuned_tensors_find_their_partners_when_their_names_shift() {
+    let [a, b, c] = [1, 2, 3].map(|seed| weights(seed, 100, 100));
+    let [x, y, z] = [tuned(&a, 1), tuned(&b, 2), tuned(&c, 3)];
+    let base = model(F32, &[("1", &a), ("2", &b), ("3", &c)]);
+    let plain = send(&base, &model(F32, &[("1", &x), ("2", &y), ("3", &z)]));
+    let shifted = send(&base, &model(F32, &[("1", &z), ("2", &y.transpose()), ("prefix.3", &x)]));
+    assert!(shifted < plain + plain / 100, "{shifted} for {plain}");
+}

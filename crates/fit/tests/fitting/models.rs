@@ -1,0 +1,128 @@
+//! Small models of random weights, and the way from a trainer to a boat.
+
+use std::fs;
+
+use driftnet_fit::{FitError, Outcome};
+use driftnet_release::{BLOCK_SIZE, Direct, Index, MemoryModel, ModelSource, Part, Patch, Precision, places};
+use driftnet_store::ModelFiles;
+use nalgebra::DMatrix;
+use serde_json::json;
+use tempfile::TempDir;
+
+use crate::fleet::{self, Fleet};
+
+pub type Matrix = DMatrix<f32>;
+
+/// Numbers that are about normal, with this standard deviation.
+pub fn random(seed: u64, rows: usize, columns: usize, spread: f32) -> Matrix {
+    let mut random = fastrand::Rng::with_seed(seed);
+    Matrix::from_fn(rows, columns, |_, _| spread * (0..3).map(|_| 2.0 * random.f32() - 1.0).sum::<f32>())
+}
+
+pub fn weights(seed: u64, rows: usize, columns: usize) -> Matrix {
+    random(seed, rows, columns, 0.05)
+}
+
+/// Every weight moves, by 4% of the usual one.
+pub fn tuned(matrix: &Matrix, seed: u64) -> Matrix {
+    matrix + random(1000 + seed, matrix.nrows(), matrix.ncols(), 0.002)
+}
+
+pub fn bytes(matrix: &Matrix, precision: Precision) -> Vec<u8> {
+    let mut bytes = vec![0; matrix.len() * precision.width().bytes()];
+    let numbers = bytes.chunks_exact_mut(precision.width().bytes());
+    numbers.zip(&matrix.transpose()).for_each(|(number, &value)| precision.write(value, number));
+    bytes
+}
+
+/// A tensor whose name begins with "ids" is declared to be of integers.
+pub fn safetensors(precision: Precision, tensors: &[(&str, &Matrix)]) -> Vec<u8> {
+    let (mut header, mut data) = (json!({ "__metadata__": { "by": "a test" } }), Vec::new());
+    for &(name, matrix) in tensors {
+        let start = data.len();
+        data.extend(bytes(matrix, precision));
+        let kind = if name.starts_with("ids") {
+            format!("I{}", 8 * precision.width().bytes())
+        } else {
+            format!("{precision:?}")
+        };
+        header[name] = json!({ "dtype": kind, "shape": matrix.shape(), "data_offsets": [start, data.len()] });
+    }
+    let header = header.to_string();
+    [&(header.len() as u64).to_le_bytes(), header.as_bytes(), &data].concat()
+}
+
+pub fn model(precision: Precision, tensors: &[(&str, &Matrix)]) -> MemoryModel {
+    fleet::model(&[("model.safetensors", &safetensors(precision, tensors))])
+}
+
+/// An ONNX model of one matrix.
+pub fn onnx(precision: Precision, matrix: &Matrix, is_external: bool) -> MemoryModel {
+    let varint = |value: usize| postcard::to_stdvec(&value).unwrap();
+    let number = |tag: usize, value| [varint(tag << 3), varint(value)].concat();
+    let field =
+        |tag: usize, bytes: &[u8]| [varint(tag << 3 | 2), varint(bytes.len()), bytes.to_vec()].concat();
+    let kind = match precision {
+        Precision::F32 => 1,
+        Precision::F16 => 10,
+        Precision::BF16 => 16,
+    };
+    let data = bytes(matrix, precision);
+    let place = if is_external {
+        field(13, &[field(1, b"location"), field(2, b"weights")].concat())
+    } else {
+        field(9, &data)
+    };
+    let tensor =
+        [number(1, matrix.nrows()), number(1, matrix.ncols()), number(2, kind), field(8, b"w"), place]
+            .concat();
+    let file = [number(1, 8), field(7, &field(5, &tensor)), field(8, &number(2, 17))].concat();
+    fleet::model(&[("1/model.onnx", &file[..]), ("1/weights", &data)][..1 + usize::from(is_external)])
+}
+
+pub fn tensor(model: &MemoryModel, name: &str) -> Vec<u8> {
+    let pair = driftnet_tensors::pairs(model, model).into_iter().find(|pair| pair.tensor.name == name);
+    model.read(pair.unwrap().tensor.range).unwrap().into()
+}
+
+/// The model's tensor "w", which has the shape of `like`.
+pub fn matrix(model: &MemoryModel, precision: Precision, like: &Matrix) -> Matrix {
+    Matrix::from_row_iterator(like.nrows(), like.ncols(), precision.values(&tensor(model, "w")))
+}
+
+fn on_disk(model: &MemoryModel) -> (ModelFiles, TempDir) {
+    let folder = TempDir::new().unwrap();
+    for (file, place) in places(model.files()) {
+        let path = folder.path().join(&file.path);
+        fs::create_dir_all(path.parent().unwrap()).unwrap();
+        fs::write(path, model.read(place).unwrap()).unwrap();
+    }
+    (ModelFiles::open(folder.path()).unwrap(), folder)
+}
+
+/// Checks that the fitted model is sound, and that its delta is as long as `fit` said, and within the budget.
+pub fn fit(base: &MemoryModel, new: &MemoryModel, budget: usize) -> Result<(MemoryModel, Outcome), FitError> {
+    let (old, new, out) = (on_disk(base), on_disk(new), TempDir::new().unwrap());
+    let outcome = driftnet_fit::fit(&old.0, &new.0, budget as u64, out.path(), &|_, _, _| {})?;
+    let files = ModelFiles::open(out.path()).unwrap();
+    let blocks =
+        (0..files.size().div_ceil(BLOCK_SIZE as u64)).map(|number| files.block(number as u16).unwrap());
+    let fitted = MemoryModel { files: files.files().to_vec(), blocks: blocks.collect() };
+    assert!(driftnet_tensors::inspect(&fitted).is_empty());
+    assert_eq!(send(base, &fitted), outcome.delta_bytes as usize);
+    assert!(outcome.delta_bytes <= budget as u64);
+    Ok((fitted, outcome))
+}
+
+/// Publishes a model, checks that a boat makes the same bytes, and returns the delta's length.
+pub fn send(base: &MemoryModel, new: &MemoryModel) -> usize {
+    let (fleet, (hints, _)) = (Fleet::new(base.clone()), driftnet_tensors::hints(base, new));
+    let published = fleet.publish_with(&fleet.factory, new.clone(), &hints);
+    let fetch = |number| published.chunks.get(usize::from(number)).cloned();
+    let mut patch =
+        Patch::open(&published.release, &Index::of(base, &Direct).unwrap(), fetch, &Direct).unwrap();
+    for (number, block) in (0..).zip(&new.blocks) {
+        assert!(patch.block(number, |range| base.read(range).ok()).unwrap().bytes == block);
+    }
+    published.release.layout(Part::Delta).len as usize
+}
