@@ -90,7 +90,8 @@ impl Job<'_> {
         let draft = Draft::copy(new, &selection.edits(&note, new)?, self.folder)?;
         let targets = Target::survey_all(selection, self.models, &draft, self.progress)?;
 
-        if plan::may_fit_exactly(&targets, budget)? {
+        let was_fitted = Note::of(new).is_some_and(|earlier| earlier.base_weights == note.base_weights);
+        if was_fitted || plan::may_fit_exactly(&targets, budget)? {
             let len = self.measure(new)?;
             if len <= budget {
                 Draft::copy(new, &[], self.folder)?.sync()?;

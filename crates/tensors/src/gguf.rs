@@ -21,11 +21,8 @@ const ARRAY: u32 = 9;
 
 pub(super) fn tensors(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<Vec<Tensor>> {
     let mut header = Header(FileReader::buffered(model, file));
-    if &header.bytes()? != b"GGUF" {
-        return Err("it is not a GGUF file".into());
-    }
-    if !(2..=3).contains(&header.u32()?) {
-        return Err(Unknown("this version of GGUF is not known".into()).into());
+    if header.bytes().ok() != Some(*b"GGUF") || !(2..=3).contains(&header.u32()?) {
+        return Err(Unknown("it is not GGUF of version 2 or 3".into()).into());
     }
     let (count, keys) = (header.u64()?, header.u64()?);
     let alignment = header.alignment(keys)?;

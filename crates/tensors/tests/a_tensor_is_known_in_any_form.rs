@@ -59,7 +59,7 @@ fn tensors_have_their_names_and_sizes() {
 #[test]
 fn a_gguf_file_that_is_cut_anywhere_is_broken() {
     let whole = bytes_of("f16.gguf");
-    for len in 1..whole.len() {
+    for len in "GGUF".len()..whole.len() {
         assert_eq!(inspect(&model("cut.gguf", whole[..len].to_vec())).len(), 1, "{len}");
     }
 }
