@@ -18,6 +18,7 @@ mod keys;
 mod manifest;
 mod math;
 mod missing_list;
+mod parallel;
 mod planes;
 mod question;
 mod record;
@@ -37,7 +38,10 @@ mod voucher;
 pub use amendment::{Amendment, Change, Keys, Rotation};
 pub use chunk::{BadChunk, Chunk, Symbol};
 pub use code::{Code, SYMBOL_SIZE, xor_into};
-pub use delta::{Derived, Element, Grid, Hint, LowRank, Packed, Patch, Precision, View, delta_len, pack};
+pub use delta::{
+    Derived, Element, Grid, Hint, LowRank, Outline, Packed, Patch, Precision, View, delta_len, pack,
+    write_recipes,
+};
 pub use description::{Description, escape_bidi};
 pub use diagnosis::{Diagnosis, DiskTrouble, HookFailure, Line};
 pub use driftnet_base::{BitSet, BoatId, XorSet};
@@ -50,6 +54,7 @@ pub use keys::{FrameKey, Generation, KeyError, Public, Role, Secret, role};
 pub use manifest::{BLOCK_SIZE, Cut, Delta, Layout, Manifest, Model, Part, Release, ReleaseId, Version};
 pub use math::{Direct, Math};
 pub use missing_list::{MissingList, PAGE_SIZE, Page, Signer, Stamp};
+pub use parallel::{join, map_in_parallel};
 pub use planes::Width;
 pub use question::Question;
 pub use record::{Content, MAX_RECORD_SIZE, Record, RecordId, Rollback};

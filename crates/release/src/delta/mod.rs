@@ -23,7 +23,7 @@ use serde::{Deserialize, Serialize};
 pub use grid::Grid;
 pub use low_rank::LowRank;
 pub use numbers::{Derived, Hint};
-pub use pack::{Packed, delta_len, pack};
+pub use pack::{Outline, Packed, delta_len, pack, write_recipes};
 pub use patch::Patch;
 pub use precision::Precision;
 pub use view::{Element, View};
