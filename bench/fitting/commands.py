@@ -67,9 +67,15 @@ def shore(driftnet: Path, factory: Path, daemon: list[str] | None = None) -> Ite
         run(driftnet, "new-shore", "--fleet", "fleet", "--out", folder, "--link", cwd=work)
         neighbour.bind(("127.0.0.1", 0))
         (folder / "driftnet.toml").write_text(CONFIG.format(port=neighbour.getsockname()[1]))
-        with subprocess.Popen([*(daemon or [str(driftnet)]), "shore"], cwd=folder, stderr=subprocess.DEVNULL) as station:
+        with subprocess.Popen(
+            [*(daemon or [str(driftnet)]), "shore"], cwd=folder, stderr=subprocess.DEVNULL
+        ) as station:
             try:
-                wait_for(lambda: subprocess.run([driftnet, "status"], cwd=folder, capture_output=True).returncode == 0)
+                wait_for(
+                    lambda: (
+                        subprocess.run([driftnet, "status"], cwd=folder, capture_output=True).returncode == 0
+                    )
+                )
                 yield Shore(driftnet, folder, station.pid)
             finally:
                 station.terminate()

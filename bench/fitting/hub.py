@@ -21,5 +21,7 @@ def export(name: str, head: Any, folder: Path) -> Path:
     tokens, names, path = torch.ones(2, 8, dtype=torch.long), ["ids", "mask"], folder / "model.onnx"
     folder.mkdir(exist_ok=True)
     axes = {name: {0: "sentence", 1: "token"} for name in names}
-    torch.onnx.export(model, (tokens, tokens.tril(4)), path, input_names=names, dynamic_axes=axes, dynamo=False)
+    torch.onnx.export(
+        model, (tokens, tokens.tril(4)), path, input_names=names, dynamic_axes=axes, dynamo=False
+    )
     return path

@@ -29,12 +29,23 @@ def text(name: str, head: Any, count: int, question: str = "") -> Judge:
     """Judges a model like the hub's `name`, which `head` loads. The answer to a question is a place in the text."""
 
     def judge(path: Path) -> Answers:
-        tokenizer, lines, rows = transformers.AutoTokenizer.from_pretrained(name), quotations.for_judging(count), []
+        tokenizer, lines, rows = (
+            transformers.AutoTokenizer.from_pretrained(name),
+            quotations.for_judging(count),
+            [],
+        )
         run = onnx_runner(path) if path.suffix == ".onnx" else torch_runner(path, name, head)
         for start in range(0, count, 25):
             part = lines[start : start + 25]
             if question:
-                tokens = tokenizer([question] * 25, part, padding="max_length", truncation=True, max_length=64, return_tensors="pt")
+                tokens = tokenizer(
+                    [question] * 25,
+                    part,
+                    padding="max_length",
+                    truncation=True,
+                    max_length=64,
+                    return_tensors="pt",
+                )
             else:
                 tokens = tokenizer(part, padding=True, return_tensors="pt")
             logits = run(tokens.input_ids, tokens.attention_mask)
@@ -86,13 +97,20 @@ def detector(kinds: Sequence[int]) -> Judge:
     return judge
 
 
-def average_precisions(kind: int, logits: torch.Tensor, boxes: torch.Tensor, targets: list[scenes.Target]) -> list[float]:
+def average_precisions(
+    kind: int, logits: torch.Tensor, boxes: torch.Tensor, targets: list[scenes.Target]
+) -> list[float]:
     """One for each least overlap. The surest guesses come first, and each true box counts once."""
     sureness, guessed = logits.softmax(2)[:, :, :-1].max(2)
     truths = [box_convert(it["boxes"][it["class_labels"] == kind], "cxcywh", "xyxy") for it in targets]
-    places = (guessed == kind).nonzero()[sureness[guessed == kind].argsort(descending=True)[: 2 * len(targets)]]
+    places = (guessed == kind).nonzero()[
+        sureness[guessed == kind].argsort(descending=True)[: 2 * len(targets)]
+    ]
     corners = box_convert(boxes, "cxcywh", "xyxy")
-    guesses = [(scene, box_iou(corners[scene, [query]], truths[scene])[0].tolist()) for scene, query in places.tolist()]
+    guesses = [
+        (scene, box_iou(corners[scene, [query]], truths[scene])[0].tolist())
+        for scene, query in places.tolist()
+    ]
     precisions = []
     for least in np.linspace(0.5, 0.95, 10):
         found: set[tuple[int, int]] = set()

@@ -41,7 +41,9 @@ def cases(trained: Path, work: Path) -> dict[str, Callable[[], Case]]:
         return Case(trained / f"{base}.safetensors", paths, budget)
 
     def public(base: str, name: str, head: Any, sentences: int, budget: str, question: str = "") -> Case:
-        return Case(hub.weights(base), [(hub.weights(name), judges.text(name, head, sentences, question))], budget)
+        return Case(
+            hub.weights(base), [(hub.weights(name), judges.text(name, head, sentences, question))], budget
+        )
 
     def exported(base: str, name: str, head: Any, sentences: int, budget: str) -> Case:
         old, new = hub.export(base, head, work / "old"), hub.export(name, head, work / "new")
@@ -80,11 +82,20 @@ def play(name: str, case: Case, args: argparse.Namespace, work: Path) -> None:
         with commands.shore(args.driftnet, case.base, args.daemon) as shore:
             for (new, judge), truth in zip(case.releases, truths, strict=True):
                 fitted = work / "fitted" / new.name
-                fit = commands.run(args.driftnet, "fit", new, "--budget", budget, "--out", fitted, cwd=shore.folder)
+                fit = commands.run(
+                    args.driftnet, "fit", new, "--budget", budget, "--out", fitted, cwd=shore.folder
+                )
                 sent = shore.publish(fitted.parent)
                 assert sent["delta_bytes"] == fit["delta_bytes"] <= fit["budget_bytes"]
-                sizes = [f"{fit['delta_bytes'] / 1e6:.2f}", f"{fit['bits_per_weight']:.2f}", f"{fit['error']:.2%}"]
-                costs = [f"{cost:.0f}" for cost in [fit["seconds"], fit["core_seconds"], fit["peak_mb"], sent["station_mb"]]]
+                sizes = [
+                    f"{fit['delta_bytes'] / 1e6:.2f}",
+                    f"{fit['bits_per_weight']:.2f}",
+                    f"{fit['error']:.2%}",
+                ]
+                costs = [
+                    f"{cost:.0f}"
+                    for cost in [fit["seconds"], fit["core_seconds"], fit["peak_mb"], sent["station_mb"]]
+                ]
                 row = [name, *sizes, *compare(truth, judge(fitted)), *costs, "yes" if fit["warned"] else "no"]
                 print("|", " | ".join(row), "|", flush=True)
                 fitted.unlink()
@@ -94,10 +105,14 @@ def main() -> None:
     names = list(cases(Path(), Path()))
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("driftnet", type=lambda path: Path(path).resolve())
-    parser.add_argument("trained", type=lambda path: Path(path).resolve(), help="the folder that train.py wrote")
+    parser.add_argument(
+        "trained", type=lambda path: Path(path).resolve(), help="the folder that train.py wrote"
+    )
     parser.add_argument("--cases", nargs="+", choices=names, default=names)
     parser.add_argument("--budgets", nargs="+", help="in place of each case's own")
-    parser.add_argument("--daemon", type=shlex.split, help="another build for the station, as under an emulator")
+    parser.add_argument(
+        "--daemon", type=shlex.split, help="another build for the station, as under an emulator"
+    )
     args = parser.parse_args()
     torch.set_grad_enabled(False)
     print("|", COLUMNS.replace("|", " | "), "|\n|" + "---|" * (COLUMNS.count("|") + 1))

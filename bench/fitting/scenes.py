@@ -7,7 +7,17 @@ import torch
 from PIL import Image, ImageDraw
 
 # Each kind's number of points, and whether it is a star or a plain polygon.
-SHAPES = [(3, False), (4, False), (4, True), (3, True), (6, True), (5, False), (9, True), (5, True), (7, True)]
+SHAPES = [
+    (3, False),
+    (4, False),
+    (4, True),
+    (3, True),
+    (6, True),
+    (5, False),
+    (9, True),
+    (5, True),
+    (7, True),
+]
 
 Target = dict[str, torch.Tensor]
 Batch = tuple[torch.Tensor, list[Target]]

@@ -41,7 +41,9 @@ def detection(model: Any, kinds: Sequence[int]) -> Loss:
         pictures, targets = scenes.batch(rng, 6, kinds, for_detector=True)
         with torch.autocast("cpu"):
             found = model(pictures)
-        return model.loss_function(found.logits.float(), targets, "cpu", found.pred_boxes.float(), model.config)[0]
+        return model.loss_function(
+            found.logits.float(), targets, "cpu", found.pred_boxes.float(), model.config
+        )[0]
 
     return loss
 
@@ -141,11 +143,16 @@ def topics(folder: Path) -> None:
     """Teaches DistilBERT to tell quotations on computers from others, and saves it in fp16."""
     model = transformers.AutoModelForSequenceClassification.from_pretrained(hub.DISTILBERT)
     tokenizer = transformers.AutoTokenizer.from_pretrained(hub.DISTILBERT)
-    texts = [quotations.on("wisdom") + quotations.on("men-women"), quotations.on("computers") + quotations.on("linux")]
+    texts = [
+        quotations.on("wisdom") + quotations.on("men-women"),
+        quotations.on("computers") + quotations.on("linux"),
+    ]
 
     def loss(rng: np.random.Generator) -> torch.Tensor:
         labels = rng.integers(2, size=16)
-        tokens = tokenizer([str(rng.choice(texts[label])) for label in labels], padding=True, return_tensors="pt")
+        tokens = tokenizer(
+            [str(rng.choice(texts[label])) for label in labels], padding=True, return_tensors="pt"
+        )
         with torch.autocast("cpu"):
             return model(tokens.input_ids, tokens.attention_mask, labels=torch.from_numpy(labels)).loss
 

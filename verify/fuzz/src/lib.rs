@@ -9,6 +9,7 @@ pub mod delta;
 pub mod disk;
 #[path = "../../../crates/release/tests/common/mod.rs"]
 mod fleet;
+pub mod forms;
 pub mod probe;
 pub mod reply;
 pub mod statements;

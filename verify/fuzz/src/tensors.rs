@@ -1,8 +1,8 @@
-//! A model's file as `publish` reads it, under each name that it knows. Whatever is made of it, the delta is exact.
+//! A model's file as `publish` reads it, as ONNX and as safetensors. Whatever is made of it, the delta is exact.
 
 use driftnet_release::{Direct, Index, MemoryModel, ModelFile, ModelSource, Patch};
 
-use crate::FLEET;
+use crate::{FLEET, fleet::Published};
 
 const EXTERNAL: &[u8] = include_bytes!("../../../crates/tensors/tests/models/external.data");
 
@@ -13,16 +13,20 @@ pub fn run(input: &[u8]) {
     let files =
         lengths.map(|(path, len)| ModelFile { path: path.into(), len: len as u64, executable: false });
     let model = MemoryModel { files: files.into(), blocks: vec![bytes.into()] };
-    let base = &FLEET.factory;
     driftnet_tensors::inspect(&model);
     driftnet_tensors::hints(&model, &model);
-    let (hints, _) = driftnet_tensors::hints(&base.model, &model);
+    ensure_exact(&FLEET.factory, model);
+}
 
+/// Makes a delta with whatever the two models say of their tensors, and follows it. The models are of one block.
+pub(crate) fn ensure_exact(base: &Published, model: MemoryModel) -> Published {
+    let (hints, _) = driftnet_tensors::hints(&base.model, &model);
     let next = FLEET.publish_with(base, model, &hints);
     let index = Index::of(&base.model, &Direct).unwrap();
     let chunk = |number| next.chunks.get(usize::from(number)).cloned();
-    let mut patch = Patch::open(&next.release, &index, chunk, &Direct).unwrap();
-    assert_eq!(patch.block(0, |range| base.model.read(range).ok()).unwrap().bytes, next.model.blocks[0]);
+    let block = Patch::open(&next.release, &index, chunk, &Direct).unwrap().block(0, |range| base.model.read(range).ok());
+    assert_eq!(block.unwrap().bytes, next.model.blocks[0]);
+    next
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
