@@ -49,12 +49,10 @@ pub(crate) fn apply(band: &Band, treatment: Treatment) -> Vec<u8> {
 /// The moves to round in place of the `wanted` ones. A step is `stretch` of their units.
 fn steer(wanted: DMatrix<f32>, stretch: f32) -> DMatrix<f32> {
     let count = MOST_DIRECTIONS.min(wanted.nrows().min(wanted.ncols()) / ONE_DIRECTION_IN);
-    let mode = std::env::var("STEER").unwrap_or("rl".into());
-    if count == 0 || mode == "none" {
+    if count == 0 {
         return wanted;
     }
-    let along_rows = directions::strongest(&wanted, count);
-    let along_columns = (along_rows.transpose() * &wanted).transpose().qr().q();
+    let directions = directions::strongest(&wanted, count);
     let (mut aim, mut error) = (wanted.clone(), wanted.clone());
     for share in FEEDBACK {
         for ((error, wanted), &aim) in
@@ -62,14 +60,7 @@ fn steer(wanted: DMatrix<f32>, stretch: f32) -> DMatrix<f32> {
         {
             *error = wanted - stretch * f32::from(steps(aim));
         }
-        if mode.contains('r') {
-            let within = along_rows.transpose() * &error;
-            aim.gemm(share, &along_rows, &within, 1.0);
-            error.gemm(-1.0, &along_rows, &within, 1.0);
-        }
-        if mode.contains('l') {
-            aim.gemm(share, &(&error * &along_columns), &along_columns.transpose(), 1.0);
-        }
+        aim.gemm(share, &directions, &(directions.transpose() * &error), 1.0);
     }
     aim
 }
