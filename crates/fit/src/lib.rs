@@ -26,7 +26,13 @@ use driftnet_release::{Direct, Index, ModelError, delta_len};
 use driftnet_store::ModelFiles;
 use driftnet_tensors::{Note, hash_of_weights, hints};
 
-use self::{draft::Draft, plan::Treatment, progress::Progress, selection::Selection, target::Target};
+use self::{
+    draft::Draft,
+    plan::{Treatment, Trial, Trials},
+    progress::Progress,
+    selection::Selection,
+    target::Target,
+};
 pub use self::{
     outcome::{FitError, Kept, Moved, Outcome, Reason},
     progress::Watcher,
@@ -35,11 +41,13 @@ pub use self::{
 /// Each thread takes about 100 MB.
 const MAX_THREADS: usize = 8;
 
-/// A delta that uses less of its budget than this is worth another attempt.
-const WELL_USED: f64 = 0.98;
+/// The first correction aims this share below the budget. The margin doubles with each attempt, so that the attempts end.
+const FIRST_MARGIN: f64 = 0.005;
 
-/// After this many attempts, the first that is within the budget is taken.
-const CAREFUL_ATTEMPTS: i32 = 3;
+/// A delta that is within this many margins of the budget is not worth another attempt.
+const NEAR_ENOUGH: f64 = 3.0;
+
+const CHANGED: &str = "a model changed while it was being read";
 
 /// The two models that a fitted one lies between.
 #[derive(Clone, Copy)]
@@ -110,18 +118,21 @@ impl Job<'_> {
     /// `floor` is the delta's length if no fitted weight moves, which is within the budget.
     fn use_the_budget(&self, targets: &[Target], floor: u64, draft: &Draft) -> Result<Attempt, FitError> {
         let room = (self.budget - floor) as f64;
-        let (mut allowance, mut attempts) = (room, 0);
+        let (mut allowance, mut margin, mut trials) = (room, FIRST_MARGIN, Trials::default());
         loop {
             let treatments = plan::within(targets, allowance, self.progress)?;
             let attempt = self.attempt(targets, &treatments, draft)?;
-            let used = attempt.len.saturating_sub(floor).max(1) as f64;
-            attempts += 1;
-            if attempt.len <= self.budget && (used >= WELL_USED * room || attempts >= CAREFUL_ATTEMPTS) {
+            let used = attempt.len.saturating_sub(floor) as f64;
+            if used <= room && used >= room * (1.0 - NEAR_ENOUGH * margin) {
                 return Ok(attempt);
             }
-            // The margin doubles until the allowance is nothing, and then the delta is the floor.
-            let margin = (0.0025 * 2_f64.powi(attempts)).min(1.0);
-            allowance *= (1.0 - margin) * (room / used).min(2.0);
+            // By now the plan is one that was within the budget before.
+            if margin > 2.0 {
+                return Err(io::Error::other(CHANGED).into());
+            }
+            trials.add(Trial { allowance, used }, room);
+            allowance = trials.allowance_for(room * (1.0 - margin));
+            margin *= 2.0;
         }
     }
 

@@ -1,8 +1,10 @@
 //! Shares the budget among the tensors, by giving each a step.
 //!
-//! One number, the coarseness, sets every step. Its cost is estimated by packing each tensor's sample.
+//! One number, the coarseness, sets every step. Its cost is estimated by coding each tensor's sample.
 
-use driftnet_release::{BLOCK_SIZE, Derived, Element, Grid, Hint, MemoryModel, ModelError, View, delta_len};
+use std::io;
+
+use driftnet_release::{Grid, coded_len};
 use rayon::prelude::*;
 
 use crate::{progress::Progress, rounding, target::Target};
@@ -29,17 +31,13 @@ pub(crate) enum Treatment {
 }
 
 /// Whether the new model may be within the budget as it is. Finding that out for certain takes long.
-pub(crate) fn may_fit_exactly(targets: &[Target], budget: u64) -> Result<bool, ModelError> {
+pub(crate) fn may_fit_exactly(targets: &[Target], budget: u64) -> io::Result<bool> {
     let costs = targets.par_iter().map(|target| cost(target, Treatment::Exact));
     Ok(costs.sum::<Result<f64, _>>()? <= 1.25 * budget as f64)
 }
 
 /// The finest treatments that should cost no more than `allowance` bytes.
-pub(crate) fn within(
-    targets: &[Target],
-    allowance: f64,
-    progress: Progress,
-) -> Result<Vec<Treatment>, ModelError> {
+pub(crate) fn within(targets: &[Target], allowance: f64, progress: Progress) -> io::Result<Vec<Treatment>> {
     let exact =
         targets.par_iter().map(|target| cost(target, Treatment::Exact)).collect::<Result<Vec<_>, _>>()?;
     let (mut fine, mut coarse, mut best) = (FINEST, COARSEST, vec![Treatment::Drop; targets.len()]);
@@ -84,25 +82,35 @@ fn stretch(target: &Target, cut: f32) -> f64 {
 }
 
 /// The bytes that the tensor should take, going by its sample.
-fn cost(Target { sample, count, .. }: &Target, treatment: Treatment) -> Result<f64, ModelError> {
-    let (shape, precision) = ([1, sample.columns as u32], sample.precision);
-    let element = Element::Float { old: precision, new: precision };
-    let view = View { start: 0, old: shape, new: shape, is_transposed: false, element, low_rank: None };
-    let derived = match treatment {
-        Treatment::Round { grid, .. } => Some(Derived { view, grid: Some(grid), is_certain: true }),
-        Treatment::Exact | Treatment::Drop => None,
-    };
-    let hint = Hint {
-        range: 0..sample.new.len() as u64,
-        width: view.width(),
-        origin: Some(0),
-        varints: None,
-        derived,
-    };
-    let model = |bytes: &[u8]| {
-        MemoryModel::single("sample", bytes.chunks(BLOCK_SIZE).map(|it| it.to_vec().into()).collect())
-    };
-    let len =
-        delta_len(&model(&sample.old), &model(&rounding::apply(sample, treatment)), &[hint], |_, _| {})?;
+fn cost(Target { sample, count, .. }: &Target, treatment: Treatment) -> io::Result<f64> {
+    let grid = if let Treatment::Round { grid, .. } = treatment { Some(grid) } else { None };
+    let len = coded_len(sample.precision, grid, &sample.old, &rounding::apply(sample, treatment))?;
     Ok(len as f64 * *count as f64 / sample.columns as f64)
+}
+
+/// The bytes that a plan was allowed, and those that it really used.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Trial {
+    pub allowance: f64,
+    pub used: f64,
+}
+
+/// The latest trial on each side of the budget. Samples are not steered as whole tensors are, so estimates are a little low.
+#[derive(Default)]
+pub(crate) struct Trials {
+    under: Trial,
+    over: Option<Trial>,
+}
+
+impl Trials {
+    pub fn add(&mut self, trial: Trial, room: f64) {
+        if trial.used <= room { self.under = trial } else { self.over = Some(trial) }
+    }
+
+    /// The allowance that should use `wanted` bytes. It is never less than one that was within the budget.
+    pub fn allowance_for(&self, wanted: f64) -> f64 {
+        let (under, other) = (self.under, self.over.unwrap_or_default());
+        let slope = (other.allowance - under.allowance).abs() / (other.used - under.used).abs().max(1.0);
+        under.allowance + slope * (wanted - under.used).max(0.0)
+    }
 }

@@ -51,7 +51,7 @@ impl Target {
                 let (change, sample) = survey(bands, view, every.min(count / MIN_SAMPLE).max(1) as usize)?;
                 Ok(Self { count, change, sample, source, start, view })
             }
-            _ => Err(io::Error::other("a model changed while it was being read")),
+            _ => Err(io::Error::other(crate::CHANGED)),
         })
     }
 

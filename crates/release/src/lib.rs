@@ -39,8 +39,8 @@ pub use amendment::{Amendment, Change, Keys, Rotation};
 pub use chunk::{BadChunk, Chunk, Symbol};
 pub use code::{Code, SYMBOL_SIZE, xor_into};
 pub use delta::{
-    Derived, Element, Grid, Hint, LowRank, Outline, Packed, Patch, Precision, View, delta_len, pack,
-    write_recipes,
+    Derived, Element, Grid, Hint, LowRank, Outline, Packed, Patch, Precision, View, coded_len, delta_len,
+    pack, write_recipes,
 };
 pub use description::{Description, escape_bidi};
 pub use diagnosis::{Diagnosis, DiskTrouble, HookFailure, Line};

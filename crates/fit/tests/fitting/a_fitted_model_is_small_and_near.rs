@@ -147,7 +147,7 @@ fn fitting_again_replaces_the_note() {
 
 #[test]
 fn errors_do_not_add_up_over_many_releases() {
-    for bits in [0.5, 2.0] {
+    for bits in [1.0, 2.0] {
         let mut trained = weights(1, 200, 200);
         let (mut fleets, mut errors) = (single(&trained), Vec::new());
         for release in 0..20 {

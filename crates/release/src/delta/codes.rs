@@ -8,7 +8,7 @@ use std::io;
 
 use bytes::Bytes;
 
-use super::{Grid, Precision};
+use super::{Grid, Precision, literals::Literals};
 
 /// The code of a weight that is sent whole. NaN, infinity and outliers need no other treatment, and a wrong grid costs only bytes.
 const OFF_GRID: u8 = u8::MAX;
@@ -16,14 +16,17 @@ const OFF_GRID: u8 = u8::MAX;
 /// The digits in a byte, and their base.
 const PACKINGS: [(u8, u16); 5] = [(1, 256), (2, 16), (3, 6), (4, 4), (8, 2)];
 
-/// The parts of the literals that make `new` of `old`. `cost` says how long some parts are once compressed.
-pub(super) fn encode(
-    grid: Grid,
-    precision: Precision,
-    old: &[u8],
-    new: &[u8],
-    cost: impl Fn(&[Vec<u8>]) -> io::Result<usize>,
-) -> io::Result<[Vec<u8>; 2]> {
+/// About how many bytes of a delta it takes to make `new` of `old`, on a grid or as plain differences.
+pub fn coded_len(precision: Precision, grid: Option<Grid>, old: &[u8], new: &[u8]) -> io::Result<usize> {
+    let width = precision.width();
+    match grid {
+        Some(grid) => Literals::cost(encode(grid, precision, old, new)?),
+        None => Literals::cost(width.split(new, Some(old)).chunks(new.len().div_ceil(width.bytes()).max(1))),
+    }
+}
+
+/// The parts of the literals that make `new` of `old`.
+pub(super) fn encode(grid: Grid, precision: Precision, old: &[u8], new: &[u8]) -> io::Result<[Vec<u8>; 2]> {
     let (width, mut whole) = (precision.width().bytes(), Vec::new());
     let code = |(old, new)| match grid.steps_between(precision, old, new) {
         Some(steps) => ((steps << 1) ^ (steps >> 7)) as u8,
@@ -36,7 +39,7 @@ pub(super) fn encode(
     let (mut least, mut best) = (usize::MAX, [Vec::new(), Vec::new()]);
     for packing in PACKINGS {
         let parts = pack(&codes, packing);
-        let len = cost(&parts)?;
+        let len = Literals::cost(&parts)?;
         if len < least {
             (least, best) = (len, parts);
         }

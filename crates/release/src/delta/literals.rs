@@ -55,7 +55,7 @@ impl Literals {
     }
 
     /// A quick estimate of the compressed length of these parts.
-    pub fn cost(parts: &[Vec<u8>]) -> io::Result<usize> {
+    pub fn cost(parts: impl IntoIterator<Item = impl AsRef<[u8]>>) -> io::Result<usize> {
         let mut literals = Self::default();
         literals.add_apart(parts);
         Ok(literals.compress(FOR_NOISE)?.len())

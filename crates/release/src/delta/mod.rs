@@ -20,6 +20,7 @@ mod view;
 
 use serde::{Deserialize, Serialize};
 
+pub use codes::coded_len;
 pub use grid::Grid;
 pub use low_rank::LowRank;
 pub use numbers::{Derived, Hint};
