@@ -19,6 +19,7 @@ mod progress;
 mod rounding;
 mod selection;
 mod target;
+mod trials;
 
 use std::{io, num::NonZero, path::Path, thread};
 
@@ -28,10 +29,10 @@ use driftnet_tensors::{Note, hash_of_weights, hints};
 
 use self::{
     draft::Draft,
-    plan::{Treatment, Trial, Trials},
     progress::Progress,
     selection::Selection,
     target::Target,
+    trials::{Trial, Trials},
 };
 pub use self::{
     outcome::{FitError, Kept, Moved, Outcome, Reason},
@@ -99,14 +100,14 @@ impl Job<'_> {
         let targets = Target::survey_all(selection, self.models, &draft, self.progress)?;
 
         let was_fitted = Note::of(new).is_some_and(|earlier| earlier.base_weights == note.base_weights);
-        if was_fitted || plan::may_fit_exactly(&targets, budget)? {
+        if was_fitted || plan::may_fit_exactly(&targets, budget) {
             let len = self.measure(new)?;
             if len <= budget {
                 Draft::copy(new, &[], self.folder)?.sync()?;
                 return Ok(Outcome::exact(len));
             }
         }
-        let floor = self.attempt(&targets, &vec![Treatment::Drop; targets.len()], &draft)?.len;
+        let floor = self.attempt(&targets, plan::COARSEST, &draft)?.len;
         if floor > budget {
             return Err(FitError::OverBudget { least: floor, kept: selection.kept.clone() });
         }
@@ -118,33 +119,27 @@ impl Job<'_> {
     /// `floor` is the delta's length if no fitted weight moves, which is within the budget.
     fn use_the_budget(&self, targets: &[Target], floor: u64, draft: &Draft) -> Result<Attempt, FitError> {
         let room = (self.budget - floor) as f64;
-        let (mut allowance, mut margin, mut trials) = (room, FIRST_MARGIN, Trials::default());
-        loop {
-            let treatments = plan::within(targets, allowance, self.progress)?;
-            let attempt = self.attempt(targets, &treatments, draft)?;
+        let weights = targets.iter().map(|target| target.change.weights).sum();
+        let mut coarseness = plan::estimate(targets, room, self.progress)?;
+        let (mut margin, mut trials) = (FIRST_MARGIN, Trials::default());
+        // Once the margin is the whole budget, the next attempt repeats one that was within it.
+        while margin < 4.0 {
+            let attempt = self.attempt(targets, coarseness, draft)?;
             let used = attempt.len.saturating_sub(floor) as f64;
             if used <= room && used >= room * (1.0 - NEAR_ENOUGH * margin) {
                 return Ok(attempt);
             }
-            // By now the plan is one that was within the budget before.
-            if margin > 2.0 {
-                return Err(io::Error::other(CHANGED).into());
-            }
-            trials.add(Trial { allowance, used }, room);
-            allowance = trials.allowance_for(room * (1.0 - margin));
+            let side = if used <= room { &mut trials.under } else { &mut trials.over };
+            *side = Some(Trial { coarseness, used });
+            coarseness = trials.aim_at(room * (1.0 - margin), weights);
             margin *= 2.0;
         }
+        Err(io::Error::other(CHANGED).into())
     }
 
-    fn attempt(
-        &self,
-        targets: &[Target],
-        treatments: &[Treatment],
-        draft: &Draft,
-    ) -> Result<Attempt, FitError> {
-        let work: Vec<_> = targets.iter().zip(treatments).collect();
-        let write = |&(target, &treatment): &(&Target, _)| target.write(treatment, self.models, draft);
-        let errors = self.progress.map("Fitting", &work, |(target, _)| target.count, write)?;
+    fn attempt(&self, targets: &[Target], coarseness: f64, draft: &Draft) -> Result<Attempt, FitError> {
+        let write = |target: &Target| target.write(coarseness, self.models, draft);
+        let errors = self.progress.map("Fitting", targets, |target| target.count, write)?;
         Ok(Attempt { len: self.measure(draft.model())?, errors })
     }
 

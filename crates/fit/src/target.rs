@@ -9,7 +9,7 @@ use crate::{
     Models,
     band::{Band, Change},
     draft::Draft,
-    plan::Treatment,
+    plan::{self, Treatment},
     progress::Progress,
     rounding,
     selection::{Chosen, Selection},
@@ -27,6 +27,8 @@ pub(crate) struct Target {
     /// What is left for the steps to make up, after any factors.
     pub change: Change,
     pub sample: Band,
+    /// The bytes that it should take if it is not rounded.
+    pub exact_cost: u64,
     /// Where it begins in the new model.
     source: u64,
     /// Where it begins in the draft.
@@ -49,14 +51,16 @@ impl Target {
                 let (source, start, count) = (chosen.tensor.range.start, tensor.range.start, tensor.count());
                 let bands = Band::all(source, view, models, draft.model());
                 let (change, sample) = survey(bands, view, every.min(count / MIN_SAMPLE).max(1) as usize)?;
-                Ok(Self { count, change, sample, source, start, view })
+                let exact_cost = plan::cost(&sample, count, Treatment::Exact)?;
+                Ok(Self { count, change, sample, exact_cost, source, start, view })
             }
             _ => Err(io::Error::other(crate::CHANGED)),
         })
     }
 
     /// Writes the fitted tensor into the draft, and returns the sum of the squares of its errors.
-    pub fn write(&self, treatment: Treatment, models: Models, draft: &Draft) -> io::Result<f64> {
+    pub fn write(&self, coarseness: f64, models: Models, draft: &Draft) -> io::Result<f64> {
+        let (treatment, _) = plan::cheapest(self, coarseness)?;
         let (mut start, mut error) = (self.start, Change::default());
         for band in Band::all(self.source, self.view, models, draft.model()) {
             let band = band?;

@@ -163,9 +163,8 @@ fn errors_do_not_add_up_over_many_releases() {
 fn a_merged_lora_takes_a_fraction_of_a_bit_for_each_weight() {
     let old = weights(1, 800, 700);
     let new = &old + random(2, 800, 8, 0.03) * random(3, 8, 700, 0.03);
-    let twice = |matrix: &Matrix| model(F32, &[("w", matrix), ("tied", matrix)]);
-    let forms: [(_, &dyn Fn(&Matrix) -> _); 3] =
-        [(F32, &twice), (F16, &|it| onnx(F16, it, true)), (BF16, &|it| onnx(BF16, it, false))];
+    let twice: fn(&Matrix) -> _ = |matrix| model(F32, &[("w", matrix), ("tied", matrix)]);
+    let forms = [(F32, twice), (F16, |it| onnx(F16, it, true)), (BF16, |it| onnx(BF16, it, false))];
     for (precision, form) in forms {
         let (fitted, outcome) = fit(&form(&old), &form(&new), old.len() / 25).unwrap();
         assert_eq!(outcome.tensors[0].rank, Some(8));

@@ -116,7 +116,7 @@ pub(super) fn write(block: &[u8], steps: &[Step], Models { base, new }: Models) 
                 let old = view.read(numbers_of(view, first, len), base, new)?;
                 match grid.zip(view.precision()) {
                     Some((grid, precision)) => {
-                        literals.add_apart(&codes::encode(grid, precision, &old, bytes, Literals::cost)?);
+                        literals.add_apart(codes::encode(grid, precision, &old, bytes)?);
                     }
                     None => literals.add_planes(&view.width().split(bytes, Some(&old)), view.width()),
                 }
