@@ -39,10 +39,11 @@ fn two_bits_a_weight_keep_most_of_a_change_in_every_format() {
 fn a_larger_budget_gives_a_nearer_model_and_at_last_an_exact_copy() {
     let old = weights(1, 200, 200);
     let new = tuned(&old, 1);
-    let fits = [700, 2_000, 5_000, 10_000, 20_000, 30_000, 150_000]
+    let fits = [2_000, 3_000, 5_000, 10_000, 20_000, 30_000, 150_000]
         .map(|budget| fit(&single(&old), &single(&new), budget).unwrap());
     let errors = fits.each_ref().map(|(fitted, _)| error(fitted, F32, &old, &new));
     assert!(errors.is_sorted_by(|a, b| a > b), "{errors:?}");
+    assert!(fits[0].1.delta_bytes > 1_500, "even a third of a bit is put to use");
     assert!(fits[6].1.exact && fits[6].0 == single(&new));
 }
 
