@@ -108,6 +108,7 @@ impl Publish {
             .map_err(unread)?;
         let forecast = Forecast::new(version, base.version, &packed.delta, radio, &deliveries);
         forecast.warn_if_slow();
+        super::fit::warn_if_unfitted(&model.files, packed.delta.len, base, &base_model, &ledger);
         let (files, introduced) =
             compared.context("cannot compare the model with its base").map_err(unread)?;
         let mut concerns = review::concerns(&ledger, version, packed.outline.model, &files);
