@@ -75,6 +75,8 @@ pub struct MissingList {
     /// A few boats that are to report at once, whether or not they have news.
     pub polled: Vec<BoatId>,
     pub signer: Signer,
+    /// How many boats report to each shore, on average. The more there are, the longer they spread their news.
+    pub boats_per_shore: u16,
 }
 
 /// The shore that signed a missing-report list. Boats ignore it: it is how two shores that run at once find each other.
@@ -101,10 +103,13 @@ struct SignedPage {
     awaited: BitSet,
     polled: Vec<BoatId>,
     signer: Signer,
+    boats_per_shore: u16,
 }
 
 impl From<SignedPage> for MissingList {
-    fn from(SignedPage { stamp, page, clock, unhealthy, awaited, polled, signer }: SignedPage) -> Self {
+    fn from(
+        SignedPage { stamp, page, clock, unhealthy, awaited, polled, signer, boats_per_shore }: SignedPage,
+    ) -> Self {
         Self {
             stamp,
             page,
@@ -113,6 +118,7 @@ impl From<SignedPage> for MissingList {
             awaited: page.place(&awaited),
             polled,
             signer,
+            boats_per_shore,
         }
     }
 }
@@ -153,10 +159,18 @@ impl MissingList {
     }
 
     pub fn sign(&self, key: &Secret<role::Rollout>, trust: &Trust) -> Bytes {
-        let Self { stamp, page, clock, signer, .. } = *self;
+        let Self { stamp, page, clock, signer, boats_per_shore, .. } = *self;
         let (unhealthy, awaited) = (page.cut(&self.unhealthy), page.cut(&self.awaited));
-        let signed =
-            SignedPage { stamp, page, clock, unhealthy, awaited, polled: self.polled.clone(), signer };
+        let signed = SignedPage {
+            stamp,
+            page,
+            clock,
+            unhealthy,
+            awaited,
+            polled: self.polled.clone(),
+            signer,
+            boats_per_shore,
+        };
         signed::sign(&signed, key, trust.fleet())
     }
 

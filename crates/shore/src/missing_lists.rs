@@ -105,6 +105,8 @@ impl Shore {
         let roster = self.credentials.roster(ledger);
         let mut list = draw_up(&roster, &self.reports, self.judging.wanted().collect(), self.now);
         (list.signer, list.clock) = (self.second_shore.signer(), clock);
+        list.boats_per_shore =
+            (roster.boats.len() / self.cluster.as_ref().map_or(1, |it| it.shores())) as u16;
         let pages = pages_in_turn(&roster, lists.last.as_ref());
         let changed = pages.iter().find(|&&page| standing.is_none_or(|last| !last.agrees_on(page, &list)));
         list.page = changed.or(pages.first()).copied().unwrap_or_default();

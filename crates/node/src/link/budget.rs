@@ -18,8 +18,6 @@ const LONGEST_DEBT: Duration = seconds(30);
 
 pub(super) struct Budget {
     pool: Option<TokenBucket>,
-    /// Bounds what neighbours can hand to this boat for passing on.
-    pub intake: TokenBucket,
     /// The wait for the equal part is worked out from this each time, so it ends sooner if the crowd shrinks.
     pub last: Option<Sent>,
 }
@@ -34,11 +32,7 @@ pub(super) struct Sent {
 
 impl Budget {
     pub fn new(savings: Option<Duration>) -> Self {
-        Self {
-            pool: savings.map(TokenBucket::new),
-            intake: TokenBucket::new(savings.unwrap_or_default()),
-            last: None,
-        }
+        Self { pool: savings.map(TokenBucket::new), last: None }
     }
 
     pub fn pool_ready_at(&self) -> Time {

@@ -227,10 +227,13 @@ impl Egress {
         self.budgets[class as usize].charge(now, cost);
     }
 
-    /// Whether to take on a neighbour's frame of so many bytes. A station takes on no more than its class could pass on.
+    /// The same, for a frame that is to be ignored unless the pool has air for it. Returns whether it has.
     pub fn admit(&mut self, now: Time, class: Class, len: usize) -> bool {
-        let cost = self.cost(now, class, len);
-        self.budgets[class as usize].intake.take(now, cost)
+        let has_air = now >= self.budgets[class as usize].pool_ready_at();
+        if has_air {
+            self.overheard(now, class, len);
+        }
+        has_air
     }
 
     /// Forgets what the class has spent. Call it only for a reason that a liar cannot fake, such as a new record.

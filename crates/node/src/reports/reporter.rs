@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftnet_base::{BoatId, MAX_DATAGRAM, RadioKind, Time, UNREACHABLE, backoff, seconds};
+use driftnet_base::{BoatId, RadioKind, Time, UNREACHABLE, backoff, millis, seconds};
 use driftnet_release::{
     Diagnosis, Health, Report, Secret, Stage, Stamp, State, SteppedBack, Version, Waiting, role,
     verdict::{Clock, Logbook, Radio, Urgency},
@@ -18,7 +18,7 @@ use crate::{
     ledger::Ledger,
     link::{Class, Link},
     output::Outputs,
-    routing::{Router, is_busy},
+    routing::{Router, after_a_wait, is_busy},
     wire::{Envelope, FloodedReport, Priority},
 };
 
@@ -26,8 +26,11 @@ use crate::{
 /// The least leaves the air to a rollback.
 const SOONEST: Duration = seconds(5);
 const LATEST: Duration = seconds(20);
-/// Reports that have waited together leave over the time of this many full frames for each neighbour.
-const SPREAD_FRAMES: u32 = 4;
+/// Each boat beyond this many to a shore lengthens that wait, up to a limit. A report takes about 1.2 ms of the air around
+/// shore, so news from a whole large fleet then takes 3% of it (journal/156-ten-thousand-boats.md).
+const BOATS_WITHIN_LATEST: u16 = 1000;
+const LATER_FOR_EACH_BOAT: Duration = millis(60);
+const LATEST_IN_ANY_FLEET: Duration = seconds(300);
 /// A report may be lost with a relay, so one that a verdict rests on is repeated, at intervals that double.
 /// A canary's do not, so that the operator sees its scores.
 const FIRST_REPEAT: Duration = seconds(60);
@@ -186,10 +189,7 @@ impl Reporter {
         let awaits_a_list = router.flood.list().is_none() && link.now - self.booted_at < LATEST;
         let can_leave = !awaits_a_list && router.relay.has_way(link, self.due.1);
         if link.now >= self.due.0 && !can_leave && self.due.1 > Priority::Urgent {
-            // The way opens for a whole crowd at once, so a report that has had to wait draws a new moment.
-            let for_each_neighbour = link.radio.airtime(MAX_DATAGRAM) * SPREAD_FRAMES;
-            self.due.0 =
-                link.between(Duration::ZERO, LATEST.min(for_each_neighbour * link.egress.listeners() as u32));
+            self.due.0 = after_a_wait(link);
         }
         if link.now >= self.due.0 && can_leave {
             let has_line = !(in_a_crowd && self.repeat == FIRST_REPEAT);
@@ -252,7 +252,7 @@ impl Reporter {
         let is_missed = self.flood_timer.notice(link.now, missed_by);
         if self.news.replace(news) != Some(news) || is_missed {
             self.due.1 = priority;
-            self.bring_forward(link, priority);
+            self.bring_forward(link, priority, latest(link, router));
             let is_in_cohort = stage.is_some_and(|stage| stage.boats.is_some());
             let on_trial = is_in_cohort && state.waiting != Some(Waiting::Downloading);
             let stopped = matches!(state.waiting, Some(Waiting::Stopped | Waiting::StopFailed));
@@ -277,7 +277,7 @@ impl Reporter {
         let (at, priority) = match urgency {
             Urgency::Alarm => (link.between(Duration::ZERO, period), Priority::Alarm),
             Urgency::Watched => (link.between(Duration::ZERO, period), Priority::Urgent),
-            Urgency::News => (link.between(SOONEST, LATEST), Priority::Soon),
+            Urgency::News => (link.between(SOONEST, latest(link, router)), Priority::Soon),
         };
         self.due = (self.due.0.min(at.max(self.last_sent.0 + 2 * period)), self.due.1.min(priority));
     }
@@ -286,17 +286,17 @@ impl Reporter {
         let is_news =
             link.now >= self.diagnosed.1 && self.diagnosis.clone().without_line() != self.diagnosed.0;
         if is_news && self.due.0 > link.now + LATEST {
-            self.bring_forward(link, Priority::Soon);
+            self.bring_forward(link, Priority::Soon, LATEST);
             self.diagnosed.1 = link.now + DIAGNOSE_EVERY;
         }
     }
 
-    fn bring_forward(&mut self, link: &mut Link, priority: Priority) {
+    fn bring_forward(&mut self, link: &mut Link, priority: Priority, latest: Duration) {
         // A crowd's reports must fit under a cap beside whatever they tell of, such as a rollback's volleys.
         // On links each station keeps the cap by itself.
         let period = link.egress.period(link.now, Class::Routine, self.last_sent.1);
         let shares_a_cap = link.radio.is_capped() && link.radio.kind == RadioKind::Channel;
-        let latest = if shares_a_cap { LATEST.max(period) } else { LATEST };
+        let latest = if shares_a_cap { latest.max(period) } else { latest };
         let at = if priority <= Priority::Urgent { link.now } else { link.between(SOONEST, latest) };
         self.due = (self.due.0.min(at), self.due.1.min(priority));
     }
@@ -352,6 +352,13 @@ fn is_of_canaries(stage: &Stage) -> bool {
         .boats
         .as_ref()
         .is_some_and(|boats| boats.len() <= MOST_CANARIES || stage.percent <= MOST_CANARY_PERCENT)
+}
+
+/// The longest that this boat's news waits. Shore asks only for what it needs, so an answer is never put off.
+fn latest(link: &Link, router: &Router) -> Duration {
+    let boats =
+        router.flood.list().filter(|list| !list.asks_for(link.id)).map_or(0, |list| list.boats_per_shore);
+    LATEST_IN_ANY_FLEET.min(LATEST + LATER_FOR_EACH_BOAT * boats.saturating_sub(BOATS_WITHIN_LATEST).into())
 }
 
 fn is_polled(link: &Link, router: &Router) -> bool {

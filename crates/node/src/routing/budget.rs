@@ -11,7 +11,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::{crowd, millis, seconds};
+use driftnet_base::{MAX_DATAGRAM, Time, crowd, millis, seconds};
 
 use crate::{
     link::{Class, Link, Turn, Wait},
@@ -29,6 +29,9 @@ const ROOM_WHILE_BUSY: usize = 800;
 const BULK_BYTES_A_SLOT: f64 = 200.0;
 /// A boat that has lost the draw for a slot looks for the next one after this.
 const REDRAW_AFTER: Duration = millis(500);
+/// Reports that have waited together leave over the time of this many full frames for each neighbour, up to a limit.
+const SPREAD_FRAMES: u32 = 4;
+const LONGEST_SPREAD: Duration = seconds(20);
 
 /// Whether a release is moving nearby.
 pub(crate) fn is_busy(link: &Link) -> bool {
@@ -45,9 +48,10 @@ pub(super) fn keeps_to_slots(link: &Link) -> bool {
     link.egress.has_control_slots() && (is_busy(link) || is_downloading(link))
 }
 
-/// The least priority that is relayed now.
-pub(super) fn least(link: &Link) -> Priority {
-    if is_downloading(link) { Priority::Urgent } else { Priority::Whenever }
+/// When a routine report that is held up now may next try to leave. The way opens for a whole crowd at once.
+pub(crate) fn after_a_wait(link: &mut Link) -> Time {
+    let whole_crowd = link.radio.airtime(MAX_DATAGRAM) * SPREAD_FRAMES * link.egress.listeners() as u32;
+    link.between(Duration::ZERO, whole_crowd.min(LONGEST_SPREAD))
 }
 
 pub(super) fn room(link: &Link) -> usize {

@@ -122,6 +122,7 @@ fn every_kind_of_signed_statement() {
         awaited,
         polled: vec![BoatId(900)],
         signer,
+        boats_per_shore: 900,
     };
     let question = Question { stamp: STAMP, asked: [2, 9].into_iter().collect(), licence: "licence".into() };
     let vectors = [

@@ -63,6 +63,11 @@ pub(crate) struct Standing {
 }
 
 impl Cluster {
+    /// This shore, and the others that it has heard since its start.
+    pub fn shores(&self) -> usize {
+        1 + self.seen.len()
+    }
+
     pub fn new(Membership { name, is_founder }: Membership) -> Self {
         Self { name, is_founder, ..Self::default() }
     }
