@@ -9,7 +9,7 @@ use reed_solomon_simd::{
     rate::{LowRateDecoder, LowRateEncoder, RateDecoder, RateEncoder},
 };
 
-use crate::{Symbol, XorSet};
+use crate::{Symbol, XorSet, short_code::ShortCodeEngine};
 
 /// What is left of a 1,472-byte frame after its headers.
 pub const SYMBOL_SIZE: usize = 1436;
@@ -94,7 +94,8 @@ impl Code {
         }
         let mut chunk = vec![0; k * SYMBOL_SIZE];
         let repair = self.repair_up_to(symbols.iter().map(|symbol| symbol.number));
-        let mut decoder = LowRateDecoder::new(k, repair, STRIPE, DefaultEngine::new(), None).expect(FITS);
+        let mut decoder =
+            LowRateDecoder::new(k, repair, STRIPE, ShortCodeEngine::default(), None).expect(FITS);
         for stripe in stripes() {
             let mut put = |number: usize, column: &[u8]| {
                 chunk[number * SYMBOL_SIZE..][stripe.clone()].copy_from_slice(column);

@@ -24,6 +24,7 @@ mod question;
 mod record;
 mod report;
 mod roster;
+mod short_code;
 pub mod signature_cache;
 mod signed;
 mod slice;
