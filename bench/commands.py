@@ -9,6 +9,7 @@ import random
 import shutil
 import socket
 import subprocess
+import sys
 import tempfile
 import time
 import urllib.request
@@ -61,6 +62,10 @@ class Harbour:
         self.costs: dict[str, str] = {}
         self.daemons: dict[str, subprocess.Popen[bytes]] = {}
 
+    def note(self, step: str, cost: str) -> None:
+        self.costs[step] = cost
+        print(f"{step}: {cost}", file=sys.stderr)
+
     def run(self, command: str, at: str = ".", name: str = "", may_fail: bool = False) -> str:
         usage, began = self.folder / "usage", time.monotonic()
         timed = ["time", "--quiet", "--format=%M", f"--output={usage}", str(self.program), *command.split()]
@@ -69,7 +74,7 @@ class Harbour:
         if done.returncode and not may_fail:
             raise SystemExit(f"`driftnet {command}` failed: {done.stdout}{done.stderr}")
         cost = f"{took:.2f} s, {int(usage.read_text()) * 1024 // MB} MB"
-        self.costs[name or command.split()[0]] = cost + f" (exit {done.returncode})" * bool(done.returncode)
+        self.note(name or command.split()[0], cost + f" (exit {done.returncode})" * bool(done.returncode))
         return done.stdout
 
     def configure(self, rate: str) -> None:
@@ -88,7 +93,7 @@ class Harbour:
         try:
             yield
             peak = Path(f"/proc/{process.pid}/status").read_text().split("VmHWM:")[1].split()[0]
-            self.costs[f"the daemon `{name}`"] = f"{int(peak) * 1024 // MB} MB"
+            self.note(f"the daemon `{name}`", f"{int(peak) * 1024 // MB} MB")
         finally:
             process.terminate()
             process.wait()
@@ -110,7 +115,7 @@ class Harbour:
         began = time.monotonic()
         with urllib.request.build_opener(urllib.request.ProxyHandler({})).open(request) as reply:
             size = len(reply.read())
-        self.costs[name] = f"{time.monotonic() - began:.2f} s, {size // 1000} kB sent"
+        self.note(name, f"{time.monotonic() - began:.2f} s, {size // 1000} kB sent")
 
 
 def model_files(folder: Path, size: Size) -> list[Path]:
@@ -150,14 +155,14 @@ def found(harbour: Harbour, size: Size) -> None:
 def release(harbour: Harbour, size: Size) -> None:
     harbour.when("boat", "activated", 1)
     # A shore that has just started compares records before it takes an order. This waits for that.
-    harbour.run("publish ../model --version 2 --dry-run", "shore", "publish")
+    harbour.run("publish ../model --version 2 --dry-run", "shore", "publish --dry-run, after a start")
     harbour.run("publish ../model --version 2 --yes --key ../fleet/release.key", "shore")
     took = harbour.when("boat", "delivered", 2) - harbour.when("boat", "heard_release", 2)
-    harbour.costs["the transfer"] = f"{took:.2f} s, {size.delta * 8 / MB / took:.0f} Mbps"
+    harbour.note("the transfer", f"{took:.2f} s, {size.delta * 8 / MB / took:.0f} Mbps")
     harbour.when("shore", "built", 2)
     began = time.time()
     harbour.run("stage 2 --percent 1 --pin boat0001", "shore")
-    harbour.costs["a boat's build and load"] = f"{harbour.when('boat', 'activated', 2) - began:.2f} s"
+    harbour.note("a boat's build and load", f"{harbour.when('boat', 'activated', 2) - began:.2f} s")
     ours, theirs = (model_files(harbour.folder / it, size) for it in ("model", "boat/data/current"))
     if not all(filecmp.cmp(one, other, shallow=False) for one, other in zip(ours, theirs, strict=True)):
         raise SystemExit("the boat's model is not the one that was published")
@@ -188,7 +193,7 @@ def carry(harbour: Harbour, _: Size) -> None:
 def recall(harbour: Harbour, _: Size) -> None:
     began = time.time()
     harbour.run("rollback 2", "shore")
-    harbour.costs["a boat's revert"] = f"{harbour.when('boat', 'activated', 1, nth=2) - began:.2f} s"
+    harbour.note("a boat's revert", f"{harbour.when('boat', 'activated', 1, nth=2) - began:.2f} s")
     harbour.run("export ../records --records-only", "shore", "export --records-only")
     harbour.run("rotate release --fleet fleet --records records")
     harbour.run("revoke boat0002 --fleet fleet", may_fail=True)

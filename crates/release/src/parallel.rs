@@ -2,11 +2,15 @@
 
 use std::{iter, num::NonZero, panic, sync::LazyLock, thread};
 
+use rayon::{ThreadPool, ThreadPoolBuilder, prelude::*};
+
 /// Each thread holds a few blocks and a compressor, so this bounds the memory on a computer with many cores.
 const MOST_THREADS: usize = 8;
 
-static THREADS: LazyLock<usize> =
-    LazyLock::new(|| thread::available_parallelism().map_or(1, NonZero::get).min(MOST_THREADS));
+static POOL: LazyLock<ThreadPool> = LazyLock::new(|| {
+    let threads = thread::available_parallelism().map_or(1, NonZero::get).min(MOST_THREADS);
+    ThreadPoolBuilder::new().num_threads(threads).build().expect("a command can start a few threads")
+});
 
 /// Like `items.map(work)`, but works on a few items at once. The results keep their order, and no more items are taken
 /// until those before them have been used.
@@ -16,24 +20,16 @@ pub fn map_in_parallel<T: Send, R: Send>(
 ) -> impl Iterator<Item = R> {
     let mut items = items.into_iter().fuse();
     let next_few = move || {
-        let results: Vec<_> = thread::scope(|scope| {
-            let threads: Vec<_> =
-                items.by_ref().take(*THREADS).map(|item| scope.spawn(|| work(item))).collect();
-            threads.into_iter().map(finish).collect()
-        });
-        (!results.is_empty()).then_some(results)
+        let few: Vec<_> = items.by_ref().take(POOL.current_num_threads()).collect();
+        (!few.is_empty()).then(|| POOL.install(|| few.into_par_iter().map(&work).collect::<Vec<_>>()))
     };
     iter::from_fn(next_few).flatten()
 }
 
-/// Runs `here` on this thread and `beside` on another.
+/// Runs `here` on this thread and `beside` on a new one. Unlike the jobs of a pool, either may wait for the other.
 pub fn join<A, B: Send>(here: impl FnOnce() -> A, beside: impl FnOnce() -> B + Send) -> (A, B) {
     thread::scope(|scope| {
         let beside = scope.spawn(beside);
-        (here(), finish(beside))
+        (here(), beside.join().unwrap_or_else(|cause| panic::resume_unwind(cause)))
     })
-}
-
-fn finish<R>(thread: thread::ScopedJoinHandle<R>) -> R {
-    thread.join().unwrap_or_else(|cause| panic::resume_unwind(cause))
 }
