@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use driftnet_release::{
-    BitSet, Chunk, Direct, Index, Math, Model, ModelFile, ModelSource, Verified, block_range,
+    BitSet, Chunk, Direct, Index, Math, Model, ModelFile, ModelSource, Verified, block_range, places,
 };
 
 use crate::{Disk, Kind, RealDisk};
@@ -24,6 +24,7 @@ pub struct ModelFiles {
     math: Arc<dyn Math>,
     folder: PathBuf,
     files: Vec<ModelFile>,
+    ends: Ends,
 }
 
 impl ModelFiles {
@@ -81,7 +82,7 @@ impl ModelFiles {
 
     pub fn without_empty_folders(mut self) -> Self {
         self.files.retain(|file| !file.is_folder());
-        self
+        Self::new(self.disk, self.math, self.folder, self.files)
     }
 
     pub(crate) fn new(
@@ -90,12 +91,13 @@ impl ModelFiles {
         folder: PathBuf,
         files: Vec<ModelFile>,
     ) -> Self {
-        Self { disk, math, folder, files }
+        Self { disk, math, folder, ends: Ends::of(&files), files }
     }
 
     /// Sees to it that these blocks are next read from the disk itself.
     pub(crate) fn evict(&self, blocks: &BitSet) {
-        let spans = blocks.iter().flat_map(|number| spans(&self.files, block_range(number, self.size())));
+        let spans =
+            blocks.iter().flat_map(|number| self.ends.spans(&self.files, block_range(number, self.size())));
         let files: BTreeSet<_> = spans.map(|(file, _)| &file.path).collect();
         files.into_iter().for_each(|file| self.disk.evict(&self.folder.join(file)));
     }
@@ -103,7 +105,7 @@ impl ModelFiles {
     /// Writes over one block, and syncs it.
     pub(crate) fn overwrite(&self, number: u16, block: &Verified<Chunk>) -> io::Result<()> {
         let mut rest = block.bytes.clone();
-        spans(&self.files, block_range(number, self.size())).try_for_each(|(file, part)| {
+        self.ends.spans(&self.files, block_range(number, self.size())).try_for_each(|(file, part)| {
             let file = self.folder.join(&file.path);
             self.disk.overwrite(&file, part.start, &rest.split_to((part.end - part.start) as usize))?;
             self.disk.sync(&file)
@@ -116,12 +118,18 @@ impl ModelSource for ModelFiles {
         &self.files
     }
 
+    fn size(&self) -> u64 {
+        self.ends.0.last().copied().unwrap_or(0)
+    }
+
     fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
         if range.end > self.size() {
             return Err(ErrorKind::UnexpectedEof.into());
         }
-        let pieces =
-            spans(&self.files, range).map(|(file, part)| self.disk.read(&self.folder.join(&file.path), part));
+        let pieces = self
+            .ends
+            .spans(&self.files, range)
+            .map(|(file, part)| self.disk.read(&self.folder.join(&file.path), part));
         Ok(self.math.join(&pieces.collect::<io::Result<Vec<_>>>()?))
     }
 }
@@ -151,11 +159,11 @@ pub(crate) fn write_model<E: From<io::Error>>(
         disk.seal(&path, file.executable).and_then(|()| disk.sync(&path))
     };
     files.iter().filter(|file| file.len == 0 && !file.is_folder()).try_for_each(finish)?;
-    let mut start = 0;
+    let (ends, mut start) = (Ends::of(files), 0);
     for block in blocks {
         let mut block = block?;
         let end = start + block.len() as u64;
-        for (file, part) in spans(files, start..end) {
+        for (file, part) in ends.spans(files, start..end) {
             let path = folder.join(&file.path);
             disk.write(&path, part.start, &block.split_to((part.end - part.start) as usize))?;
             if part.end == file.len {
@@ -183,13 +191,26 @@ pub(crate) fn fill_folder(
     folders.iter().try_for_each(|folder| disk.sync(folder))
 }
 
-/// The files that a range of the model lies in, and the part of each.
-fn spans(files: &[ModelFile], range: Range<u64>) -> impl Iterator<Item = (&ModelFile, Range<u64>)> {
-    let mut end = 0;
-    files.iter().filter_map(move |file| {
-        let start = end;
-        end += file.len;
-        let part = range.start.clamp(start, end) - start..range.end.clamp(start, end) - start;
-        (!part.is_empty()).then_some((file, part))
-    })
+/// Where each file ends in the model. A model can have 16,384 files, so a read must not go through them all.
+struct Ends(Vec<u64>);
+
+impl Ends {
+    fn of(files: &[ModelFile]) -> Self {
+        Self(places(files).map(|(_, place)| place.end).collect())
+    }
+
+    /// The files that a range of the model lies in, and the part of each.
+    fn spans<'a>(
+        &'a self,
+        files: &'a [ModelFile],
+        range: Range<u64>,
+    ) -> impl Iterator<Item = (&'a ModelFile, Range<u64>)> {
+        let first = self.0.partition_point(|&end| end <= range.start);
+        let from_there =
+            files[first..].iter().zip(&self.0[first..]).map(|(file, &end)| (file, end - file.len, end));
+        from_there
+            .take_while(move |&(_, start, _)| start < range.end)
+            .map(move |(file, start, end)| (file, range.start.max(start) - start..range.end.min(end) - start))
+            .filter(|(_, part)| !part.is_empty())
+    }
 }

@@ -43,8 +43,8 @@ impl Shape {
         Self { size, blocks, parity: blocks.div_ceil(BLOCKS_PER_PARITY).max(LEAST_PARITY), width }
     }
 
-    fn stripes(&self) -> impl Iterator<Item = Range<usize>> + '_ {
-        let step = (STRIPE_BUDGET / self.blocks).next_multiple_of(LANE).min(MAX_STRIPE);
+    fn stripes(&self, budget: usize) -> impl Iterator<Item = Range<usize>> + '_ {
+        let step = (budget / self.blocks).next_multiple_of(LANE).min(MAX_STRIPE);
         (0..self.width).step_by(step).map(move |start| start..self.width.min(start + step))
     }
 
@@ -75,7 +75,8 @@ pub(crate) fn make_checked(model: &dyn ModelSource, hashes: &[Hash]) -> io::Resu
 fn encode(model: &dyn ModelSource, mut seen: impl FnMut(usize, &[u8])) -> io::Result<Bytes> {
     let shape = Shape::of(model);
     let mut file = vec![0; shape.parity * (HASH_SIZE + shape.width)];
-    for stripe in shape.stripes() {
+    // Each stripe costs a read of every block, so with a fixed budget the reads would grow with the square of the model.
+    for stripe in shape.stripes(STRIPE_BUDGET.max(file.len() / 5)) {
         let mut encoder = ReedSolomonEncoder::new(shape.blocks, shape.parity, stripe.len()).expect(FITS);
         for block in 0..shape.blocks {
             let (column, range) =
@@ -112,7 +113,7 @@ pub(crate) fn restore(
         return None;
     }
     let mut restored = vec![Vec::new(); corrupt.len()];
-    for stripe in shape.stripes() {
+    for stripe in shape.stripes(STRIPE_BUDGET) {
         let mut decoder = ReedSolomonDecoder::new(shape.blocks, shape.parity, stripe.len()).expect(FITS);
         for block in (0..shape.blocks).filter(|block| !corrupt.contains(*block as u16)) {
             decoder.add_original_shard(block, shape.column(model, block, &stripe).ok()?).expect(FITS);
