@@ -143,11 +143,14 @@ impl Urn<'_> {
         (0..self.tour.len()).filter(|&at| is_left(&self.tour[at])).collect()
     }
 
-    /// Takes `count` boats, or all that are left. Boats that shore has heard come first, and of those the ones `among`.
+    /// Takes `count` boats, or all that are left. Boats that shore has heard come first, and of those the ones on the
+    /// part of the tour that `among` spans. Drawing only from `among` itself would use up the earlier tosses' controls.
     fn draw(&mut self, count: usize, among: Option<&BitSet>, largest_group: usize) -> (BitSet, Option<Draw>) {
-        let near = self.pool(|boat| boat.is_heard && among.is_some_and(|among| among.contains(boat.id.0)));
-        let heard = if near.len() >= 3 * count { near } else { self.pool(|boat| boat.is_heard) };
-        let (mut boats, mut tosses) = self.toss(&heard, count, largest_group);
+        let heard = self.pool(|boat| boat.is_heard);
+        let is_among = |&at: &usize| among.is_some_and(|among| among.contains(self.tour[at].id.0));
+        let ends = heard.iter().position(is_among).zip(heard.iter().rposition(is_among));
+        let near = ends.map(|(first, last)| &heard[first..=last]).filter(|near| near.len() >= 3 * count);
+        let (mut boats, mut tosses) = self.toss(near.unwrap_or(&heard), count, largest_group);
         if boats.len() < count {
             let (more_boats, more_tosses) =
                 self.toss(&self.pool(|_| true), count - boats.len(), largest_group);

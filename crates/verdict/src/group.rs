@@ -146,7 +146,11 @@ impl<'a> Group<'a> {
         let change = |(index, member): (usize, &Member)| match member.word {
             Word::Missing => None,
             Word::Silent => is_silence.then_some(Change::count(1.0)),
-            Word::Heard(heard) => self.change(probe.subject, index, heard, span.clone()),
+            Word::Heard(heard) => {
+                let has_switched = member.boat.runs == Runs::This && heard.left_at() < span.end;
+                let is_left_out = has_switched && self.must_not_have_switched(index, probe);
+                self.change(probe.subject, index, heard, span.clone()).filter(|_| !is_left_out)
+            }
         };
         let mut changes = self.members.iter().enumerate().map(change);
         let Some(drawn) = changes.next().flatten() else { return Reading::Blank };
@@ -219,6 +223,13 @@ impl<'a> Group<'a> {
         (index == 0) != self.is_held
     }
 
+    /// Whether the member's scores say nothing once it runs the release. A control that a later lot has drawn may be
+    /// sick too, and would speak for the release. The short window keeps such a control, because it shows a sickness that
+    /// comes with age. Later lots know nothing of the scores, so the test stays fair either way.
+    fn must_not_have_switched(&self, index: usize, probe: Probe) -> bool {
+        index > 0 && !self.is_held && probe.is_long() && probe.subject.fault().is_none()
+    }
+
     /// The log odds against the release. A missing control is taken to be just like the drawn boat, so that hiding the
     /// boats that share its fall gains a relay nothing.
     pub fn against(&self, subject: Subject, comparison: &Comparison) -> f64 {
@@ -228,33 +239,40 @@ impl<'a> Group<'a> {
     }
 
     /// A guess at the log odds from reports of any age. It chooses whom to ask, and never counts against the release.
-    pub fn hunch(&self, subject: Subject) -> f64 {
-        let gains = self.gains(subject, self.latest_gains(subject));
+    pub fn hunch(&self, probe: Probe) -> f64 {
+        let mut latest = self.latest_gains(probe);
+        let Some(drawn) = latest.next().flatten() else { return 0.0 };
+        let gains = self.gains(probe.subject, std::iter::once(drawn).chain(latest.flatten()));
         discounted(factor(&gains), gains.len())
     }
 
     /// The boats whose fresh reports the toss needs. A boat speaks when its scores change, so where none has, the drawn
     /// boat's word will do.
-    pub fn needed(&self, subject: Subject) -> impl Iterator<Item = &'a Boat<'a>> {
-        let is_quiet = self.latest_gains(subject).all(|gain| gain.abs() < QUIET_GAIN);
+    pub fn needed(&self, probe: Probe) -> impl Iterator<Item = &'a Boat<'a>> {
+        let is_quiet = self.latest_gains(probe).flatten().all(|gain| gain.abs() < QUIET_GAIN);
         self.boats().take(if is_quiet { 1 } else { usize::MAX })
     }
 
-    fn latest_gains(&self, subject: Subject) -> impl Iterator<Item = f64> {
+    /// Each member's gain by its last report, or `None` if the probe would leave the member out. A boat that has not
+    /// spoken since the stage has had no change to tell of.
+    fn latest_gains(&self, probe: Probe) -> impl Iterator<Item = Option<f64>> {
+        let subject = probe.subject;
         let gain = move |(index, member): (usize, &Member)| {
-            let latest = |heard: &Measurements| {
-                let mut span = heard.last(WINDOW_SLOTS[1]);
-                if subject.fault().is_none() {
-                    span.start = heard.settled_at(self.settle_s).max(heard.last(WINDOW_SLOTS[0]).start);
+            let has_switched = member.boat.runs == Runs::This;
+            let change = match (subject, member.boat.measurements) {
+                (Subject::Fault(Fault::Silence), _) => Some(Change::count(member.is_missed.into())),
+                (Subject::Fault(_), heard) => {
+                    heard.and_then(|heard| self.change(subject, index, heard, heard.last(WINDOW_SLOTS[1])))
                 }
-                self.change(subject, index, heard, span)
+                _ if has_switched && self.must_not_have_switched(index, probe) => return None,
+                _ if !has_switched && self.must_have_switched(index) => return None,
+                // An alarm leaves before the boat has a whole slot on the release, so a part of one must do.
+                (_, Some(heard)) if heard.since(self.stage).is_some() => {
+                    Some(subject.change(heard, self.stage, heard.current(WINDOW_SLOTS[0]))?)
+                }
+                _ => None,
             };
-            let change = if subject == Subject::Fault(Fault::Silence) {
-                Some(Change::count(member.is_missed.into()))
-            } else {
-                member.boat.measurements.and_then(latest)
-            };
-            change.map_or(0.0, |change| subject.gain(change))
+            Some(change.map_or(0.0, |change| subject.gain(change)))
         };
         self.members.iter().enumerate().map(gain)
     }

@@ -179,7 +179,7 @@ impl<'a> Tosses<'a> {
     }
 
     fn needed(&self, run: &Run) -> impl Iterator<Item = &'a Boat<'a>> {
-        run.groups.iter().flat_map(|&index| self.groups[index].needed(run.probe.subject))
+        run.groups.iter().flat_map(|&index| self.groups[index].needed(run.probe))
     }
 
     /// The boats of every group that lies on the same part of the tour as these.
@@ -296,7 +296,7 @@ impl<'a> Tosses<'a> {
 /// The log odds that a toss gives against the release, and what it might give once its group has reported afresh.
 fn weigh(group: &Group, probe: Probe) -> (f64, f64) {
     let log = match group.read(probe) {
-        Reading::Missing => return (MISSING_TOSS, group.hunch(probe.subject)),
+        Reading::Missing => return (MISSING_TOSS, group.hunch(probe)),
         Reading::Compared(comparison) if group.missing() == 0 => {
             let log = group.against(probe.subject, &comparison);
             return (log, log);
@@ -305,7 +305,7 @@ fn weigh(group: &Group, probe: Probe) -> (f64, f64) {
         Reading::Blank => 0.0,
     };
     // Shore asks the groups that seem to accuse first, so what older reports say for the release must count meanwhile.
-    let hunch = group.hunch(probe.subject);
+    let hunch = group.hunch(probe);
     if log > ACCUSING {
         (log, log.max(hunch))
     } else {

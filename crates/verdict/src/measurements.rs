@@ -249,6 +249,13 @@ impl Measurements {
         self.slots_in(span).map(|(slot, share)| share * in_slot(slot)).sum()
     }
 
+    /// Whether the boat kept having faults before it switched, and its slots still reach back to then. The boat must
+    /// not forget those faults when it switches: a control that did so would look sounder than the drawn boat.
+    pub(crate) fn inherits_faults(&self, stage: Tag) -> bool {
+        let switched_at = i64::from(self.until.0) - i64::from(self.ran_s);
+        self.since(stage).is_some_and(|it| it.had_faults) && switched_at >= self.last(SLOTS as u32).start
+    }
+
     fn series(&self, metric: Tag) -> Option<&Series> {
         self.series.iter().find(|series| series.metric == metric)
     }

@@ -301,7 +301,9 @@ impl<'a> Standings<'a> {
         let measures_all =
             |heard: &Measurements| self.scene.plan.metrics.iter().all(|it| heard.measures(&it.name));
         let is_needed = move |it: &&Staged| {
-            !(self.scene.is_last() && it.has_soaked && it.boat.measurements.is_some_and(measures_all))
+            let is_well =
+                it.has_soaked && it.fall.is_none() && it.boat.measurements.is_some_and(measures_all);
+            !(self.scene.is_last() && is_well)
         };
         let boats = self.present().filter(is_needed).map(|it| it.boat);
         // A boat that had not switched is most likely still downloading, and asking it would only take the release's air.

@@ -27,6 +27,8 @@ pub struct Staged<'a> {
     /// Whether it has run the release for a whole soak, well or not.
     pub has_soaked: bool,
     pub fall: Option<Fall<'a>>,
+    /// Whether its report may still show the faults that it kept having on the version before.
+    inherits_faults: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -62,7 +64,8 @@ impl<'a> Standings<'a> {
                 Runs::Older | Runs::Testing | Runs::Excused => None,
             };
             let has_soaked = boat.runs == Runs::This && ran_s >= scene.plan.soak_s;
-            standings.staged.push(Staged { boat, stage, has_soaked, fall });
+            let inherits_faults = boat.measurements.is_some_and(|it| it.inherits_faults(scene.tag(stage)));
+            standings.staged.push(Staged { boat, stage, has_soaked, fall, inherits_faults });
         }
         standings
     }
@@ -154,6 +157,11 @@ impl<'a> Standings<'a> {
 impl Staged<'_> {
     pub fn is_shown_fallen(&self) -> bool {
         let keeps_failing = |it: &Measurements| it.faults(it.last(FAULTS_STAY_SLOTS)) >= FAULTS_IN_A_FALL;
+        if self.inherits_faults {
+            let is_counted =
+                |fall: Fall| matches!(fall.subject.fault(), Some(Fault::Recent | Fault::Crashes));
+            return self.fall.is_some_and(|fall| fall.is_shown() && !is_counted(fall));
+        }
         self.fall.is_some_and(Fall::is_shown)
             || self.boat.runs == Runs::This && self.boat.measurements.is_some_and(keeps_failing)
     }

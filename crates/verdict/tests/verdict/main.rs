@@ -1,6 +1,7 @@
 //! The verdict, through its public calls. `driftnet-lab verdicts` plays it in whole rollouts.
 
 mod a_boat_keeps_a_logbook;
+mod a_sickness_of_some_boats;
 mod fleet;
 mod lots_are_fair;
 mod one_version_answers_for_no_other;

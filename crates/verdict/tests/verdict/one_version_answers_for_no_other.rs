@@ -72,3 +72,17 @@ fn the_scores_and_faults_from_before_a_retry_count_no_more() {
         sails_unrecalled(&mut fleet, 300, |_| WELL);
     }
 }
+
+#[test]
+fn a_boat_is_named_for_faults_only_once_they_cannot_be_the_last_versions() {
+    let (mut fleet, ailing) = (Fleet::new(12), [BoatId(1)]);
+    (0..4).for_each(|_| each(&mut fleet, &ailing, Logbook::note_failed_sample));
+    fleet.stage(3, &ailing, Style::ByHand);
+    for _ in 0..32 {
+        fleet.sail(10, |_| WELL);
+        assert_eq!(fleet.finding().tally.fallen, []);
+    }
+    (0..4).for_each(|_| each(&mut fleet, &ailing, Logbook::note_failed_sample));
+    fleet.sail(20, |_| WELL);
+    assert_eq!(fleet.finding().tally.fallen, ailing);
+}

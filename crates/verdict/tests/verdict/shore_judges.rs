@@ -350,3 +350,14 @@ fn shore_asks_nobody_and_raises_no_alert_while_the_release_is_on_its_way() {
     assert_eq!(after(&mut fleet, 300, false), (true, false));
     assert!(after(&mut fleet, 1200, true).1, "a delta that never stops moving must not hide a stuck stage");
 }
+
+#[test]
+fn shore_asks_the_boats_whose_last_word_of_a_storm_holds_up_the_last_stage() {
+    let mut fleet = staged(18, 18);
+    fleet.sail(400, |_| WELL);
+    fleet.sail(100, |_| 0.6);
+    fleet.boats.iter_mut().for_each(|boat| boat.is_heard = false);
+    fleet.sail(120, |_| WELL);
+    let finding = fleet.finding();
+    assert_eq!((finding.verdict, finding.wanted), (Verdict::Wait(Reason::Inconclusive), fleet.staged()));
+}
