@@ -253,8 +253,8 @@ impl<'a> Group<'a> {
         self.boats().take(if is_quiet { 1 } else { usize::MAX })
     }
 
-    /// Each member's gain by its last report, or `None` if the probe would leave the member out. A boat that has not
-    /// spoken since the stage has had no change to tell of.
+    /// Each member's gain by its last report, or `None` if the probe would leave the member out. A control with no
+    /// value counts as unchanged, since it would have spoken of a change.
     fn latest_gains(&self, probe: Probe) -> impl Iterator<Item = Option<f64>> {
         let subject = probe.subject;
         let gain = move |(index, member): (usize, &Member)| {
@@ -267,12 +267,11 @@ impl<'a> Group<'a> {
                 _ if has_switched && self.must_not_have_switched(index, probe) => return None,
                 _ if !has_switched && self.must_have_switched(index) => return None,
                 // An alarm leaves before the boat has a whole slot on the release, so a part of one must do.
-                (_, Some(heard)) if heard.since(self.stage).is_some() => {
-                    Some(subject.change(heard, self.stage, heard.current(WINDOW_SLOTS[0]))?)
+                (_, heard) => {
+                    heard.and_then(|it| subject.change(it, self.stage, it.current(WINDOW_SLOTS[0])))
                 }
-                _ => None,
             };
-            Some(change.map_or(0.0, |change| subject.gain(change)))
+            change.map(|change| subject.gain(change)).or((index > 0).then_some(0.0))
         };
         self.members.iter().enumerate().map(gain)
     }
