@@ -148,7 +148,7 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
         Job::Archive(volume) => {
             archived(disk).contains(&volume.text) && !contents.notes.contains(&volume.notes[0])
         }
-        Job::Assemble(chunk, _) => held(&chunk.release).contains(chunk.number),
+        Job::Assemble(chunk, _) | Job::SaveChunk(chunk, _) => held(&chunk.release).contains(chunk.number),
         Job::SaveDelta(release, chunks) => dropping(release) || held(release).len() == chunks.len(),
         Job::Build { release, .. } => removing(release) || contents.built.contains(release),
         Job::SaveStarts(count) => contents.short_starts == *count,
@@ -164,6 +164,7 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
         | Job::Swap(_)
         | Job::Unlink(_)
         | Job::Encode(..)
+        | Job::ReadChunk(_)
         | Job::Verify(_)
         | Job::VerifyFactory
         | Job::KeepParity(_)
