@@ -146,7 +146,7 @@ class Kinds(unittest.TestCase):
         keys, key = wire.Keys.__new__(wire.Keys), wire.Ed25519PrivateKey.from_private_bytes(bytes([7] * 32))
         keys.fleet = bytes([8] * 32)
         self.assertEqual(
-            keys.talk_signature([bytes.fromhex("0402020527")], key).hex(), self.VECTORS["signature"]
+            keys.proof([bytes.fromhex("0402020527")], key, b"licence", 300).hex(), self.VECTORS["proof"]
         )
 
 

@@ -90,11 +90,10 @@ class Thief:
         data = TAINT + self.dice.randbytes(wire.SYMBOL_SIZE - len(TAINT))
         name = self.any_name()
         if self.dice.random() < 0.5:
-            voucher = (
-                bytes([wire.VOUCHING]) + wire.string(self.licence) + b"\1" + wire.fingerprint(*place, data)
+            voucher = bytes([wire.VOUCHER, 1]) + wire.fingerprint(*place, data)
+            self.send(
+                to, self.number, wire.body_of(voucher, self.keys.proof([voucher], self.key, self.licence))
             )
-            signed = self.keys.sign(voucher, self.key)
-            self.send(to, name, wire.body_of(bytes([wire.VOUCHER]) + wire.string(signed)))
         self.send(to, name, wire.symbol_body(*place, data))
 
     def forge(self):
@@ -141,14 +140,14 @@ class Thief:
         self.say(self.dice.choice([name, self.any_name()]), bytes(body))
 
     def say(self, name, body):
-        """On a channel only signed talk is heeded. So it signs, and repeats under its own name what it says under another."""
+        """A wary fleet heeds only signed talk. So it signs, and repeats under its own name what it says under another."""
         try:
-            messages = [it for it in wire.messages_of(body) if it[0] != wire.TALK_SIGNATURE]
+            messages = [it for it in wire.messages_of(body) if it[0] != wire.PROOF]
         except (IndexError, StopIteration):
             messages = []
         talk = [it for it in messages if it[0] == wire.TRANSFER]
         if talk and self.relay.air.radio == "channel":
-            body = wire.body_of(*messages, self.keys.talk_signature(talk, self.key))
+            body = wire.body_of(*messages, self.keys.proof(talk, self.key, self.licence))
             if name != self.number:
                 self.send(None, self.number, body)
         self.send(None, name, body)

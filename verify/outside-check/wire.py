@@ -9,12 +9,12 @@ MAX_DATAGRAM, HEADER, TAG, SYMBOL_SIZE, SIGNATURE = 1472, 7, 16, 1436, 64
 PROBE, FOUNDING_KEY = 0, 1
 # Kinds of message.
 HELLO, INVENTORY, WANT_RECORD, PIECE, TRANSFER, GRADIENT_ADVERT, REPORTS = range(7)
-CHAIN, VOUCHER, MISSING_LIST, FLOODED_REPORT, INSTALLED, TALK_SIGNATURE = 8, 10, 12, 13, 14, 15
+CHAIN, VOUCHER, MISSING_LIST, FLOODED_REPORT, INSTALLED, PROOF = 8, 10, 12, 13, 14, 18
 # Kinds of Transfer message, each with its protocol.
 ADVERT, ASK, GUESTS, NEEDS = (1, 0), (1, 1), (2, 10), (3, 0)
 GOSSIP = {HELLO, INVENTORY, WANT_RECORD, PIECE, CHAIN, INSTALLED}
 # Kinds of signed statement.
-MANIFEST, PLAIN_STAGE, ROLLBACK, AMENDMENT, VOUCHING, TALK, STAGE = 3, 4, 5, 16, 19, 21, 24
+MANIFEST, PLAIN_STAGE, ROLLBACK, AMENDMENT, TALK, STAGE = 3, 4, 5, 16, 21, 24
 STAGES = PLAIN_STAGE, STAGE
 
 
@@ -50,10 +50,10 @@ class Keys:
     def sign(self, statement, key):
         return statement + key.sign(self.name(statement))
 
-    def talk_signature(self, talk, key):
-        """The message without which nobody on a channel heeds these Transfer messages."""
-        statement = bytes([TALK]) + blake3(varint(len(talk)) + b"".join(talk)).digest()
-        return bytes([TALK_SIGNATURE]) + string(key.sign(self.name(statement)))
+    def proof(self, talk: list[bytes], key: Ed25519PrivateKey, licence: bytes, serial: int = 0) -> bytes:
+        """The message that shows who made these vouchers or Transfer messages."""
+        statement = bytes([TALK]) + blake3(varint(serial) + varint(len(talk)) + b"".join(talk)).digest()
+        return bytes([PROOF]) + varint(serial) + string(licence) + string(key.sign(self.name(statement)))
 
     def is_signed(self, record, key):
         try:

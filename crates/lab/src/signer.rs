@@ -107,6 +107,7 @@ impl Signer {
         base: Version,
         model: &Model,
         radio: Radio,
+        hops: u8,
     ) -> Result<(Release, BundlePart)> {
         let (base, files) = (self.ledger.base_for(version, Some(base))?, model.as_file());
         let Packed { model, delta, chunks } = pack(
@@ -114,7 +115,7 @@ impl Signer {
             self.model(base.version),
             &files,
             &[],
-            |len| driftnet_node::cut(radio.kind, len),
+            |len| driftnet_node::cut(&radio, hops, len),
             |_, _| {},
         )?;
         let manifest = Manifest {

@@ -67,4 +67,4 @@ pub use stage::{RetryOrder, Stage};
 pub use summary::Summary;
 pub use testimony::Testimony;
 pub use trust::{Charter, Epoch, FleetId, Trust};
-pub use voucher::{Fingerprint, Licence, Talk, Voucher};
+pub use voucher::{Fingerprint, Licence, Talk};

@@ -57,7 +57,7 @@ pub(crate) mod kind {
     pub const AMENDMENT: u8 = 16;
     // 17 was the first kind of report.
     pub const LICENCE: u8 = 18;
-    pub const VOUCHER: u8 = 19;
+    // 19 was a voucher for symbols.
     pub const TALK: u8 = 21;
     pub const SUMMARY: u8 = 22;
     pub const QUESTION: u8 = 23;

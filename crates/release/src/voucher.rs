@@ -1,11 +1,11 @@
-//! Frames are not signed, so any member of the fleet can send wrong symbols under any name. Where that is going
-//! on, senders vouch for their own symbols. A voucher proves who is to blame, and nothing about the bytes.
+//! Frames are not signed, so any member of the fleet can send under any name. Where that matters, a station signs its
+//! [`Talk`] with a key that has a [`Licence`], and vouches for its symbols by their [`Fingerprint`]s.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BoatId, Change, FleetId, Hash, Public, Secret, Symbol, Trust, Verified, VerifyError, role,
+    BoatId, Change, FleetId, Hash, Public, Secret, Symbol, Trust, VerifyError, role,
     signed::{self, Statement, kind},
 };
 
@@ -20,13 +20,6 @@ pub struct Licence {
 /// Stands for one symbol in one place. Matching a given one takes about 2^64 hashes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fingerprint([u8; 8]);
-
-#[derive(Serialize, Deserialize)]
-pub struct Voucher {
-    /// The signer's [`Licence`], as signed.
-    pub licence: Bytes,
-    pub symbols: Vec<Fingerprint>,
-}
 
 /// What a boat said in one frame. Only the signature travels.
 #[derive(Serialize, Deserialize)]
@@ -50,11 +43,6 @@ impl Talk {
 impl Statement for Licence {
     const KIND: u8 = kind::LICENCE;
     type Signer = role::Root;
-}
-
-impl Statement for Voucher {
-    const KIND: u8 = kind::VOUCHER;
-    type Signer = role::Boat;
 }
 
 impl Licence {
@@ -97,17 +85,5 @@ impl Fingerprint {
         let mut fingerprint = [0; 8];
         hasher.finalize_xof().fill(&mut fingerprint);
         Self(fingerprint)
-    }
-}
-
-impl Voucher {
-    pub fn sign(&self, key: &Secret<role::Boat>, fleet: FleetId) -> Bytes {
-        signed::sign(self, key, fleet)
-    }
-
-    /// Returns it with its signer.
-    pub fn verify(bytes: &[u8], trust: &Trust) -> Result<(BoatId, Verified<Self>), VerifyError> {
-        let licence = Licence::verify(&signed::peek::<Self>(bytes)?.licence, trust)?;
-        Ok((licence.station, Verified(signed::verify(bytes, &licence.key, trust.fleet())?.0)))
     }
 }

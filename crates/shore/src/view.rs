@@ -7,7 +7,7 @@ use driftnet_release::{
 use serde::{Deserialize, Serialize};
 
 use crate::{Alert, Delivery, Entry, Finding, History, Rollout, Shore, ShoreView, Watch};
-use driftnet_node::Time;
+use driftnet_node::{Time, transfer::USUAL_HOPS, wire::UNREACHABLE};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FleetView {
@@ -32,6 +32,16 @@ pub struct FleetView {
     pub history: History,
     /// The latest entries, oldest first.
     pub audit: Vec<Entry>,
+}
+
+impl FleetView {
+    /// How many hops deep the fleet is, by its reports. A boat can claim any number, so the deepest few are left out.
+    pub fn depth(&self) -> u8 {
+        let reported = self.boats.iter().filter_map(|boat| Some(boat.report.as_ref()?.hops));
+        let mut hops: Vec<_> = reported.filter(|&hops| hops < UNREACHABLE).collect();
+        hops.sort_unstable();
+        hops.iter().rev().nth(1 + hops.len() / 50).copied().unwrap_or(USUAL_HOPS)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

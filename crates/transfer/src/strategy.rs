@@ -23,8 +23,9 @@ pub trait Strategy: Send {
         None
     }
 
-    /// Whether the node signs this strategy's messages, and passes on only those that their sender has signed.
-    fn signs_its_talk(&self) -> bool {
+    /// Whether the strategy has seen a sign of a liar since this was last called. The whole fleet then turns
+    /// [wary](Context::is_wary) for a while.
+    fn take_suspicion(&mut self) -> bool {
         false
     }
 
@@ -50,7 +51,7 @@ pub struct SlowLink {
     pub bits_per_second: u64,
 }
 
-/// Any boat of the fleet can send anything, and under any name unless it is signed talk. So no input may cause a
+/// Any boat of the fleet can send anything, and under any name unless the fleet is wary. So no input may cause a
 /// panic, or an unbounded wait.
 #[derive(Clone, Copy)]
 pub enum Input<'a> {
@@ -82,6 +83,8 @@ pub struct Context<'a> {
     pub radio: Radio,
     /// Where this boat is, if it has had a fix in the last ten seconds.
     pub position: Option<Position>,
+    /// Whether the node is signing the strategy's messages, and passing on only those that their sender has signed.
+    pub is_wary: bool,
     /// The only source of randomness, so that a seed replays a run.
     pub rng: &'a mut Rng,
     pub neighbours: &'a Neighbours,

@@ -17,9 +17,7 @@ use driftnet_node::{
     },
     wire::*,
 };
-use driftnet_release::{
-    BitSet, BoatId, Fingerprint, Licence, Part, SYMBOL_SIZE, Symbol, Testimony, Voucher, XorSet,
-};
+use driftnet_release::{BitSet, BoatId, Fingerprint, Licence, Part, SYMBOL_SIZE, Symbol, Testimony, XorSet};
 
 use crate::{
     FLEET, boat_key, joined, parts,
@@ -52,30 +50,19 @@ pub fn run(input: &[u8]) {
 static SERIAL: AtomicU64 = AtomicU64::new(0);
 
 fn with_talk_signed(station: BoatId, mut messages: Vec<Message>) -> Vec<Message> {
-    if messages.iter().any(|message| matches!(message, Message::Transfer(_))) {
+    if messages.iter().any(Message::can_be_signed) {
         let key = boat_key(BoatId(2));
         let licence = Licence { station, key: key.public() }.sign(&FLEET.root, &FLEET.trust);
         messages.retain(|message| !matches!(message, Message::Proof(_)));
         let serial = SERIAL.fetch_add(1, Relaxed);
-        messages.push(Message::Proof(Proof::new(
-            &messages,
-            serial,
-            &key,
-            licence.clone(),
-            FLEET.trust.fleet(),
-        )));
-        messages.push(Message::Signature(TalkSignature::sign(&messages, &key, FLEET.trust.fleet())));
-        messages.push(Message::Licence(TalkLicence::new(licence)));
+        messages.push(Message::Proof(Proof::new(&messages, serial, &key, licence, FLEET.trust.fleet())));
     }
     messages
 }
 
 fn with_signatures(mut message: Message) -> Message {
     match &mut message {
-        Message::Voucher(statement)
-        | Message::MissingList(statement)
-        | Message::Testimony(statement)
-        | Message::Question(statement) => {
+        Message::MissingList(statement) | Message::Testimony(statement) | Message::Question(statement) => {
             *statement = signed(statement)
         }
         Message::Piece(piece) => piece.bytes = signed(&piece.bytes),
@@ -135,10 +122,13 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Message::FloodedReport(FloodedReport { licence: unsigned(&LICENCE), report: unsigned(&report()) }),
         Message::Chain { first: 0, tags: vec![rollback.id.into()] },
         Message::Challenge(1),
-        Message::Testimony(unsigned(&Testimony { challenge: 1, digest: 0, licence: LICENCE.clone() }.sign(&boat_key(us), &FLEET.trust))),
+        Message::Testimony(unsigned(
+            &Testimony { challenge: 1, digest: 0, licence: LICENCE.clone() }
+                .sign(&boat_key(us), &FLEET.trust),
+        )),
         Message::WantVouchers,
-        Message::Signature(TalkSignature::new(vec![7; 64].into())),
-        Message::Licence(TalkLicence::new(LICENCE.clone())),
+        Message::Wary { seconds: 60 },
+        Message::Padding(LICENCE.clone()),
         Message::WantLicences(vec![us]),
         voucher(stream),
         tdma::Message::Neighbours(vec![1, 2]).into(),
@@ -202,8 +192,7 @@ fn assert_has_every_kind(talk: &[Message]) {
 fn voucher(stream: StreamId) -> Message {
     let symbol = |number| Symbol { number, xor: XorSet::NONE, bytes: vec![1; SYMBOL_SIZE].into() };
     let symbols = (0..8).map(|number| Fingerprint::of(stream.0, 4, &symbol(number))).collect();
-    let voucher = Voucher { licence: LICENCE.clone(), symbols };
-    Message::Voucher(unsigned(&voucher.sign(&boat_key(BoatId(1)), FLEET.trust.fleet())))
+    Message::Voucher(symbols)
 }
 
 fn beacon(stream: StreamId, milliseconds: u64) -> Message {

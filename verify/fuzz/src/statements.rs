@@ -27,7 +27,7 @@ pub fn run(input: &[u8]) {
     let _ = Report::verify_licensed(&REPORT, &statement, ledger.trust());
     let _ = MissingList::verify(&statement, ledger.trust());
     let _ = Question::verify(&statement, ledger.trust());
-    let _ = Voucher::verify(&statement, ledger.trust());
+    let _ = Licence::verify(&statement, ledger.trust());
     let Ok(record) = ledger.trust().verify(statement) else { return };
     if let Content::Release(release) = &record.content {
         for layout in [Part::Delta, Part::Index, Part::Model].map(|part| release.layout(part)) {
@@ -102,10 +102,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let records =
         [SECOND.records[0].clone(), FLEET.stage(&SECOND.release, 50.0), FLEET.rollback(&SECOND.release)];
     let records = records.into_iter().chain(changes.map(|change| change.sign(&FLEET.root, trust).unwrap()));
-    let voucher =
-        Voucher { licence: LICENCE.clone(), symbols: Vec::new() }.sign(&boat_key(id), trust.fleet());
     let others = [
-        voucher,
         missing_list(),
         question(),
         LICENCE.clone(),

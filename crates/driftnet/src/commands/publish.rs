@@ -5,9 +5,9 @@ use std::{fmt, path::PathBuf};
 
 use anyhow::{Context, Result};
 use clap::{ArgGroup, Args};
-use driftnet_node::{Ledger, Unconfirmed};
+use driftnet_node::{Ledger, Unconfirmed, transfer::USUAL_HOPS};
 use driftnet_release::{Description, Manifest, Version, join};
-use driftnet_shore::forecast::PastDelivery;
+use driftnet_shore::FleetView;
 use serde::Serialize;
 
 use super::{
@@ -69,7 +69,9 @@ impl Publish {
         description.validate().context("boats would refuse this release")?;
         let config = self.station.config()?;
         let station = Client::new(&config);
-        let (ledger, deliveries) = self.past(&station)?;
+        let (ledger, fleet) = self.past(&station)?;
+        let hops = fleet.as_ref().map_or(USUAL_HOPS, FleetView::depth);
+        let deliveries = fleet.map(|fleet| fleet.history.deliveries).unwrap_or_default();
         let key = self.key.as_ref().filter(|_| !self.dry_run);
         let last = key.map(|path| LastPublished::beside(path, &ledger));
         let published = PublishedFiles::open(self.key.as_deref(), self.records.is_none().then_some(&station));
@@ -92,7 +94,7 @@ impl Publish {
         let (hints, unparsed) = driftnet_tensors::hints(&base_model, &model.files);
         unparsed.iter().for_each(|file| warn(format_args!("Warning: {file}.")));
         let radio = config.radio.nominal();
-        let cut = |len| driftnet_node::cut(radio.kind, len);
+        let cut = |len| driftnet_node::cut(&radio, hops, len);
         let (packed, compared) = join(
             || NewDelta::pack(base, &base_model, &model.files, &hints, cut),
             || {
@@ -157,16 +159,16 @@ impl Publish {
         format.print(&Published(preview))
     }
 
-    /// The records, and its last deliveries if shore is there to ask.
-    fn past(&self, station: &Client) -> Result<(Ledger, Vec<PastDelivery>)> {
+    /// The records, and what shore knows of the fleet if shore is there to ask.
+    fn past(&self, station: &Client) -> Result<(Ledger, Option<FleetView>)> {
         if let Some(path) = &self.records {
             let ledger =
                 carry::read_records(path, None).with_context(|| format!("cannot use {}", path.display()))?;
-            return Ok((ledger, Vec::new()));
+            return Ok((ledger, None));
         }
         let fleet =
             caught_up(station)?.fleet.context("only shore can publish; name its config with --config")?;
-        Ok((station.outline()?, fleet.history.deliveries))
+        Ok((station.outline()?, Some(fleet)))
     }
 }
 

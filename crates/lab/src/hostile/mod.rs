@@ -21,7 +21,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use driftnet_node::{
     Frame, Keyring, Position, Radio, RadioKind, Settings, Time,
-    wire::{Body, ChunkId, Message, Proof, Sealer, TalkLicence, TalkSignature, fits},
+    wire::{Body, ChunkId, Message, Proof, Sealer, fits},
 };
 use driftnet_release::{BoatId, Secret, Symbol, role};
 use driftnet_store::Contents;
@@ -116,6 +116,7 @@ pub struct Attacker {
     schemer: Option<Schemer>,
     /// Its key and licence.
     credentials: (Secret<role::Boat>, Bytes),
+    /// Whether it has heard that its neighbours heed only signed talk.
     signs_its_talk: bool,
     radio: Radio,
     tariff: Tariff,
@@ -134,7 +135,6 @@ impl Attacker {
             _ => None,
         };
         let credentials = (settings.key.clone(), settings.licence.clone());
-        let signs_its_talk = settings.strategy.signs_its_talk();
         let puppet = Puppet::new(settings, contents, tactic.claims_everything(), now);
         Self {
             id,
@@ -143,7 +143,7 @@ impl Attacker {
             tricks,
             schemer,
             credentials,
-            signs_its_talk,
+            signs_its_talk: false,
             radio,
             tariff,
             spent_to: now,
@@ -158,6 +158,9 @@ impl Attacker {
     pub fn hear(&mut self, now: Time, frame: &Frame) {
         self.puppet.node.handle_frame(now, frame);
         self.tricks.hear(now, frame);
+        if let Body::Messages(messages) = &frame.body {
+            self.signs_its_talk |= messages.iter().any(|it| matches!(it, Message::Wary { .. }));
+        }
         self.schemer.iter_mut().for_each(|schemer| schemer.hear(now, frame));
     }
 
@@ -222,21 +225,15 @@ impl Attacker {
 
     /// What it says under another name keeps any signature that it had, so that a replay passes.
     fn sign(&self, name: BoatId, messages: &mut Vec<Message>) {
-        let has_talk = messages.iter().any(|message| matches!(message, Message::Transfer(_)));
+        let is_due = if self.signs_its_talk { Message::can_be_signed } else { Message::needs_a_proof };
+        if name != self.id || !messages.iter().any(is_due) {
+            return;
+        }
         let ((key, licence), fleet) = (&self.credentials, self.puppet.node.ledger().trust().fleet());
-        if name == self.id && messages.iter().any(Message::needs_a_proof) {
-            let proof = Proof::new(messages, self.sequence.into(), key, licence.clone(), fleet);
-            messages.retain(|message| !matches!(message, Message::Proof(_)));
-            messages.push(Message::Proof(proof));
-        }
-        if self.signs_its_talk && has_talk && name == self.id {
-            messages.retain(|message| !matches!(message, Message::Signature(_) | Message::Licence(_)));
-            let signature = TalkSignature::sign(messages, key, fleet);
-            messages.push(Message::Signature(signature));
-            messages.extend(
-                self.sequence.is_multiple_of(16).then(|| Message::Licence(TalkLicence::new(licence.clone()))),
-            );
-        }
+        let shows_licence = messages.iter().any(Message::needs_a_proof) || self.sequence.is_multiple_of(16);
+        let licence = if shows_licence { licence.clone() } else { Bytes::new() };
+        messages.retain(|message| !matches!(message, Message::Proof(_)));
+        messages.push(Message::Proof(Proof::new(messages, self.sequence.into(), key, licence, fleet)));
     }
 
     fn seal(&mut self, name: BoatId, body: Body, is_floor: bool) -> Option<Bytes> {

@@ -46,6 +46,6 @@ pub(super) fn run(
 /// A boat makes room for this as for any frame of its length, and then ignores it, since it repeats a kind of message.
 fn meaningless(frame: Frame, length: usize) -> Frame {
     let messages =
-        |padding| vec![Message::Voucher(vec![0; padding].into()), Message::Voucher(Default::default())];
+        |padding| vec![Message::Padding(vec![0; padding].into()), Message::Padding(Default::default())];
     Frame { body: Body::Messages(messages(length.saturating_sub(size(&messages(0))))), ..frame }
 }

@@ -216,7 +216,8 @@ impl Fleet for SimFleet {
         refused_by: &[Station],
     ) -> Result<()> {
         let version = Version(version);
-        let (release, bundle) = self.signer.publish(version, Version(base), model, self.world.radio)?;
+        let hops = self.boats[SHORE].view().map_or(driftnet_node::transfer::USUAL_HOPS, |view| view.depth());
+        let (release, bundle) = self.signer.publish(version, Version(base), model, self.world.radio, hops)?;
         self.world.add_model(&release, self.signer.model(version), model.hash())?;
         self.world.codewords.add(
             &release,

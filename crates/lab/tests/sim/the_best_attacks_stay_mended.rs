@@ -163,3 +163,18 @@ fn a_boat_is_served_along_the_one_link_that_is_not_drowned() {
         play(&event("at = '0s'", "move", "boats = 'boat5'\nby = [0.75, -0.2]\nover = '1s'")).report.drowned;
     assert_eq!(drowned, ["boat2", "boat3", "boat4"]);
 }
+
+/// Talk begins unsigned here, as it does by default. Before fleets could turn wary, these did from 3.4 to over 4.
+#[test]
+fn a_fleet_that_is_slowed_turns_wary_before_its_time_has_doubled() {
+    for (place, scheme) in [
+        (3009, "{ names = 'aliases', lies = { timing = 1 } }"),
+        (3002, "{ names = 'alias', moment = 'early-steps', lies = { claim = 8, worst-delivery = 2 } }"),
+        (3004, "{ names = 'aliases', moment = 'late-steps', lies = { guests = 2, withdraw = 7 } }"),
+        (3000, "{ names = 'claimant', moment = 'late-steps', lies = { echo = 2, hops = 9, pong = 6 } }"),
+    ] {
+        let place = Place::draw(place, 60, Size(4_000_000), &[]).unwrap();
+        let harm = place.harm(attack::parse(scheme).unwrap()).unwrap();
+        assert!(harm <= 2.0, "{place}: {scheme} does {harm:.2}");
+    }
+}

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use driftnet_base::{ChunkId, StreamId, Time, seconds};
-use driftnet_release::{BoatId, Part, Symbol, Trust, XorSet};
+use driftnet_release::{BoatId, Fingerprint, Part, Symbol, XorSet};
 use driftnet_store::{ChunkRef, Job, JobError, Lacks};
 
 use super::{ChunkTable, Stream};
@@ -61,10 +61,9 @@ impl ChunkTable {
         }
     }
 
-    pub fn handle_voucher(&mut self, now: Time, out: &mut Outputs, trust: &Trust, voucher: &[u8]) {
-        if self.is_verifying(now)
-            && let Some((signer, cleared)) = self.verifying.hear(now, trust, voucher)
-        {
+    pub fn handle_voucher(&mut self, now: Time, out: &mut Outputs, signer: BoatId, voucher: &[Fingerprint]) {
+        if self.is_verifying(now) && !self.verifying.bans(now, signer) {
+            let cleared = self.verifying.hear(signer, voucher);
             cleared.iter().for_each(|(chunk, symbol)| _ = self.take(now, out, *chunk, symbol, Some(signer)));
         }
     }

@@ -48,14 +48,29 @@ impl Transfer {
     ) {
         let Self { strategy, counters, cache, vouching, rng } = self;
         let position = link.position();
+        let is_wary = link.egress.prover.is_wary(link.now);
         let Link { now, id, radio, ref neighbours, ref mut egress, .. } = *link;
         let mut air = Sender { now, egress, out, table, cache, vouching, sent: Vec::new() };
         let chunks = &TableAt(table, now);
         call(
             &mut **strategy,
-            &mut Context { now, id, radio, position, rng, neighbours, chunks, air: &mut air, counters },
+            &mut Context {
+                now,
+                id,
+                radio,
+                position,
+                is_wary,
+                rng,
+                neighbours,
+                chunks,
+                air: &mut air,
+                counters,
+            },
         );
         air.sent.into_iter().for_each(|stream| table.priority.sent(now, stream));
+        if strategy.take_suspicion() {
+            egress.prover.turn_wary(now);
+        }
         if let Some(SlowLink { provider, bits_per_second }) = strategy.take_slow_link() {
             let (measured_bps, configured_bps) = (bits_per_second, radio.bits_per_second);
             out.event(Event::SlowerThanRate { boat: provider, measured_bps, configured_bps });

@@ -10,7 +10,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use driftnet_base::{ChunkId, MAX_DATAGRAM, Recent, Time, TokenBucket, backoff, seconds};
-use driftnet_release::{BoatId, Fingerprint, Symbol, Trust, Verified, Voucher};
+use driftnet_release::{BoatId, Fingerprint, Symbol};
 
 use crate::{
     link::{Class, Link},
@@ -40,7 +40,7 @@ const SENTENCE: Duration = seconds(3600);
 pub(super) struct Verifying {
     until: Time,
     remind_at: Time,
-    vouchers: Recent<(BoatId, Verified<Voucher>), MAX_VOUCHERS>,
+    vouchers: Recent<(BoatId, Vec<Fingerprint>), MAX_VOUCHERS>,
     waiting: Recent<(Fingerprint, ChunkId, Symbol), MAX_WAITING>,
     /// Only licensed stations can be here.
     signers: BTreeMap<BoatId, Signer>,
@@ -86,8 +86,7 @@ impl Verifying {
             return false;
         }
         let fingerprint = Fingerprint::of(chunk.stream.0, chunk.number, symbol);
-        let vouched =
-            self.vouchers.iter().any(|(signer, v)| *signer == sender && v.symbols.contains(&fingerprint));
+        let vouched = self.vouchers.iter().any(|(signer, v)| *signer == sender && v.contains(&fingerprint));
         if vouched {
             let (signer, airtime) =
                 (self.signers.entry(sender).or_default(), link.radio.bare_airtime(MAX_DATAGRAM));
@@ -98,23 +97,16 @@ impl Verifying {
         vouched
     }
 
-    /// Returns the voucher's signer, and the symbols that were waiting for it.
-    pub fn hear(
-        &mut self,
-        now: Time,
-        trust: &Trust,
-        voucher: &[u8],
-    ) -> Option<(BoatId, Vec<(ChunkId, Symbol)>)> {
-        let (signer, voucher) =
-            Voucher::verify(voucher, trust).ok().filter(|&(boat, _)| !self.bans(now, boat))?;
+    /// Returns the symbols that were waiting for this voucher.
+    pub fn hear(&mut self, signer: BoatId, voucher: &[Fingerprint]) -> Vec<(ChunkId, Symbol)> {
         let mut cleared = Vec::new();
         self.waiting.retain(|(fingerprint, chunk, symbol)| {
-            let vouched = voucher.symbols.contains(fingerprint);
+            let vouched = voucher.contains(fingerprint);
             cleared.extend(vouched.then(|| (*chunk, symbol.clone())));
             !vouched
         });
-        self.vouchers.push((signer, voucher));
-        Some((signer, cleared))
+        self.vouchers.push((signer, voucher.to_vec()));
+        cleared
     }
 
     /// A symbol was wrong. Returns whether this boat was trusting until now.

@@ -6,13 +6,12 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use driftnet_base::{ChunkId, Recent, Rng, Time, seconds};
-use driftnet_release::{BoatId, Fingerprint, FleetId, Secret, Voucher, XorSet, role};
+use driftnet_release::{BoatId, Fingerprint, XorSet};
 use driftnet_transfer::SymbolId;
 
 use super::encode_cache::EncodeCache;
-use crate::wire::{self, Message};
+use crate::wire::Message;
 
 /// Many times the gap between a verifying boat's reminders, which in a TDMA schedule is a round.
 const LASTS: Duration = seconds(60);
@@ -27,9 +26,6 @@ const FIRST_GAP: RangeInclusive<u16> = 8..=20;
 const MAX_RUNS: usize = 16;
 
 pub(crate) struct Vouching {
-    key: Secret<role::Boat>,
-    licence: Bytes,
-    fleet: FleetId,
     rng: Rng,
     until: Time,
     /// Each with the symbols still to come before its next voucher is due.
@@ -39,8 +35,8 @@ pub(crate) struct Vouching {
 type Run = (Option<BoatId>, ChunkId, XorSet);
 
 impl Vouching {
-    pub fn new(key: Secret<role::Boat>, licence: Bytes, fleet: FleetId, rng: Rng) -> Self {
-        Self { key, licence, fleet, rng, until: Time::default(), runs: Recent::default() }
+    pub fn new(rng: Rng) -> Self {
+        Self { rng, until: Time::default(), runs: Recent::default() }
     }
 
     pub fn asked(&mut self, now: Time) {
@@ -71,10 +67,8 @@ impl Vouching {
         };
         self.runs.push((run, number + 1..number + gap));
         let near = (number.saturating_sub(REACH)..number + REACH).filter_map(|n| cache.ready(chunk, xor, n));
-        let symbols = near.map(|symbol| Fingerprint::of(chunk.stream.0, chunk.number, symbol)).collect();
-        let voucher =
-            Message::Voucher(Voucher { licence: self.licence.clone(), symbols }.sign(&self.key, self.fleet));
-        // A licence that has been damaged could be any length.
-        wire::fits(std::slice::from_ref(&voucher)).then_some(voucher)
+        Some(Message::Voucher(
+            near.map(|symbol| Fingerprint::of(chunk.stream.0, chunk.number, symbol)).collect(),
+        ))
     }
 }

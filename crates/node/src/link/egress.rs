@@ -14,9 +14,8 @@ use super::{
     budget::{Budget, Sent},
     census::Census,
     paced::Paced,
-    prover::{self, Prover},
+    prover::Prover,
     shares::{ANY, CLASSES, Class},
-    signer::{self, Signer},
 };
 use crate::wire::{self, Message, Sealer, Unsealed};
 
@@ -48,9 +47,7 @@ const MOST_BESIDE_SPELLS: f64 = 0.07;
 
 pub(crate) struct Egress {
     pub sealer: Sealer,
-    /// If the strategy has its talk signed.
-    pub signer: Option<Signer>,
-    pub prover: Option<Prover>,
+    pub prover: Prover,
     radio: Radio,
     rng: Rng,
     /// How many neighbours there are.
@@ -70,12 +67,11 @@ pub(crate) struct Egress {
 }
 
 impl Egress {
-    pub fn new(now: Time, radio: Radio, sealer: Sealer, mut rng: Rng) -> Self {
+    pub fn new(now: Time, radio: Radio, sealer: Sealer, prover: Prover, mut rng: Rng) -> Self {
         let census = Census::new(now, &radio, &mut rng);
         Self {
             sealer,
-            signer: None,
-            prover: None,
+            prover,
             radio,
             rng,
             crowd: 0,
@@ -93,8 +89,8 @@ impl Egress {
 
     /// Sends messages in one frame, to one neighbour or to all. On a channel everyone hears it either way.
     pub fn send(&mut self, now: Time, class: Class, to: Option<BoatId>, messages: &[Message]) {
-        let len = wire::size(messages) + self.signer.as_ref().map_or(0, |_| signer::added_to(messages));
-        let len = len + if messages.iter().any(Message::needs_a_proof) { prover::ADDS } else { 0 };
+        let proof_len = self.prover.adds(now, messages);
+        let len = wire::size(messages) + proof_len.unwrap_or(0);
         let cost = self.cost(now, class, len) * self.copies(to);
         let budget = &mut self.budgets[class as usize];
         budget.charge(now, cost);
@@ -115,11 +111,8 @@ impl Egress {
                 messages.to_mut().pop();
             }
         }
-        if let Some(prover) = self.prover.as_mut().filter(|_| messages.iter().any(Message::needs_a_proof)) {
-            prover.prove(&mut self.rng, messages.to_mut());
-        }
-        if let Some(signer) = &mut self.signer {
-            signer.sign(now, messages.to_mut(), self.slots.is_some());
+        if self.prover.adds(now, &messages).is_some() {
+            self.prover.prove(now, &mut self.rng, messages.to_mut(), self.slots.is_some());
         }
         let datagram = self.sealer.messages(&messages);
         if to.is_none() && self.is_metered() && !self.goes_at_once(now, class, datagram.datagram_size()) {

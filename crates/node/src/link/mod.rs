@@ -2,7 +2,7 @@
 //!
 //! - `egress`: every frame leaves through it. `shares` is its table, and `budget` the rule that enforces a share.
 //! - `turn`: how a sender waits for its share, and for a moment without symbols.
-//! - `signer`: who is speaking, for a strategy that must know. `prover`: the same, for the few messages that always need it.
+//! - `prover`: proves who is speaking, where that matters.
 //! - `census`: how a station that has just started counts its crowd before it takes a part of a cap.
 //! - `paced`: broadcasts that go to one neighbour at a time.
 
@@ -12,7 +12,6 @@ mod egress;
 mod paced;
 mod prover;
 mod shares;
-mod signer;
 mod turn;
 
 use std::time::Duration;
@@ -22,9 +21,8 @@ use driftnet_release::FrameKey;
 
 pub(crate) use self::{
     egress::Egress,
-    prover::Prover,
+    prover::{Proven, Prover},
     shares::Class,
-    signer::Signer,
     turn::{Turn, Wait},
 };
 use crate::wire::{Frame, Keyring, Message, Sealer};
@@ -51,7 +49,7 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub fn new(id: BoatId, radio: Radio, frame_key: &FrameKey, seed: u64, now: Time) -> Self {
+    pub fn new(id: BoatId, radio: Radio, frame_key: &FrameKey, prover: Prover, seed: u64, now: Time) -> Self {
         let mut rng = Rng::with_seed(seed);
         let sealer = Sealer::new(Keyring::new(frame_key), id, rng.u32(..));
         Self {
@@ -59,7 +57,7 @@ impl Link {
             id,
             radio,
             neighbours: Neighbours::new(id),
-            egress: Egress::new(now, radio, sealer, rng.fork()),
+            egress: Egress::new(now, radio, sealer, prover, rng.fork()),
             gained_at: None,
             fix: None,
             rng,

@@ -1,19 +1,29 @@
-//! A few rare messages are rationed by their sender's name: route adverts, and the floor's. A liar must then have no name
-//! but its own, so they always go with a [`Proof`].
+//! Proves who is speaking. Frames are sealed under a key that any captured boat has, so a name in a header proves nothing.
+//!
+//! A few rare messages always go with a [`Proof`]. Signing the strategy's talk as well slows a release by a few percent, so
+//! a fleet does that only while it is *wary*. A station turns wary when its strategy suspects a liar, and each frame that it
+//! then signs tells the neighbours how long that lasts.
 //!
 //! A station's starts have no order, so a recording of one could pass for the next. But a serial number ends in the tag of its
 //! signer's missing-report list, which a recording cannot keep up with.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, mem::take, time::Duration};
 
 use bytes::Bytes;
-use driftnet_base::{Recent, Rng};
-use driftnet_release::{BoatId, FleetId, Secret, Trust, role};
+use driftnet_base::{RadioKind, Recent, Rng, Time, TokenBucket, seconds};
+use driftnet_release::{BoatId, FleetId, Public, Secret, Trust, role};
 
 use crate::wire::{self, Message, Proof};
 
-/// About the bytes of a proof.
-pub(super) const ADDS: usize = 190;
+/// As long as a large release takes.
+const WARY_FOR: Duration = seconds(900);
+/// About the bytes of a proof, with and without a licence.
+const LONG_PROOF: usize = 190;
+const SHORT_PROOF: usize = 73;
+/// Anyone can ask for a licence, so it goes only this often, once what can be saved is used up.
+const LICENCE_EVERY: Duration = seconds(12);
+const LICENCES_SAVED: Duration = seconds(60);
+const MOST_ASKED: usize = 12;
 const STARTS_KEPT: usize = 32;
 /// Serial numbers that are further apart than this are from different starts.
 const ONE_START: u64 = 1 << 38;
@@ -27,9 +37,22 @@ pub(crate) struct Prover {
     serial: Option<u64>,
     /// The tag of this station's missing-report list.
     pub list: Option<u16>,
-    /// The latest serial number from each start of each neighbour, so that its old words cannot be said again. Only licensed
-    /// stations can be here, and none can push out another's.
-    heard: BTreeMap<BoatId, Recent<Start, STARTS_KEPT>>,
+    /// Zero on links, where no boat steers any transfer but its own.
+    wary_for: Duration,
+    wary_until: Time,
+    /// Only licensed stations can be here, and none can push out another.
+    known: BTreeMap<BoatId, Known>,
+    /// The stations whose proofs could not be checked, since this one last spoke.
+    strangers: Recent<BoatId, MOST_ASKED>,
+    is_asked_for_licence: bool,
+    air_for_licence: TokenBucket,
+}
+
+#[derive(Default)]
+struct Known {
+    key: Option<Public<role::Boat>>,
+    /// The latest serial number from each of its starts, so that its old words cannot be said again.
+    starts: Recent<Start, STARTS_KEPT>,
 }
 
 struct Start {
@@ -38,40 +61,141 @@ struct Start {
     is_over: bool,
 }
 
+/// What a frame's proof has shown.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Proven {
+    Nothing,
+    Sender,
+    /// The frame is also newer than any other from its sender.
+    SenderAndOrder,
+}
+
 impl Prover {
-    pub fn new(key: Secret<role::Boat>, licence: Bytes, fleet: FleetId) -> Self {
-        Self { key, licence, fleet, serial: None, list: None, heard: BTreeMap::new() }
+    pub fn new(key: Secret<role::Boat>, licence: Bytes, fleet: FleetId, radio: RadioKind) -> Self {
+        Self {
+            key,
+            licence,
+            fleet,
+            serial: None,
+            list: None,
+            wary_for: if radio == RadioKind::Channel { WARY_FOR } else { Duration::ZERO },
+            wary_until: Time::default(),
+            known: BTreeMap::new(),
+            strangers: Recent::default(),
+            is_asked_for_licence: false,
+            air_for_licence: TokenBucket::new(LICENCES_SAVED),
+        }
     }
 
-    /// Adds a proof, if there is room.
-    pub(super) fn prove(&mut self, rng: &mut Rng, messages: &mut Vec<Message>) {
-        let serial = self.serial.get_or_insert_with(|| rng.u64(..u64::MAX / 2));
-        *serial = (*serial / STEP + 1) * STEP + u64::from(self.list.unwrap_or(0));
-        messages.push(Message::Proof(Proof::new(
-            messages,
-            *serial,
-            &self.key,
-            self.licence.clone(),
-            self.fleet,
-        )));
-        if !wire::fits(messages) {
+    pub fn is_wary(&self, now: Time) -> bool {
+        now < self.wary_until
+    }
+
+    pub fn turn_wary(&mut self, now: Time) {
+        self.wary_until = now + self.wary_for;
+    }
+
+    /// Call after an amendment, which may have ended any neighbour's licence.
+    pub fn forget_keys(&mut self) {
+        self.known.values_mut().for_each(|known| known.key = None);
+    }
+
+    /// About how many bytes a proof adds to these messages, or `None` if they need none.
+    pub(super) fn adds(&self, now: Time, messages: &[Message]) -> Option<usize> {
+        if messages.iter().any(Message::needs_a_proof) {
+            Some(LONG_PROOF)
+        } else {
+            (self.is_wary(now) && messages.iter().any(Message::can_be_signed)).then_some(SHORT_PROOF)
+        }
+    }
+
+    /// Adds a proof, if there is room. `is_air_scarce` says that frames must fit in control slots.
+    pub(super) fn prove(
+        &mut self,
+        now: Time,
+        rng: &mut Rng,
+        messages: &mut Vec<Message>,
+        is_air_scarce: bool,
+    ) {
+        let serial = if messages.iter().any(Message::is_rationed) { self.next_serial(rng) } else { 0 };
+        let strangers = Vec::from_iter(take(&mut self.strangers).iter().copied());
+        // A stranger probably lacks this station's licence too.
+        let is_wanted = take(&mut self.is_asked_for_licence) || !strangers.is_empty() && !is_air_scarce;
+        let shows_licence = messages.iter().any(Message::needs_a_proof)
+            || is_wanted && self.air_for_licence.take(now, LICENCE_EVERY);
+        let licence = if shows_licence { self.licence.clone() } else { Bytes::new() };
+        if self.is_wary(now) {
+            // Each hop takes off a second, or the time in flight would keep a fleet wary for ever.
+            let seconds = (self.wary_until - now).as_secs().saturating_sub(1) as u16;
+            messages.push(Message::Wary { seconds });
+        }
+        messages.push(Message::Proof(Proof::new(messages, serial, &self.key, licence, self.fleet)));
+        messages.extend((!strangers.is_empty()).then_some(Message::WantLicences(strangers)));
+        while !wire::fits(messages) {
             messages.pop();
         }
     }
 
-    /// Whether those of these messages that need a proof are truly `from` that boat, and are not old.
-    pub fn check(&mut self, trust: &Trust, from: BoatId, messages: &[Message]) -> bool {
+    fn next_serial(&mut self, rng: &mut Rng) -> u64 {
+        let serial = self.serial.get_or_insert_with(|| rng.u64(..u64::MAX / 2));
+        *serial = (*serial / STEP + 1) * STEP + u64::from(self.list.unwrap_or(0));
+        *serial
+    }
+
+    /// Checks a frame that claims to be `from` a neighbour. `own` is this station.
+    pub fn check(
+        &mut self,
+        now: Time,
+        trust: &Trust,
+        own: BoatId,
+        from: BoatId,
+        messages: &[Message],
+    ) -> Proven {
         let proof = messages.iter().find_map(|it| if let Message::Proof(it) = it { Some(it) } else { None });
-        let Some(&Proof { serial, .. }) = proof.filter(|it| it.is_by(from, messages, trust)) else {
-            return false;
+        let Some(proof) = proof else { return Proven::Nothing };
+        if let Some(licence) = proof.licence(trust).filter(|licence| licence.station == from) {
+            self.known.entry(from).or_default().key = Some(licence.key);
+        }
+        let is_signer =
+            |known: &&mut Known| known.key.is_some_and(|key| proof.is_by(&key, messages, trust.fleet()));
+        for message in messages {
+            match message {
+                Message::WantLicences(boats) => self.is_asked_for_licence |= boats.contains(&own),
+                // Any captured boat could sign this, so it needs no proof.
+                &Message::Wary { seconds: left } => {
+                    self.wary_until = self.wary_until.max(now + seconds(left.into()).min(self.wary_for));
+                }
+                _ => {}
+            }
+        }
+        self.strangers.take(|&boat| boat == from);
+        let Some(signer) = self.known.get_mut(&from).filter(is_signer) else {
+            self.strangers.push(from);
+            return Proven::Nothing;
         };
-        let starts = self.heard.entry(from).or_default();
-        let last = starts.take(|last| last.serial.abs_diff(serial) < ONE_START);
+        let is_newest = messages.iter().any(Message::is_rationed) && signer.advance(proof.serial, self.list);
+        if is_newest { Proven::SenderAndOrder } else { Proven::Sender }
+    }
+
+    /// Whether a message counts, in a frame of which so much is `proven`.
+    pub fn heeds(&self, now: Time, proven: Proven, message: &Message) -> bool {
+        match proven {
+            Proven::Nothing => self.adds(now, std::slice::from_ref(message)).is_none(),
+            Proven::Sender => !message.is_rationed(),
+            Proven::SenderAndOrder => true,
+        }
+    }
+}
+
+impl Known {
+    /// Notes a serial number, and returns whether it is new. `list` is the tag of the listener's own list.
+    fn advance(&mut self, serial: u64, list: Option<u16>) -> bool {
+        let last = self.starts.take(|last| last.serial.abs_diff(serial) < ONE_START);
         let is_new = last.as_ref().is_none_or(|last| last.serial < serial);
-        let is_current = is_new && self.list == Some(serial as u16);
-        starts.iter_mut().for_each(|other| other.is_over |= is_current);
+        let is_current = is_new && list == Some(serial as u16);
+        self.starts.iter_mut().for_each(|other| other.is_over |= is_current);
         let is_over = !is_current && last.as_ref().is_some_and(|last| last.is_over);
-        starts.push(Start { serial: last.map_or(serial, |last| last.serial.max(serial)), is_over });
+        self.starts.push(Start { serial: last.map_or(serial, |last| last.serial.max(serial)), is_over });
         is_new && !is_over
     }
 }

@@ -22,7 +22,7 @@ use self::{records::announce, second::Second, spares::Spares};
 use crate::{
     chunks::{ChunkTable, Transfer, Vouching},
     ledger::Ledger,
-    link::{Link, Prover, Signer},
+    link::{Link, Proven, Prover},
     output::{Answer, Hook, Notice, Output, Outputs},
     reports::{Reporter, wanted_metrics},
     retention::Retention,
@@ -87,7 +87,14 @@ pub struct Node {
 
 impl Node {
     pub fn new(settings: Settings, contents: Contents, now: Time) -> Self {
-        let mut link = Link::new(settings.id, settings.radio, &settings.frame_key, settings.seed, now);
+        let prover = Prover::new(
+            settings.key.clone(),
+            settings.licence.clone(),
+            contents.trust.fleet(),
+            settings.radio.kind,
+        );
+        let mut link =
+            Link::new(settings.id, settings.radio, &settings.frame_key, prover, settings.seed, now);
         let mut out = Outputs::default();
         let at_shore = settings.id.is_shore();
         let boot = if at_shore { link.rng.u32(1..) } else { 0 };
@@ -110,16 +117,7 @@ impl Node {
         // A kill may have come between the save and the saying so.
         contents.records.iter().for_each(|record| announce(&mut out, settings.id, record));
         let mut table = ChunkTable::new(settings.strategy.moves_one_stream_at_a_time());
-        let signer = || Signer::new(settings.key.clone(), settings.licence.clone(), ledger.trust().fleet());
-        link.egress.signer = settings.strategy.signs_its_talk().then(signer);
-        link.egress.prover =
-            Some(Prover::new(settings.key.clone(), settings.licence.clone(), ledger.trust().fleet()));
-        let vouching = Vouching::new(
-            settings.key.clone(),
-            settings.licence.clone(),
-            ledger.trust().fleet(),
-            link.rng.fork(),
-        );
+        let vouching = Vouching::new(link.rng.fork());
         for (release, chunks) in &contents.deltas {
             table.add(&mut out, release, chunks.iter());
         }
@@ -164,7 +162,7 @@ impl Node {
         let from = frame.sender;
         // A frame in this boat's own name is a copy or a forgery.
         if from == self.link.id {
-            return;
+            return self.link.egress.prover.turn_wary(now);
         }
         self.gossip.waking.heard_a_station(now);
         let (len, is_symbol) = (frame.body.datagram_size(), matches!(frame.body, Body::Symbol(..)));
@@ -183,14 +181,11 @@ impl Node {
             }
             Body::Messages(messages) if !wire::repeats_a_kind(messages) => {
                 self.link.heard(frame, messages);
-                let signer = self.link.egress.signer.as_mut();
-                let is_believed =
-                    signer.is_none_or(|it| it.check(self.ledger.trust(), self.link.id, from, messages));
-                let prover = self.link.egress.prover.as_mut();
-                let is_proven = prover.is_some_and(|it| it.check(self.ledger.trust(), from, messages));
+                let proven =
+                    self.link.egress.prover.check(now, self.ledger.trust(), self.link.id, from, messages);
                 self.keyring()
                     .heeded(frame, messages)
-                    .for_each(|message| self.handle_message(from, is_believed, is_proven, message));
+                    .for_each(|message| self.handle_message(from, proven, message));
                 if self.track.is_in_a_hurry() && Reporter::has_way(&self.link, &self.router) {
                     // The boats behind it may be as short of time, and need its way to shore.
                     self.gossip.greet_soon(&mut self.link);
@@ -204,16 +199,14 @@ impl Node {
         }
     }
 
-    /// `is_believed` is false if the strategy's messages should have been signed, and are not. `is_proven` says whether the frame has a sound proof.
-    fn handle_message(&mut self, from: BoatId, is_believed: bool, is_proven: bool, message: &Message) {
+    fn handle_message(&mut self, from: BoatId, proven: Proven, message: &Message) {
         self.track.note_company();
         let Self { link, out, ledger, .. } = self;
         match message {
-            _ if !is_proven && message.needs_a_proof() => {}
-            Message::Transfer(_) if !is_believed => {}
+            _ if !link.egress.prover.heeds(link.now, proven, message) => {}
             Message::Transfer(payload) => self.tell_strategy(Input::Message { from, payload }),
             Message::WantVouchers => self.transfer.vouching.asked(link.now),
-            Message::Voucher(voucher) => self.table.handle_voucher(link.now, out, ledger.trust(), voucher),
+            Message::Voucher(voucher) => self.table.handle_voucher(link.now, out, from, voucher),
             Message::Search(adverts) => self.track.search.handle(link, ledger, from, adverts),
             _ => {
                 self.router.handle(link, out, ledger, from, message);

@@ -116,8 +116,8 @@ impl Node {
             self.keep_in_second(record, &before);
             self.lapsed.extend(before);
             self.rekey();
-            if let (Content::Amendment(_), Some(signer)) = (&record.content, &mut self.link.egress.signer) {
-                signer.forget_keys();
+            if let Content::Amendment(_) = record.content {
+                self.link.egress.prover.forget_keys();
             }
             self.gossip.learnt(&mut self.link, &self.ledger, record);
             if forbids_more {

@@ -5,11 +5,13 @@
 use std::mem::discriminant;
 
 use bytes::Bytes;
-use driftnet_release::{BitSet, BoatId, FleetId, Part, Record, RecordId, ReleaseId, Slice, Version};
+use driftnet_release::{
+    BitSet, BoatId, Fingerprint, FleetId, Part, Record, RecordId, ReleaseId, Slice, Version,
+};
 use driftnet_transfer::{Payload, Protocol, floor};
 use serde::{Deserialize, Serialize};
 
-use super::{Batch, FloodedReport, GradientAdvert, Proof, StreamId, TalkLicence, TalkSignature};
+use super::{Batch, FloodedReport, GradientAdvert, Proof, StreamId};
 
 /// A record up to this size travels in one piece, which leaves room for a `Hello` in the same frame.
 pub const PIECE_SIZE: usize = 1400;
@@ -64,8 +66,8 @@ pub enum Message {
     },
     /// I have been sent wrong symbols, so vouch for yours.
     WantVouchers,
-    /// A signed [`Voucher`](driftnet_release::Voucher) for the symbols around this frame.
-    Voucher(Bytes),
+    /// I vouch for these symbols, which I send around this frame.
+    Voucher(Vec<Fingerprint>),
     /// The models that somebody is searching for, and the routes to them.
     Search(Vec<RouteAdvert>),
     /// A signed [`MissingList`](driftnet_release::MissingList).
@@ -73,13 +75,15 @@ pub enum Message {
     FloodedReport(FloodedReport),
     /// The versions that I run or might, and know no rollback of.
     Installed(Vec<Version>),
-    /// For the `Transfer` messages in this frame.
-    Signature(TalkSignature),
-    /// My signed [`Licence`](driftnet_release::Licence), by which my signatures are checked.
-    Licence(TalkLicence),
+    /// A liar may be slowing the transfer, so sign your talk and heed no other for this long.
+    Wary {
+        seconds: u16,
+    },
+    /// Means nothing, and only takes up room.
+    Padding(Bytes),
     /// I could not check these boats' signatures.
     WantLicences(Vec<BoatId>),
-    /// For the messages in this frame that need one.
+    /// I made the messages in this frame that can be signed.
     Proof(Proof),
     /// Holds the place of a number that is not to be used again.
     Retired,
@@ -103,9 +107,19 @@ impl Message {
         if let Self::Transfer(payload) = self { payload.decode() } else { None }
     }
 
-    /// Whether it is rationed by its sender's name, whatever the config says.
-    pub fn needs_a_proof(&self) -> bool {
+    /// Whether the message is rationed by its sender's name, so that a replay must not count.
+    pub fn is_rationed(&self) -> bool {
         matches!(self, Self::Search(_)) || self.decode::<floor::Message>().is_some()
+    }
+
+    /// Whether the message never counts without a [`Proof`].
+    pub fn needs_a_proof(&self) -> bool {
+        matches!(self, Self::Voucher(_)) || self.is_rationed()
+    }
+
+    /// Whether a [`Proof`] covers the message. A wary station heeds none of these without one.
+    pub fn can_be_signed(&self) -> bool {
+        matches!(self, Self::Transfer(_)) || self.needs_a_proof()
     }
 
     pub(crate) fn is_same_kind(&self, other: &Self) -> bool {

@@ -12,4 +12,4 @@ pub use keyring::Keyring;
 pub(crate) use message::repeats_a_kind;
 pub use message::{Digest, Message, PIECE_SIZE, Piece, RecordTag, RouteAdvert, stream_id};
 pub use reports::{Batch, Envelope, FloodedReport, GradientAdvert, Priority};
-pub use signature::{Proof, TalkLicence, TalkSignature};
+pub use signature::Proof;

@@ -71,7 +71,10 @@ fn largest(dice: &mut Rng, stream: StreamId) -> Body {
         .into(),
         7 => unicast::Message::Offer(unicast::Offer { serial: dice.u8(..), stream, chunks: vec![0; 1400] })
             .into(),
-        8 => Message::Voucher(bytes),
+        8 => {
+            let symbol = Symbol { number: 0, xor: XorSet::NONE, bytes };
+            Message::Voucher(vec![driftnet_release::Fingerprint::of(stream.0, 0, &symbol); 175])
+        }
         _ => {
             let envelopes = std::iter::repeat_with(envelope).take(7).collect();
             Message::Reports(Batch { to: BoatId(1), number: dice.u16(..), hops: u8::MAX, envelopes })

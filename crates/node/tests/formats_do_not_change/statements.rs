@@ -110,8 +110,6 @@ fn every_kind_of_signed_statement() {
     let stage = stage.sign(&fleet.rollout_key, &fleet.trust).unwrap();
     let auk = Secret::from_seed([11; 32]);
     let licence = Licence { station: BoatId(1), key: auk.public() }.sign(&fleet.root, &fleet.trust);
-    let symbol = Symbol { number: 5, xor: XorSet::NONE, bytes: "symbol".into() };
-    let voucher = Voucher { licence: licence.clone(), symbols: vec![Fingerprint::of(1, 2, &symbol)] };
     let (unhealthy, awaited) = ([1].into_iter().collect(), [2, 9].into_iter().collect());
     let signer = Signer { boot: STAMP.shore_boot, heard: 7, staging: Some(Version(2)) };
     let missing_list = MissingList {
@@ -132,7 +130,6 @@ fn every_kind_of_signed_statement() {
         ("rollback", fleet.rollback(&second.release).bytes.clone()),
         ("report", report().sign(&auk, &fleet.trust)),
         ("licence", licence),
-        ("voucher", voucher.sign(&auk, fleet.trust.fleet())),
         ("muster", missing_list.sign(&fleet.rollout_key, &fleet.trust)),
         (
             "testimony",

@@ -72,6 +72,7 @@ fn beacon_with_a_change() -> Beacon {
 
 fn messages() -> Vec<(&'static str, Message)> {
     let talk = [tdma::Message::TimeBatch { last: 39 }.into()];
+    let symbol = Symbol { number: 5, xor: XorSet::NONE, bytes: "symbol".into() };
     let receipt = unicast::Receipt { chunk: CHUNK, next: 20, missing: 5 };
     let route_advert = RouteAdvert {
         model: STREAM,
@@ -113,7 +114,7 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("taken", Message::Taken { from: TO, number: 8, count: 1 }),
         ("chain", Message::Chain { first: 2, tags: vec![TAG] }),
         ("want vouchers", Message::WantVouchers),
-        ("voucher", Message::Voucher("voucher".into())),
+        ("voucher", Message::Voucher(vec![driftnet_release::Fingerprint::of(1, 2, &symbol)])),
         ("search", Message::Search(vec![route_advert])),
         ("muster", Message::MissingList("muster".into())),
         (
@@ -132,15 +133,8 @@ fn messages() -> Vec<(&'static str, Message)> {
             .into(),
         ),
         ("installed", Message::Installed(vec![Version(2), Version(300)])),
-        (
-            "signature",
-            Message::Signature(TalkSignature::sign(
-                &talk,
-                &Secret::from_seed([7; 32]),
-                FleetId(Hash([8; 32])),
-            )),
-        ),
-        ("licence", Message::Licence(TalkLicence::new("licence".into()))),
+        ("wary", Message::Wary { seconds: 300 }),
+        ("padding", Message::Padding("padding".into())),
         ("want licences", Message::WantLicences(vec![BoatId(7), BoatId(300)])),
         ("am I late", tdma::Message::AmILate { slot: 400 }.into()),
         ("on time", tdma::Message::OnTime { sender: TO, slot: 400 }.into()),
@@ -153,7 +147,7 @@ fn messages() -> Vec<(&'static str, Message)> {
         (
             "proof",
             Message::Proof(Proof::new(
-                &[Message::Search(vec![route_advert])],
+                &talk,
                 300,
                 &Secret::from_seed([7; 32]),
                 "licence".into(),

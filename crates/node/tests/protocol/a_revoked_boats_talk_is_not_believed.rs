@@ -14,7 +14,7 @@ fn strangers(boat: &mut Bench, version: &Published) -> BTreeSet<BoatId> {
     boat.hear_beacons(version, Fraction::ZERO);
     (0..10_000).for_each(|_| boat.wait(0.001));
     let said = boat.take_said();
-    assert!(said.iter().any(|message| matches!(message, Message::Signature(_))), "the boat does not talk");
+    assert!(said.iter().any(|message| matches!(message, Message::Proof(_))), "the boat does not talk");
     let asked = |message| if let Message::WantLicences(boats) = message { boats } else { Vec::new() };
     said.into_iter().flat_map(asked).collect()
 }

@@ -54,5 +54,6 @@ mod rollout_survives_bad_timing;
 mod stolen_keys_do_limited_harm;
 mod talk_does_not_grow_with_the_crowd;
 mod the_next_amendment_is_not_crowded_out;
+mod wariness_spreads_and_ends;
 mod what_a_boat_still_gets_wrong;
 mod what_a_thief_can_still_do;

@@ -100,8 +100,10 @@ fn a_voucher_needs_a_key_that_the_root_has_licensed() {
     let signer = |key, root| {
         let licence =
             Licence { station: BoatId(1), key: Secret::from_seed([7; 32]).public() }.sign(root, &fleet.trust);
-        let voucher = Voucher { licence, symbols: Vec::new() }.sign(key, fleet.trust.fleet());
-        Voucher::verify(&voucher, &fleet.trust).ok().map(|(signer, _)| signer)
+        let talk = Talk(Hash::of(b"a voucher"));
+        let licence = Licence::verify(&licence, &fleet.trust).ok()?;
+        let signature = talk.sign(key, fleet.trust.fleet());
+        talk.is_signed(&signature, &licence.key, fleet.trust.fleet()).then_some(licence.station)
     };
     assert_eq!(signer(&key, &fleet.root), Some(BoatId(1)));
     assert_eq!(signer(&other, &fleet.root), None);

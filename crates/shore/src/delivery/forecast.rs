@@ -1,6 +1,6 @@
 //! How long a delivery should take, before any boat has said how fast it is.
 
-use driftnet_node::{Radio, RadioKind};
+use driftnet_node::{Radio, RadioKind, transfer::USUAL_HOPS};
 use serde::{Deserialize, Serialize};
 
 use super::pace::quantile;
@@ -10,8 +10,6 @@ use crate::Timing;
 /// Shore remembers this many deliveries. A forecast goes by the last few of them that are large enough.
 pub(crate) const REMEMBERED: usize = 16;
 const USED: usize = 3;
-/// With no delivery to go by, the forecast is for 1,000 boats that are this deep.
-const USUAL_HOPS: f64 = 9.0;
 /// A delivery that was this many times smaller was nearly all delay, and tells nothing of the rate.
 const FAR_SMALLER: f64 = 25.0;
 /// Under a cap, a TDMA schedule takes about this many times as long as its share of the air suggests, as measured in `sim`.
@@ -33,7 +31,7 @@ pub struct Estimate {
 /// How long a delta of this size should take to reach the last connected boat.
 pub fn before_publishing(radio: Radio, deliveries: &[PastDelivery], delta_bytes: u64) -> Estimate {
     let learnt_s = by_history(deliveries, delta_bytes);
-    let likely_s = learnt_s.unwrap_or_else(|| by_airtime(radio, USUAL_HOPS, delta_bytes));
+    let likely_s = learnt_s.unwrap_or_else(|| by_airtime(radio, USUAL_HOPS.into(), delta_bytes));
     let range = learnt_s.map_or(Range::by_airtime(likely_s), |it| Range::by_history(radio.kind, it));
     Estimate { likely_s: likely_s.ceil() as u64, range, is_from_history: learnt_s.is_some() }
 }
@@ -57,7 +55,7 @@ pub(super) fn by_airtime(radio: Radio, hops: f64, delta_bytes: u64) -> f64 {
         RadioKind::Channel => (1.2 * hops.min(3.0), 4.6),
         RadioKind::Links => (1.7, 16.7),
     };
-    let chunk = f64::from(driftnet_node::cut(radio.kind, delta_bytes).chunk_size);
+    let chunk = f64::from(driftnet_node::cut(&radio, hops as u8, delta_bytes).chunk_size);
     let is_scheduled = radio.is_capped() && radio.kind == RadioKind::Channel;
     let slowdown = if is_scheduled { CAPPED_SCHEDULE / radio.share } else { radio.slowdown() };
     let bytes = copies * delta_bytes as f64 + chunks_a_hop * hops * chunk;

@@ -81,7 +81,7 @@ fn stretched(radio: &Radio, wait: Duration) -> Duration {
 
 pub(crate) fn under(strategy: impl Strategy + 'static) -> Box<dyn Strategy> {
     let (pleading, pleaders, turns, wear) = Default::default();
-    Box::new(Floor { strategy, pleading, pleaders, turns, wear })
+    Box::new(Floor { strategy, pleading, pleaders, turns, wear, has_offered: false, was_wary: false })
 }
 
 struct Floor<S> {
@@ -90,6 +90,9 @@ struct Floor<S> {
     pleaders: Pleaders,
     turns: Turns,
     wear: Wear,
+    /// An offer shows that a boat starves beside a holder, which in peace is rare.
+    has_offered: bool,
+    was_wary: bool,
 }
 
 impl<S> Floor<S> {
@@ -127,6 +130,9 @@ impl<S: Strategy> Strategy for Floor<S> {
                 }
             }
             Input::Changed => {
+                if !std::mem::replace(&mut self.was_wary, cx.is_wary) && cx.is_wary {
+                    note!(cx, "wary", "");
+                }
                 self.pleading.review(cx);
                 self.wear
                     .watch(&Vec::from_iter(self.pleading.starved(cx.now).chain(self.pleaders.streams(cx))));
@@ -138,14 +144,14 @@ impl<S: Strategy> Strategy for Floor<S> {
 
     fn poll(&mut self, cx: &mut Context) {
         self.pleading.poll(cx);
-        self.pleaders.poll(cx);
+        self.has_offered |= self.pleaders.poll(cx);
         self.turns.poll(cx, |cx| {
             let (boat, chunk) = self.pleaders.owed(cx, self.pleading.may_serve(cx.now))?;
             self.pleaders.serve(cx.now, boat, chunk);
             Some(chunk)
         });
         if cx.now >= self.turns.holds_the_radio_until {
-            let Context { now, id, radio, position, neighbours, chunks, .. } = *cx;
+            let Context { now, id, radio, position, is_wary, neighbours, chunks, .. } = *cx;
             let (rng, counters) = (&mut *cx.rng, &mut *cx.counters);
             let air = &mut Sparing { air: cx.air, chunks, wear: &mut self.wear };
             self.strategy.poll(&mut Context {
@@ -153,6 +159,7 @@ impl<S: Strategy> Strategy for Floor<S> {
                 id,
                 radio,
                 position,
+                is_wary,
                 rng,
                 neighbours,
                 chunks,
@@ -171,8 +178,8 @@ impl<S: Strategy> Strategy for Floor<S> {
         self.strategy.greeting(neighbours)
     }
 
-    fn signs_its_talk(&self) -> bool {
-        self.strategy.signs_its_talk()
+    fn take_suspicion(&mut self) -> bool {
+        std::mem::take(&mut self.has_offered) || self.strategy.take_suspicion()
     }
 
     fn moves_one_stream_at_a_time(&self) -> bool {

@@ -87,13 +87,16 @@ impl Pleaders {
         self.0.iter().map(|it| it.offer_at).min().unwrap_or(Time::NEVER)
     }
 
-    pub fn poll(&mut self, cx: &mut Context) {
+    /// Makes the offers that are due, and returns whether there were any.
+    pub fn poll(&mut self, cx: &mut Context) -> bool {
+        let is_any_due = cx.now >= self.deadline();
         for pleader in self.0.iter_mut() {
             if cx.now >= pleader.offer_at {
                 pleader.has_offers();
                 cx.broadcast(&Message::Offer { to: pleader.boat });
             }
         }
+        is_any_due
     }
 
     pub fn streams(&self, cx: &Context) -> Vec<StreamId> {

@@ -2,13 +2,14 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use driftnet_base::{BitSet, BoatId, MAX_DATAGRAM, Recent, StreamId, Time, seconds};
+use driftnet_base::{BitSet, BoatId, MAX_DATAGRAM, Recent, StreamId, Time, UNREACHABLE, seconds};
 
 use super::{MAX_STREAMS, Message, Plea, stretched, turns};
 use crate::{Context, SymbolId};
 
-/// A stream's first chunk may take this long.
+/// A stream's first chunk may take this long, or so many times its airtime for each hop from shore.
 const FIRST_CHUNK: Duration = seconds(40);
+const HOP_TAKES: u32 = 2;
 /// Each chunk that the strategy brings puts starvation off by this many times its airtime, which is twice what it takes
 /// in peace, or by the second figure if that is more. A boat that gets ahead may then wait for the rest, up to the third.
 const CHUNK_FEEDS: u32 = 8;
@@ -100,13 +101,15 @@ impl Pleading {
 
     pub fn review(&mut self, cx: &mut Context) {
         let (now, radio) = (cx.now, cx.radio);
+        let hops = Some(cx.neighbours.hops()).filter(|&hops| hops < UNREACHABLE).unwrap_or(0);
         self.hungers.retain(|stream, _| cx.chunks.wanted().contains(stream));
         for (id, stream) in cx.chunks.wanted().iter().filter_map(|&id| Some((id, cx.chunks.stream(id)?))) {
             let (lacking, airtime) =
                 (stream.want.len(), radio.airtime(MAX_DATAGRAM) * stream.layout.usual.needed.into());
             let (is_delta, slower) = (stream.is_delta, if stream.is_delta { 1 } else { MODELS_WAIT });
             let feeds = (airtime * CHUNK_FEEDS).max(radio.patience(LEAST_FED)) * slower;
-            let starves_at = now + (stretched(&radio, FIRST_CHUNK) * slower).max(feeds);
+            let first_wait = feeds + airtime * HOP_TAKES * hops.into();
+            let starves_at = now + (stretched(&radio, FIRST_CHUNK) * slower).max(first_wait);
             let hunger = self.hungers.entry(id).or_insert(Hunger {
                 is_delta,
                 lacking,

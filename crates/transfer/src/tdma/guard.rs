@@ -1,4 +1,4 @@
-//! All distrust of beacons. Any captured boat can send one, and under any name unless talk is signed.
+//! All distrust of beacons. Any captured boat can send one, and under any name unless the fleet is wary and signs its talk.
 //!
 //! - Unsigned, a schedule takes two beacons that agree on it, which stops altered and replayed ones.
 //! - Signed, a word that steers many boats counts only from two of them, or from one that has *proven* itself by sending
@@ -34,7 +34,7 @@ const JUDGED_EVERY: u32 = 64;
 /// Each chunk that a listener gains makes up for this many that it wasted. With much more, a liar could keep step with
 /// its neighbours and still have most of the rounds.
 const CREDIT: f64 = 1.25;
-/// An honest boat needs more while others can say in its name what it lacks.
+/// An honest boat needs more in fades, and while others can say in its name what it lacks.
 const CREDIT_IF_UNSIGNED: f64 = 3.0;
 /// A listener keeps up if it gains one chunk for this many that we do.
 const KEEPS_UP: f64 = 3.0;
@@ -67,7 +67,7 @@ type Description = (BoatId, Schedule, i64);
 #[derive(Default)]
 pub(super) struct Witnesses {
     /// A liar could then use up what is allowed to an honest name, so every name counts as proven.
-    names_are_free: bool,
+    pub names_are_free: bool,
     /// Until when.
     proven: BoatMap<Time>,
     /// The latest from each boat.
@@ -76,10 +76,6 @@ pub(super) struct Witnesses {
 }
 
 impl Witnesses {
-    pub fn new(config: &Config) -> Self {
-        Self { names_are_free: !config.signed_talk, ..Self::default() }
-    }
-
     pub fn is_proven(&self, boat: BoatId) -> bool {
         self.names_are_free || boat.is_shore() || self.proven.contains(boat)
     }
@@ -433,8 +429,10 @@ mod tests {
 
     #[test]
     fn where_names_are_free_it_takes_two_beacons_that_agree_whoever_sent_them() {
-        let (mut witnesses, beacon) =
-            (Witnesses::new(&Config::default()), Beacon { tag: SCHEDULE.tag(), ..Beacon::default() });
+        let (mut witnesses, beacon) = (
+            Witnesses { names_are_free: true, ..Witnesses::default() },
+            Beacon { tag: SCHEDULE.tag(), ..Beacon::default() },
+        );
         let mut confirm = |now, beacon| witnesses.confirm(Time(now), BoatId::SHORE, SCHEDULE, beacon);
         assert!(!confirm(0, &beacon) && !confirm(500_000, &beacon) && confirm(500_000, &beacon));
         let of_another = Beacon { tag: !SCHEDULE.tag(), ..Beacon::default() };

@@ -199,7 +199,7 @@ pub struct Schedule {
     pub coordinator: BoatId,
     /// The least time that a beacon takes to arrive.
     pub latency: u32,
-    /// When its lease ends, on its own clock. Of two descriptions, the one that ends later counts.
+    /// When its lease ends at the coordinator, on its own clock. Of two descriptions, the one that ends later counts.
     pub expires: u64,
     pub params: Params,
     /// A change, announced some rounds ahead.

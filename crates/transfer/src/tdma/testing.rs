@@ -66,11 +66,12 @@ pub(crate) struct World {
     pub now: Time,
     pub id: BoatId,
     pub radio: Radio,
+    pub is_wary: bool,
     pub neighbours: Neighbours,
     pub air: Sent,
     pub counters: Counters,
     rng: Rng,
-    delta: Stream,
+    pub delta: Stream,
 }
 
 impl World {
@@ -85,7 +86,7 @@ impl World {
         let (now, air, counters) = Default::default();
         let id = BoatId(id);
         let (radio, neighbours) = (RADIO, Neighbours::new(id));
-        Self { now, id, radio, neighbours, air, counters, rng: Rng::with_seed(1), delta }
+        Self { now, id, radio, is_wary: false, neighbours, air, counters, rng: Rng::with_seed(1), delta }
     }
 
     /// One that is too large to be a guest.
@@ -95,12 +96,13 @@ impl World {
     }
 
     pub fn cx(&mut self) -> Context<'_> {
-        let Self { now, id, radio, neighbours, air, counters, rng, delta } = self;
+        let Self { now, id, radio, is_wary, neighbours, air, counters, rng, delta } = self;
         Context {
             now: *now,
             id: *id,
             radio: *radio,
             position: None,
+            is_wary: *is_wary,
             rng,
             neighbours,
             chunks: delta,

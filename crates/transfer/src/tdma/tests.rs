@@ -145,8 +145,8 @@ fn under_a_cap_on_a_slow_radio_it_asks_within_the_hour() {
 #[test]
 #[should_panic(expected = "it joined a replay")]
 fn with_signed_talk_a_recording_of_shores_beacon_is_not_believed() {
-    let tdma = Config { signed_talk: true, ..Config::default() };
-    let mut boat = Boat { tdma: new(&crate::Config { tdma, ..Default::default() }), ..Boat::new() };
+    let mut boat = Boat::new();
+    boat.world.is_wary = true;
     let beacon = Beacon { tag: SCHEDULE.tag(), schedule: Some(SCHEDULE), ..Beacon::default() };
     boat.world.now += seconds(3600);
     boat.hear(Payload::new(&Message::Beacon(Box::new(beacon))));

@@ -1,7 +1,8 @@
 //! The schedule that a boat keeps: its clock, its present round, and its lease.
 //!
 //! The coordinator renews the lease with its own figures, whatever others have said of it, and a schedule that
-//! nobody renews ends. So neither false parameters nor a false coordinator outlast their liar by long.
+//! nobody renews ends. So neither false parameters nor a false coordinator outlast their liar by long. Each boat counts
+//! the lease from when the renewal reached it, so the lease need not allow for the fleet's depth.
 
 use std::ops::Range;
 
@@ -47,7 +48,9 @@ pub(super) struct Timing {
     /// If this boat began the schedule.
     pub coordinator: Option<Coordinator>,
     pub intrusion: Intrusion,
-    limits: Limits,
+    pub limits: Limits,
+    /// When this boat leaves the schedule unless it hears of a renewal, on the schedule's clock.
+    lease_ends: u64,
     /// Steps for which the schedule is still worth describing.
     news: u8,
     /// Rounds for which boats nearby may still rest when this one did, before its clock leapt.
@@ -96,6 +99,16 @@ impl Timing {
         Self::new(now, config, schedule, limits, earliest_arrival(beacon, &schedule))
     }
 
+    /// Hearing again of a renewal that an `earlier` timing had gives no more time. Otherwise boats that leave a schedule
+    /// at different moments would keep bringing each other back. Returns `None` if the lease has run out.
+    pub fn after(mut self, now: Time, earlier: Option<&Self>) -> Option<Self> {
+        let name = |it: &Schedule| (it.stream, it.coordinator, it.latency, it.expires);
+        if let Some(earlier) = earlier.filter(|it| name(&it.schedule) == name(&self.schedule)) {
+            self.lease_ends = earlier.lease_ends;
+        }
+        (self.clock.read(now) < self.lease_ends).then_some(self)
+    }
+
     fn new(now: Time, config: Config, schedule: Schedule, limits: Limits, reads: u64) -> Option<Self> {
         let round = limits.allow(&schedule, reads).then(|| Round::at(&config, &schedule, reads))??;
         let clock = Clock::new(now, reads, schedule.params.delay.into());
@@ -106,6 +119,7 @@ impl Timing {
             clock,
             coordinator: None,
             intrusion: Intrusion::new(),
+            lease_ends: limits.expiry(reads),
             limits,
             news: NEWS_FOR,
             out_of_step: 0,
@@ -145,6 +159,7 @@ impl Timing {
             return Heard::InStep;
         };
         self.schedule = other;
+        self.lease_ends = self.limits.expiry(reads);
         if round.params == self.round.params {
             return Heard::InStep;
         }
@@ -183,12 +198,12 @@ impl Timing {
 
     /// When this round ends, or the lease if that is sooner.
     pub fn round_ends(&self) -> u64 {
-        self.round.span.end.min(self.schedule.expires)
+        self.round.span.end.min(self.lease_ends)
     }
 
     /// A neighbour that has the renewal will pass it on, once it hears that we lack it.
     pub fn is_renewal_overdue(&self) -> bool {
-        self.schedule.expires < self.round.span.end + self.limits.lease.as_micros() as u64 / 2
+        self.lease_ends < self.round.span.end + self.limits.lease.as_micros() as u64 / 2
     }
 
     pub fn rounds_in_a_lease(&self) -> f64 {
@@ -210,7 +225,7 @@ impl Timing {
     /// Finds the round that the clock is in. Returns whether the lease still runs.
     pub fn catch_up(&mut self, now: Time) -> bool {
         let reads = self.clock.read(now);
-        let round = Round::at(&self.config, &self.schedule, reads).filter(|_| reads < self.schedule.expires);
+        let round = Round::at(&self.config, &self.schedule, reads).filter(|_| reads < self.lease_ends);
         round.map(|round| self.round = round).is_some()
     }
 
@@ -232,7 +247,9 @@ impl Timing {
             coordinator.revise(&self.schedule.params, self.round.end_after(notice)).filter(may_change);
         if change.is_some() || self.schedule.expires + part < self.limits.expiry(end) {
             self.schedule.next = self.schedule.next.or(change);
-            (self.schedule.expires, self.news) = (self.limits.expiry(self.clock.read(now)), NEWS_FOR);
+            self.lease_ends = self.limits.expiry(self.clock.read(now));
+            self.schedule.expires = self.lease_ends;
+            self.news = NEWS_FOR;
         }
     }
 
@@ -297,12 +314,12 @@ fn earliest_arrival(beacon: &Beacon, schedule: &Schedule) -> u64 {
 
 #[cfg(test)]
 mod tests {
-    use driftnet_base::Fraction;
+    use driftnet_base::{Fraction, seconds};
 
     use super::*;
     use crate::{
         Context,
-        tdma::testing::{PARAMS, SCHEDULE, World},
+        tdma::testing::{PARAMS, RADIO, SCHEDULE, SYMBOLS, World},
     };
 
     /// As at 100 kbps under the least cap, where a round takes minutes.
@@ -314,6 +331,22 @@ mod tests {
         timing.schedule.params = params;
         timing.round = Round::at(&config, &timing.schedule, 0).unwrap();
         timing
+    }
+
+    #[test]
+    fn a_lease_runs_from_when_its_renewal_arrives_and_only_once() {
+        let config = Config::default();
+        // The coordinator's own lease ended at 60 s.
+        let join = |second, earlier: Option<&Timing>, schedule| {
+            let now = Time(0) + seconds(second);
+            let beacon = Beacon { clock: now.0 / Beacon::TICK, ..Beacon::default() };
+            Timing::join(now, config, schedule, Limits::new(&RADIO, &config, SYMBOLS), &beacon)?
+                .after(now, earlier)
+        };
+        let mut first = join(200, None, SCHEDULE).unwrap();
+        assert!(first.advance(Time(0) + seconds(279)) && !first.advance(Time(0) + seconds(281)));
+        assert!(join(279, Some(&first), SCHEDULE).is_some() && join(281, Some(&first), SCHEDULE).is_none());
+        assert!(join(281, Some(&first), Schedule { expires: SCHEDULE.expires + 1, ..SCHEDULE }).is_some());
     }
 
     #[test]

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, fs};
 
 use anyhow::{Context, Result};
+use driftnet_node::transfer::USUAL_HOPS;
 use driftnet_release::{Direct, Version, role};
 use driftnet_store::{RealDisk, Store};
 
@@ -67,7 +68,7 @@ pub fn foresee(
         let model = models.get(&base).with_context(|| format!("publish version {base} before {version}"))?;
         let model = model.changed(scenario.seed, version, publish.delta.0);
         let (release, bundle) =
-            signer.publish(Version(version), Version(base), &model, scenario.radio.as_told())?;
+            signer.publish(Version(version), Version(base), &model, scenario.radio.as_told(), USUAL_HOPS)?;
         inspector.foresee(Truth::new(
             &release,
             bundle.chunks.iter().map(|chunk| chunk.bytes.clone()).collect(),

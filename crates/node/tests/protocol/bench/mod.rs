@@ -359,24 +359,20 @@ impl Bench {
     /// Talk on a channel is signed for its sender, whose licence comes with the first of it. Route adverts get a proof.
     pub fn receive(&mut self, sender: BoatId, mut body: Body) {
         if let Body::Messages(messages) = &mut body
-            && self.radio.kind == RadioKind::Channel
-            && messages.iter().any(|message| matches!(message, Message::Transfer(_)))
+            && !messages.iter().any(|message| matches!(message, Message::Proof(_)))
         {
-            messages.retain(|message| !matches!(message, Message::Signature(_) | Message::Licence(_)));
-            let key = &*NEIGHBOURS_KEY;
-            messages.push(Message::Signature(TalkSignature::sign(messages, key, FLEET.trust.fleet())));
-            if self.licensed.insert(sender.0) {
-                let licence = Licence { station: sender, key: key.public() }.sign(&FLEET.root, &FLEET.trust);
-                messages.push(Message::Licence(TalkLicence::new(licence)));
+            let needs_one = messages.iter().any(|message| matches!(message, Message::Search(_)));
+            if needs_one
+                || self.radio.kind == RadioKind::Channel && messages.iter().any(Message::can_be_signed)
+            {
+                self.proofs += 1;
+                let (key, serial) = (&*NEIGHBOURS_KEY, self.proofs << u16::BITS);
+                let licence = (needs_one || self.licensed.insert(sender.0))
+                    .then(|| Licence { station: sender, key: key.public() }.sign(&FLEET.root, &FLEET.trust));
+                let proof =
+                    Proof::new(messages, serial, key, licence.unwrap_or_default(), FLEET.trust.fleet());
+                messages.push(Message::Proof(proof));
             }
-        }
-        if let Body::Messages(messages) = &mut body
-            && messages.iter().any(|message| matches!(message, Message::Search(_)))
-        {
-            self.proofs += 1;
-            let (key, serial) = (&*NEIGHBOURS_KEY, self.proofs << u16::BITS);
-            let licence = Licence { station: sender, key: key.public() }.sign(&FLEET.root, &FLEET.trust);
-            messages.push(Message::Proof(Proof::new(messages, serial, key, licence, FLEET.trust.fleet())));
         }
         self.receive_as_it_is(sender, body);
     }
