@@ -93,7 +93,7 @@ pub(crate) fn question() -> Bytes {
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    let (trust, id) = (&FLEET.trust, BoatId(1));
+    let trust = &FLEET.trust;
     let changes = [
         Change::Enrol { boats: roster().boats, frame_key: None },
         Change::revoke([BoatId(2)].into(), &roster(), boat_key(BoatId::SHORE).public(), [[7; 32], [8; 32]]),
