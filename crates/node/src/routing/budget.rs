@@ -13,10 +13,7 @@ use std::time::Duration;
 
 use driftnet_base::{MAX_DATAGRAM, Time, crowd, millis, seconds};
 
-use crate::{
-    link::{Class, Link, Turn, Wait},
-    wire::Priority,
-};
+use crate::link::{Class, Link, Turn, Wait};
 
 /// A download holds routine reports back for only this long after it last gained something. Symbols alone prove
 /// nothing, because a neighbour that cannot save them, or lies, asks for ever.

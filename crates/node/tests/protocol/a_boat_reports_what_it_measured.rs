@@ -190,9 +190,19 @@ fn unreadable_output_counts_against_a_version_only_if_it_was_readable_before() {
 fn three_hundred_canaries_keep_their_priority_and_a_quarter_of_the_fleet_has_none() {
     for (percent, is_urgent) in [(3.0, true), (25.0, false)] {
         let mut boat = Boat::new([0.9, 0.9]);
+        // Until a staged boat has named a list of shore's, its reports are urgent in a stage of any size.
+        let list = MissingList { stamp: Stamp { number: 1, shore_boot: 1 }, ..MissingList::default() };
+        let list = Message::MissingList(list.sign(&FLEET.rollout_key, &FLEET.trust));
+        boat.bench.receive(BoatId::SHORE, Body::Messages(vec![list]));
         boat.stage(|stage| (stage.percent, stage.boats) = (percent, Some(BitSet::full(301))));
-        boat.pass(1500);
-        assert_eq!(boat.reports.last().unwrap().0 == Priority::Urgent, is_urgent, "{percent}");
+        boat.pass(300);
+        boat.reports.clear();
+        boat.pass(1200);
+        assert!(!boat.reports.is_empty());
+        assert!(
+            boat.reports.iter().all(|(priority, _)| (*priority == Priority::Urgent) == is_urgent),
+            "{percent}"
+        );
     }
 }
 
