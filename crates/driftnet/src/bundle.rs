@@ -1,16 +1,15 @@
 //! Records and deltas on their way to a station by hand: over the control socket, or in a file.
 //!
 //! A bundle is a label, then entries of `kind ‖ length ‖ bytes`. It is written and read as a stream, so a station
-//! never holds more of it than one part at a time. Amendments come first and in order, since the rest may need them.
+//! never holds more of it than one part at a time. Amendments come first and in order, and then the declarations, since the
+//! rest may need them.
 
 use std::io::{self, Read, Write};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
-use driftnet_node::{BundlePart, Ledger};
-use driftnet_release::{
-    Chunk, Content, Direct, MAX_RECORD_SIZE, Record, Release, Trust, Verified, VerifyError,
-};
+use driftnet_node::{BundlePart, Ledger, Ledgers};
+use driftnet_release::{Chunk, Direct, MAX_RECORD_SIZE, Record, Release, Trust, Verified, VerifyError};
 
 const LABEL: &[u8; 18] = b"driftnet bundle 1\n";
 /// How the label of every format begins.
@@ -31,10 +30,10 @@ const CUT_SHORT: &str = "it is damaged or cut short; copy it again";
 pub struct BundleWriter<W>(W);
 
 impl<W: Write> BundleWriter<W> {
-    /// Begins with the ledger's amendments.
+    /// Begins with the ledger's amendments and declarations.
     pub fn new(out: W, ledger: &Ledger) -> io::Result<Self> {
         let mut bundle = Self::labelled(out)?;
-        ledger.amendments().into_iter().try_for_each(|record| bundle.record(record))?;
+        ledger.roots_records().into_iter().try_for_each(|record| bundle.record(record))?;
         Ok(bundle)
     }
 
@@ -42,8 +41,8 @@ impl<W: Write> BundleWriter<W> {
     pub fn export(out: W, ledger: &Ledger) -> io::Result<Self> {
         let mut bundle = Self::labelled(out)?;
         bundle.entry(CHARTER, ledger.trust().bytes())?;
-        let others = ledger.records().filter(|record| !matches!(record.content, Content::Amendment(_)));
-        ledger.amendments().into_iter().chain(others).try_for_each(|record| bundle.record(record))?;
+        let others = ledger.records().filter(|record| !record.content.is_roots());
+        ledger.roots_records().into_iter().chain(others).try_for_each(|record| bundle.record(record))?;
         Ok(bundle)
     }
 
@@ -111,23 +110,23 @@ impl<R: Read> BundleReader<R> {
         Ok(Self { input, trust, export, entry, chunks_read: 0 })
     }
 
-    /// `ledger` with the bundle's records. Its deltas are verified, and dropped.
-    pub fn merge_into(self, ledger: Option<Ledger>) -> Result<Ledger> {
-        Ok(self.inspect(ledger)?.0)
+    /// What is `known`, with the bundle's records. Its deltas are verified, and dropped.
+    pub fn merge_into(self, known: Option<Ledgers>) -> Result<Ledgers> {
+        Ok(self.inspect(known)?.0)
     }
 
     /// The same, and the release that it was written for, if `publish` wrote it.
-    pub fn inspect(mut self, ledger: Option<Ledger>) -> Result<(Ledger, Option<Release>)> {
-        let (mut ledger, mut published) = (ledger.unwrap_or_else(|| Ledger::new(self.trust.clone())), None);
+    pub fn inspect(mut self, known: Option<Ledgers>) -> Result<(Ledgers, Option<Release>)> {
+        let (mut ledgers, mut published) = (known.unwrap_or_else(|| Ledgers::new(self.trust.clone())), None);
         while let Some(part) = self.next_part()? {
             if !self.export && !part.chunks.is_empty() {
                 published = part.records[0].content.release().cloned();
             }
-            part.records.into_iter().for_each(|record| _ = ledger.insert(record));
+            part.records.into_iter().for_each(|record| _ = ledgers.insert(record));
         }
         // The end is five zeros, and so is the start of a tail that was never written.
         ensure!(self.input.read(&mut [0]).context(CUT_SHORT)? == 0, CUT_SHORT);
-        Ok((ledger, published))
+        Ok((ledgers, published))
     }
 
     pub fn is_export(&self) -> bool {
@@ -159,13 +158,13 @@ impl<R: Read> BundleReader<R> {
 
     fn chunks(&mut self) -> Result<BundlePart> {
         let manifest = self.verify_entry()?.context("it holds a withdrawn release; make a new export")?;
-        let Content::Release(release) = &manifest.content else { bail!(CUT_SHORT) };
+        let release = manifest.content.release().context(CUT_SHORT)?;
         let chunks = self.read_chunks(release)?;
         Ok(BundlePart { records: vec![manifest], chunks })
     }
 
     fn read_chunks(&mut self, release: &Release) -> Result<Vec<Verified<Chunk>>> {
-        let delta = release.delta.as_ref().expect("a signed manifest has a delta");
+        let delta = release.delta.as_ref().context(CUT_SHORT)?;
         let (size, mut chunks) = (delta.cut.chunk_size as usize, Vec::new());
         for &hash in delta.chunks.iter().skip(self.chunks_read).take(PART_SIZE.div_ceil(size)) {
             let bytes = read(&mut self.input, size.min(delta.len as usize - self.chunks_read * size))?;
@@ -181,6 +180,8 @@ impl<R: Read> BundleReader<R> {
     fn verify_entry(&self) -> Result<Option<Verified<Record>>> {
         match self.trust.verify(self.entry.1.clone()) {
             Err(VerifyError::Outdated) if self.export => Ok(None),
+            // Any bundle may begin with a label that has been replaced since.
+            Err(VerifyError::Lapsed) => Ok(None),
             result => result.map(Some).context("a record in it is refused"),
         }
     }

@@ -1,6 +1,7 @@
 //! A station's config file. docs/reference.md describes every key.
 
 use std::{
+    collections::BTreeMap,
     fs,
     net::{Ipv4Addr, SocketAddr, SocketAddrV4},
     num::NonZero,
@@ -10,6 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use driftnet_node::{Coordinates, Hook, LEAST_SHARE, Position, RadioKind, Retention, transfer};
+use driftnet_release::TrackName;
 use serde::Deserialize;
 
 /// What `enrol` and `new-shore` write, for the operator to edit.
@@ -25,7 +27,7 @@ pub const IDENTITY: &str = "identity";
 const PORT: u16 = 7474;
 pub const DASHBOARD: SocketAddr = SocketAddr::V4(SocketAddrV4::new(Ipv4Addr::LOCALHOST, PORT));
 
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Config {
     /// Where the file lies. Once it is loaded, every path here is absolute.
@@ -46,8 +48,15 @@ pub struct Config {
     pub position: Option<PositionSource>,
     #[serde(default)]
     pub transfer: transfer::Config,
+    /// The commands of `track`.
     #[serde(default)]
     pub detector: Detector,
+    /// The commands of each track. Once the file is loaded, the default track's are here too.
+    #[serde(default)]
+    pub tracks: BTreeMap<TrackName, Detector>,
+    /// The track that this copy of the config is used for: see [`Config::on_track`].
+    #[serde(skip)]
+    pub track: TrackName,
     #[serde(default)]
     pub disk: Disk,
     #[serde(default)]
@@ -90,13 +99,23 @@ impl Config {
         Ok(Self { file: path, text, ..config })
     }
 
+    /// The same config, for code that deals with one track.
+    pub fn on_track(&self, track: TrackName) -> Self {
+        Self { track, detector: self.tracks.get(&track).cloned().unwrap_or_default(), ..self.clone() }
+    }
+
+    /// The link through which the track's detector finds its model.
+    pub fn current(&self) -> PathBuf {
+        self.data.join(driftnet_store::current_link(self.track))
+    }
+
     pub fn strategy(&self) -> Result<Box<dyn transfer::Strategy>> {
         self.transfer.check_cap(self.radio.nominal()).map_err(anyhow::Error::msg)?;
         self.transfer.build(self.radio.kind).map_err(anyhow::Error::msg)
     }
 
     fn parse(text: &str) -> Result<Self> {
-        let config: Self = toml::from_str(text)?;
+        let mut config: Self = toml::from_str(text)?;
         let radio = &config.radio;
         ensure!(
             radio.broadcast().is_some() || !radio.neighbours.is_empty(),
@@ -108,16 +127,11 @@ impl Config {
         );
         ensure!((LEAST_SHARE..=1.0).contains(&radio.share), "`share` must be from {LEAST_SHARE} to 1");
         config.strategy()?;
-        let Detector { activate, activate_folder, stop, .. } = &config.detector;
-        ensure!(
-            stop.is_some() || activate.is_none() && activate_folder.is_none(),
-            "set `stop` beside `activate`: it is what turns a rolled-back model off if no fallback loads"
-        );
-        ensure!(
-            activate.is_some() || stop.is_none(),
-            "set `activate` beside `stop`: nothing else would start the detector again"
-        );
-        ensure!(config.detector.health_every.as_secs() > 0, "`health_every` must be a second or more");
+        let twice = config.tracks.insert(TrackName::DEFAULT, config.detector.clone());
+        ensure!(twice.is_none(), "the default track's commands go under [detector]");
+        for (&track, detector) in &config.tracks {
+            detector.check().with_context(|| format!("under {}", Detector::table(track)))?;
+        }
         ensure!(
             config.disk.versions.is_none_or(|versions| versions >= 2),
             "`versions` must be 2 or more: the running one, and one to fall back to"
@@ -237,6 +251,25 @@ fn duration<'de, D: serde::Deserializer<'de>>(text: D) -> Result<Duration, D::Er
 }
 
 impl Detector {
+    /// The heading under which a track's commands are written.
+    pub fn table(track: TrackName) -> String {
+        if track.is_default() { "[detector]".into() } else { format!("[tracks.{track}]") }
+    }
+
+    fn check(&self) -> Result<()> {
+        let Self { activate, activate_folder, stop, health_every, .. } = self;
+        ensure!(
+            stop.is_some() || activate.is_none() && activate_folder.is_none(),
+            "set `stop` beside `activate`: it is what turns a rolled-back model off if no fallback loads"
+        );
+        ensure!(
+            activate.is_some() || stop.is_none(),
+            "set `activate` beside `stop`: nothing else would start the detector again"
+        );
+        ensure!(health_every.as_secs() > 0, "`health_every` must be a second or more");
+        Ok(())
+    }
+
     /// The command for a hook, if one is set, and its time limit.
     pub fn command(&self, hook: Hook) -> Option<(&CommandLine, Duration)> {
         let (line, limit) = match hook {
@@ -302,7 +335,7 @@ impl TryFrom<toml::Value> for CommandLine {
     }
 }
 
-#[derive(Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Disk {
     versions: Option<usize>,
@@ -328,14 +361,14 @@ impl Disk {
     }
 }
 
-#[derive(Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Web {
     /// Unless it is set, a boat serves nothing and shore uses [`DASHBOARD`].
     pub listen: Option<SocketAddr>,
 }
 
-#[derive(Debug, Default, Deserialize)]
+#[derive(Clone, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Log {
     pub format: LogFormat,

@@ -12,8 +12,8 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use bytes::Bytes;
-use driftnet_node::{Ledger, Status, Unconfirmed};
-use driftnet_release::{Trust, Version};
+use driftnet_node::{Ledger, Ledgers, Status, Unconfirmed};
+use driftnet_release::{TrackName, Trust, Version};
 use driftnet_shore::{FleetView, Order};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -44,6 +44,8 @@ pub enum Request {
     FileList(Lines),
     /// The station's copy of this version seems to be corrupt.
     Doubt(Version),
+    /// Another request follows, which is about this track and not the default one.
+    OnTrack(TrackName),
 }
 
 impl Request {
@@ -56,6 +58,11 @@ impl Request {
 #[derive(Debug, thiserror::Error)]
 #[error("the station did not confirm; see with `driftnet status` what took effect")]
 pub struct Unanswered;
+
+/// The station has answered that it will not do it, and why.
+#[derive(Debug, thiserror::Error)]
+#[error("{0}")]
+pub struct Refused(String);
 
 /// A command has had an effect, and then failed. This says how far it came.
 #[derive(Debug, thiserror::Error)]
@@ -132,19 +139,21 @@ pub fn receive<T: DeserializeOwned>(mut stream: &UnixStream, most: u32) -> Resul
 }
 
 /// What [`Reply::Records`] holds, verified.
-pub fn ledger_from(reply: Reply) -> Result<Ledger> {
+pub fn ledgers_from(reply: Reply) -> Result<Ledgers> {
     let Reply::Records { charter, records } = reply else { bail!(MISMATCH) };
     let mut trust = Trust::from_bytes(charter)?;
     let records = trust.replay(records);
-    Ok(Ledger::with_records(trust, records))
+    Ok(Ledgers::with_records(trust, &records))
 }
 
-/// The command's end of the socket.
+/// The command's end of the socket. It asks about the track of its config.
 #[derive(Clone)]
 pub struct Client {
     sockets: Sockets,
     patience: Duration,
-    has_activate: bool,
+    track: TrackName,
+    /// The tracks that have an `activate`.
+    with_activate: Vec<TrackName>,
 }
 
 impl Client {
@@ -152,7 +161,12 @@ impl Client {
         Self {
             sockets: Sockets::of(config),
             patience: PATIENCE,
-            has_activate: config.detector.activate.is_some(),
+            track: config.track,
+            with_activate: config
+                .tracks
+                .iter()
+                .filter_map(|(&track, it)| it.activate.as_ref().and(Some(track)))
+                .collect(),
         }
     }
 
@@ -161,11 +175,26 @@ impl Client {
         Self { patience, ..self.clone() }
     }
 
+    pub fn track(&self) -> TrackName {
+        self.track
+    }
+
+    pub fn on_track(&self, track: TrackName) -> Self {
+        Self { track, ..self.clone() }
+    }
+
+    /// The status of each track, the default one first.
+    pub fn every_status(&self) -> Result<Vec<StationStatus>> {
+        let first = self.on_track(TrackName::DEFAULT).status()?;
+        let others = first.status.track_names.clone().into_iter().skip(1);
+        [Ok(first)].into_iter().chain(others.map(|track| self.on_track(track).status())).collect()
+    }
+
     pub fn status(&self) -> Result<StationStatus> {
         let Reply::Status { name, status, traffic, fleet } = self.ask(&Request::Status)? else {
             bail!(MISMATCH)
         };
-        let unconfirmed = status.running.is_some() && !self.has_activate;
+        let unconfirmed = status.running.is_some() && !self.with_activate.contains(&self.track);
         Ok(StationStatus { name, status, traffic, unconfirmed, fleet })
     }
 
@@ -182,12 +211,20 @@ impl Client {
     }
 
     pub fn ledger(&self) -> Result<Ledger> {
-        ledger_from(self.ask(&Request::Records)?)
+        Ok(self.ledgers()?.into_ledger(self.track)?)
+    }
+
+    pub fn ledgers(&self) -> Result<Ledgers> {
+        ledgers_from(self.ask(&Request::Records)?)
     }
 
     /// Has no stages, and so comes quickly however many there are.
     pub fn outline(&self) -> Result<Ledger> {
-        ledger_from(self.ask(&Request::Outline)?)
+        Ok(self.outlines()?.into_ledger(self.track)?)
+    }
+
+    pub fn outlines(&self) -> Result<Ledgers> {
+        ledgers_from(self.ask(&Request::Outline)?)
     }
 
     pub fn order(&self, order: Order) -> Result<FleetView> {
@@ -243,7 +280,9 @@ impl Client {
         let mut stream = self.connect()?;
         stream.set_read_timeout(Some(self.patience))?;
         stream.set_write_timeout(Some(self.patience))?;
-        let sent = send(&stream, request).and_then(|()| Ok(io::copy(&mut attachment, &mut stream)?));
+        let preface = (!self.track.is_default()).then_some(Request::OnTrack(self.track));
+        let sent = preface.iter().chain([request]).try_for_each(|request| send(&stream, request));
+        let sent = sent.and_then(|()| Ok(io::copy(&mut attachment, &mut stream)?));
         // A station that refuses a bundle stops reading it, and its reply says more than the broken pipe.
         let _ = stream.shutdown(Shutdown::Write);
         // A reply has no limit, or a thief could sign enough records to put them beyond `export`.
@@ -254,7 +293,7 @@ impl Client {
             reply.context("the station did not answer")
         };
         match reply? {
-            Reply::Refused(reason) => Err(anyhow!(reason)),
+            Reply::Refused(reason) => Err(Refused(reason).into()),
             Reply::Unsynced(reason) => Err(Unconfirmed::Unsynced(reason).into()),
             Reply::Unfinished(reason) => Err(Unfinished(reason).into()),
             reply => Ok(reply),

@@ -8,7 +8,8 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use driftnet_release::{Direct, Trust};
+use driftnet_node::LedgerError;
+use driftnet_release::{Direct, TrackName, Trust};
 use driftnet_store::{
     Contents, Disk, Done, Job, Kept, RECORDS, RealDisk, Remembered, SecondChange, Store, StoreError,
     check_format,
@@ -118,6 +119,11 @@ impl Data {
         };
         timed::within(patience, save).context("the second place cannot be used")
     }
+}
+
+/// Refuses a track that the data folder does not know.
+pub fn of_track(contents: &Contents, track: TrackName) -> Result<&Contents, LedgerError> {
+    contents.of(track).ok_or_else(|| LedgerError::no_such_track(track, &contents.trust))
 }
 
 fn has_lost_its_charter(data: &Path) -> bool {

@@ -4,7 +4,7 @@ use std::{collections::VecDeque, path::PathBuf};
 
 use bytes::Bytes;
 pub use driftnet_release::Hook;
-use driftnet_release::{BoatId, Record, Stage, Verified, Version};
+use driftnet_release::{BoatId, Record, Stage, TrackName, Verified, Version};
 use driftnet_store::{Job, JobError};
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +13,11 @@ use crate::wire::Unsealed;
 /// What the node has asked for and told of, in order. Frames are not here: they wait in the egress.
 ///
 /// `E` is for code that wraps a node and has events of its own.
-pub struct Outputs<E = Event>(VecDeque<Queued<E>>);
+pub struct Outputs<E = Event> {
+    queue: VecDeque<Queued<E>>,
+    /// The track whose code is running, which its events and commands are about. At other times it is the default one.
+    pub track: TrackName,
+}
 
 enum Queued<E> {
     Output(Output<E>),
@@ -22,30 +26,38 @@ enum Queued<E> {
 
 impl<E> Default for Outputs<E> {
     fn default() -> Self {
-        Self(VecDeque::new())
+        Self { queue: VecDeque::new(), track: TrackName::DEFAULT }
     }
 }
 
 impl<E: From<Event>> Outputs<E> {
     pub fn push(&mut self, output: Output<E>) {
-        self.0.push_back(Queued::Output(output));
+        self.queue.push_back(Queued::Output(output));
+    }
+
+    /// Has all that `act` asks for, and tells of, be about this track.
+    pub(crate) fn on_track<T>(&mut self, track: TrackName, act: impl FnOnce(&mut Self) -> T) -> T {
+        let before = std::mem::replace(&mut self.track, track);
+        let result = act(self);
+        self.track = before;
+        result
     }
 
     pub fn notice(&mut self, notice: Notice) {
-        self.0.push_back(Queued::Notice(notice));
+        self.queue.push_back(Queued::Notice(notice));
     }
 
     /// The next output. Any notices ahead of it are dropped.
     pub fn pop(&mut self) -> Option<Output<E>> {
-        let Queued::Output(output) = self.0.pop_front()? else { return self.pop() };
+        let Queued::Output(output) = self.queue.pop_front()? else { return self.pop() };
         Some(output)
     }
 
     /// The next notice, unless an output is ahead of it.
     pub fn pop_notice(&mut self) -> Option<Notice> {
-        match self.0.pop_front()? {
+        match self.queue.pop_front()? {
             Queued::Notice(notice) => return Some(notice),
-            output => self.0.push_front(output),
+            output => self.queue.push_front(output),
         }
         None
     }
@@ -55,7 +67,11 @@ impl<E: From<Event>> Outputs<E> {
     }
 
     pub fn event(&mut self, event: E) {
-        self.push(Output::Event(event));
+        self.event_of(self.track, event);
+    }
+
+    pub fn event_of(&mut self, track: TrackName, event: E) {
+        self.push(Output::Event(track, event));
     }
 
     pub fn disk_error(&mut self, error: &impl ToString) {
@@ -90,7 +106,7 @@ pub enum Notice {
     /// [annotate](crate::Node::annotate) them.
     Saving(Vec<Verified<Record>>, Option<Ticket>),
     /// The first save of a stage has ended, or it was on the disk at the start. [`Event::HeardStage`] follows.
-    StageSaved(Stage),
+    StageSaved(Box<Stage>),
     /// What this note of shore's tells of has taken effect.
     InForce(Bytes),
     /// The end of a job that only shore asks for.
@@ -116,26 +132,21 @@ pub enum Notice {
 #[derive(Debug)]
 pub enum Output<E = Event> {
     /// Seal it and send it, to one neighbour or to all in range.
-    Send {
-        to: Option<BoatId>,
-        datagram: Unsealed,
-    },
+    Send { to: Option<BoatId>, datagram: Unsealed },
     /// Run it on its lane, then call [`Node::handle_done`](crate::Node::handle_done).
     Job(Job),
-    /// Run the command, then call [`Node::handle_detector`](crate::Node::handle_detector). One at a time.
+    /// Run the command, then call [`Node::handle_detector`](crate::Node::handle_detector). One at a time on each track.
     Detector(DetectorCall),
-    /// Stop the running command before handling any further output, and give no answer for it.
-    AbortDetector,
+    /// Stop the track's running command before handling any further output, and give no answer for it.
+    AbortDetector(TrackName),
     /// Run the `health` command, beside any other, then call [`Node::handle_sample`](crate::Node::handle_sample).
     /// If it cannot be run, call [`Node::handle_no_sample`](crate::Node::handle_no_sample).
-    /// One at a time.
+    /// One at a time on each track.
     Sample(DetectorCall),
     /// `Ok` means synced. Shore's own records have tickets too, which nobody waits for.
-    Submitted {
-        ticket: Ticket,
-        result: Result<(), Unconfirmed>,
-    },
-    Event(E),
+    Submitted { ticket: Ticket, result: Result<(), Unconfirmed> },
+    /// An event that is about no track comes with the default one.
+    Event(TrackName, E),
 }
 
 impl Output {
@@ -144,16 +155,17 @@ impl Output {
             Self::Send { to, datagram } => Output::Send { to, datagram },
             Self::Job(job) => Output::Job(job),
             Self::Detector(call) => Output::Detector(call),
-            Self::AbortDetector => Output::AbortDetector,
+            Self::AbortDetector(track) => Output::AbortDetector(track),
             Self::Sample(call) => Output::Sample(call),
             Self::Submitted { ticket, result } => Output::Submitted { ticket, result },
-            Self::Event(event) => Output::Event(wrap(event)),
+            Self::Event(track, event) => Output::Event(track, wrap(event)),
         }
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct DetectorCall {
+    pub track: TrackName,
     pub hook: Hook,
     pub version: Version,
     /// Relative to the data folder.
@@ -205,6 +217,11 @@ pub enum Event {
     },
     /// The root has changed the fleet's keys or boats.
     HeardAmendment {
+        /// Counted from 1.
+        number: u32,
+    },
+    /// The root has added a track to the fleet, or changed a label or a track's key.
+    HeardDeclaration {
         /// Counted from 1.
         number: u32,
     },

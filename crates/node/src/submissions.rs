@@ -7,9 +7,8 @@ use driftnet_release::{BitSet, Chunk, Part, Record, Release, Verified};
 use driftnet_store::{Job, JobError};
 
 use crate::{
-    ledger::{Ledger, LedgerError},
     output::{Outputs, Ticket},
-    saves::{SILENT, Saves},
+    saves::SILENT,
 };
 
 /// More than can be handed over at once. It bounds what abandoned imports leave in memory.
@@ -44,29 +43,27 @@ pub(crate) struct Submission {
 }
 
 impl Submissions {
-    /// Returns the submission if its records can be saved at once. `vet` is given the base of a new release.
+    /// Returns the submission if its records can be saved at once.
     pub fn submit(
         &mut self,
-        (now, ticket): (Time, Ticket),
+        now: Time,
+        ticket: Ticket,
         out: &mut Outputs,
-        ledger: &Ledger,
-        saves: &Saves,
         BundlePart { records, chunks }: BundlePart,
-        vet: impl Fn(&Release) -> Result<(), LedgerError>,
     ) -> Option<Submission> {
         let release = records.iter().find_map(|record| record.content.release());
         let delta = release.filter(|_| !chunks.is_empty()).cloned();
         let submission = Submission { ticket, records, delta: delta.clone() };
         let Some(release) = delta else { return Some(submission) };
-        match self.check(ledger, saves, &release, vet) {
-            Ok(()) => {
-                let numbers = chunks.iter().flat_map(|chunk| release.places_of(chunk.hash)).collect();
-                self.saving_delta.push_back((Some(submission), numbers, now));
-                out.job(Job::SaveDelta(release, chunks));
-            }
-            Err(error) => out.answer(ticket, Err(error)),
-        }
+        let numbers = chunks.iter().flat_map(|chunk| release.places_of(chunk.hash)).collect();
+        self.saving_delta.push_back((Some(submission), numbers, now));
+        out.job(Job::SaveDelta(release, chunks));
         None
+    }
+
+    /// The releases whose chunks are being saved.
+    pub fn pending(&self) -> impl Iterator<Item = &Release> {
+        self.saving_delta.iter().flat_map(|(submission, ..)| submission).flat_map(|it| &it.delta)
     }
 
     /// They are being removed from the disk.
@@ -114,26 +111,5 @@ impl Submissions {
                 out.answer(submission.ticket, Err(format!("could not save the delta: {SILENT}")));
             }
         }
-    }
-
-    /// The delta of a release that the fleet knows is always welcome. A new release must follow the others.
-    fn check(
-        &self,
-        ledger: &Ledger,
-        saves: &Saves,
-        release: &Release,
-        vet: impl Fn(&Release) -> Result<(), LedgerError>,
-    ) -> Result<(), String> {
-        if ledger.releases().contains(&release) {
-            return Ok(());
-        }
-        let pending =
-            self.saving_delta.iter().flat_map(|(submission, ..)| submission).flat_map(|it| &it.delta);
-        let mut others =
-            pending.chain(saves.undecided().flat_map(|it| &it.delta)).filter(|it| *it != release);
-        if let Some(other) = others.find(|other| other.version >= release.version) {
-            return Err(format!("version {} is being published right now", other.version));
-        }
-        ledger.check_release(release).and_then(vet).map_err(|error| error.to_string())
     }
 }

@@ -8,8 +8,7 @@ use std::collections::BTreeSet;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BoatId, Envelopes, FrameKey, Hash, MAX_RECORD_SIZE, Member, Public, RecordId, ReleaseId, Roster, Version,
-    role,
+    BoatId, Envelopes, FrameKey, Hash, MAX_RECORD_SIZE, Member, Public, Roster, Rotation, role,
     signed::{self, Statement, kind},
 };
 
@@ -50,25 +49,6 @@ pub struct Keys {
     pub root: Public<role::Root>,
     pub release: Public<role::Release>,
     pub rollout: Public<role::Rollout>,
-}
-
-/// Closes one epoch and opens the next.
-///
-/// A signature does not say when it was made, so a retired key could go on signing "in the past". The
-/// rotation therefore lists the closed epoch's manifests and stages, and no others stand.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Rotation {
-    pub keys: Keys,
-    pub releases: BTreeSet<(Version, ReleaseId)>,
-    pub stages: BTreeSet<RecordId>,
-}
-
-impl Rotation {
-    /// Whether it keeps a release with this number.
-    pub(crate) fn keeps(&self, version: Version) -> bool {
-        let first = self.releases.range((version, ReleaseId(Hash([0; 32])))..).next();
-        first.is_some_and(|(kept, _)| *kept == version)
-    }
 }
 
 impl Change {

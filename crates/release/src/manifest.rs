@@ -1,12 +1,18 @@
 //! A manifest names a model, and the delta that makes it from an earlier one.
 
-use std::{fmt, ops::Deref, ops::Range, sync::Arc};
+use std::{
+    fmt,
+    ops::Deref,
+    ops::Range,
+    sync::{Arc, LazyLock},
+};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BitSet, Code, Description, Epoch, Hash, Verified, VerifyError, role,
-    signed::{Statement, kind},
+    BitSet, Code, Description, Direct, Epoch, Hash, Index, MemoryModel, TrackName, Verified, VerifyError,
+    role,
+    signed::{Statement, Tracked, kind},
 };
 
 /// A model is hashed, built and repaired in blocks of this size.
@@ -41,7 +47,7 @@ pub struct Manifest {
     pub version: Version,
     pub epoch: Epoch,
     pub model: Model,
-    /// Absent only for the factory version.
+    /// Absent only for a factory version that every station was provisioned with.
     pub delta: Option<Delta>,
     pub description: Description,
 }
@@ -140,10 +146,16 @@ impl Manifest {
         let Some(delta) = self.delta.as_ref().filter(|_| self.version > Version::FACTORY) else {
             return Err(VerifyError::Invalid("only the charter can name the factory version"));
         };
-        let sound = (1..=MAX_CHUNK_SIZE).contains(&delta.cut.chunk_size)
-            && Code::EXPANSIONS.contains(&delta.cut.expansion)
-            && (1..=MAX_CHUNKS).contains(&(delta.chunks.len() as u64))
-            && delta.len.div_ceil(delta.cut.chunk_size.into()) == delta.chunks.len() as u64;
+        delta.validate()
+    }
+}
+
+impl Delta {
+    pub(crate) fn validate(&self) -> Result<(), VerifyError> {
+        let sound = (1..=MAX_CHUNK_SIZE).contains(&self.cut.chunk_size)
+            && Code::EXPANSIONS.contains(&self.cut.expansion)
+            && (1..=MAX_CHUNKS).contains(&(self.chunks.len() as u64))
+            && self.len.div_ceil(self.cut.chunk_size.into()) == self.chunks.len() as u64;
         sound.then_some(()).ok_or(VerifyError::Invalid("its delta is too large, or cut wrongly"))
     }
 }
@@ -163,17 +175,50 @@ impl Statement for Manifest {
     type Signer = role::Release;
 }
 
-/// A verified manifest with its name. Cheap to clone.
+impl Tracked for Manifest {
+    const TRACK_KIND: u8 = kind::TRACK_MANIFEST;
+}
+
+/// A verified manifest with its name and its track. Cheap to clone.
 #[derive(Clone, PartialEq, Eq)]
-pub struct Release(Arc<(ReleaseId, Verified<Manifest>)>);
+pub struct Release(Arc<(ReleaseId, Verified<Manifest>, TrackName)>);
 
 impl Release {
-    pub(crate) fn new(id: ReleaseId, manifest: Verified<Manifest>) -> Self {
-        Self(Arc::new((id, manifest)))
+    pub(crate) fn new(id: ReleaseId, track: TrackName, manifest: Verified<Manifest>) -> Self {
+        Self(Arc::new((id, manifest, track)))
+    }
+
+    /// The base of a track's first delta, which every station has because [`MemoryModel::blank`] is part of the program.
+    /// It lets a new track's factory version travel as any other release does.
+    pub fn blank() -> &'static Self {
+        static BLANK: LazyLock<Release> = LazyLock::new(|| {
+            let manifest = Manifest {
+                version: Version::UNKNOWN,
+                epoch: Epoch::FIRST,
+                model: Index::of(&MemoryModel::blank(), &Direct).expect("one byte is a model").model(),
+                delta: None,
+                description: Description::default(),
+            };
+            Release::new(ReleaseId(Hash::of(b"driftnet blank")), TrackName::DEFAULT, Verified(manifest))
+        });
+        &BLANK
     }
 
     pub fn id(&self) -> ReleaseId {
         self.0.0
+    }
+
+    pub fn track(&self) -> TrackName {
+        self.0.2
+    }
+
+    /// Whether it is its track's version 1, which only the root can name.
+    pub fn is_factory(&self) -> bool {
+        self.version == Version::FACTORY
+    }
+
+    pub fn is_blank(&self) -> bool {
+        self.version == Version::UNKNOWN
     }
 }
 
@@ -187,6 +232,9 @@ impl Deref for Release {
 
 impl fmt::Debug for Release {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        if !self.track().is_default() {
+            write!(f, "{} ", self.track())?;
+        }
         write!(f, "version {} ({:?})", self.version, self.id().0)
     }
 }

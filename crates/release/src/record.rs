@@ -6,9 +6,9 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amendment, Change, Epoch, Hash, Manifest, Release, Secret, Stage, Trust, Verified, VerifyError, Version,
-    role,
-    signed::{self, Statement, kind},
+    Amendment, Change, Declared, Epoch, Hash, Manifest, Release, Secret, Stage, TrackName, Trust, Verified,
+    VerifyError, Version, role,
+    signed::{self, Statement, Tracked, kind},
 };
 
 /// Room for a manifest with the most chunks allowed.
@@ -23,6 +23,9 @@ pub struct RecordId(pub Hash);
 /// stand without having seen them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rollback {
+    /// The default track's name is not among the signed bytes: see [`Rollback::sign`].
+    #[serde(skip)]
+    pub track: TrackName,
     pub version: Version,
     /// The signer's.
     pub epoch: Epoch,
@@ -51,13 +54,17 @@ impl Rollback {
     /// Two stations that are out of touch can each publish under one number. The operator rolls back a number,
     /// so this forbids every release that has it, but for those of a later epoch.
     pub fn forbids(&self, release: &Release) -> bool {
-        self.version == release.version && self.epoch >= release.epoch
+        (self.version, self.track) == (release.version, release.track()) && self.epoch >= release.epoch
     }
 }
 
 impl Statement for Rollback {
     const KIND: u8 = kind::ROLLBACK;
     type Signer = role::Rollout;
+}
+
+impl Tracked for Rollback {
+    const TRACK_KIND: u8 = kind::TRACK_ROLLBACK;
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -67,11 +74,32 @@ pub enum Content {
     Stage(Stage),
     Rollback(Rollback),
     Amendment(Arc<Amendment>),
+    Declaration(Arc<Declared>),
 }
 
 impl Content {
+    /// The release that a manifest names, or the factory version of the track that a declaration founds.
     pub fn release(&self) -> Option<&Release> {
-        if let Self::Release(release) = self { Some(release) } else { None }
+        match self {
+            Self::Release(release) => Some(release),
+            Self::Declaration(declared) => declared.factory.as_ref(),
+            _ => None,
+        }
+    }
+
+    /// The track of a manifest, a stage or a rollback.
+    pub fn track(&self) -> Option<TrackName> {
+        match self {
+            Self::Release(release) => Some(release.track()),
+            Self::Stage(stage) => Some(stage.track),
+            Self::Rollback(rollback) => Some(rollback.track),
+            Self::Amendment(_) | Self::Declaration(_) => None,
+        }
+    }
+
+    /// Whether it is an amendment or a declaration. Those bear on every track, and other records may need them to verify.
+    pub fn is_roots(&self) -> bool {
+        self.track().is_none()
     }
 
     /// The version that the record is about.
@@ -80,7 +108,7 @@ impl Content {
             Self::Release(release) => Some(release.version),
             Self::Stage(stage) => Some(stage.version),
             Self::Rollback(rollback) => Some(rollback.version),
-            Self::Amendment(_) => None,
+            Self::Amendment(_) | Self::Declaration(_) => None,
         }
     }
 }
@@ -101,7 +129,7 @@ impl Record {
         match &self.content {
             Content::Rollback(rollback) => !forbids_all(rollback.version),
             Content::Amendment(amendment) => amendment.change.rotation().is_some(),
-            Content::Release(_) | Content::Stage(_) => false,
+            Content::Release(_) | Content::Stage(_) | Content::Declaration(_) => false,
         }
     }
 }
@@ -109,13 +137,24 @@ impl Record {
 // Signing goes back through `verify`, so nothing can be signed that the boats would refuse.
 
 impl Manifest {
+    /// Signs it as a release of the default track.
     pub fn sign(&self, key: &Secret<role::Release>, trust: &Trust) -> Result<Verified<Record>, VerifyError> {
-        trust.verify(signed::sign(self, key, trust.fleet()))
+        self.sign_for(TrackName::DEFAULT, key, trust)
+    }
+
+    pub fn sign_for(
+        &self,
+        track: TrackName,
+        key: &Secret<role::Release>,
+        trust: &Trust,
+    ) -> Result<Verified<Record>, VerifyError> {
+        trust.verify(self.clone().sign_on(track, key, trust.fleet()))
     }
 }
 
 impl Rollback {
+    /// The default track's has the kind that every program knows, and any other track's has a kind that names it.
     pub fn sign(&self, key: &Secret<role::Rollout>, trust: &Trust) -> Result<Verified<Record>, VerifyError> {
-        trust.verify(signed::sign(self, key, trust.fleet()))
+        trust.verify(self.clone().sign_on(self.track, key, trust.fleet()))
     }
 }

@@ -8,8 +8,9 @@ use driftnet_verdict::{Measurements, Runs};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BoatId, Diagnosis, Licence, Roster, Secret, Stamp, Trust, Verified, VerifyError, Version, role,
-    signed::{self, Statement, kind},
+    BoatId, Diagnosis, Licence, Public, Roster, Secret, Stamp, TrackName, Trust, Verified, VerifyError,
+    Version, role,
+    signed::{self, Statement, Tracked, kind},
 };
 
 /// Room for the most metrics that a stage can name. A report with one is about half of this.
@@ -19,6 +20,9 @@ const MAX_WITHOUT_MEASUREMENTS: usize = 200;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Report {
+    /// A boat reports on each track that it runs. The default track's name is not among the signed bytes.
+    #[serde(skip)]
+    pub track: TrackName,
     pub boat: BoatId,
     /// Drawn at each start of the daemon. No counter on a disk could be trusted never to go back.
     pub boot: u16,
@@ -127,6 +131,10 @@ impl Statement for Report {
     type Signer = role::Boat;
 }
 
+impl Tracked for Report {
+    const TRACK_KIND: u8 = kind::TRACK_REPORT;
+}
+
 impl Health {
     /// Whether the boat has got worse on a staged version, has left one for good, or could not load the one on trial.
     pub fn is_unhealthy(&self, state: &State) -> bool {
@@ -138,6 +146,7 @@ impl Report {
     /// The first report of a boat next to shore, with nothing to say beyond its state.
     pub fn new(boat: BoatId, state: State) -> Self {
         Self {
+            track: TrackName::DEFAULT,
             boat,
             boot: 0,
             serial: 1,
@@ -181,13 +190,14 @@ impl Report {
     /// Cuts the diagnosis's line, if the report would be too large with all of it.
     pub fn sign(&self, key: &Secret<role::Boat>, trust: &Trust) -> Bytes {
         let mut report = self.clone();
-        let size = signed::size(self);
+        let size =
+            signed::size(self) + if self.track.is_default() { 0 } else { 1 + self.track.as_str().len() };
         let measured =
             postcard::experimental::serialized_size(&self.health.measurements).expect("plain data");
         report
             .diagnosis
             .shorten(size.saturating_sub(MAX_REPORT_SIZE.min(MAX_WITHOUT_MEASUREMENTS + measured)));
-        signed::sign(&report, key, trust.fleet())
+        report.sign_on(self.track, key, trust.fleet())
     }
 
     /// What the bytes say, true or not. It spares checking a signature twice.
@@ -195,9 +205,9 @@ impl Report {
         if bytes.len() > MAX_REPORT_SIZE {
             return Err(VerifyError::Malformed);
         }
-        let report: Self = signed::peek(bytes)?;
+        let (track, report) = Self::peek_on(bytes)?;
         report.health.measurements.check().map_err(VerifyError::Invalid)?;
-        Ok(report)
+        Ok(Self { track, ..report })
     }
 
     /// For a boat, which has no roster.
@@ -206,17 +216,28 @@ impl Report {
         licence: &[u8],
         trust: &Trust,
     ) -> Result<Verified<Self>, VerifyError> {
-        Self::claimed(bytes)?;
+        let claimed = Self::claimed(bytes)?;
         let licence = Licence::verify(licence, trust)?;
-        let (report, _) = signed::verify::<Self>(bytes, &licence.key, trust.fleet())?;
+        let report = claimed.confirm(bytes, &licence.key, trust)?;
         let own = report.boat == licence.station;
-        own.then_some(Verified(report)).ok_or(VerifyError::Invalid("it speaks for another boat"))
+        own.then_some(report).ok_or(VerifyError::Invalid("it speaks for another boat"))
     }
 
     pub fn verify(bytes: &[u8], roster: &Roster, trust: &Trust) -> Result<Verified<Self>, VerifyError> {
         let claimed = Self::claimed(bytes)?;
         let member =
             roster.member(trust, claimed.boat).ok_or(VerifyError::Invalid("no such boat is enrolled"))?;
-        Ok(Verified(signed::verify(bytes, &member.key, trust.fleet())?.0))
+        claimed.confirm(bytes, &member.key, trust)
+    }
+
+    /// Checks the `bytes` that this report was read from.
+    fn confirm(
+        self,
+        bytes: &[u8],
+        key: &Public<role::Boat>,
+        trust: &Trust,
+    ) -> Result<Verified<Self>, VerifyError> {
+        trust.factory_of(self.track).ok_or(VerifyError::UnknownTrack(self.track))?;
+        Self::verify_on(bytes, key, trust.fleet()).map(|_| Verified(self))
     }
 }

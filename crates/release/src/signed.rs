@@ -11,7 +11,7 @@ use std::ops::Deref;
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{FleetId, Hash, Public, Role, Secret};
+use crate::{FleetId, Hash, Public, Role, Secret, TrackName};
 
 const LABEL: &[u8] = b"driftnet statement 1";
 pub(crate) const PREFIX_SIZE: usize = LABEL.len() + size_of::<FleetId>();
@@ -39,8 +39,12 @@ pub enum VerifyError {
     WrongKey(&'static str),
     #[error("it follows a change of keys that is not known here; import the fleet's amendments first")]
     Early,
+    #[error("it is of the track {0}, which is not known here; import the fleet's amendments first")]
+    UnknownTrack(TrackName),
     #[error("it was signed before the keys were rotated, and the rotation did not keep it; sign it again")]
     Outdated,
+    #[error("it is a label or a track that a rotation did not keep")]
+    Lapsed,
     #[error("it contradicts an amendment known here; the root key is stolen, or its folder is an old copy")]
     Fork,
     #[error("{0}")]
@@ -65,11 +69,49 @@ pub(crate) mod kind {
     pub const REPORT: u8 = 25;
     pub const MISSING_LIST: u8 = 30;
     pub const TESTIMONY: u8 = 31;
+    pub const DECLARATION: u8 = 40;
+    pub const TRACK_MANIFEST: u8 = 41;
+    pub const SCOPED_STAGE: u8 = 42;
+    pub const TRACK_ROLLBACK: u8 = 43;
+    pub const TRACK_REPORT: u8 = 44;
 }
 
 pub(crate) trait Statement: Serialize + DeserializeOwned {
     const KIND: u8;
     type Signer: Role;
+}
+
+/// A statement that can be about any track. Under its own kind it is about the default track. For any other it is signed
+/// as a second kind, behind the track's name, so that no program can take one track's for another's.
+pub(crate) trait Tracked: Statement + Clone {
+    const TRACK_KIND: u8;
+
+    fn sign_on(self, track: TrackName, key: &Secret<Self::Signer>, fleet: FleetId) -> Bytes {
+        if track.is_default() { sign(&self, key, fleet) } else { sign(&(track, self), key, fleet) }
+    }
+
+    /// Reads a statement of either kind without believing it.
+    fn peek_on(bytes: &[u8]) -> Result<(TrackName, Self), VerifyError> {
+        if bytes.first() == Some(&Self::KIND) {
+            return Ok((TrackName::DEFAULT, peek(bytes)?));
+        }
+        let (track, statement) = peek::<(TrackName, Self)>(bytes)?;
+        if track.is_default() { Err(VerifyError::Malformed) } else { Ok((track, statement)) }
+    }
+
+    /// Checks what [`peek_on`](Self::peek_on) has read, and returns its name.
+    fn verify_on(bytes: &[u8], key: &Public<Self::Signer>, fleet: FleetId) -> Result<Hash, VerifyError> {
+        if bytes.first() == Some(&Self::KIND) {
+            Ok(verify::<Self>(bytes, key, fleet)?.1)
+        } else {
+            Ok(verify::<(TrackName, Self)>(bytes, key, fleet)?.1)
+        }
+    }
+}
+
+impl<T: Tracked> Statement for (TrackName, T) {
+    const KIND: u8 = T::TRACK_KIND;
+    type Signer = T::Signer;
 }
 
 pub(crate) fn sign<T: Statement>(statement: &T, key: &Secret<T::Signer>, fleet: FleetId) -> Bytes {

@@ -99,6 +99,11 @@ pub struct MemoryModel {
 }
 
 impl MemoryModel {
+    /// The model of [`Release::blank`](crate::Release::blank). A model cannot be empty, so it has one byte.
+    pub fn blank() -> Self {
+        Self::single("blank", vec![Bytes::from_static(&[0])])
+    }
+
     pub fn single(path: &str, blocks: Vec<Bytes>) -> Self {
         let len = blocks.iter().map(|block| block.len() as u64).sum();
         Self { files: vec![ModelFile { path: path.to_owned(), len, executable: false }], blocks }

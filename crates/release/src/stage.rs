@@ -4,14 +4,20 @@ use driftnet_verdict::{self as verdict, Clock, Metric, Plan};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BitSet, BoatId, Epoch, FleetId, Hash, Public, Record, ReleaseId, Score, Secret, Trust, Verified,
-    VerifyError, Version, role,
+    BitSet, BoatId, Epoch, FleetId, Hash, Public, Record, ReleaseId, Score, Secret, Selection, TrackName,
+    Trust, Verified, VerifyError, Version, role,
     signed::{self, Statement, kind},
 };
 
 /// Lets these boats activate a release. Stages add up, so their order never matters.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stage {
+    /// A stage of the default track for the whole fleet is signed without this field and the next.
+    #[serde(skip)]
+    pub track: TrackName,
+    /// If there is one, the other fields speak of its boats as if they were the whole fleet.
+    #[serde(skip)]
+    pub audience: Option<Box<Audience>>,
     pub release: ReleaseId,
     pub version: Version,
     /// The signer's, which may be later than the release's.
@@ -28,6 +34,15 @@ pub struct Stage {
     pub excluded: BitSet,
     /// How long shore leaves the held-back boats out. Boats ignore this too, and wait for a stage that includes them.
     pub hold_back_s: u32,
+}
+
+/// The boats that a release is limited to, by their labels.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Audience {
+    /// Boats ignore this: it lets any shore draw the next stage.
+    pub selection: Selection,
+    /// Those that had the labels when the stage was signed, and those of the earlier stages.
+    pub boats: BitSet,
 }
 
 /// Names one order to try a release again. Of two, the greater is the later.
@@ -47,6 +62,8 @@ impl Stage {
     /// A stage for every boat, judged by its score with the usual soak and drop.
     pub fn for_all(release: ReleaseId, version: Version, epoch: Epoch) -> Self {
         Self {
+            track: TrackName::DEFAULT,
+            audience: None,
             release,
             version,
             epoch,
@@ -64,7 +81,21 @@ impl Stage {
     }
 
     pub fn includes(&self, boat: BoatId) -> bool {
-        self.for_verdict().includes(boat)
+        self.is_meant_for(boat) && self.for_verdict().includes(boat)
+    }
+
+    /// Whether this stage, or a wider one, could include the boat.
+    pub fn is_meant_for(&self, boat: BoatId) -> bool {
+        self.audience.as_ref().is_none_or(|audience| audience.boats.contains(boat.0))
+    }
+
+    /// Whether it includes every boat of its track that is not held back, those enrolled later too.
+    pub fn is_for_all(&self) -> bool {
+        self.boats.is_none() && self.audience.is_none()
+    }
+
+    pub fn selection(&self) -> Selection {
+        self.audience.as_ref().map(|audience| audience.selection.clone()).unwrap_or_default()
     }
 
     pub fn for_verdict(&self) -> verdict::Stage<'_> {
@@ -73,10 +104,21 @@ impl Stage {
 
     /// Signing goes back through `verify`, so nothing can be signed that the boats would refuse.
     pub fn sign(&self, key: &Secret<role::Rollout>, trust: &Trust) -> Result<Verified<Record>, VerifyError> {
-        trust.verify(signed::sign(self, key, trust.fleet()))
+        trust.verify(match self.is_scoped() {
+            true => signed::sign(
+                &ScopedStage(self.track, self.audience.clone(), self.clone()),
+                key,
+                trust.fleet(),
+            ),
+            false => signed::sign(self, key, trust.fleet()),
+        })
     }
 
-    /// Reads a stage of either kind, and returns it with its name. `key_of` gives an epoch's rollout key.
+    fn is_scoped(&self) -> bool {
+        !self.track.is_default() || self.audience.is_some()
+    }
+
+    /// Reads a stage of any kind, and returns it with its name. `key_of` gives an epoch's rollout key.
     pub(crate) fn verify(
         bytes: &[u8],
         fleet: FleetId,
@@ -86,6 +128,15 @@ impl Stage {
             let key = key_of(signed::peek::<PlainStage>(bytes)?.epoch)?;
             let (plain, name) = signed::verify::<PlainStage>(bytes, &key, fleet)?;
             (plain.into(), name)
+        } else if bytes.first() == Some(&kind::SCOPED_STAGE) {
+            let key = key_of(signed::peek::<ScopedStage>(bytes)?.2.epoch)?;
+            let (ScopedStage(track, audience, stage), name) = signed::verify(bytes, &key, fleet)?;
+            (
+                Some(Self { track, audience, ..stage })
+                    .filter(Self::is_scoped)
+                    .ok_or(VerifyError::Malformed)?,
+                name,
+            )
         } else {
             signed::verify::<Self>(bytes, &key_of(signed::peek::<Self>(bytes)?.epoch)?, fleet)?
         };
@@ -96,6 +147,15 @@ impl Stage {
         stage.plan.check().map_err(VerifyError::Invalid)?;
         Ok((stage, name))
     }
+}
+
+/// A stage of a track other than the default one, or for the boats with certain labels.
+#[derive(Serialize, Deserialize)]
+struct ScopedStage(TrackName, Option<Box<Audience>>, Stage);
+
+impl Statement for ScopedStage {
+    const KIND: u8 = kind::SCOPED_STAGE;
+    type Signer = role::Rollout;
 }
 
 /// The first kind of stage, which has no lots. Nothing signs one any more, but a signature cannot be migrated, so those

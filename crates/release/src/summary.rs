@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Epoch, Release, Trust, Verified, VerifyError, Version, role,
+    Epoch, Release, Trust, Verified, VerifyError, role,
     signed::{self, Statement, kind},
 };
 
@@ -43,13 +43,16 @@ impl Summary {
     }
 
     /// As a rollback does, it speaks of every release with such a number, but for those of a later epoch.
-    /// It never names the factory version.
+    /// It names neither the factory version, nor one of another track than the default.
     pub fn forbids(&self, release: &Release) -> bool {
         let mut oldest = None;
         let has_it = |run: &Run| {
             let newest = oldest.map_or(run.step, |oldest: u32| oldest.saturating_sub(run.step));
             (*oldest.insert(newest.saturating_sub(run.more))..=newest).contains(&release.version.0)
         };
-        release.version != Version::FACTORY && release.epoch <= self.epoch && self.runs.iter().any(has_it)
+        release.track().is_default()
+            && !release.is_factory()
+            && release.epoch <= self.epoch
+            && self.runs.iter().any(has_it)
     }
 }

@@ -9,8 +9,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amendment, BoatId, Change, Content, FrameKey, Generation, Hash, Keys, Manifest, Model, Public, Record,
-    RecordId, Release, ReleaseId, Rotation, Secret, Verified, VerifyError, Version, role,
+    Amendment, BoatId, Change, Content, Declared, FrameKey, Generation, Hash, Keys, Manifest, Model, Public,
+    Record, RecordId, Release, ReleaseId, Rotation, Secret, TrackName, Verified, VerifyError, Version, role,
     signed::{self, Statement, kind},
 };
 
@@ -55,13 +55,15 @@ impl Charter {
     }
 }
 
-/// A verified charter, and its amendments so far.
+/// A verified charter, and its amendments and declarations so far.
 #[derive(Clone, Debug)]
 pub struct Trust {
     charter: Charter,
     factory: Release,
     bytes: Bytes,
     chain: Vec<(RecordId, Arc<Amendment>)>,
+    /// Those that stand, oldest first.
+    pub(crate) declared: Vec<Arc<Declared>>,
 }
 
 impl Trust {
@@ -79,9 +81,10 @@ impl Trust {
         };
         Ok(Self {
             charter,
-            factory: Release::new(ReleaseId(name), Verified(manifest)),
+            factory: Release::new(ReleaseId(name), TrackName::DEFAULT, Verified(manifest)),
             bytes,
             chain: Vec::new(),
+            declared: Vec::new(),
         })
     }
 
@@ -98,7 +101,7 @@ impl Trust {
         self.charter.fleet()
     }
 
-    /// Version 1: always kept, and never rolled back.
+    /// The default track's version 1: always kept, and never rolled back.
     pub fn factory(&self) -> &Release {
         &self.factory
     }
@@ -106,12 +109,18 @@ impl Trust {
 
 /// The chain.
 impl Trust {
-    /// Follows the record if it is the next amendment. Returns whether it was.
+    /// Follows the record if it is the next amendment, or a new declaration. Returns whether it was.
     pub fn amend(&mut self, record: &Verified<Record>) -> bool {
-        let Content::Amendment(amendment) = &record.content else { return false };
-        let next = (amendment.place, amendment.previous) == self.next_link();
-        self.chain.extend(next.then(|| (record.id, amendment.clone())));
-        next
+        match &record.content {
+            Content::Amendment(amendment) if (amendment.place, amendment.previous) == self.next_link() => {
+                self.chain.push((record.id, amendment.clone()));
+                let kept = self.declared.iter().filter(|it| self.upholds_declaration(it));
+                self.declared = kept.cloned().collect();
+                true
+            }
+            Content::Declaration(declared) => self.declare(declared),
+            _ => false,
+        }
     }
 
     /// Oldest first.

@@ -10,27 +10,32 @@ use std::sync::Arc;
 use bytes::Bytes;
 
 use crate::{
-    Amendment, Content, Epoch, Hash, Keys, MAX_RECORD_SIZE, Manifest, Public, Record, RecordId, Release,
-    ReleaseId, Role, Rollback, Signature, Stage, Trust, Verified, VerifyError, Version,
-    signed::{self, kind},
+    Amendment, Content, Declaration, Epoch, Hash, Keys, MAX_RECORD_SIZE, Manifest, Public, Record, RecordId,
+    Release, ReleaseId, Role, Rollback, Signature, Stage, TrackName, Trust, Verified, VerifyError, Version,
+    signed::{self, Tracked, kind},
 };
 
 impl Trust {
     pub fn verify(&self, bytes: Bytes) -> Result<Verified<Record>, VerifyError> {
         let (content, name) = match bytes.first().filter(|_| bytes.len() <= MAX_RECORD_SIZE) {
-            Some(&kind::MANIFEST) => self.verify_manifest(&bytes)?,
-            Some(&(kind::STAGE | kind::PLAIN_STAGE)) => self.verify_stage(&bytes)?,
-            Some(&kind::ROLLBACK) => self.verify_rollback(&bytes)?,
+            Some(&(kind::MANIFEST | kind::TRACK_MANIFEST)) => self.verify_manifest(&bytes)?,
+            Some(&(kind::STAGE | kind::PLAIN_STAGE | kind::SCOPED_STAGE)) => self.verify_stage(&bytes)?,
+            Some(&(kind::ROLLBACK | kind::TRACK_ROLLBACK)) => self.verify_rollback(&bytes)?,
             Some(&kind::AMENDMENT) => self.verify_amendment(&bytes)?,
+            Some(&kind::DECLARATION) => self.verify_declaration(&bytes)?,
             _ => return Err(VerifyError::Malformed),
         };
         let record = Record { id: RecordId(name), content, bytes };
         self.upholds(&record).then_some(Verified(record)).ok_or(VerifyError::Outdated)
     }
 
-    /// Follows the amendments among `records`, and returns those that stand, amendments first and in order.
+    /// Follows the amendments and declarations among `records`. Returns the records that stand: the amendments in order,
+    /// then the declarations, and then the rest.
     pub fn replay(&mut self, mut records: Vec<Bytes>) -> Vec<Verified<Record>> {
-        records.sort_by_cached_key(|bytes| signed::peek::<Amendment>(bytes).map_or(u32::MAX, |a| a.place));
+        records.sort_by_cached_key(|bytes| {
+            let place = signed::peek::<Amendment>(bytes).map_or(u32::MAX, |amendment| amendment.place);
+            (place, signed::peek::<Declaration>(bytes).is_err())
+        });
         let follow = |bytes| self.verify(bytes).ok().inspect(|record| _ = self.amend(record));
         records.into_iter().filter_map(follow).collect()
     }
@@ -45,29 +50,32 @@ impl Trust {
     pub fn upholds(&self, record: &Record) -> bool {
         match &record.content {
             Content::Release(release) => self.upholds_release(release),
-            Content::Stage(stage) => {
-                stage.epoch == self.epoch()
-                    || self.closing(stage.epoch).is_some_and(|closing| closing.stages.contains(&record.id))
-            }
+            Content::Stage(stage) => self.is_open_or_lists(stage.epoch, record.id),
             Content::Rollback(rollback) => {
                 rollback.epoch == self.epoch() || self.upholds_old_rollback(rollback)
             }
             Content::Amendment(amendment) => self.fits(amendment, record.id),
+            Content::Declaration(declared) => self.upholds_declaration(declared),
         }
     }
 
+    /// Whether the epoch is the present one, or the rotation that closed it kept this stage or declaration.
+    pub(crate) fn is_open_or_lists(&self, epoch: Epoch, record: RecordId) -> bool {
+        epoch == self.epoch() || self.closing(epoch).is_some_and(|closing| closing.stages.contains(&record))
+    }
+
     pub fn upholds_release(&self, release: &Release) -> bool {
-        let listed = (release.version, release.id());
         release.epoch == self.epoch()
-            || release.id() == self.factory().id()
-            || self.closing(release.epoch).is_some_and(|closing| closing.releases.contains(&listed))
+            || release.is_factory()
+            || self.closing(release.epoch).is_some_and(|closing| closing.keeps(release))
     }
 
     /// A crew on an island may have signed one that the root never saw, so these cannot be listed. One stands for
     /// as long as it forbids a release that stands.
     fn upholds_old_rollback(&self, rollback: &Rollback) -> bool {
         let mut by_then = self.rotations().take(rollback.epoch.0 as usize);
-        rollback.epoch < self.epoch() && by_then.any(|rotation| rotation.keeps(rollback.version))
+        rollback.epoch < self.epoch()
+            && by_then.any(|rotation| rotation.keeps_number(rollback.track, rollback.version))
     }
 
     /// The key that made this signature, if a record with this name could stand under it. It can be asked before the
@@ -76,41 +84,46 @@ impl Trust {
         fn check<R: Role>(key: Public<R>, name: Hash, signature: &Signature) -> Option<[u8; 32]> {
             key.signed(&name.0, signature).then_some(*key.as_bytes())
         }
+        let by_any_key_of = |epoch| {
+            let Keys { root, rollout, .. } = self.keys_of(epoch)?;
+            let mut of_tracks = self.tracks().into_iter().flat_map(|track| self.release_keys(track, epoch));
+            (of_tracks.find_map(|release| check(release, name, signature)))
+                .or_else(|| check(root, name, signature))
+                .or_else(|| check(rollout, name, signature))
+        };
         let listed = self.rotations().zip(Epoch::FIRST.0..).find_map(|(rotation, epoch)| {
-            if rotation.stages.contains(&RecordId(name)) {
-                check(self.keys_of(Epoch(epoch))?.rollout, name, signature)
-            } else if rotation.releases.iter().any(|(_, release)| release.0 == name) {
-                check(self.keys_of(Epoch(epoch))?.release, name, signature)
-            } else {
-                None
-            }
+            let is_listed = rotation.stages.contains(&RecordId(name))
+                || rotation.releases.iter().any(|(_, release)| release.0 == name);
+            is_listed.then(|| by_any_key_of(Epoch(epoch)))?
         });
-        let Keys { root, release, rollout } = self.keys();
-        listed
-            .or_else(|| check(release, name, signature))
-            .or_else(|| check(root, name, signature))
-            .or_else(|| check(rollout, name, signature))
+        listed.or_else(|| by_any_key_of(self.epoch()))
     }
 
     fn verify_manifest(&self, bytes: &[u8]) -> Result<(Content, Hash), VerifyError> {
-        let keys = self.known_keys(signed::peek::<Manifest>(bytes)?.epoch)?;
-        let (manifest, name) = signed::verify::<Manifest>(bytes, &keys.release, self.fleet())?;
+        let (track, manifest) = Manifest::peek_on(bytes)?;
+        self.known_track(track)?;
+        let by_each = self
+            .release_keys(track, manifest.epoch)
+            .map(|key| Manifest::verify_on(bytes, &key, self.fleet()));
+        let name = by_each.reduce(Result::or).ok_or(VerifyError::Early)??;
         manifest.validate()?;
-        Ok((Content::Release(Release::new(ReleaseId(name), Verified(manifest))), name))
+        Ok((Content::Release(Release::new(ReleaseId(name), track, Verified(manifest))), name))
     }
 
     fn verify_stage(&self, bytes: &[u8]) -> Result<(Content, Hash), VerifyError> {
         let (stage, name) = Stage::verify(bytes, self.fleet(), |epoch| Ok(self.known_keys(epoch)?.rollout))?;
+        self.known_track(stage.track)?;
         Ok((Content::Stage(stage), name))
     }
 
     fn verify_rollback(&self, bytes: &[u8]) -> Result<(Content, Hash), VerifyError> {
-        let keys = self.known_keys(signed::peek::<Rollback>(bytes)?.epoch)?;
-        let (rollback, name) = signed::verify::<Rollback>(bytes, &keys.rollout, self.fleet())?;
+        let (track, rollback) = Rollback::peek_on(bytes)?;
+        let name = Rollback::verify_on(bytes, &self.known_keys(rollback.epoch)?.rollout, self.fleet())?;
+        self.known_track(track)?;
         if rollback.version == Version::FACTORY {
             return Err(VerifyError::Invalid("the factory version cannot be rolled back"));
         }
-        Ok((Content::Rollback(rollback), name))
+        Ok((Content::Rollback(Rollback { track, ..rollback }), name))
     }
 
     fn verify_amendment(&self, bytes: &[u8]) -> Result<(Content, Hash), VerifyError> {
@@ -122,7 +135,11 @@ impl Trust {
         Ok((Content::Amendment(Arc::new(amendment)), name))
     }
 
-    fn known_keys(&self, epoch: Epoch) -> Result<Keys, VerifyError> {
+    fn known_track(&self, track: TrackName) -> Result<(), VerifyError> {
+        self.factory_of(track).map(drop).ok_or(VerifyError::UnknownTrack(track))
+    }
+
+    pub(crate) fn known_keys(&self, epoch: Epoch) -> Result<Keys, VerifyError> {
         self.keys_of(epoch).ok_or(VerifyError::Early)
     }
 }

@@ -38,9 +38,20 @@ pub enum Alert {
     UnrecordedRollback(Version),
 }
 
+impl Alert {
+    /// The others are about shore or the fleet. Every track shows them, and only the default one logs them.
+    pub fn is_about_a_track(&self) -> bool {
+        use Alert::*;
+        matches!(
+            self,
+            Recalled(_) | Twins(_) | StageVoided(_) | BytesLost(_) | OlderInDoubt(_) | Stuck(_) | HearsNoBoat
+        )
+    }
+}
+
 impl Shore {
     pub(crate) fn alerts(&self, now: Time) -> Vec<Alert> {
-        let ledger = self.node.ledger();
+        let ledger = self.node.ledger_of(self.track);
         let live = ledger.newest_live();
         let standing_by = self.second_shore.leads();
         let of_fleet = [
@@ -50,7 +61,7 @@ impl Shore {
             self.hears_no_boat(now).then_some(Alert::HearsNoBoat),
             self.credentials.key(ledger).err().map(|_| Alert::NoRolloutKey),
             self.node.cannot_save().map(|_| Alert::CannotSave),
-            self.state.steering.stuck().map(Alert::Stuck),
+            self.state.track(self.track).steering.stuck().map(Alert::Stuck),
             self.second_shore.is_running().then_some(Alert::SecondShore { standing_by }),
         ];
         let name = |boat| Some(self.credentials.roster.member(ledger.trust(), boat)?.name.clone());
@@ -66,14 +77,16 @@ impl Shore {
     }
 
     fn hears_no_boat(&self, now: Time) -> bool {
-        let is_watching = self.node.ledger().on_trial().is_some() || self.state.rollout().is_some();
+        let is_watching = self.node.ledger_of(self.track).on_trial().is_some()
+            || self.state.track(self.track).rollout().is_some();
         let last = self.reports.last_heard().max(self.second_shore.last_ran);
         is_watching && now - last.unwrap_or(self.started) >= LATELY
     }
 
     /// Writes in the audit log which alerts have begun and ended. One that outlasts a restart is written again.
     pub(crate) fn log_alerts(&mut self) {
-        let (alerts, version) = (self.alerts(self.now), self.node.ledger().releases()[0].version);
+        let (mut alerts, version) = (self.alerts(self.now), self.newest_version());
+        alerts.retain(|alert| self.track.is_default() || alert.is_about_a_track());
         let before = std::mem::replace(&mut self.troubles.alerted, alerts.clone());
         let ended = before.iter().filter(|alert| !alerts.contains(alert)).cloned().map(AuditAction::Cleared);
         let begun = alerts.iter().filter(|alert| !before.contains(alert)).cloned().map(AuditAction::Alerted);

@@ -35,7 +35,7 @@ impl Shore {
     }
 
     pub(crate) fn roll_back(&mut self, ticket: Ticket, version: Version, by: Author) -> Result<(), Refusal> {
-        let ledger = self.node.ledger();
+        let ledger = self.node.ledger_of(self.track);
         let record = signing::rollback(self.credentials.key(ledger)?, ledger, version)?;
         self.issue(record, by, ticket);
         Ok(())

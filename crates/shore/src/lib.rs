@@ -4,6 +4,7 @@
 //! which is either.
 //!
 //! - `shore`, `station`, `event`: the wrapping, and shore's own events.
+//! - `tracks`: how shore attends to each track in turn.
 //! - `signing`: what may be signed.
 //! - `report_table`, `boots`, `missing_lists`: what the boats have reported, and telling them so.
 //! - `rollout`: drawing stages, judging them, and the steps that follow from a verdict.
@@ -31,6 +32,7 @@ mod shore;
 mod signing;
 mod state;
 mod station;
+mod tracks;
 mod troubles;
 mod view;
 

@@ -75,8 +75,9 @@ impl Shore {
     pub(crate) fn call_missing_list(&mut self) {
         let (ledger, (_, at_sea)) = (self.node.ledger(), self.node.latest_list());
         let Ok(key) = self.credentials.key(ledger) else { return self.ask_which_starts_run() };
-        let (clock, is_wanted) = (self.verdict_clock().0, self.judging.wanted().next().is_some());
-        let lists = &mut self.missing_lists;
+        let mut judgings = self.other_tracks.values().map(|track| &track.judging).chain([&self.judging]);
+        let (clock, is_wanted) = (self.verdict_clock().0, judgings.any(|it| it.wanted().next().is_some()));
+        let lists = &self.missing_lists;
         // After a start, the boats hold a missing-report list of an earlier boot, and heed only a higher number.
         let standing = lists.last.as_ref().filter(|last| last.stamp == at_sea);
         let waited = self.now - lists.called_at;
@@ -85,6 +86,7 @@ impl Shore {
         }
         let roster = self.credentials.roster(ledger);
         let mut list = draw_up(&roster, &self.reports, self.judging.wanted().collect(), self.now);
+        self.add_other_tracks(&mut list);
         (list.signer, list.clock) = (self.second_shore.signer(), clock);
         let pages = pages_in_turn(&roster, lists.last.as_ref());
         let changed = pages.iter().find(|&&page| standing.is_none_or(|last| !last.agrees_on(page, &list)));
@@ -93,11 +95,12 @@ impl Shore {
             changed.is_none() && (&last.polled, last.signer) == (&list.polled, list.signer)
         };
         let is_urgent = self.reports.suspects_a_clone() || is_wanted && waited >= REPEAT_FOR_A_VERDICT;
-        lists.repeat = match standing.filter(|_| !is_urgent) {
+        self.missing_lists.repeat = match standing.filter(|_| !is_urgent) {
             Some(last) if is_repeat(last) && waited < lists.repeat => return,
             Some(last) if is_repeat(last) => backoff(lists.repeat, 1, HEARTBEAT),
             _ => FIRST_REPEAT,
         };
+        let lists = &mut self.missing_lists;
         // After a rotation any number would do. But a late report that names an old list must not pass for a new one.
         let own = Some(lists.stamp().number).filter(|&number| number < USED_UP).unwrap_or(0);
         let number = at_sea.number.max(own).saturating_add(1);
@@ -110,6 +113,19 @@ impl Shore {
         self.node.flood_list(&list.sign(key, self.node.ledger().trust()));
         self.reports.note_stamp(self.now, list.stamp);
         (lists.last, lists.called_at) = (Some(list.after(lists.last.as_ref())), self.now);
+    }
+
+    /// One list serves all tracks, so it names a boat if any track would.
+    fn add_other_tracks(&self, list: &mut MissingList) {
+        let mut polls: Vec<_> = list.polled.drain(..).enumerate().collect();
+        for (roster, track) in self.other_tracks() {
+            let its = draw_up(&roster, &track.reports, track.judging.wanted().collect(), self.now);
+            list.unhealthy.add(&its.unhealthy);
+            list.awaited.add(&its.awaited);
+            polls.extend(its.polled.into_iter().enumerate());
+        }
+        polls.sort_by_key(|&(rank, _)| rank);
+        list.polled = polls.into_iter().map(|(_, boat)| boat).take(MOST_POLLED).collect();
     }
 }
 

@@ -111,6 +111,14 @@ impl ReportTable {
         self.stamp = stamp;
     }
 
+    /// Takes on what the default track's table has been told of shore's lists, which serve every track.
+    pub(crate) fn follow_lists_of(&mut self, main: &Self) {
+        self.boot = main.boot;
+        if let Some(&(stamp, signed_at)) = main.signed.iter().find(|(stamp, _)| *stamp == main.stamp) {
+            self.note_stamp(signed_at, stamp);
+        }
+    }
+
     /// Ignores a report that is a repeat, or was overtaken on its way.
     pub fn enter(&mut self, now: Time, report: Verified<Report>) {
         let signs_lists = self.stamp.shore_boot == self.boot;

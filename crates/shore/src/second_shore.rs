@@ -10,7 +10,7 @@
 use std::time::Duration;
 
 use driftnet_base::{Time, seconds};
-use driftnet_release::{MissingList, Signer, Stamp, Version};
+use driftnet_release::{MissingList, Signer, Stamp, TrackName, Version};
 
 /// How often the shore that stands by signs a missing-report list, which the other answers with one of its own.
 pub(crate) const REMIND_EVERY: Duration = seconds(30);
@@ -59,9 +59,11 @@ impl SecondShore {
         self.running.is_some()
     }
 
-    /// Whether the other shore leads, and would even if this one were told to stage that version.
-    pub fn is_in_charge_of(&self, version: Version) -> bool {
-        self.leads() && self.running.is_some_and(|(other, _)| other.staging >= Some(version))
+    /// Whether the other shore leads, and would even if this one were told to stage that version. Only the default
+    /// track's versions bear on who leads.
+    pub fn is_in_charge_of(&self, track: TrackName, version: Version) -> bool {
+        let rank = Some(version).filter(|_| track.is_default());
+        self.leads() && self.running.is_some_and(|(other, _)| other.staging >= rank)
     }
 
     /// Whether the other shore leads. The one that the operator is using does. Otherwise chance decides, in the same

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use driftnet_base::seconds;
 use driftnet_node::{Node, Notice, Output, Outputs, Settings, Time};
-use driftnet_release::Report;
+use driftnet_release::{Report, TrackName};
 use driftnet_store::Contents;
 
 use crate::{
@@ -17,6 +17,7 @@ use crate::{
     recovery::Recovery,
     rollout::Judging,
     second_shore::SecondShore,
+    tracks::OtherTracks,
     troubles::Troubles,
 };
 
@@ -50,6 +51,10 @@ pub struct Shore {
     pub(crate) reports: ReportTable,
     pub(crate) judging: Judging,
     pub(crate) look_at: Time,
+
+    /// The track that shore is attending to, whose `troubles`, `tracker`, `reports` and `judging` those above are.
+    pub(crate) track: TrackName,
+    pub(crate) other_tracks: OtherTracks,
 }
 
 /// One moment, on the node's clock and on the wall's.
@@ -99,12 +104,14 @@ impl Shore {
             tracker: None,
             judging: Judging::new(now, unix_s),
             look_at: now,
+            track: TrackName::DEFAULT,
+            other_tracks: OtherTracks::new(),
         };
         shore.state.follow(&shore.log, &mut shore.revision);
         if second_is_blank {
-            shore.handle_blank_second();
+            shore.on_each_track(Self::handle_blank_second);
         }
-        shore.log_lost_rollbacks();
+        shore.on_each_track(Self::log_lost_rollbacks);
         shore
     }
 
@@ -138,10 +145,10 @@ impl Shore {
                 let Ok(report) = Report::verify(&bytes, &self.credentials.roster, ledger.trust()) else {
                     return;
                 };
-                self.reports.enter(self.now, report);
+                self.on_track(report.track, |shore| shore.reports.enter(shore.now, report));
             }
             Notice::Saving(records, ticket) => self.annotate(records, ticket),
-            Notice::StageSaved(stage) => self.announce_cohort(&stage),
+            Notice::StageSaved(stage) => self.on_track(stage.track, |shore| shore.announce_cohort(&stage)),
             Notice::InForce(note) => self.handle_committed(&note),
             Notice::Archived(result) => self.handle_archived(result),
             Notice::SecondAnswered { found, was_read, was_blank } => {
@@ -165,9 +172,9 @@ impl Shore {
             None => self.take_a_step(),
             Some(since) if self.now - since >= DISK_PATIENCE => {
                 if self.watch_if_due() {
-                    self.log_alerts();
+                    self.on_each_track(Self::log_alerts);
                 }
-                self.recall_if_sick();
+                self.on_any_track(Self::recall_if_sick);
                 self.refuse_overdue_orders();
             }
             Some(_) => {}
@@ -176,22 +183,28 @@ impl Shore {
 
     fn take_a_step(&mut self) {
         if self.rejoin_if_forked()
-            || self.repeat_rollback()
-            || self.send_committed_stage()
-            || self.log_withdrawals()
+            || self.on_any_track(Self::repeat_rollback)
+            || self.on_any_track(Self::send_committed_stage)
+            || self.on_any_track(Self::log_withdrawals)
             || self.sign_next_order()
         {
             return;
         }
         if self.watch_if_due() {
             self.log_catching_up();
-            self.follow_delivery();
-            self.watch_for_lost_bytes();
-            self.log_boats_without_fallback();
-            self.log_alerts();
+            self.on_each_track(|shore| {
+                shore.follow_delivery();
+                shore.watch_for_lost_bytes();
+                shore.log_boats_without_fallback();
+                shore.log_alerts();
+            });
         }
-        if !self.recall_if_sick() {
-            self.steer();
+        if !self.on_any_track(Self::recall_if_sick) {
+            // Any later entry would void a stage that is still on its way to the disk.
+            self.on_any_track(|shore| {
+                shore.steer();
+                shore.node.is_saving()
+            });
         }
     }
 }

@@ -18,9 +18,11 @@ impl Credentials {
         Self { keys, roster }
     }
 
-    /// The fleet as it is now, after enrolments and revocations.
+    /// The boats that run the ledger's track, after enrolments and revocations.
     pub fn roster(&self, ledger: &Ledger) -> Roster {
-        self.roster.amended(ledger.trust())
+        let mut roster = self.roster.amended(ledger.trust());
+        roster.boats.retain(|boat| ledger.trust().is_run_by(ledger.track(), boat.id));
+        roster
     }
 
     /// The one that is in force.
@@ -37,7 +39,8 @@ pub fn rollback(
     version: Version,
 ) -> Result<Verified<Record>, Refusal> {
     published(ledger, version)?;
-    Ok(Rollback { version, epoch: ledger.trust().epoch() }.sign(key, ledger.trust())?)
+    Ok(Rollback { track: ledger.track(), version, epoch: ledger.trust().epoch() }
+        .sign(key, ledger.trust())?)
 }
 
 /// The one release that a stage of this version would be for.

@@ -3,6 +3,7 @@
 use std::ops::{Deref, DerefMut};
 
 use driftnet_node::{BundlePart, Node, Output, Settings, Ticket, Time};
+use driftnet_release::TrackName;
 use driftnet_store::Contents;
 
 use crate::{Credentials, Event, FleetView, Order, Refusal, Shore, shore::WallClock};
@@ -45,16 +46,16 @@ impl Station {
         ticket
     }
 
-    /// Takes an order from the operator, which [`Output::Submitted`] answers. A boat refuses every order.
+    /// Takes an order for the default track, which [`Output::Submitted`] answers. A boat refuses every order.
     pub fn order(&mut self, now: Time, order: Order) -> Ticket {
-        self.order_as(now, order, None)
+        self.order_as(now, TrackName::DEFAULT, order, None)
     }
 
-    /// As [`order`](Self::order), with the name that the audit log is to give.
-    pub fn order_as(&mut self, now: Time, order: Order, who: Option<String>) -> Ticket {
+    /// As [`order`](Self::order), for any track, with the name that the audit log is to give.
+    pub fn order_as(&mut self, now: Time, track: TrackName, order: Order, who: Option<String>) -> Ticket {
         match self {
             Self::Boat(node) => node.refuse(Refusal::NotShore.to_string()),
-            Self::Shore(shore) => shore.order(now, order, who),
+            Self::Shore(shore) => shore.order(now, track, order, who),
         }
     }
 
@@ -65,9 +66,18 @@ impl Station {
         }
     }
 
-    /// All that shore knows of the fleet. A boat has no such view.
+    /// All that shore knows of the default track. A boat has no such view.
     pub fn fleet(&self, now: Time) -> Option<FleetView> {
         if let Self::Shore(shore) = self { Some(shore.view(now)) } else { None }
+    }
+
+    /// The same for any track that is among the node's ledgers.
+    pub fn fleet_on(&mut self, now: Time, track: TrackName) -> Option<FleetView> {
+        if let Self::Shore(shore) = self {
+            Some(shore.on_track(track, |shore| shore.view(now)))
+        } else {
+            None
+        }
     }
 }
 

@@ -1,7 +1,7 @@
 //! All that shore knows of the fleet, as one value for the operator's tools.
 
 use driftnet_release::{
-    BoatId, Report, Score, State, Version, Waiting,
+    BoatId, Label, Report, Score, Selection, State, TrackName, Version, Waiting,
     verdict::{Clock, Metric},
 };
 use serde::{Deserialize, Serialize};
@@ -9,8 +9,10 @@ use serde::{Deserialize, Serialize};
 use crate::{Alert, Delivery, Entry, Finding, History, Rollout, Shore, Watch};
 use driftnet_node::Time;
 
+/// Of one track.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FleetView {
+    pub track: TrackName,
     /// When the view was taken, by the clock that dates the audit log.
     pub unix_s: u64,
     /// False after a start, until records have been compared with a boat. Only rollbacks are signed meanwhile.
@@ -23,10 +25,10 @@ pub struct FleetView {
     pub trial: Option<TrialView>,
     /// Of the newest live release, unless that is the factory's.
     pub delivery: Option<Delivery>,
-    /// The whole roster.
+    /// Every boat that runs the track.
     pub boats: Vec<BoatView>,
     pub history: History,
-    /// The latest entries, oldest first.
+    /// The latest entries that bear on the track, oldest first.
     pub audit: Vec<Entry>,
 }
 
@@ -35,6 +37,8 @@ pub struct TrialView {
     pub version: Version,
     pub percent: f64,
     pub watch: Watch,
+    /// The labels that the version is limited to.
+    pub labels: Selection,
     /// `None` in the second after the stage is signed.
     pub finding: Option<Finding>,
     /// The boats that the operator has left out of the stages below 100%. The stage of 100% has taken them in.
@@ -49,6 +53,7 @@ pub struct TrialView {
 pub struct BoatView {
     pub id: BoatId,
     pub name: String,
+    pub labels: Vec<Label>,
     /// Whether a stage of the version on trial includes it.
     pub staged: bool,
     /// Its latest report since shore started, and how long ago that arrived.
@@ -72,9 +77,27 @@ pub struct BoatView {
     pub no_model: bool,
 }
 
+impl FleetView {
+    /// The boats that a version is meant for, by the labels of its stages or of its rollout.
+    pub fn audience(&self, version: Version) -> impl Iterator<Item = &BoatView> {
+        let labels = self.labels_of(version);
+        self.boats
+            .iter()
+            .filter(move |boat| labels.is_none_or(|it| it.picks(|label| boat.labels.contains(label))))
+    }
+
+    /// The labels that a version is limited to, if it is, and is on trial or rolling out.
+    pub fn labels_of(&self, version: Version) -> Option<&Selection> {
+        let staged = self.trial.as_ref().filter(|it| it.version == version).map(|it| &it.labels);
+        let planned =
+            self.rollout.as_ref().filter(|it| it.version == version).map(|it| &it.plan.picks.labels);
+        staged.or(planned).filter(|labels| !labels.is_everyone())
+    }
+}
+
 impl Shore {
     pub(crate) fn view(&self, now: Time) -> FleetView {
-        let ledger = self.node.ledger();
+        let ledger = self.node.ledger_of(self.track);
         let on_trial = ledger.on_trial();
         let first_stage =
             on_trial.and_then(|(it, _)| ledger.stages(it).iter().map(|it| it.plan.signed_at).min());
@@ -91,6 +114,7 @@ impl Shore {
             BoatView {
                 id,
                 name: member.name,
+                labels: ledger.trust().labels_of(id).into_iter().cloned().collect(),
                 staged: on_trial.is_some_and(|(release, _)| ledger.allows(release, id)),
                 report: reports.report(id).cloned(),
                 heard_s_ago: silence.map(|silence| silence.as_secs()),
@@ -110,6 +134,7 @@ impl Shore {
         let trial = on_trial.map(|(_, stage)| TrialView {
             version: stage.version,
             percent: stage.percent,
+            labels: stage.selection(),
             watch: Watch::of(&stage.plan),
             finding: self.judging.trial(stage).map(|trial| trial.finding.clone()),
             excluded: stage.excluded.iter().map(BoatId).collect(),
@@ -117,16 +142,17 @@ impl Shore {
             held_for_s: self.hold_back_left_s(stage),
         });
         FleetView {
+            track: self.track,
             recovered: self.recovery.has_met_a_boat,
             unix_s: self.clock.unix_s(now),
             restored: self.is_behind(),
             alerts: self.alerts(now),
-            rollout: self.state.rollout().cloned(),
+            rollout: self.state.track(self.track).rollout().cloned(),
             trial,
             delivery: self.tracker.as_ref().map(|tracker| tracker.delivery.clone()),
             boats: boats.collect(),
-            history: self.state.history(),
-            audit: self.log.entries().to_vec(),
+            history: self.state.track(self.track).history(),
+            audit: self.log.entries().iter().filter(|entry| entry.bears_on(self.track)).cloned().collect(),
         }
     }
 }

@@ -7,10 +7,10 @@
 
 use std::{io, path::Path};
 
-use driftnet_release::{BitSet, Part, Patch, Release};
+use driftnet_release::{BitSet, Index, MemoryModel, ModelSource, Part, Patch, Release};
 
 use crate::{
-    JobError, Lacks, ModelFiles, Store,
+    JobError, Lacks, Store,
     durable::or_later,
     files::{fill_folder, write_model},
     paths::{VERSIONS, spare_link, version_folder},
@@ -126,10 +126,21 @@ impl Store {
         &'a self,
         release: &'a Release,
         base: &Release,
-    ) -> Option<(Patch<'a>, ModelFiles)> {
-        let (hashes, base_index) = (&release.delta.as_ref()?.chunks, self.index_or_rescan(base).ok()?);
+    ) -> Option<(Patch<'a>, Box<dyn ModelSource>)> {
+        let hashes = &release.delta.as_ref()?.chunks;
+        let (base_index, base_model) = self.open_base(base)?;
         let fetch = move |number| self.loose(release, Part::Delta, number, hashes[usize::from(number)]).ok();
-        Some((Patch::open(release, &base_index, fetch, &*self.math)?, self.files(base, &base_index)))
+        Some((Patch::open(release, &base_index, fetch, &*self.math)?, base_model))
+    }
+
+    fn open_base(&self, base: &Release) -> Option<(Index, Box<dyn ModelSource>)> {
+        if base.is_blank() {
+            let model = MemoryModel::blank();
+            return Some((Index::of(&model, &*self.math).ok()?, Box::new(model)));
+        }
+        let index = self.index_or_rescan(base).ok()?;
+        let files = self.files(base, &index);
+        Some((index, Box::new(files)))
     }
 
     /// Those of these chunks of the delta that are missing or cannot be read back. Only corrupt ones are removed.

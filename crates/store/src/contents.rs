@@ -4,20 +4,29 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use driftnet_release::{
-    BitSet, Content, Record, Release, ReleaseId, RetryOrder, Score, Summary, Trust, Verified, Version,
+    BitSet, Content, Record, Release, ReleaseId, RetryOrder, Score, Summary, TrackName, Trust, Verified,
+    Version,
 };
 use serde::{Deserialize, Serialize};
 
 /// Found from names and records alone, so opening is quick. Bytes are checked when they are read.
+///
+/// The fields that tell of versions and of the detector are about one track: that of `factory`.
 #[derive(Clone, Debug)]
 pub struct Contents {
+    pub factory: Release,
+    /// The contents of the other tracks, if these are the default track's. Each has only its own `records`, and no `notes`.
+    pub tracks: Vec<Self>,
+    /// Whether the detector has been given any version of the track here.
+    pub has_run: bool,
     /// With the amendments among `records`.
     pub trust: Trust,
     /// Those that stand, amendments first.
     pub records: Vec<Verified<Record>>,
     /// Which chunks of each release's delta are on disk.
     pub deltas: Vec<(Release, BitSet)>,
-    /// The fully built versions, withdrawn ones included. The factory version is always here, and always `Loaded`.
+    /// The fully built versions, withdrawn ones included. The default track's factory version is always here.
+    /// Any factory version that is here is `Loaded`.
     pub built: Vec<Release>,
     /// Versions that are not built, but have an index or loose blocks here, or that the detector may have.
     pub unfinished: Vec<Release>,
@@ -52,6 +61,42 @@ pub struct Contents {
 }
 
 impl Contents {
+    /// Of a track that has nothing on this disk.
+    pub fn empty(trust: Trust, factory: Release) -> Self {
+        Self {
+            factory,
+            tracks: Vec::new(),
+            has_run: false,
+            trust,
+            records: Vec::new(),
+            deltas: Vec::new(),
+            built: Vec::new(),
+            unfinished: Vec::new(),
+            marks: Vec::new(),
+            detector_may_have: Vec::new(),
+            current_fallback: None,
+            is_unsettled: false,
+            checkpoints: BTreeMap::new(),
+            measurements: None,
+            summaries: Vec::new(),
+            short_starts: 0,
+            slowest_load_s: 0,
+            notes: Vec::new(),
+            from_second: None,
+            second_is_unread: false,
+            second_is_blank: false,
+        }
+    }
+
+    /// The default track's first.
+    pub fn of_each_track(&self) -> impl Iterator<Item = &Self> {
+        [self].into_iter().chain(&self.tracks)
+    }
+
+    pub fn of(&self, track: TrackName) -> Option<&Self> {
+        self.of_each_track().find(|contents| contents.factory.track() == track)
+    }
+
     /// By the rollout key, or by a rotation that did not keep it.
     pub fn is_rolled_back(&self, release: &Release) -> bool {
         let forbids = |record: &Verified<Record>| matches!(&record.content, Content::Rollback(it) if it.forbids(release));

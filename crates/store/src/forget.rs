@@ -2,16 +2,17 @@
 
 use std::{collections::BTreeSet, io, path::Path};
 
-use driftnet_release::{Record, Release, Verified, Version};
+use driftnet_release::{Record, Release, TrackName, Verified, Version};
 
 use crate::{CHUNKS, Disk, Store, VERSIONS, durable::or_later, paths};
 
 /// What a boat has no more use for.
 #[derive(Clone, Debug)]
 pub struct Past {
+    pub track: TrackName,
     /// Manifests and stages, and what a rotation did not keep. Never a rollback that stands.
     pub records: Vec<Verified<Record>>,
-    /// Files of versions older than this go too, but for those of the releases that are `kept`. There are such files
+    /// Files of the track's versions older than this go too, but for those of the releases that are `kept`. There are such files
     /// if a removal failed, an import was abandoned, or a manifest was corrupted.
     pub before: Version,
     pub kept: Vec<Release>,
@@ -20,9 +21,9 @@ pub struct Past {
 impl Store {
     /// Whatever fails or is cut short here, the next call does again.
     pub(crate) fn forget(&self, past: &Past) -> io::Result<()> {
-        let kept: Vec<_> = past.kept.iter().chain([&self.factory]).map(paths::name).collect();
+        let kept: Vec<_> = past.kept.iter().map(paths::name).collect();
         let is_stray = |name: &&String| {
-            paths::version_in(name).is_some_and(|version| version < past.before)
+            paths::version_in(name, past.track).is_some_and(|it| it < past.before && it != Version::FACTORY)
                 && !kept.iter().any(|kept| name.starts_with(kept))
         };
         let swept = [CHUNKS, VERSIONS].map(Path::new).into_iter().try_for_each(|folder| {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use driftnet_release::{BadChunk, BitSet, Chunk, Part, Record, Release, Symbol, Verified, XorSet};
+use driftnet_release::{BadChunk, BitSet, Chunk, Part, Record, Release, Symbol, TrackName, Verified, XorSet};
 
 use crate::{Kept, Mark, Past, SecondChange, SpareDelta, Spared, Volume};
 
@@ -58,7 +58,7 @@ pub enum Job {
     Verify(Release),
     /// The same for the factory version, and repairs it on the spot if this disk has the means. It is a revert's
     /// last resort, and cannot wait for a build.
-    VerifyFactory,
+    VerifyFactory(Release),
     /// Notes in the log that the detector may have this version. Needs no new space.
     Offer(Release),
     /// Points `current` at the version. Needs no new space. It waits for the log only if that has yet to note the offer.
@@ -68,11 +68,11 @@ pub enum Job {
     /// Needs no new space.
     Mark(Release, Mark),
     /// See [`Contents::short_starts`](crate::Contents::short_starts). No record or revert waits for it.
-    SaveStarts(u32),
+    SaveStarts(TrackName, u32),
     /// The same for [`Contents::slowest_load_s`](crate::Contents::slowest_load_s).
-    SaveSlowestLoad(u32),
+    SaveSlowestLoad(TrackName, u32),
     /// Replaces [`Contents::measurements`](crate::Contents::measurements). No record or revert waits for it.
-    SaveMeasurements(Bytes),
+    SaveMeasurements(TrackName, Bytes),
     /// Removes the version's folder with its `Loaded` mark, its index and any blocks fetched for it. Never
     /// the factory version. Needs no new space.
     RemoveVersion(Release),
@@ -101,7 +101,7 @@ pub enum Scrub {
     /// That `current` leads to this version.
     Current(Release),
     /// The factory version's parity and both copies of its index, which are made again if need be.
-    Parity,
+    Parity(Release),
 }
 
 /// Jobs in one lane run in order. Lanes run side by side, so a rollback never waits behind a build.
@@ -148,7 +148,7 @@ impl Job {
             | Self::Archive(_)
             | Self::Forget(_)
             | Self::Scrub(Scrub::Records) => Lane::Records,
-            Self::Verify(_) | Self::VerifyFactory => Lane::Verifies,
+            Self::Verify(_) | Self::VerifyFactory(_) => Lane::Verifies,
             // Only shore asks for it, and shore has no other use for this lane.
             Self::KeepParity(_) => Lane::Verifies,
             Self::Swap(_) | Self::Unlink(_) => Lane::Swaps,
@@ -156,17 +156,21 @@ impl Job {
             Self::SaveDelta(..) | Self::Assemble(..) | Self::Encode(..) | Self::RemoveDelta(_) => {
                 Lane::Chunks
             }
-            Self::Build { .. } | Self::Scrub(_) | Self::SaveSlowestLoad(_) => Lane::Builds,
+            Self::Build { .. } | Self::Scrub(_) | Self::SaveSlowestLoad(..) => Lane::Builds,
             Self::SaveSecond(_) => Lane::Second,
             Self::SpareDelta(_) | Self::SpareAudit(_) => Lane::Spares,
             // Only a boat asks for it, which has no other use for this lane. A start must count even in a revert.
-            Self::SaveStarts(_) | Self::SaveMeasurements(_) => Lane::Spares,
+            Self::SaveStarts(..) | Self::SaveMeasurements(..) => Lane::Spares,
         }
     }
 
-    /// A job that verifies is given up as soon as another is asked for, since only the last answer counts.
-    pub fn verifies(&self) -> bool {
-        matches!(self, Self::Verify(_) | Self::VerifyFactory)
+    /// The track whose version this job verifies. Such a job is given up as soon as another is asked for on the same
+    /// track, since only the last answer counts.
+    pub fn verifies(&self) -> Option<TrackName> {
+        match self {
+            Self::Verify(release) | Self::VerifyFactory(release) => Some(release.track()),
+            _ => None,
+        }
     }
 }
 
@@ -181,14 +185,14 @@ pub enum Done {
     Encode(ChunkRef, Result<Vec<Verified<Symbol>>, JobError>),
     Build(Release, Result<(), JobError>),
     Verify(Release, Result<Repairs, JobError>),
-    VerifyFactory(Result<Repairs, JobError>),
+    VerifyFactory(Release, Result<Repairs, JobError>),
     Offer(Release, Result<(), JobError>),
     Swap(Release, Result<(), JobError>),
     Unlink(Release, Result<(), JobError>),
     Mark(Release, Mark, Result<(), JobError>),
-    SaveStarts(Result<(), JobError>),
-    SaveMeasurements(Result<(), JobError>),
-    SaveSlowestLoad(Result<(), JobError>),
+    SaveStarts(TrackName, Result<(), JobError>),
+    SaveMeasurements(TrackName, Result<(), JobError>),
+    SaveSlowestLoad(TrackName, Result<(), JobError>),
     RemoveVersion(Release, Result<(), JobError>),
     RemoveDelta(Release, Result<(), JobError>),
     Forget(Result<(), JobError>),

@@ -24,6 +24,7 @@ mod second;
 mod shape;
 mod sources;
 mod spares;
+mod stock;
 mod store;
 mod versions;
 mod watched;
@@ -36,7 +37,8 @@ pub use forget::Past;
 pub use format::check_format;
 pub use job::{ChunkRef, Done, Fate, Job, JobError, Lacks, Lane, Noted, Repairs, Scrub};
 pub use paths::{
-    AUDIT, CHUNKS, CURRENT, RECORDS, VERSIONS, chunk_file, parity_file, version_folder, version_in,
+    AUDIT, CHUNKS, CURRENT, RECORDS, VERSIONS, chunk_file, current_link, of_track, parity_file,
+    version_folder, version_in,
 };
 pub use second::{Kept, Remembered, SECOND_CHARTER, SECOND_RECORDS, SecondChange};
 pub use spares::{SECOND_DELTAS, SpareDelta, Spared};

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use driftnet_release::{Part, Release, Version};
+use driftnet_release::{Part, Release, TrackName, Version};
 
 /// The symlink through which the detector finds its model.
 pub const CURRENT: &str = "current";
@@ -17,8 +17,16 @@ pub(crate) const CHARTERS: [&str; 2] = ["charter.a", "charter.b"];
 pub(crate) const STARTS: &str = "starts";
 pub(crate) const MEASUREMENTS: &str = "measurements";
 pub(crate) const SLOWEST_LOAD: &str = "slowest-load";
-pub(crate) const FACTORY_INDEX: &str = "factory.index";
-pub(crate) const FACTORY_PARITY: &str = "factory.parity";
+
+/// The name of a track's own copy of one of the data folder's files, such as `current@classifier`.
+pub fn of_track(file: &str, track: TrackName) -> String {
+    if track.is_default() { file.into() } else { format!("{file}@{track}") }
+}
+
+/// The track's [`CURRENT`].
+pub fn current_link(track: TrackName) -> PathBuf {
+    of_track(CURRENT, track).into()
+}
 
 /// Where a built version's files are, relative to the data folder.
 pub fn version_folder(release: &Release) -> PathBuf {
@@ -32,7 +40,7 @@ pub(crate) fn spare_link(release: &Release) -> PathBuf {
 
 pub fn parity_file(release: &Release) -> PathBuf {
     match release.version {
-        Version::FACTORY => FACTORY_PARITY.into(),
+        Version::FACTORY => format!("{}.parity", of_track("factory", release.track())).into(),
         _ => [CHUNKS, &format!("{}.parity", name(release))].iter().collect(),
     }
 }
@@ -63,10 +71,13 @@ pub(crate) fn chunk_prefix(release: &Release, part: Part) -> String {
 
 /// Too long for a thief with the release key to match, and so have another model built in this one's folder.
 pub(crate) fn name(release: &Release) -> String {
-    format!("{}-{:016x}", release.version, release.id().0.short())
+    let name = format!("{}-{:016x}", release.version, release.id().0.short());
+    if release.track().is_default() { name } else { format!("{}@{name}", release.track()) }
 }
 
-/// Of a file or folder whose name begins with a release's.
-pub fn version_in(name: &str) -> Option<Version> {
+/// Of a file or folder whose name begins with that of a release of this track.
+pub fn version_in(name: &str, track: TrackName) -> Option<Version> {
+    let name =
+        if track.is_default() { name } else { name.strip_prefix(track.as_str())?.strip_prefix('@')? };
     name.split_once('-')?.0.parse().ok().map(Version)
 }

@@ -11,7 +11,7 @@ use std::{
 
 use bytes::Bytes;
 use driftnet_release::{
-    Content, Hash, Record, Release, ReleaseId, Rollback, Summary, Trust, Verified, Version,
+    Content, Hash, Record, Release, ReleaseId, Rollback, Summary, TrackName, Trust, Verified, Version,
 };
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +50,8 @@ enum Entry {
     /// Version 0.1.0 wrote summaries as either of these. They are kept for good.
     Summary(Bytes),
     Proof(Bytes),
+    /// The same as `Offered`, for a track other than the default one.
+    TrackOffered(TrackName, Offered),
 }
 
 /// The versions that the detector may have, besides those that are marked `Loaded`. A mark could not tell: it is the same
@@ -63,12 +65,37 @@ struct Offered {
 pub(crate) struct Records {
     log: Log,
     marks: BTreeMap<ReleaseId, (u64, Option<Mark>)>,
-    offered: Offered,
     pub offers: Offers,
+    tracks: BTreeMap<TrackName, TrackState>,
+}
+
+/// What the log knows of one track's detector.
+#[derive(Default)]
+struct TrackState {
+    offered: Offered,
     /// Whether the detector has loaded a version since the log was opened.
     has_seen_a_load: bool,
     /// The latest rollback of each version that the log held when it was opened, unless a release has escaped it.
     rolled_back: BTreeMap<Version, Rollback>,
+}
+
+impl TrackState {
+    /// Whether the record may forbid a release of this `track` that the log took for live.
+    fn is_unsettled_by(&self, track: TrackName, record: &Record) -> bool {
+        record.content.track().is_none_or(|its| its == track)
+            && record.may_forbid_more(|version| self.rolled_back.contains_key(&version))
+    }
+
+    fn take_if_newer(&mut self, offered: Offered) {
+        if offered.serial > self.offered.serial {
+            self.offered = offered;
+        }
+    }
+
+    fn entry(&self, track: TrackName) -> Entry {
+        let offered = self.offered.clone();
+        if track.is_default() { Entry::Offered(offered) } else { Entry::TrackOffered(track, offered) }
+    }
 }
 
 /// The releases that have loaded, or whose offer is synced. A swap asks here, since the log is locked for as long as a save takes.
@@ -102,7 +129,8 @@ impl Records {
     pub fn open(disk: Arc<dyn Disk>, trust: &mut Trust, remembered: Vec<Kept>) -> io::Result<(Self, Found)> {
         let (log, entries) = Log::open(disk)?;
         let (mut signed, mut marks, mut notes) = (Vec::new(), BTreeMap::new(), Vec::new());
-        let (mut checkpoints, mut offered, mut summaries) = (Vec::new(), Offered::default(), BTreeSet::new());
+        let (mut checkpoints, mut summaries) = (Vec::new(), BTreeSet::new());
+        let mut tracks = BTreeMap::<_, TrackState>::new();
         for entry in entries.iter().flat_map(parts).filter_map(|part| postcard::from_bytes(&part).ok()) {
             match entry {
                 Entry::Record(bytes) => signed.push(bytes),
@@ -111,8 +139,9 @@ impl Records {
                 Entry::Checkpoint { serial, release, checkpoint } => {
                     checkpoints.push((serial, release, checkpoint))
                 }
-                Entry::Offered(newer) if newer.serial > offered.serial => offered = newer,
-                Entry::Offered(_) | Entry::Retired => {}
+                Entry::Offered(it) => tracks.entry(TrackName::DEFAULT).or_default().take_if_newer(it),
+                Entry::TrackOffered(track, it) => tracks.entry(track).or_default().take_if_newer(it),
+                Entry::Retired => {}
                 Entry::Mark { serial, release, mark } => {
                     if marks.get(&release).is_none_or(|(newest, _)| *newest < serial) {
                         marks.insert(release, (serial, mark));
@@ -133,14 +162,17 @@ impl Records {
         records.retain(|record| unlisted.remove(&record.bytes));
         let withdrawn = unlisted.iter().filter_map(|bytes| trust.withdrawn(bytes)).collect();
         let in_the_log = records.iter().filter(|record| !only_there.contains(&record.bytes));
-        let rolled_back = latest_rollbacks(in_the_log);
+        trust.tracks().into_iter().for_each(|track| _ = tracks.entry(track).or_default());
+        for rollback in rollbacks_by_epoch(in_the_log) {
+            tracks.entry(rollback.track).or_default().rolled_back.insert(rollback.version, rollback.clone());
+        }
         let from_second =
             records.iter().filter(|record| only_there.contains(&record.bytes)).cloned().collect();
         checkpoints.sort_by_key(|&(serial, _, it)| (serial, it.soaked_s, it.baseline, it.samples));
         let checkpoints = checkpoints.into_iter().map(|(_, release, it)| (release, it)).collect();
         let summaries = summaries.iter().filter_map(|bytes| Summary::verify(bytes, trust).ok()).collect();
         let offers = Offers::default();
-        let mut log = Self { log, marks, offered, offers, has_seen_a_load: false, rolled_back };
+        let mut log = Self { log, marks, offers, tracks };
         log.list_offers();
         log.note_releases(&records);
         if !lost_notes.is_empty() {
@@ -150,20 +182,23 @@ impl Records {
         Ok((log, Found { records, withdrawn, notes, checkpoints, from_second, summaries }))
     }
 
-    pub fn is_unsettled(&self) -> bool {
-        self.is_offered(ANY_VERSION)
+    /// `from_second` are the records that only the second place held.
+    pub fn is_unsettled(&self, track: TrackName, from_second: &[Verified<Record>]) -> bool {
+        let state = &self.tracks[&track];
+        state.offered.releases.contains(&ANY_VERSION)
+            || from_second.iter().any(|record| state.is_unsettled_by(track, record))
     }
 
-    /// Whether the record may forbid a release that the log took for live.
-    pub fn is_unsettling(&self, record: &Record) -> bool {
-        record.may_forbid_more(|version| self.rolled_back.contains_key(&version))
+    fn track_of(&mut self, release: &Release) -> &mut TrackState {
+        self.tracks.entry(release.track()).or_default()
     }
 
     /// A release under later keys may have the number of one that is rolled back.
     fn note_releases<'a>(&mut self, records: impl IntoIterator<Item = &'a Verified<Record>>) {
         for release in records.into_iter().filter_map(|record| record.content.release()) {
-            if self.rolled_back.get(&release.version).is_some_and(|rollback| !rollback.forbids(release)) {
-                self.rolled_back.remove(&release.version);
+            let rolled_back = &mut self.track_of(release).rolled_back;
+            if rolled_back.get(&release.version).is_some_and(|rollback| !rollback.forbids(release)) {
+                rolled_back.remove(&release.version);
             }
         }
     }
@@ -174,19 +209,21 @@ impl Records {
             record.chain(note.clone().map(Entry::Note)).flat_map(encode).collect()
         };
         self.note_releases(sure.iter().chain(refusable).flat_map(|entry| &entry.record));
-        let note = self.unsettle(sure).map(encode);
-        let sure: Vec<_> = note.into_iter().chain(sure.iter().map(join)).collect();
+        let sure: Vec<_> = self.unsettle(sure).into_iter().map(encode).chain(sure.iter().map(join)).collect();
         let refusable: Vec<_> = refusable.iter().map(join).collect();
         self.log.offer(&sure, &refusable).map_err(|(fate, error)| JobError::Unsaved(fate, error))
     }
 
     /// An unsettling record that comes before the first load is noted as unsettled, ahead of it in the same write.
     /// One with an audit entry is shore's, which has no detector.
-    fn unsettle(&mut self, entries: &[Noted]) -> Option<Entry> {
-        let mut records = entries.iter().filter(|it| it.note.is_none()).flat_map(|it| &it.record);
-        let unsettles = !self.has_seen_a_load && records.any(|record| self.is_unsettling(record));
-        self.offered.serial += u64::from(unsettles && self.offered.releases.insert(ANY_VERSION));
-        unsettles.then(|| Entry::Offered(self.offered.clone()))
+    fn unsettle(&mut self, entries: &[Noted]) -> Vec<Entry> {
+        let records = || entries.iter().filter(|it| it.note.is_none()).flat_map(|it| &it.record);
+        let note = |(&track, state): (&TrackName, &mut TrackState)| {
+            let unsettles = !state.has_seen_a_load && records().any(|it| state.is_unsettled_by(track, it));
+            state.offered.serial += u64::from(unsettles && state.offered.releases.insert(ANY_VERSION));
+            unsettles.then(|| state.entry(track))
+        };
+        self.tracks.iter_mut().filter_map(note).collect()
     }
 
     pub fn drop_notes(&mut self, notes: &[Bytes], drafts: &Drafts) -> io::Result<()> {
@@ -210,7 +247,10 @@ impl Records {
             }
             Ok(Entry::Checkpoint { release, .. }) => !gone.contains(&release),
             Ok(Entry::Retired) => true,
-            Ok(Entry::Offered(offered)) => offered.serial == self.offered.serial,
+            Ok(Entry::Offered(it)) => it.serial == self.tracks[&TrackName::DEFAULT].offered.serial,
+            Ok(Entry::TrackOffered(track, it)) => {
+                self.tracks.get(&track).is_none_or(|own| it.serial == own.offered.serial)
+            }
             Ok(Entry::Note(_) | Entry::Summary(_) | Entry::Proof(_)) | Err(_) => true,
         })?;
         // Not before, or a copy that still has the old marks could outrank a new one.
@@ -232,44 +272,51 @@ impl Records {
     }
 
     /// Whether the detector may have this version.
-    pub fn is_offered(&self, release: ReleaseId) -> bool {
-        self.has_loaded(release) || self.offered.releases.contains(&release)
+    pub fn is_offered(&self, release: &Release) -> bool {
+        let track = self.tracks.get(&release.track());
+        self.has_loaded(release.id()) || track.is_some_and(|it| it.offered.releases.contains(&release.id()))
     }
 
-    pub fn save_mark(&mut self, release: ReleaseId, mark: Mark) -> io::Result<()> {
-        if !mark.has_loaded() && self.has_loaded(release) {
+    pub fn save_mark(&mut self, release: &Release, mark: Mark) -> io::Result<()> {
+        let id = release.id();
+        if !mark.has_loaded() && self.has_loaded(id) {
             self.offer(release)?;
         }
-        self.has_seen_a_load |= mark == Mark::Loaded;
-        self.set_mark(release, Some(mark))?;
+        self.track_of(release).has_seen_a_load |= mark == Mark::Loaded;
+        self.set_mark(id, Some(mark))?;
         // Once the detector has loaded one version, it has no other.
-        self.keep_offered(|&other| mark != Mark::Loaded || other == release)
+        self.keep_offered(release.track(), |&other| mark != Mark::Loaded || other == id)
     }
 
     /// Call when the version is removed.
-    pub fn take_back(&mut self, release: ReleaseId) -> io::Result<()> {
-        let unmarked = if self.has_loaded(release) { self.set_mark(release, None) } else { Ok(()) };
-        unmarked.and(self.keep_offered(|&other| other != release))
+    pub fn take_back(&mut self, release: &Release) -> io::Result<()> {
+        let id = release.id();
+        let unmarked = if self.has_loaded(id) { self.set_mark(id, None) } else { Ok(()) };
+        unmarked.and(self.keep_offered(release.track(), |&other| other != id))
     }
 
     /// Call before `current` points at a version that is no fallback.
     ///
     /// One copy is enough, since a start reads both. Otherwise one bad file would keep a boat on its version for good.
-    pub fn offer(&mut self, release: ReleaseId) -> io::Result<()> {
+    pub fn offer(&mut self, release: &Release) -> io::Result<()> {
+        let state = self.track_of(release);
         // It is written even if it is not new, since the last write may have failed.
-        self.offered.serial += u64::from(self.offered.releases.insert(release));
-        let [first, second] = self.log.append_to_each(&[encode(Entry::Offered(self.offered.clone()))]);
-        first.or(second).inspect(|()| _ = self.offers.lock().insert(release))
+        state.offered.serial += u64::from(state.offered.releases.insert(release.id()));
+        let entry = encode(state.entry(release.track()));
+        let [first, second] = self.log.append_to_each(&[entry]);
+        first.or(second).inspect(|()| _ = self.offers.lock().insert(release.id()))
     }
 
-    fn keep_offered(&mut self, keep: impl Fn(&ReleaseId) -> bool) -> io::Result<()> {
-        if self.offered.releases.iter().all(&keep) {
+    fn keep_offered(&mut self, track: TrackName, keep: impl Fn(&ReleaseId) -> bool) -> io::Result<()> {
+        let state = self.tracks.entry(track).or_default();
+        if state.offered.releases.iter().all(&keep) {
             return Ok(());
         }
-        self.offered.releases.retain(keep);
-        self.offered.serial += 1;
+        state.offered.releases.retain(keep);
+        state.offered.serial += 1;
+        let entry = state.entry(track);
         self.list_offers();
-        self.append([Entry::Offered(self.offered.clone())].into_iter())
+        self.append([entry].into_iter())
     }
 
     fn set_mark(&mut self, release: ReleaseId, mark: Option<Mark>) -> io::Result<()> {
@@ -287,7 +334,7 @@ impl Records {
     fn list_offers(&self) {
         let loaded = self.marks.iter().filter(|(_, (_, mark))| mark.is_some_and(Mark::has_loaded));
         let mut offers = self.offers.lock();
-        offers.retain(|&release| self.is_offered(release));
+        offers.retain(|release| self.tracks.values().any(|track| track.offered.releases.contains(release)));
         offers.extend(loaded.map(|(&release, _)| release));
     }
 
@@ -296,13 +343,13 @@ impl Records {
     }
 }
 
-fn latest_rollbacks<'a>(records: impl Iterator<Item = &'a Verified<Record>>) -> BTreeMap<Version, Rollback> {
+fn rollbacks_by_epoch<'a>(records: impl Iterator<Item = &'a Verified<Record>>) -> Vec<&'a Rollback> {
     let mut rollbacks = Vec::from_iter(records.filter_map(|record| match &record.content {
         Content::Rollback(rollback) => Some(rollback),
         _ => None,
     }));
     rollbacks.sort_by_key(|rollback| rollback.epoch);
-    rollbacks.into_iter().map(|rollback| (rollback.version, rollback.clone())).collect()
+    rollbacks
 }
 
 /// The records and the notes that the second place has, and the log has not.

@@ -10,7 +10,7 @@ use crate::{
     JobError, Lacks, Repairs, Scrub, Store,
     durable::or_later,
     parity,
-    paths::{CHUNKS, FACTORY_INDEX, VERSIONS, chunk_file, parity_file, spare_index, spared_by},
+    paths::{CHUNKS, VERSIONS, chunk_file, parity_file, spare_index, spared_by},
     store::repair_charter,
 };
 
@@ -42,14 +42,14 @@ impl Store {
             Scrub::Current(release) => {
                 self.is_current(release)?.then(Repairs::default).ok_or(JobError::Damaged)
             }
-            Scrub::Parity => self.scrub_parity().map(|()| Repairs::default()),
+            Scrub::Parity(factory) => self.scrub_parity(factory).map(|()| Repairs::default()),
         }
     }
 
     pub(crate) fn keep_parity(&self, release: &Release) -> Result<(), JobError> {
         or_later(self.sweep_parity());
-        if *release == self.factory {
-            return self.scrub_parity();
+        if release.is_factory() {
+            return self.scrub_parity(release);
         }
         // The version may be removed meanwhile.
         self.mend_spares(release)
@@ -70,13 +70,13 @@ impl Store {
         self.disk.list(chunks)?.iter().filter(is_spent).try_for_each(|it| self.disk.remove(&chunks.join(it)))
     }
 
-    fn scrub_parity(&self) -> Result<(), JobError> {
-        self.disk.evict(FACTORY_INDEX.as_ref());
-        let index = self.index_or_rescan(&self.factory)?;
-        for copy in [FACTORY_INDEX.into(), chunk_file(&self.factory, Part::Index, 0)] {
+    fn scrub_parity(&self, factory: &Release) -> Result<(), JobError> {
+        self.disk.evict(&spare_index(factory));
+        let index = self.index_or_rescan(factory)?;
+        for copy in [spare_index(factory), chunk_file(factory, Part::Index, 0)] {
             self.mend_index(&copy, &index)?;
         }
-        self.mend_parity(&self.factory, &index)
+        self.mend_parity(factory, &index)
     }
 
     fn mend_index(&self, copy: &Path, index: &Index) -> io::Result<()> {

@@ -36,7 +36,7 @@ const PAGE: u64 = 4096;
 /// An entry of the second place. New kinds go at the end; one that this program does not know is kept.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Kept {
-    /// An amendment or a rollback, or at shore any record. It is not verified.
+    /// An amendment, a declaration or a rollback, or at shore any record. It is not verified.
     Record(Bytes),
     /// An entry of shore's audit log.
     Note(Bytes),
@@ -45,9 +45,10 @@ pub enum Kept {
 }
 
 impl Kept {
-    /// A boat keeps only what takes a version away. If a manifest or a stage is lost, a boat merely stays where it is.
+    /// A boat keeps only what takes a version away, and what is needed to verify that.
+    /// If a manifest or a stage is lost, a boat merely stays where it is.
     pub fn of(record: &Record) -> Option<Self> {
-        matches!(record.content, Content::Rollback(_) | Content::Amendment(_))
+        matches!(record.content, Content::Rollback(_) | Content::Amendment(_) | Content::Declaration(_))
             .then(|| Self::Record(record.bytes.clone()))
     }
 }

@@ -13,7 +13,7 @@ pub(crate) struct Sources<'a> {
     release: &'a Release,
     index: &'a Index,
     folder: ModelFiles,
-    delta: Option<(Patch<'a>, ModelFiles)>,
+    delta: Option<(Patch<'a>, Box<dyn ModelSource>)>,
     /// Read only if some block is nowhere else.
     others: Option<Vec<(Index, ModelFiles)>>,
     /// The blocks that have been looked for in the folder, and were not sound.
@@ -26,7 +26,7 @@ impl<'a> Sources<'a> {
         store: &'a Store,
         release: &'a Release,
         index: &'a Index,
-        delta: Option<(Patch<'a>, ModelFiles)>,
+        delta: Option<(Patch<'a>, Box<dyn ModelSource>)>,
     ) -> Self {
         let folder = store.files(release, index);
         Self {

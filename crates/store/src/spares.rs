@@ -29,7 +29,7 @@ pub struct SpareDelta {
     pub release: Release,
     /// The chunks that the data folder lacks.
     pub lacking: BitSet,
-    /// The copy of any other release goes, unless it is above `newest`: its manifest may be still to come.
+    /// The copy of any other release of its track goes, unless it is above `newest`: its manifest may be still to come.
     pub kept: Vec<Release>,
     pub newest: Version,
     /// Those that go too if there is no room, in this order.
@@ -51,7 +51,7 @@ impl Store {
     pub(crate) fn spare_delta(&self, job: &SpareDelta, spared: &mut Spared) -> Result<(), JobError> {
         let (second, release) = (self.own_second()?, &job.release);
         let is_spent = |folder: &&String| {
-            version_in(folder).is_some_and(|version| version <= job.newest)
+            version_in(folder, release.track()).is_some_and(|version| version <= job.newest)
                 && job.kept.iter().all(|kept| name(kept) != **folder)
         };
         let folders = tidy(second, Path::new(SECOND_DELTAS))?;

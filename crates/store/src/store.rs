@@ -10,13 +10,14 @@ use bytes::Bytes;
 use driftnet_release::{Math, ModelError, Part, Record, Release, Trust, Verified};
 
 use crate::{
-    Contents, Disk, Done, Job, JobError, Mark, Noted, Remembered, Spared, check_format,
-    chunks::{Served, numbers},
+    Contents, Disk, Done, Job, JobError, Noted, Remembered, Spared, check_format,
+    chunks::Served,
     durable::{Drafts, file_len, or_later, tidy, tidy_leaving},
     forget::sweep_unclaimed,
-    paths::{self, CHARTERS, CHUNKS, VERSIONS},
+    paths::{self, CHARTERS, CHUNKS, VERSIONS, of_track},
     records::{Found, Offers, Records},
     second::Second,
+    stock::Stock,
     watched::Watched,
 };
 
@@ -38,7 +39,6 @@ pub enum StoreError {
 pub struct Store {
     pub(crate) disk: Arc<dyn Disk>,
     pub(crate) math: Arc<dyn Math>,
-    pub(crate) factory: Release,
     pub(crate) charter: Bytes,
     pub(crate) drafts: Arc<Drafts>,
     pub(crate) served: Arc<Served>,
@@ -77,64 +77,43 @@ impl Store {
         let (log, Found { records, withdrawn, notes, checkpoints, from_second, summaries }) =
             Records::open(disk.clone(), &mut trust, remembered)?;
 
-        let factory = trust.factory().clone();
-        let mut contents = Contents {
-            trust,
-            deltas: Vec::new(),
-            built: vec![factory.clone()],
-            unfinished: Vec::new(),
-            marks: vec![(factory.clone(), Mark::Loaded)],
-            detector_may_have: vec![factory.clone()],
-            current_fallback: None,
-            is_unsettled: log.is_unsettled() || from_second.iter().any(|record| log.is_unsettling(record)),
-            checkpoints,
-            measurements: read_all(&*disk, paths::MEASUREMENTS).ok().flatten(),
-            summaries,
-            short_starts: read_number(&*disk, paths::STARTS).unwrap_or(0),
-            slowest_load_s: read_number(&*disk, paths::SLOWEST_LOAD).unwrap_or(0),
-            records,
-            notes,
-            from_second: second.is_some().then_some(from_second),
-            second_is_unread,
-            second_is_blank,
-        };
-        let releases = releases(&contents.records, withdrawn);
+        let releases = releases(&records, withdrawn);
         // A release that was confirmed may have its manifest nowhere else.
         if !second_is_unread {
-            sweep_unclaimed(&*disk, releases.iter().chain([&factory]), &chunks, &folders);
+            sweep_unclaimed(&*disk, releases.iter().chain([trust.factory()]), &chunks, &folders);
         }
-        for release in releases {
-            let held = numbers(&chunks, &release, Part::Delta);
-            contents.deltas.extend((!held.is_empty()).then(|| (release.clone(), held)));
-            if folders.contains(&paths::name(&release)) {
-                contents.built.push(release.clone());
-            } else {
-                let begun = [Part::Index, Part::Model]
-                    .iter()
-                    .any(|part| !numbers(&chunks, &release, *part).is_empty());
-                // A folder can be lost while the detector still runs it, so the log says so until the version is removed.
-                let is_lost = log.is_offered(release.id());
-                contents.unfinished.extend((begun || is_lost).then(|| release.clone()));
-            }
-            contents.detector_may_have.extend(log.is_offered(release.id()).then(|| release.clone()));
-            contents.marks.extend(log.mark(release.id()).map(|mark| (release, mark)));
-        }
-        let offers = log.offers.clone();
-        let (records, built) = (Mutex::new(log).into(), Mutex::new(contents.built.clone()).into());
-        let second = second.map(|disk| Arc::new(Second::new(disk)));
-        let served = Arc::default();
-        let store = Self { disk, math, factory, charter, drafts, served, records, offers, built, second };
-        contents.built.iter().for_each(|release| or_later(store.restore_spare_link(release)));
-        // `recover` has gone back to it, and the detector may have started on it.
-        for (release, mark) in &mut contents.marks {
-            if *mark == Mark::LeftDamaged && store.is_current(release).unwrap_or(false) {
-                *mark = Mark::Loaded;
-            }
-        }
-        if contents.detector_may_have.iter().any(|release| contents.must_not_run(release)) {
-            let fallback = contents.fallbacks().next().cloned();
-            contents.current_fallback = fallback.filter(|it| store.is_current(it).unwrap_or(false));
-        }
+        let store = Self {
+            disk,
+            math,
+            charter,
+            drafts,
+            served: Arc::default(),
+            offers: log.offers.clone(),
+            records: Mutex::new(log).into(),
+            built: Arc::default(),
+            second: second.map(|disk| Arc::new(Second::new(disk))),
+        };
+        let stock = Stock { store: &store, releases, chunks, folders, from_second: &from_second };
+        let of_track = |factory: &Release| {
+            let own = records.iter().filter(|it| it.content.track() == Some(factory.track()));
+            stock.take(Contents {
+                records: own.cloned().collect(),
+                ..Contents::empty(trust.clone(), factory.clone())
+            })
+        };
+        let factories = trust.tracks().into_iter().skip(1).filter_map(|track| trust.factory_of(track));
+        let (tracks, factory) = (factories.map(of_track).collect(), trust.factory().clone());
+        let contents = stock.take(Contents {
+            tracks,
+            checkpoints,
+            summaries,
+            records,
+            notes,
+            from_second: store.second.is_some().then(|| from_second.clone()),
+            second_is_unread,
+            second_is_blank,
+            ..Contents::empty(trust, factory)
+        });
         Ok((store, contents))
     }
 
@@ -175,7 +154,7 @@ impl Store {
             Done::Encode(chunk, result) => Done::Encode(chunk, disk.explain(result)),
             Done::Build(release, result) => Done::Build(release, disk.explain(result)),
             Done::Verify(release, result) => Done::Verify(release, disk.explain(result)),
-            Done::VerifyFactory(result) => Done::VerifyFactory(disk.explain(result)),
+            Done::VerifyFactory(factory, result) => Done::VerifyFactory(factory, disk.explain(result)),
             Done::Scrub(scrub, result) => Done::Scrub(scrub, disk.explain(result)),
             other => other,
         }
@@ -186,7 +165,6 @@ impl Store {
         Self {
             disk,
             math: self.math.clone(),
-            factory: self.factory.clone(),
             charter: self.charter.clone(),
             drafts: self.drafts.clone(),
             served: self.served.clone(),
@@ -213,21 +191,24 @@ impl Store {
             Job::Build { release, base } => Done::Build(release.clone(), self.build(&release, base.as_ref())),
             Job::Verify(release) => Done::Verify(release.clone(), self.verify(&release)),
             Job::KeepParity(release) => Done::KeepParity(release.clone(), self.keep_parity(&release)),
-            Job::VerifyFactory => Done::VerifyFactory(self.repair(&self.factory, None)),
+            Job::VerifyFactory(factory) => Done::VerifyFactory(factory.clone(), self.repair(&factory, None)),
             Job::Offer(release) => Done::Offer(release.clone(), self.offer(&release).map_err(Into::into)),
             Job::Swap(release) => Done::Swap(release.clone(), self.swap(&release)),
             Job::Unlink(release) => Done::Unlink(release.clone(), self.unlink(&release)),
             Job::Mark(release, mark) => {
-                let result = self.records().save_mark(release.id(), mark);
+                let result = self.records().save_mark(&release, mark);
                 Done::Mark(release, mark, result.map_err(Into::into))
             }
-            Job::SaveMeasurements(bytes) => {
-                let result = self.drafts.save(&*self.disk, Path::new(paths::MEASUREMENTS), &bytes);
-                Done::SaveMeasurements(result.map_err(Into::into))
+            Job::SaveMeasurements(track, bytes) => {
+                let result =
+                    self.drafts.save(&*self.disk, of_track(paths::MEASUREMENTS, track).as_ref(), &bytes);
+                Done::SaveMeasurements(track, result.map_err(Into::into))
             }
-            Job::SaveStarts(count) => Done::SaveStarts(self.save_number(paths::STARTS, count)),
-            Job::SaveSlowestLoad(seconds) => {
-                Done::SaveSlowestLoad(self.save_number(paths::SLOWEST_LOAD, seconds))
+            Job::SaveStarts(track, count) => {
+                Done::SaveStarts(track, self.save_number(&of_track(paths::STARTS, track), count))
+            }
+            Job::SaveSlowestLoad(track, seconds) => {
+                Done::SaveSlowestLoad(track, self.save_number(&of_track(paths::SLOWEST_LOAD, track), seconds))
             }
             Job::RemoveVersion(release) => {
                 Done::RemoveVersion(release.clone(), self.remove_version(&release))
@@ -283,11 +264,7 @@ pub(crate) fn repair_charter(disk: &dyn Disk, drafts: &Drafts, charter: &Bytes) 
         .try_for_each(|path| drafts.save(disk, Path::new(path), charter))
 }
 
-fn read_number(disk: &dyn Disk, path: &str) -> Option<u32> {
-    Some(u32::from_le_bytes(read_all(disk, path).ok()??[..].try_into().ok()?))
-}
-
-fn read_all(disk: &dyn Disk, path: &str) -> io::Result<Option<Bytes>> {
+pub(crate) fn read_all(disk: &dyn Disk, path: &str) -> io::Result<Option<Bytes>> {
     file_len(disk, Path::new(path))?.map(|len| disk.read(Path::new(path), 0..len)).transpose()
 }
 

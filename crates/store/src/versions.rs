@@ -17,7 +17,7 @@ use driftnet_release::{Chunk, Hash, Index, ModelSource, Part, Release, Verified}
 use crate::{
     Contents, Done, Entry, Job, JobError, Lacks, ModelFiles, Repairs, Store,
     durable::{or_later, parent},
-    paths::{CURRENT, FACTORY_INDEX, VERSIONS, spare_index, spare_link, version_folder},
+    paths::{VERSIONS, current_link, spare_index, spare_link, version_folder},
     watched::is_absence,
 };
 
@@ -37,10 +37,10 @@ impl Store {
         mut try_again: impl FnMut() -> bool,
     ) -> Result<Release, JobError> {
         let mut make_sound = |release: &Release| self.make_sound(release, contents, &mut try_again);
-        let mut newer = contents.fallbacks().filter(|&release| *release != self.factory);
+        let mut newer = contents.fallbacks().filter(|&release| !release.is_factory());
         let sound = match newer.find(|release| make_sound(release).is_ok()) {
             Some(release) => Ok(release),
-            None => make_sound(&self.factory).map(|()| &self.factory),
+            None => make_sound(&contents.factory).map(|()| &contents.factory),
         };
         let kept = sound.as_ref().ok().copied();
         sound.and_then(|release| self.swap(release).map(|()| release.clone())).inspect_err(|_| {
@@ -65,7 +65,7 @@ impl Store {
         }
         let known = contents.records.iter().filter_map(|record| record.content.release());
         let is_base = |base: &&Release| release.base() == Some(base.id()) && base.version < release.version;
-        let base = contents.built.iter().chain(known).find(is_base);
+        let base = contents.built.iter().chain(known).chain([Release::blank()]).find(is_base);
         self.build(release, base).or_else(|error| match base {
             // One that was cleared away is worth building only for a delta that is whole.
             Some(base)
@@ -123,15 +123,15 @@ impl Store {
     }
 
     pub(crate) fn offer(&self, release: &Release) -> io::Result<()> {
-        if *release == self.factory || self.offers.contains(release.id()) {
+        if release.is_factory() || self.offers.contains(release.id()) {
             return Ok(());
         }
-        self.records().offer(release.id())
+        self.records().offer(release)
     }
 
     /// A new symlink would need an inode, so `current` becomes a second name for the version's spare one.
     pub(crate) fn swap(&self, release: &Release) -> Result<(), JobError> {
-        let (disk, current, folder) = (&*self.disk, Path::new(CURRENT), version_folder(release));
+        let (disk, current, folder) = (&*self.disk, &current_link(release.track()), version_folder(release));
         disk.kind(&folder).map_err(damage_if_absent)?;
         self.offer(release)?;
         // A boat that starts on a disk which cannot be written must still be able to load what `current` has.
@@ -147,7 +147,7 @@ impl Store {
             }
             match disk.rename(draft, current) {
                 // A copy that followed the link has made a folder of it. The exchange leaves that as the draft.
-                Err(_) if self.is_current_a_copy()? => disk
+                Err(_) if self.is_current_a_copy(current)? => disk
                     .exchange(draft, current)
                     .or_else(|_| disk.remove(current).and_then(|()| disk.rename(draft, current)))?,
                 renamed => renamed?,
@@ -160,25 +160,26 @@ impl Store {
 
     /// A copy in the link's place may hold any version, so that goes too.
     pub(crate) fn unlink(&self, release: &Release) -> Result<(), JobError> {
-        if self.is_current(release)? || self.is_current_a_copy()? {
-            self.disk.remove(Path::new(CURRENT))?;
-            self.disk.sync(parent(Path::new(CURRENT)))?;
+        let current = &current_link(release.track());
+        if self.is_current(release)? || self.is_current_a_copy(current)? {
+            self.disk.remove(current)?;
+            self.disk.sync(parent(current))?;
         }
         Ok(())
     }
 
     pub(crate) fn is_current(&self, release: &Release) -> io::Result<bool> {
-        let link = (CURRENT.into(), Entry::Symlink(version_folder(release)));
-        Ok(self.disk.entries(parent(Path::new(CURRENT)))?.contains(&link))
+        let link = (current_link(release.track()).into(), Entry::Symlink(version_folder(release)));
+        Ok(self.disk.entries(Path::new(""))?.contains(&link))
     }
 
     /// Whether `current` is a plain folder with a model's files. A folder of anything else is not the store's to remove.
-    fn is_current_a_copy(&self) -> io::Result<bool> {
-        let entries = self.disk.entries(parent(Path::new(CURRENT)))?;
-        if !entries.iter().any(|(name, entry)| name == CURRENT && matches!(entry, Entry::Folder { .. })) {
+    fn is_current_a_copy(&self, current: &Path) -> io::Result<bool> {
+        let entries = self.disk.entries(parent(current))?;
+        if !entries.iter().any(|(name, entry)| name == current && matches!(entry, Entry::Folder { .. })) {
             return Ok(false);
         }
-        let (names, built) = (self.disk.list(Path::new(CURRENT))?, self.built().clone());
+        let (names, built) = (self.disk.list(current)?, self.built().clone());
         let mut of_models =
             built.iter().flat_map(|it| self.disk.list(&version_folder(it)).unwrap_or_default());
         Ok(names.is_empty() || of_models.any(|name| names.contains(&name)))
@@ -203,9 +204,9 @@ impl Store {
     /// Every step is tried whatever became of the others, since this may be all that keeps a restart from
     /// finding a version that is rolled back.
     pub(crate) fn remove_version(&self, release: &Release) -> Result<(), JobError> {
-        assert!(*release != self.factory, "the factory version is always kept");
+        assert!(!release.is_factory(), "the factory version is always kept");
         let (disk, folder) = (&*self.disk, version_folder(release));
-        let unmarked = self.records().take_back(release.id());
+        let unmarked = self.records().take_back(release);
         let removed = self.drafts.with(disk, &folder, |draft| {
             let mut built = self.built();
             built.retain(|other| other != release);
@@ -231,8 +232,8 @@ impl Store {
     fn index_chunk(&self, release: &Release) -> Result<Verified<Chunk>, JobError> {
         let model = release.model;
         match self.loose(release, Part::Index, 0, model.index) {
-            Err(_) if *release == self.factory => {
-                self.check(self.disk.read(Path::new(FACTORY_INDEX), 0..model.index_len.into()), model.index)
+            Err(_) if release.is_factory() => {
+                self.check(self.disk.read(&spare_index(release), 0..model.index_len.into()), model.index)
             }
             found => found,
         }

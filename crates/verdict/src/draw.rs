@@ -1,6 +1,6 @@
 //! Which boats a stage adds, and which of their neighbours they are compared with.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use driftnet_base::{BitSet, BoatId, Rng};
 
@@ -47,6 +47,8 @@ pub struct Candidate {
     pub id: BoatId,
     /// Whether shore has heard from it lately. The others are drawn only when these run out.
     pub is_heard: bool,
+    /// Boats with the same labels are of one kind, and lie together on the tour.
+    pub kind: usize,
 }
 
 /// What to sign.
@@ -164,7 +166,7 @@ impl Urn<'_> {
         let group_size = (PANEL / count.max(1)).clamp(SMALLEST_GROUP, largest_group);
         let mut boats = BitSet::default();
         let mut tosses = Vec::new();
-        for stretch in cut(0..pool.len(), count) {
+        for stretch in self.stretches(pool, count) {
             let lot = self.rng.usize(stretch.clone());
             let drawn = self.tour[pool[lot]].id;
             boats.insert(drawn.0);
@@ -179,6 +181,24 @@ impl Urn<'_> {
         }
         self.taken.add(&boats);
         (boats, tosses)
+    }
+
+    /// No stretch has two kinds of boat. Each kind that has yet to be drawn gets one, and the rest go by the kinds' sizes.
+    fn stretches(&self, pool: &[usize], count: usize) -> Vec<Range<usize>> {
+        let taken = self.tour.iter().filter(|boat| self.taken.contains(boat.id.0));
+        let drawn_kinds: BTreeSet<_> = taken.map(|boat| boat.kind).collect();
+        let (mut kinds, mut end) = (Vec::new(), 0);
+        for boats in pool.chunk_by(|&one, &other| self.tour[one].kind == self.tour[other].kind) {
+            end += boats.len();
+            kinds.push((end - boats.len()..end, !drawn_kinds.contains(&self.tour[boats[0]].kind), 0));
+        }
+        for _ in 0..count {
+            let claim = |(boats, is_new, share): &&mut (Range<usize>, bool, usize)| {
+                (*is_new && *share == 0, ((boats.len() as u64) << 32) / (*share as u64 + 1))
+            };
+            kinds.iter_mut().max_by_key(claim).into_iter().for_each(|(.., share)| *share += 1);
+        }
+        kinds.into_iter().flat_map(|(boats, _, share)| cut(boats, share)).collect()
     }
 }
 

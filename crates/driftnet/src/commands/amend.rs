@@ -4,19 +4,21 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    num::ParseIntError,
     ops::RangeInclusive,
     path::PathBuf,
 };
 
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
-use driftnet_node::Withdrawal;
-use driftnet_release::{BoatId, Change, Public, Role, Roster, Version, role};
+use driftnet_node::{Ledger, Withdrawal};
+use driftnet_release::{BoatId, Change, Public, Role, Roster, Subject, TrackName, Version, role};
 use serde_json::json;
 
 use super::{Format, carry, fleet::Fleet, list};
-use crate::identity::{self, Nameplate, random_seed};
+use crate::{
+    identity::{self, Nameplate, random_seed},
+    status::words,
+};
 
 /// The most ranges of versions that a refusal names.
 const NAMED: usize = 16;
@@ -33,21 +35,27 @@ pub struct Rotate {
     /// for an older export that has what a boat has forgotten
     #[arg(long, value_name = "FILE", required = true)]
     records: Vec<PathBuf>,
-    /// Do not keep what a thief signed: a version, a range such as 66-90 or 66-, or `unstaged`. Can be given more than once
+    /// Do not keep what a thief signed: a version, a range such as 66-90 or 66-, or `unstaged`, which is about every
+    /// track. Put another track's name in front, as in classifier:7. Can be given more than once
     #[arg(long, value_name = "VERSIONS", value_parser = withdrawal)]
-    withdraw: Vec<Withdrawal>,
+    withdraw: Vec<(Option<TrackName>, Withdrawal)>,
+    /// The track whose own release key is replaced, and that --withdraw is about
+    #[arg(long, value_name = "NAME")]
+    track: Option<TrackName>,
     /// Go ahead even if the records may lack old releases, as a boat's do. Those are withdrawn from the whole fleet
     #[arg(long)]
     withdraw_forgotten: bool,
 }
 
-fn withdrawal(text: &str) -> Result<Withdrawal, ParseIntError> {
+fn withdrawal(text: &str) -> Result<(Option<TrackName>, Withdrawal)> {
+    let (track, text) = text.split_once(':').map_or((None, text), |(track, rest)| (Some(track), rest));
+    let track = track.map(str::parse).transpose()?;
     if text == "unstaged" {
-        return Ok(Withdrawal::Unstaged);
+        return Ok((track, Withdrawal::Unstaged));
     }
     let (first, last) = text.split_once('-').unwrap_or((text, text));
     let last = if last.is_empty() { u32::MAX } else { last.parse()? };
-    Ok(Withdrawal::Versions(Version(first.parse()?)..=Version(last)))
+    Ok((track, Withdrawal::Versions(Version(first.parse()?)..=Version(last))))
 }
 
 fn ranges(ranges: &[RangeInclusive<Version>]) -> String {
@@ -70,20 +78,17 @@ impl Rotate {
         let mut fleet = Fleet::open(&self.fleet)?;
         for records in &self.records {
             // Any other bundle would pass for a fleet with next to nothing to keep, so it must stand alone too.
-            fleet.ledger = carry::read_records(records, None)
-                .and_then(|_| carry::read_records(records, Some(fleet.ledger)))
+            fleet.ledgers = carry::read_records(records, None)
+                .and_then(|_| carry::read_records(records, Some(fleet.ledgers)))
                 .with_context(|| format!("cannot use {}", records.display()))?;
         }
         let root = fleet.root_key()?;
-        let mut rotation = fleet.ledger.closing(&self.withdraw)?;
-        let forgotten = fleet.ledger.may_have_forgotten(&self.withdraw);
-        ensure!(
-            forgotten.is_empty() || self.withdraw_forgotten,
-            "the records have no version {}. A boat forgets releases that old, and the rotation would withdraw them, so that \
-             boats which run one revert. To keep them, give an export of shore's that has them as a second --records. If no \
-             boat needs them, or the numbers were never used, add --withdraw-forgotten",
-            ranges(&forgotten)
-        );
+        let mut named = self.withdraw.iter().filter_map(|(track, _)| *track).chain(self.track);
+        named.try_for_each(|track| fleet.ledgers.of(track).map(drop))?;
+        let mut rotation = fleet.ledgers.closing(|track| self.withdrawn_from(track))?;
+        fleet.ledgers.iter().try_for_each(|ledger| self.ensure_nothing_forgotten(ledger))?;
+        let mut track_key = self.track_key(&fleet)?;
+        track_key.iter().for_each(|(_, old)| rotation.retire(old));
         if self.keys.contains(&Key::Root) {
             // It is saved with the rotation, or not at all.
             let roll_call =
@@ -92,21 +97,58 @@ impl Rotate {
         }
         let made = [
             self.replace(Key::Root, &mut rotation.keys.root)?,
-            self.replace(Key::Release, &mut rotation.keys.release)?,
+            self.replace(
+                Key::Release,
+                track_key.as_mut().map_or(&mut rotation.keys.release, |(_, key)| key),
+            )?,
             self.replace(Key::Rollout, &mut rotation.keys.rollout)?,
         ];
         let made: BTreeMap<_, _> = made.into_iter().flatten().collect();
-        fleet.amend(Change::Rotate(rotation), &root)?;
+        fleet.sign(Change::Rotate(rotation), &root)?;
+        track_key.map(|(track, key)| fleet.declare(Subject::TrackKey { track, key })).transpose()?;
+        fleet.save()?;
 
         let mut lines: Vec<_> =
             made.iter().map(|(role, path)| format!("The new {role} key is {path}.")).collect();
         if self.keys.contains(&Key::Rollout) {
             lines.push("Copy the new rollout key into shore's identity folder, and restart shore.".into());
         }
-        let live: Vec<_> = fleet.ledger.live().collect();
+        let live: Vec<_> = fleet.ledgers.iter().flat_map(Ledger::live).collect();
         lines.push(format!("Live versions after the rotation: {}.", carry::versions(&live)));
         lines.push(fleet.next_step());
         format.tell(json!({ "keys": made, "live": carry::numbers(&live) }), lines.join("\n"))
+    }
+
+    fn withdrawn_from(&self, track: TrackName) -> Vec<Withdrawal> {
+        let applies = |(named, what): &&(Option<TrackName>, Withdrawal)| match named.or(self.track) {
+            Some(named) => named == track,
+            None => track.is_default() || *what == Withdrawal::Unstaged,
+        };
+        self.withdraw.iter().filter(applies).map(|(_, what)| what.clone()).collect()
+    }
+
+    fn ensure_nothing_forgotten(&self, ledger: &Ledger) -> Result<()> {
+        let forgotten = ledger.may_have_forgotten(&self.withdrawn_from(ledger.track()));
+        ensure!(
+            forgotten.is_empty() || self.withdraw_forgotten,
+            "the records have no version {}{}. A boat forgets releases that old, and the rotation would withdraw them, so that \
+             boats which run one revert. To keep them, give an export of shore's that has them as a second --records. If no \
+             boat needs them, or the numbers were never used, add --withdraw-forgotten",
+            ranges(&forgotten),
+            words::of_track(ledger.track())
+        );
+        Ok(())
+    }
+
+    /// The track whose own release key is to be replaced, and that key.
+    fn track_key(&self, fleet: &Fleet) -> Result<Option<(TrackName, Public<role::Release>)>> {
+        let track = self.track.filter(|track| !track.is_default() && self.keys.contains(&Key::Release));
+        let Some(track) = track else { return Ok(None) };
+        let own = fleet.trust().release_key(track).filter(|key| *key != fleet.trust().keys().release);
+        let own = own.with_context(|| {
+            format!("the fleet's release key signs for {track}; leave out --track to replace it")
+        })?;
+        Ok(Some((track, own)))
     }
 
     /// Returns the role and file of the new key, if one was asked for.

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use driftnet_node::{Ledger, ReleaseStatus, Retention, Status};
+use driftnet_node::{Ledger, Ledgers, ReleaseStatus, Retention, Status};
 use driftnet_release::{Chunk, Direct, Part, Release, Verified, Version};
 use driftnet_shore::FleetView;
 use driftnet_store::chunk_file;
@@ -23,7 +23,12 @@ use super::{
     terminal::{bar, busy},
 };
 use crate::{
-    BundleReader, BundleWriter, config::Config, control::Client, files, status::StationStatus, warn,
+    BundleReader, BundleWriter,
+    config::Config,
+    control::Client,
+    files,
+    status::{StationStatus, words},
+    warn,
 };
 
 /// Time to copy the usual delta to a slow card. The release is spreading meanwhile.
@@ -37,8 +42,14 @@ pub struct Export {
     /// Leave out every delta. That is enough for `publish --records` and `rotate`
     #[arg(long)]
     records_only: bool,
-    /// Leave out the deltas of this version and older ones
-    #[arg(long, value_name = "VERSION", default_value_t = 1, conflicts_with = "records_only")]
+    /// Leave out the deltas of this version and older ones, on the default track or that of --track
+    #[arg(
+        long,
+        value_name = "VERSION",
+        default_value_t = 0,
+        hide_default_value = true,
+        conflicts_with = "records_only"
+    )]
     after: u32,
     #[command(flatten)]
     station: StationArgs,
@@ -49,13 +60,14 @@ impl Export {
         let config = self.station.config()?;
         let station = Client::new(&config);
         caught_up(&station)?;
-        let ledger = station.ledger()?;
-        let wanted = |release: &&Release| !self.records_only && release.version.0 > self.after;
-        let releases =
-            ledger.in_demand(config.disk.retention(Retention::BOAT).deltas).into_iter().rev().filter(wanted);
+        let (ledgers, kept) = (station.ledgers()?, config.disk.retention(Retention::BOAT).deltas);
+        let tracks =
+            ledgers.iter().filter(|ledger| !self.records_only && self.station.is_about(ledger.track()));
+        let wanted = |release: &&Release| release.track() != config.track || release.version.0 > self.after;
+        let releases = tracks.flat_map(|ledger| ledger.in_demand(kept).into_iter().rev()).filter(wanted);
         let (held, lacking): (Vec<_>, Vec<_>) = releases.partition(|release| holds(&config.data, release));
         files::create_with(&self.file, files::SECRET, |file| {
-            busy("Exporting", || write_export(file, &ledger, &held, &config.data))
+            busy("Exporting", || write_export(file, &ledgers, &held, &config.data))
         })
         .map_err(files::in_last_step)?;
 
@@ -65,7 +77,7 @@ impl Export {
                 versions(&lacking)
             ));
         }
-        let records = ledger.records().len();
+        let records = ledgers.records().count();
         format.tell(
             json!({ "records": records, "deltas": numbers(&held), "lacking": numbers(&lacking) }),
             format_args!("Exported {records} records. Deltas: {}.", versions(&held)),
@@ -73,10 +85,13 @@ impl Export {
     }
 }
 
-fn write_export(out: impl Write, ledger: &Ledger, releases: &[&Release], data: &Path) -> Result<()> {
-    let mut bundle = BundleWriter::export(out, ledger)?;
+/// The records of every track go in, or a rotation that was made from the export would withdraw the other tracks' releases.
+fn write_export(out: impl Write, ledgers: &Ledgers, releases: &[&Release], data: &Path) -> Result<()> {
+    let mut bundle = BundleWriter::export(out, ledgers.main())?;
+    let mut of_others = ledgers.records().filter(|it| it.content.track().is_some_and(|it| !it.is_default()));
+    of_others.try_for_each(|record| bundle.record(record))?;
     for &release in releases {
-        let manifest = ledger.records().find(|record| record.content.release() == Some(release));
+        let manifest = ledgers.records().find(|record| record.content.release() == Some(release));
         bundle.delta(manifest.expect("a release comes from its manifest"), read_delta(data, release))?;
     }
     Ok(bundle.finish().map(drop)?)
@@ -104,7 +119,7 @@ pub struct Import {
     #[arg(long)]
     withdraw: bool,
     #[command(flatten)]
-    station: StationArgs,
+    pub(super) station: StationArgs,
 }
 
 impl Import {
@@ -119,17 +134,18 @@ impl Import {
     fn import(&self) -> Result<()> {
         let config = self.station.config()?;
         let station = Client::new(&config);
-        let before = station.outline()?;
+        let before = station.outlines()?;
         let epoch = before.trust().epoch();
-        let live: Vec<_> = before.live().cloned().collect();
+        let live: Vec<_> = before.iter().flat_map(Ledger::live).cloned().collect();
         let file = rereadable(&self.file)?;
         // This also reads all of the file, so that a damaged one has no effect at all.
         let (after, published) =
             busy("Verifying", || open(rewound(&file)?, Some(&before))?.inspect(Some(before)))?;
+        let published = published.filter(|release| !release.is_factory());
         if let Some(release) = &published {
             // Its number may have been used since the export that it was signed by.
             caught_up(&station)?;
-            ensure_kept(release, &after, &config, &station)?;
+            ensure_kept(release, after.of(release.track())?, &config, &station.on_track(release.track()))?;
         }
         let withdrawn: Vec<_> =
             live.iter().filter(|release| !after.trust().upholds_release(release)).collect();
@@ -140,8 +156,8 @@ impl Import {
             versions(&withdrawn)
         );
         let rotates = after.trust().epoch() != epoch;
-        let staged = if rotates { Some(station.status()?) } else { None };
-        if let Some(fleet) = staged.as_ref().and_then(|it| it.fleet.as_ref()).filter(|_| !self.withdraw) {
+        let staged = if rotates { station.every_status()? } else { Vec::new() };
+        for fleet in staged.iter().filter_map(|it| it.fleet.as_ref()).filter(|_| !self.withdraw) {
             Self::ensure_stages_stand(&file, &station, fleet)?;
         }
         station.submit(bar("Saving", file.metadata()?.len()).wrap_read(rewound(&file)?))?;
@@ -151,15 +167,17 @@ impl Import {
             tell_of_copies(&station, &release);
         }
         // It has taken effect, whatever becomes of this.
-        if let Some((before, Ok(after))) = staged.map(|before| (before, station.status())) {
-            warn_of_voided_stages(&before.status, &after.status);
+        for before in staged {
+            let after = station.on_track(before.status.track).status();
+            after.iter().for_each(|after| warn_of_voided_stages(&before.status, &after.status));
         }
         Ok(())
     }
 
     /// Only for stages that shore signed. Any other may be a thief's, which the rotation is meant to void.
     fn ensure_stages_stand(file: &File, shore: &Client, fleet: &FleetView) -> Result<()> {
-        let before = shore.ledger()?;
+        let (all, flag) = (shore.ledgers()?, fleet.track.flag());
+        let before = all.of(fleet.track)?;
         let own = |release: &Release| {
             fleet
                 .history
@@ -168,13 +186,13 @@ impl Import {
                 .map_or(0.0, |it| it.min(before.staged_percent(release)))
         };
         let own: Vec<_> = before.live().map(|release| (release.clone(), own(release))).collect();
-        let after = open(rewound(file)?, Some(&before))?.merge_into(Some(before))?;
+        let after = open(rewound(file)?, Some(&all))?.merge_into(Some(all))?.into_ledger(fleet.track)?;
         for (release, percent) in own.iter().filter(|(release, _)| after.is_recent(release.version)) {
             let (version, left) = (release.version, after.staged_percent(release));
             ensure!(
                 left >= *percent,
                 "shore has staged version {version} to {percent}%, and a rotation in it keeps only {left}%, so some boats \
-                 would never get it; add --withdraw, and then run `driftnet stage {version} --percent {percent}`"
+                 would never get it; add --withdraw, and then run `driftnet stage {version} --percent {percent}{flag}`"
             );
         }
         Ok(())
@@ -211,8 +229,11 @@ pub fn tell_of_copies(station: &Client, release: &Release) {
 }
 
 fn wait_for_spare(station: &Client, release: &Release) -> Result<()> {
-    let (start, station, id) =
-        (Instant::now(), station.with_patience(SPARING_TIME), release.id().0.to_string());
+    let (start, station, id) = (
+        Instant::now(),
+        station.on_track(release.track()).with_patience(SPARING_TIME),
+        release.id().0.to_string(),
+    );
     loop {
         let StationStatus { status, fleet, .. } = station.status()?;
         ensure!(fleet.is_some(), "a boat's second place takes no release");
@@ -233,19 +254,20 @@ fn warn_of_voided_stages(before: &Status, after: &Status) {
         let was = before.releases.iter().find(|was| was.id == now.id).map_or(0.0, |was| was.staged_percent);
         if was > now.staged_percent {
             warn(format_args!(
-                "Warning: the rotation has voided the stage of version {} to {was}%. If you want it, stage it again at shore.",
-                now.version
+                "Warning: the rotation has voided the stage of version {}{} to {was}%. If you want it, stage it again at shore.",
+                now.version,
+                words::of_track(after.track)
             ));
         }
     }
 }
 
 /// `known` with the file's records. With nothing known, the file must be an export.
-pub fn read_records(path: &Path, known: Option<Ledger>) -> Result<Ledger> {
+pub fn read_records(path: &Path, known: Option<Ledgers>) -> Result<Ledgers> {
     open(File::open(path)?, known.as_ref())?.merge_into(known)
 }
 
-fn open<R: Read>(input: R, known: Option<&Ledger>) -> Result<BundleReader<BufReader<R>>> {
+fn open<R: Read>(input: R, known: Option<&Ledgers>) -> Result<BundleReader<BufReader<R>>> {
     BundleReader::new(BufReader::new(input), known.map(|ledger| ledger.trust().clone()))
 }
 
@@ -290,9 +312,10 @@ impl Destination {
 }
 
 pub fn versions(releases: &[&Release]) -> String {
-    list(numbers(releases))
+    list(releases.iter().map(|release| format!("{}{}", release.version, words::of_track(release.track()))))
 }
 
+/// Of those that are on the default track.
 pub fn numbers(releases: &[&Release]) -> Vec<Version> {
-    releases.iter().map(|release| release.version).collect()
+    releases.iter().filter(|release| release.track().is_default()).map(|release| release.version).collect()
 }

@@ -13,7 +13,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use driftnet_release::{BoatId, Change, Envelopes, Licence, Member, Roster, Secret, role};
+use driftnet_release::{BoatId, Change, Envelopes, Label, Licence, Member, Roster, Secret, role};
 use serde_json::json;
 
 use super::{
@@ -46,6 +46,9 @@ pub struct Enrol {
     /// Enrol this many boats, named by their numbers: boat0001, boat0002, ...
     #[arg(long, conflicts_with = "names", value_parser = clap::value_parser!(u16).range(1..))]
     count: Option<u16>,
+    /// Labels for the new boats, such as their kind of hardware
+    #[arg(long, value_name = "LABELS", value_delimiter = ',', value_parser = super::quantities::label)]
+    label: Vec<Label>,
     /// Tell a fleet that is at sea, by an amendment. Once there is any amendment, this is always done
     #[arg(long)]
     announce: bool,
@@ -81,9 +84,12 @@ impl Enrol {
             fleet.next_step()
         } else {
             let path = identity::roster_path(&fleet.folder);
+            let labels =
+                (!self.label.is_empty()).then(|| format!(" It needs the labels too. {}", fleet.next_step()));
             format!(
-                "If shore exists already, copy {} into its identity folder and restart it.",
-                path.display()
+                "If shore exists already, copy {} into its identity folder and restart it.{}",
+                path.display(),
+                labels.unwrap_or_default()
             )
         };
         let text = format!(
@@ -100,6 +106,9 @@ impl Enrol {
         let again = || Unfinished("the enrolment is not finished; run the same command again".into());
         let (root, roster) = (fleet.root_key()?, fleet.roster()?);
         fleet.mend_factory()?;
+        // An enrolment that was cut short may have left other labels on these numbers.
+        let numbers = recruits.iter().map(|new| new.plate.number.0).collect();
+        let has_labels = fleet.relabel(&numbers, &self.label, |_| true)?;
         let mut folders = self.draft_folders(fleet, &root, recruits)?;
         files::sync_folder(&self.out)?;
         // Even a write that fails may put them in the fleet.
@@ -108,6 +117,7 @@ impl Enrol {
         if self.announce || fleet.trust().changes().next().is_some() {
             announce(fleet, boats, &root).with_context(again)?;
         } else {
+            has_labels.then(|| fleet.save()).transpose().with_context(again)?;
             let roster = Roster { boats: [roster.boats.clone(), boats].concat() }.sign(&root, fleet.trust());
             files::replace(&identity::roster_path(&fleet.folder), &roster).with_context(again)?;
         }
@@ -171,11 +181,12 @@ impl Enrol {
         let progress = bar("Enrolling", recruits.len() as u64);
         let draft = |Recruit { plate, key }: &Recruit| {
             fleet.draft_station(
+                plate.number,
                 DraftFolder::findable(&self.out.join(&plate.name))?,
                 self.fleet.link,
                 |folder| {
                     identity::write_station_key(folder, plate.number, key, root, fleet.trust())?;
-                    anchor::write(folder, fleet.trust(), fleet.ledger.amendments())?;
+                    anchor::write(folder, fleet.trust(), fleet.ledgers.amendments())?;
                     progress.inc(1);
                     plate.write(folder)
                 },

@@ -1,6 +1,7 @@
 //! The fleet's folder, from which every station's folder is made.
 //!
-//! It holds the keys, the roster, the amendments, and `factory/`: a data folder as it leaves the factory.
+//! It holds the keys, the roster, the amendments and declarations, and `factory/`: a data folder as it leaves the factory,
+//! with the first model of every track.
 
 use std::{
     fs::{self, Permissions},
@@ -11,16 +12,17 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
-use driftnet_node::Ledger;
+use driftnet_node::Ledgers;
 use driftnet_release::{
-    BoatId, Change, Charter, Direct, FrameKey, Index, Roster, Secret, Trust, Verified, role,
+    BoatId, Change, Charter, Direct, FrameKey, Index, ModelSource, Record, Release, Roster, Secret, Subject,
+    TrackName, Trust, Verified, role,
 };
 use driftnet_store::{Done, Job, RealDisk, Store};
 use serde_json::json;
 
 use super::{Format, carry, new_model::NewModel, restored, terminal::busy};
 use crate::{
-    BundleWriter, config,
+    BundleReader, BundleWriter, config,
     data::Data,
     files::{self, DraftFolder},
     identity::{self, random_seed},
@@ -30,7 +32,7 @@ use crate::{
 
 const FACTORY: &str = "factory";
 const AMENDMENTS: &str = "amendments";
-/// How many there are. Their file is carried about, and may be moved away or come back older.
+/// How many there are, with the declarations. Their file is carried about, and may be moved away or come back older.
 const AMENDED: &str = "amended";
 /// It is there once the fleet has had a shore, whose releases the next one does not know.
 const HAS_SHORE: &str = "has-shore";
@@ -107,17 +109,19 @@ impl NewShore {
         let roster = fs::read(identity::roster_path(&fleet.folder))?;
 
         fleet.mend_factory()?;
-        let station = fleet.draft_station(DraftFolder::new(&self.out)?, self.fleet.link, |folder| {
-            identity::write_key(folder, &key)?;
-            identity::write_station_key(
-                folder,
-                BoatId::SHORE,
-                &fleet.shore_key()?,
-                &fleet.root_key()?,
-                fleet.trust(),
-            )?;
-            files::replace(&identity::roster_path(folder), &roster)
-        })?;
+        let station =
+            fleet.draft_station(BoatId::SHORE, DraftFolder::new(&self.out)?, self.fleet.link, |folder| {
+                identity::write_key(folder, &key)?;
+                identity::write_station_key(
+                    folder,
+                    BoatId::SHORE,
+                    &fleet.shore_key()?,
+                    &fleet.root_key()?,
+                    fleet.trust(),
+                )?;
+                files::replace(&identity::roster_path(folder), &roster)
+            })?;
+        fleet.hand_on_first_deltas(&station.path().join(config::DATA))?;
         let mark = fleet.folder.join(HAS_SHORE);
         let replaces = fs::exists(&mark).with_context(|| format!("cannot look for {}", mark.display()))?;
         if replaces {
@@ -154,8 +158,8 @@ pub struct FleetArgs {
 /// Locked while it is open, so that two commands cannot hand out one number, or sign two amendments for one place.
 pub struct Fleet {
     pub folder: PathBuf,
-    /// At least the amendments.
-    pub ledger: Ledger,
+    /// At least the amendments and the declarations.
+    pub ledgers: Ledgers,
     frame_key: FrameKey,
     factory: Data,
 }
@@ -166,14 +170,14 @@ impl Fleet {
         let frame_key = identity::read_frame_key(&folder)
             .context("--fleet must name the folder that `new-fleet` made")?;
         let factory = Data::open(&folder.join(FACTORY))?;
-        let ledger = read_amendments(&folder, &factory.contents.trust).with_context(|| {
+        let ledgers = read_amendments(&folder, &factory.contents.trust).with_context(|| {
             format!("cannot use {}; put the newest copy of it back", folder.join(AMENDMENTS).display())
         })?;
-        Ok(Self { folder, ledger, frame_key, factory })
+        Ok(Self { folder, ledgers, frame_key, factory })
     }
 
     pub fn trust(&self) -> &Trust {
-        self.ledger.trust()
+        self.ledgers.trust()
     }
 
     pub fn roster(&self) -> Result<Verified<Roster>> {
@@ -196,19 +200,30 @@ impl Fleet {
         )
     }
 
-    /// Signs the change, and leaves it to the next [`amend`](Self::amend) to save.
+    /// Signs the change, and leaves it for [`save`](Self::save).
     pub fn sign(&mut self, change: Change, root: &Secret<role::Root>) -> Result<()> {
         let parts = change.sign_in_parts(root, self.trust()).context("boats would refuse this amendment")?;
-        parts.into_iter().for_each(|part| _ = self.ledger.insert(part));
+        parts.into_iter().for_each(|part| _ = self.ledgers.insert(part));
         Ok(())
     }
 
-    /// The file that it is synced to is also the one that leaves the folder, so no amendment gets out unremembered.
+    /// The same for a declaration.
+    pub fn declare(&mut self, subject: Subject) -> Result<Verified<Record>> {
+        let record = subject.sign(&self.root_key()?, self.trust()).context("boats would refuse this")?;
+        self.ledgers.insert(record.clone());
+        Ok(record)
+    }
+
     pub fn amend(&mut self, change: Change, root: &Secret<role::Root>) -> Result<()> {
         self.sign(change, root)?;
-        let bundle = BundleWriter::new(Vec::new(), &self.ledger)?.finish()?;
+        self.save()
+    }
+
+    /// The file that is synced is also the one that leaves the folder, so no amendment gets out unremembered.
+    pub fn save(&self) -> Result<()> {
+        let bundle = BundleWriter::new(Vec::new(), self.ledgers.main())?.finish()?;
         files::replace(&self.folder.join(AMENDMENTS), &bundle).map_err(files::in_last_step)?;
-        let count = format!("{}\n", self.ledger.amendments().len());
+        let count = format!("{}\n", count_signed(self.trust()));
         // The amendment is made all the same.
         if let Err(error) = files::replace(&self.folder.join(AMENDED), count.as_bytes()) {
             warn(format_args!("Warning: {error:#}."));
@@ -225,7 +240,33 @@ impl Fleet {
 
     /// Call before any station is drafted. A link shares the model without reading it.
     pub fn mend_factory(&self) -> Result<()> {
-        let build = Job::Build { release: self.trust().factory().clone(), base: None };
+        self.factories().try_for_each(|factory| self.mend(factory))
+    }
+
+    /// Version 1 of each track, the default one's first.
+    fn factories(&self) -> impl Iterator<Item = &Release> {
+        self.ledgers.iter().map(|ledger| ledger.factory())
+    }
+
+    /// Whether the folder of any station has been made yet.
+    pub fn has_stations(&self) -> Result<bool> {
+        Ok(self.roster()?.ever_enrolled(self.trust()).next().is_some()
+            || fs::exists(self.folder.join(HAS_SHORE))?)
+    }
+
+    /// Keeps the first model of a track that has just been declared, for the stations that are yet to be made.
+    pub fn keep_factory(&self, track: TrackName, model: &dyn ModelSource) -> Result<()> {
+        let (disk, factory) = (RealDisk::new(self.folder.join(FACTORY)), self.ledgers.of(track)?.factory());
+        Ok(busy("Copying the model", || Store::provision_track(&disk, factory, model))?)
+    }
+
+    /// The file that brings a track, with its first model, to stations that were made before it.
+    pub fn bundle_of(&self, track: TrackName) -> PathBuf {
+        self.folder.join(format!("{track}.track"))
+    }
+
+    fn mend(&self, factory: &Release) -> Result<()> {
+        let build = Job::Build { release: factory.clone(), base: None };
         let Done::Build(_, mended) = busy("Verifying", || self.factory.store.run(build)) else {
             unreachable!("a job is answered in kind")
         };
@@ -240,6 +281,7 @@ impl Fleet {
     /// Makes what every station has. `own` adds this station's own files to its `identity/`.
     pub fn draft_station(
         &self,
+        number: BoatId,
         station: DraftFolder,
         link: bool,
         own: impl FnOnce(&Path) -> Result<()>,
@@ -254,6 +296,7 @@ impl Fleet {
         } else {
             Store::provision(&disk, self.trust(), &self.factory.store.model(self.trust().factory())?)?;
         }
+        self.provision_tracks(&disk, number, link)?;
         Lock::provide(&station.path().join(config::DATA))?;
         self.hand_on_amendments(&station.path().join(config::DATA))?;
         let identity = station.path().join(config::IDENTITY);
@@ -264,9 +307,44 @@ impl Fleet {
         Ok(station)
     }
 
+    /// A boat gets the first model of each track that it runs, and shore gets them all.
+    fn provision_tracks(&self, disk: &RealDisk, number: BoatId, link: bool) -> Result<()> {
+        let is_needed = |it: &&Release| number == BoatId::SHORE || self.trust().is_run_by(it.track(), number);
+        for factory in self.factories().skip(1).filter(is_needed) {
+            if link {
+                Store::provision_track_linked(disk, factory, &self.folder.join(FACTORY))?;
+            } else {
+                Store::provision_track(disk, factory, &self.factory.store.model(factory)?)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Boats that were made before a track may have had no shore yet to bring them its first model.
+    fn hand_on_first_deltas(&self, shore: &Path) -> Result<()> {
+        for factory in self.factories().filter(|factory| factory.delta.is_some()) {
+            let (path, data) = (self.bundle_of(factory.track()), Data::open(shore)?);
+            let file = match fs::File::open(&path) {
+                // The file has been carried off to a station, and shore can still serve the model block by block.
+                Err(error) if error.kind() == ErrorKind::NotFound => continue,
+                file => file?,
+            };
+            let failed = || format!("cannot copy the model from {}", path.display());
+            let mut bundle = BundleReader::new(file, Some(self.trust().clone())).with_context(failed)?;
+            while let Some(part) = bundle.next_part().with_context(failed)? {
+                let Done::SaveDelta(_, saved) = data.store.run(Job::SaveDelta(factory.clone(), part.chunks))
+                else {
+                    unreachable!("a job is answered in kind")
+                };
+                saved.with_context(failed)?;
+            }
+        }
+        Ok(())
+    }
+
     /// Without them a new station would believe retired keys, and send under a frame key that a revoked boat has.
     fn hand_on_amendments(&self, data: &Path) -> Result<()> {
-        let amendments: Vec<_> = self.ledger.amendments().into_iter().cloned().collect();
+        let amendments: Vec<_> = self.ledgers.main().roots_records().into_iter().cloned().collect();
         if amendments.is_empty() {
             return Ok(());
         }
@@ -278,9 +356,9 @@ impl Fleet {
 }
 
 /// Fails rather than miss one, since the next would then be signed for a place that is taken.
-fn read_amendments(folder: &Path, founded: &Trust) -> Result<Ledger> {
-    let (none, path) = (Ledger::new(founded.clone()), folder.join(AMENDMENTS));
-    let ledger = match fs::symlink_metadata(&path) {
+fn read_amendments(folder: &Path, founded: &Trust) -> Result<Ledgers> {
+    let (none, path) = (Ledgers::new(founded.clone()), folder.join(AMENDMENTS));
+    let ledgers = match fs::symlink_metadata(&path) {
         Err(error) if error.kind() == ErrorKind::NotFound => none,
         _ => carry::read_records(&path, Some(none))?,
     };
@@ -289,7 +367,12 @@ fn read_amendments(folder: &Path, founded: &Trust) -> Result<Ledger> {
         count => count.map_err(anyhow::Error::from).and_then(|count| Ok(count.trim().parse()?)),
     };
     let made = made.with_context(|| format!("`{AMENDED}` does not say how many amendments there are"))?;
-    let found = ledger.amendments().len();
+    let found = count_signed(ledgers.trust());
     ensure!(found >= made, "{made} amendments have been made, and {found} are there");
-    Ok(ledger)
+    Ok(ledgers)
+}
+
+/// How many amendments and declarations the root has made.
+fn count_signed(trust: &Trust) -> usize {
+    trust.changes().count() + trust.declarations_made() as usize
 }

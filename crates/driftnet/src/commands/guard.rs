@@ -9,7 +9,11 @@ use driftnet_store::{RealDisk, Store};
 use serde_json::json;
 
 use super::Format;
-use crate::{config::Config, control::Client, data::read_second};
+use crate::{
+    config::Config,
+    control::Client,
+    data::{of_track, read_second},
+};
 
 /// For the daemon, and for the second place.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -30,7 +34,7 @@ fn verify(config: &Config, daemon: Option<&Status>) -> Result<Version> {
     let disk = Arc::new(RealDisk::only_to_read(&config.data));
     let (store, contents) = Store::open_with(disk, Arc::new(Direct), None, remembered)
         .with_context(|| format!("cannot read {}", config.data.display()))?;
-    let current = store.verify_current(&contents).context(REFUSAL)?;
+    let current = store.verify_current(of_track(&contents, config.track)?).context(REFUSAL)?;
     // The daemon may know of a rollback that no disk would take.
     let mut known = daemon.iter().flat_map(|daemon| &daemon.releases);
     ensure!(!known.any(|release| release.rolled_back && release.id == current.id().0.to_string()), REFUSAL);

@@ -10,7 +10,8 @@ use std::{
 
 use anyhow::{Result, bail};
 use driftnet_node::Ledger;
-use driftnet_release::{Epoch, Version};
+use driftnet_release::{Epoch, Public, Version, role};
+use driftnet_store::of_track;
 
 use crate::files;
 
@@ -20,8 +21,8 @@ pub struct LastPublished {
 }
 
 impl LastPublished {
-    pub fn beside(key: &Path, ledger: &Ledger) -> Self {
-        let name = format!("published-by-{}", ledger.trust().keys().release.fingerprint());
+    pub fn beside(key: &Path, public: &Public<role::Release>, ledger: &Ledger) -> Self {
+        let name = of_track(&format!("published-by-{}", public.fingerprint()), ledger.track());
         Self { file: key.with_file_name(name), epoch: ledger.trust().epoch() }
     }
 

@@ -9,8 +9,10 @@ mod enrol;
 mod fleet;
 mod guard;
 mod introduced;
+mod label;
 mod last_published;
 mod new_model;
+mod new_track;
 mod notify;
 mod publish;
 pub(crate) mod quantities;
@@ -31,8 +33,9 @@ use std::{
     process::ExitCode,
 };
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::{Args, CommandFactory, Parser, Subcommand};
+use driftnet_release::TrackName;
 use driftnet_store::ModelFiles;
 
 pub use self::terminal::warn;
@@ -62,6 +65,10 @@ enum Command {
     Enrol(enrol::Enrol),
     /// Make the shore station's folder, for the boats enrolled so far
     NewShore(fleet::NewShore),
+    /// Add a track: another line of versions, with its own stages, rollbacks and commands
+    NewTrack(new_track::NewTrack),
+    /// Give boats labels or take them away, or list the fleet's labels
+    Label(label::Relabel),
     /// Replace the root, release or rollout key
     Rotate(amend::Rotate),
     /// Shut boats out of the fleet, and replace the key that models travel under
@@ -120,11 +127,23 @@ impl Command {
             _ => None,
         }
     }
+
+    /// The station, if the command cannot be limited to one of its tracks.
+    fn is_for_all_of(&self) -> Option<&StationArgs> {
+        match self {
+            Self::Boat(station) | Self::Shore(station) | Self::TestNotify(station) => Some(station),
+            Self::Import(import) => Some(&import.station),
+            Self::Backup(backup) => Some(&backup.station),
+            _ => None,
+        }
+    }
 }
 
 impl Cli {
     pub fn run(self) -> Result<ExitCode> {
         let Self { command, format } = self;
+        let is_limited = command.is_for_all_of().is_some_and(|station| station.track.is_some());
+        ensure!(!is_limited, "this command is always about every track; leave out --track");
         if let Some(station) = command.opens() {
             owner::become_owner(&station.config, matches!(command, Command::Boat(_) | Command::Shore(_)))?;
         }
@@ -132,6 +151,8 @@ impl Cli {
             Command::NewFleet(command) => command.run(format),
             Command::Enrol(command) => command.run(format),
             Command::NewShore(command) => command.run(format),
+            Command::NewTrack(command) => command.run(format),
+            Command::Label(command) => command.run(format),
             Command::Boat(station) => daemon::run(&station.config, Role::Boat),
             Command::Shore(station) => daemon::run(&station.config, Role::Shore),
             Command::Publish(command) => command.run(format),
@@ -153,7 +174,7 @@ impl Cli {
             Command::Completions { shell } => complete(shell),
             Command::Supervise(command) => command.run(),
             Command::Guard(station) => guard::run(&station.config()?, format),
-            Command::Recover(station) => station::recover(&station.config()?, format),
+            Command::Recover(station) => station::recover(&station, format),
         };
         result.map(|()| ExitCode::SUCCESS)
     }
@@ -164,6 +185,9 @@ struct StationArgs {
     /// The station's config file
     #[arg(long, value_name = "FILE", default_value = config::FILE_NAME)]
     config: PathBuf,
+    /// The track that this is about, if not the default one
+    #[arg(long, value_name = "NAME")]
+    track: Option<TrackName>,
 }
 
 impl StationArgs {
@@ -173,7 +197,12 @@ impl StationArgs {
         if let Some(error) = error {
             terminal::warn(format_args!("warning: using the last config that worked; {error:#}"));
         }
-        Ok(config)
+        Ok(config.on_track(self.track.unwrap_or_default()))
+    }
+
+    /// For a command that is about every track unless one is named.
+    fn is_about(&self, track: TrackName) -> bool {
+        self.track.is_none_or(|named| named == track)
     }
 
     /// For a command that is about the file itself.

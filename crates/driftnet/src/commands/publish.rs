@@ -7,7 +7,8 @@ use anyhow::{Context, Result, ensure};
 use clap::{ArgGroup, Args};
 use driftnet_node::{Ledger, Unconfirmed};
 use driftnet_release::{
-    Chunk, Description, Direct, Index, Manifest, ModelSource, Part, Patch, Release, Verified, Version, pack,
+    Chunk, Description, Direct, Index, Manifest, ModelSource, Part, Patch, Release, TrackName, Verified,
+    Version, pack,
 };
 use driftnet_shore::forecast::PastDelivery;
 use driftnet_store::ModelFiles;
@@ -73,9 +74,11 @@ impl Publish {
         let station = Client::new(&config);
         let (ledger, deliveries) = self.past(&station)?;
         let key = self.key.as_ref().filter(|_| !self.dry_run);
-        let last = key.map(|path| LastPublished::beside(path, &ledger));
+        let public = ledger.trust().release_key(config.track);
+        let public = public.context("the track's release key is retired; import the fleet's amendments")?;
+        let last = key.map(|path| LastPublished::beside(path, &public, &ledger));
         let published = PublishedFiles::open(self.key.as_deref(), self.records.is_none().then_some(&station));
-        let key = key.map(|path| identity::read_key(path, &ledger.trust().keys().release)).transpose()?;
+        let key = key.map(|path| identity::read_key(path, &public)).transpose()?;
         let version = Version(self.version);
         let base = ledger.base_for(version, self.base.map(Version))?;
         last.iter().try_for_each(|last| last.ensure_below(version))?;
@@ -127,7 +130,9 @@ impl Publish {
             delta: Some(packed.delta),
             description,
         };
-        let record = manifest.sign(&key, ledger.trust()).context("boats would refuse this release")?;
+        let record = manifest
+            .sign_for(config.track, &key, ledger.trust())
+            .context("boats would refuse this release")?;
         let release = record.content.release().expect("a manifest was signed");
         busy("Trying the delta", || try_out(release, &packed.chunks, base, &base_model))
             .with_context(|| {
@@ -151,15 +156,15 @@ impl Publish {
         if self.destination.is_station() {
             carry::tell_of_copies(&station, release);
         }
-        format.print(&Published(preview))
+        format.print(&Published(preview, config.track))
     }
 
     /// The records, and its last deliveries if shore is there to ask.
     fn past(&self, station: &Client) -> Result<(Ledger, Vec<PastDelivery>)> {
         if let Some(path) = &self.records {
-            let ledger =
+            let ledgers =
                 carry::read_records(path, None).with_context(|| format!("cannot use {}", path.display()))?;
-            return Ok((ledger, Vec::new()));
+            return Ok((ledgers.into_ledger(station.track())?, Vec::new()));
         }
         let fleet =
             caught_up(station)?.fleet.context("only shore can publish; name its config with --config")?;
@@ -203,11 +208,12 @@ impl fmt::Display for Preview {
 }
 
 #[derive(Serialize)]
-struct Published(Preview);
+#[serde(transparent)]
+struct Published(Preview, #[serde(skip)] TrackName);
 
 impl fmt::Display for Published {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let version = self.0.forecast.version;
-        write!(f, "Signed version {version}. No boat runs it until `driftnet rollout {version}`.")
+        let (version, flag) = (self.0.forecast.version, self.1.flag());
+        write!(f, "Signed version {version}. No boat runs it until `driftnet rollout {version}{flag}`.")
     }
 }

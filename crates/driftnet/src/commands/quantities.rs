@@ -64,6 +64,11 @@ pub fn name(text: &str) -> Result<String> {
     Ok(text.trim().to_owned())
 }
 
+/// One label of a list.
+pub fn label(text: &str) -> Result<driftnet_release::Label> {
+    Ok(text.trim().parse()?)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use driftnet_release::Version;
+use driftnet_release::{TrackName, Version};
 use driftnet_shore::FleetView;
 use driftnet_store::{Done, Job, Noted};
 
@@ -18,8 +18,8 @@ use crate::{control::Client, data::Data, notify, status::StationStatus};
 const PATIENCE: Duration = Duration::from_secs(30);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
-/// Tells a new shore that another came before it. Returns the version whose rollout that pauses.
-pub fn mark(data: &Data) -> Result<Option<Version>> {
+/// Tells a new shore that another came before it. Returns the versions whose rollouts that pauses.
+pub fn mark(data: &Data) -> Result<Vec<(TrackName, Version)>> {
     let name = getrandom::u32()?;
     let (notes, paused) = driftnet_shore::notes_of_restore(&data.contents.notes, notify::unix_s(), name);
     let sure = notes.into_iter().map(|note| Noted { record: None, note: Some(note) }).collect();

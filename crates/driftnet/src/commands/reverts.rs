@@ -8,7 +8,7 @@ use std::{
 };
 
 use driftnet_node::Ledger;
-use driftnet_release::{Release, Version};
+use driftnet_release::{Release, TrackName, Version};
 use driftnet_shore::{BoatView, FleetView};
 use serde::Serialize;
 
@@ -16,6 +16,8 @@ use crate::control::Client;
 
 #[derive(Serialize)]
 pub struct Reverts {
+    #[serde(skip_serializing_if = "TrackName::is_default")]
+    track: TrackName,
     rolled_back: Version,
     /// `None` away from shore, since only shore has the boats' reports.
     boats: Option<Boats>,
@@ -56,7 +58,12 @@ impl Reverts {
         };
         let mut built_on_it: Vec<_> = ledger.live().filter(is_built_on_it).map(descendant).collect();
         built_on_it.reverse();
-        Self { rolled_back: version, boats: fleet.map(|fleet| Boats::count(fleet, version)), built_on_it }
+        Self {
+            track: ledger.track(),
+            rolled_back: version,
+            boats: fleet.map(|fleet| Boats::count(fleet, version)),
+            built_on_it,
+        }
     }
 }
 
@@ -104,8 +111,8 @@ impl Display for Reverts {
             write!(
                 f,
                 "\nVersion {version} is built on version {}, and stays live.{boats} If it has the same fault, run \
-                 `driftnet rollback {version}`.",
-                self.rolled_back
+                 `driftnet rollback {version}{}`.",
+ self.rolled_back, self.track.flag()
             )
         })
     }

@@ -10,7 +10,9 @@ use humantime::format_duration;
 use serde_json::json;
 
 use super::{
-    Format, StationArgs, list,
+    Format, StationArgs,
+    label::SelectionArgs,
+    list,
     quantities::{Share, duration, percents, whole_seconds},
     reverts::Reverts,
     rules::{Rules, taken_in, warn_of_weak_evidence},
@@ -26,7 +28,7 @@ const TIME_TO_CONFIRM: Duration = Duration::from_secs(10);
 pub struct Rollout {
     version: u32,
     /// What to do with the rollout that is under way [default: begin one]
-    #[arg(conflicts_with_all = ["stages", "gate", "Rules", "HoldBackArgs"])]
+    #[arg(conflicts_with_all = ["stages", "gate", "Rules", "SelectionArgs", "HoldBackArgs"])]
     action: Option<Action>,
     /// Shares of the fleet, in percent, as in 3,25,100 or 3%,25%
     #[arg(long, value_delimiter = ',', default_value = "3,25,100")]
@@ -42,6 +44,8 @@ pub struct Rollout {
     timeout: Option<Duration>,
     #[command(flatten)]
     rules: Rules,
+    #[command(flatten)]
+    labels: SelectionArgs,
     #[command(flatten)]
     hold_back: HoldBackArgs,
     #[command(flatten)]
@@ -132,15 +136,23 @@ impl Rollout {
 
     fn begin(self, shore: &Client, version: Version) -> Result<(FleetView, String)> {
         let (stages, hold_back) = (percents(&self.stages)?, self.hold_back.parse()?);
-        let (watch, picks) = self.rules.parse(shore)?;
+        let (watch, picks) = self.rules.parse(self.labels, shore)?;
         let plan = Plan { stages, watch, gate: self.gate, picks, hold_back };
+        let before = if plan.picks.labels.is_everyone() { None } else { shore.status()?.fleet };
         let fleet = shore.order(Order::Begin(version, plan.clone()))?;
-        warn_of_weak_evidence(&fleet, plan.stages[0], &plan.watch);
+        if let Some(ended) = before.and_then(|fleet| fleet.rollout).filter(|it| it.version != version) {
+            warn(format_args!(
+                "Warning: this ends the rollout of version {}, whatever its labels. A track has one rollout at a time.",
+                ended.version
+            ));
+        }
+        warn_of_weak_evidence(&fleet, version, plan.stages[0], &plan.watch);
         warn_of_odd_stages(&fleet, version, &plan.stages);
         warn_of_other_rules(&fleet, version, &plan.watch);
         let text = format!(
-            "The rollout of version {version} has begun.{} `driftnet status --watch` shows how it goes.",
-            about_the_last_stage(&fleet, version, &plan)
+            "The rollout of version {version} has begun.{} `driftnet status --watch{}` shows how it goes.",
+            about_the_last_stage(&fleet, version, &plan),
+            fleet.track.flag()
         );
         Ok((fleet, text))
     }
@@ -160,10 +172,10 @@ fn about_the_last_stage(fleet: &FleetView, version: Version, plan: &Plan) -> Str
     if !excluded.is_empty() {
         text += &format!(" The stage of 100% will take in the boats that are excluded: {}.", list(excluded));
     }
-    if let Some(held) = plan.hold_back.filter(|held| held.boats(fleet.boats.len()) > 0) {
+    if let Some(held) = plan.hold_back.filter(|held| held.boats(fleet.audience(version).count()) > 0) {
         text += &format!(
             " After the last stage, {} of the boats stay on their old version for {}, as a comparison.",
-            held.boats(fleet.boats.len()),
+            held.boats(fleet.audience(version).count()),
             format_duration(Duration::from_secs(held.for_s.into()))
         );
     }
@@ -180,7 +192,7 @@ fn warn_of_odd_stages(fleet: &FleetView, version: Version, stages: &[f64]) {
         );
     }
     if let Some(&last) = stages.last().filter(|&&last| last < 100.0) {
-        let boats = fleet.boats.len();
+        let boats = fleet.audience(version).count();
         warn(format_args!(
             "Warning: the stages end at {last}%, short of 100%. The rollout will be complete with {} of the \
              {boats} boats.",
@@ -196,9 +208,10 @@ fn warn_of_other_rules(fleet: &FleetView, version: Version, watch: &Watch) {
     {
         warn(format_args!(
             "Warning: the stage of {}% keeps its soak of {}, and the metrics and drops that it was signed with. The \
-             new ones apply from the next stage, which `driftnet rollout {version} promote` signs now.",
+             new ones apply from the next stage, which `driftnet rollout {version} promote{}` signs now.",
             trial.percent,
             format_duration(trial.watch.soak()),
+            fleet.track.flag(),
         ));
     }
 }

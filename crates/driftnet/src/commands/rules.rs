@@ -1,6 +1,6 @@
 //! The options that `rollout` and `stage` share: whom a stage includes, and how it is judged.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
@@ -11,6 +11,7 @@ use driftnet_release::{
 use driftnet_shore::{FleetView, Picks, TrialView, Watch};
 
 use super::{
+    label::SelectionArgs,
     list,
     quantities::{duration, name, whole_seconds},
 };
@@ -58,7 +59,7 @@ fn metric(text: &str) -> Result<Metric> {
 }
 
 impl Rules {
-    pub fn parse(self, shore: &Client) -> Result<(Watch, Picks)> {
+    pub fn parse(self, labels: SelectionArgs, shore: &Client) -> Result<(Watch, Picks)> {
         let Self { soak, mut drop, metric: mut metrics, step_back, pin, exclude } = self;
         let usual = Watch::default();
         let soak_s = soak.map_or(Ok(usual.soak_s), |soak| whole_seconds(soak, "--soak"))?;
@@ -83,7 +84,7 @@ impl Rules {
             None if !metrics.is_empty() && shore.status()?.fleet.as_ref().is_some_and(gives_no_score) => None,
             None => usual.drop,
         };
-        Ok((Watch { soak_s, drop, metrics, step_back }, Picks { pin, exclude }))
+        Ok((Watch { soak_s, drop, metrics, step_back }, Picks { pin, exclude, labels: labels.into() }))
     }
 }
 
@@ -93,8 +94,14 @@ fn gives_no_score(fleet: &FleetView) -> bool {
     reports.peek().is_some() && reports.all(|report| report.health.score.is_none())
 }
 
-pub fn warn_of_weak_evidence(fleet: &FleetView, percent: f64, watch: &Watch) {
-    let canaries = cohort_size(fleet.boats.len(), percent);
+pub fn warn_of_weak_evidence(fleet: &FleetView, version: Version, percent: f64, watch: &Watch) {
+    let canaries = cohort_size(fleet.audience(version).count(), percent);
+    let kinds = BTreeSet::from_iter(fleet.audience(version).map(|boat| &boat.labels)).len();
+    if canaries < kinds {
+        warn(format_args!(
+            "Warning: by their labels there are {kinds} kinds of boat, and {percent}% has room for only {canaries} of them."
+        ));
+    }
     if canaries < FEWEST_CANARIES && percent < 100.0 {
         warn(format_args!(
             "Warning: {percent}% is only {canaries} of the boats. Among fewer than {FEWEST_CANARIES} canaries, \

@@ -11,6 +11,7 @@ use serde::Serialize;
 use super::{
     Format, StationArgs,
     carry::Destination,
+    label::SelectionArgs,
     quantities::Share,
     reverts::Reverts,
     rules::{Rules, taken_in, warn_of_weak_evidence},
@@ -20,6 +21,7 @@ use crate::{
     BundleWriter,
     control::{Client, NOT_SHARED, Unanswered},
     identity,
+    status::words,
 };
 
 /// Enough to list the canaries of a thousand boats.
@@ -34,6 +36,8 @@ pub struct Stage {
     #[command(flatten)]
     rules: Rules,
     #[command(flatten)]
+    labels: SelectionArgs,
+    #[command(flatten)]
     station: StationArgs,
 }
 
@@ -42,9 +46,9 @@ impl Stage {
         let (version, percent) = (Version(self.version), self.percent.percent);
         let config = self.station.config()?;
         let shore = Client::new(&config);
-        let (watch, picks) = self.rules.parse(&shore)?;
+        let (watch, picks) = self.rules.parse(self.labels, &shore)?;
         let fleet = shore.order(Order::Stage(Staging { version, percent, watch: watch.clone(), picks }))?;
-        warn_of_weak_evidence(&fleet, percent, &watch);
+        warn_of_weak_evidence(&fleet, version, percent, &watch);
         let taken_in = taken_in(&fleet, version);
         let ledger = shore.ledger().context(Unanswered)?;
         let stages = ledger.release(version).map_or(&[][..], |release| ledger.stages(release));
@@ -103,7 +107,14 @@ impl Rollback {
         if self.destination.is_station() {
             warn_unless_shared(&station);
         }
-        format.tell(&reverts, format_args!("Signed the rollback of version {}. {reverts}", self.version))
+        format.tell(
+            &reverts,
+            format_args!(
+                "Signed the rollback of version {}{}. {reverts}",
+                self.version,
+                words::of_track(config.track)
+            ),
+        )
     }
 }
 

@@ -8,6 +8,8 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use driftnet_release::Release;
+use driftnet_store::{Contents, current_link};
 use serde_json::json;
 
 use super::{
@@ -17,9 +19,9 @@ use super::{
 use crate::{
     config::Config,
     control::Client,
-    data::Data,
+    data::{Data, of_track},
     doctor,
-    status::{AuditLog, Boats, Counters},
+    status::{AuditLog, Boats, Counters, WithTracks},
 };
 
 const WATCH_EVERY: Duration = Duration::from_secs(2);
@@ -91,16 +93,25 @@ impl Status {
     }
 
     fn look(&self, config: &Config, format: Format) -> Result<String> {
-        let report = Client::new(config).status()?;
+        let station = Client::new(config);
+        let tracks =
+            if self.station.track.is_some() { vec![station.status()?] } else { station.every_status()? };
+        let report = &tracks[0];
         let fleet = || report.fleet.as_ref().context(NOT_SHORE);
         Ok(match self {
             Self { boats: true, .. } => format
                 .render(json!({ "boats": fleet()?.boats }), Boats(report.overview().context(NOT_SHORE)?)),
-            Self { audit: true, .. } => format.render(json!({ "audit": fleet()?.audit }), AuditLog(fleet()?)),
+            Self { audit: true, .. } => {
+                let log = fleet().map(|_| AuditLog::of(tracks.iter().filter_map(|it| it.fleet.as_ref())))?;
+                format.render(json!({ "audit": log.0 }), log)
+            }
             Self { transfer: true, .. } => {
                 format.render(json!({ "transfer": report.status.transfer }), Counters(&report.status))
             }
-            _ => format.render(report.json(), &report),
+            _ => {
+                let all = WithTracks { first: report, others: &tracks[1..] };
+                format.render(all.json(), &all)
+            }
         })
     }
 }
@@ -116,7 +127,8 @@ pub struct Doctor {
 
 impl Doctor {
     pub fn run(self, format: Format) -> Result<()> {
-        let findings = busy("Examining", || doctor::examine(&self.station.config, !self.no_radio));
+        let findings =
+            busy("Examining", || doctor::examine(&self.station.config, self.station.track, !self.no_radio));
         format.print(&findings)?;
         ensure!(findings.problems() == 0, "this station is not fit for sea; fix each problem above");
         Ok(())
@@ -126,26 +138,40 @@ impl Doctor {
 pub fn dashboard(config: &Config, format: Format) -> Result<()> {
     let shore = Client::new(config);
     shore.status()?.fleet.context(NOT_SHORE)?;
-    let link = shore.dashboard()?;
+    let mut link = shore.dashboard()?;
+    if !config.track.is_default() {
+        link = link.replacen('#', &format!("?track={}#", config.track), 1);
+    }
     format.tell(json!({ "url": link }), &link)
 }
 
-pub fn recover(config: &Config, format: Format) -> Result<()> {
-    /// How often a version that cannot be read is tried again, a second apart. The detector is waiting.
-    const TRIES: u32 = 10;
+/// One track that cannot be recovered keeps no other from it. Only that of `--track`, or the default one, fails the command.
+pub fn recover(station: &StationArgs, format: Format) -> Result<()> {
     const SECOND_PLACE: Duration = Duration::from_secs(2);
-    let data = Data::open_both(config, SECOND_PLACE)?;
-    let mut tries = 0..TRIES;
-    let try_again =
-        || tries.next().inspect(|_| std::thread::sleep(std::time::Duration::from_secs(1))).is_some();
-    let release = busy("Verifying", || data.store.recover(&data.contents, try_again)).context(
-        "no version on this disk can be made current; start `driftnet boat`, which repairs models from its neighbours",
-    )?;
+    let config = station.config()?;
+    let data = Data::open_both(&config, SECOND_PLACE)?;
+    let release = recover_track(&data, of_track(&data.contents, config.track)?);
+    for contents in data.contents.tracks.iter().filter(|it| it.has_run && station.track.is_none()) {
+        if let Err(error) = recover_track(&data, contents) {
+            warn(format_args!("warning: on the track {}, {error:#}", contents.factory.track()));
+        }
+    }
+    let version = release?.version;
     if let Err(error) = data.merge_places(SECOND_PLACE) {
         warn(format_args!("warning: {error:#}"));
     }
     format.tell(
-        json!({ "current": release.version }),
-        format_args!("`current` is version {}, verified.", release.version),
+        json!({ "current": version }),
+        format_args!("`{}` is version {version}, verified.", current_link(config.track).display()),
+    )
+}
+
+fn recover_track(data: &Data, contents: &Contents) -> Result<Release> {
+    /// How often a version that cannot be read is tried again, a second apart. The detector is waiting.
+    const TRIES: u32 = 10;
+    let mut tries = 0..TRIES;
+    let try_again = || tries.next().inspect(|_| thread::sleep(Duration::from_secs(1))).is_some();
+    busy("Verifying", || data.store.recover(contents, try_again)).context(
+        "no version on this disk can be made current; start `driftnet boat`, which repairs models from its neighbours",
     )
 }

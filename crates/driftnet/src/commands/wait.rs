@@ -16,7 +16,7 @@ use serde_json::json;
 
 use super::{Format, restored::Behind, rules::names};
 use crate::{
-    control::Client,
+    control::{Client, Refused},
     status::{Recall, StationStatus, words},
     warn,
 };
@@ -51,6 +51,7 @@ pub fn wait(shore: &Client, version: Version, timeout: Option<Duration>, format:
                 }
                 progress.show(start.elapsed(), standing(fleet, version), counts(fleet, version));
             }
+            Err(error) if error.is::<Refused>() => return Err(error),
             Err(error) => {
                 progress.show(start.elapsed(), "Shore does not answer".into(), format!("{error:#}"))
             }
@@ -79,7 +80,8 @@ fn ending(station: &StationStatus, fleet: &FleetView, version: Version) -> Resul
     }
     if fleet.alerts.contains(&Alert::StageVoided(version)) {
         bail!(
-            "a rotation has voided a stage of version {version}; `driftnet rollout {version}` signs it again"
+            "a rotation has voided a stage of version {version}; `driftnet rollout {version}{}` signs it again",
+            fleet.track.flag()
         );
     }
     let is_known = station.status.releases.iter().any(|release| release.version == version);
@@ -113,7 +115,10 @@ fn ending(station: &StationStatus, fleet: &FleetView, version: Version) -> Resul
         }
         Some(ended) => (Outcome::Replaced, format!("Version {version}: {}.", words::action(ended))),
         None => {
-            bail!("shore knows of no rollout of version {version}; `driftnet rollout {version}` begins one")
+            bail!(
+                "shore knows of no rollout of version {version}; `driftnet rollout {version}{}` begins one",
+                fleet.track.flag()
+            )
         }
     }))
 }
@@ -145,7 +150,7 @@ fn counts(fleet: &FleetView, version: Version) -> String {
     let delivery = fleet.delivery.as_ref().filter(|delivery| delivery.version == version);
     let left = delivery.and_then(|delivery| delivery.remaining_range).map(words::range);
     let left = left.map(|left| format!("; it should arrive in {left}")).unwrap_or_default();
-    format!("{running} of {} boats have said that they run it{left}", fleet.boats.len())
+    format!("{running} of {} boats have said that they run it{left}", fleet.audience(version).count())
 }
 
 /// Whole lines on stderr, which suit a pipeline's log as well as a terminal.

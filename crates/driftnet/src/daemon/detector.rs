@@ -13,8 +13,8 @@ use std::{
 };
 
 use driftnet_node::{Answer, DetectorCall, Hook};
-use driftnet_release::Version;
-use driftnet_store::{CURRENT, version_in};
+use driftnet_release::{TrackName, Version};
+use driftnet_store::{current_link, version_in};
 
 use super::inbox::{Input, Post};
 use crate::{
@@ -138,7 +138,12 @@ impl Exit {
 /// Runs `stop` with no node, and so for no known version. Returns whether it succeeded.
 pub fn stop(config: &Config, boat: &str) -> bool {
     let Some((line, limit)) = config.detector.command(Hook::Stop) else { return false };
-    let call = DetectorCall { hook: Hook::Stop, version: Version::UNKNOWN, folder: CURRENT.into() };
+    let call = DetectorCall {
+        track: config.track,
+        hook: Hook::Stop,
+        version: Version::UNKNOWN,
+        folder: current_link(config.track),
+    };
     Task::new(call, 1, line, limit).is_ok_and(|(task, _)| Runner::new(config, boat).run(task).is_ok())
 }
 
@@ -158,6 +163,7 @@ pub fn try_on_current(
 
 /// The thread's side.
 struct Runner {
+    track: TrackName,
     boat: String,
     working_folder: PathBuf,
     data: PathBuf,
@@ -175,6 +181,7 @@ impl Runner {
     fn new(config: &Config, boat: &str) -> Self {
         let (working_folder, data) = (config.folder.clone(), config.data.clone());
         Self {
+            track: config.track,
             boat: boat.to_owned(),
             working_folder,
             data,
@@ -222,9 +229,10 @@ impl Runner {
     }
 
     fn call_on_current(&self, hook: Hook) -> DetectorCall {
-        let folder = fs::read_link(self.data.join(CURRENT)).unwrap_or_else(|_| CURRENT.into());
-        let version = folder.file_name().and_then(|name| version_in(name.to_str()?));
-        DetectorCall { hook, version: version.unwrap_or(Version::UNKNOWN), folder }
+        let (track, current) = (self.track, current_link(self.track));
+        let folder = fs::read_link(self.data.join(&current)).unwrap_or(current);
+        let version = folder.file_name().and_then(|name| version_in(name.to_str()?, track));
+        DetectorCall { track, hook, version: version.unwrap_or(Version::UNKNOWN), folder }
     }
 
     fn run_once(
@@ -232,7 +240,7 @@ impl Runner {
         Task { call, serial, line, limit, sockets }: &mut Task,
     ) -> Result<String, Failure> {
         let (serial, sockets) = (*serial, sockets.pop().expect("a task has sockets for each run"));
-        let station = format!("{} in {}, run ", self.boat, self.data.display());
+        let station = format!("{}{} in {}, run ", self.boat, self.track.flag(), self.data.display());
         let this_run = format!("{station}{}, ", process::id());
         let brand = Brand::new(&station, process::id());
         if serial == 1 && call.hook != Hook::Health {
@@ -251,9 +259,10 @@ impl Runner {
         command
             .current_dir(&self.working_folder)
             .env("DRIFTNET_BOAT", &self.boat)
+            .env("DRIFTNET_TRACK", self.track.as_str())
             .env("DRIFTNET_VERSION", call.version.to_string())
             .env("DRIFTNET_MODEL", self.data.join(&call.folder))
-            .env("DRIFTNET_CURRENT", self.data.join(CURRENT))
+            .env("DRIFTNET_CURRENT", self.data.join(current_link(self.track)))
             // Only the daemon speaks to systemd for its unit.
             .env_remove("NOTIFY_SOCKET");
         if self.is_quiet {
@@ -284,5 +293,6 @@ impl Runner {
 }
 
 fn complain(call: &DetectorCall, reason: &str) {
-    tracing::warn!(hook = ?call.hook, version = call.version.0, reason, "the detector's command failed");
+    let track = Some(call.track.as_str()).filter(|_| !call.track.is_default());
+    tracing::warn!(track, hook = ?call.hook, version = call.version.0, reason, "the detector's command failed");
 }

@@ -9,14 +9,15 @@ use std::{
 };
 
 use driftnet_node::{DetectorCall, Hook};
-use driftnet_release::{Diagnosis, DiskTrouble, HookFailure, Line};
+use driftnet_release::{Diagnosis, DiskTrouble, HookFailure, Line, TrackName};
+use driftnet_store::of_track;
 use rustix::fs::{StatVfsMountFlags, statvfs};
 use serde::{Deserialize, Serialize};
 
 use super::inbox::{Input, Post};
 use crate::{config::Config, files, supervisor::Failure};
 
-const FILE: &str = "diagnosis.json";
+const FILE: &str = "diagnosis";
 const LOOK_EVERY: Duration = Duration::from_secs(10);
 /// A run of the daemon that ends sooner is short. Shore's own count of restarts uses the same.
 const STEADY: Duration = Duration::from_secs(900);
@@ -44,7 +45,7 @@ struct Saved {
 
 impl Symptoms {
     pub fn start(config: &Config, post: Post) -> io::Result<Self> {
-        let ((sender, symptoms), data) = (mpsc::sync_channel(64), config.data.clone());
+        let ((sender, symptoms), data, track) = (mpsc::sync_channel(64), config.data.clone(), config.track);
         let fixed = Diagnosis {
             daemon: own_version(),
             no_activate: config.detector.activate.is_none(),
@@ -53,7 +54,7 @@ impl Symptoms {
         };
         thread::Builder::new()
             .name("diagnosis".into())
-            .spawn(move || serve(data, &fixed, &symptoms, &post))?;
+            .spawn(move || serve(data, track, &fixed, &symptoms, &post))?;
         Ok(Self(Some(sender)))
     }
 
@@ -63,8 +64,14 @@ impl Symptoms {
 }
 
 /// `fixed` has what cannot change while the daemon runs.
-fn serve(data: PathBuf, fixed: &Diagnosis, symptoms: &mpsc::Receiver<Symptom>, post: &Post) {
-    let (file, started) = (data.join(FILE), Instant::now());
+fn serve(
+    data: PathBuf,
+    track: TrackName,
+    fixed: &Diagnosis,
+    symptoms: &mpsc::Receiver<Symptom>,
+    post: &Post,
+) {
+    let (file, started) = (data.join(of_track(FILE, track) + ".json"), Instant::now());
     let mut saved: Saved = serde_json::from_slice(&fs::read(&file).unwrap_or_default()).unwrap_or_default();
     let Saved { short_runs, mut failure } = saved.clone();
     let (mut error, mut posted) = (None::<(DiskTrouble, Instant)>, None);
@@ -78,7 +85,7 @@ fn serve(data: PathBuf, fixed: &Diagnosis, symptoms: &mpsc::Receiver<Symptom>, p
             ..fixed.clone()
         };
         if posted.replace(diagnosis.clone()).as_ref() != Some(&diagnosis) {
-            post.send(Input::Diagnosis(diagnosis));
+            post.send(Input::Diagnosis(track, diagnosis));
         }
         // `health` soon fails again if it is going to, and saving that each time would wear the disk.
         let latest = Saved {

@@ -8,7 +8,7 @@ use std::{
 };
 
 use driftnet_node::Position;
-use driftnet_release::Diagnosis;
+use driftnet_release::{Diagnosis, TrackName};
 use driftnet_store::{Done, Remembered};
 use rustix::{
     event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll},
@@ -23,12 +23,12 @@ const CAPACITY: usize = 64;
 pub enum Input {
     Done(Done),
     Detector(Exit),
-    Diagnosis(Diagnosis),
+    Diagnosis(TrackName, Diagnosis),
     Operator(Call),
     Position(Position),
     Remembered(Box<Remembered>),
     /// How much of the time until `stop` had gone before this run began to suspect the detector.
-    Suspected(Duration),
+    Suspected(TrackName, Duration),
     Stop,
 }
 

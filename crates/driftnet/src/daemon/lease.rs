@@ -6,6 +6,8 @@
 use std::{io, path::Path, sync::mpsc::Receiver, time::Duration};
 
 use anyhow::{Result, anyhow};
+use driftnet_release::TrackName;
+use driftnet_store::of_track;
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -41,16 +43,20 @@ pub struct Saving {
 }
 
 impl Keeper {
-    pub fn start(replicas: &Replicas) -> io::Result<Self> {
+    pub fn start(replicas: &Replicas, tracks: &[TrackName]) -> io::Result<Self> {
         let mirror = Mirror::start("lease", replicas)?;
         // An unreadable note is replaced, or each start would begin the 12 hours again.
-        mirror.data.run(|data| read(data).map(drop).or_else(|_| save(data, since_boot(), LONGEST)));
+        for &track in tracks {
+            mirror.data.run(move |data| {
+                read(data, track).map(drop).or_else(|_| save(data, track, since_boot(), LONGEST))
+            });
+        }
         Ok(Self(mirror))
     }
 
-    pub fn save(&self, length: Duration) -> Saving {
+    pub fn save(&self, track: TrackName, length: Duration) -> Saving {
         let taken = since_boot();
-        let save = move |replica: &Replica| save(replica, taken, length);
+        let save = move |replica: &Replica| save(replica, track, taken, length);
         Saving { data: self.0.data.run(save), second: self.0.second.run(save) }
     }
 }
@@ -66,16 +72,16 @@ impl Saving {
 }
 
 /// For a boat that changes data folders.
-pub fn carry(from: &Path, to: &Path) -> Result<()> {
-    let left = remaining(from, None);
-    if left > remaining(to, None) { save(&Replica::at(to), since_boot(), left) } else { Ok(()) }
+pub fn carry(from: &Path, to: &Path, track: TrackName) -> Result<()> {
+    let left = remaining(from, None, track);
+    if left > remaining(to, None, track) { save(&Replica::at(to), track, since_boot(), left) } else { Ok(()) }
 }
 
 /// A note in `data` that cannot be read may be of any hold, and so counts as the longest.
-pub fn remaining(data: &Path, second: Option<&Path>) -> Duration {
+pub fn remaining(data: &Path, second: Option<&Path>, track: TrackName) -> Duration {
     let second = second.map(Replica::at);
-    let spare = second.and_then(|second| timed::within(SECOND_ANSWERS, move || read(&second)).ok()?);
-    match read(&Replica::at(data)) {
+    let spare = second.and_then(|second| timed::within(SECOND_ANSWERS, move || read(&second, track)).ok()?);
+    match read(&Replica::at(data), track) {
         Ok(own) => {
             let latest = spare.into_iter().chain(own).max_by_key(|lease| lease.taken);
             latest.map_or(Duration::ZERO, |lease| lease.until.saturating_sub(since_boot()).min(LONGEST))
@@ -88,13 +94,16 @@ pub fn remaining(data: &Path, second: Option<&Path>) -> Duration {
     }
 }
 
-fn save(replica: &Replica, taken: Duration, length: Duration) -> Result<()> {
-    replica.save(FILE, &serde_json::to_vec(&Lease { boot: this_boot()?, until: taken + length, taken })?)
+fn save(replica: &Replica, track: TrackName, taken: Duration, length: Duration) -> Result<()> {
+    replica.save(
+        &of_track(FILE, track),
+        &serde_json::to_vec(&Lease { boot: this_boot()?, until: taken + length, taken })?,
+    )
 }
 
 /// Only a lease of this boot.
-fn read(replica: &Replica) -> Result<Option<Lease>> {
-    let Some(bytes) = replica.read(FILE)? else { return Ok(None) };
+fn read(replica: &Replica, track: TrackName) -> Result<Option<Lease>> {
+    let Some(bytes) = replica.read(&of_track(FILE, track))? else { return Ok(None) };
     let lease: Lease = serde_json::from_slice(&bytes)?;
     Ok((this_boot()? == lease.boot).then_some(lease))
 }

@@ -12,6 +12,7 @@ use std::{
     time::{Duration, SystemTime, UNIX_EPOCH},
 };
 
+use driftnet_release::TrackName;
 use serde::Serialize;
 use serde_json::{Map, Value};
 use tracing::{
@@ -71,17 +72,24 @@ fn spool_stdout() -> io::Result<()> {
 }
 
 /// `event` must serialise to an object with an `event` field.
-pub fn event(event: &impl Serialize) {
-    tracing::info!({ FLATTEN } = json(event));
+pub fn event(track: TrackName, event: &impl Serialize) {
+    tracing::info!({ FLATTEN } = json(track, event));
 }
 
 /// The same, as a warning.
-pub fn alert(event: &impl Serialize) {
-    tracing::warn!({ FLATTEN } = json(event));
+pub fn alert(track: TrackName, event: &impl Serialize) {
+    tracing::warn!({ FLATTEN } = json(track, event));
 }
 
-fn json(event: &impl Serialize) -> String {
-    serde_json::to_string(event).expect("events are plain data")
+fn json(track: TrackName, event: &impl Serialize) -> String {
+    #[derive(Serialize)]
+    struct Line<E> {
+        #[serde(skip_serializing_if = "TrackName::is_default")]
+        track: TrackName,
+        #[serde(flatten)]
+        event: E,
+    }
+    serde_json::to_string(&Line { track, event }).expect("events are plain data")
 }
 
 /// Systemd names its stream by device and inode, since the variable is inherited even where stderr is redirected.

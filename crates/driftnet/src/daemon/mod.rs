@@ -22,11 +22,13 @@ mod spool;
 mod starting;
 mod station;
 mod stop_deadline;
+mod tracks;
 pub mod udp;
 mod watchdog;
 mod workers;
 
 use std::{
+    collections::BTreeSet,
     fs, mem,
     os::unix::fs::MetadataExt,
     panic,
@@ -39,7 +41,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use driftnet_node::{Retention, Settings};
-use driftnet_release::{Trust, role};
+use driftnet_release::{TrackName, Trust, role};
 use driftnet_shore::Credentials;
 use driftnet_store::Remembered;
 use signal_hook::{
@@ -51,12 +53,10 @@ use signal_hook::{
 pub use self::udp::bind;
 use self::{
     addresses::Addresses,
-    detector::Detector,
-    diagnosis::Symptoms,
     inbox::{Inbox, Input, Post},
     operator::Operator,
     station::{Clock, Station},
-    stop_deadline::StopDeadline,
+    tracks::Tracks,
     udp::Udp,
     workers::Workers,
 };
@@ -98,7 +98,8 @@ pub fn run(config_file: &Path, role: Role) -> Result<()> {
     supervisor::adopt_orphans();
     let (station, inbox) = starting::guard(config, role, |data| start(config, role, data))?;
     let no_data = spoilt.as_ref().and_then(|error| error.downcast_ref()).cloned();
-    no_data.map(|no_data| end_once_mounted(no_data, config.data.clone())).transpose()?;
+    let tracks = station.node.ledgers().trust().tracks();
+    no_data.map(|no_data| end_once_mounted(no_data, config.data.clone(), tracks)).transpose()?;
     let result = station.run(&inbox);
     let sockets = Sockets::of(config);
     // One that is left does no harm.
@@ -125,7 +126,9 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
     };
     let dashboard = serve_web(config, role);
     let note = (role == Role::Shore).then(|| Note::read(&replicas));
-    server::open(config, dashboard, note.clone(), &post).context("cannot make the control socket")?;
+    let tracks = Vec::from_iter(contents.trust.tracks());
+    let leases = lease::Keeper::start(&replicas, &tracks)?;
+    server::open(config, leases, dashboard, note.clone(), &post).context("cannot make the control socket")?;
     config.position.map(|source| position::start(source, post.clone())).transpose()?;
     if role == Role::Shore {
         notify::start(config, &charter, contents.second_is_blank)?;
@@ -135,25 +138,20 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
     }
     last_config::keep(config, charter.to_vec())?;
 
-    let held_for = lease::remaining(&config.data, Some(&config.second));
+    let held_for = |&track| (track, lease::remaining(&config.data, Some(&config.second), track));
+    let holds = Vec::from_iter(tracks.iter().map(held_for));
     let clock = Clock::start();
     let unix_s = station::unix_s();
     let mut node = driftnet_shore::Station::new(settings, credentials, contents, clock.now(), unix_s);
-    node.resume_hold(held_for);
+    holds.into_iter().for_each(|(track, left)| node.resume_hold(track, left));
     let station = Station {
-        stop_deadline: StopDeadline::start(&replicas, post.clone())?,
         node,
         id,
         clock,
         udp,
         addresses: Addresses::new(config.radio.neighbours.clone()),
         workers: Workers::start(store, &post)?,
-        symptoms: match role {
-            Role::Boat => Symptoms::start(config, post.clone())?,
-            Role::Shore => Symptoms::default(),
-        },
-        detector: Detector::new(config, &name, post.clone())?,
-        sampler: Detector::new(config, &name, post)?,
+        tracks: Tracks::start(config, role, &name, &tracks, post)?,
         operator: Operator::new(name.clone()),
         probes,
         awaits_second,
@@ -185,7 +183,11 @@ fn settings(config: &Config, role: Role, trust: &Trust) -> Result<(String, Setti
         licence: identity::read_licence(folder)?,
         radio: config.radio.nominal(),
         strategy: config.strategy()?,
-        sample_every: config.detector.health.as_ref().map(|_| config.detector.health_every),
+        sample_every: config
+            .tracks
+            .iter()
+            .filter_map(|(&track, it)| it.health.as_ref().and(Some((track, it.health_every))))
+            .collect(),
         retention: config.disk.retention(retention),
         seed: getrandom::u64()?,
     };
@@ -219,10 +221,11 @@ fn pass_on(late: Mutex<Receiver<Remembered>>, post: Post) -> Result<()> {
 }
 
 /// The detector may read the folder that the config names, so once that is there the daemon must be started again.
-fn end_once_mounted(no_data: NoData, last: PathBuf) -> Result<()> {
+fn end_once_mounted(no_data: NoData, last: PathBuf, tracks: BTreeSet<TrackName>) -> Result<()> {
     let watch = move || {
         let named = no_data.wait_out();
-        if let Err(error) = timed::briefly(move || lease::carry(&last, &named)) {
+        let carry = move || tracks.into_iter().try_for_each(|track| lease::carry(&last, &named, track));
+        if let Err(error) = timed::briefly(carry) {
             tracing::warn!(error = format!("{error:#}"), "any hold ends now");
         }
         tracing::warn!("the data folder that the config names is there now; ending, to be started on it");

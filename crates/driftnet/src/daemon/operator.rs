@@ -3,8 +3,8 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use driftnet_node::{Ledger, Ticket, Time, Unconfirmed};
-use driftnet_release::{BoatId, Record, Verified};
+use driftnet_node::{Ledgers, Ticket, Time, Unconfirmed};
+use driftnet_release::{BoatId, Record, TrackName, Verified};
 use driftnet_shore::Station;
 
 use super::server::{Call, Caller, VerifiedRequest};
@@ -12,65 +12,83 @@ use crate::control::{Reply, Traffic};
 
 pub struct Operator {
     name: String,
-    /// At most one for each of the server's threads, with the reply to give if the save succeeds.
-    waiting: BTreeMap<Ticket, (Caller, Confirmation)>,
+    /// At most one for each of the server's threads, with the track to show in the reply, if it is to an order.
+    waiting: BTreeMap<Ticket, (Caller, Option<TrackName>)>,
 }
-
-type Confirmation = fn(&Station, Time) -> Reply;
 
 impl Operator {
     pub fn new(name: String) -> Self {
         Self { name, waiting: BTreeMap::new() }
     }
 
-    pub fn serve(&mut self, Call { request, caller }: Call, node: &mut Station, traffic: Traffic, now: Time) {
-        let ledger = node.ledger();
-        let (ticket, confirmation): (_, Confirmation) = match request {
+    pub fn serve(
+        &mut self,
+        Call { track, request, caller }: Call,
+        node: &mut Station,
+        traffic: Traffic,
+        now: Time,
+    ) {
+        let ledgers = node.ledgers();
+        if let Err(unknown) = ledgers.of(track) {
+            return caller.reply(Reply::Refused(unknown.to_string()));
+        }
+        let (ticket, to_show) = match request {
             VerifiedRequest::Status => {
-                let (name, status, fleet) = (self.name.clone(), node.status(), node.fleet(now));
+                let (name, status, fleet) =
+                    (self.name.clone(), node.status_of(track), node.fleet_on(now, track));
                 return caller.reply(Reply::Status { name, status, traffic, fleet });
             }
-            VerifiedRequest::Records => return caller.reply(records(ledger, ledger.records())),
-            VerifiedRequest::Outline => return caller.reply(records(ledger, ledger.outline())),
-            VerifiedRequest::Amendments => return caller.reply(records(ledger, ledger.amendments())),
-            VerifiedRequest::Hold(lease) => return caller.reply(hold(node, now, lease)),
+            VerifiedRequest::Records => return caller.reply(records(ledgers, ledgers.records())),
+            VerifiedRequest::Outline => return caller.reply(records(ledgers, ledgers.outline())),
+            VerifiedRequest::RootsRecords => {
+                return caller.reply(records(ledgers, ledgers.main().roots_records()));
+            }
+            VerifiedRequest::Hold(lease) => return caller.reply(hold(node, now, track, lease)),
             VerifiedRequest::Doubt(version) => {
-                node.doubt(version);
+                node.doubt(track, version);
                 return caller.reply(Reply::Done);
             }
             VerifiedRequest::IsSaved => {
                 return caller.reply(node.unsaved().map_or(Reply::Done, |why| Reply::Unsynced(why.into())));
             }
-            VerifiedRequest::Order(order, who) => (node.order_as(now, order, Some(who.name())), obeyed),
-            VerifiedRequest::Submit(bundle, who) => {
-                (node.submit_as(now, bundle, who.name()), |_, _| Reply::Done)
+            VerifiedRequest::Order(order, who) => {
+                (node.order_as(now, track, order, Some(who.name())), Some(track))
             }
+            VerifiedRequest::Submit(bundle, who) => (node.submit_as(now, bundle, who.name()), None),
         };
-        self.waiting.insert(ticket, (caller, confirmation));
+        self.waiting.insert(ticket, (caller, to_show));
     }
 
-    pub fn confirm(&mut self, ticket: Ticket, result: Result<(), Unconfirmed>, node: &Station, now: Time) {
-        if let Some((caller, confirmation)) = self.waiting.remove(&ticket) {
-            caller.reply(result.map_or_else(Reply::from, |()| confirmation(node, now)));
+    pub fn confirm(
+        &mut self,
+        ticket: Ticket,
+        result: Result<(), Unconfirmed>,
+        node: &mut Station,
+        now: Time,
+    ) {
+        if let Some((caller, to_show)) = self.waiting.remove(&ticket) {
+            caller.reply(result.map_or_else(Reply::from, |()| {
+                to_show.map_or(Reply::Done, |track| obeyed(node, now, track))
+            }));
         }
     }
 }
 
-fn obeyed(node: &Station, now: Time) -> Reply {
-    Reply::Obeyed(node.fleet(now).expect("only shore obeys an order"))
+fn obeyed(node: &mut Station, now: Time, track: TrackName) -> Reply {
+    Reply::Obeyed(node.fleet_on(now, track).expect("only shore obeys an order"))
 }
 
-fn records<'a>(ledger: &Ledger, records: impl IntoIterator<Item = &'a Verified<Record>>) -> Reply {
+fn records<'a>(ledgers: &Ledgers, records: impl IntoIterator<Item = &'a Verified<Record>>) -> Reply {
     let records = records.into_iter().map(|record| record.bytes.clone()).collect();
-    Reply::Records { charter: ledger.trust().bytes().clone(), records }
+    Reply::Records { charter: ledgers.trust().bytes().clone(), records }
 }
 
-fn hold(node: &mut Station, now: Time, lease: Duration) -> Reply {
+fn hold(node: &mut Station, now: Time, track: TrackName, lease: Duration) -> Reply {
     if node.status().id == BoatId::SHORE {
         let instead = "run `hold` on a boat, or stop further stages with `driftnet rollout VERSION pause`";
         return Reply::Refused(format!("shore runs no model, so it has nothing to hold; {instead}"));
     }
-    match node.hold(now, lease) {
+    match node.hold(now, track, lease) {
         Ok(()) => Reply::Done,
         Err(version) => {
             Reply::Refused(format!("version {version} is being activated; try again in a moment"))

@@ -18,7 +18,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftnet_node::BundlePart;
-use driftnet_release::{ReleaseId, Version};
+use driftnet_release::{ReleaseId, TrackName, Version};
 use driftnet_shore::Order;
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
@@ -32,7 +32,7 @@ use crate::{
     control::{self, Reply, Request, Unanswered},
     file_list,
     notify::{self, Route},
-    replica::{Replicas, last_second::Note},
+    replica::last_second::Note,
     sockets::{self, Sockets},
     timed,
 };
@@ -59,7 +59,8 @@ pub enum VerifiedRequest {
     Records,
     /// Of the records, only these.
     Outline,
-    Amendments,
+    /// The amendments and the declarations.
+    RootsRecords,
     Order(Order, Who),
     Submit(BundlePart, Who),
     Hold(Duration),
@@ -69,6 +70,7 @@ pub enum VerifiedRequest {
 }
 
 pub struct Call {
+    pub track: TrackName,
     pub request: VerifiedRequest,
     pub caller: Caller,
 }
@@ -83,12 +85,17 @@ impl Caller {
 }
 
 /// The caller holds the lock on the data folder. `dashboard` is its address, if it is served.
-pub fn open(config: &Config, dashboard: Option<String>, note: Option<Note>, post: &Post) -> io::Result<()> {
+pub fn open(
+    config: &Config,
+    leases: lease::Keeper,
+    dashboard: Option<String>,
+    note: Option<Note>,
+    post: &Post,
+) -> io::Result<()> {
     let sockets = Sockets::of(config);
-    let leases = Mutex::new(lease::Keeper::start(&Replicas::of(config))?);
     let file_list = config.data.join(file_list::NAME);
     let server = Arc::new(Server {
-        leases,
+        leases: Mutex::new(leases),
         file_list,
         dashboard,
         note,
@@ -149,16 +156,20 @@ impl Server {
     fn serve(&self, stream: &UnixStream) -> Result<Reply> {
         stream.set_read_timeout(Some(PATIENCE))?;
         stream.set_write_timeout(Some(PATIENCE))?;
-        match control::receive(stream, MAX_REQUEST)? {
-            Request::Status => self.ask(stream, VerifiedRequest::Status),
-            Request::Records => self.ask(stream, VerifiedRequest::Records),
-            Request::Outline => self.ask(stream, VerifiedRequest::Outline),
-            Request::Order(order, who) => {
-                self.confirm(stream, self.ask(stream, VerifiedRequest::Order(order, who))?)
-            }
+        let (track, request) = match control::receive(stream, MAX_REQUEST)? {
+            Request::OnTrack(track) => (track, control::receive(stream, MAX_REQUEST)?),
+            request => (TrackName::DEFAULT, request),
+        };
+        let ask = |request| self.ask_about(track, stream, request);
+        match request {
+            Request::OnTrack(_) => bail!("a request is about one track"),
+            Request::Status => ask(VerifiedRequest::Status),
+            Request::Records => ask(VerifiedRequest::Records),
+            Request::Outline => ask(VerifiedRequest::Outline),
+            Request::Order(order, who) => self.confirm(stream, ask(VerifiedRequest::Order(order, who))?),
             Request::Submit(who) => self.confirm(stream, self.submit(stream, &who)?),
-            Request::Hold(length) => self.hold(stream, length),
-            Request::Doubt(version) => self.ask(stream, VerifiedRequest::Doubt(version)),
+            Request::Hold(length) => self.hold(stream, track, length),
+            Request::Doubt(version) => ask(VerifiedRequest::Doubt(version)),
             Request::TestNotify => notify::test(&self.routes).map(Reply::Notified),
             Request::FileList(lines) => {
                 let path = self.file_list.clone();
@@ -200,7 +211,7 @@ impl Server {
 
     /// Each part of the bundle has taken effect before the next is read.
     fn submit_parts(&self, stream: &UnixStream, who: &Who, has_begun: &mut bool) -> Result<Reply> {
-        let known = control::ledger_from(self.ask(stream, VerifiedRequest::Amendments)?)?;
+        let known = control::ledgers_from(self.ask(stream, VerifiedRequest::RootsRecords)?)?;
         let mut bundle = BundleReader::new(stream, Some(known.trust().clone()))?;
         let (mut reply, mut releases) = (Reply::Done, BTreeSet::new());
         while let Some(part) = bundle.next_part()? {
@@ -226,24 +237,28 @@ impl Server {
     /// A part that leaves its delta unfinished is confirmed too. So is the last, if another command's failure has had the
     /// first ones cleared away.
     fn ensure_taken(&self, stream: &UnixStream, releases: &BTreeSet<ReleaseId>) -> Result<()> {
-        let ledger = control::ledger_from(self.ask(stream, VerifiedRequest::Outline)?)?;
-        let known = ledger.releases().iter().map(|release| release.id()).collect();
+        let ledgers = control::ledgers_from(self.ask(stream, VerifiedRequest::Outline)?)?;
+        let known = ledgers.releases().map(|release| release.id()).collect();
         ensure!(releases.is_subset(&known), "some of its delta has been cleared away meanwhile; try again");
         Ok(())
     }
 
-    fn hold(&self, stream: &UnixStream, length: Duration) -> Result<Reply> {
+    fn hold(&self, stream: &UnixStream, track: TrackName, length: Duration) -> Result<Reply> {
         ensure!(length <= lease::LONGEST, "a hold lasts 12 hours at most; take a shorter one, and renew it");
         let leases = self.leases.lock().expect("a panic ends the daemon");
-        self.ask(stream, VerifiedRequest::Hold(length))?;
-        let saving = leases.save(length);
+        self.ask_about(track, stream, VerifiedRequest::Hold(length))?;
+        let saving = leases.save(track, length);
         drop(leases);
         Ok(saving.wait(PATIENCE).map_or_else(Reply::Unsynced, |()| Reply::Done))
     }
 
     fn ask(&self, stream: &UnixStream, request: VerifiedRequest) -> Result<Reply> {
+        self.ask_about(TrackName::DEFAULT, stream, request)
+    }
+
+    fn ask_about(&self, track: TrackName, stream: &UnixStream, request: VerifiedRequest) -> Result<Reply> {
         let (caller, reply) = mpsc::sync_channel(1);
-        self.post.send(Input::Operator(Call { request, caller: Caller(caller) }));
+        self.post.send(Input::Operator(Call { track, request, caller: Caller(caller) }));
         match wait(stream, &reply)? {
             Reply::Refused(reason) => Err(anyhow!(reason)),
             reply => Ok(reply),

@@ -1,4 +1,4 @@
-//! Stops the detector if a boat's daemon cannot start, for whatever reason.
+//! Stops each track's detector if a boat's daemon cannot start, for whatever reason.
 //!
 //! An earlier run may have heard a rollback and been killed before it could revert. So the detector is left alone only
 //! if the data folder shows that it has nothing that is rolled back, or another daemon holds that folder and answers.
@@ -6,17 +6,13 @@
 
 use std::{
     io,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-        mpsc,
-    },
+    sync::{Arc, OnceLock, mpsc},
     thread,
     time::Duration,
 };
 
 use anyhow::Result;
-use driftnet_release::Direct;
+use driftnet_release::{Direct, TrackName};
 use driftnet_store::{Contents, RealDisk, Store};
 
 use super::{Role, detector};
@@ -41,21 +37,18 @@ pub fn guard<T>(config: &Config, role: Role, start: impl FnOnce(Data) -> Result<
         return start(Data::open_both(config, SECOND_PLACE)?);
     }
     let boat = Nameplate::read(&config.identity).map(|plate| plate.name).unwrap_or_default();
-    let is_safe = &AtomicBool::new(false);
+    let safe_tracks = &OnceLock::<Vec<_>>::new();
     thread::scope(|scope| {
         let (tell, started) = mpsc::channel();
         scope.spawn(move || {
-            if started.recv_timeout(LIMIT) != Ok(true) && !is_safe.load(Ordering::SeqCst) {
-                let stopped = detector::stop(config, &boat);
-                tracing::error!(
-                    event = "cannot_start",
-                    stopped,
-                    "the detector may have a rolled-back version"
-                );
+            if started.recv_timeout(LIMIT) != Ok(true) {
+                let is_unsafe =
+                    |track: &&TrackName| safe_tracks.get().is_none_or(|safe| !safe.contains(*track));
+                stop_all(config, &boat, config.tracks.keys().filter(is_unsafe).copied().collect());
             }
         });
         let data = Data::open_aboard(config, SECOND_PLACE);
-        is_safe.store(needs_no_stop(config, &data), Ordering::SeqCst);
+        safe_tracks.get_or_init(|| need_no_stop(config, &data));
         let result = data.and_then(start);
         // Nobody listens if the limit has passed.
         let _ = tell.send(result.is_ok());
@@ -63,15 +56,38 @@ pub fn guard<T>(config: &Config, role: Role, start: impl FnOnce(Data) -> Result<
     })
 }
 
-fn needs_no_stop(config: &Config, data: &Result<Data>) -> bool {
-    match data {
-        Ok(data) => is_clear(&data.contents),
-        // One that is killed keeps its lock for as long as a thread of its is stuck on the disk.
-        Err(error) if error.is::<Taken>() => {
-            Client::new(config).with_patience(OTHER_DAEMON).status().is_ok()
-                || glance(config).is_ok_and(|contents| is_clear(&contents))
+/// All at once, so that one `stop` that hangs holds up no other.
+fn stop_all(config: &Config, boat: &str, tracks: Vec<TrackName>) {
+    thread::scope(|scope| {
+        for track in tracks {
+            let stop = move || {
+                let stopped = detector::stop(&config.on_track(track), boat);
+                let track = Some(track.as_str()).filter(|_| !track.is_default());
+                tracing::error!(
+                    event = "cannot_start",
+                    track,
+                    stopped,
+                    "the detector may have a rolled-back version"
+                );
+            };
+            thread::Builder::new().spawn_scoped(scope, stop).map_or_else(|_| stop(), drop);
         }
-        Err(error) => is_denied(error) && is_a_stranger(config),
+    });
+}
+
+fn need_no_stop(config: &Config, data: &Result<Data>) -> Vec<TrackName> {
+    let all_if = |is_so: bool| config.tracks.keys().copied().filter(|_| is_so).collect();
+    let clear_in = |contents: &Contents| {
+        config.tracks.keys().copied().filter(|&track| contents.of(track).is_none_or(is_clear)).collect()
+    };
+    match data {
+        Ok(data) => clear_in(&data.contents),
+        // One that is killed keeps its lock for as long as a thread of its is stuck on the disk.
+        Err(error) if error.is::<Taken>() => match Client::new(config).with_patience(OTHER_DAEMON).status() {
+            Ok(_) => all_if(true),
+            Err(_) => glance(config).as_ref().map(clear_in).unwrap_or_default(),
+        },
+        Err(error) => all_if(is_denied(error) && is_a_stranger(config)),
     }
 }
 

@@ -9,18 +9,16 @@ use std::{
 };
 
 use anyhow::Result;
-use driftnet_node::{Answer, Event, Frame, Hook, Output, Time, wire::MAX_DATAGRAM};
+use driftnet_node::{Event, Frame, Output, Time, wire::MAX_DATAGRAM};
 use driftnet_release::BoatId;
 use driftnet_shore::{self as shore, AuditAction, Verdict};
 
 use super::{
     addresses::Addresses,
-    detector::{Detector, Exit},
-    diagnosis::{Symptom, Symptoms},
     inbox::{Inbox, Input},
     log,
     operator::Operator,
-    stop_deadline::StopDeadline,
+    tracks::Tracks,
     udp::Udp,
     watchdog::Watchdog,
     workers::Workers,
@@ -37,11 +35,7 @@ pub struct Station {
     pub udp: Udp,
     pub addresses: Addresses,
     pub workers: Workers,
-    pub detector: Detector,
-    /// For the `health` command, which must never stand in a revert's way.
-    pub sampler: Detector,
-    pub symptoms: Symptoms,
-    pub stop_deadline: StopDeadline,
+    pub tracks: Tracks,
     pub operator: Operator,
     pub probes: Listener,
     /// What the second place held at the start has yet to come.
@@ -71,8 +65,10 @@ impl Station {
             for input in if ready.inputs { inbox.collect()? } else { Vec::new() } {
                 match input {
                     Input::Done(done) => self.node.handle_done(self.clock.now(), done),
-                    Input::Detector(exit) => self.finish_command(exit),
-                    Input::Diagnosis(diagnosis) => self.node.set_diagnosis(diagnosis),
+                    Input::Detector(exit) => {
+                        self.tracks.of(exit.call.track).finish_command(self.clock.now(), &mut self.node, exit)
+                    }
+                    Input::Diagnosis(track, diagnosis) => self.node.set_diagnosis(track, diagnosis),
                     Input::Operator(call) => {
                         self.operator.serve(call, &mut self.node, self.udp.traffic, self.clock.now())
                     }
@@ -81,7 +77,7 @@ impl Station {
                         self.awaits_second = false;
                         self.node.handle_remembered(self.clock.now(), *late)
                     }
-                    Input::Suspected(spent) => self.node.resume_suspicion(spent),
+                    Input::Suspected(track, spent) => self.node.resume_suspicion(track, spent),
                     Input::Stop => self.node.end(self.clock.now()),
                 }
                 self.carry_out();
@@ -92,7 +88,7 @@ impl Station {
                 self.carry_out();
             }
         }
-        self.stop_deadline.finish();
+        self.tracks.finish();
         Ok(())
     }
 
@@ -123,33 +119,15 @@ impl Station {
         }
     }
 
-    fn finish_command(&mut self, exit: Exit) {
-        let (call, now) = (exit.call.clone(), self.clock.now());
-        let failure = if call.hook == Hook::Health {
-            let answer = self.sampler.finish(&exit);
-            let (metrics, failure) = exit.read_health(self.node.wanted_metrics(call.version));
-            let metrics: Vec<_> = metrics.iter().map(|(name, &value)| (name.as_str(), value)).collect();
-            match answer {
-                Some(Answer::DidNotRun) => self.node.handle_no_sample(now),
-                _ => self.node.handle_sample(now, &metrics),
-            }
-            failure
-        } else if let Some(answer) = self.detector.finish(&exit) {
-            self.node.handle_detector(now, call.hook, answer);
-            exit.result.err()
-        } else {
-            return;
-        };
-        self.symptoms.note(Symptom::Ended(call, failure));
-    }
-
     fn carry_out(&mut self) {
         while let Some(output) = self.node.poll_output() {
             match &output {
-                Output::Event(shore::Event::Node(Event::DiskError { error })) => {
-                    self.symptoms.note(Symptom::DiskError(error.clone()))
+                Output::Event(_, shore::Event::Node(Event::DiskError { error })) => {
+                    self.tracks.note_disk_error(error)
                 }
-                Output::Event(shore::Event::Node(Event::Activated { .. })) => self.stop_deadline.end(),
+                Output::Event(track, shore::Event::Node(Event::Activated { .. })) => {
+                    self.tracks.of(*track).stop_deadline.end()
+                }
                 _ => {}
             }
             match output {
@@ -164,29 +142,20 @@ impl Station {
                 }
                 Output::Job(job) => self.workers.run(job),
                 Output::Detector(call) => {
-                    if let Some(answer) = self.detector.start(call.clone()) {
-                        self.node.handle_detector(self.clock.now(), call.hook, answer);
-                        let failure = (answer != Answer::Passed)
-                            .then(|| "it is not set, or could not be started".to_owned().into());
-                        self.symptoms.note(Symptom::Ended(call, failure));
-                    }
+                    self.tracks.of(call.track).start_command(self.clock.now(), &mut self.node, call)
                 }
                 Output::Sample(call) => {
-                    if self.sampler.start(call.clone()).is_some() {
-                        self.node.handle_no_sample(self.clock.now());
-                        let failure = "it could not be started".to_owned().into();
-                        self.symptoms.note(Symptom::Ended(call, Some(failure)));
-                    }
+                    self.tracks.of(call.track).start_sample(self.clock.now(), &mut self.node, call)
                 }
-                Output::AbortDetector => self.detector.abort(),
+                Output::AbortDetector(track) => self.tracks.of(track).detector.abort(),
                 Output::Submitted { ticket, result } => {
-                    self.operator.confirm(ticket, result, &self.node, self.clock.now())
+                    self.operator.confirm(ticket, result, &mut self.node, self.clock.now())
                 }
-                Output::Event(event) if needs_operator(&event) => log::alert(&event),
-                Output::Event(event) => log::event(&event),
+                Output::Event(track, event) if needs_operator(&event) => log::alert(track, &event),
+                Output::Event(track, event) => log::event(track, &event),
             }
         }
-        self.stop_deadline.follow(&self.node);
+        self.tracks.follow_stop_deadlines(&self.node);
         self.workers.set_reverting(self.node.is_reverting());
     }
 }

@@ -12,6 +12,8 @@ use std::{
 
 use anyhow::Result;
 use driftnet_node::{LOADED_BY, Node};
+use driftnet_release::TrackName;
+use driftnet_store::of_track;
 use serde::{Deserialize, Serialize};
 
 use super::inbox::{Input, Post};
@@ -36,8 +38,9 @@ struct Note {
 /// What each place has noted, once it has. `None` stands for a place that failed.
 type Answers = Receiver<Option<Duration>>;
 
-/// Keeps the notes in step with the node. The protocol's loop never waits for them.
+/// Keeps one track's notes in step with the node. The protocol's loop never waits for them.
 pub struct StopDeadline {
+    track: TrackName,
     mirror: Mirror,
     is_noted: bool,
     /// Takes this run's first suspicion, which is the only one that can have begun in an earlier run.
@@ -45,15 +48,20 @@ pub struct StopDeadline {
 }
 
 impl StopDeadline {
-    pub fn start(replicas: &Replicas, post: Post) -> io::Result<Self> {
+    pub fn start(replicas: &Replicas, track: TrackName, post: Post) -> io::Result<Self> {
         let (first, begun) = mpsc::channel();
-        let wait = move || begun.recv().map(|(since, answers)| post_time_spent(since, answers, &post));
+        let wait = move || begun.recv().map(|(since, answers)| post_time_spent(track, since, answers, &post));
         thread::Builder::new().name("stop-deadline".into()).spawn(wait)?;
-        Ok(Self { mirror: Mirror::start("stop-deadline", replicas)?, is_noted: false, first: Some(first) })
+        Ok(Self {
+            track,
+            mirror: Mirror::start("stop-deadline", replicas)?,
+            is_noted: false,
+            first: Some(first),
+        })
     }
 
     pub fn follow(&mut self, node: &Node) {
-        let spent = node.suspicion();
+        let spent = node.suspicion(self.track);
         if self.is_noted != spent.is_some() {
             self.is_noted = spent.is_some();
             match spent {
@@ -64,9 +72,10 @@ impl StopDeadline {
     }
 
     fn begin(&mut self, since: Duration) {
+        let file = of_track(FILE, self.track);
         let answers = self.mirror.on_both(move |replica| {
-            let noted = earlier_or_new(replica, since).map_err(|error| {
-                let (error, file) = (format!("{error:#}"), replica.path(FILE));
+            let noted = earlier_or_new(replica, &file, since).map_err(|error| {
+                let (error, file) = (format!("{error:#}"), replica.path(&file));
                 tracing::warn!(error, "cannot note in {} when `stop` is due", file.display());
             });
             noted.ok()
@@ -79,7 +88,8 @@ impl StopDeadline {
     /// A load has succeeded. That also ends the suspicion of an earlier run, whose rollback this one has yet to hear.
     pub fn end(&mut self) {
         self.first = None;
-        self.mirror.on_both(|replica| replica.remove(FILE));
+        let file = of_track(FILE, self.track);
+        self.mirror.on_both(move |replica| replica.remove(&file));
     }
 
     /// Waits a moment for the places to catch up. A note that is left can only bring a `stop` forward.
@@ -90,28 +100,28 @@ impl StopDeadline {
 }
 
 /// The earliest note counts. With none, the next start could not tell how much time is left.
-fn post_time_spent(since: Duration, answers: Answers, post: &Post) {
+fn post_time_spent(track: TrackName, since: Duration, answers: Answers, post: &Post) {
     let give_up_at = since_boot() + PATIENCE;
     let mut in_time = iter::from_fn(|| answers.recv_timeout(give_up_at.saturating_sub(since_boot())).ok());
     let Some(first) = in_time.find_map(|noted| noted) else {
-        return post.send(Input::Suspected(LOADED_BY));
+        return post.send(Input::Suspected(track, LOADED_BY));
     };
     let mut earliest = since;
     for noted in iter::once(first).chain(answers.into_iter().flatten()) {
         if noted < earliest {
             earliest = noted;
-            post.send(Input::Suspected(since - noted));
+            post.send(Input::Suspected(track, since - noted));
         }
     }
 }
 
 /// A note that cannot be read is not written over, since it may be the earlier.
-fn earlier_or_new(replica: &Replica, since: Duration) -> Result<Duration> {
+fn earlier_or_new(replica: &Replica, file: &str, since: Duration) -> Result<Duration> {
     let boot = this_boot()?;
-    let earlier = replica.read(FILE)?.and_then(|bytes| serde_json::from_slice::<Note>(&bytes).ok());
+    let earlier = replica.read(file)?.and_then(|bytes| serde_json::from_slice::<Note>(&bytes).ok());
     if let Some(note) = earlier.filter(|note| note.boot == boot) {
         return Ok(note.since);
     }
-    replica.write_unsynced(FILE, &serde_json::to_vec(&Note { boot, since })?)?;
+    replica.write_unsynced(file, &serde_json::to_vec(&Note { boot, since })?)?;
     Ok(since)
 }

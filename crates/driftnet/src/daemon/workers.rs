@@ -4,11 +4,13 @@
 //! write: see [`Lane::gives_way`] and [`Job::verifies`].
 
 use std::{
+    collections::BTreeMap,
     io::{self, ErrorKind},
     sync::{Arc, Condvar, Mutex, MutexGuard, mpsc},
     thread,
 };
 
+use driftnet_release::TrackName;
 use driftnet_store::{Job, Lane, Store};
 
 use super::inbox::{Input, Post};
@@ -16,12 +18,12 @@ use super::inbox::{Input, Post};
 /// The node bounds these queues, by how many jobs it lets be under way. A second bound here could only block
 /// the protocol or lose a job.
 pub struct Workers {
-    /// A job that verifies comes with its number among such jobs.
+    /// A job that verifies comes with its number among such jobs of its track.
     queues: Vec<(Lane, Queue)>,
     gate: Arc<Gate>,
 }
 
-type Queue = mpsc::Sender<(Job, Option<u64>)>;
+type Queue = mpsc::Sender<(Job, Option<(TrackName, u64)>)>;
 
 #[derive(Default)]
 struct Gate {
@@ -32,7 +34,7 @@ struct Gate {
 #[derive(Default)]
 struct State {
     reverting: bool,
-    verifications: u64,
+    verifications: BTreeMap<TrackName, u64>,
 }
 
 impl Workers {
@@ -55,11 +57,7 @@ impl Workers {
     }
 
     pub fn run(&self, job: Job) {
-        let verification = job.verifies().then(|| {
-            let mut state = self.gate.state();
-            state.verifications += 1;
-            state.verifications
-        });
+        let verification = job.verifies().map(|track| self.gate.count_verification(track));
         let (_, queue) =
             self.queues.iter().find(|(lane, _)| *lane == job.lane()).expect("every lane has one");
         queue.send((job, verification)).expect("a worker lives as long as the daemon");
@@ -73,10 +71,14 @@ impl Workers {
 }
 
 impl Gate {
-    fn pass(&self, lane: Lane, verification: Option<u64>) -> io::Result<()> {
+    fn count_verification(&self, track: TrackName) -> (TrackName, u64) {
+        (track, *self.state().verifications.entry(track).and_modify(|count| *count += 1).or_insert(1))
+    }
+
+    fn pass(&self, lane: Lane, verification: Option<(TrackName, u64)>) -> io::Result<()> {
         let state = self.opened.wait_while(self.state(), |state| state.reverting && lane.gives_way());
         match verification {
-            Some(number) if number < state.expect("no worker panics").verifications => {
+            Some((track, number)) if number < state.expect("no worker panics").verifications[&track] => {
                 Err(ErrorKind::Interrupted.into())
             }
             _ => Ok(()),
@@ -99,10 +101,13 @@ mod tests {
         let (queue, _jobs) = mpsc::channel();
         let workers = Workers { queues: vec![(Lane::Verifies, queue)], gate: Arc::default() };
         workers.set_reverting(true);
-        workers.run(Job::VerifyFactory);
-        workers.run(Job::VerifyFactory);
-        assert!(workers.gate.pass(Lane::Verifies, Some(1)).is_err());
-        assert!(workers.gate.pass(Lane::Verifies, Some(2)).is_ok());
+        let verify = Job::VerifyFactory(driftnet_release::Release::blank().clone());
+        let of_another_track = workers.gate.count_verification("classifier".parse().unwrap());
+        workers.run(verify.clone());
+        workers.run(verify);
+        assert!(workers.gate.pass(Lane::Verifies, Some(of_another_track)).is_ok());
+        assert!(workers.gate.pass(Lane::Verifies, Some((TrackName::DEFAULT, 1))).is_err());
+        assert!(workers.gate.pass(Lane::Verifies, Some((TrackName::DEFAULT, 2))).is_ok());
 
         let gate = workers.gate.clone();
         let build = thread::spawn(move || gate.pass(Lane::Builds, None));

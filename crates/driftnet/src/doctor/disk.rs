@@ -8,9 +8,9 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use bytesize::ByteSize;
-use driftnet_node::{Ledger, Retention};
-use driftnet_release::Part;
-use driftnet_store::{AUDIT, CHUNKS, CURRENT, RECORDS, SECOND_DELTAS, VERSIONS};
+use driftnet_node::{Ledger, Ledgers, Retention};
+use driftnet_release::{BoatId, Part};
+use driftnet_store::{AUDIT, CHUNKS, RECORDS, SECOND_DELTAS, VERSIONS};
 use rustix::{
     fs::{Access, access},
     io::Errno,
@@ -36,9 +36,9 @@ pub(super) fn can_write(data: &Path) -> Result<()> {
 }
 
 /// An earlier version left these folders to the umask.
-pub(super) fn access_to_model(data: &Path, findings: &mut Findings) {
+pub(super) fn access_to_model(data: &Path, current: PathBuf, findings: &mut Findings) {
     let is_closed = |folder: &PathBuf| fs::metadata(folder).is_ok_and(|about| about.mode() & 0o050 != 0o050);
-    if [data.to_owned(), data.join(VERSIONS), data.join(CURRENT)].iter().any(is_closed) {
+    if [data.to_owned(), data.join(VERSIONS), current].iter().any(is_closed) {
         let advice = format!("run `chmod g+rx {0}; chmod -R g+rX {0}/{VERSIONS}`", data.display());
         findings.add(
             "access",
@@ -52,7 +52,8 @@ pub(super) fn access_to_model(data: &Path, findings: &mut Findings) {
 pub(super) fn room(
     data: &Path,
     spares: Option<&Path>,
-    ledger: &Ledger,
+    ledgers: &Ledgers,
+    station: BoatId,
     retention: Retention,
 ) -> Result<String> {
     let disk = rustix::fs::statvfs(data)?;
@@ -61,7 +62,11 @@ pub(super) fn room(
     let is_beside = move || Ok(spares.filter(|it| fs::metadata(it).is_ok_and(|about| about.dev() == device)));
     let spares = timed::briefly(is_beside).unwrap_or(None).map(|it| bytes_in(&it.join(SECOND_DELTAS)));
     let held = bytes_in(&data.join(VERSIONS)) + bytes_in(&data.join(CHUNKS)) + spares.unwrap_or(0);
-    let needed = needed(ledger, retention, if spares.is_some() { 2 } else { 1 });
+    let copies_of_deltas = if spares.is_some() { 2 } else { 1 };
+    let needed = ledgers
+        .iter()
+        .map(|it| needed(it, station, retention, copies_of_deltas))
+        .fold(0, u64::saturating_add);
     let (free, wanted) = (disk.f_bavail * disk.f_frsize, needed.saturating_sub(held));
     let is_enough = free >= wanted;
     let [free, wanted] = [free, wanted].map(|bytes| ByteSize(bytes).display().si());
@@ -73,7 +78,7 @@ pub(super) fn room(
 }
 
 /// A station builds the next version before it clears the oldest away, and gives none up for room.
-fn needed(ledger: &Ledger, retention: Retention, copies_of_deltas: u64) -> u64 {
+fn needed(ledger: &Ledger, station: BoatId, retention: Retention, copies_of_deltas: u64) -> u64 {
     let (versions, deltas) = (retention.versions, retention.deltas_on_disk());
     let model = ledger.newest_live().model.len;
     let known: Vec<_> =
@@ -84,13 +89,9 @@ fn needed(ledger: &Ledger, retention: Retention, copies_of_deltas: u64) -> u64 {
         .checked_div(known.len() as u64)
         .unwrap_or((model as f64 * USUAL_DELTA) as u64);
     let models = model.saturating_mul((versions as u64).saturating_add(1));
-    ledger
-        .trust()
-        .factory()
-        .model
-        .len
-        .saturating_add(models)
-        .saturating_add(delta.saturating_mul(deltas as u64 * copies_of_deltas))
+    let builds = station == BoatId::SHORE || ledger.trust().is_run_by(ledger.track(), station);
+    let models = if builds { models.saturating_add(ledger.factory().model.len) } else { 0 };
+    models.saturating_add(delta.saturating_mul(deltas as u64 * copies_of_deltas))
 }
 
 /// Without what cannot be read, or is cleared away meanwhile.

@@ -7,7 +7,11 @@ use std::time::Duration;
 use driftnet_node::Hook;
 
 use super::{Findings, Grade, shell::why_unrunnable};
-use crate::{config::Config, daemon::detector::try_on_current, health_output::HealthOutput};
+use crate::{
+    config::{Config, Detector},
+    daemon::detector::try_on_current,
+    health_output::HealthOutput,
+};
 
 /// A shell finds out at once that it cannot run something, so the doctor does not wait for a long `check` to end.
 const CHECK_TIME: Duration = Duration::from_secs(5);
@@ -37,7 +41,9 @@ pub fn examine(config: &Config, boat: &str, findings: &mut Findings) {
 }
 
 fn examine_hook(config: &Config, boat: &str, hook: Hook, key: &str) -> Option<(Grade, String)> {
-    let unrunnable = |why: String| (Grade::Problem, format!("cannot run `{key}`: {why}; correct [detector]"));
+    let unrunnable = |why: String| {
+        (Grade::Problem, format!("cannot run `{key}`: {why}; correct {}", Detector::table(config.track)))
+    };
     let (line, limit) = config.detector.command(hook)?;
     if let Some(why) = why_unrunnable(line, &config.folder) {
         return Some(unrunnable(why));

@@ -13,9 +13,9 @@ mod survey;
 use std::{fmt, fs, os::unix::fs::PermissionsExt, path::Path, thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use driftnet_node::{Ledger, Radio, Retention};
-use driftnet_release::{BoatId, Direct, Index, role};
-use driftnet_store::{CURRENT, ModelFiles};
+use driftnet_node::{Ledger, Ledgers, Radio, Retention};
+use driftnet_release::{BoatId, Direct, Index, TrackName, role};
+use driftnet_store::ModelFiles;
 use serde::Serialize;
 
 pub use self::shell::why_unrunnable;
@@ -26,6 +26,7 @@ use crate::{
     data::Data,
     identity::{self, Nameplate},
     last_config,
+    status::words,
 };
 
 /// A daemon that does not answer may be starting, and opening its data folder would lock it out.
@@ -53,7 +54,8 @@ enum Grade {
     Problem,
 }
 
-pub fn examine(config_file: &Path, with_radio: bool) -> Findings {
+/// With no `track`, it looks at every track that the boat runs.
+pub fn examine(config_file: &Path, track: Option<TrackName>, with_radio: bool) -> Findings {
     let mut findings = Findings::default();
     let Some(config) = findings.need("config", last_config::load_as_written(config_file)) else {
         return findings;
@@ -68,23 +70,36 @@ pub fn examine(config_file: &Path, with_radio: bool) -> Findings {
     };
     let Some(plate) = findings.need("keys", plate) else { return findings };
     let is_boat = plate.number != BoatId::SHORE;
-    if let Some(ledger) = findings.need("disk", records(&config)) {
-        findings.check("keys", keys(&config, &plate, &ledger));
+    let ledgers = findings.need("disk", records(&config));
+    if let Some(ledgers) = &ledgers {
+        findings.check("keys", keys(&config, &plate, ledgers.main()));
         let retention = config.disk.retention(if is_boat { Retention::BOAT } else { Retention::SHORE });
         let spares = (!is_boat).then_some(config.second.as_path());
         findings.check(
             "disk",
-            disk::can_write(&config.data).and_then(|()| disk::room(&config.data, spares, &ledger, retention)),
+            disk::can_write(&config.data)
+                .and_then(|()| disk::room(&config.data, spares, ledgers, plate.number, retention)),
         );
-        second::examine(&config, ledger.trust(), &mut findings);
-        if is_boat {
-            findings.check("model", model(&config.data, &ledger));
-            disk::access_to_model(&config.data, &mut findings);
-            speed::examine(&config, &ledger, &mut findings);
+        second::examine(&config, ledgers.trust(), &mut findings);
+        findings.need("config", ledgers.of(track.unwrap_or_default()).map_err(Into::into));
+        for unknown in config.tracks.keys().filter_map(|&track| ledgers.of(track).err()) {
+            findings.add(
+                "config",
+                Grade::Warning,
+                format!("some commands under [tracks] are not used: {unknown}"),
+            );
         }
     }
     if is_boat {
-        hooks::examine(&config, &plate.name, &mut findings);
+        let is_run = |it: &&Ledger| {
+            it.trust().is_run_by(it.track(), plate.number) && track.is_none_or(|only| only == it.track())
+        };
+        for ledger in ledgers.iter().flat_map(Ledgers::iter).filter(is_run) {
+            examine_track(&config.on_track(ledger.track()), ledger, &plate.name, &mut findings);
+        }
+        if ledgers.is_none() {
+            hooks::examine(&config, &plate.name, &mut findings);
+        }
     } else {
         findings.check("notify", config.notify.check());
     }
@@ -93,6 +108,15 @@ pub fn examine(config_file: &Path, with_radio: bool) -> Findings {
         findings.need("radio", examined);
     }
     findings
+}
+
+fn examine_track(config: &Config, ledger: &Ledger, boat: &str, findings: &mut Findings) {
+    let first = findings.checks.len();
+    findings.check("model", model(&config.current(), ledger));
+    disk::access_to_model(&config.data, config.current(), findings);
+    speed::examine(config, ledger, findings);
+    hooks::examine(config, boat, findings);
+    findings.checks[first..].iter_mut().for_each(|it| it.detail = words::on_track(config.track, &it.detail));
 }
 
 fn cap(Radio { share, bits_per_second, .. }: Radio, findings: &mut Findings) {
@@ -114,15 +138,15 @@ fn bind(config: &Config, findings: &mut Findings) {
     }
 }
 
-fn records(config: &Config) -> Result<Ledger> {
+fn records(config: &Config) -> Result<Ledgers> {
     let station = Client::new(config);
     let ask_again = |_| {
         thread::sleep(STARTING);
-        station.ledger()
+        station.ledgers()
     };
-    station.ledger().or_else(ask_again).or_else(|_| {
+    station.ledgers().or_else(ask_again).or_else(|_| {
         let contents = Data::open_both(config, STARTING)?.contents;
-        Ok(Ledger::with_records(contents.trust, contents.records))
+        Ok(Ledgers::with_records(contents.trust, &contents.records))
     })
 }
 
@@ -144,10 +168,10 @@ fn keys(config: &Config, plate: &Nameplate, ledger: &Ledger) -> Result<String> {
     Ok(format!("{} has all that it needs", plate.name))
 }
 
-fn model(data: &Path, ledger: &Ledger) -> Result<String> {
+fn model(current: &Path, ledger: &Ledger) -> Result<String> {
     const ADVICE: &str = "stop the daemon, run `driftnet recover`, and start it again";
     let read = || {
-        let mut files = ModelFiles::open(data.join(CURRENT))?;
+        let mut files = ModelFiles::open(current)?;
         if !ledger.live().any(|release| files.resembles(release.model)) {
             files = files.without_empty_folders();
         }

@@ -11,7 +11,7 @@ use std::{
 use bytesize::ByteSize;
 use driftnet_node::{LOADED_BY, Ledger};
 use driftnet_release::ModelSource;
-use driftnet_store::{CURRENT, ModelFiles};
+use driftnet_store::ModelFiles;
 
 use super::{Findings, Grade};
 use crate::config::Config;
@@ -30,7 +30,7 @@ const ALIGNMENT: usize = 4096;
 
 pub(super) fn examine(config: &Config, ledger: &Ledger, findings: &mut Findings) {
     let largest = ledger.live().map(|release| release.model.len).max().unwrap_or(0);
-    let rate = bytes_per_second(&config.data.join(CURRENT));
+    let rate = bytes_per_second(&config.current());
     let (grade, detail) = match &rate {
         Ok(rate) => judge(*rate, largest),
         Err(error) => (Grade::Warning, format!("cannot measure the disk, so time a revert by hand: {error}")),

@@ -20,12 +20,19 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use driftnet_release::TrackName;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 pub use self::route::{Route, Settings};
 use self::{memory::Keeper, triggers::Triggers};
-use crate::{config::Config, control::Client, replica::Replica, status::StationStatus, timed};
+use crate::{
+    config::Config,
+    control::Client,
+    replica::Replica,
+    status::{StationStatus, words},
+    timed,
+};
 
 const LOOK_EVERY: Duration = Duration::from_secs(2);
 
@@ -34,6 +41,9 @@ pub struct Notification {
     /// The same in every try, so that a receiver can drop repeats.
     pub id: String,
     pub kind: Kind,
+    /// The default one, if it is about no track.
+    #[serde(default)]
+    pub track: TrackName,
     pub unix_s: u64,
     /// For a person.
     pub text: String,
@@ -60,13 +70,17 @@ pub enum Kind {
 impl Notification {
     pub fn new(kind: Kind, unix_s: u64, text: String) -> Self {
         let id = blake3::hash(format!("{unix_s} {text}").as_bytes()).to_hex()[..16].to_owned();
-        Self { id, kind, unix_s, text }
+        Self { id, kind, track: TrackName::DEFAULT, unix_s, text }
+    }
+
+    fn on_track(self, track: TrackName) -> Self {
+        Self { track, ..Self::new(self.kind, self.unix_s, words::on_track(track, &self.text)) }
     }
 
     /// What a receiver is sent. Chat services show the field `text`, and it may hold a release's label.
     fn payload(&self) -> Value {
-        let Self { id, kind, unix_s, text } = self;
-        json!({ "id": id, "kind": kind, "unix_s": unix_s, "text": chat::inert(text), "exact_text": text })
+        let Self { id, kind, track, unix_s, text } = self;
+        json!({ "id": id, "kind": kind, "track": track, "unix_s": unix_s, "text": chat::inert(text), "exact_text": text })
     }
 }
 
@@ -114,11 +128,12 @@ pub fn unix_s() -> u64 {
 }
 
 fn serve(route: &Route, shore: &Client, keeper: &Keeper, since_s: u64) {
-    let look = |triggers: &mut Triggers| match shore.status() {
-        Ok(StationStatus { status, fleet: Some(fleet), .. }) => {
-            triggers.look(&fleet, &status.releases, Instant::now(), unix_s())
-        }
-        _ => Vec::new(),
+    let look = |triggers: &mut Triggers| {
+        let tracks = shore.every_status().unwrap_or_default();
+        let of_track = |StationStatus { status, fleet, .. }: StationStatus| {
+            Some(triggers.of(status.track).look(&fleet?, &status.releases, Instant::now(), unix_s()))
+        };
+        tracks.into_iter().filter_map(of_track).flatten().collect::<Vec<_>>()
     };
     let mut memory = keeper.read(since_s);
     loop {

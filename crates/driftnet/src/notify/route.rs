@@ -20,7 +20,7 @@ pub const NO_ROUTE: &str =
 const HOW_TO_WAIVE: &str = "If something else watches shore, set `required = false` there";
 
 /// The config's `[notify]`.
-#[derive(Debug, Deserialize)]
+#[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Settings {
     command: Option<CommandLine>,
@@ -90,6 +90,7 @@ fn run(
     command
         .current_dir(folder)
         .env("DRIFTNET_KIND", json["kind"].as_str().unwrap_or_default())
+        .env("DRIFTNET_TRACK", notification.track.as_str())
         .env("DRIFTNET_TEXT", &notification.text)
         .env("DRIFTNET_JSON", json.to_string())
         .env_remove("NOTIFY_SOCKET");

@@ -8,7 +8,7 @@ use std::{
 };
 
 use driftnet_node::ReleaseStatus;
-use driftnet_release::{BoatId, Waiting};
+use driftnet_release::{BoatId, TrackName, Waiting};
 use driftnet_shore::{Alert, AuditAction, Author, BoatView, Ending, Entry, FleetView};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +38,9 @@ pub struct Triggers {
     /// Since when each boat has been listed as one that may still run a rolled-back version.
     #[serde(skip)]
     unreverted_since: BTreeMap<BoatId, Instant>,
+    /// The fields above are the default track's. Each other track has its own here.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    tracks: BTreeMap<TrackName, Self>,
 }
 
 impl Triggers {
@@ -49,6 +52,16 @@ impl Triggers {
             told: BTreeSet::new(),
             told_at: BTreeMap::new(),
             unreverted_since: BTreeMap::new(),
+            tracks: BTreeMap::new(),
+        }
+    }
+
+    pub fn of(&mut self, track: TrackName) -> &mut Self {
+        let since_s = self.unix_s + 1;
+        if track.is_default() {
+            self
+        } else {
+            self.tracks.entry(track).or_insert_with(|| Self::since(since_s))
         }
     }
 
@@ -74,7 +87,7 @@ impl Triggers {
         self.seen = Some(names);
         self.note_unreverted(&unreverted::all(fleet, releases), now);
         found.extend(self.of_boats(fleet, now, unix_s));
-        found
+        found.into_iter().map(|notification| notification.on_track(fleet.track)).collect()
     }
 
     fn note_unreverted(&mut self, groups: &[Unreverted], now: Instant) {
@@ -105,7 +118,11 @@ impl Triggers {
                 _ => "Running no model",
             };
             let text = format!("{what}: {}.", words::names(boats.iter().map(|boat| boat.name.as_str())));
-            Notification::new(kind, unix_s, text + " `driftnet status --boats` says why.")
+            Notification::new(
+                kind,
+                unix_s,
+                format!("{text} `driftnet status --boats{}` says why.", fleet.track.flag()),
+            )
         };
         untold.into_iter().map(tell).collect()
     }
@@ -177,6 +194,7 @@ mod tests {
 
     fn fleet(actions: Vec<AuditAction>, boats: &[(Option<u32>, Option<Waiting>)]) -> FleetView {
         let entry = |(serial, action)| Entry {
+            track: TrackName::DEFAULT,
             serial,
             unix_s: 99 + serial,
             version: Version(2),
@@ -192,6 +210,7 @@ mod tests {
             let name = format!("b{number}");
             let (report, no_model) = (Some(report), waiting.is_some());
             BoatView {
+                labels: Default::default(),
                 id: boat,
                 name,
                 report,
@@ -209,6 +228,7 @@ mod tests {
         };
         let (audit, boats) = ((1..).zip(actions).map(entry).collect(), (1..).zip(boats).map(boat).collect());
         FleetView {
+            track: TrackName::DEFAULT,
             unix_s: 0,
             recovered: true,
             restored: false,

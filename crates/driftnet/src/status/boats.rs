@@ -20,6 +20,8 @@ pub struct Boat<'a> {
     pub view: &'a BoatView,
     pub id: BoatId,
     pub name: &'a str,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub labels: Option<String>,
     staged: bool,
     pub state: String,
     /// Why it is stuck, by its own report.
@@ -79,6 +81,7 @@ impl<'a> Boat<'a> {
             view,
             id: view.id,
             name: &view.name,
+            labels: (!view.labels.is_empty()).then(|| words::labels(&view.labels)),
             staged: view.staged,
             state: if silent && report.is_some() {
                 format!("out of contact; last said: {state}")
@@ -124,8 +127,8 @@ impl<'a> Boat<'a> {
             (self.awaited, "awaited"),
         ];
         let flags = flags.into_iter().filter_map(|(is_so, word)| is_so.then_some(word));
-        let words: Vec<_> =
-            [self.name, &self.state].into_iter().chain(self.why.as_deref()).chain(flags).collect();
+        let said = self.why.iter().chain(&self.labels).map(String::as_str);
+        let words: Vec<_> = [self.name, &self.state].into_iter().chain(said).chain(flags).collect();
         words.join(", ").to_lowercase()
     }
 }

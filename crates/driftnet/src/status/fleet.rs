@@ -21,7 +21,23 @@ const LAST_DATE_S: u64 = 253_402_300_799;
 const TROUBLES_SHOWN: usize = 10;
 
 pub struct Boats<'a>(pub Overview<'a>);
-pub struct AuditLog<'a>(pub &'a FleetView);
+pub struct AuditLog<'a>(pub Vec<&'a Entry>);
+
+impl<'a> AuditLog<'a> {
+    /// The entries of all these tracks. Each track's keep their order, which their numbers need not show.
+    pub fn of(mut tracks: impl Iterator<Item = &'a FleetView>) -> Self {
+        let mut entries = Vec::from_iter(tracks.next().into_iter().flat_map(|first| &first.audit));
+        for fleet in tracks {
+            let mut at = 0;
+            for entry in fleet.audit.iter().filter(|entry| entry.track == fleet.track) {
+                at += entries[at..].iter().take_while(|earlier| earlier.serial <= entry.serial).count();
+                entries.insert(at, entry);
+                at += 1;
+            }
+        }
+        Self(entries)
+    }
+}
 
 impl Display for Overview<'_> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
@@ -68,6 +84,7 @@ impl Display for Boats<'_> {
                 "\n{name:width$}  {heard:>10}  {daemon:>6}  {hops:>4}  {held:>4}  {score:>6}  {state}"
             )?;
             boat.why.iter().try_for_each(|why| write!(f, "; {why}"))?;
+            boat.labels.iter().try_for_each(|labels| write!(f, " [{labels}]"))?;
         }
         Ok(())
     }
@@ -76,9 +93,9 @@ impl Display for Boats<'_> {
 impl Display for AuditLog<'_> {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "{:20}  VERSION  ENTRY", "TIME")?;
-        for entry @ Entry { unix_s, version, .. } in &self.0.audit {
+        for entry @ Entry { unix_s, version, .. } in &self.0 {
             let time = format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(LAST_DATE_S.min(*unix_s)));
-            write!(f, "\n{time}  {:7}  {}", version.0, words::entry(entry))?;
+            write!(f, "\n{time}  {:7}  {}", version.0, words::on_track(entry.track, &words::entry(entry)))?;
         }
         Ok(())
     }

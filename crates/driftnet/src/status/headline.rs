@@ -14,11 +14,11 @@ use super::{
 
 #[derive(Serialize)]
 pub struct Headline<'a> {
-    version: Version,
+    pub(super) version: Version,
     title: String,
     description: &'a Description,
-    tone: Tone,
-    word: &'static str,
+    pub(super) tone: Tone,
+    pub(super) word: &'static str,
     detail: String,
     stages: Vec<Stage>,
 }
@@ -71,8 +71,9 @@ pub fn progress(fleet: &FleetView) -> Option<String> {
             0 => String::new(),
             boats => format!(", with {} held back as a comparison", words::boats(boats)),
         };
+        let labels = fleet.labels_of(trial.version).map(|labels| format!(" ({labels})")).unwrap_or_default();
         return Some(format!(
-            "The rollout of version {} is complete, at {}%{held}.",
+            "The rollout of version {} is complete, at {}%{labels}{held}.",
             trial.version, trial.percent
         ));
     };
@@ -81,7 +82,8 @@ pub fn progress(fleet: &FleetView) -> Option<String> {
         (false, true) => "waits for `promote` after each stage",
         (false, false) => "runs by itself",
     };
-    Some(format!("The rollout of version {version} ({}) {mode}.", words::stages(&plan.stages)))
+    let labels = fleet.labels_of(*version).map(|labels| format!("; {labels}")).unwrap_or_default();
+    Some(format!("The rollout of version {version} ({}{labels}) {mode}.", words::stages(&plan.stages)))
 }
 
 fn is_complete(fleet: &FleetView, version: Version) -> bool {
@@ -120,12 +122,11 @@ fn standing(facts: &Facts, release: &ReleaseStatus) -> (Tone, &'static str, Stri
     let (fleet, version) = (facts.fleet, release.version);
     let (rollout, judgement) = (rollout_of(fleet, version), facts.judgement_of(version));
     let verdict = judgement.map(|it| words::sentence(&it.summary)).unwrap_or_default();
-    let publish = format!("No boat runs it until: driftnet rollout {version}");
+    let publish = format!("No boat runs it until: driftnet rollout {version}{}", fleet.track.flag());
+    let first = format!("To release a newer one: driftnet publish{}", fleet.track.flag());
     let waits = release.staged_percent < 100.0 && rollout.is_none_or(|rollout| rollout.plan.gate);
     let (tone, word, detail) = match judgement.map(|it| it.state) {
-        _ if version == Version::FACTORY => {
-            (Tone::Newest, "Factory model", "To release a newer one: driftnet publish")
-        }
+        _ if version == Version::FACTORY => (Tone::Newest, "Factory model", &*first),
         Some(State::Sick) => (Tone::Trouble, "Sick", &*verdict),
         Some(State::NeedsOperator) => (Tone::Trouble, "Needs you", &*verdict),
         _ if rollout.is_some_and(|rollout| rollout.paused) => {
@@ -179,6 +180,12 @@ impl Stage {
                 )
             }
         };
-        Self { percent, boats: words::boats(cohort_size(facts.fleet.boats.len(), percent)), done, tone, text }
+        Self {
+            percent,
+            boats: words::boats(cohort_size(facts.fleet.audience(release.version).count(), percent)),
+            done,
+            tone,
+            text,
+        }
     }
 }

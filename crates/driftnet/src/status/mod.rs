@@ -9,6 +9,7 @@ mod health;
 mod offers;
 mod overview;
 mod recall;
+mod tracks;
 pub mod unreverted;
 pub mod verdict;
 pub mod words;
@@ -26,6 +27,7 @@ pub use self::{
     fleet::{AuditLog, Boats},
     overview::Overview,
     recall::Recall,
+    tracks::{TrackSummary, WithTracks},
 };
 use crate::control::Traffic;
 
@@ -65,6 +67,7 @@ impl StationStatus {
 impl fmt::Display for StationStatus {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let Self { name, status, .. } = self;
+        write!(f, "{}", words::on_track(status.track, ""))?;
         match status.running {
             _ if status.id == BoatId::SHORE => writeln!(f, "The shore station.")?,
             Some(version) if self.unconfirmed => writeln!(
@@ -74,9 +77,15 @@ impl fmt::Display for StationStatus {
                 words::NO_ACTIVATE
             )?,
             Some(version) => writeln!(f, "Boat {name} (number {}) runs version {version}.", status.id)?,
+            None if status.only_relays && status.stop.is_none() => {
+                writeln!(f, "Boat {name} (number {}): {}.", status.id, words::ONLY_RELAYS)?
+            }
             None => writeln!(f, "Boat {name} (number {}): {}.", status.id, words::unconfirmed(status.stop))?,
         }
         writeln!(f, "Neighbours: {}. Records: {}.", status.neighbours, status.records)?;
+        if !status.labels.is_empty() {
+            writeln!(f, "Labels: {}.", words::labels(&status.labels))?;
+        }
         if let Some(Coordinates { latitude, longitude }) = status.position {
             writeln!(f, "Latitude {latitude:.5}, longitude {longitude:.5}.")?;
         }
@@ -123,11 +132,13 @@ impl fmt::Display for Counters<'_> {
 }
 
 fn delta_columns(release: &ReleaseStatus) -> [String; 4] {
-    if release.version == Version::FACTORY {
+    if release.version == Version::FACTORY && release.delta_bytes == 0 {
         return ["-"; 4].map(String::from);
     }
     [
-        release.base.map_or("?".into(), |base| base.to_string()),
+        release.base.map_or(if release.version == Version::FACTORY { "-" } else { "?" }.into(), |base| {
+            base.to_string()
+        }),
         ByteSize(release.delta_bytes).display().si().to_string(),
         format!("{}%", release.held_bytes.saturating_mul(100) / release.delta_bytes.max(1)),
         format!("{}%", release.staged_percent),
@@ -143,6 +154,8 @@ fn state(release: &ReleaseStatus, station: &Status) -> &'static str {
         ReleaseStatus { damaged: true, .. } => "damaged on disk; being repaired",
         ReleaseStatus { failed: true, .. } => "the detector refused it",
         _ if station.running == Some(release.version) => "running",
+        _ if station.only_relays && release.held_bytes == release.delta_bytes => "only relayed",
+        ReleaseStatus { version: Version::FACTORY, built: false, .. } => "factory model; not here yet",
         _ if release.version == Version::FACTORY => "factory model",
         ReleaseStatus { built: true, .. } => "built",
         _ if station.running > Some(release.version) => "superseded",

@@ -32,6 +32,9 @@ pub fn all(facts: &Facts, subject: &ReleaseStatus) -> Vec<Offer> {
             .extend(next.filter(|_| facts.fleet.recovered).map(|next| promote(facts, rollout.version, next)));
     }
     offers.extend(rollbacks(facts, subject.version));
+    for offer in &mut offers {
+        offer.question = words::on_track(facts.fleet.track, &offer.question);
+    }
     offers
 }
 
@@ -65,7 +68,7 @@ fn resume(rollout: &Rollout, staged: f64, next: Option<f64>) -> Offer {
 
 /// Shore refuses the order if the stage or the verdict has changed since.
 fn promote(facts: &Facts, version: Version, percent: f64) -> Offer {
-    let boats = words::boats(cohort_size(facts.fleet.boats.len(), percent));
+    let boats = words::boats(cohort_size(facts.fleet.audience(version).count(), percent));
     let summary = facts.judgement_of(version).map_or("none", |judgement| &judgement.summary);
     let verdict =
         facts.trial_of(version).and_then(|trial| trial.finding.as_ref()).map(|finding| finding.verdict);

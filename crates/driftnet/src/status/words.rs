@@ -3,7 +3,7 @@
 use std::{borrow::Borrow, fmt::Display};
 
 use driftnet_node::{ReleaseStatus, Stop};
-use driftnet_release::{State, Version, Waiting, escape_bidi};
+use driftnet_release::{Label, State, TrackName, Version, Waiting, escape_bidi};
 use driftnet_shore::{Alert, AuditAction, Author, BoatView, Ending, Entry, Finding, forecast::Range};
 use humantime::format_duration;
 
@@ -13,6 +13,17 @@ use super::verdict::Judgement;
 const NAMES_SHOWN: usize = 10;
 
 pub const NO_ACTIVATE: &str = "unconfirmed, since it has no `activate`";
+pub const ONLY_RELAYS: &str = "it only relays this track, since its labels leave it out";
+
+/// What follows a version's number, unless it is of the default track.
+pub fn of_track(track: TrackName) -> String {
+    if track.is_default() { String::new() } else { format!(" of {track}") }
+}
+
+/// The text, behind the name of any track but the default one.
+pub fn on_track(track: TrackName, text: &str) -> String {
+    if track.is_default() { text.into() } else { format!("Track {track}: {text}") }
+}
 
 pub fn entry(entry: &Entry) -> String {
     signed(&action(&entry.action), entry)
@@ -77,6 +88,7 @@ pub fn action(action: &AuditAction) -> String {
         AuditAction::Amended { number, by } => {
             format!("amendment {number} to the keys or boats, from {}", author(by))
         }
+        AuditAction::Declared { what, by } => format!("{what}, from {}", author(by)),
         AuditAction::Delivered { timing, .. } => {
             format!("delivered in {}", span(timing.total_s().ceil() as u64))
         }
@@ -193,6 +205,10 @@ pub fn names<T: Borrow<str>>(names: impl Iterator<Item = T>) -> String {
         (shown, []) => shown.join(", "),
         (shown, more) => format!("{} and {} more", shown.join(", "), more.len()),
     }
+}
+
+pub fn labels(labels: &[Label]) -> String {
+    labels.iter().map(Label::to_string).collect::<Vec<_>>().join(", ")
 }
 
 pub fn boats(count: usize) -> String {

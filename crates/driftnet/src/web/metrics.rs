@@ -1,24 +1,12 @@
 //! A station's status as Prometheus metrics. No label names a boat, so a fleet of any size has few series.
 
-use std::{
-    collections::BTreeMap,
-    fmt::{Debug, Display},
-    sync::atomic::AtomicU64,
-};
+use std::collections::BTreeMap;
 
 use driftnet_node::{ReleaseStatus, Status, Stop};
 use driftnet_release::{Diagnosis, DiskTrouble};
 use driftnet_shore::{Alert, FleetView};
-use prometheus_client::{
-    encoding::{EncodeGaugeValue, text},
-    metrics::{
-        counter::{ConstCounter, Counter},
-        family::Family,
-        gauge::{Atomic, ConstGauge, Gauge},
-    },
-    registry::Registry,
-};
 
+use super::series::Metrics;
 use crate::{
     control::Traffic,
     status::{Boat, Overview, StationStatus, by_version, diagnosis},
@@ -26,26 +14,29 @@ use crate::{
 
 pub const CONTENT_TYPE: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
-pub fn render(
-    StationStatus { status, traffic, fleet, .. }: &StationStatus,
-    overview: Option<&Overview>,
-) -> String {
-    let out = &mut Metrics(Registry::with_prefix("driftnet"));
-    station(out, status);
-    releases(out, &status.releases);
-    radio(out, traffic);
-    if let Some((fleet, overview)) = fleet.as_ref().zip(overview) {
-        alerts(out, &fleet.alerts);
-        boats(out, fleet, &overview.boats);
-        troubles(out, fleet);
-        rollout(out, fleet, overview);
+/// Takes each track's status, the default one's first.
+pub fn render(tracks: &[(&StationStatus, Option<Overview>)]) -> String {
+    let mut metrics = Metrics::default();
+    for (StationStatus { status, traffic, fleet, .. }, overview) in tracks {
+        let out = metrics.on_track(status.track);
+        detector(out, status);
+        releases(out, &status.releases);
+        if status.track.is_default() {
+            station(out, status);
+            radio(out, traffic);
+        }
+        if let Some((fleet, overview)) = fleet.as_ref().zip(overview.as_ref()) {
+            let is_own = |alert: &&Alert| fleet.track.is_default() || alert.is_about_a_track();
+            alerts(out, &Vec::from_iter(fleet.alerts.iter().filter(is_own).cloned()));
+            boats(out, fleet, &overview.boats);
+            troubles(out, fleet);
+            rollout(out, fleet, overview);
+        }
     }
-    let mut page = String::new();
-    text::encode(&mut page, &out.0).expect("writing to a string cannot fail");
-    page
+    metrics.into_page()
 }
 
-fn station(out: &mut Metrics, status: &Status) {
+fn detector(out: &mut Metrics, status: &Status) {
     if let Some(version) = status.running {
         out.gauge(
             "running_version",
@@ -64,10 +55,13 @@ fn station(out: &mut Metrics, status: &Status) {
         "1 if a rolled-back version may still run",
         stop(Stop::Failed) || stop(Stop::Repeated),
     );
+    out.gauge("hold_seconds", "The time left of a hold on activation", status.held_for_s);
+}
+
+fn station(out: &mut Metrics, status: &Status) {
     out.gauge("neighbours", "Stations in direct range", status.neighbours);
     out.gauge("records", "Signed records held", status.records as u64);
     out.gauge("shut_out", "1 if this station lacks the fleet's newest frame key", status.shut_out);
-    out.gauge("hold_seconds", "The time left of a hold on activation", status.held_for_s);
     let events = status.transfer.iter().map(|(event, &count)| (event, count));
     out.counters("transfer_events", "What the transfer strategy has done", "event", events);
 }
@@ -175,53 +169,4 @@ fn tally<T: Ord>(items: impl Iterator<Item = T>) -> BTreeMap<T, u64> {
     let mut counts = BTreeMap::new();
     items.for_each(|item| *counts.entry(item).or_default() += 1);
     counts
-}
-
-/// A registry of values that are already known. It ends each help text with a full stop, and each counter's name
-/// with `_total`.
-struct Metrics(Registry);
-
-type Label = [(&'static str, String); 1];
-
-impl Metrics {
-    fn gauge(&mut self, name: &str, help: &str, value: impl Into<u64>) {
-        self.0.register(name, help, ConstGauge::new(value.into()));
-    }
-
-    fn counter(&mut self, name: &str, help: &str, value: u64) {
-        self.0.register(name, help, ConstCounter::new(value));
-    }
-
-    /// One gauge for each value of `label`. The values are `u64` or `f64`.
-    fn gauges<K: Display, N>(
-        &mut self,
-        name: &str,
-        help: &str,
-        label: &'static str,
-        series: impl IntoIterator<Item = (K, N)>,
-    ) where
-        N: EncodeGaugeValue + Debug + Send + Sync + 'static,
-        AtomicU64: Atomic<N>,
-    {
-        let family = Family::<Label, Gauge<N, AtomicU64>>::default();
-        for (key, value) in series {
-            family.get_or_create(&[(label, key.to_string())]).set(value);
-        }
-        self.0.register(name, help, family);
-    }
-
-    /// One counter for each value of `label`.
-    fn counters<K: Display>(
-        &mut self,
-        name: &str,
-        help: &str,
-        label: &'static str,
-        series: impl IntoIterator<Item = (K, u64)>,
-    ) {
-        let family = Family::<Label, Counter>::default();
-        for (key, value) in series {
-            family.get_or_create(&[(label, key.to_string())]).inc_by(value);
-        }
-        self.0.register(name, help, family);
-    }
 }

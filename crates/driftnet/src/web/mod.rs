@@ -7,8 +7,10 @@ mod connections;
 mod guard;
 mod metrics;
 mod picture;
+mod series;
 
 use std::{
+    collections::BTreeMap,
     net::{SocketAddr, TcpListener},
     thread,
     time::Duration,
@@ -17,14 +19,15 @@ use std::{
 use anyhow::{Context, Result};
 use axum::{
     Json, Router,
-    extract::State,
+    extract::{RawQuery, State},
     http::{HeaderMap, StatusCode, header::CONTENT_TYPE},
     middleware,
-    response::IntoResponse,
+    response::{IntoResponse, Response},
     routing::{get, post},
 };
 use bytes::Bytes;
-use driftnet_node::Unconfirmed;
+use driftnet_node::{LedgerError, Unconfirmed};
+use driftnet_release::TrackName;
 use driftnet_shore::Order;
 use tokio::{sync::watch, task};
 
@@ -33,7 +36,9 @@ use crate::{
     Who,
     config::Config,
     control::{Client, NOT_SHARED, Unanswered},
-    files, timed,
+    files,
+    status::{StationStatus, TrackSummary},
+    timed,
 };
 
 /// In the data folder: the dashboard's address, with the token of this start.
@@ -62,8 +67,23 @@ const PAGE: [(&str, &str, &str); 14] = [
 
 struct Snapshot {
     metrics: Bytes,
-    /// JSON. Empty on a boat.
-    picture: Bytes,
+    /// The JSON of each track. A boat has none.
+    pictures: BTreeMap<TrackName, Bytes>,
+}
+
+impl Snapshot {
+    fn of(tracks: &[StationStatus]) -> Self {
+        let tracks: Vec<_> = tracks.iter().map(|station| (station, station.overview())).collect();
+        let summaries: Vec<_> =
+            tracks.iter().map(|(it, overview)| TrackSummary::new(it, overview.as_ref())).collect();
+        let pictures = tracks.iter().filter_map(|(StationStatus { status, fleet, .. }, overview)| {
+            Some((
+                status.track,
+                picture::render(status, fleet.as_ref()?, overview.as_ref()?, &summaries).into(),
+            ))
+        });
+        Self { pictures: pictures.collect(), metrics: metrics::render(&tracks).into() }
+    }
 }
 
 #[derive(Clone)]
@@ -131,38 +151,57 @@ impl Snapshots {
 
     pub fn refresh(&mut self) {
         let Self { station, latest } = self;
-        latest.send_replace(station.with_patience(STALE_AFTER).status().ok().map(|report| {
-            let overview = report.overview();
-            let picture = (report.fleet.as_ref().zip(overview.as_ref()))
-                .map(|(fleet, overview)| picture::render(&report.status, fleet, overview));
-            let metrics = metrics::render(&report, overview.as_ref());
-            Snapshot { metrics: metrics.into(), picture: picture.unwrap_or_default().into() }
-        }));
+        latest
+            .send_replace(station.with_patience(STALE_AFTER).every_status().ok().map(|it| Snapshot::of(&it)));
     }
 }
 
+type Refusal = (StatusCode, String);
+
 impl Site {
-    fn serve(&self, kind: &'static str, part: fn(&Snapshot) -> &Bytes) -> impl IntoResponse + use<> {
-        let body = self.latest.borrow().as_ref().map(part).cloned();
-        let body = body.ok_or((StatusCode::SERVICE_UNAVAILABLE, "the station does not answer; see its log"));
-        body.map(|body| ([(CONTENT_TYPE, kind)], body))
+    fn serve(
+        &self,
+        kind: &'static str,
+        part: impl Fn(&Snapshot) -> Result<Bytes, Refusal>,
+    ) -> Result<Response, Refusal> {
+        let silent = || (StatusCode::SERVICE_UNAVAILABLE, "the station does not answer; see its log".into());
+        Ok(([(CONTENT_TYPE, kind)], part(self.latest.borrow().as_ref().ok_or_else(silent)?)?).into_response())
     }
 }
 
 async fn serve_metrics(State(site): State<Site>) -> impl IntoResponse {
-    site.serve(metrics::CONTENT_TYPE, |snapshot| &snapshot.metrics)
+    site.serve(metrics::CONTENT_TYPE, |snapshot| Ok(snapshot.metrics.clone()))
 }
 
-async fn serve_picture(State(site): State<Site>) -> impl IntoResponse {
-    site.serve("application/json", |snapshot| &snapshot.picture)
+async fn serve_picture(State(site): State<Site>, query: RawQuery) -> impl IntoResponse {
+    let track = track_in(query)?;
+    site.serve("application/json", |Snapshot { pictures, .. }| {
+        let known = || Vec::from_iter(pictures.keys().map(TrackName::to_string)).join(", ");
+        let unknown =
+            || (StatusCode::NOT_FOUND, LedgerError::NoSuchTrack { track, known: known() }.to_string());
+        pictures.get(&track).cloned().ok_or_else(unknown)
+    })
+}
+
+/// The track that `?track=NAME` names, or else the default one.
+fn track_in(RawQuery(query): RawQuery) -> Result<TrackName, Refusal> {
+    let name = query.iter().flat_map(|query| query.split('&')).find_map(|pair| pair.strip_prefix("track="));
+    name.map_or(Ok(TrackName::DEFAULT), str::parse)
+        .map_err(|error| (StatusCode::BAD_REQUEST, error.to_string()))
 }
 
 /// Succeeds only once the order is synced.
-async fn obey(State(site): State<Site>, headers: HeaderMap, Json(order): Json<Order>) -> impl IntoResponse {
+async fn obey(
+    State(site): State<Site>,
+    query: RawQuery,
+    headers: HeaderMap,
+    Json(order): Json<Order>,
+) -> impl IntoResponse {
+    let station = site.station.on_track(track_in(query)?);
     let name = headers.get("driftnet-operator").map(|name| String::from_utf8_lossy(name.as_bytes()));
     let who = Who::on_the_dashboard(&name.unwrap_or_default());
     let aborts = matches!(order, Order::Abort(_));
-    let obey = move || site.station.order_as(order, who).map(|_| aborts && !site.station.is_soon_in_step());
+    let obey = move || station.order_as(order, who).map(|_| aborts && !station.is_soon_in_step());
     let is_alone = task::spawn_blocking(obey).await.expect("a panic ends the daemon");
     is_alone
         .map(|is_alone| (StatusCode::NO_CONTENT, is_alone.then_some([("driftnet-warning", NOT_SHARED)]), ()))

@@ -1,16 +1,19 @@
 //! What the page is sent: the overview that `driftnet status` prints, with the rows and curves that the page draws.
 
 use driftnet_node::{Coordinates, ReleaseStatus, Status};
-use driftnet_release::Version;
+use driftnet_release::{TrackName, Version};
 use driftnet_shore::{Delivery, Entry, FleetView, Rollout, TrialView};
 use serde::Serialize;
 
-use crate::status::{Boat, Overview, words};
+use crate::status::{Boat, Overview, TrackSummary, words};
 
 #[derive(Serialize)]
 struct Picture<'a> {
     #[serde(flatten)]
     overview: &'a Overview<'a>,
+    track: TrackName,
+    /// Every track, with this one.
+    tracks: &'a [TrackSummary],
     boats: &'a [Boat<'a>],
     /// Shore's own.
     position: Option<Coordinates>,
@@ -35,12 +38,14 @@ struct Line {
 
 /// As JSON.
 pub fn picture(status: &Status, fleet: &FleetView) -> String {
-    render(status, fleet, &Overview::new(fleet, &status.releases))
+    render(status, fleet, &Overview::new(fleet, &status.releases), &[])
 }
 
-pub fn render(status: &Status, fleet: &FleetView, overview: &Overview) -> String {
+pub fn render(status: &Status, fleet: &FleetView, overview: &Overview, tracks: &[TrackSummary]) -> String {
     let picture = Picture {
         overview,
+        track: fleet.track,
+        tracks,
         boats: &overview.boats,
         position: status.position,
         delivery: &fleet.delivery,

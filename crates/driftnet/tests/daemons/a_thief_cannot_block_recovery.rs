@@ -2,7 +2,7 @@ use std::{fs::File, io::BufWriter, net::UdpSocket, thread, time::Duration};
 
 use driftnet::{BundleReader, BundleWriter};
 use driftnet_node::wire::{Keyring, Message, Piece, Sealer};
-use driftnet_release::*;
+use driftnet_release::{TrackName, *};
 use rustix::process::Signal;
 
 use crate::{harbour::Harbour, later_formats_are_ignored::secret};
@@ -17,6 +17,8 @@ fn by_signing_many_large_stages() {
     let ledger = BundleReader::new(File::open(harbour.path("before")).unwrap(), None)
         .unwrap()
         .merge_into(None)
+        .unwrap()
+        .into_ledger(TrackName::DEFAULT)
         .unwrap();
     let key = Secret::from_text(&harbour.read("fleet/rollout.key")).unwrap();
     let (release, boats) = (ledger.newest_live().id(), Some(BitSet::from_iter([59_000])));
@@ -50,7 +52,12 @@ fn nor_make_it_withdraw_a_release_that_a_boat_has_forgotten() {
     harbour.at_shore("export older --records-only");
     harbour.stop("shore", Signal::TERM);
     let read = |name| {
-        BundleReader::new(File::open(harbour.path(name)).unwrap(), None).unwrap().merge_into(None).unwrap()
+        BundleReader::new(File::open(harbour.path(name)).unwrap(), None)
+            .unwrap()
+            .merge_into(None)
+            .unwrap()
+            .into_ledger(TrackName::DEFAULT)
+            .unwrap()
     };
     let (mut ledger, key) = (read("older"), Secret::from_text(&harbour.read("fleet/release.key")).unwrap());
     let second = ledger.newest_live().clone();
@@ -111,7 +118,7 @@ fn quietest_ticks(harbour: &Harbour) -> u64 {
 fn staged_twins(harbour: &Harbour, version: Version) -> Vec<Verified<Record>> {
     harbour.at_shore("export before --records-only");
     let reader = BundleReader::new(File::open(harbour.path("before")).unwrap(), None).unwrap();
-    let ledger = reader.merge_into(None).unwrap();
+    let ledger = reader.merge_into(None).unwrap().into_ledger(TrackName::DEFAULT).unwrap();
     let release_key = Secret::from_text(&harbour.read("fleet/release.key")).unwrap();
     let rollout_key = Secret::from_text(&harbour.read("fleet/rollout.key")).unwrap();
     let (trust, second) = (ledger.trust(), ledger.release(version).unwrap());
@@ -156,6 +163,8 @@ fn nor_by_filling_the_window_from_a_far_higher_number() {
     let mut ledger = BundleReader::new(File::open(harbour.path("before")).unwrap(), None)
         .unwrap()
         .merge_into(None)
+        .unwrap()
+        .into_ledger(TrackName::DEFAULT)
         .unwrap();
     let key = Secret::from_text(&harbour.read("fleet/release.key")).unwrap();
     let second = ledger.newest_live().clone();

@@ -1,7 +1,7 @@
 use std::fs;
 
 use driftnet::BundleReader;
-use driftnet_node::Ledger;
+use driftnet_node::Ledgers;
 use driftnet_release::{BoatId, Licence, Secret};
 use rustix::process::Signal;
 
@@ -198,7 +198,7 @@ fn a_retired_root_licenses_no_new_key_and_a_revoked_shore_loses_its_licence() {
     harbour.start("shore");
     harbour.at_shore("export records --records-only");
     let retired = Secret::from_text(&harbour.read("fleet/root.key")).unwrap();
-    let read = |file, known: Option<Ledger>| {
+    let read = |file, known: Option<Ledgers>| {
         let trust = known.as_ref().map(|ledger| ledger.trust().clone());
         BundleReader::new(fs::File::open(harbour.path(file)).unwrap(), trust)
             .unwrap()

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use driftnet_node::{Ledger, Time, wire::Message};
 use driftnet_release::{
     BoatId, Charter, Chunk, Code, Direct, Epoch, Hash, Health, Manifest, Math, Record, Report, Rollback,
-    SYMBOL_SIZE, Score, Secret, Stage, Stamp, State, Symbol, Verified, Version,
+    SYMBOL_SIZE, Score, Secret, Stage, Stamp, State, Symbol, TrackName, Verified, Version,
     verdict::{Clock, Logbook, Metric},
 };
 use rand::{RngExt, seq::IndexedRandom};
@@ -49,7 +49,7 @@ pub(super) fn record(ledger: &Ledger, dice: &mut Dice) -> Option<Verified<Record
         0 => Manifest { version: Version(version.0 + 1), epoch, ..(**newest).clone() }
             .sign(&release_key, &trust),
         1 => Stage::for_all(release, version, epoch).sign(&rollout_key, &trust),
-        _ => Rollback { version, epoch }.sign(&rollout_key, &trust),
+        _ => Rollback { track: TrackName::DEFAULT, version, epoch }.sign(&rollout_key, &trust),
     }
     .ok()
 }

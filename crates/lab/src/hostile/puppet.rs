@@ -15,7 +15,7 @@ pub(super) struct Puppet {
 impl Puppet {
     pub fn new(settings: Settings, mut contents: Contents, holds_everything: bool, now: Time) -> Self {
         contents.deltas.clear();
-        let settings = Settings { sample_every: None, ..settings };
+        let settings = Settings { sample_every: Default::default(), ..settings };
         Self { node: Node::new(settings, contents, now), holds_everything }
     }
 
@@ -33,7 +33,7 @@ impl Puppet {
                 Output::Job(job) => {
                     pretend(job).into_iter().for_each(|done| self.node.handle_done(now, done))
                 }
-                Output::Event(Event::HeardRelease { version }) if self.holds_everything => {
+                Output::Event(_, Event::HeardRelease { version }) if self.holds_everything => {
                     self.claim(now, version)
                 }
                 _ => {}

@@ -128,7 +128,7 @@ impl<'a> Processes<'a> {
             frame_key: self.operator.frame_key()?,
             radio: self.scenario.radio.as_told(),
             strategy: self.scenario.strategy(),
-            sample_every: None,
+            sample_every: Default::default(),
             retention: driftnet_node::Retention::BOAT,
             seed: self.scenario.seed ^ station as u64,
         };

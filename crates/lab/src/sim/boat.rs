@@ -12,7 +12,7 @@ use std::{
 use driftnet_node::{
     BundlePart, Frame, Ledger, Output, Retention, Settings, Time, Unconfirmed, wire::Unsealed,
 };
-use driftnet_release::{BoatId, Version, verdict::Metric};
+use driftnet_release::{BoatId, TrackName, Version, verdict::Metric};
 use driftnet_shore::{Event, Order};
 use driftnet_store::{Done, Store};
 use rand::RngExt;
@@ -317,7 +317,7 @@ impl Boat {
             frame_key: world.frame_key.clone(),
             radio: world.radio,
             strategy: world.transfer.build(world.radio.kind).expect("checked as the scenario was read"),
-            sample_every: Some(self.role.sample_every),
+            sample_every: [(TrackName::DEFAULT, self.role.sample_every)].into(),
             retention: Retention { deltas: world.kept_deltas, shelved, ..retention },
             seed: self.seeds.random(),
         }
@@ -384,7 +384,7 @@ impl Boat {
                     self.note([line]);
                 }
                 Some(Work::Answer { hook, answer }) => {
-                    daemon.node.handle_detector(self.time(), hook, answer);
+                    daemon.node.handle_detector(self.time(), TrackName::DEFAULT, hook, answer);
                     self.doubt_status(daemon);
                 }
                 // A job has paused.
@@ -416,10 +416,12 @@ impl Boat {
                 Output::Detector(call) => {
                     daemon.await_detector(self.awake(), self.stand_in.call(call, &self.disk, world))
                 }
-                Output::AbortDetector => daemon.abort_detector(),
-                Output::Sample(call) => daemon
-                    .node
-                    .handle_sample(self.time(), &[(Metric::SCORE, self.score(call.version, world))]),
+                Output::AbortDetector(_) => daemon.abort_detector(),
+                Output::Sample(call) => daemon.node.handle_sample(
+                    self.time(),
+                    call.track,
+                    &[(Metric::SCORE, self.score(call.version, world))],
+                ),
                 Output::Submitted { ticket, result } => {
                     if daemon.errand.take_if(|errand| *errand == ticket).is_some() {
                         let version = self.errands.pop_front().and_then(|errand| errand.publishes());
@@ -434,7 +436,7 @@ impl Boat {
                         self.submit(daemon);
                     }
                 }
-                Output::Event(event) => self.witness(&event, daemon, world),
+                Output::Event(_, event) => self.witness(&event, daemon, world),
             }
         }
         daemon.lanes.set_reverting(self.awake(), daemon.node.is_reverting());

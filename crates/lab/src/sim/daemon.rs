@@ -60,7 +60,7 @@ impl Daemon {
     /// Whether a model is being verified or swapped in, which is all that comes before the detector opens it.
     pub fn is_about_to_load(&self) -> bool {
         let busy = |done: &Done| {
-            matches!(done, Done::Verify(..) | Done::VerifyFactory(_) | Done::Offer(..) | Done::Swap(..))
+            matches!(done, Done::Verify(..) | Done::VerifyFactory(..) | Done::Offer(..) | Done::Swap(..))
         };
         self.lanes.under_way().any(busy)
             || self.lanes.queued().any(|job| matches!(job, Job::Offer(_) | Job::Swap(_)))

@@ -5,6 +5,7 @@
 
 use std::{collections::VecDeque, io::ErrorKind, sync::Arc, time::Duration};
 
+use driftnet_release::TrackName;
 use driftnet_store::{Done, Job, JobError, Lane, Store};
 
 use super::{
@@ -112,8 +113,8 @@ impl Lanes {
         for job in std::mem::take(&mut self.queued) {
             if self.must_wait(&job) { self.queued.push_back(job) } else { self.start(now, job) }
         }
-        if self.queued.iter().any(Job::verifies) {
-            self.running.iter_mut().for_each(|job| job.give_up_verifying(now, &self.disk));
+        for track in self.queued.iter().filter_map(Job::verifies) {
+            self.running.iter_mut().for_each(|job| job.give_up_verifying(now, track, &self.disk));
         }
         let limit = |job: &Running| match self.reverting && job.lane.gives_way() {
             true => job.next_pause(now),
@@ -165,9 +166,10 @@ impl Running {
     }
 
     /// Whatever it would have repaired is repaired all the same, since the disk cannot take that back.
-    fn give_up_verifying(&mut self, now: Micros, disk: &MemoryDisk) {
+    fn give_up_verifying(&mut self, now: Micros, track: TrackName, disk: &MemoryDisk) {
         let end = self.next_pause(now);
-        if let Done::Verify(_, result) | Done::VerifyFactory(result) = &mut self.done
+        if let Done::Verify(release, result) | Done::VerifyFactory(release, result) = &mut self.done
+            && release.track() == track
             && end < self.length
         {
             (*result, self.length) = (Err(JobError::Disk(ErrorKind::Interrupted.into())), end);

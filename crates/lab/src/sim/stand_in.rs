@@ -1,9 +1,9 @@
 //! The stand-in for a simulated boat's detector. It outlives the daemon, as a real one does.
 
-use std::{path::Path, sync::Arc};
+use std::sync::Arc;
 
 use driftnet_node::{Answer, DetectorCall, Hook};
-use driftnet_store::CURRENT;
+use driftnet_store::current_link;
 
 use super::{daemon::Work, disk::MemoryDisk, world::World};
 use crate::{
@@ -30,7 +30,7 @@ pub(super) struct StandIn {
 impl StandIn {
     /// What comes of a command, each thing with its delay. To load a model, it hashes what it finds.
     pub fn call(&self, call: DetectorCall, disk: &Arc<MemoryDisk>, world: &World) -> Vec<(Micros, Work)> {
-        let (DetectorCall { hook, version, folder }, load) = (call, world.load_time);
+        let (DetectorCall { track, hook, version, folder }, load) = (call, world.load_time);
         let answer = |after, ok| (after, Work::Answer { hook, answer: Answer::of(ok) });
         let (loads_after, answers_after) = match (hook, self.misbehaviour.unwrap_or_default()) {
             (_, Misbehaviour::Unstartable) => {
@@ -53,7 +53,7 @@ impl StandIn {
             (_, Misbehaviour::Escapes) => (load.max(SLOWNESS), load.max(SLOWNESS)),
             _ => (load, load),
         };
-        let opened = disk.model_hash(if hook == Hook::Activate { Path::new(CURRENT) } else { &folder });
+        let opened = disk.model_hash(&if hook == Hook::Activate { current_link(track) } else { folder });
         let Some(index) = opened.filter(|_| !self.duds.contains(&version.0)) else {
             return vec![answer(load, false)];
         };

@@ -3,6 +3,7 @@
 use std::{mem, time::Duration};
 
 use driftnet_node::Node;
+use driftnet_release::TrackName;
 
 use crate::units::Micros;
 
@@ -25,7 +26,7 @@ impl Suspicion {
 
     /// Only a run's first suspicion can be an earlier run's.
     pub fn follow(&mut self, now: Micros, node: &mut Node) {
-        let spent = node.suspicion();
+        let spent = node.suspicion(TrackName::DEFAULT);
         if mem::replace(&mut self.is_noted, spent.is_some()) == spent.is_some() {
             return;
         }
@@ -33,7 +34,7 @@ impl Suspicion {
         let since = now.saturating_sub(spent.as_micros() as Micros);
         let noted = *self.since.get_or_insert(since);
         if !mem::replace(&mut self.has_had_one, true) && noted < since {
-            node.resume_suspicion(Duration::from_micros(since - noted));
+            node.resume_suspicion(TrackName::DEFAULT, Duration::from_micros(since - noted));
         }
     }
 }

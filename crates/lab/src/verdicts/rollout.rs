@@ -199,7 +199,11 @@ impl Shore {
     fn sign(&mut self, now: i32, size: usize, style: Style) {
         let candidate = |(number, report): (usize, &Option<Report>)| {
             let is_recent = |(_, it): &Report| clock(now).since(it.until) < HEARD_WITHIN_S;
-            Candidate { id: id(number), is_heard: now == 0 || report.as_ref().is_some_and(is_recent) }
+            Candidate {
+                kind: 0,
+                id: id(number),
+                is_heard: now == 0 || report.as_ref().is_some_and(is_recent),
+            }
         };
         let tour: Vec<_> = self.reports.iter().enumerate().map(candidate).collect();
         let order = Order { fleet: tour.len(), size, pinned: &[], style };

@@ -90,7 +90,8 @@ impl World {
 
     fn cast(&mut self) {
         let fleet = self.story.boats;
-        let tour: Vec<_> = (0..fleet).map(|boat| Candidate { id: id(boat), is_heard: true }).collect();
+        let tour: Vec<_> =
+            (0..fleet).map(|boat| Candidate { kind: 0, id: id(boat), is_heard: true }).collect();
         let order = Order {
             fleet,
             size: cohort_size(fleet, self.story.stages[0]),

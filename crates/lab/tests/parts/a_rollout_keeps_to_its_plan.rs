@@ -22,7 +22,7 @@ fn is_everywhere(sea: &Sea) -> bool {
 }
 
 fn staging(percent: f64, pin: &[u16], exclude: &[u16]) -> Order {
-    let picks = Picks { pin: names(pin), exclude: names(exclude) };
+    let picks = Picks { labels: Default::default(), pin: names(pin), exclude: names(exclude) };
     Order::Stage(Staging { version: NEW, percent, watch: Watch::default(), picks })
 }
 
@@ -196,7 +196,8 @@ fn a_boat_that_keeps_restarting_is_shown_as_unhealthy() {
 fn a_boat_that_is_retried_must_soak() {
     let mut sea = Sea::calm();
     sea.refusing = set(&[1, 2, 3]);
-    let picks = Picks { pin: names(&Vec::from_iter(1..=10)), exclude: Vec::new() };
+    let picks =
+        Picks { labels: Default::default(), pin: names(&Vec::from_iter(1..=10)), exclude: Vec::new() };
     let mut sea = sea.begin(Plan { picks, ..gated(&[5.0, 100.0]) });
     let is_healthy = |sea: &Sea| {
         sea.shore.view().trial.and_then(|it| it.finding).is_none_or(|it| it.verdict == Verdict::Healthy)

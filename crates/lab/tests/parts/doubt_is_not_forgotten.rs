@@ -99,8 +99,10 @@ fn a_good_release_is_complete_though_its_canaries_always_score_higher() {
     let (mut sea, canaries) = (Sea::after(&[]), Vec::from_iter((1..=9).map(|boat| boat * 20)));
     let usual = |boat: &Boat| if canaries.contains(&boat.id) { 0.95 } else { 0.88 };
     sea.sail(6 * MINUTE, usual);
-    let mut sea = sea
-        .begin(Plan { picks: Picks { pin: names(&canaries), exclude: Vec::new() }, ..plan(&[4.5, 100.0]) });
+    let mut sea = sea.begin(Plan {
+        picks: Picks { labels: Default::default(), pin: names(&canaries), exclude: Vec::new() },
+        ..plan(&[4.5, 100.0])
+    });
     check!(sea, sea.sail_until(30 * MINUTE, usual, Sea::is_complete).is_some());
 }
 

@@ -49,7 +49,7 @@ fn the_operator_pins_and_excludes_boats() {
     let mut shore = ShoreAlone::new();
     shore.hear(1..=10, well);
     let names = |boats: &[u16]| boats.iter().map(|boat| format!("boat{boat}")).collect();
-    let picks = |pin, exclude| Picks { pin: names(pin), exclude: names(exclude) };
+    let picks = |pin, exclude| Picks { labels: Default::default(), pin: names(pin), exclude: names(exclude) };
     for wrong in [picks(&[999], &[]), picks(&[1], &[1]), picks(&[1, 2, 3, 4, 5, 6, 7], &[])] {
         assert!(shore.order(stage(3.0, wrong)).unwrap().is_err());
     }

@@ -14,7 +14,7 @@ use driftnet_lab::{
     rig::{Volume, isolate},
     sim::{disk::MemoryDisk, math::SharedMath},
 };
-use driftnet_release::*;
+use driftnet_release::{TrackName, *};
 use driftnet_store::*;
 
 const NOW: Duration = Duration::ZERO;
@@ -26,8 +26,8 @@ static LIFE: LazyLock<Vec<Job>> = LazyLock::new(|| {
     let (second, third) = (&SECOND.release, &THIRD.release);
     let forgotten = vec![THIRD.records[0].clone(), FLEET.stage(third, 100.0)];
     let rest = vec![
-        Job::SaveStarts(3),
-        Job::SaveMeasurements("measured".into()),
+        Job::SaveStarts(TrackName::DEFAULT, 3),
+        Job::SaveMeasurements(TrackName::DEFAULT, "measured".into()),
         Job::SaveRecords(forgotten.clone()),
         Job::SaveDelta(third.clone(), THIRD.chunks.clone()),
         build(&THIRD, Some(&SECOND)),
@@ -38,7 +38,12 @@ static LIFE: LazyLock<Vec<Job>> = LazyLock::new(|| {
         Job::Swap(second.clone()),
         Job::RemoveVersion(third.clone()),
         Job::RemoveDelta(third.clone()),
-        Job::Forget(Past { records: forgotten.clone(), before: Version(4), kept: vec![second.clone()] }),
+        Job::Forget(Past {
+            track: TrackName::DEFAULT,
+            records: forgotten.clone(),
+            before: Version(4),
+            kept: vec![second.clone()],
+        }),
         note("after"),
         Job::Archive(driftnet_store::Volume {
             number: 1,
@@ -151,9 +156,9 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
         Job::Assemble(chunk, _) => held(&chunk.release).contains(chunk.number),
         Job::SaveDelta(release, chunks) => dropping(release) || held(release).len() == chunks.len(),
         Job::Build { release, .. } => removing(release) || contents.built.contains(release),
-        Job::SaveStarts(count) => contents.short_starts == *count,
-        Job::SaveSlowestLoad(seconds) => contents.slowest_load_s == *seconds,
-        Job::SaveMeasurements(it) => contents.measurements.as_ref() == Some(it),
+        Job::SaveStarts(TrackName::DEFAULT, count) => contents.short_starts == *count,
+        Job::SaveSlowestLoad(TrackName::DEFAULT, seconds) => contents.slowest_load_s == *seconds,
+        Job::SaveMeasurements(TrackName::DEFAULT, it) => contents.measurements.as_ref() == Some(it),
         Job::Mark(release, mark) => removing(release) || contents.marks.contains(&(release.clone(), *mark)),
         Job::RemoveVersion(release) => !contents.built.contains(release),
         Job::RemoveDelta(release) => held(release).is_empty(),
@@ -366,7 +371,7 @@ fn repairing_writes_only_the_corrupt_block_and_needs_no_space() {
     disk.set_full(true);
     let (done, usage) = disk.timed(NOW, || store.run(Job::VerifyFactory));
     assert!(
-        matches!(done, Done::VerifyFactory(Ok(Repairs { blocks: 1, .. })))
+        matches!(done, Done::VerifyFactory(_, Ok(Repairs { blocks: 1, .. })))
             && usage.written == BLOCK_SIZE as u64
     );
 }

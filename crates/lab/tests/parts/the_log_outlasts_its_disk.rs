@@ -13,7 +13,7 @@ use std::{
 use crate::common::*;
 use bytes::Bytes;
 use driftnet_lab::rig::{Volume, isolate};
-use driftnet_release::{Direct, Record, Verified};
+use driftnet_release::{Direct, Record, TrackName, Verified};
 use driftnet_store::*;
 
 fn open(disk: impl Disk + 'static) -> (Store, Contents) {
@@ -208,7 +208,12 @@ fn what_only_an_unreadable_copy_holds_is_kept_until_it_can_be_read() {
         let disk = Worn::new(&boat, fault);
         let (store, _) = open(disk.clone());
         *disk.fault.lock().unwrap() = None;
-        let past = Past { records: Vec::new(), before: FLEET.factory.release.version, kept: Vec::new() };
+        let past = Past {
+            track: TrackName::DEFAULT,
+            records: Vec::new(),
+            before: FLEET.factory.release.version,
+            kept: Vec::new(),
+        };
         run_all(&store, [Job::Scrub(Scrub::Records), Job::Forget(past)]);
         assert_eq!(boat.restart().records, [rollback]);
     }

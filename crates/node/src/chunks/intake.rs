@@ -166,7 +166,9 @@ impl ChunkTable {
                 self.lose(out, &chunk.release, Part::Delta, chunks.iter())
             }
             Err(JobError::Lacks(Lacks::Index)) => {}
-            Err(_) => out.event(Event::BadSymbols { version: chunk.release.version }),
+            Err(_) => {
+                out.event_of(chunk.release.track(), Event::BadSymbols { version: chunk.release.version })
+            }
         }
     }
 }

@@ -108,9 +108,9 @@ impl ChunkTable {
         let (version, held, chunks) =
             (release.version, stream.state.have.len() as u16, stream.layout.chunks());
         if new > 0 {
-            out.event(Event::Progress { version, held, chunks });
+            out.event_of(release.track(), Event::Progress { version, held, chunks });
             if held == chunks {
-                out.event(Event::Delivered { version });
+                out.event_of(release.track(), Event::Delivered { version });
             }
         }
     }
@@ -128,7 +128,7 @@ impl ChunkTable {
         chunks.into_iter().for_each(|number| stream.state.have.remove(number));
         // Damage to a model is reported by `Installed`.
         if part == Part::Delta {
-            out.event(Event::Damaged { version: release.version });
+            out.event_of(release.track(), Event::Damaged { version: release.version });
         }
     }
 

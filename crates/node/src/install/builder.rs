@@ -301,7 +301,7 @@ impl Builder {
         let fetched = earlier.iter().flat_map(|earlier| earlier.fetched.without(&chunks)).collect();
         self.lacks.insert(release.id(), Shortfall { part, chunks, fetched, base: built_on, stale_at });
         // A whole delta on a sound base lacks nothing, so the base is probably corrupt.
-        base.map(Damage::Base)
+        base.filter(|base| !base.is_blank()).map(Damage::Base)
     }
 
     /// Chooses the next build, unless one is under way. [`plan`](Self::plan) then starts it.

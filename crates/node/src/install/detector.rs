@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use driftnet_base::Time;
 use driftnet_release::{Release, Version};
-use driftnet_store::{CURRENT, version_folder};
+use driftnet_store::{current_link, version_folder};
 use serde::{Deserialize, Serialize};
 
 use super::{Installed, deadline::Deadline, holdings::Holdings};
@@ -67,7 +67,7 @@ impl Detector {
         current: Option<Release>,
     ) -> Self {
         let may_have = Holdings::of(may_have);
-        let good = installed.last_known_good(ledger).unwrap_or(ledger.trust().factory()).clone();
+        let good = installed.last_known_good(ledger).unwrap_or(ledger.factory()).clone();
         let on_fallback = current.filter(|it| *it == good).map(|it| it.version);
         let mut detector =
             Self { current: may_have.clone(), may_have, unknown_after: Some(good), ..Self::default() };
@@ -222,7 +222,7 @@ impl Detector {
 
     pub fn stop_if_due(&mut self, now: Time, out: &mut Outputs) {
         if now >= self.call_ends_at && self.call.as_ref().is_some_and(|call| call.hook == Hook::Stop) {
-            out.push(Output::AbortDetector);
+            out.push(Output::AbortDetector(out.track));
             self.handle_stopped(now, out, false);
         }
         let Some(deadline) = self.deadline.as_ref().filter(|deadline| now >= deadline.stop_at) else {
@@ -234,10 +234,10 @@ impl Detector {
         }
         if self.call.is_none() {
             let known = self.may_have.forbidden().last().map(|it| (it.version, version_folder(it)));
-            let cause = known.or(self.suspect.map(|version| (version, CURRENT.into())));
+            let cause = known.or(self.suspect.map(|version| (version, current_link(out.track))));
             let (version, folder) = cause.expect("a deadline has a cause");
             self.call_ends_at = ends_at;
-            self.call(out, DetectorCall { hook: Hook::Stop, version, folder });
+            self.call(out, DetectorCall { track: out.track, hook: Hook::Stop, version, folder });
         }
     }
 
@@ -260,7 +260,15 @@ impl Detector {
         if self.call.is_some() {
             return;
         }
-        self.call(out, DetectorCall { hook, version: release.version, folder: version_folder(release) });
+        self.call(
+            out,
+            DetectorCall {
+                track: out.track,
+                hook,
+                version: release.version,
+                folder: version_folder(release),
+            },
+        );
         if hook.loads() {
             self.may_have.add(release);
             self.despite_call.add(release);
@@ -277,7 +285,7 @@ impl Detector {
     /// Ends any command but `stop`.
     pub fn abort(&mut self, out: &mut Outputs) {
         if self.call.take_if(|call| call.hook != Hook::Stop).is_some() {
-            out.push(Output::AbortDetector);
+            out.push(Output::AbortDetector(out.track));
         }
     }
 

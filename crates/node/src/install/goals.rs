@@ -107,7 +107,7 @@ pub(crate) fn needed_again<'a>(
 
 /// The version on trial, and the newest that is staged for all.
 fn to_be_run(ledger: &Ledger) -> impl Iterator<Item = &Release> {
-    let for_all = ledger.live().find(|release| ledger.staged_percent(release) == 100.0);
+    let for_all = ledger.live().find(|release| ledger.is_staged_for_all(release));
     ledger.on_trial().map(|(release, _)| release).into_iter().chain(for_all)
 }
 

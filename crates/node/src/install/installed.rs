@@ -93,7 +93,7 @@ impl Installed {
 
     /// Built, and not known to be damaged.
     pub fn has(&self, release: &Release) -> bool {
-        self.built.get(&key(release)).is_some_and(|built| !built.damaged)
+        release.is_blank() || self.built.get(&key(release)).is_some_and(|built| !built.damaged)
     }
 
     pub fn is_damaged(&self, release: &Release) -> bool {
@@ -233,19 +233,18 @@ impl Installed {
     /// worth keeping until a newer one that is staged for all has loaded, because a rollback would make it the target.
     pub fn runner_up(&self, ledger: &Ledger, boat: BoatId, goals: &[Release]) -> Option<&Release> {
         let live = self.built.values().rev().filter(|built| !ledger.is_rolled_back(&built.release));
-        live.take_while(|built| !(built.loaded && ledger.staged_percent(&built.release) == 100.0))
+        live.take_while(|built| !(built.loaded && ledger.is_staged_for_all(&built.release)))
             .filter(|built| !built.loaded && !built.damaged)
             .map(|built| &built.release)
             .find(|model| ledger.allows(model, boat) && !self.is_given_up(model) && !goals.contains(model))
     }
 
-    /// Fallbacks that need repairing, oldest first, since the older may be an ingredient of the newer.
+    /// Fallbacks that need repairing, oldest first, since the older may be an ingredient of the newer. A factory version
+    /// that has never been here is among them.
     pub fn damaged(&self, ledger: &Ledger) -> Vec<Release> {
-        self.fallbacks(ledger)
-            .rev()
-            .filter(|built| built.damaged)
-            .map(|built| built.release.clone())
-            .collect()
+        let absent = Some(ledger.factory()).filter(|factory| !self.built.contains_key(&key(factory)));
+        let damaged = self.fallbacks(ledger).rev().filter(|built| built.damaged).map(|built| &built.release);
+        absent.into_iter().chain(damaged).cloned().collect()
     }
 
     /// Damaged versions that the fleet has forgotten stop being fallbacks, if there is a newer one. No boat could
@@ -260,7 +259,12 @@ impl Installed {
 
     /// Every version that is built or begun.
     pub fn all(&self) -> impl DoubleEndedIterator<Item = &Release> {
-        self.built.values().map(|built| &built.release).chain(&self.unfinished)
+        self.sound_or_damaged().chain(&self.unfinished)
+    }
+
+    /// Every version that is built.
+    pub fn sound_or_damaged(&self) -> impl DoubleEndedIterator<Item = &Release> {
+        self.built.values().map(|built| &built.release)
     }
 
     /// Every version that is not known to be damaged.
@@ -296,6 +300,8 @@ impl Installed {
         self.unfinished.retain(|other| other != release);
         let built = self.built.entry(key(release)).or_insert_with(|| Built::new(release, None));
         (built.damaged, built.needs_help, built.made_at) = (false, false, Some(now));
+        // A factory version that has come over the air is a fallback from the start, as a provisioned one is.
+        built.loaded |= release.is_factory();
     }
 
     pub fn mark(&mut self, release: &Release, mark: Mark) {
@@ -391,7 +397,7 @@ impl Installed {
         let fallbacks =
             all().take(self.kept).chain(all().filter(|it| !self.is_set_aside(it)).take(self.kept));
         let mut kept: BTreeSet<_> =
-            fallbacks.chain(in_use.iter().copied()).chain([ledger.trust().factory()]).map(key).collect();
+            fallbacks.chain(in_use.iter().copied()).chain([ledger.factory()]).map(key).collect();
         for release in ingredients {
             let is_forbidden = self.has_loaded(release) && ledger.is_rolled_back(release);
             let takes_a_place = self.built.contains_key(&key(release)) || waiting.as_ref() == Some(release);

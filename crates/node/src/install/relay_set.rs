@@ -22,7 +22,7 @@ impl<'a> RelaySet<'a> {
         for staged in live.filter(|live| !ledger.stages(live).is_empty() && !installed.is_given_up(live)) {
             let upgrade = Upgrade::to(staged, installed, stock);
             due.extend(upgrade.chain.iter().map(|&(release, _)| release).filter(|_| !upgrade.by_blocks));
-            if ledger.staged_percent(staged) == 100.0 {
+            if ledger.is_staged_for_all(staged) {
                 break;
             }
         }

@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, num::NonZero, time::Duration};
 
 use driftnet_base::{Time, seconds};
-use driftnet_release::{BitSet, Part, Release, ReleaseId};
+use driftnet_release::{BitSet, Part, Release, ReleaseId, TrackName};
 use driftnet_store::{Job, JobError, Repairs, Scrub};
 
 use super::{Installed, LASTING, ReadErrors};
@@ -83,7 +83,7 @@ impl Scrubber {
             return;
         }
         if self.round.is_empty() && now >= self.round_at {
-            self.begin_round(installed, table, running);
+            self.begin_round(out.track, installed, table, running);
             self.round_at = now + SHORTEST_ROUND;
         }
         // What has left the disk since the round began would look damaged.
@@ -123,17 +123,25 @@ impl Scrubber {
         result
     }
 
-    fn begin_round(&mut self, installed: &Installed, table: &ChunkTable, running: Option<&Release>) {
-        let mut deltas: Vec<_> = table.deltas().collect();
+    fn begin_round(
+        &mut self,
+        track: TrackName,
+        installed: &Installed,
+        table: &ChunkTable,
+        running: Option<&Release>,
+    ) {
+        let mut deltas: Vec<_> = table.deltas().filter(|release| release.track() == track).collect();
         deltas.sort_by_key(|release| release.version);
         let newest = deltas.pop();
         if self.rest.is_empty() {
             let others = installed.sound().filter(|&release| Some(release) != running);
             self.rest.extend(others.flat_map(|release| pieces(release, Part::Model)));
             self.rest.extend(deltas.into_iter().flat_map(|release| pieces(release, Part::Delta)));
-            self.rest.extend(self.checks_parity.then_some(Scrub::Parity));
+            let factory =
+                installed.sound_or_damaged().find(|release| self.checks_parity && release.is_factory());
+            self.rest.extend(factory.cloned().map(Scrub::Parity));
         }
-        self.round.push_back(Scrub::Records);
+        self.round.extend(track.is_default().then_some(Scrub::Records));
         self.round.extend(running.cloned().map(Scrub::Current));
         self.round.extend(running.into_iter().flat_map(|release| pieces(release, Part::Model)));
         self.round.extend(newest.into_iter().flat_map(|release| pieces(release, Part::Delta)));

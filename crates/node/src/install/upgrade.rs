@@ -49,7 +49,7 @@ impl<'a> Upgrade<'a> {
             return Self { chain: Vec::new(), by_blocks: true, shortcuts: live.collect() };
         }
         // Neighbours run the newest version that is staged for all, or else they keep their anchor.
-        let for_all = live.clone().rfind(|release| ledger.staged_percent(release) == 100.0);
+        let for_all = live.clone().rfind(|release| ledger.is_staged_for_all(release));
         let shortcut = for_all.or_else(|| live.next());
         let by_blocks = shortcut.is_some_and(|model| is_cheaper(model, &chain, table, model_cost));
         Self { chain, by_blocks, shortcuts: shortcut.into_iter().flat_map(|model| [model, goal]).collect() }

@@ -8,13 +8,15 @@ use std::{
     ops::RangeInclusive,
 };
 
-use driftnet_release::{BitSet, Content, RecordId, Release, ReleaseId, Rotation, Stage, Version};
+use driftnet_release::{BitSet, Content, RecordId, Release, ReleaseId, Rotation, Stage, TrackName, Version};
 
-use super::{Ledger, LedgerError, window::Window};
+use super::{Ledger, LedgerError, Ledgers, window::Window};
 
 /// At 37 and 32 bytes each, these leave a rotation well within the largest record.
 const MOST_RELEASES: usize = 5000;
 const MOST_STAGES: usize = 2000;
+/// Entries of every kind and of all tracks, which leaves room for the declarations.
+const MOST_IN_ALL: usize = 7500;
 /// Each of shore's stages includes the earlier ones, so the widest would do.
 const STAGES_OF_A_RELEASE: usize = 16;
 
@@ -26,10 +28,39 @@ pub enum Withdrawal {
     Unstaged,
 }
 
+impl Ledgers {
+    /// A rotation that keeps what [`Ledger::closing`] would of each track, given what is `withdrawn` from that track.
+    pub fn closing(&self, withdrawn: impl Fn(TrackName) -> Vec<Withdrawal>) -> Result<Rotation, LedgerError> {
+        let mut rotation = self.main().keeping_only_declarations();
+        let most_stages = MOST_STAGES / self.iter().len();
+        self.iter().try_for_each(|it| it.close_into(&mut rotation, &withdrawn(it.track()), most_stages))?;
+        Ok(rotation)
+    }
+}
+
 impl Ledger {
     /// A rotation that keeps this epoch's releases, but for those `withdrawn`, and the widest stages of every recent
     /// release that stands. It names the keys in force: replace some, and sign it.
+    ///
+    /// It keeps no release of any other track.
     pub fn closing(&self, withdrawn: &[Withdrawal]) -> Result<Rotation, LedgerError> {
+        let mut rotation = self.keeping_only_declarations();
+        self.close_into(&mut rotation, withdrawn, MOST_STAGES).map(|()| rotation)
+    }
+
+    fn keeping_only_declarations(&self) -> Rotation {
+        let is_open = |record: &Content| matches!(record, Content::Declaration(it) if it.declaration.epoch == self.trust().epoch());
+        let stages =
+            self.records().filter(|record| is_open(&record.content)).map(|record| record.id).collect();
+        Rotation { keys: self.trust().keys(), releases: BTreeSet::new(), stages }
+    }
+
+    fn close_into(
+        &self,
+        rotation: &mut Rotation,
+        withdrawn: &[Withdrawal],
+        most_stages: usize,
+    ) -> Result<(), LedgerError> {
         let is_open =
             |release: &Release| release.epoch == self.trust().epoch() && release.version != Version::FACTORY;
         let (mut kept, staged) = (self.releases(), self.staged_and_their_bases());
@@ -45,12 +76,14 @@ impl Ledger {
             }
             kept.retain(|release| !names(release));
         }
-        let listed = kept.iter().filter(|release| is_open(release));
-        let releases: BTreeSet<_> = listed.map(|release| (release.version, release.id())).collect();
-        if releases.len() > MOST_RELEASES {
-            return Err(LedgerError::TooManyToKeep(releases.len()));
+        let listed: Vec<_> = kept.iter().filter(|release| is_open(release)).collect();
+        listed.iter().for_each(|release| rotation.keep(release));
+        rotation.stages.extend(self.stages_to_keep(&kept, most_stages));
+        let is_overfull = rotation.releases.len() + rotation.stages.len() > MOST_IN_ALL;
+        if listed.len() > MOST_RELEASES || is_overfull {
+            return Err(LedgerError::TooManyToKeep(listed.len()));
         }
-        Ok(Rotation { keys: self.trust().keys(), releases, stages: self.stages_to_keep(&kept) })
+        Ok(())
     }
 
     /// The numbers that releases of this epoch may have, which a boat has forgotten. A rotation would withdraw those.
@@ -61,7 +94,12 @@ impl Ledger {
             Content::Amendment(amendment) => amendment.change.rotation(),
             _ => None,
         });
-        let closed = rotations.filter_map(|it| Some(it.releases.last()?.0)).max().unwrap_or(Version::FACTORY);
+        let closed = if self.track().is_default() {
+            rotations.filter_map(|it| Some(it.releases.last()?.0)).max()
+        } else {
+            self.releases.values().filter(|it| it.epoch < self.trust().epoch()).map(|it| it.version).max()
+        };
+        let closed = closed.unwrap_or(Version::FACTORY);
         let known = self.by_version.keys().map(|&(version, _)| version);
         let known: BTreeSet<_> =
             known.filter(|it| (closed..=self.window.start()).contains(it)).chain([closed]).collect();
@@ -84,7 +122,7 @@ impl Ledger {
     }
 
     /// If there are too many, every release's widest comes before any release's second.
-    fn stages_to_keep(&self, kept: &[&Release]) -> BTreeSet<RecordId> {
+    fn stages_to_keep(&self, kept: &[&Release], most: usize) -> BTreeSet<RecordId> {
         let window = self.window_of(kept);
         let recent = kept.iter().filter(|it| window.has(it.version));
         let mut stages: BTreeMap<_, Vec<(&Stage, RecordId)>> =
@@ -106,7 +144,7 @@ impl Ledger {
             ranked.extend(of_release.into_iter().take(STAGES_OF_A_RELEASE).enumerate());
         }
         ranked.sort_by_key(|(rank, _)| *rank);
-        ranked.into_iter().take(MOST_STAGES).map(|(_, (_, id))| id).collect()
+        ranked.into_iter().take(most).map(|(_, (_, id))| id).collect()
     }
 
     /// What will be recent once only `kept` stand. Until then a thief's versions may crowd out every honest one.

@@ -1,10 +1,11 @@
-//! The records that a node knows, and what they say.
+//! The records that a node knows, and what they say. A [`Ledger`] has those of one track, and [`Ledgers`] those of all.
 //!
 //! Every answer depends on the set alone, so records merge in any order and with any repeats to the same
 //! state. A rollback beats every stage. The set only grows, but for what a rotation declines to keep: that
 //! goes for good, exactly as if it had come after the rotation and been refused. A boat also forgets the
 //! manifests and stages of old releases, which changes no digest. It never forgets a rollback.
 
+mod all;
 mod closing;
 mod past;
 mod publishing;
@@ -17,15 +18,17 @@ use std::{
 };
 
 use driftnet_release::{
-    BoatId, Content, Hash, Part, Record, RecordId, Release, ReleaseId, Rollback, Stage, Summary, Trust,
-    Verified, Version,
+    BoatId, Content, Hash, Part, Record, RecordId, Release, ReleaseId, Rollback, Stage, Summary, TrackName,
+    Trust, Verified, Version,
 };
 
-pub use self::{closing::Withdrawal, publishing::LedgerError};
+pub use self::{all::Ledgers, closing::Withdrawal, publishing::LedgerError};
 use self::{quota::Quota, window::Window};
 use crate::wire::{Digest, RecordTag, StreamId, stream_id};
 
+/// The manifests, stages and rollbacks of one track, with the fleet's amendments and declarations.
 pub struct Ledger {
+    factory: Release,
     trust: Trust,
     records: BTreeMap<RecordTag, Verified<Record>>,
     window: Window,
@@ -42,9 +45,14 @@ pub struct Ledger {
 }
 
 impl Ledger {
+    /// Of the default track.
     pub fn new(trust: Trust) -> Self {
-        let factory = trust.factory().clone();
+        Self::founded_on(trust.factory().clone(), trust)
+    }
+
+    fn founded_on(factory: Release, trust: Trust) -> Self {
         Self {
+            factory: factory.clone(),
             window: Window::new(trust.charter().history.into()),
             trust,
             records: BTreeMap::new(),
@@ -60,14 +68,18 @@ impl Ledger {
 
     /// Amendments must come in order, unless `trust` has followed them already.
     pub fn with_records(trust: Trust, records: impl IntoIterator<Item = Verified<Record>>) -> Self {
-        let mut ledger = Self::new(trust);
-        records.into_iter().for_each(|record| _ = ledger.enter(record));
-        ledger.recount();
-        ledger
+        Self::new(trust).filled(records)
+    }
+
+    fn filled(mut self, records: impl IntoIterator<Item = Verified<Record>>) -> Self {
+        records.into_iter().for_each(|record| _ = self.enter(record));
+        self.recount();
+        self
     }
 
     fn rebuild(&mut self, records: impl IntoIterator<Item = Verified<Record>>) {
-        let before = mem::replace(self, Self::with_records(self.trust.clone(), records));
+        let after = Self::founded_on(self.factory.clone(), self.trust.clone()).filled(records);
+        let before = mem::replace(self, after);
         before.summaries.into_iter().for_each(|summary| self.heed_stored(summary));
     }
 
@@ -78,7 +90,7 @@ impl Ledger {
         }
     }
 
-    /// Returns whether the record is new, and stands.
+    /// Returns whether the record is new, stands, and is not another track's.
     pub fn insert(&mut self, record: Verified<Record>) -> bool {
         let (window, tag) = (self.window.clone(), RecordTag::from(record.id));
         if !self.enter(record) {
@@ -87,7 +99,7 @@ impl Ledger {
         // A thief can sign any number of records, so one more must not usually cost a pass over them all.
         if self.window != window {
             self.recount();
-        } else if self.window.covers(&self.records[&tag].content) {
+        } else if self.compares(&self.records[&tag].content) {
             self.digest.0 ^= tag.0;
         }
         true
@@ -95,7 +107,8 @@ impl Ledger {
 
     fn enter(&mut self, record: Verified<Record>) -> bool {
         let tag = RecordTag::from(record.id);
-        if self.records.contains_key(&tag) || !self.trust.upholds(&record) {
+        let is_foreign = record.content.track().is_some_and(|track| track != self.track());
+        if is_foreign || self.records.contains_key(&tag) || !self.trust.upholds(&record) {
             return false;
         }
         match &record.content {
@@ -112,8 +125,13 @@ impl Ledger {
             }
             Content::Amendment(amendment) => {
                 if self.trust.amend(&record) && amendment.change.rotation().is_some() {
-                    let records = mem::take(&mut self.records);
-                    self.rebuild(records.into_values());
+                    self.drop_what_has_lapsed();
+                }
+            }
+            Content::Declaration(declared) if self.trust.has_replaced(declared) => return false,
+            Content::Declaration(_) => {
+                if self.trust.amend(&record) {
+                    self.drop_what_has_lapsed();
                 }
             }
         }
@@ -121,6 +139,20 @@ impl Ledger {
         self.quota.note(&record, self.trust.epoch());
         self.records.insert(tag, record);
         true
+    }
+
+    fn drop_what_has_lapsed(&mut self) {
+        let records = mem::take(&mut self.records);
+        self.rebuild(records.into_values());
+    }
+
+    pub fn track(&self) -> TrackName {
+        self.factory.track()
+    }
+
+    /// The track's version 1.
+    pub fn factory(&self) -> &Release {
+        &self.factory
     }
 
     pub fn trust(&self) -> &Trust {
@@ -148,12 +180,19 @@ impl Ledger {
         placed.collect::<BTreeMap<_, _>>().into_values().collect()
     }
 
-    /// The amendments, the manifests and their rollbacks, for the operator's tools. Unlike the stages, these stay few
+    /// The amendments in order, and then the declarations: all that a reader needs to verify any other record.
+    pub fn roots_records(&self) -> Vec<&Verified<Record>> {
+        let declarations = self.records().filter(|record| matches!(record.content, Content::Declaration(_)));
+        self.amendments().into_iter().chain(declarations).collect()
+    }
+
+    /// The root's records, the manifests and their rollbacks, for the operator's tools. Unlike the stages, these stay few
     /// whatever a thief of the rollout key signs.
     pub fn outline(&self) -> impl Iterator<Item = &Verified<Record>> {
-        let manifests = self.releases.keys().filter_map(|id| self.record(RecordId(id.0).into()));
+        let published = self.releases.values().filter(|release| !release.is_factory());
+        let manifests = published.filter_map(|release| self.record(RecordId(release.id().0).into()));
         let rollbacks = self.releases.values().filter_map(|release| self.rollback_of(release.version));
-        self.amendments().into_iter().chain(manifests).chain(rollbacks)
+        self.roots_records().into_iter().chain(manifests).chain(rollbacks)
     }
 
     /// Every release, the factory version included, newest first.
@@ -188,6 +227,9 @@ impl Ledger {
     /// The release that this one's delta applies to, if its manifest is known. Only a thief names one that is not older,
     /// to make a chain that no window bounds.
     pub fn base_of(&self, release: &Release) -> Option<&Release> {
+        if release.is_factory() {
+            return release.base().map(|_| Release::blank());
+        }
         self.releases.get(&release.base()?).filter(|base| base.version < release.version)
     }
 
@@ -230,6 +272,11 @@ impl Ledger {
         self.stages(release).iter().map(|stage| stage.percent).fold(0.0, f64::max)
     }
 
+    /// Whether it is staged to 100%, and not only of the boats with certain labels.
+    pub fn is_staged_for_all(&self, release: &Release) -> bool {
+        self.stages(release).iter().any(|stage| stage.percent == 100.0 && stage.audience.is_none())
+    }
+
     /// The live releases that have a stage, newest first, each with its widest. Their health is watched.
     pub fn staged(&self) -> impl Iterator<Item = (&Release, &Stage)> {
         let rank = |stage: &Stage| {
@@ -244,9 +291,16 @@ impl Ledger {
         self.staged().next()
     }
 
+    /// The newest of those whose labels do not leave this boat out.
+    pub fn on_trial_for(&self, boat: BoatId) -> Option<(&Release, &Stage)> {
+        self.staged().find(|(_, stage)| stage.is_meant_for(boat))
+    }
+
     /// Whether the records let `boat` activate the release.
     pub fn allows(&self, release: &Release, boat: BoatId) -> bool {
-        !self.is_rolled_back(release) && self.stages(release).iter().any(|stage| stage.includes(boat))
+        !self.is_rolled_back(release)
+            && self.stages(release).iter().any(|stage| stage.includes(boat))
+            && self.trust.is_run_by(self.track(), boat)
     }
 
     /// The releases whose deltas should move, newest first: the live ones and their ingredients, among the

@@ -8,7 +8,12 @@ use crate::wire::RecordTag;
 impl Ledger {
     /// The records that the digest stands for.
     pub fn compared(&self) -> impl Iterator<Item = &Verified<Record>> {
-        self.records().filter(|record| self.window.covers(&record.content))
+        self.records().filter(|record| self.compares(&record.content))
+    }
+
+    /// Every ledger has the root's records, and only the default track's counts them.
+    pub(super) fn compares(&self, record: &Content) -> bool {
+        self.window.covers(record) && (self.track().is_default() || !record.is_roots())
     }
 
     /// Whether stations still pass on the manifest and stages of this version.
@@ -36,7 +41,7 @@ impl Ledger {
             content if self.window.covers(content) => false,
             Content::Release(release) => !in_use(release.id()),
             Content::Stage(stage) => !in_use(stage.release),
-            Content::Rollback(_) | Content::Amendment(_) => unreachable!("the window covers these"),
+            _ => unreachable!("the window covers every other kind"),
         };
         let (spent, kept): (Vec<_>, Vec<_>) = self.records().partition(|record| is_spent(record));
         let spent: Vec<_> = spent.into_iter().cloned().collect();

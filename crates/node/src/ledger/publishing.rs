@@ -1,6 +1,6 @@
 //! Whether a new release may follow the ones that are known.
 
-use driftnet_release::{Release, Version};
+use driftnet_release::{Release, TrackName, Trust, Version};
 
 use super::Ledger;
 
@@ -36,6 +36,15 @@ pub enum LedgerError {
          `--withdraw unstaged` or a range such as `--withdraw 66-`"
     )]
     TooManyToKeep(usize),
+    #[error("this station knows no track named {track}; its tracks are: {known}")]
+    NoSuchTrack { track: TrackName, known: String },
+}
+
+impl LedgerError {
+    pub fn no_such_track(track: TrackName, trust: &Trust) -> Self {
+        let known: Vec<_> = trust.tracks().iter().map(TrackName::to_string).collect();
+        Self::NoSuchTrack { track, known: known.join(", ") }
+    }
 }
 
 impl Ledger {

@@ -34,7 +34,7 @@ impl Window {
     pub fn note(&mut self, record: &Content) {
         match record {
             Content::Release(release) => self.published.add(release.version),
-            Content::Stage(stage) if stage.boats.is_none() => self.staged_for_all.add(stage.version),
+            Content::Stage(stage) if stage.is_for_all() => self.staged_for_all.add(stage.version),
             _ => {}
         }
     }
@@ -53,7 +53,7 @@ impl Window {
         match record {
             Content::Release(release) => self.has(release.version),
             Content::Stage(stage) => self.has(stage.version),
-            Content::Rollback(_) | Content::Amendment(_) => true,
+            Content::Rollback(_) | Content::Amendment(_) | Content::Declaration(_) => true,
         }
     }
 }

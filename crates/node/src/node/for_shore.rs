@@ -45,17 +45,17 @@ impl Node {
 
     /// Whether it is built here, or can be with nothing more from the air.
     pub fn has_at_hand(&self, release: &Release) -> bool {
-        self.track.has_at_hand(release, &self.ledger, &self.table)
+        self.track(release.track()).has_at_hand(release, self.ledger_of(release.track()), &self.table)
     }
 
     /// Whether it was built here, and has been found corrupt.
     pub fn is_damaged(&self, release: &Release) -> bool {
-        self.track.installed().is_damaged(release)
+        self.track(release.track()).installed().is_damaged(release)
     }
 
     /// Whether stations still keep and fetch its delta.
     pub fn is_in_demand(&self, release: &Release) -> bool {
-        self.ledger.in_demand(self.track.retention().deltas).contains(&release)
+        self.ledger_of(release.track()).in_demand(self.retention.deltas).contains(&release)
     }
 
     pub fn ticket(&mut self) -> Ticket {
@@ -104,7 +104,7 @@ impl Node {
 
     /// The latest missing-report list that this node has heard, and the stamp that the next must exceed.
     pub fn latest_list(&self) -> (Option<&MissingList>, Stamp) {
-        (self.router.flood.list(), self.router.flood.stamp(self.ledger.trust()))
+        (self.router.flood.list(), self.router.flood.stamp(self.ledgers.trust()))
     }
 
     /// Whether a release is moving within earshot.
@@ -114,7 +114,7 @@ impl Node {
 
     /// Floods a signed missing-report list to the fleet.
     pub fn flood_list(&mut self, signed: &Bytes) {
-        self.router.flood.handle_list(&mut self.link, &self.ledger, signed);
+        self.router.flood.handle_list(&mut self.link, &self.ledgers, signed);
     }
 
     /// The stamp of the latest question that this node has heard, which the next must exceed.
@@ -124,7 +124,7 @@ impl Node {
 
     /// Signs a [`Question`], and floods it to the fleet.
     pub fn ask(&mut self, stamp: Stamp, asked: BitSet) {
-        let trust = self.ledger.trust();
+        let trust = self.ledgers.trust();
         let signed = Question { stamp, asked, licence: self.licence.clone() }.sign(&self.key, trust);
         self.router.questions.handle(&mut self.link, trust, &signed);
     }

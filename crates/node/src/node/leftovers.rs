@@ -39,7 +39,7 @@ impl Node {
         if self.leftovers.0.is_empty() || self.is_publishing() {
             return;
         }
-        let known = self.ledger.releases();
+        let known = Vec::from_iter(self.ledgers.releases());
         self.leftovers.0.retain(|(release, _)| !known.contains(&release));
         for (release, at) in self.leftovers.0.iter_mut() {
             if at.take_if(|at| *at <= self.link.now).is_some() {

@@ -7,12 +7,13 @@ mod saving;
 mod second;
 mod spares;
 mod status;
+mod tracks;
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
 use driftnet_base::{Position, Radio, Time, seconds};
-use driftnet_release::{BoatId, Diagnosis, FrameKey, Part, Record, Release, Secret, Verified, Version, role};
+use driftnet_release::{BoatId, FrameKey, Part, Record, Release, Secret, TrackName, Verified, role};
 use driftnet_store::{Contents, Done, JobError};
 use driftnet_transfer::{Input, Strategy, SymbolId};
 
@@ -20,16 +21,16 @@ pub use self::status::{ReleaseStatus, Status};
 use self::{records::announce, second::Second, spares::Spares};
 use crate::{
     chunks::{ChunkTable, Transfer, Vouching},
-    ledger::Ledger,
+    ledger::{Ledger, Ledgers},
     link::{Link, Prover, Signer},
-    output::{Answer, Hook, Notice, Output, Outputs},
-    reports::{Reporter, wanted_metrics},
+    output::{Notice, Output, Outputs},
+    reports::Reporter,
     retention::Retention,
     routing::Router,
     saves::{Save, Saves, Urgency},
     submissions::Submissions,
     sync::{Gossip, Witnesses},
-    track::{Demand, Shared, Track},
+    track::Track,
     wire::{self, Body, Frame, Keyring, Message},
 };
 
@@ -46,8 +47,8 @@ pub struct Settings {
     pub radio: Radio,
     /// From [`Config::build`](driftnet_transfer::Config::build).
     pub strategy: Box<dyn Strategy>,
-    /// How often to run the detector's `health` command, if it has one.
-    pub sample_every: Option<Duration>,
+    /// How often to run the `health` command of each track that has one.
+    pub sample_every: BTreeMap<TrackName, Duration>,
     pub retention: Retention,
     /// It must differ at every start.
     pub seed: u64,
@@ -63,15 +64,20 @@ pub struct Node {
     out: Outputs,
     key: Secret<role::Boat>,
     licence: Bytes,
-    ledger: Ledger,
+    ledgers: Ledgers,
     gossip: Gossip,
     table: ChunkTable,
     transfer: Transfer,
-    track: Track,
+    /// One for each of the ledgers. The default track is first.
+    tracks: Vec<Track>,
+    sample_every: BTreeMap<TrackName, Duration>,
+    retention: Retention,
+    /// The daemon has been told to end.
+    is_ending: bool,
     submissions: Submissions,
     leftovers: leftovers::Leftovers,
     router: Router,
-    /// At shore, a random number that tells this start from every other.
+    /// A random number that tells this start from every other.
     boot: u32,
     saves: Saves,
     /// Models and deltas that the disk would not remove, and when to try again.
@@ -87,46 +93,32 @@ pub struct Node {
 impl Node {
     pub fn new(settings: Settings, contents: Contents, now: Time) -> Self {
         let mut link = Link::new(settings.id, settings.radio, &settings.frame_key, settings.seed, now);
-        let mut out = Outputs::default();
         let at_shore = settings.id == BoatId::SHORE;
-        let boot = if at_shore { link.rng.u32(1..) } else { 0 };
-        let (key, licence) = (settings.key.clone(), settings.licence.clone());
-        let reporter = (!at_shore).then(|| Reporter::new(now, link.rng.u16(..), key, licence));
+        let boot = if at_shore { link.rng.u32(1..) } else { link.rng.u16(..).into() };
         let second = Second::new(&contents, at_shore);
-        let mut ledger = Ledger::with_records(contents.trust.clone(), contents.records.iter().cloned());
+        let mut ledgers = Ledgers::with_records(contents.trust.clone(), &contents.records);
         if !at_shore {
-            contents.summaries.iter().for_each(|summary| ledger.heed_stored(summary.clone()));
+            contents.summaries.iter().for_each(|summary| ledgers.heed_stored(summary.clone()));
         }
-        let track = Track::new(
-            &link,
-            &mut out,
-            &ledger,
-            &contents,
-            settings.retention,
-            settings.sample_every,
-            reporter,
-        );
-        // A kill may have come between the save and the saying so.
-        contents.records.iter().for_each(|record| announce(&mut out, settings.id, record));
-        let mut table = ChunkTable::new(settings.strategy.moves_one_stream_at_a_time());
-        let signer = || Signer::new(settings.key.clone(), settings.licence.clone(), ledger.trust().fleet());
+        let table = ChunkTable::new(settings.strategy.moves_one_stream_at_a_time());
+        let signer = || Signer::new(settings.key.clone(), settings.licence.clone(), ledgers.trust().fleet());
         link.egress.signer = settings.strategy.signs_its_talk().then(signer);
         link.egress.prover =
-            Some(Prover::new(settings.key.clone(), settings.licence.clone(), ledger.trust().fleet()));
+            Some(Prover::new(settings.key.clone(), settings.licence.clone(), ledgers.trust().fleet()));
         let vouching = Vouching::new(
             settings.key.clone(),
             settings.licence.clone(),
-            ledger.trust().fleet(),
+            ledgers.trust().fleet(),
             link.rng.fork(),
         );
-        for (release, chunks) in &contents.deltas {
-            table.add(&mut out, release, chunks.iter());
-        }
         let witnesses = Witnesses::new(&mut link, settings.key.clone(), settings.licence.clone());
         let mut node = Self {
-            gossip: Gossip::new(&mut link, &ledger, witnesses),
+            gossip: Gossip::new(&mut link, &ledgers, witnesses),
             transfer: Transfer::new(settings.strategy, vouching, link.rng.fork()),
-            track,
+            tracks: Vec::new(),
+            sample_every: settings.sample_every,
+            retention: settings.retention,
+            is_ending: false,
             submissions: Submissions::default(),
             router: Router::new(&mut link),
             boot,
@@ -141,14 +133,20 @@ impl Node {
             key: settings.key,
             licence: settings.licence,
             link,
-            out,
-            ledger,
+            out: Outputs::default(),
+            ledgers,
             table,
         };
+        contents.of_each_track().for_each(|contents| node.add_track(contents));
+        // A kill may have come between the save and the saying so.
+        contents.records.iter().for_each(|record| announce(&mut node.out, settings.id, record));
+        for (release, chunks) in contents.of_each_track().flat_map(|contents| &contents.deltas) {
+            node.table.add(&mut node.out, release, chunks.iter());
+        }
         if let Some(records) = contents.from_second.filter(|records| !records.is_empty()) {
             node.saves.push(Save::new(now, Urgency::Routine, records.into_iter().map(Into::into).collect()));
         }
-        if node.track.is_in_a_hurry() {
+        if node.tracks.iter().any(Track::is_in_a_hurry) {
             // A neighbour answers a hello with shore's list.
             node.gossip.greet_soon(&mut node.link);
         }
@@ -184,13 +182,14 @@ impl Node {
                 self.link.heard(frame, messages);
                 let signer = self.link.egress.signer.as_mut();
                 let is_believed =
-                    signer.is_none_or(|it| it.check(self.ledger.trust(), self.link.id, from, messages));
+                    signer.is_none_or(|it| it.check(self.ledgers.trust(), self.link.id, from, messages));
                 let prover = self.link.egress.prover.as_mut();
-                let is_proven = prover.is_some_and(|it| it.check(self.ledger.trust(), from, messages));
+                let is_proven = prover.is_some_and(|it| it.check(self.ledgers.trust(), from, messages));
                 self.keyring()
                     .heeded(frame, messages)
                     .for_each(|message| self.handle_message(from, is_believed, is_proven, message));
-                if self.track.is_in_a_hurry() && Reporter::has_way(&self.link, &self.router) {
+                if self.tracks.iter().any(Track::is_in_a_hurry) && Reporter::has_way(&self.link, &self.router)
+                {
                     // The boats behind it may be as short of time, and need its way to shore.
                     self.gossip.greet_soon(&mut self.link);
                     self.review_at = now;
@@ -205,18 +204,20 @@ impl Node {
 
     /// `is_believed` is false if the strategy's messages should have been signed, and are not. `is_proven` says whether the frame has a sound proof.
     fn handle_message(&mut self, from: BoatId, is_believed: bool, is_proven: bool, message: &Message) {
-        self.track.note_company();
-        let Self { link, out, ledger, .. } = self;
+        self.tracks.iter_mut().for_each(Track::note_company);
+        let Self { link, out, ledgers, .. } = self;
         match message {
             _ if !is_proven && message.needs_a_proof() => {}
             Message::Transfer(_) if !is_believed => {}
             Message::Transfer(payload) => self.tell_strategy(Input::Message { from, payload }),
             Message::WantVouchers => self.transfer.vouching.asked(link.now),
-            Message::Voucher(voucher) => self.table.handle_voucher(link.now, out, ledger.trust(), voucher),
-            Message::Search(adverts) => self.track.search.handle(link, ledger, from, adverts),
+            Message::Voucher(voucher) => self.table.handle_voucher(link.now, out, ledgers.trust(), voucher),
+            Message::Search(adverts) => self.with_each_track(|track, shared| {
+                track.search.handle(shared.link, shared.ledger, from, adverts)
+            }),
             _ => {
-                self.router.handle(link, out, ledger, from, message);
-                if let Some(record) = self.gossip.handle(link, ledger, from, message) {
+                self.router.handle(link, out, ledgers, from, message);
+                if let Some(record) = self.gossip.handle(link, ledgers, from, message) {
                     self.hear(record);
                 }
             }
@@ -237,12 +238,13 @@ impl Node {
         if now >= self.gossip.deadline() {
             let greeting = self.transfer.strategy.greeting(&self.link.neighbours).map(Message::Transfer);
             let greetings = [self.router.gradient_advert(&self.link)].into_iter().chain(greeting);
-            self.gossip.poll(&mut self.link, &self.ledger, self.track.installed(), greetings);
+            let installed: Vec<_> = self.tracks.iter().map(Track::installed).collect();
+            self.gossip.poll(&mut self.link, &self.ledgers, &installed, greetings);
         }
         if now >= self.router.deadline() {
             self.router.poll(&mut self.link);
         }
-        self.track.search.poll(&mut self.link);
+        self.tracks.iter_mut().for_each(|track| track.search.poll(&mut self.link));
         if now >= self.review_at {
             self.review();
         }
@@ -253,7 +255,7 @@ impl Node {
 
     pub fn handle_done(&mut self, now: Time, done: Done) {
         self.link.now = now;
-        let Self { link, out, table, track, .. } = self;
+        let Self { link, out, table, .. } = self;
         match done {
             Done::Encode(_, Ok(symbols)) => {
                 self.transfer.cache.fill(symbols);
@@ -264,14 +266,16 @@ impl Node {
                 if matches!(error, JobError::Disk(_) | JobError::Unreadable { .. }) {
                     self.transfer.cache.rest(now);
                 }
-                self.with_track(|track, shared| track.handle_unreadable(shared, &chunk, &error));
+                self.with_track(chunk.release.track(), |track, shared| {
+                    track.handle_unreadable(shared, &chunk, &error)
+                });
             }
             Done::Assemble(chunk, result) => {
                 table.handle_assembled(link, out, &chunk, &result);
-                track.handle_assembled(now, &chunk, &result);
                 if result.is_ok() {
                     link.gained_at = Some(now);
                 }
+                self.tracks.iter_mut().for_each(|track| track.handle_assembled(now, &chunk, &result));
             }
             Done::SaveRecords(_, result) | Done::SaveOrders(result) => self.handle_saved(result),
             Done::SaveSecond(found, result) => self.handle_second_saved(found, result),
@@ -287,7 +291,7 @@ impl Node {
                 }
             }
             Done::RemoveVersion(release, result) => {
-                track.handle_removed();
+                self.with_track(release.track(), |track, _| track.handle_removed());
                 self.handle_removed(release, Part::Model, result);
             }
             Done::RemoveDelta(release, result) => {
@@ -296,37 +300,11 @@ impl Node {
             }
             Done::Forget(result) => result.unwrap_or_else(|error| out.disk_error(&error)),
             done => {
-                if !self.with_track(|track, shared| track.handle_done(shared, done)) {
+                if !self.with_track(Track::behind(&done), |track, shared| track.handle_done(shared, done)) {
                     return;
                 }
             }
         }
-        self.review();
-    }
-
-    /// A detector command has ended. With none configured, give [`Answer::unset`] at once.
-    pub fn handle_detector(&mut self, now: Time, hook: Hook, answer: Answer) {
-        self.link.now = now;
-        self.with_track(|track, shared| track.handle_detector(shared, hook, answer));
-        self.review();
-    }
-
-    /// The `health` command has ended, with the metrics that it gave: none if it failed or hung.
-    pub fn handle_sample(&mut self, now: Time, metrics: &[(&str, f64)]) {
-        self.link.now = now;
-        self.with_track(|track, shared| track.handle_sample(shared, Some(metrics)));
-        self.review();
-    }
-
-    /// The names of the metrics that the stages want from `health`, while it runs on this version.
-    pub fn wanted_metrics(&self, version: Version) -> Vec<&str> {
-        wanted_metrics(&self.ledger, self.link.id, version)
-    }
-
-    /// The `health` command could not be run. That says nothing of the version: it is no score, and no failure.
-    pub fn handle_no_sample(&mut self, now: Time) {
-        self.link.now = now;
-        self.with_track(|track, shared| track.handle_sample(shared, None));
         self.review();
     }
 
@@ -336,49 +314,17 @@ impl Node {
         self.link.fix = position.map(|position| (now, position));
     }
 
-    /// What this boat's reports are to say of why it is stuck. Only its driver can know that.
-    pub fn set_diagnosis(&mut self, diagnosis: Diagnosis) {
-        self.track.set_diagnosis(diagnosis);
-    }
-
-    /// For a version that someone else has found corrupt. It is read now, and not when the scrub comes round.
-    pub fn doubt(&mut self, version: Version) {
-        self.track.doubt(&self.ledger, version);
-    }
-
-    /// Keeps the boat from moving forward for this long, in place of any earlier hold. A rollback is not held.
-    /// It is too late if the detector is already being given a version, which is then the error.
-    pub fn hold(&mut self, now: Time, lease: Duration) -> Result<(), Version> {
-        self.link.now = now;
-        self.track.hold(now, &mut self.out, lease)
-    }
-
-    /// For a hold that an earlier run granted. Call it at the start.
-    pub fn resume_hold(&mut self, left: Duration) {
-        self.track.resume_hold(self.link.now + left);
-    }
-
-    /// For how long the detector has been suspected of a rolled-back version.
-    pub fn suspicion(&self) -> Option<Duration> {
-        self.track.suspicion(self.link.now)
-    }
-
-    /// For one that an earlier run began, this long before this run took it up.
-    pub fn resume_suspicion(&mut self, spent: Duration) {
-        self.track.resume_suspicion(spent);
-        self.review();
-    }
-
     /// The daemon has been told to end. Go on as before until [`may_end`](Self::may_end).
     pub fn end(&mut self, now: Time) {
         self.link.now = now;
-        self.track.end(now);
+        self.is_ending = true;
+        self.tracks.iter_mut().for_each(|track| track.end(now));
         self.review();
     }
 
     /// Whether no forbidden model is left running and nothing is left to save, or the time for that is up.
     pub fn may_end(&self) -> bool {
-        self.track.may_end(self.link.now, self.saves.has_first_saves())
+        self.tracks.iter().all(|track| track.may_end(self.link.now, self.saves.has_first_saves()))
     }
 
     pub fn poll_output(&mut self) -> Option<Output> {
@@ -388,11 +334,12 @@ impl Node {
     }
 
     pub fn poll_timeout(&self) -> Time {
-        self.review_at
+        let searches = self.tracks.iter().map(|track| track.search.deadline());
+        searches
+            .fold(self.review_at, Time::min)
             .min(self.link.deadline())
             .min(self.gossip.deadline())
             .min(self.router.deadline())
-            .min(self.track.search.deadline())
             .min(self.transfer.strategy.deadline())
             .max(self.link.now)
     }
@@ -400,11 +347,16 @@ impl Node {
     /// Ask whenever the outputs are empty. While this holds, the lanes that [give way](driftnet_store::Lane::gives_way)
     /// must leave the disk alone.
     pub fn is_reverting(&self) -> bool {
-        self.track.is_reverting()
+        self.tracks.iter().any(Track::is_reverting)
     }
 
+    /// The default track's.
     pub fn ledger(&self) -> &Ledger {
-        &self.ledger
+        self.ledgers.main()
+    }
+
+    pub fn ledgers(&self) -> &Ledgers {
+        &self.ledgers
     }
 
     /// For [`Frame::open`].
@@ -425,9 +377,10 @@ impl Node {
         self.review_saves();
         self.tend_second();
         self.tend_spares();
-        self.gossip.try_to_wake(&self.link, &self.ledger);
-        let wake_at = self.with_track(Track::command_detector);
-        self.review_at = self.review_at.min(wake_at);
+        self.gossip.try_to_wake(&self.link, &self.ledgers);
+        let mut wake_at = self.review_at;
+        self.with_each_track(|track, shared| wake_at = wake_at.min(track.command_detector(shared)));
+        self.review_at = wake_at;
         // A release on its way in may need as an ingredient what would now be cleared away.
         let publishing = self.link.id == BoatId::SHORE && self.is_publishing();
         if self.saves.has_first_saves() {
@@ -444,31 +397,12 @@ impl Node {
         self.submissions.is_saving() || self.saves.undecided().any(|save| save.delta.is_some())
     }
 
-    /// Lends the track the parts that it shares with the rest of the station.
-    fn with_track<T>(&mut self, act: impl FnOnce(&mut Track, &mut Shared) -> T) -> T {
-        let Self { track, link, out, ledger, gossip, table, router, .. } = self;
-        act(track, &mut Shared { link, out, ledger, gossip, table, router })
-    }
-
-    /// Has the track plan its versions, and the transfer fetch what that plan needs.
-    fn review_versions(&mut self) {
-        let Self { track, link, out, ledger, gossip, table, router, transfer, .. } = self;
-        let mut shared = Shared { link, out, ledger, gossip, table, router };
-        let Demand { wants, mut on_disk } =
-            track.review_versions(&mut shared, transfer.strategy.model_cost());
-        on_disk.extend(&self.spares.at_work_on);
-        table.arrange(link, out, wants, &on_disk, &track.installed().servable(ledger), gossip.awake());
-        transfer.cache.keep_only(|stream| table.is_owned(stream));
-        transfer.handle(link, out, table, Input::Changed);
-        self.with_track(Track::scrub);
-    }
-
     fn review_health(&mut self) {
         self.router.relay.review(&mut self.link);
         if self.link.id == BoatId::SHORE {
             let has_neighbours = self.link.neighbours.count() > 0;
             self.out.notice(Notice::Reviewed { has_neighbours, in_doubt: self.gossip.in_doubt(&self.link) });
         }
-        self.with_track(Track::review_health);
+        self.review_reports();
     }
 }

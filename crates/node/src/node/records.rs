@@ -3,15 +3,16 @@
 use std::time::Duration;
 
 use driftnet_base::{Time, seconds};
-use driftnet_release::{BoatId, Content, Part, Record, Release, Verified, Version};
-use driftnet_store::{Job, JobError, Past};
+use driftnet_release::{BoatId, Content, Part, Record, Release, TrackName, Verified, Version};
+use driftnet_store::{Contents, Job, JobError, Past};
 
 use super::Node;
 use crate::{
-    ledger::LedgerError,
+    ledger::{Ledger, LedgerError},
     output::{Event, Notice, Outputs, Ticket},
     saves::{Save, Urgency},
     submissions::{BundlePart, Submission},
+    track::Track,
 };
 
 /// How long to wait after the disk refuses a removal.
@@ -28,38 +29,57 @@ impl Node {
         if bundle.records.iter().any(|record| matches!(record.content, Content::Stage(_))) {
             self.gossip.waking.note_import();
         }
+        let release = bundle.records.iter().find_map(|record| record.content.release());
+        if let Some(Err(reason)) =
+            release.filter(|_| !bundle.chunks.is_empty()).map(|it| self.check_delta(it))
+        {
+            return self.refuse(reason);
+        }
         let ticket = self.ticket();
-        // If shore lacks a base, perhaps nobody has it, and a release on it could never be built.
-        let is_kept = |base: &Release| {
-            base.version == Version::FACTORY || self.track.has_at_hand(base, &self.ledger, &self.table)
-        };
-        let at_shore = self.link.id == BoatId::SHORE;
-        let vet = |base: &Release| match self.ledger.releases().len() {
-            _ if !at_shore => Ok(()),
-            so_far if so_far >= self.track.retention().releases => Err(LedgerError::TooManyReleases(so_far)),
+        if let Some(submission) = self.submissions.submit(now, ticket, &mut self.out, bundle) {
+            self.save_submission(submission);
+        }
+        ticket
+    }
+
+    /// The delta of a release that the fleet knows is always welcome. A new release must follow the others of its track.
+    fn check_delta(&self, release: &Release) -> Result<(), String> {
+        let ledger = self.ledgers.of(release.track()).map_err(|error| error.to_string())?;
+        if ledger.releases().contains(&release) {
+            return Ok(());
+        }
+        let pending = self.submissions.pending().chain(self.saves.undecided().flat_map(|it| &it.delta));
+        let mut others = pending.filter(|other| *other != release && other.track() == release.track());
+        if let Some(other) = others.find(|other| other.version >= release.version) {
+            return Err(format!("version {} is being published right now", other.version));
+        }
+        let base = ledger.check_release(release);
+        base.and_then(|base| self.check_base(ledger, base)).map_err(|error| error.to_string())
+    }
+
+    /// If shore lacks a base, perhaps nobody has it, and a release on it could never be built.
+    fn check_base(&self, ledger: &Ledger, base: &Release) -> Result<(), LedgerError> {
+        let is_kept = |base: &Release| base.is_factory() || self.has_at_hand(base);
+        match ledger.releases().len() {
+            _ if self.link.id != BoatId::SHORE => Ok(()),
+            so_far if so_far >= self.retention.releases => Err(LedgerError::TooManyReleases(so_far)),
             _ if is_kept(base) => Ok(()),
             _ => {
                 let instead =
-                    self.ledger.live().find(|other| is_kept(other)).map_or(Version::FACTORY, |it| it.version);
-                match self.ledger.live().take(self.track.retention().versions).any(|recent| recent == base) {
+                    ledger.live().find(|other| is_kept(other)).map_or(Version::FACTORY, |it| it.version);
+                match ledger.live().take(self.retention.versions).any(|recent| recent == base) {
                     true => Err(LedgerError::BaseLacking { base: base.version, instead }),
                     false => Err(LedgerError::BaseGone { base: base.version, instead }),
                 }
             }
-        };
-        let (submissions, out, ledger, saves) =
-            (&mut self.submissions, &mut self.out, &self.ledger, &self.saves);
-        if let Some(submission) = submissions.submit((now, ticket), out, ledger, saves, bundle, vet) {
-            self.save_submission(submission);
         }
-        ticket
     }
 
     pub(super) fn save_submission(&mut self, Submission { ticket, records, delta }: Submission) {
         let urgency =
             if records.iter().any(|it| is_urgent(it)) { Urgency::Urgent } else { Urgency::Refusable };
         let is_known = |record: &Verified<Record>| {
-            self.ledger.record(record.id.into()).is_some() || self.saves.will_bring(record)
+            self.ledgers.record(record.id.into()).is_some() || self.saves.will_bring(record)
         };
         let (known, new): (Vec<_>, Vec<_>) = records.into_iter().partition(is_known);
         let mut save = Save::new(self.link.now, urgency, new.iter().cloned().map(Into::into).collect());
@@ -94,30 +114,31 @@ impl Node {
     /// Whether it rolls back only what an earlier record did. After a rotation, the same order makes another record.
     fn is_a_repeat(&self, record: &Record) -> bool {
         let Content::Rollback(rollback) = &record.content else { return false };
-        self.ledger.forbids_all(rollback.version) && self.ledger.release(rollback.version).is_some()
+        let is_known = |ledger: &Ledger| ledger.release(rollback.version).is_some();
+        self.ledgers.of(rollback.track).is_ok_and(|it| it.forbids_all(rollback.version) && is_known(it))
     }
 
     /// A verified record counts, and spreads, at once. Returns whether it is new.
     pub(super) fn admit(&mut self, record: &Verified<Record>) -> bool {
-        let may_close =
-            matches!(&record.content, Content::Amendment(next) if next.change.rotation().is_some());
+        let may_close = match &record.content {
+            Content::Amendment(next) => next.change.rotation().is_some(),
+            other => matches!(other, Content::Declaration(_)),
+        };
         let mut before: Vec<_> =
-            if may_close { self.ledger.records().cloned().collect() } else { Vec::new() };
-        let forbids_more = record.may_forbid_more(|version| self.ledger.forbids_all(version));
-        let new = self.ledger.insert(record.clone());
+            if may_close { self.ledgers.records().cloned().collect() } else { Vec::new() };
+        let own = self.ledgers.of(record.content.track().unwrap_or_default()).ok();
+        let forbids_more = record.may_forbid_more(|version| own.is_some_and(|it| it.forbids_all(version)));
+        let new = self.ledgers.insert(record.clone());
         if new {
-            before.retain(|old| self.ledger.record(old.id.into()).is_none());
+            before.retain(|old| self.ledgers.record(old.id.into()).is_none());
             self.keep_in_second(record, &before);
             self.lapsed.extend(before);
             self.rekey();
             if let (Content::Amendment(_), Some(signer)) = (&record.content, &mut self.link.egress.signer) {
                 signer.forget_keys();
             }
-            self.gossip.learnt(&mut self.link, &self.ledger, record);
-            if forbids_more {
-                self.track.suspect(self.link.now, &self.ledger);
-            }
-            self.with_track(|track, shared| track.handle_record(shared, record));
+            self.gossip.learnt(&mut self.link, &self.ledgers, record);
+            self.tell_tracks(record, forbids_more);
             if record.content.release().is_some() {
                 self.link.gained_at = Some(self.link.now);
             }
@@ -125,9 +146,24 @@ impl Node {
         new
     }
 
+    fn tell_tracks(&mut self, record: &Record, forbids_more: bool) {
+        let is_new = |factory: &&Release| self.tracks.iter().all(|track| track.name != factory.track());
+        if let Some(factory) = record.content.release().filter(is_new) {
+            self.add_track(&Contents::empty(self.ledgers.trust().clone(), factory.clone()));
+        }
+        self.with_each_track(|track, shared| {
+            if record.content.track().is_none_or(|name| name == track.name) {
+                if forbids_more {
+                    track.suspect(shared.link.now, shared.ledger);
+                }
+                track.handle_record(shared, record);
+            }
+        });
+    }
+
     pub(super) fn rekey(&mut self) {
         let before = self.keyring().generation();
-        self.link.egress.sealer.keyring.follow(self.ledger.trust(), self.link.id, &self.key);
+        self.link.egress.sealer.keyring.follow(self.ledgers.trust(), self.link.id, &self.key);
         if self.keyring().generation() != before {
             self.link.neighbours.rekeyed();
         }
@@ -136,26 +172,34 @@ impl Node {
     /// Call only once every record's first save has ended: what a rotation dropped must not leave the disk before the
     /// rotation is there. Shore forgets nothing else, so that it can roll back whatever a boat may still run.
     pub(super) fn forget_the_past(&mut self) {
-        let Self { link, out, ledger, track, table, lapsed, .. } = self;
-        let installed = track.installed();
         // A manifest outlasts its version, or a restart would not know that the detector may still have it.
-        let is_gone =
-            |release| !installed.is_clearing() && installed.all().all(|other| other.id() != release);
-        let records: Vec<_> = lapsed
-            .extract_if(.., |record| record.content.release().map(Release::id).is_none_or(is_gone))
-            .collect();
+        let is_gone = |release: &Release| {
+            let mut installed = self.tracks.iter().map(Track::installed);
+            installed.all(|it| !it.is_clearing() && it.all().all(|other| other != release))
+        };
+        let records: Vec<_> =
+            self.lapsed.extract_if(.., |it| it.content.release().is_none_or(is_gone)).collect();
         if !records.is_empty() {
-            out.job(Job::Forget(Past { records, before: Version::FACTORY, kept: Vec::new() }));
+            let (track, before) = (TrackName::DEFAULT, Version::FACTORY);
+            self.out.job(Job::Forget(Past { track, records, before, kept: Vec::new() }));
         }
-        if link.id == BoatId::SHORE || installed.is_clearing() || ledger.window_start() == Version::FACTORY {
-            return;
-        }
-        let in_use: Vec<_> = installed.all().chain(table.deltas()).map(Release::id).collect();
-        let records = ledger.forget(|release| in_use.contains(&release));
-        if !records.is_empty() {
-            let kept: Vec<_> = ledger.releases().into_iter().cloned().collect();
-            track.forget_all_but(&kept);
-            out.job(Job::Forget(Past { records, before: ledger.window_start(), kept }));
+        for track in self.tracks.iter_mut().filter(|_| self.link.id != BoatId::SHORE) {
+            let (installed, ledger) = (track.installed(), self.ledgers.of_mut(track.name));
+            if installed.is_clearing() || ledger.window_start() == Version::FACTORY {
+                continue;
+            }
+            let in_use: Vec<_> = installed.all().chain(self.table.deltas()).map(Release::id).collect();
+            let records = ledger.forget(|release| in_use.contains(&release));
+            if !records.is_empty() {
+                let kept: Vec<_> = ledger.releases().into_iter().cloned().collect();
+                track.forget_all_but(&kept);
+                self.out.job(Job::Forget(Past {
+                    track: track.name,
+                    records,
+                    before: ledger.window_start(),
+                    kept,
+                }));
+            }
         }
     }
 
@@ -172,10 +216,10 @@ impl Node {
             return;
         }
         // It may be wanted again by now. So it is only counted as begun, and the review clears it away if it is not.
-        for (release, part) in self.unremoved.drain(..) {
+        for (release, part) in std::mem::take(&mut self.unremoved) {
             match part {
                 Part::Delta => self.table.add(&mut self.out, &release, []),
-                _ => self.track.note_unremoved(&release),
+                _ => self.with_track(release.track(), |track, _| track.note_unremoved(&release)),
             }
         }
     }
@@ -195,7 +239,7 @@ pub(super) fn announce(out: &mut Outputs, boat: BoatId, record: &Record) {
             Event::HeardRetry { version: stage.version, included: stage.includes(boat) }
         }
         Content::Stage(stage) => {
-            out.notice(Notice::StageSaved(stage.clone()));
+            out.notice(Notice::StageSaved(Box::new(stage.clone())));
             Event::HeardStage {
                 version: stage.version,
                 percent: stage.percent,
@@ -204,6 +248,7 @@ pub(super) fn announce(out: &mut Outputs, boat: BoatId, record: &Record) {
         }
         Content::Rollback(rollback) => Event::HeardRollback { version: rollback.version },
         Content::Amendment(amendment) => Event::HeardAmendment { number: amendment.place + 1 },
+        Content::Declaration(declared) => Event::HeardDeclaration { number: declared.declaration.serial },
     };
-    out.event(event);
+    out.event_of(record.content.track().unwrap_or_default(), event);
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use driftnet_base::{Time, seconds};
-use driftnet_release::{BoatId, Part};
+use driftnet_release::{BoatId, Part, TrackName};
 use driftnet_store::{JobError, Kept};
 
 use super::{Node, records::announce};
@@ -86,20 +86,22 @@ impl Node {
     /// For while records wait for the disk. Nothing then moves forward or is cleared away, but a detector that has no
     /// sound, live model gets one.
     pub(super) fn fall_back_if_need_be(&mut self) {
-        if self.link.id == BoatId::SHORE || !self.track.needs_a_fallback(&self.ledger) {
-            return;
+        let in_need = self.tracks_with_ledgers().filter(|(track, ledger)| track.needs_a_fallback(ledger));
+        let in_need = in_need.filter(|_| self.link.id != BoatId::SHORE).map(|(track, _)| track.name);
+        for track in Vec::from_iter(in_need) {
+            match self.head_start(track).filter(|&at| self.link.now < at) {
+                Some(at) => self.review_at = self.review_at.min(at),
+                None => self.with_track(track, Track::fall_back),
+            }
         }
-        if let Some(at) = self.head_start().filter(|&at| self.link.now < at) {
-            return self.review_at = self.review_at.min(at);
-        }
-        self.with_track(Track::fall_back);
     }
 
-    /// When it ends, if the rollback of a version that the detector may have is synced in neither place.
-    fn head_start(&self) -> Option<Time> {
-        let versions: Vec<_> = self.track.in_use(&self.ledger).map(|release| Some(release.version)).collect();
+    /// When it ends, if the rollback of a version that the track's detector may have is synced in neither place.
+    fn head_start(&self, track: TrackName) -> Option<Time> {
+        let in_use = self.track(track).in_use(self.ledger_of(track));
+        let in_use: Vec<_> = in_use.map(|release| (Some(track), Some(release.version))).collect();
         let unsaved = self.saves.unsaved_rollbacks().filter(|(rollback, _)| {
-            versions.contains(&rollback.content.version())
+            in_use.contains(&(rollback.content.track(), rollback.content.version()))
                 && !self.is_synced_in_second(&Kept::Record(rollback.bytes.clone()))
         });
         unsaved.map(|(_, since)| since + HEAD_START).min()

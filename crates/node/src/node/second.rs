@@ -95,7 +95,7 @@ impl Node {
     }
 
     pub(super) fn has_manifest_in_second(&self, release: &Release) -> bool {
-        let manifest = self.ledger.record(RecordId(release.id().0).into());
+        let manifest = self.ledgers.record(RecordId(release.id().0).into());
         manifest.is_some_and(|it| self.is_synced_in_second(&Kept::Record(it.bytes.clone())))
     }
 
@@ -150,7 +150,7 @@ impl Node {
     pub fn handle_remembered(&mut self, now: Time, remembered: Remembered) {
         self.link.now = now;
         let (was_read, was_blank) = (!remembered.is_unread, remembered.is_blank());
-        let is_foreign = remembered.is_foreign(self.ledger.trust());
+        let is_foreign = remembered.is_foreign(self.ledgers.trust());
         let found = if is_foreign { Vec::new() } else { self.merge(remembered.entries) };
         self.out.notice(Notice::SecondAnswered { found, was_read, was_blank });
         self.review();
@@ -166,16 +166,16 @@ impl Node {
                 Kept::Summary(summary) => summaries.push(summary),
             }
         }
-        for record in self.ledger.trust().clone().replay(records.clone()) {
+        for record in self.ledgers.trust().clone().replay(records.clone()) {
             self.take_in(record, false);
         }
         for summary in summaries.iter().filter(|_| self.link.id != BoatId::SHORE) {
-            Summary::verify(summary, self.ledger.trust())
+            Summary::verify(summary, self.ledgers.trust())
                 .into_iter()
-                .for_each(|it| self.ledger.heed_stored(it));
+                .for_each(|it| self.ledgers.heed_stored(it));
         }
         records
-            .retain(|bytes| matches!(self.ledger.trust().verify(bytes.clone()), Err(VerifyError::Outdated)));
+            .retain(|bytes| matches!(self.ledgers.trust().verify(bytes.clone()), Err(VerifyError::Outdated)));
         self.second.remove(records.into_iter().map(Kept::Record));
         notes
     }

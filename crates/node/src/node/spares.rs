@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, mem, time::Duration};
 
 use bytes::Bytes;
 use driftnet_base::{Time, seconds};
-use driftnet_release::{Part, Release, ReleaseId};
+use driftnet_release::{Part, Release, ReleaseId, TrackName};
 use driftnet_store::{Job, JobError, Lacks, SpareDelta, Spared};
 
 use super::Node;
@@ -41,6 +41,7 @@ pub(super) struct Spares {
 
 /// The last look at a delta.
 struct Look {
+    track: TrackName,
     /// Whether the data folder then had all of it.
     was_whole: bool,
     trouble: Option<String>,
@@ -84,9 +85,9 @@ impl Node {
             && (self.spares.audit_at.is_none() || self.spared().iter().any(is_unasked))
     }
 
-    /// Newest first.
+    /// Track by track, newest first.
     fn spared(&self) -> Vec<&Release> {
-        self.track.to_spare(&self.ledger)
+        self.tracks_with_ledgers().flat_map(|(track, ledger)| track.to_spare(ledger)).collect()
     }
 
     fn is_whole(&self, release: &Release) -> bool {
@@ -101,9 +102,11 @@ impl Node {
         let job = if self.spares.audit_at.is_none_or(|at| self.link.now >= at) {
             (self.spares.audit_at, self.spares.covered) =
                 (self.spares.audit_at.map(|_| Time::NEVER), self.spares.archived.len());
-            Job::SpareAudit(self.track.retention().audit_volumes.get())
+            Job::SpareAudit(self.retention.audit_volumes.get())
         } else if let Some(delta) = self.next_delta() {
-            self.spares.looks.retain(|id, _| delta.kept.iter().any(|kept| kept.id() == *id));
+            self.spares.looks.retain(|id, look| {
+                look.track != delta.release.track() || delta.kept.iter().any(|kept| kept.id() == *id)
+            });
             self.spares.was_lacking = delta.lacking.len();
             self.spares.at_work_on = Some(delta.release.clone());
             Job::SpareDelta(delta)
@@ -116,20 +119,22 @@ impl Node {
 
     /// What the data folder lacks goes first, and then the newest.
     fn next_delta(&self) -> Option<SpareDelta> {
-        let (spared, kept) = (self.spared(), self.track.in_reserve(&self.ledger));
+        let spared = self.spared();
         let is_due = |release: &&&Release| {
             let look = self.spares.looks.get(&release.id());
             look.is_none_or(|it| it.was_whole != self.is_whole(release) || self.link.now >= it.again_at)
         };
         let due = spared.iter().filter(is_due).filter(|release| !self.table.is_removing(release));
         let release = *due.min_by_key(|release| self.is_whole(release))?;
+        let ledger = self.ledger_of(release.track());
+        let kept = self.track(release.track()).in_reserve(ledger);
         // Only what boats no longer fetch makes room, so that a copy which `publish` has confirmed does not.
-        let in_demand = self.ledger.in_demand(self.track.retention().deltas);
+        let in_demand = ledger.in_demand(self.retention.deltas);
         let may_go = kept.iter().rev().filter(|it| in_demand.contains(&release) && !in_demand.contains(it));
         Some(SpareDelta {
             release: release.clone(),
             lacking: self.table.lacking(release),
-            newest: self.ledger.releases()[0].version,
+            newest: ledger.releases()[0].version,
             may_go: may_go.copied().cloned().collect(),
             kept: kept.into_iter().cloned().collect(),
         })
@@ -153,7 +158,7 @@ impl Node {
         spared: Spared,
         result: Result<(), JobError>,
     ) {
-        let is_newest = self.spared().first() == Some(&&release);
+        let is_newest = self.spared().into_iter().find(|it| it.track() == release.track()) == Some(&release);
         let Self { link, out, table, spares, .. } = self;
         let last = spares.looks.remove(&release.id());
         if spared.was_absent && last.as_ref().is_some_and(|it| it.trouble.is_none()) {
@@ -174,7 +179,10 @@ impl Node {
             table.lose(out, &release, Part::Delta, chunks.iter());
         }
         let trouble = result.err().map(|error| error.to_string());
-        spares.looks.insert(release.id(), Look { was_whole, trouble, wait, again_at: link.now + wait });
+        spares.looks.insert(
+            release.id(),
+            Look { track: release.track(), was_whole, trouble, wait, again_at: link.now + wait },
+        );
         (spares.is_busy, spares.at_work_on) = (false, None);
         self.tend_spares();
     }

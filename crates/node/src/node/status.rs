@@ -3,15 +3,22 @@
 use std::collections::BTreeMap;
 
 use driftnet_base::Coordinates;
-use driftnet_release::{BoatId, Description, Epoch, Part, Release, Version};
+use driftnet_release::{BoatId, Description, Epoch, Label, Part, Release, TrackName, Version};
 use serde::{Deserialize, Serialize};
 
 use super::Node;
 use crate::install::Stop;
 
+/// What is said of versions and of the detector is about one track.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     pub id: BoatId,
+    pub track: TrackName,
+    /// The boat's labels leave it out of the track.
+    pub only_relays: bool,
+    pub labels: Vec<Label>,
+    /// Every track that the station knows, the default one first.
+    pub track_names: Vec<TrackName>,
     /// What the detector has confirmed, unless it has stopped giving scores. `None` at shore, and on a boat whenever that is not known.
     pub running: Option<Version>,
     /// What `current` leads to, once this run of the daemon has verified that, and while it is not forbidden.
@@ -66,51 +73,64 @@ pub struct ReleaseStatus {
 }
 
 impl Node {
+    /// Of the default track.
     pub fn status(&self) -> Status {
-        let describe = |release: &Release| {
-            let delta_bytes = release.layout(Part::Delta).len;
-            let spare = self.spares.state(release);
-            ReleaseStatus {
-                version: release.version,
-                id: release.id().0.to_string(),
-                description: release.description.clone(),
-                base: self.ledger.base_of(release).map(|base| base.version),
-                model_bytes: release.model.len,
-                delta_bytes,
-                held_bytes: delta_bytes - self.table.bytes_lacking(release, Part::Delta),
-                spared: spare == Some(Ok(())) && self.has_manifest_in_second(release),
-                spare_error: spare.and_then(Result::err),
-                staged_percent: self.ledger.staged_percent(release),
-                allowed: self.ledger.allows(release, self.link.id),
-                rolled_back: self.ledger.is_rolled_back(release),
-                built: self.track.installed().has(release),
-                damaged: self.track.installed().is_damaged(release),
-                failed: self.track.installed().did_not_load(release),
-            }
-        };
+        self.status_of(TrackName::DEFAULT)
+    }
+
+    /// The track must be among [`Node::ledgers`].
+    pub fn status_of(&self, name: TrackName) -> Status {
+        let (track, trust) = (self.track(name), self.ledgers.trust());
         let counter = |(&(event, reason), &count): (&(&str, &str), &u64)| {
             (if reason.is_empty() { event.to_owned() } else { format!("{event}.{reason}") }, count)
         };
-        let digest = self.ledger.digest().0;
+        let digest = self.ledgers.digest().0;
         Status {
             id: self.link.id,
-            running: self.track.running(self.link.now),
-            current: self.track.current(),
-            stop: self.track.stop(),
+            track: name,
+            track_names: self.ledgers.iter().map(|ledger| ledger.track()).collect(),
+            only_relays: self.link.id != BoatId::SHORE && !trust.is_run_by(name, self.link.id),
+            labels: trust.labels_of(self.link.id).into_iter().cloned().collect(),
+            running: track.running(self.link.now),
+            current: track.current(),
+            stop: track.stop(),
             awake: self.gossip.awake(),
             second_place_error: self.second.trouble.clone(),
             neighbours: self.link.neighbours.count() as u32,
             neighbours_in_step: self.link.neighbours.iter().filter(|(_, it)| it.digest == digest).count()
                 as u32,
             position: self.link.position().map(|position| position.coordinates()),
-            records: self.ledger.records().len(),
-            amendments: self.ledger.trust().changes().count(),
-            epoch: self.ledger.trust().epoch(),
-            shut_out: self.keyring().generation() < self.ledger.trust().generation()
-                && self.ledger.trust().shuts_out(self.link.id, &self.key),
-            held_for_s: self.track.held_for(self.link.now).as_secs_f64().ceil() as u64,
+            records: self.ledgers.records().count(),
+            amendments: trust.changes().count(),
+            epoch: trust.epoch(),
+            shut_out: self.keyring().generation() < trust.generation()
+                && trust.shuts_out(self.link.id, &self.key),
+            held_for_s: track.held_for(self.link.now).as_secs_f64().ceil() as u64,
             transfer: self.transfer.counters.iter().map(counter).collect(),
-            releases: self.ledger.releases().into_iter().map(describe).collect(),
+            releases: self.ledger_of(name).releases().into_iter().map(|it| self.describe(it)).collect(),
+        }
+    }
+
+    fn describe(&self, release: &Release) -> ReleaseStatus {
+        let (ledger, installed) = (self.ledger_of(release.track()), self.track(release.track()).installed());
+        let delta_bytes = release.layout(Part::Delta).len;
+        let spare = self.spares.state(release);
+        ReleaseStatus {
+            version: release.version,
+            id: release.id().0.to_string(),
+            description: release.description.clone(),
+            base: ledger.base_of(release).filter(|base| !base.is_blank()).map(|base| base.version),
+            model_bytes: release.model.len,
+            delta_bytes,
+            held_bytes: delta_bytes - self.table.bytes_lacking(release, Part::Delta),
+            spared: spare == Some(Ok(())) && self.has_manifest_in_second(release),
+            spare_error: spare.and_then(Result::err),
+            staged_percent: ledger.staged_percent(release),
+            allowed: ledger.allows(release, self.link.id),
+            rolled_back: ledger.is_rolled_back(release),
+            built: installed.has(release),
+            damaged: installed.is_damaged(release),
+            failed: installed.did_not_load(release),
         }
     }
 }

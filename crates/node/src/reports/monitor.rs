@@ -78,7 +78,7 @@ impl Monitor {
     pub fn steer(&mut self, now: Time, ledger: &Ledger, table: &ChunkTable, installed: &mut Installed) {
         let is_ready = |release: &Release| held_percent(installed, table, release) == 100;
         self.turns.count(now, |version| ledger.release(version).is_some_and(is_ready));
-        if !self.followed.iter().copied().eq(stage_counts(ledger)) {
+        if !self.followed.iter().copied().eq(stage_counts(ledger, self.boat)) {
             self.follow_stages(now, ledger);
         }
         installed.set_aside(self.set_aside());
@@ -89,8 +89,8 @@ impl Monitor {
     }
 
     fn follow_stages(&mut self, now: Time, ledger: &Ledger) {
-        self.followed = stage_counts(ledger).collect();
-        let staged = Staged::newest(ledger);
+        self.followed = stage_counts(ledger, self.boat).collect();
+        let staged = Staged::newest(ledger, self.boat);
         let stages: Vec<_> = staged.iter().map(Staged::for_verdict).collect();
         let versions = staged.iter().map(|it| it.release.version.0.into());
         self.logbook.follow(now, &Vec::from_iter(versions.zip(stages.iter().map(Vec::as_slice))));
@@ -205,7 +205,7 @@ impl Monitor {
         self.saved.is_running = false;
     }
 
-    fn save(&mut self, now: Time, out: &mut Outputs) {
+    pub fn save(&mut self, now: Time, out: &mut Outputs) {
         // A daemon that is ending waits for its last save, so it takes on no more.
         if self.saved.is_running {
             if let Some(logbook) = self.logbook.take_unsaved(now) {
@@ -230,12 +230,12 @@ impl Monitor {
 }
 
 /// Changes whenever [`Staged::newest`] does, and is much quicker to work out.
-fn stage_counts(ledger: &Ledger) -> impl Iterator<Item = (ReleaseId, usize)> {
-    Staged::releases(ledger).map(|release| (release.id(), ledger.stages(release).len()))
+fn stage_counts(ledger: &Ledger, boat: BoatId) -> impl Iterator<Item = (ReleaseId, usize)> {
+    Staged::releases(ledger, boat).map(|release| (release.id(), ledger.stages(release).len()))
 }
 
 /// The metrics that the stages of this version, and of newer ones, are judged by.
 pub(crate) fn wanted_metrics(ledger: &Ledger, boat: BoatId, version: Version) -> Vec<&str> {
-    let staged = Staged::newest(ledger).into_iter().filter(|it| it.release.version >= version);
+    let staged = Staged::newest(ledger, boat).into_iter().filter(|it| it.release.version >= version);
     staged.flat_map(|it| &it.plan_for(boat).metrics).map(|metric| metric.name.as_str()).collect()
 }

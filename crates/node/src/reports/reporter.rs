@@ -15,7 +15,7 @@ use driftnet_store::Job;
 
 use super::{Monitor, flood_timer::FloodTimer, progress::Download};
 use crate::{
-    ledger::Ledger,
+    ledger::{Ledger, Ledgers},
     link::{Class, Link},
     output::Outputs,
     routing::{Router, is_busy},
@@ -62,6 +62,8 @@ pub(crate) struct Reporter {
     /// When the last report left, and its size.
     last_sent: (Time, usize),
     flood_timer: FloodTimer,
+    /// Shore's lists show a boat as unhealthy if it is so on any track.
+    pub is_unhealthy_on_another_track: bool,
     pub diagnosis: Diagnosis,
     /// The last report's diagnosis without its line of text, and when a change in it may next bring a report forward.
     diagnosed: (Diagnosis, Time),
@@ -116,6 +118,7 @@ impl Reporter {
             planned_for: None,
             last_sent: (Time(0), 0),
             flood_timer: FloodTimer::default(),
+            is_unhealthy_on_another_track: false,
             diagnosis: Diagnosis::default(),
             diagnosed: (Diagnosis::default(), now),
             download: Download::default(),
@@ -125,14 +128,14 @@ impl Reporter {
     /// `before` is the number of short starts that came just before this one.
     pub fn count_start(&mut self, out: &mut Outputs, before: u32, last_ran: Option<Version>) {
         self.starts = Starts { count: before.saturating_add(1), began_on: last_ran, ..Starts::default() };
-        out.job(Job::SaveStarts(self.starts.count));
+        out.job(Job::SaveStarts(out.track, self.starts.count));
     }
 
     /// A start is not short once shore has been told what it runs, or it has switched.
     pub fn note_running(&mut self, out: &mut Outputs, version: Version) {
         let has_lasted = self.starts.has_named_version || Some(version) != self.starts.began_on;
         if has_lasted && std::mem::take(&mut self.starts.count) > 0 {
-            out.job(Job::SaveStarts(0));
+            out.job(Job::SaveStarts(out.track, 0));
         }
     }
 
@@ -146,6 +149,10 @@ impl Reporter {
         self.starts.count > HURRIED_AFTER && !self.starts.has_reported
     }
 
+    pub fn is_unhealthy(&self) -> bool {
+        self.news.is_some_and(|news| news.unhealthy)
+    }
+
     /// Whether a report that shore can use could leave now.
     pub fn has_way(link: &Link, router: &Router) -> bool {
         router.flood.list().is_some() && router.relay.has_way(link, Priority::Urgent)
@@ -155,7 +162,7 @@ impl Reporter {
     pub fn report(
         &mut self,
         link: &mut Link,
-        ledger: &Ledger,
+        (ledgers, ledger): (&Ledgers, &Ledger),
         router: &mut Router,
         monitor: &mut Monitor,
         state: State,
@@ -166,7 +173,8 @@ impl Reporter {
             self.clock_from = list.stamp;
             draft.logbook.set_clock(link.now, Clock(list.clock));
         }
-        let stage = ledger.on_trial().map(|(_, stage)| stage).filter(|stage| stage.includes(link.id));
+        let stage =
+            ledger.on_trial_for(link.id).map(|(_, stage)| stage).filter(|stage| stage.includes(link.id));
         let is_canary = stage.is_some_and(is_of_canaries);
         let is_unhealthy = draft.health.is_unhealthy(&state);
         // A verdict may wait on hundreds of alarms at once. So a diagnosis adds none, and its line waits for a repeat.
@@ -197,7 +205,7 @@ impl Reporter {
         if self.flood_timer.runs_out(link, priority, &state) {
             let report = self.write(link, router, &draft, false);
             let flooded = FloodedReport { licence: self.licence.clone(), report };
-            router.flood.handle_report(link, ledger, &flooded);
+            router.flood.handle_report(link, ledgers, &flooded);
         }
         // An answer stands in for no other report, since a shore that has the rollout key would ignore it.
         if let Some(stamp) = router.questions.take_owed(link.now) {
@@ -235,10 +243,11 @@ impl Reporter {
             state.running != Some(stage.version) || logbook.measurements(link.now).ran_s < stage.plan.soak_s
         };
         let is_downloading = stage.is_some() && state.waiting == Some(Waiting::Downloading);
+        let is_unhealthy = news.unhealthy || self.is_unhealthy_on_another_track;
         let missed_by = router.flood.list().filter(|list| {
-            let is_needed = news.unhealthy != list.unhealthy.contains(link.id.0)
+            let is_needed = is_unhealthy != list.unhealthy.contains(link.id.0)
                 || list.polled.contains(&link.id) && !is_downloading;
-            is_needed || list.misses(link.id, news.unhealthy) && !stage.is_some_and(is_early)
+            is_needed || list.misses(link.id, is_unhealthy) && !stage.is_some_and(is_early)
         });
         let is_missed = self.flood_timer.notice(link.now, missed_by.map(|list| list.stamp));
         if self.news.replace(news) != Some(news) || is_missed {
@@ -308,6 +317,7 @@ impl Reporter {
         };
         let diagnosis = self.diagnosis.clone();
         let report = Report {
+            track: draft.ledger.track(),
             boat: link.id,
             boot: self.boot,
             serial: self.serial,

@@ -43,7 +43,12 @@ impl Sampler {
             self.next_at = (self.next_at + period).max(now + period / 2);
             self.asked = Some(release.version);
             let folder = version_folder(release);
-            out.push(Output::Sample(DetectorCall { hook: Hook::Health, version: release.version, folder }));
+            out.push(Output::Sample(DetectorCall {
+                track: release.track(),
+                hook: Hook::Health,
+                version: release.version,
+                folder,
+            }));
         }
     }
 

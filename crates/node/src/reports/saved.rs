@@ -71,7 +71,10 @@ impl Saver {
         }
         let body = postcard::to_stdvec(saved).expect("a Vec always has room");
         if body != self.written {
-            out.job(Job::SaveMeasurements(Bytes::from([&[FORMAT], &Hash::of(&body).0[..], &body].concat())));
+            out.job(Job::SaveMeasurements(
+                out.track,
+                Bytes::from([&[FORMAT], &Hash::of(&body).0[..], &body].concat()),
+            ));
             (self.written, self.is_writing) = (body, true);
         }
     }

@@ -17,9 +17,10 @@ pub(super) struct Staged<'a> {
 }
 
 impl<'a> Staged<'a> {
-    /// The newest staged releases, oldest first. Of two with one number, only the first is followed.
-    pub fn newest(ledger: &'a Ledger) -> Vec<Self> {
-        let staged = Self::releases(ledger).map(|release| Self {
+    /// The newest staged releases that are meant for the boat, oldest first. Of two with one number, only the first is
+    /// followed.
+    pub fn newest(ledger: &'a Ledger, boat: BoatId) -> Vec<Self> {
+        let staged = Self::releases(ledger, boat).map(|release| Self {
             release,
             stages: ledger.stages(release).iter().filter(|stage| stage.retry == 0).collect(),
         });
@@ -30,8 +31,10 @@ impl<'a> Staged<'a> {
     }
 
     /// The releases that [`newest`](Self::newest) looks at, newest first.
-    pub fn releases(ledger: &'a Ledger) -> impl Iterator<Item = &'a Release> {
-        ledger.live().filter(|release| !ledger.stages(release).is_empty()).take(MOST_RELEASES)
+    pub fn releases(ledger: &'a Ledger, boat: BoatId) -> impl Iterator<Item = &'a Release> {
+        let is_meant =
+            move |release: &&Release| ledger.stages(release).iter().any(|it| it.is_meant_for(boat));
+        ledger.live().filter(is_meant).take(MOST_RELEASES)
     }
 
     pub fn for_verdict(&self) -> Vec<verdict::Stage<'a>> {

@@ -44,7 +44,7 @@ pub(crate) fn state(
     let is_blamed = |release| {
         !installed.has_loaded(release) && (installed.has_failed(release) || keeps_crashing(release))
     };
-    let refused = ledger.on_trial().filter(|(release, _)| is_blamed(release));
+    let refused = ledger.on_trial_for(boat).filter(|(release, _)| is_blamed(release));
     let refused = refused.map(|(release, _)| release.version);
     State { running, newest: newest.version, held_percent, waiting, refused }
 }

@@ -1,15 +1,15 @@
 //! The flooded reports that a boat is passing on.
 //!
-//! - Each boat has one place, which only its own signature can fill, and only once for each missing-report list. So a
+//! - Each boat has one place for each track, which only its own signature can fill, and only once for each missing-report list. So a
 //!   captured boat can neither crowd out another's flooded report, nor get more than its turn.
 //! - A flooded report is dropped as soon as a missing-report list shows that shore has no more need of it.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_base::{Time, seconds};
-use driftnet_release::{BoatId, MissingList, Report, Verified};
+use driftnet_release::{BoatId, MissingList, Report, TrackName, Verified};
 
-use crate::{ledger::Ledger, link::Link, wire::FloodedReport};
+use crate::{ledger::Ledgers, link::Link, wire::FloodedReport};
 
 /// At 20% loss, a link that is the only way on fails once in 600 flooded reports.
 const REPEATS: u8 = 4;
@@ -19,11 +19,13 @@ const OVERTAKEN: u32 = 32;
 /// A captured boat can flood a report under every list, and must not use up the haste that others' need.
 const HURRIED_EVERY: Duration = seconds(600);
 
+type Place = (BoatId, TrackName);
+
 #[derive(Default)]
 pub(super) struct FloodedReports {
     /// For each boat, the number of the missing-report list under which it last flooded a report.
-    heard: BTreeMap<BoatId, u32>,
-    waiting: BTreeMap<BoatId, Waiting>,
+    heard: BTreeMap<Place, u32>,
+    waiting: BTreeMap<Place, Waiting>,
     /// For each boat, when a report of its own last began to be hurried in each lane.
     hurried_at: BTreeMap<(BoatId, Lane), Time>,
 }
@@ -47,13 +49,13 @@ impl FloodedReports {
     /// Returns its report if it is to be passed on.
     pub fn check(
         &self,
-        ledger: &Ledger,
+        ledger: &Ledgers,
         list: &MissingList,
         flooded: &FloodedReport,
     ) -> Option<Verified<Report>> {
         let is_news = |report: &Report| {
             is_recent(report.stamp.number, list)
-                && self.heard.get(&report.boat).is_none_or(|&last| last < report.stamp.number)
+                && self.heard.get(&(report.boat, report.track)).is_none_or(|&last| last < report.stamp.number)
                 && is_needed(report, list, ledger)
         };
         Report::claimed(&flooded.report).ok().filter(is_news)?;
@@ -61,18 +63,18 @@ impl FloodedReports {
     }
 
     pub fn add(&mut self, link: &mut Link, flooded: &FloodedReport, report: Verified<Report>) {
-        self.heard.insert(report.boat, report.stamp.number);
+        let place = (report.boat, report.track);
+        self.heard.insert(place, report.stamp.number);
         let turn = (0, link.rng.u32(..));
         self.hurried_at.retain(|_, at| link.now - *at < HURRIED_EVERY);
         let lane = if report.is_unhealthy() { Lane::Alarm } else { Lane::Routine };
         let is_first = !self.hurried_at.contains_key(&(report.boat, lane));
         self.hurried_at.extend(is_first.then_some(((report.boat, lane), link.now)));
-        let hurried =
-            is_first.then_some(lane).max(self.waiting.get(&report.boat).and_then(|old| old.hurried));
-        self.waiting.insert(report.boat, Waiting { flooded: flooded.clone(), report, turn, hurried });
+        let hurried = is_first.then_some(lane).max(self.waiting.get(&place).and_then(|old| old.hurried));
+        self.waiting.insert(place, Waiting { flooded: flooded.clone(), report, turn, hurried });
     }
 
-    pub fn follow(&mut self, ledger: &Ledger, list: &MissingList) {
+    pub fn follow(&mut self, ledger: &Ledgers, list: &MissingList) {
         self.heard.retain(|_, &mut number| is_recent(number, list));
         self.waiting.retain(|_, waiting| is_needed(&waiting.report, list, ledger));
     }
@@ -108,8 +110,8 @@ impl FloodedReports {
 
 /// Whether shore would learn something from the report. An alarm about a version that is rolled back has done its work.
 /// No later list shows it, so it would otherwise pass for news at every boat that it reached.
-fn is_needed(report: &Report, list: &MissingList, ledger: &Ledger) -> bool {
-    let accused = report.accused().and_then(|version| ledger.release(version));
+fn is_needed(report: &Report, list: &MissingList, ledger: &Ledgers) -> bool {
+    let accused = report.accused().and_then(|version| ledger.of(report.track).ok()?.release(version));
     let is_spent = accused.is_some_and(|release| ledger.is_rolled_back(release));
     let is_news =
         if is_spent { list.asks_for(report.boat) } else { list.misses(report.boat, report.is_unhealthy()) };

@@ -3,7 +3,7 @@
 
 use super::fetches::Fetches;
 use crate::{
-    ledger::Ledger,
+    ledger::Ledgers,
     link::Link,
     wire::{Message, RecordTag},
 };
@@ -16,8 +16,8 @@ pub(super) type AmendmentFetches = Fetches<4>;
 const LISTED: usize = 100;
 
 /// A longer chain is listed a stretch at a time. With no amendments there is nothing to say.
-pub(super) fn listing(link: &mut Link, ledger: &Ledger) -> Option<Message> {
-    let amendments = ledger.amendments();
+pub(super) fn listing(link: &mut Link, ledgers: &Ledgers) -> Option<Message> {
+    let amendments = ledgers.amendments();
     let (at, stretch) = link.rng.choice(amendments.chunks(LISTED).enumerate())?;
     Some(Message::Chain {
         first: (at * LISTED) as u32,
@@ -26,15 +26,15 @@ pub(super) fn listing(link: &mut Link, ledger: &Ledger) -> Option<Message> {
 }
 
 /// The same for the end of the chain alone.
-pub(super) fn latest(ledger: &Ledger, count: usize) -> Option<Message> {
-    let amendments = ledger.amendments();
+pub(super) fn latest(ledgers: &Ledgers, count: usize) -> Option<Message> {
+    let amendments = ledgers.amendments();
     let first = amendments.len().saturating_sub(count);
     let tags: Vec<_> = amendments[first..].iter().map(|record| record.id.into()).collect();
     (!tags.is_empty()).then_some(Message::Chain { first: first as u32, tags })
 }
 
 /// The amendment that this boat needs next, if the listing has it.
-pub(super) fn next(ledger: &Ledger, first: u32, tags: &[RecordTag]) -> Option<RecordTag> {
-    let at = ledger.trust().changes().count().checked_sub(first as usize)?;
-    tags.get(at).copied().filter(|&tag| ledger.record(tag).is_none())
+pub(super) fn next(ledgers: &Ledgers, first: u32, tags: &[RecordTag]) -> Option<RecordTag> {
+    let at = ledgers.trust().changes().count().checked_sub(first as usize)?;
+    tags.get(at).copied().filter(|&tag| ledgers.record(tag).is_none())
 }

@@ -19,7 +19,9 @@ mod witnesses;
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
 use driftnet_base::{RadioKind, Recent, Time, Trickle, UNREACHABLE, millis, seconds};
-use driftnet_release::{BitSet, BoatId, Content, Epoch, Generation, Record, Release, Verified, Version};
+use driftnet_release::{
+    BitSet, BoatId, Content, Epoch, Generation, Record, Release, TrackName, Verified, Version,
+};
 
 pub(crate) use self::witnesses::Witnesses;
 use self::{
@@ -33,7 +35,7 @@ use self::{
 };
 use crate::{
     install::Installed,
-    ledger::Ledger,
+    ledger::Ledgers,
     link::{Class, Link, Turn, Wait},
     wire::{self, Digest, Message, PIECE_SIZE, Piece, RecordTag},
 };
@@ -103,12 +105,12 @@ pub(crate) struct Gossip {
 }
 
 impl Gossip {
-    pub fn new(link: &mut Link, ledger: &Ledger, witnesses: Witnesses) -> Self {
+    pub fn new(link: &mut Link, ledgers: &Ledgers, witnesses: Witnesses) -> Self {
         let mut trickle = Trickle::new(SHORTEST, LONGEST, ENOUGH);
         trickle.disagree(link.now, &mut link.rng);
         let mut digests = Recent::default();
         digests.push(Digest::default());
-        digests.push(ledger.digest());
+        digests.push(ledgers.digest());
         let census = link.egress.census.map_or(Duration::ZERO, |census| census.hellos_take);
         Self {
             digests,
@@ -163,8 +165,8 @@ impl Gossip {
     }
 
     /// Call once the ledger holds the record.
-    pub fn learnt(&mut self, link: &mut Link, ledger: &Ledger, record: &Verified<Record>) {
-        self.digests.push(ledger.digest());
+    pub fn learnt(&mut self, link: &mut Link, ledgers: &Ledgers, record: &Verified<Record>) {
+        self.digests.push(ledgers.digest());
         self.abandon(record.id.into());
         self.partials.forget(record.id);
         self.reminders.learnt(link.now);
@@ -176,7 +178,7 @@ impl Gossip {
             let until = self.patient_until(link, rollback.epoch) + BEHIND_FOR;
             self.behind_until.retain(|_, until| *until > link.now);
             self.behind_until.insert(rollback.epoch, until.min(link.now + LONGEST_BEHIND));
-            self.burst.begin(link, replies::piece(ledger, record, 0));
+            self.burst.begin(link, replies::piece(ledgers, record, 0));
         } else if record.bytes.len() <= PIECE_SIZE {
             self.news.push((record.id.into(), link.now + NEWS_FOR));
         }
@@ -190,22 +192,22 @@ impl Gossip {
     pub fn handle(
         &mut self,
         link: &mut Link,
-        ledger: &Ledger,
+        ledgers: &Ledgers,
         sender: BoatId,
         message: &Message,
     ) -> Option<Verified<Record>> {
-        if let Some(class) = self.class_of(ledger, message) {
+        if let Some(class) = self.class_of(ledgers, message) {
             link.egress.overheard(link.now, class, wire::size(std::slice::from_ref(message)));
         }
         match message {
-            Message::Hello(digest) => self.greeted(link, ledger, *digest),
+            Message::Hello(digest) => self.greeted(link, ledgers, *digest),
             Message::GradientAdvert(_) => self.burst.hear_hello(link, sender),
             Message::Inventory(tags) => {
-                if link.neighbours.get(sender).is_some_and(|it| Digest(it.digest) == ledger.digest()) {
+                if link.neighbours.get(sender).is_some_and(|it| Digest(it.digest) == ledgers.digest()) {
                     self.trickle.agree();
                 }
                 let mut has_room = true;
-                for &tag in tags.iter().filter(|&&tag| ledger.record(tag).is_none()) {
+                for &tag in tags.iter().filter(|&&tag| ledgers.record(tag).is_none()) {
                     if self.partials.has_begun(tag) {
                         self.begun.offered(link, sender, tag);
                     } else if has_room {
@@ -213,17 +215,24 @@ impl Gossip {
                     }
                 }
             }
-            Message::Installed(versions) => self.answer_installed(link, ledger, sender, versions),
-            &Message::Challenge(challenge) if self.waking.is_sure() => {
-                self.witnesses.answer(link, ledger, sender, challenge)
+            Message::Installed(versions) => {
+                self.answer_installed(link, ledgers, sender, TrackName::DEFAULT, versions)
             }
-            Message::Testimony(signed) => self.witnesses.hear(link, ledger, signed),
-            Message::Chain { first, tags } => match chain::next(ledger, *first, tags) {
+            Message::InstalledOnTracks(tracks) => {
+                for (track, versions) in tracks.iter().take(ledgers.iter().len() - 1) {
+                    self.answer_installed(link, ledgers, sender, *track, versions);
+                }
+            }
+            &Message::Challenge(challenge) if self.waking.is_sure() => {
+                self.witnesses.answer(link, ledgers, sender, challenge)
+            }
+            Message::Testimony(signed) => self.witnesses.hear(link, ledgers, signed),
+            Message::Chain { first, tags } => match chain::next(ledgers, *first, tags) {
                 Some(tag) if self.partials.has_begun(tag) => _ = self.begun.offered(link, sender, tag),
                 Some(tag) => _ = self.amendments.offered(link, sender, tag),
                 None => {}
             },
-            Message::WantRecord { from, record, have } => match ledger.record(*record) {
+            Message::WantRecord { from, record, have } => match ledgers.record(*record) {
                 Some(record) if *from == link.id => {
                     self.replies.add(link, sender, record, have, link.now < self.urgent_until)
                 }
@@ -235,12 +244,12 @@ impl Gossip {
                     self.begun.overheard_want(link, *record);
                 }
             },
-            Message::Piece(piece) => match ledger.record(piece.record) {
+            Message::Piece(piece) => match ledgers.record(piece.record) {
                 Some(record) => {
                     self.burst.overhear(message);
-                    self.replies.overheard(ledger, record, piece);
+                    self.replies.overheard(ledgers, record, piece);
                 }
-                None => return self.take_piece(link, ledger, sender, piece),
+                None => return self.take_piece(link, ledgers, sender, piece),
             },
             _ => {}
         }
@@ -248,10 +257,18 @@ impl Gossip {
     }
 
     /// Sends the rollbacks of the versions that a neighbour has named: at once if there is air, and with the next hellos.
-    fn answer_installed(&mut self, link: &mut Link, ledger: &Ledger, asker: BoatId, versions: &[Version]) {
+    fn answer_installed(
+        &mut self,
+        link: &mut Link,
+        ledgers: &Ledgers,
+        asker: BoatId,
+        track: TrackName,
+        versions: &[Version],
+    ) {
+        let Ok(ledger) = ledgers.of(track) else { return };
         for &version in versions.iter().take(rollbacks::MOST_NAMED) {
             let Some(record) = ledger.rollback_of(version) else { continue };
-            self.in_hellos.note_asked(version);
+            self.in_hellos.note_asked(record.id.into());
             // Anyone can ask, and every neighbour answers, so the share is charged for all of their answers.
             let all_answers = 2 * record.bytes.len() * link.neighbours.count().max(1);
             if link.egress.admit(link.now, Class::MissedRollback, all_answers) {
@@ -262,13 +279,13 @@ impl Gossip {
 
     /// Whose share of the air a neighbour's message is charged to. Any piece of a record that is already here counts
     /// as a reminder, since it would do a reminder's work.
-    fn class_of(&self, ledger: &Ledger, message: &Message) -> Option<Class> {
+    fn class_of(&self, ledgers: &Ledgers, message: &Message) -> Option<Class> {
         match message {
             Message::Inventory(_) => Some(Class::Inventory),
             Message::Challenge(_) | Message::Testimony(_) => Some(Class::Witness),
             Message::WantRecord { record, .. } if self.partials.has_begun(*record) => Some(Class::WantRest),
             Message::WantRecord { .. } => Some(Class::Want),
-            Message::Piece(piece) => ledger.record(piece.record).map(|_| Class::Reminder),
+            Message::Piece(piece) => ledgers.record(piece.record).map(|_| Class::Reminder),
             _ => None,
         }
     }
@@ -276,16 +293,16 @@ impl Gossip {
     fn take_piece(
         &mut self,
         link: &mut Link,
-        ledger: &Ledger,
+        ledgers: &Ledgers,
         sender: BoatId,
         piece: &Piece,
     ) -> Option<Verified<Record>> {
         let gain = match piece.count {
-            1 => Gain::Record(ledger.trust().verify(piece.bytes.clone()).ok()?),
-            _ => self.partials.add(ledger.trust(), piece)?,
+            1 => Gain::Record(ledgers.trust().verify(piece.bytes.clone()).ok()?),
+            _ => self.partials.add(ledgers.trust(), piece)?,
         };
         match gain {
-            Gain::Record(record) if ledger.is_worth_having(&record) => return Some(record),
+            Gain::Record(record) if ledgers.is_worth_having(&record) => return Some(record),
             Gain::Record(record) => self.abandon(record.id.into()),
             Gain::Refused(tag) => self.abandon(tag),
             Gain::Piece(tag) => {
@@ -303,8 +320,8 @@ impl Gossip {
         self.begun.abandon(record);
     }
 
-    fn greeted(&mut self, link: &mut Link, ledger: &Ledger, digest: Digest) {
-        if digest != ledger.digest() {
+    fn greeted(&mut self, link: &mut Link, ledgers: &Ledgers, digest: Digest) {
+        if digest != ledgers.digest() {
             self.reminders.heard_a_difference(link);
             if self.trickle.has_slowed() && link.answers(ANSWERERS) {
                 self.trickle.disagree(link.now, &mut link.rng);
@@ -330,22 +347,22 @@ impl Gossip {
     pub fn poll(
         &mut self,
         link: &mut Link,
-        ledger: &Ledger,
-        installed: &Installed,
+        ledgers: &Ledgers,
+        installed: &[&Installed],
         greetings: impl Iterator<Item = Message>,
     ) {
-        let hello = Message::Hello(ledger.digest());
+        let hello = Message::Hello(ledgers.digest());
         let wait = if link.now < self.urgent_until { Wait::No } else { Wait::ForSlot };
-        self.burst.poll(link, ledger.digest());
-        if link.now >= self.witnesses.deadline() && self.is_sure(link, ledger, installed) {
+        self.burst.poll(link, ledgers.digest());
+        if link.now >= self.witnesses.deadline() && installed.iter().all(|it| self.is_sure(link, it)) {
             self.witnesses.dismiss();
         }
-        self.witnesses.poll(link, ledger);
+        self.witnesses.poll(link, ledgers);
         if self.trickle.poll(link.now, &mut link.rng) {
             self.news.retain(|&(_, until)| link.now < until);
-            for record in self.news.iter().filter_map(|&(tag, _)| ledger.record(tag)) {
+            for record in self.news.iter().filter_map(|&(tag, _)| ledgers.record(tag)) {
                 if link.egress.is_ready(link.now, Class::News) {
-                    link.send(Class::News, None, &[replies::piece(ledger, record, 0), hello.clone()]);
+                    link.send(Class::News, None, &[replies::piece(ledgers, record, 0), hello.clone()]);
                 }
             }
             // An inventory that has no air is dropped, because Trickle will call for another if one is needed.
@@ -356,41 +373,41 @@ impl Gossip {
             }
         }
         if self.listing.take_if(|turn| turn.has_come(link, Class::Inventory, wait)).is_some() {
-            let lists = self.lists(link, ledger, installed);
+            let lists = self.lists(link, ledgers, installed);
             link.send(Class::Inventory, None, &lists);
         }
         if self.reminders.poll(link) {
-            self.remind(link, ledger, installed);
+            self.remind(link, ledgers, installed);
         }
         if link.now >= self.hello_at && self.hello.has_come(link, Class::Hello, Wait::No) {
-            self.say_hello(link, ledger, installed, greetings);
+            self.say_hello(link, ledgers, installed, greetings);
         }
         self.begun.poll(link, Class::WantRest, &self.partials);
         self.amendments.poll(link, Class::Want, &self.partials);
         self.fetches.poll(link, Class::Want, &self.partials);
-        self.replies.poll(link, ledger, wait);
+        self.replies.poll(link, ledgers, wait);
     }
 
     fn say_hello(
         &mut self,
         link: &mut Link,
-        ledger: &Ledger,
-        installed: &Installed,
+        ledgers: &Ledgers,
+        installed: &[&Installed],
         greetings: impl Iterator<Item = Message>,
     ) {
         // After a revocation a greeting hides its frame from boats that slept, so half the hellos go bare.
         let is_bare = link.egress.sealer.keyring.generation() > Generation::FOUNDING && link.rng.bool();
-        let mut hello = vec![Message::Hello(ledger.digest())];
+        let mut hello = vec![Message::Hello(ledgers.digest())];
         hello.extend(greetings.filter(|_| !is_bare));
-        self.in_hellos.fill(link, ledger, &mut hello);
+        self.in_hellos.fill(link, ledgers, &mut hello);
         link.send(Class::Hello, None, &hello);
-        if let Some(piece) = self.in_hellos.amendment_piece(link, ledger) {
+        if let Some(piece) = self.in_hellos.amendment_piece(link, ledgers) {
             link.send(Class::Hello, None, &[piece]);
         }
         // What a liar may have kept off the air goes in a frame of its own. A hello can wait for a control slot, and a liar
         // can say where those are.
-        let mut starved = self.reminders.take_overdue(ledger, installed);
-        self.in_hellos.add_asked(ledger, &mut starved);
+        let mut starved = self.reminders.take_overdue(link, ledgers, installed);
+        self.in_hellos.add_asked(ledgers, &mut starved);
         if !starved.is_empty() {
             link.send(Class::Rollback, None, &starved);
         }
@@ -398,9 +415,10 @@ impl Gossip {
     }
 
     /// In as few frames as it fits.
-    fn remind(&mut self, link: &mut Link, ledger: &Ledger, installed: &Installed) {
-        let mut frame = self.lists(link, ledger, installed);
-        for piece in reminders::sample(link, ledger).into_iter().chain(self.reminders.in_turn(link, ledger)) {
+    fn remind(&mut self, link: &mut Link, ledgers: &Ledgers, installed: &[&Installed]) {
+        let mut frame = self.lists(link, ledgers, installed);
+        for piece in reminders::sample(link, ledgers).into_iter().chain(self.reminders.in_turn(link, ledgers))
+        {
             if !frame.contains(&piece) {
                 frame.push(piece);
             }
@@ -412,18 +430,19 @@ impl Gossip {
         link.send(Class::Reminder, None, &frame);
     }
 
-    fn lists(&mut self, link: &mut Link, ledger: &Ledger, installed: &Installed) -> Vec<Message> {
-        let mut lists = vec![Message::Hello(ledger.digest())];
-        lists.extend(chain::listing(link, ledger));
-        lists.extend(rollbacks::name_installed(ledger, installed));
-        lists.push(self.inventory(link, ledger));
-        InHellos::add_newest(ledger, &mut lists);
+    fn lists(&mut self, link: &mut Link, ledgers: &Ledgers, installed: &[&Installed]) -> Vec<Message> {
+        let mut lists = vec![Message::Hello(ledgers.digest())];
+        lists.extend(chain::listing(link, ledgers));
+        lists.extend(rollbacks::name_installed(ledgers, installed));
+        lists.push(self.inventory(link, ledgers));
+        rollbacks::name_installed_on_tracks(link, ledgers, installed, &mut lists);
+        InHellos::add_newest(ledgers, &mut lists);
         lists
     }
 
     /// Whether the first load may begin. Only a model that a rollback could forbid has to wait.
-    pub fn is_sure(&self, link: &Link, ledger: &Ledger, installed: &Installed) -> bool {
-        let is_safe = installed.sound().all(|release| release == ledger.trust().factory());
+    pub fn is_sure(&self, link: &Link, installed: &Installed) -> bool {
+        let is_safe = installed.sound().all(Release::is_factory);
         link.id == BoatId::SHORE || is_safe || self.waking.may_load()
     }
 
@@ -437,18 +456,18 @@ impl Gossip {
         })
     }
 
-    pub fn try_to_wake(&mut self, link: &Link, ledger: &Ledger) {
+    pub fn try_to_wake(&mut self, link: &Link, ledgers: &Ledgers) {
         if !self.waking.may_advance() {
             let agrees = link.neighbours.count() > 0 && !self.in_doubt(link);
-            let has_witnesses = self.witnesses.bear_out(ledger)
+            let has_witnesses = self.witnesses.bear_out(ledgers)
                 && !self.witnesses.any_differs(|it| self.digests.contains(it));
             self.waking.review(link.now, agrees, link.neighbours.get(BoatId::SHORE).is_some(), has_witnesses);
         }
     }
 
-    fn inventory(&mut self, link: &Link, ledger: &Ledger) -> Message {
-        let listed = if is_level(link, ledger) { OLDER_LISTED / 8 } else { OLDER_LISTED };
-        let records = newest_first(ledger);
+    fn inventory(&mut self, link: &Link, ledgers: &Ledgers) -> Message {
+        let listed = if is_level(link, ledgers) { OLDER_LISTED / 8 } else { OLDER_LISTED };
+        let records = newest_first(ledgers);
         let (newest, older) = records.split_at(records.len().min(NEWEST_LISTED));
         let turn = older.iter().cycle().skip(self.next_listed).take(listed.min(older.len()));
         self.next_listed = (self.next_listed + listed) % older.len().max(1);
@@ -457,16 +476,24 @@ impl Gossip {
 }
 
 /// Whether this is one of a few stations that all agree. They may sail together for weeks, and so say less.
-fn is_level(link: &Link, ledger: &Ledger) -> bool {
+fn is_level(link: &Link, ledgers: &Ledgers) -> bool {
     (1..=FEW_NEIGHBOURS).contains(&link.neighbours.count())
-        && link.neighbours.iter().all(|(_, it)| Digest(it.digest) == ledger.digest())
+        && link.neighbours.iter().all(|(_, it)| Digest(it.digest) == ledgers.digest())
 }
 
-/// The records that are compared, but for the amendments.
-fn newest_first(ledger: &Ledger) -> Vec<&Verified<Record>> {
-    let mut records: Vec<_> = ledger.compared().filter(|record| record.content.version().is_some()).collect();
-    records.sort_by_key(|record| Reverse(record.content.version()));
-    records
+/// The records that are compared, but for the amendments. Each track's newest comes before any track's second newest, and
+/// the declarations count as one more track.
+fn newest_first(ledgers: &Ledgers) -> Vec<&Verified<Record>> {
+    let number = |record: &Record| match &record.content {
+        Content::Declaration(declared) => Some(declared.declaration.serial),
+        other => other.version().map(|version| version.0),
+    };
+    let mut records: Vec<_> = ledgers.compared().filter(|record| number(record).is_some()).collect();
+    records.sort_by_cached_key(|record| (record.content.track(), Reverse(number(record))));
+    let tracks = records.chunk_by(|one, other| one.content.track() == other.content.track());
+    let mut ranked: Vec<_> = tracks.flat_map(|records| records.iter().enumerate()).collect();
+    ranked.sort_by_key(|&(rank, _)| rank);
+    ranked.into_iter().map(|(_, &record)| record).collect()
 }
 
 fn is_rollback(record: &Record) -> bool {

@@ -13,7 +13,7 @@ use driftnet_release::{Record, Verified};
 use super::{chain, is_rollback, newest_first, replies, rollbacks};
 use crate::{
     install::Installed,
-    ledger::Ledger,
+    ledger::Ledgers,
     link::{Class, Link, Turn, Wait},
     wire::{self, Message, Piece},
 };
@@ -72,16 +72,21 @@ impl Reminders {
     }
 
     /// A short reminder, if the full ones are in vain. The largest crowd can afford one with each hello.
-    pub fn take_overdue(&mut self, ledger: &Ledger, installed: &Installed) -> Vec<Message> {
+    pub fn take_overdue(
+        &mut self,
+        link: &mut Link,
+        ledgers: &Ledgers,
+        installed: &[&Installed],
+    ) -> Vec<Message> {
         if !std::mem::take(&mut self.is_overdue) {
             return Vec::new();
         }
-        let newest = manifests_and_stages(ledger).into_iter().take(NAMED).map(|record| record.id.into());
+        let newest = manifests_and_stages(ledgers).into_iter().take(NAMED).map(|record| record.id.into());
         let inventory = Some(Message::Inventory(newest.collect()));
-        [rollbacks::name_installed(ledger, installed), chain::latest(ledger, NAMED), inventory]
-            .into_iter()
-            .flatten()
-            .collect()
+        let lists = [rollbacks::name_installed(ledgers, installed), chain::latest(ledgers, NAMED), inventory];
+        let mut frame = lists.into_iter().flatten().collect();
+        rollbacks::name_installed_on_tracks(link, ledgers, installed, &mut frame);
+        frame
     }
 
     pub fn deadline(&self) -> Time {
@@ -94,14 +99,14 @@ impl Reminders {
     }
 
     /// A piece each of the next records in turn, as many as fit in a frame. There are none while the difference is young.
-    pub fn in_turn(&mut self, link: &mut Link, ledger: &Ledger) -> Vec<Message> {
+    pub fn in_turn(&mut self, link: &mut Link, ledgers: &Ledgers) -> Vec<Message> {
         let mut frame = Vec::new();
         if self.age <= YOUNG_FOR {
             return frame;
         }
-        let records = newest_first(ledger);
+        let records = newest_first(ledgers);
         for record in records.iter().cycle().skip(self.next_in_turn).take(records.len()) {
-            frame.push(replies::piece(ledger, record, link.rng.u16(..Piece::count(record))));
+            frame.push(replies::piece(ledgers, record, link.rng.u16(..Piece::count(record))));
             if !wire::fits(&frame) {
                 frame.pop();
                 break;
@@ -118,18 +123,18 @@ fn period(link: &Link) -> Duration {
 }
 
 /// Newest first.
-fn manifests_and_stages(ledger: &Ledger) -> Vec<&Verified<Record>> {
-    newest_first(ledger).into_iter().filter(|record| !is_rollback(record)).collect()
+fn manifests_and_stages(ledgers: &Ledgers) -> Vec<&Verified<Record>> {
+    newest_first(ledgers).into_iter().filter(|record| !is_rollback(record)).collect()
 }
 
 /// A piece of an amendment, a manifest or a stage. The newer is the likelier.
-pub(super) fn sample(link: &mut Link, ledger: &Ledger) -> Option<Message> {
+pub(super) fn sample(link: &mut Link, ledgers: &Ledgers) -> Option<Message> {
     let (others, amendments) =
-        (manifests_and_stages(ledger), Vec::from_iter(ledger.amendments().into_iter().rev()));
+        (manifests_and_stages(ledgers), Vec::from_iter(ledgers.amendments().into_iter().rev()));
     let newest_first =
         if others.is_empty() || !amendments.is_empty() && link.rng.bool() { amendments } else { others };
     let most_bits = newest_first.len().checked_next_power_of_two()?.ilog2();
     let among = newest_first.len().min(1 << link.rng.u32(most_bits.min(1)..=most_bits));
     let record = link.rng.choice(&newest_first[..among])?;
-    Some(replies::piece(ledger, record, link.rng.u16(..Piece::count(record))))
+    Some(replies::piece(ledgers, record, link.rng.u16(..Piece::count(record))))
 }

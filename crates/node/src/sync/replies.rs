@@ -10,7 +10,7 @@ use driftnet_release::{BitSet, BoatId, Content, Record, Verified};
 
 use super::is_rollback;
 use crate::{
-    ledger::Ledger,
+    ledger::Ledgers,
     link::{Class, Link, Turn, Wait},
     wire::{MAX_DATAGRAM, Message, Piece, RecordTag},
 };
@@ -100,10 +100,11 @@ impl Replies {
     }
 
     /// Another boat has just broadcast this piece. If it is the true one, ours is probably not needed.
-    pub fn overheard(&mut self, ledger: &Ledger, record: &Verified<Record>, piece: &Piece) {
+    pub fn overheard(&mut self, ledgers: &Ledgers, record: &Verified<Record>, piece: &Piece) {
         let is_same =
             |reply: &Reply| (reply.to, reply.record, reply.number) == (None, piece.record, piece.number);
-        if self.queue.iter().any(is_same) && *piece == Piece::of(record, ledger.trust().fleet(), piece.number)
+        if self.queue.iter().any(is_same)
+            && *piece == Piece::of(record, ledgers.trust().fleet(), piece.number)
         {
             self.queue.retain(|reply| !is_same(reply));
         }
@@ -114,14 +115,14 @@ impl Replies {
     }
 
     /// A rollback never waits for a control slot, whatever `wait` says.
-    pub fn poll(&mut self, link: &mut Link, ledger: &Ledger, wait: Wait) {
+    pub fn poll(&mut self, link: &mut Link, ledgers: &Ledgers, wait: Wait) {
         let wait = if self.queue.front().is_some_and(|reply| reply.is_rollback) { Wait::No } else { wait };
         if link.now >= self.deadline()
             && self.turn.has_come(link, Class::Reply, wait)
             && let Some(reply) = self.queue.pop_front()
-            && let Some(record) = ledger.record(reply.record)
+            && let Some(record) = ledgers.record(reply.record)
         {
-            let messages = [piece(ledger, record, reply.number), Message::Hello(ledger.digest())];
+            let messages = [piece(ledgers, record, reply.number), Message::Hello(ledgers.digest())];
             link.send(Class::Reply, reply.to, &messages);
             let airtime = link.radio.airtime(record.bytes.len().min(MAX_DATAGRAM));
             let frames = if reply.to.is_none() && Piece::count(record) > LONG { SPACING } else { 1 };
@@ -141,6 +142,6 @@ fn lacking(record: &Verified<Record>, have: &BitSet) -> Vec<u16> {
     (0..Piece::count(record)).filter(|&number| !have.contains(number)).collect()
 }
 
-pub(super) fn piece(ledger: &Ledger, record: &Verified<Record>, number: u16) -> Message {
-    Message::Piece(Piece::of(record, ledger.trust().fleet(), number))
+pub(super) fn piece(ledgers: &Ledgers, record: &Verified<Record>, number: u16) -> Message {
+    Message::Piece(Piece::of(record, ledgers.trust().fleet(), number))
 }

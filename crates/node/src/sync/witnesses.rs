@@ -10,7 +10,7 @@ use driftnet_base::{Time, UNREACHABLE, crowd, millis};
 use driftnet_release::{BoatId, Secret, Testimony, role};
 
 use crate::{
-    ledger::Ledger,
+    ledger::Ledgers,
     link::{Class, Link},
     wire::{Digest, Message},
 };
@@ -39,8 +39,8 @@ impl Witnesses {
     }
 
     /// Whether enough stations have signed for the records that this boat holds.
-    pub fn bear_out(&self, ledger: &Ledger) -> bool {
-        self.digests.values().filter(|&&digest| digest == ledger.digest()).count() >= NEEDED
+    pub fn bear_out(&self, ledgers: &Ledgers) -> bool {
+        self.digests.values().filter(|&&digest| digest == ledgers.digest()).count() >= NEEDED
     }
 
     pub fn dismiss(&mut self) {
@@ -51,22 +51,22 @@ impl Witnesses {
         self.ask_at.unwrap_or(Time::NEVER)
     }
 
-    pub fn poll(&mut self, link: &mut Link, ledger: &Ledger) {
+    pub fn poll(&mut self, link: &mut Link, ledgers: &Ledgers) {
         if link.now < self.deadline() {
             return;
         }
-        if !self.bear_out(ledger) && link.egress.is_ready(link.now, Class::Witness) {
+        if !self.bear_out(ledgers) && link.egress.is_ready(link.now, Class::Witness) {
             link.send(
                 Class::Witness,
                 None,
-                &[Message::Hello(ledger.digest()), Message::Challenge(self.challenge)],
+                &[Message::Hello(ledgers.digest()), Message::Challenge(self.challenge)],
             );
         }
         self.ask_at = Some(link.between(ASK_EVERY * 3 / 4, ASK_EVERY * 5 / 4));
     }
 
     /// Call only if this station is sure of its own records.
-    pub fn answer(&self, link: &mut Link, ledger: &Ledger, asker: BoatId, challenge: u64) {
+    pub fn answer(&self, link: &mut Link, ledgers: &Ledgers, asker: BoatId, challenge: u64) {
         // The way must not lead through the asker, which has been off.
         let has_a_way = link.id == BoatId::SHORE
             || link
@@ -77,15 +77,16 @@ impl Witnesses {
             && crowd::speaks(&mut link.rng, ANSWERERS, link.neighbours.count())
             && link.egress.is_ready(link.now, Class::Witness)
         {
-            let testimony = Testimony { challenge, digest: ledger.digest().0, licence: self.licence.clone() };
-            let signed = Message::Testimony(testimony.sign(&self.key, ledger.trust()));
-            link.send(Class::Witness, Some(asker), &[Message::Hello(ledger.digest()), signed]);
+            let testimony =
+                Testimony { challenge, digest: ledgers.digest().0, licence: self.licence.clone() };
+            let signed = Message::Testimony(testimony.sign(&self.key, ledgers.trust()));
+            link.send(Class::Witness, Some(asker), &[Message::Hello(ledgers.digest()), signed]);
         }
     }
 
-    pub fn hear(&mut self, link: &Link, ledger: &Ledger, signed: &[u8]) {
+    pub fn hear(&mut self, link: &Link, ledgers: &Ledgers, signed: &[u8]) {
         if self.ask_at.is_some()
-            && let Ok((station, testimony)) = Testimony::verify(signed, self.challenge, ledger.trust())
+            && let Ok((station, testimony)) = Testimony::verify(signed, self.challenge, ledgers.trust())
             && station != link.id
         {
             self.digests.insert(station, Digest(testimony.digest));

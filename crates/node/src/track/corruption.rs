@@ -72,12 +72,12 @@ impl Track {
     }
 
     pub(super) fn handle_factory_verified(&mut self, shared: &mut Shared, result: Result<Repairs, JobError>) {
-        let factory = shared.ledger.trust().factory().clone();
+        let factory = shared.ledger.factory().clone();
         let (installed, Shared { link, out, .. }) = (&mut self.installed, &mut *shared);
         if result.as_ref().is_ok_and(|repairs| repairs.blocks > 0) {
             installed.found_damaged(out, &factory);
         }
-        if result.is_ok() && installed.is_damaged(&factory) {
+        if result.is_ok() && !installed.has(&factory) {
             installed.add(&factory, link.now);
             self.builder.look_again(link.now);
             out.event(Event::Built { version: factory.version });

@@ -31,18 +31,28 @@ impl Track {
         self.reporter.as_ref().is_some_and(Reporter::is_in_a_hurry)
     }
 
-    /// Takes a sample, and sends a report, if either is due.
-    pub fn review_health(&mut self, shared: &mut Shared) {
+    /// Whether the boat's reports on this track are alarms.
+    pub fn is_unhealthy(&self) -> bool {
+        self.reporter.as_ref().is_some_and(Reporter::is_unhealthy)
+    }
+
+    /// Takes a sample, and sends a report, if either is due and the boat is among those that run the track.
+    pub fn review_health(&mut self, shared: &mut Shared, is_unhealthy_on_another_track: bool) {
         let Self { installed, activator, monitor: Some(monitor), reporter: Some(reporter), .. } = self else {
             return;
         };
-        let Shared { link, out, ledger, gossip, table, router } = shared;
+        let Shared { link, out, ledgers, ledger, gossip, table, router } = shared;
+        if !ledger.trust().is_run_by(ledger.track(), link.id) {
+            return monitor.save(link.now, out);
+        }
+        reporter.is_unhealthy_on_another_track = is_unhealthy_on_another_track;
         monitor.review(link, out, activator);
         activator.running().into_iter().for_each(|running| reporter.note_running(out, running.version));
         // A report usually waits for the first load, or it would say only that nothing is known to run. But the version
         // on trial may restart the boat before then, time after time.
         let last_ran = installed.last_known_good(ledger);
-        let is_on_trial = || ledger.on_trial().is_some_and(|(release, _)| last_ran == Some(release));
+        let is_on_trial =
+            || ledger.on_trial_for(link.id).is_some_and(|(release, _)| last_ran == Some(release));
         let is_due = match activator.may_load() {
             _ if reporter.is_restarting() && Reporter::has_way(link, router) => true,
             true => !activator.is_at_first_load(link.now),
@@ -51,7 +61,7 @@ impl Track {
         if is_due {
             let state = reports::state(link, ledger, installed, table, activator, monitor);
             let health = monitor.health(link.now, activator, last_ran.map(|release| release.version));
-            reporter.report(link, ledger, router, monitor, state, health);
+            reporter.report(link, (ledgers, ledger), router, monitor, state, health);
         }
     }
 }

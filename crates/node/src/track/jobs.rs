@@ -1,13 +1,35 @@
 //! What a track does when the disk has finished one of its jobs.
 
 use driftnet_base::Time;
-use driftnet_release::Part;
+use driftnet_release::{Part, TrackName};
 use driftnet_store::{ChunkRef, Done, JobError, Lacks, Mark, Scrub};
 
 use super::{Shared, Track};
 use crate::install::Damage;
 
 impl Track {
+    /// The track that gave out this job.
+    pub fn behind(done: &Done) -> TrackName {
+        match done {
+            Done::Build(release, _)
+            | Done::Verify(release, _)
+            | Done::VerifyFactory(release, _)
+            | Done::Offer(release, _)
+            | Done::Swap(release, _)
+            | Done::Unlink(release, _)
+            | Done::Mark(release, ..)
+            | Done::KeepParity(release, _)
+            | Done::Scrub(Scrub::Chunks(release, ..) | Scrub::Current(release) | Scrub::Parity(release), _) => {
+                release.track()
+            }
+            Done::SaveMeasurements(track, _)
+            | Done::SaveStarts(track, _)
+            | Done::SaveSlowestLoad(track, _) => *track,
+            Done::Scrub(Scrub::Records, _) => TrackName::DEFAULT,
+            _ => unreachable!("the station handles its own jobs"),
+        }
+    }
+
     /// For the jobs that a track gave out: those on its versions, its `current` link and its measurements. Returns
     /// whether anything waits for this one, so that a review should follow.
     pub fn handle_done(&mut self, shared: &mut Shared, done: Done) -> bool {
@@ -20,7 +42,7 @@ impl Track {
                 }
             }
             Done::Verify(release, result) => self.handle_verified(shared, &release, result),
-            Done::VerifyFactory(result) => self.handle_factory_verified(shared, result),
+            Done::VerifyFactory(_, result) => self.handle_factory_verified(shared, result),
             Done::Swap(release, result) if activator.is_answered_late(out, Some(&release), &result) => {}
             Done::Mark(_, Mark::Loaded, result) if activator.is_answered_late(out, None, &result) => {}
             Done::Offer(release, result) => activator.handle_offered(now, out, installed, &release, result),
@@ -35,7 +57,7 @@ impl Track {
             }
             Done::Scrub(scrub, result) => self.handle_scrubbed(shared, scrub, result),
             // A write error is not logged, because the boat only has to measure again after a restart.
-            Done::SaveMeasurements(result) => {
+            Done::SaveMeasurements(_, result) => {
                 self.monitor.iter_mut().for_each(|monitor| monitor.handle_saved(now, out, result.is_ok()));
                 return false;
             }
@@ -44,8 +66,8 @@ impl Track {
                 return false;
             }
             // A write error is ignored, because shore also counts the starts that it hears of.
-            Done::SaveStarts(_) => return false,
-            Done::SaveSlowestLoad(result) => {
+            Done::SaveStarts(..) => return false,
+            Done::SaveSlowestLoad(_, result) => {
                 result.unwrap_or_else(|error| out.disk_error(&error));
                 return false;
             }

@@ -1,7 +1,7 @@
 //! One line of versions on one station: which are built, which the detector runs, and how healthy that one is.
 //!
-//! A [`Track`] owns everything that a second line of versions would need a second copy of. The radio, the signed
-//! records and the table of chunks belong to the station, which lends them to each call as [`Shared`].
+//! A station has a [`Track`] for each of the fleet's tracks, even one that it only relays. The radio, the signed records
+//! and the table of chunks belong to the station, which lends them to each call as [`Shared`].
 
 mod corruption;
 mod health;
@@ -12,14 +12,14 @@ mod versions;
 use std::time::Duration;
 
 use driftnet_base::{Time, seconds};
-use driftnet_release::{BoatId, Content, Record, Release, Version};
+use driftnet_release::{BoatId, Content, Record, Release, TrackName, Version};
 use driftnet_store::Contents;
 
 pub(crate) use self::versions::Demand;
 use crate::{
     chunks::ChunkTable,
     install::{Activator, Builder, Installed, Parities, ReadErrors, Retries, Scrubber, Search},
-    ledger::Ledger,
+    ledger::{Ledger, Ledgers},
     link::Link,
     output::{Answer, Hook, Outputs},
     reports::{Monitor, Reporter},
@@ -32,7 +32,8 @@ use crate::{
 pub(crate) struct Shared<'a, 'ledger> {
     pub link: &'a mut Link,
     pub out: &'a mut Outputs,
-    /// The track's catalogue: its releases, stages and rollbacks.
+    pub ledgers: &'ledger Ledgers,
+    /// The track's own.
     pub ledger: &'ledger Ledger,
     pub gossip: &'a mut Gossip,
     pub table: &'a mut ChunkTable,
@@ -40,6 +41,10 @@ pub(crate) struct Shared<'a, 'ledger> {
 }
 
 pub(crate) struct Track {
+    pub name: TrackName,
+    /// The boat has never been among those that run the track, so it has no detector to mind. One that has been goes on
+    /// obeying the track's rollbacks, whatever its labels say now.
+    only_relays: bool,
     retention: Retention,
     installed: Installed,
     builder: Builder,
@@ -71,7 +76,11 @@ impl Track {
         let (now, at_shore) = (link.now, link.id == BoatId::SHORE);
         let mut installed = Installed::new(contents, retention.versions);
         let monitor = (!at_shore).then(|| Monitor::new(link, sample_every, ledger, contents, &mut installed));
-        if let Some(reporter) = &mut reporter {
+        let only_relays =
+            !(at_shore || contents.has_run || ledger.trust().is_run_by(ledger.track(), link.id));
+        if let Some(reporter) =
+            reporter.as_mut().filter(|_| ledger.trust().is_run_by(ledger.track(), link.id))
+        {
             let last_ran = installed.last_known_good(ledger).map(|release| release.version);
             reporter.count_start(out, contents.short_starts, last_ran);
         }
@@ -79,15 +88,14 @@ impl Track {
         let mut activator = Activator::new(now, link.id, ledger, &installed, may_have, fallback);
         activator.resume_slowest_load(seconds(contents.slowest_load_s.into()));
         activator.resume_starts(contents.short_starts);
-        if contents.is_unsettled {
-            activator.suspect(now, ledger);
-        }
         for record in &contents.records {
             if let Content::Stage(stage) = &record.content {
                 installed.note_order(stage, link.id);
             }
         }
-        Self {
+        let mut track = Self {
+            name: ledger.track(),
+            only_relays,
             retention,
             installed,
             builder: Builder::new(now, &link.radio),
@@ -99,20 +107,24 @@ impl Track {
             read_errors: ReadErrors::default(),
             monitor,
             reporter,
+        };
+        if contents.is_unsettled {
+            track.suspect(now, ledger);
         }
-    }
-
-    pub fn retention(&self) -> &Retention {
-        &self.retention
+        track
     }
 
     pub fn installed(&self) -> &Installed {
         &self.installed
     }
 
-    /// Call when a record has entered the ledger.
+    /// Call when a record has entered the track's ledger.
     pub fn handle_record(&mut self, shared: &mut Shared, record: &Record) {
         let Shared { link, out, ledger, .. } = shared;
+        if self.only_relays && ledger.trust().is_run_by(self.name, link.id) {
+            self.only_relays = false;
+            self.suspect(link.now, ledger);
+        }
         if let Content::Stage(stage) = &record.content {
             self.installed.note_order(stage, link.id);
             self.installed.forgive_tries(stage, link.id);
@@ -152,7 +164,9 @@ impl Track {
 
     /// Starts the deadline for stopping the detector, if it may have a version that is rolled back.
     pub fn suspect(&mut self, now: Time, ledger: &Ledger) {
-        self.activator.suspect(now, ledger);
+        if !self.only_relays {
+            self.activator.suspect(now, ledger);
+        }
     }
 
     pub fn suspicion(&self, now: Time) -> Option<Duration> {

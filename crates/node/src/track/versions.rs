@@ -17,6 +17,26 @@ pub(crate) struct Demand<'a> {
     pub on_disk: Vec<&'a Release>,
 }
 
+impl<'a> Demand<'a> {
+    /// Those of all tracks as one. Each track's wants keep their order, and otherwise the smaller goes first, so a small
+    /// release passes a large one. Whole sizes decide, and not what is left, so that neighbours agree.
+    pub fn merge(demands: Vec<Self>) -> Self {
+        let (mut ranked, mut on_disk) = (Vec::new(), Vec::new());
+        for demand in demands {
+            let mut largest = 0;
+            for want in demand.wants {
+                if !want.chunks.is_empty() {
+                    largest = want.release.layout(want.part).len.max(largest);
+                }
+                ranked.push(((want.can_wait, largest), want));
+            }
+            on_disk.extend(demand.on_disk);
+        }
+        ranked.sort_by_key(|&(rank, _)| rank);
+        Self { wants: ranked.into_iter().map(|(_, want)| want).collect(), on_disk }
+    }
+}
+
 impl Track {
     /// Builds, activates and clears away as the ledger requires. `model_cost` is the transfer strategy's.
     pub fn review_versions<'a>(&mut self, shared: &mut Shared<'_, 'a>, model_cost: u64) -> Demand<'a> {
@@ -41,6 +61,8 @@ impl Track {
         let goals = if link.id == BoatId::SHORE {
             on_disk.extend(needed_again(ledger, installed, retention));
             Goals::of_shore(ledger, installed, table, retention.versions, &on_disk)
+        } else if self.only_relays {
+            Goals::default()
         } else {
             if builder.is_starving() {
                 installed.give_up_on_forgotten(ledger);
@@ -56,7 +78,7 @@ impl Track {
             let in_doubt = next.is_some() && gossip.in_doubt(link);
             let is_behind = next.is_some_and(|next| gossip.is_behind(link, next));
             if gossip.awake() {
-                activator.wake(link.now, gossip.is_sure(link, ledger, installed));
+                activator.wake(link.now, gossip.is_sure(link, installed));
             }
             activator.poll(link.now, out, ledger, installed, Outlook { next, in_doubt, is_behind });
             goals
@@ -84,14 +106,15 @@ impl Track {
     /// Whether the detector lacks a sound, live model.
     pub fn needs_a_fallback(&self, ledger: &Ledger) -> bool {
         let is_bad = |release: &Release| ledger.is_rolled_back(release) || self.installed.is_damaged(release);
-        self.activator.running().and(self.activator.current()).is_none() || self.in_use(ledger).any(is_bad)
+        let has_none = self.activator.running().and(self.activator.current()).is_none();
+        has_none && !self.only_relays || self.in_use(ledger).any(is_bad)
     }
 
     /// Gives the detector a sound, live model, but moves nothing forward and clears nothing away.
     pub fn fall_back(&mut self, shared: &mut Shared) {
         let Shared { link, out, ledger, gossip, .. } = shared;
         if gossip.awake() {
-            self.activator.wake(link.now, gossip.is_sure(link, ledger, &self.installed));
+            self.activator.wake(link.now, gossip.is_sure(link, &self.installed));
         }
         self.activator.poll(link.now, out, ledger, &mut self.installed, Outlook::default());
     }

@@ -5,7 +5,9 @@
 use std::mem::discriminant;
 
 use bytes::Bytes;
-use driftnet_release::{BitSet, BoatId, FleetId, Part, Record, RecordId, ReleaseId, Slice, Version};
+use driftnet_release::{
+    BitSet, BoatId, FleetId, Part, Record, RecordId, ReleaseId, Slice, TrackName, Version,
+};
 use driftnet_transfer::{Payload, Protocol, floor};
 use serde::{Deserialize, Serialize};
 
@@ -89,6 +91,8 @@ pub enum Message {
     Challenge(#[serde(with = "postcard::fixint::le")] u64),
     /// A signed [`Testimony`](driftnet_release::Testimony), in answer.
     Testimony(Bytes),
+    /// The same as `Installed`, for tracks other than the default one.
+    InstalledOnTracks(Vec<(TrackName, Vec<Version>)>),
 }
 
 impl<M: Protocol> From<M> for Message {

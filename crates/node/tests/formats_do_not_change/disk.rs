@@ -1,6 +1,6 @@
 use std::{fs, path::Path, sync::Arc};
 
-use driftnet_release::*;
+use driftnet_release::{TrackName, *};
 use driftnet_store::*;
 
 use crate::{delta, expect_vectors};
@@ -34,7 +34,7 @@ fn a_data_folder_after_one_release() {
     store.run(Job::Build { release: release(), base: Some(fleet.factory.release.clone()) });
     store.run(Job::Swap(release()));
     store.run(Job::Mark(release(), Mark::Loaded));
-    store.run(Job::SaveMeasurements("measured".into()));
+    store.run(Job::SaveMeasurements(TrackName::DEFAULT, "measured".into()));
     assert_eq!(fs::read(folder.path().join("current/m")).unwrap(), second.model.blocks[0]);
 
     let mut found = Vec::new();

@@ -1,6 +1,6 @@
 //! The root, release and rollout keys have seeds of all 1s, 2s and 3s. Signing a record also reads it back.
 
-use driftnet_release::*;
+use driftnet_release::{TrackName, *};
 
 use crate::{delta, expect_vectors};
 
@@ -20,6 +20,7 @@ fn roster() -> Roster {
 
 fn report() -> Report {
     Report {
+        track: TrackName::DEFAULT,
         download_ms: 61_500,
         position: Some([1, 2, 3, 4, 5, 6].into()),
         boat: BoatId(1),
@@ -97,6 +98,8 @@ fn every_kind_of_signed_statement() {
     let fleet = delta::fleet();
     let second = delta::second(&fleet);
     let stage = Stage {
+        audience: None,
+        track: TrackName::DEFAULT,
         release: second.release.id(),
         version: Version(2),
         epoch: Epoch::FIRST,

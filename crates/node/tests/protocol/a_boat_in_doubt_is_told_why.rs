@@ -5,20 +5,20 @@ use std::time::Duration;
 use crate::bench::{Bench, FLEET, fleet::Published, publish};
 use crate::office::Office;
 use driftnet_node::{Hook, wire::*};
-use driftnet_release::{BoatId, Epoch, Record, Rollback, Verified, Version};
+use driftnet_release::{BoatId, Epoch, Record, Rollback, TrackName, Verified, Version};
 use driftnet_store::{CURRENT, Lane};
 
 /// It has built version 2, which is staged, and waits for a hold to end.
 fn ready() -> (Bench, Published) {
     let (mut boat, second) = (Bench::new(), publish(2, &FLEET.factory));
-    boat.node.hold(boat.now, Duration::from_secs(3600)).unwrap();
+    boat.node.hold(boat.now, TrackName::DEFAULT, Duration::from_secs(3600)).unwrap();
     boat.deliver(&second);
     boat.pass(60);
     (boat, second)
 }
 
 fn begin_check(boat: &mut Bench) {
-    boat.node.hold(boat.now, Duration::ZERO).unwrap();
+    boat.node.hold(boat.now, TrackName::DEFAULT, Duration::ZERO).unwrap();
     boat.wait(1.0);
     boat.work(&Lane::ALL);
     assert_eq!(boat.call.as_ref().map(|call| call.hook), Some(Hook::Check));
@@ -52,7 +52,7 @@ fn the_hello_that_raises_a_doubt_brings_the_rollback_though_it_is_not_the_newest
     station.pass(600);
     station.take_said();
     boat.receive(BoatId(3), Body::Messages(vec![Message::Hello(station.node.ledger().digest())]));
-    boat.node.hold(boat.now, Duration::ZERO).unwrap();
+    boat.node.hold(boat.now, TrackName::DEFAULT, Duration::ZERO).unwrap();
     listen(&mut boat, &mut station, 10);
     assert!(boat.node.ledger().is_rolled_back(&second.release) && boat.runs(&FLEET.factory));
 }
@@ -94,12 +94,12 @@ fn goes_ahead_beside_a_lone_station(newer_rollbacks: u32) -> bool {
     station.pass(600);
     station.take_said();
     boat.receive(BoatId(3), Body::Messages(vec![Message::Hello(station.node.ledger().digest())]));
-    boat.node.hold(boat.now, Duration::ZERO).unwrap();
+    boat.node.hold(boat.now, TrackName::DEFAULT, Duration::ZERO).unwrap();
     listen(&mut boat, &mut station, 900)
 }
 
 fn rollback(version: u32) -> Verified<Record> {
-    Rollback { version: Version(version), epoch: Epoch::FIRST }
+    Rollback { track: TrackName::DEFAULT, version: Version(version), epoch: Epoch::FIRST }
         .sign(&FLEET.rollout_key, &FLEET.trust)
         .unwrap()
 }
@@ -131,7 +131,7 @@ fn goes_ahead_beside(mut station: Bench, newer_rollbacks: u32) -> bool {
     let hello = Body::Messages(vec![Message::Hello(station.node.ledger().digest())]);
     station.take_said();
     boat.receive(BoatId(3), hello.clone());
-    boat.node.hold(boat.now, Duration::ZERO).unwrap();
+    boat.node.hold(boat.now, TrackName::DEFAULT, Duration::ZERO).unwrap();
     for _ in 0..900 {
         station.receive(BoatId(2), hello.clone());
         station.wait(1.0);
@@ -188,7 +188,7 @@ fn and_of_older_ones_even_then() {
 /// How long a liar holds a boat back, if it tells it of these rollbacks as the version is ready.
 fn held_back_s(rollbacks: &[u32]) -> u32 {
     let (mut boat, second) = ready();
-    boat.node.hold(boat.now, Duration::ZERO).unwrap();
+    boat.node.hold(boat.now, TrackName::DEFAULT, Duration::ZERO).unwrap();
     let goes_ahead = |_: &u32| {
         boat.receive(BoatId(3), Body::Messages(vec![Message::Hello(Digest(77))]));
         rollbacks.iter().for_each(|&version| boat.hear(&rollback(version)));
@@ -239,11 +239,11 @@ fn and_once_they_are_saved_until_its_patience_is_spent() {
 #[test]
 fn a_swap_that_waits_holds_up_no_revert() {
     let (mut boat, second) = ready();
-    boat.node.hold(boat.now, Duration::ZERO).unwrap();
+    boat.node.hold(boat.now, TrackName::DEFAULT, Duration::ZERO).unwrap();
     boat.pass(30);
     assert!(boat.runs(&second));
     (4..20).for_each(|version| boat.hear(&rollback(version)));
-    boat.node.hold(boat.now, Duration::from_secs(3600)).unwrap();
+    boat.node.hold(boat.now, TrackName::DEFAULT, Duration::from_secs(3600)).unwrap();
     boat.deliver(&publish(3, &FLEET.factory));
     boat.pass(5);
     begin_check(&mut boat);
@@ -265,7 +265,7 @@ fn a_later_release_under_new_keys_takes_none_of_that_patience() {
     boat.hear(&office.publish(400).records[0]);
     boat.pass(60);
     boat.receive(BoatId(3), Body::Messages(vec![Message::Hello(Digest(77))]));
-    boat.node.hold(boat.now, Duration::ZERO).unwrap();
+    boat.node.hold(boat.now, TrackName::DEFAULT, Duration::ZERO).unwrap();
     (3..9).for_each(|version| boat.hear(&rollback(version)));
     let goes_ahead = |_: &u32| {
         boat.receive(BoatId(3), Body::Messages(vec![Message::Hello(Digest(77))]));

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use driftnet_node::wire::*;
 use driftnet_release::{
+    TrackName,
     verdict::{Clock, Lots, Plan, Runs},
     *,
 };
@@ -56,7 +57,7 @@ impl Boat {
             self.on_second += u32::from(self.running() == Some(2));
             let is_on_second = self.bench.holds(driftnet_store::CURRENT, &self.second);
             let score = Some(("score", self.scores[usize::from(is_on_second)])).filter(|it| !it.1.is_nan());
-            self.bench.node.handle_sample(self.bench.now, score.as_slice());
+            self.bench.node.handle_sample(self.bench.now, TrackName::DEFAULT, score.as_slice());
             for message in self.bench.take_said() {
                 let Message::Reports(Batch { number, envelopes, .. }) = message else { continue };
                 let taken = Message::Taken { from: BoatId(1), number, count: envelopes.len() as u8 };
@@ -200,7 +201,7 @@ fn three_hundred_canaries_keep_their_priority_and_a_quarter_of_the_fleet_has_non
 fn a_boat_on_hold_says_so_before_any_stage_includes_it() {
     let mut boat = Boat::new([0.9, 0.9]);
     boat.pass(30);
-    boat.bench.node.hold(boat.bench.now, Duration::from_secs(60)).unwrap();
+    boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, Duration::from_secs(60)).unwrap();
     boat.pass(30);
     assert_eq!(boat.report().runs(Version(2)), Runs::Excused);
     boat.pass(60);
@@ -282,7 +283,7 @@ fn a_hold_puts_off_stepping_back() {
     let mut boat = Boat::new([0.9, 0.5]);
     boat.stage(licensed);
     boat.pass(20);
-    boat.bench.node.hold(boat.bench.now, Duration::from_secs(500)).unwrap();
+    boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, Duration::from_secs(500)).unwrap();
     boat.pass(490);
     assert!(boat.on_second > 500);
     boat.pass(40);

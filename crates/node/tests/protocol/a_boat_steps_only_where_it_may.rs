@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::aboard::{Aboard, obeys};
 use crate::office::Office;
 use driftnet_node::{Answer, Hook};
-use driftnet_release::{Part, Version};
+use driftnet_release::{Part, TrackName, Version};
 use driftnet_store::Lane;
 
 const HOUR: Duration = Duration::from_secs(3600);
@@ -49,7 +49,7 @@ fn a_restart_begins_with_the_version_that_it_had_fallen_to() {
 #[test]
 fn a_hold_does_not_keep_it_below_the_version_that_a_revert_fell_past() {
     let (mut boat, mut is_first) = (Aboard::on(3), true);
-    boat.bench.node.hold(boat.bench.now, HOUR).unwrap();
+    boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, HOUR).unwrap();
     boat.deliver(4);
     boat.roll_back(3);
     boat.pass(30, |_, _| Some(Answer::of(!std::mem::take(&mut is_first))));
@@ -59,7 +59,7 @@ fn a_hold_does_not_keep_it_below_the_version_that_a_revert_fell_past() {
 /// It has stepped back from version 2, whose blocks have just come.
 fn repaired_by_air(hold: Duration) -> Aboard {
     let mut boat = Aboard::on(2);
-    boat.bench.node.hold(boat.bench.now, hold).unwrap();
+    boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, hold).unwrap();
     boat.ruin(2);
     boat.pass_until(obeys, |boat| boat.says() == Some(1));
     boat.bench.hear_part(&boat.version(2), Part::Model);
@@ -71,7 +71,7 @@ fn a_hold_keeps_it_from_a_repaired_version_across_a_restart() {
     let mut boat = repaired_by_air(HOUR);
     boat.pass(30, obeys);
     boat = boat.restart();
-    boat.bench.node.hold(boat.bench.now, HOUR).unwrap();
+    boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, HOUR).unwrap();
     boat.pass(3590, obeys);
     assert_eq!(boat.says(), Some(1));
     boat.pass(20, obeys);
@@ -85,7 +85,7 @@ fn with_no_hold_a_restart_begins_with_a_repaired_version() {
     boat.calls.clear();
     boat = boat.restart();
     boat.pass_until(hangs_on((Hook::Activate, 2)), |boat| boat.is_calling(Hook::Activate, 2));
-    assert_eq!(boat.bench.node.hold(boat.bench.now, HOUR), Err(Version(2)));
+    assert_eq!(boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, HOUR), Err(Version(2)));
     boat.pass(1, obeys);
     assert_eq!((boat.loads(), boat.says()), (vec![2], Some(2)));
 }
@@ -103,7 +103,7 @@ fn it_returns_to_a_repaired_version_while_a_newer_one_is_on_its_way() {
 fn a_hold_is_refused_while_the_repaired_version_loads() {
     let mut boat = repaired_by_air(Duration::ZERO);
     boat.pass_until(hangs_on((Hook::Activate, 2)), |boat| boat.is_calling(Hook::Activate, 2));
-    assert_eq!(boat.bench.node.hold(boat.bench.now, HOUR), Err(Version(2)));
+    assert_eq!(boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, HOUR), Err(Version(2)));
 }
 
 #[test]
@@ -178,7 +178,7 @@ fn a_hold_after_a_boot_does_not_undo_what_recover_chose() {
     boat.restart_detector();
     boat.calls.clear();
     boat = boat.restart();
-    boat.bench.node.hold(boat.bench.now, HOUR).unwrap();
+    boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, HOUR).unwrap();
     boat.pass(60, obeys);
     assert_eq!(boat.loads(), [2], "it stepped back under a hold");
 }

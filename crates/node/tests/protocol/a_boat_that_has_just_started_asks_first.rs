@@ -5,13 +5,13 @@ use std::{fs, time::Duration};
 use crate::bench::{Bench, FLEET, fleet::Published, publish};
 use driftnet_base::UNREACHABLE;
 use driftnet_node::{BundlePart, Hook, wire::*};
-use driftnet_release::{BoatId, Part};
+use driftnet_release::{BoatId, Part, TrackName};
 use driftnet_store::{CURRENT, Lane, chunk_file, version_folder};
 
 /// Just restarted, with version 2 built and staged but never loaded.
 fn with_a_version_ready() -> (Bench, Published) {
     let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
-    bench.node.hold(bench.now, Duration::from_secs(60)).unwrap();
+    bench.node.hold(bench.now, TrackName::DEFAULT, Duration::from_secs(60)).unwrap();
     bench.deliver(&second);
     bench.pass(30);
     (bench.restart_alone(), second)
@@ -251,7 +251,7 @@ fn a_version_that_is_repaired_while_its_fallback_waits_is_loaded_in_its_place() 
     fs::remove_file(bench.path(version_folder(&third.release)).join("model.bin")).unwrap();
     fs::remove_file(bench.path(chunk_file(&third.release, Part::Delta, 0))).unwrap();
     let mut bench = bench.restart_alone().woken();
-    bench.node.doubt(third.release.version);
+    bench.node.doubt(TrackName::DEFAULT, third.release.version);
     while !bench.holds(CURRENT, &second) {
         bench.pass(1);
     }
@@ -436,8 +436,8 @@ fn nor_does_a_revocation() {
     let mut bench = bench.restart_alone();
     bench.hear(&crate::office::Office::new().revoke(3));
     bench.work(&Lane::ALL);
-    assert_eq!(bench.node.suspicion(), None);
-    assert_eq!(bench.restart_alone().node.suspicion(), None);
+    assert_eq!(bench.node.suspicion(TrackName::DEFAULT), None);
+    assert_eq!(bench.restart_alone().node.suspicion(TrackName::DEFAULT), None);
 }
 
 /// The disk may have been put back since the detector was given the second release with that number.
@@ -459,9 +459,12 @@ fn but_a_second_rollback_of_a_number_that_later_keys_have_used_again_raises_a_su
         bench.pass(60);
         let mut bench = bench.restart_alone();
         bench.hear(&again.records[0]);
-        assert_eq!(bench.node.suspicion(), None);
+        assert_eq!(bench.node.suspicion(TrackName::DEFAULT), None);
         bench.hear(&office.rollback(&again));
         bench.work(&Lane::ALL);
-        assert!(bench.node.suspicion().is_some() && bench.restart_alone().node.suspicion().is_some());
+        assert!(
+            bench.node.suspicion(TrackName::DEFAULT).is_some()
+                && bench.restart_alone().node.suspicion(TrackName::DEFAULT).is_some()
+        );
     }
 }

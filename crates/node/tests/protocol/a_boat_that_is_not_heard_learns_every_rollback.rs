@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::bench::{Bench, FLEET, fleet::Published, publish};
 use crate::office::{Office, boat_key};
 use driftnet_node::{Event, Hook, RadioKind, transfer::tdma, wire::*};
-use driftnet_release::*;
+use driftnet_release::{TrackName, *};
 use driftnet_store::{CURRENT, Kept, Lane, Remembered};
 
 const ROLLBACKS: u32 = 40;
@@ -13,14 +13,14 @@ const ROLLBACKS: u32 = 40;
 /// It has built version 2, which is staged, and waits for a hold to end.
 fn ready() -> (Bench, Published) {
     let (mut boat, second) = (Bench::new(), publish(2, &FLEET.factory));
-    boat.node.hold(boat.now, Duration::from_secs(3600)).unwrap();
+    boat.node.hold(boat.now, TrackName::DEFAULT, Duration::from_secs(3600)).unwrap();
     boat.deliver(&second);
     boat.pass(60);
     (boat, second)
 }
 
 fn ever_runs(boat: &mut Bench, version: &Published) -> bool {
-    boat.node.hold(boat.now, Duration::ZERO).unwrap();
+    boat.node.hold(boat.now, TrackName::DEFAULT, Duration::ZERO).unwrap();
     (0..400).any(|_| {
         boat.pass(1);
         boat.runs(version)
@@ -34,7 +34,7 @@ fn running() -> (Bench, Published) {
 }
 
 fn rollback(version: u32) -> Verified<Record> {
-    let rollback = Rollback { version: Version(version), epoch: Epoch::FIRST };
+    let rollback = Rollback { track: TrackName::DEFAULT, version: Version(version), epoch: Epoch::FIRST };
     rollback.sign(&FLEET.rollout_key, &FLEET.trust).unwrap()
 }
 
@@ -144,7 +144,7 @@ fn from_one_that_has_restarted_since() {
 #[test]
 fn a_hello_ends_a_move_that_is_under_way() {
     let (mut boat, second) = ready();
-    boat.node.hold(boat.now, Duration::ZERO).unwrap();
+    boat.node.hold(boat.now, TrackName::DEFAULT, Duration::ZERO).unwrap();
     boat.wait(1.0);
     boat.work(&Lane::ALL);
     assert_eq!(boat.call.as_ref().map(|call| call.hook), Some(Hook::Check));

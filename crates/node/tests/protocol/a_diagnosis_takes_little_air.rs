@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::bench::{Bench, FLEET, publish};
 use driftnet_base::{Coordinates, Position, Time};
 use driftnet_node::wire::*;
-use driftnet_release::*;
+use driftnet_release::{TrackName, *};
 use driftnet_store::Lane;
 
 fn failing(line: &str) -> Diagnosis {
@@ -34,11 +34,10 @@ fn a_command_that_fails_by_turns_costs_a_report_in_five_minutes() {
     let (mut bench, mut sent) = (Bench::new(), Vec::new());
     for second in 0..3600 {
         let is_failing = second / 30 % 2 == 1;
-        bench.node.set_diagnosis(if is_failing {
-            failing(&second.to_string())
-        } else {
-            Diagnosis::default()
-        });
+        bench.node.set_diagnosis(
+            TrackName::DEFAULT,
+            if is_failing { failing(&second.to_string()) } else { Diagnosis::default() },
+        );
         sent.extend(reports(&mut bench));
     }
     assert!(
@@ -54,7 +53,7 @@ fn in_a_large_stage_the_alarm_goes_first_and_the_line_follows() {
     bench.pass(30);
     bench.deliver(&second);
     bench.work(&Lane::ALL);
-    bench.node.set_diagnosis(failing("no memory"));
+    bench.node.set_diagnosis(TrackName::DEFAULT, failing("no memory"));
     bench.answer(false);
     bench.work(&Lane::ALL);
     let alarms: Vec<_> = (0..120).flat_map(|_| reports(&mut bench)).filter(Report::is_unhealthy).collect();
@@ -92,6 +91,7 @@ fn the_largest_report_fits_and_a_line_that_could_steer_a_terminal_is_refused() {
     let (version, score) = (Some(Version(u32::MAX)), Some(Score::new(1.0)));
     let waiting = Some(Waiting::LoadFailed);
     let report = Report {
+        track: TrackName::DEFAULT,
         boat: BoatId(u16::MAX),
         boot: u16::MAX,
         serial: u32::MAX,

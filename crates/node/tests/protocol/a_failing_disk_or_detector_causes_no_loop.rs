@@ -4,7 +4,7 @@ use std::fs;
 
 use crate::bench::{Bench, FLEET, fleet::Published, publish};
 use driftnet_node::{Event, Hook, RadioKind, wire::*};
-use driftnet_release::{BoatId, Part, Report};
+use driftnet_release::{BoatId, Part, Report, TrackName};
 use driftnet_store::{CURRENT, Lane, chunk_file, version_folder};
 use driftnet_transfer::pull;
 
@@ -152,7 +152,7 @@ fn a_detector_that_gives_no_score_is_loaded_again_ever_more_seldom() {
     for (score, expected) in [(&[("score", 0.1)][..], 0), (&[], 4)] {
         let (mut bench, mut loads) = (on_third().0, 0);
         for _ in 0..360 {
-            bench.node.handle_sample(bench.now, score);
+            bench.node.handle_sample(bench.now, TrackName::DEFAULT, score);
             loads += pass_loading(&mut bench, 10, |_| true).len();
         }
         assert_eq!(loads, expected);

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::bench::Bench;
 use driftnet_node::wire::*;
-use driftnet_release::{BoatId, Report, Score};
+use driftnet_release::{BoatId, Report, Score, TrackName};
 
 /// The score in each report that the boat sends in the next half minute.
 fn scores_reported(bench: &mut Bench) -> Vec<Option<Score>> {
@@ -29,6 +29,6 @@ fn scores_reported(bench: &mut Bench) -> Vec<Option<Score>> {
 fn a_report_with_no_score_is_followed_by_one_that_has_it() {
     let mut bench = Bench::new().restart_sampling(Duration::from_secs(60));
     assert_eq!(scores_reported(&mut bench).last(), Some(&None));
-    bench.node.handle_sample(bench.now, &[("score", 0.9)]);
+    bench.node.handle_sample(bench.now, TrackName::DEFAULT, &[("score", 0.9)]);
     assert_eq!(scores_reported(&mut bench).last(), Some(&Some(Score::new(0.9))));
 }

@@ -2,7 +2,7 @@
 
 use crate::aboard::{Aboard, CORRUPT, obeys};
 use driftnet_node::{Answer, BundlePart, Event, Hook, Stop};
-use driftnet_release::{Part, Version};
+use driftnet_release::{Part, TrackName, Version};
 use driftnet_store::{CURRENT, Lane};
 
 fn loads_only_current(hook: Hook, _: u32) -> Option<Answer> {
@@ -363,7 +363,7 @@ fn no_revert_waits_for_the_reading_of_a_model_that_its_repair_does_not_need() {
     boat.ruin(2);
     boat.roll_back(3);
     boat.bench.work(&[Lane::Records, Lane::Verifies]);
-    boat.bench.node.doubt(Version::FACTORY);
+    boat.bench.node.doubt(TrackName::DEFAULT, Version::FACTORY);
     for _with_the_delta_and_without in 0..2 {
         assert!(boat.bench.run_job(Lane::Builds));
         boat.bench.report_jobs();
@@ -392,7 +392,7 @@ fn status_names_no_version_once_someone_else_has_stopped_the_detector() {
     let mut boat = Aboard::on(2);
     boat.has = None;
     for _ in 0..12 {
-        boat.bench.node.handle_sample(boat.bench.now, &[]);
+        boat.bench.node.handle_sample(boat.bench.now, TrackName::DEFAULT, &[]);
         boat.pass(10, obeys);
     }
     assert_eq!(boat.says(), boat.has, "status names a version that is not running");
@@ -401,10 +401,10 @@ fn status_names_no_version_once_someone_else_has_stopped_the_detector() {
 #[test]
 fn and_names_it_again_with_the_next_score() {
     let mut boat = Aboard::on(2);
-    boat.bench.node.handle_sample(boat.bench.now, &[]);
+    boat.bench.node.handle_sample(boat.bench.now, TrackName::DEFAULT, &[]);
     boat.pass(20, obeys);
     assert_eq!(boat.says(), None);
-    boat.bench.node.handle_sample(boat.bench.now, &[("score", 0.9)]);
+    boat.bench.node.handle_sample(boat.bench.now, TrackName::DEFAULT, &[("score", 0.9)]);
     assert!(boat.says() == Some(2) && boat.calls.is_empty());
 }
 
@@ -557,7 +557,7 @@ fn and_a_rotation_that_is_imported() {
     boat.bench.node.submit(boat.bench.now, BundlePart { records, chunks: Vec::new() });
     boat.bench.wait(0.01);
     boat.bench.work(&[Lane::Records]);
-    assert!(boat.bench.node.suspicion().is_some());
+    assert!(boat.bench.node.suspicion(TrackName::DEFAULT).is_some());
     boat = boat.restart();
     boat.pass(27, |hook, _| Some(Answer::of(hook == Hook::Stop)));
     assert_eq!(boat.has, None, "it is left running");

@@ -2,7 +2,7 @@ use std::time::Duration;
 
 use crate::bench::{Bench, FLEET, publish};
 use driftnet_node::Hook;
-use driftnet_release::Version;
+use driftnet_release::{TrackName, Version};
 use driftnet_store::{CURRENT, Lane};
 
 const MINUTE: Duration = Duration::from_secs(60);
@@ -20,7 +20,7 @@ fn checking() -> Bench {
 #[test]
 fn a_hold_stops_a_check_and_lasts_exactly_its_lease() {
     let mut bench = checking();
-    bench.node.hold(bench.now, MINUTE).unwrap();
+    bench.node.hold(bench.now, TrackName::DEFAULT, MINUTE).unwrap();
     bench.wait(0.0);
     bench.pass(59);
     assert!(bench.runs(&FLEET.factory));
@@ -34,7 +34,7 @@ fn a_hold_that_comes_after_the_swap_has_begun_is_refused() {
     bench.answer(true);
     bench.run_job(Lane::Swaps);
     bench.report_jobs();
-    assert_eq!(bench.node.hold(bench.now, MINUTE), Err(Version(2)));
+    assert_eq!(bench.node.hold(bench.now, TrackName::DEFAULT, MINUTE), Err(Version(2)));
     assert_eq!(bench.node.status().held_for_s, 0);
 }
 
@@ -50,7 +50,7 @@ fn even_while_the_version_is_verified_again_after_a_hung_swap() {
     bench.run_job(Lane::Swaps);
     bench.report_jobs();
     assert!(bench.holds(CURRENT, &second) && bench.call.is_none());
-    assert_eq!(bench.node.hold(bench.now, MINUTE), Err(Version(2)));
+    assert_eq!(bench.node.hold(bench.now, TrackName::DEFAULT, MINUTE), Err(Version(2)));
     bench.pass(10);
     assert!(bench.runs(&second));
 }

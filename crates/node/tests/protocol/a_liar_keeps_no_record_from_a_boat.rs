@@ -4,7 +4,7 @@
 use crate::bench::{Bench, FLEET};
 use bytes::Bytes;
 use driftnet_node::{RadioKind, wire::*};
-use driftnet_release::*;
+use driftnet_release::{TrackName, *};
 use driftnet_store::Lane;
 use fastrand::Rng;
 
@@ -324,7 +324,7 @@ impl Liar {
 }
 
 fn rollback(version: u32) -> Verified<Record> {
-    Rollback { version: Version(version), epoch: Epoch::FIRST }
+    Rollback { track: TrackName::DEFAULT, version: Version(version), epoch: Epoch::FIRST }
         .sign(&FLEET.rollout_key, &FLEET.trust)
         .unwrap()
 }

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use crate::bench::{fleet::Published, *};
 use driftnet_node::Event;
-use driftnet_release::Version;
+use driftnet_release::{TrackName, Version};
 use driftnet_store::Lane;
 
 fn running_the_second() -> (Bench, Published) {
@@ -62,14 +62,14 @@ fn nor_do_measurements_pile_up_before_it() {
     let (boat, second) = running_the_second();
     let mut boat = boat.restart_sampling(Duration::from_secs(1));
     boat.pass(30);
-    boat.node.handle_sample(boat.now, &[("score", 0.9)]);
+    boat.node.handle_sample(boat.now, TrackName::DEFAULT, &[("score", 0.9)]);
     let third = publish(3, &second);
     boat.hear(&third.records[0]);
     hear_stages(&mut boat, &third, 1);
     boat.work(&[Lane::Records]);
     for _ in 0..10 {
         boat.wait(1.0);
-        boat.node.handle_sample(boat.now, &[("score", 0.9)]);
+        boat.node.handle_sample(boat.now, TrackName::DEFAULT, &[("score", 0.9)]);
     }
     boat.hear(&FLEET.rollback(&second.release));
     for _ in 0..2 {

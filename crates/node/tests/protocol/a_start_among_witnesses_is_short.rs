@@ -6,7 +6,7 @@ use crate::bench::{Bench, FLEET, fleet::Published, publish};
 use crate::office::boat_key;
 use driftnet_base::UNREACHABLE;
 use driftnet_node::{RadioKind, wire::*};
-use driftnet_release::*;
+use driftnet_release::{TrackName, *};
 
 /// Just restarted on version 2, with version 3 built and staged.
 fn restarted() -> (Bench, Published, Published) {
@@ -14,7 +14,7 @@ fn restarted() -> (Bench, Published, Published) {
     let third = publish(3, &second);
     boat.deliver(&second);
     boat.pass(30);
-    boat.node.hold(boat.now, Duration::from_secs(600)).unwrap();
+    boat.node.hold(boat.now, TrackName::DEFAULT, Duration::from_secs(600)).unwrap();
     boat.deliver(&third);
     boat.pass(30);
     (boat.restart_alone(), second, third)

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use crate::bench::{Bench, FLEET};
 use crate::office::Office;
 use driftnet_node::wire::*;
-use driftnet_release::*;
+use driftnet_release::{TrackName, *};
 use driftnet_store::Lane;
 
 fn manifest(version: u32, number: u32, base: ReleaseId, chunks: usize) -> (Release, Verified<Record>) {
@@ -98,7 +98,8 @@ fn a_boat_that_is_full_of_manifests_takes_the_rotation_and_the_release_after_it(
 fn a_boat_that_is_full_of_rollbacks_takes_one_that_matters_and_no_release_that_it_may_have_refused_one_of() {
     let (mut bench, mut office) = (Bench::new(), Office::new());
     let second = office.release_to(&mut bench, 2);
-    let rollback = |version| Rollback { version: Version(version), epoch: Epoch::FIRST };
+    let rollback =
+        |version| Rollback { track: TrackName::DEFAULT, version: Version(version), epoch: Epoch::FIRST };
     let signed = |version| rollback(version).sign(&FLEET.rollout_key, &FLEET.trust).unwrap();
     hear_all(&mut bench, (3..9000).map(signed));
     office.release_to(&mut bench, 8999);

@@ -4,7 +4,7 @@ use std::{fs, os::unix::fs::PermissionsExt, time::Duration};
 
 use crate::bench::{Bench, FLEET, fleet::Published, publish};
 use driftnet_node::{Event, Hook};
-use driftnet_release::{BoatId, Part, Version};
+use driftnet_release::{BoatId, Part, TrackName, Version};
 use driftnet_store::{CURRENT, Lane, chunk_file, version_folder};
 
 fn corrupt(bench: &Bench, version: &Published) {
@@ -47,12 +47,12 @@ fn a_model_corrupted_during_its_check_is_neither_activated_nor_condemned() {
 #[test]
 fn a_reading_from_before_the_check_ended_does_not_count_as_the_one_after_it() {
     let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
-    bench.node.hold(bench.now, Duration::from_secs(60)).unwrap();
+    bench.node.hold(bench.now, TrackName::DEFAULT, Duration::from_secs(60)).unwrap();
     bench.deliver(&second);
     bench.pass(59);
     bench.wait(1.0);
     // A short hold abandons the first try, whose mark and reading are still queued when the second begins.
-    bench.node.hold(bench.now, Duration::from_secs(1)).unwrap();
+    bench.node.hold(bench.now, TrackName::DEFAULT, Duration::from_secs(1)).unwrap();
     bench.wait(1.0);
     // Between them is the mark that takes the first try back.
     for jobs in [3, 2] {
@@ -111,7 +111,7 @@ fn with_nothing_sound_to_revert_to_the_detector_is_stopped_until_a_neighbour_hel
 fn an_unsigned_file_is_gone_before_a_check_and_before_a_revert() {
     let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
     bench.pass(20);
-    bench.node.hold(bench.now, Duration::from_secs(5)).unwrap();
+    bench.node.hold(bench.now, TrackName::DEFAULT, Duration::from_secs(5)).unwrap();
     bench.deliver(&second);
     bench.pass(2);
     let strays =
@@ -134,7 +134,7 @@ fn measurements_do_not_come_between_a_verification_and_the_load() {
     let (bench, second) = running_second();
     let mut bench = bench.restart_sampling(Duration::from_secs(60));
     bench.pass(30);
-    bench.node.handle_sample(bench.now, &[("score", 0.9)]);
+    bench.node.handle_sample(bench.now, TrackName::DEFAULT, &[("score", 0.9)]);
     let (third, fourth) = (publish(3, &second), publish(4, &second));
     bench.deliver(&third);
     bench.work(&Lane::ALL);
@@ -205,7 +205,7 @@ fn the_return_to_a_repaired_version_waits_for_a_hold() {
     let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
     bench.deliver(&second);
     pass_altering(&mut bench, 3600, &second);
-    bench.node.hold(bench.now, Duration::from_secs(3600)).unwrap();
+    bench.node.hold(bench.now, TrackName::DEFAULT, Duration::from_secs(3600)).unwrap();
     bench.pass(3590);
     assert!(bench.runs(&FLEET.factory));
     bench.pass(20);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use crate::bench::{Bench, FLEET, fleet::Published, publish};
 use driftnet_node::{RadioKind, wire::*};
-use driftnet_release::*;
+use driftnet_release::{TrackName, *};
 use driftnet_store::version_folder;
 use driftnet_transfer::unicast;
 use fastrand::Rng;
@@ -15,7 +15,7 @@ const SEEDS: u64 = 40;
 #[test]
 fn a_rollback_of_number_one_does_not_reach_the_factory_version() {
     let mut bench = Bench::new();
-    let rollback = Rollback { version: Version::FACTORY, epoch: Epoch::FIRST };
+    let rollback = Rollback { track: TrackName::DEFAULT, version: Version::FACTORY, epoch: Epoch::FIRST };
     rollback.sign(&FLEET.rollout_key, &FLEET.trust).iter().for_each(|record| bench.hear(record));
     bench.pass(30);
     assert!(bench.runs(&FLEET.factory));
@@ -97,7 +97,8 @@ fn records_that_contradict_each_other_leave_a_boat_with_a_model() {
                     bench.hear(&stage.sign(&FLEET.rollout_key, &FLEET.trust).unwrap());
                 }
                 6 => {
-                    let rollback = Rollback { version, epoch }.sign(&FLEET.rollout_key, &FLEET.trust);
+                    let rollback = Rollback { track: TrackName::DEFAULT, version, epoch }
+                        .sign(&FLEET.rollout_key, &FLEET.trust);
                     rollback.iter().for_each(|record| bench.hear(record));
                 }
                 _ => bench = bench.restart(),

@@ -8,7 +8,7 @@ use driftnet_node::{
     BundlePart, Frame, Keyring, LedgerError, Withdrawal,
     wire::{BadFrame, Body, ChunkId, Digest, Message, stream_id},
 };
-use driftnet_release::*;
+use driftnet_release::{TrackName, *};
 use driftnet_store::{Lane, version_folder};
 
 #[test]
@@ -211,7 +211,7 @@ fn a_retired_rollout_key_has_one_rollback_for_each_old_release_and_cannot_fill_a
     let thief = office.keys.clone();
     office.rotate();
     let stands = |version| {
-        let rollback = Rollback { version: Version(version), epoch: Epoch::FIRST };
+        let rollback = Rollback { track: TrackName::DEFAULT, version: Version(version), epoch: Epoch::FIRST };
         office.keys.trust.upholds(&rollback.sign(&thief.rollout_key, &thief.trust).unwrap())
     };
     assert!(stands(2) && !stands(3));
@@ -356,9 +356,9 @@ fn nor_can_a_retired_rollout_key_hold_a_later_release_back() {
     earlier.iter().for_each(|version| bench.hear(&version.records[0]));
     let mut thief = office.clone();
     bench.hear(&office.rotate());
-    bench.node.hold(bench.now, Duration::from_secs(3600)).unwrap();
+    bench.node.hold(bench.now, TrackName::DEFAULT, Duration::from_secs(3600)).unwrap();
     let later = office.release_to(&mut bench, 20);
-    bench.node.hold(bench.now, Duration::ZERO).unwrap();
+    bench.node.hold(bench.now, TrackName::DEFAULT, Duration::ZERO).unwrap();
     let mut waited = 0;
     while !bench.runs(&later) {
         bench.receive(BoatId(3), Body::Messages(vec![Message::Hello(Digest(77))]));
@@ -378,10 +378,10 @@ fn even_with_rollbacks_that_come_just_before_its_manifest() {
         earlier.iter().for_each(|version| bench.hear(&version.records[0]));
         let mut thief = office.clone();
         bench.hear(&office.rotate());
-        bench.node.hold(bench.now, Duration::from_secs(3600)).unwrap();
+        bench.node.hold(bench.now, TrackName::DEFAULT, Duration::from_secs(3600)).unwrap();
         earlier.iter().take(rollbacks).for_each(|version| bench.hear(&thief.rollback(version)));
         let later = office.release_to(&mut bench, 20);
-        bench.node.hold(bench.now, Duration::ZERO).unwrap();
+        bench.node.hold(bench.now, TrackName::DEFAULT, Duration::ZERO).unwrap();
         let goes_ahead = |_: &u32| {
             bench.receive(BoatId(3), Body::Messages(vec![Message::Hello(Digest(77))]));
             bench.pass(1);

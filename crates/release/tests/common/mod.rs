@@ -3,7 +3,7 @@
 #![allow(dead_code, reason = "each test file uses its own share")]
 
 use bytes::Bytes;
-use driftnet_release::*;
+use driftnet_release::{TrackName, *};
 
 #[derive(Clone)]
 pub struct Fleet {
@@ -74,7 +74,8 @@ impl Fleet {
     }
 
     pub fn rollback(&self, release: &Release) -> Verified<Record> {
-        let rollback = Rollback { version: release.version, epoch: self.trust.epoch() };
+        let rollback =
+            Rollback { track: TrackName::DEFAULT, version: release.version, epoch: self.trust.epoch() };
         rollback.sign(&self.rollout_key, &self.trust).unwrap()
     }
 }

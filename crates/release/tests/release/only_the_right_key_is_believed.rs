@@ -1,6 +1,6 @@
 use crate::common::{Fleet, Published, one_file};
 use bytes::Bytes;
-use driftnet_release::*;
+use driftnet_release::{TrackName, *};
 use proptest::prelude::*;
 
 fn fleet() -> (Fleet, Published) {
@@ -70,7 +70,7 @@ fn the_rollout_key_cannot_sign_a_model() {
 #[test]
 fn nobody_can_roll_back_or_replace_the_factory_version() {
     let (fleet, second) = fleet();
-    let rollback = Rollback { version: Version::FACTORY, epoch: Epoch::FIRST };
+    let rollback = Rollback { track: TrackName::DEFAULT, version: Version::FACTORY, epoch: Epoch::FIRST };
     assert!(matches!(rollback.sign(&fleet.rollout_key, &fleet.trust), Err(VerifyError::Invalid(_))));
     let usurper = Manifest { version: Version::FACTORY, ..(*second.release).clone() };
     assert!(matches!(usurper.sign(&fleet.release_key, &fleet.trust), Err(VerifyError::Invalid(_))));

@@ -151,21 +151,25 @@ impl Tracker {
 impl Shore {
     /// Writes in the audit log how long each delivery took, for later forecasts to go by.
     pub(crate) fn follow_delivery(&mut self) {
-        let (ledger, now) = (self.node.ledger(), self.now);
+        let (ledger, now) = (self.node.ledger_of(self.track), self.now);
         let release = ledger.newest_live();
         let (version, delta) = (release.version, release.layout(Part::Delta));
         self.tracker.take_if(|tracker| tracker.delivery.version != version);
-        if version == Version::FACTORY {
+        if release.is_factory() {
             return;
         }
         let boats = self.credentials.roster(ledger).boats;
         let heard = boats.iter().filter_map(|boat| {
             Some((self.reports.report(boat.id)?, self.reports.silence(boat.id, now)?.as_secs_f64()))
         });
-        let is_logged = self.state.releases.of(version).is_some_and(|facts| facts.is_delivered);
+        let is_logged =
+            self.state.track(self.track).releases.of(version).is_some_and(|facts| facts.is_delivered);
         let tracker = self.tracker.get_or_insert_with(|| {
-            let history_s =
-                if is_logged { Some(0.0) } else { forecast::by_history(&self.state.deliveries, delta.len) };
+            let history_s = if is_logged {
+                Some(0.0)
+            } else {
+                forecast::by_history(&self.state.track(self.track).deliveries, delta.len)
+            };
             Tracker { history_s, was_over: is_logged, ..Tracker::new(version, now) }
         });
         let timing = tracker.look(now, boats.len(), &heard.collect::<Vec<_>>(), self.node.radio(), delta);
@@ -186,6 +190,7 @@ mod tests {
     #[test]
     fn silence_during_a_release_is_not_held_against_a_boat() {
         let boat = |quiet_s| BoatView {
+            labels: Default::default(),
             id: driftnet_release::BoatId(1),
             name: "auk".into(),
             staged: false,

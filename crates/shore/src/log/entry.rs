@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use driftnet_release::Version;
+use driftnet_release::{TrackName, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Position, Term};
@@ -15,6 +15,9 @@ pub struct Entry {
     pub serial: u64,
     /// For people. Nothing is decided by it.
     pub unix_s: u64,
+    /// The default one, if the action is about no track.
+    #[serde(default)]
+    pub track: TrackName,
     /// The newest that was known, if the action is about no version.
     pub version: Version,
     pub action: AuditAction,
@@ -77,6 +80,11 @@ pub enum AuditAction {
     /// The root has changed the fleet's keys or boats. Amendments are counted from 1.
     Amended {
         number: u32,
+        by: Author,
+    },
+    /// The root has added a track, or changed a label or a track's key.
+    Declared {
+        what: String,
         by: Author,
     },
     Alerted(Alert),
@@ -151,7 +159,26 @@ pub enum Ending {
 impl Entry {
     /// The entry has no position until a log gives it one.
     pub fn new(unix_s: u64, version: Version, action: AuditAction) -> Self {
-        Self { serial: 0, unix_s, version, action, who: None, scores: Vec::new(), basis: Basis::default() }
+        Self {
+            serial: 0,
+            unix_s,
+            track: TrackName::DEFAULT,
+            version,
+            action,
+            who: None,
+            scores: Vec::new(),
+            basis: Basis::default(),
+        }
+    }
+
+    /// Whether the entry is about this track, or about all of them.
+    pub fn bears_on(&self, track: TrackName) -> bool {
+        use AuditAction::*;
+        self.track == track
+            || matches!(
+                self.action,
+                Amended { .. } | Declared { .. } | Restored | CaughtUp | Rejoined | Unreadable { .. }
+            )
     }
 
     pub(crate) fn position(&self) -> Position {

@@ -11,7 +11,7 @@ use std::{
 use bytes::Bytes;
 use driftnet_base::{Time, seconds};
 use driftnet_node::Ticket;
-use driftnet_release::Version;
+use driftnet_release::{TrackName, Version};
 use serde::{Deserialize, Serialize};
 
 pub use self::refusal::Refusal;
@@ -63,6 +63,7 @@ pub(crate) struct Desk {
 
 /// An operator's stage that waits its turn.
 struct Queued {
+    track: TrackName,
     ticket: Ticket,
     until: Time,
     wish: Wish,
@@ -92,12 +93,14 @@ impl Order {
 }
 
 impl Shore {
-    pub(crate) fn order(&mut self, now: Time, order: Order, who: Option<String>) -> Ticket {
+    pub(crate) fn order(&mut self, now: Time, track: TrackName, order: Order, who: Option<String>) -> Ticket {
         self.listen();
         self.now = now;
         let ticket = self.node.ticket();
         self.desk.callers.extend(who.map(|who| (ticket, who)));
-        self.obey(ticket, order).unwrap_or_else(|refusal| self.out.answer(ticket, Err(refusal.to_string())));
+        let is_known = self.node.ledgers().of(track).map(drop).map_err(Refusal::from);
+        let result = is_known.and_then(|()| self.on_track(track, |shore| shore.obey(ticket, order)));
+        result.unwrap_or_else(|refusal| self.out.answer(ticket, Err(refusal.to_string())));
         self.node.review_now(now);
         ticket
     }
@@ -110,7 +113,8 @@ impl Shore {
         }
         let order = self.desk.queue.pop_front().expect("one is due");
         let ticket = order.ticket;
-        let result = self.step(order).and_then(|step| self.stage(ticket, &step, Author::Operator));
+        let result =
+            self.on_track(order.track, |shore| shore.stage(ticket, &shore.step(order)?, Author::Operator));
         result.unwrap_or_else(|refusal| self.out.answer(ticket, Err(refusal.to_string())));
         true
     }
@@ -124,19 +128,22 @@ impl Shore {
     }
 
     fn obey(&mut self, ticket: Ticket, order: Order) -> Result<(), Refusal> {
-        if order.steers().is_some_and(|version| self.second_shore.is_in_charge_of(version)) {
+        if order.steers().is_some_and(|version| self.second_shore.is_in_charge_of(self.track, version)) {
             return Err(Refusal::StandingBy);
         }
         if let Order::Stage(Staging { version, .. }) | Order::Begin(version, _) = order {
             self.check_not_cleared(version)?;
         }
-        let (ledger, rollout) = (self.node.ledger(), self.state.rollout());
-        let under_way =
-            |version| rollout.filter(|it| it.version == version).ok_or(Refusal::NoRollout(version));
+        let (ledger, rollout) = (self.node.ledger_of(self.track), self.state.track(self.track).rollout());
+        let under_way = |version| {
+            rollout
+                .filter(|it| it.version == version)
+                .ok_or(Refusal::NoRollout { track: ledger.track(), version })
+        };
         match order {
             Order::Stage(staging) => self.queue(ticket, Wish::Stage(staging)),
             Order::Begin(version, plan) => {
-                plan.check(ledger, &self.credentials.roster(ledger), version)?;
+                plan.check(ledger, &self.audience(version, &plan.picks)?.1, version)?;
                 self.audit(version, AuditAction::Began(plan), Some(ticket));
             }
             Order::Pause(version) => {
@@ -156,7 +163,12 @@ impl Shore {
     }
 
     fn queue(&mut self, ticket: Ticket, wish: Wish) {
-        self.desk.queue.push_back(Queued { ticket, until: self.now + ORDER_TIMEOUT, wish });
+        self.desk.queue.push_back(Queued {
+            track: self.track,
+            ticket,
+            until: self.now + ORDER_TIMEOUT,
+            wish,
+        });
     }
 
     /// Ask at the moment of signing, since the rollout and the verdict may have changed while the order waited.
@@ -179,9 +191,11 @@ impl Shore {
     }
 
     fn next_stage(&self, version: Version) -> Result<Step, Refusal> {
-        let (ledger, rollout) = (self.node.ledger(), self.state.rollout());
+        let (ledger, rollout) = (self.node.ledger_of(self.track), self.state.track(self.track).rollout());
         let staged = ledger.staged_percent(published(ledger, version)?);
-        let rollout = rollout.filter(|it| it.version == version).ok_or(Refusal::NoRollout(version))?;
-        rollout.step_after(staged, &self.credentials.roster(ledger)).ok_or(Refusal::LastStage(version))
+        let rollout = rollout
+            .filter(|it| it.version == version)
+            .ok_or(Refusal::NoRollout { track: ledger.track(), version })?;
+        rollout.step_after(staged, &self.audience_of(rollout)).ok_or(Refusal::LastStage(version))
     }
 }

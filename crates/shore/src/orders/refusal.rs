@@ -1,7 +1,7 @@
 //! Why shore will not sign something, and what the operator should do instead.
 
 use driftnet_node::LedgerError;
-use driftnet_release::{VerifyError, Version};
+use driftnet_release::{SelectionError, TrackName, VerifyError, Version};
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Refusal {
@@ -38,6 +38,10 @@ pub enum Refusal {
     Superseded { version: Version, newer: Version },
     #[error("no boat is named {0:?}; `driftnet status --boats` lists them")]
     NoSuchBoat(String),
+    #[error(
+        "the labels of {0} leave it out of this track or this version; `driftnet status --boats` shows them"
+    )]
+    LeftOut(String),
     #[error("no stage of version {version} includes {name}, so it has not tried it")]
     NotStaged { version: Version, name: String },
     #[error("name the boats that are to try again")]
@@ -50,8 +54,15 @@ pub enum Refusal {
         "too few boats are left for a stage of {size}; exclude fewer, or pin some that an earlier stage excluded"
     )]
     TooFewLeft { size: usize },
-    #[error("no rollout of version {0} is under way; `driftnet rollout {0}` begins one")]
-    NoRollout(Version),
+    #[error(transparent)]
+    Selection(#[from] SelectionError),
+    #[error(
+        "version {version} was first staged with {first}, and its later stages keep to that; to give its model to other \
+         boats, publish it again"
+    )]
+    OtherLabels { version: Version, first: String },
+    #[error("no rollout of version {version} is under way; `driftnet rollout {version}{}` begins one", track.flag())]
+    NoRollout { track: TrackName, version: Version },
     #[error("the rollout of version {0} has no further stage; `driftnet stage` can widen it")]
     LastStage(Version),
     #[error("the stage or the verdict has changed since this was asked for; look at it again")]

@@ -50,7 +50,8 @@ impl Shore {
         let by = if ticket.is_some() { Author::Operator } else { Author::Elsewhere };
         self.open_term_if_blind();
         let with_note = |record: Verified<Record>| {
-            let entry = self.entry_for(&record, by, ticket);
+            let track = record.content.track().unwrap_or_default();
+            let entry = self.on_track(track, |shore| shore.entry_for(&record, by, ticket));
             (record, self.log.note_for(entry))
         };
         let notes = records.into_iter().map(with_note).collect();
@@ -62,22 +63,22 @@ impl Shore {
         self.state.follow(&self.log, &mut self.revision);
         let Some(entry) = committed else { return };
         self.recovery.handle_committed(&entry);
-        let has_stage = entry.basis.stage.is_some();
-        self.out.event(Event::Audit { entry: Box::new(entry) });
+        let (track, has_stage) = (entry.track, entry.basis.stage.is_some());
+        self.out.event_of(track, Event::Audit { entry: Box::new(entry) });
         if has_stage {
-            self.send_committed_stage();
+            self.on_track(track, Self::send_committed_stage);
         }
     }
 
     /// Sends shore's last stage if the ledger lacks it. A crash can come between the commit and the record's own save.
     /// Returns whether a stage has left.
     pub(crate) fn send_committed_stage(&mut self) -> bool {
-        let Some(bytes) = &self.state.stage_to_send else { return false };
-        if self.desk.stage_sent.as_ref() == Some(bytes) || self.recovery.unsure_since.is_some() {
+        let Some(bytes) = &self.state.track(self.track).stage_to_send else { return false };
+        if self.desk.stage_sent.as_ref() == Some(bytes) || self.recovery.unsure_of(self.track).is_some() {
             return false;
         }
         self.desk.stage_sent = Some(bytes.clone());
-        let ledger = self.node.ledger();
+        let ledger = self.node.ledger_of(self.track);
         let is_live = |it: &Record| it.content.version().is_some_and(|it| ledger.live_release(it).is_ok());
         let record = ledger.trust().verify(bytes.clone()).ok();
         let Some(record) = record.filter(|it| is_live(it) && ledger.record(it.id.into()).is_none()) else {
@@ -113,7 +114,7 @@ impl Shore {
 
     /// For entries that are about no version.
     pub(crate) fn newest_version(&self) -> Version {
-        self.node.ledger().releases()[0].version
+        self.node.ledger_of(self.track).releases()[0].version
     }
 
     fn append(&mut self, expected: Option<Revision>, proposal: Proposal) {
@@ -126,7 +127,7 @@ impl Shore {
 
     fn entry(&self, version: Version, action: AuditAction, ticket: Option<Ticket>) -> Entry {
         let who = ticket.and_then(|ticket| self.desk.callers.get(&ticket).cloned());
-        Entry { who, ..Entry::new(self.clock.unix_s(self.now), version, action) }
+        Entry { who, track: self.track, ..Entry::new(self.clock.unix_s(self.now), version, action) }
     }
 
     fn entry_for(&self, record: &Record, by: Author, ticket: Option<Ticket>) -> Entry {
@@ -138,6 +139,9 @@ impl Shore {
             Content::Stage(stage) => AuditAction::Staged { percent: stage.percent, by },
             Content::Rollback(_) => AuditAction::RolledBack { by },
             Content::Amendment(amendment) => AuditAction::Amended { number: amendment.place + 1, by },
+            Content::Declaration(declared) => {
+                AuditAction::Declared { what: declared.declaration.subject.to_string(), by }
+            }
         };
         let version = record.content.version().unwrap_or_else(|| self.newest_version());
         let mut entry = self.entry(version, action, ticket);

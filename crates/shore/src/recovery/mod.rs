@@ -7,10 +7,13 @@ mod restore;
 mod second_place;
 mod withdrawals;
 
-use std::time::Duration;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use driftnet_base::{Time, seconds};
-use driftnet_release::Epoch;
+use driftnet_release::{Epoch, TrackName};
 use driftnet_store::Contents;
 
 pub use self::restore::notes_of_restore;
@@ -25,14 +28,16 @@ pub(crate) struct Recovery {
     /// Whether shore has compared records with a boat since the start.
     pub has_met_a_boat: bool,
     has_neighbours_since: Option<Time>,
-    /// Since when the second place may hold a later order than any that is known.
-    pub unsure_since: Option<Time>,
+    /// Since when the second place has gone unread.
+    unsure_since: Option<Time>,
     /// Some entries may be missing, so the next one must open a term.
     is_blind: bool,
     /// Of the last entry that the log had at the start.
     last_at_start: Option<Position>,
-    /// The log tells what the rotation that began this epoch withdrew.
-    withdrawals_logged: Epoch,
+    /// For each track, the log tells what the rotation that began this epoch withdrew.
+    withdrawals_logged: BTreeMap<TrackName, Epoch>,
+    /// The tracks whose rollouts have been begun or resumed in this run.
+    ordered: BTreeSet<TrackName>,
 }
 
 impl Recovery {
@@ -43,7 +48,8 @@ impl Recovery {
             unsure_since: contents.second_is_unread.then_some(now),
             is_blind: contents.second_is_unread,
             last_at_start: entries.last().map(Entry::position),
-            withdrawals_logged: Epoch::FIRST,
+            withdrawals_logged: BTreeMap::new(),
+            ordered: BTreeSet::new(),
         }
     }
 
@@ -54,10 +60,15 @@ impl Recovery {
         self.has_met_a_boat |= self.has_neighbours_since.is_some_and(|since| now - since >= patience);
     }
 
-    /// An order of this run outranks any that the second place may hold.
+    /// An order of this run outranks any that the second place may hold for its track.
     pub fn handle_committed(&mut self, entry: &Entry) {
         if matches!(entry.action, AuditAction::Began(_) | AuditAction::Resumed) {
-            self.unsure_since = None;
+            self.ordered.insert(entry.track);
         }
+    }
+
+    /// Since when the second place may hold a later order for this track than any that is known.
+    pub fn unsure_of(&self, track: TrackName) -> Option<Time> {
+        self.unsure_since.filter(|_| !self.ordered.contains(&track))
     }
 }

@@ -21,7 +21,7 @@ impl Shore {
         self.log.take_in(notes);
         self.state.follow(&self.log, &mut self.revision);
         if was_blank {
-            self.handle_blank_second();
+            self.on_each_track(Self::handle_blank_second);
         }
     }
 
@@ -30,9 +30,9 @@ impl Shore {
     pub(crate) fn handle_blank_second(&mut self) {
         // A new shore has used no other place.
         let Some(last_at_start) = self.recovery.last_at_start else { return };
-        self.recovery.is_blind = true;
-        let is_old = self.state.steering.switched_at() <= last_at_start;
-        if let Some(rollout) = self.state.rollout().filter(|it| is_old && !it.paused) {
+        self.recovery.is_blind |= self.track.is_default();
+        let is_old = self.state.track(self.track).steering.switched_at() <= last_at_start;
+        if let Some(rollout) = self.state.track(self.track).rollout().filter(|it| is_old && !it.paused) {
             self.pause(rollout.version, &Refusal::SecondPlaceBlank);
         }
     }
@@ -50,10 +50,10 @@ impl Shore {
 
     /// A write to the second place that was cut short can keep a rollback and lose its entry.
     pub(crate) fn log_lost_rollbacks(&mut self) {
-        let ledger = self.node.ledger();
+        let ledger = self.node.ledger_of(self.track);
         let rollbacks = ledger.records().filter(|it| matches!(it.content, Content::Rollback(_)));
         let is_lost = |&version: &Version| {
-            self.state.releases.of(version).is_some_and(|facts| !facts.is_rolled_back)
+            self.state.track(self.track).releases.of(version).is_some_and(|facts| !facts.is_rolled_back)
                 && ledger.release(version).is_some_and(|release| ledger.is_rolled_back(release))
         };
         let lost: BTreeSet<_> = rollbacks.filter_map(|it| it.content.version()).filter(is_lost).collect();
@@ -71,7 +71,7 @@ impl Shore {
 
     /// Whether shore knows enough of its orders to sign a stage by itself. It is an error once that has taken too long.
     pub(crate) fn knows_its_orders(&self) -> Result<bool, Refusal> {
-        match self.recovery.unsure_since {
+        match self.recovery.unsure_of(self.track) {
             Some(since) if self.now - since >= PATIENCE => Err(Refusal::SecondPlaceUnread),
             since => Ok(since.is_none()),
         }

@@ -8,14 +8,15 @@ use crate::{AuditAction, Shore};
 impl Shore {
     /// Call only while nothing is being saved. Returns whether it logged any.
     pub(crate) fn log_withdrawals(&mut self) -> bool {
-        let (ledger, releases) = (self.node.ledger(), &self.state.releases);
+        let (ledger, releases) = (self.node.ledger_of(self.track), &self.state.track(self.track).releases);
         let epoch = ledger.trust().epoch();
         // Until shore has compared records, a release may only be missing from an old disk.
-        if !self.recovery.has_met_a_boat || self.recovery.withdrawals_logged == epoch {
+        if !self.recovery.has_met_a_boat || self.recovery.withdrawals_logged.get(&self.track) == Some(&epoch)
+        {
             return false;
         }
         let Some(rotation) = rotation_into(ledger, epoch) else { return false };
-        self.recovery.withdrawals_logged = epoch;
+        self.recovery.withdrawals_logged.insert(self.track, epoch);
         let is_kept = |version| ledger.release(version).is_some_and(|it| it.epoch < epoch);
         let withdrawn = releases.all().filter_map(|(version, facts)| {
             (facts.exposure?.next_amendment? <= rotation && !is_kept(version)).then_some(version)
@@ -27,8 +28,13 @@ impl Shore {
 
     /// Whether this release has only taken the number of the one that the rollout was begun for.
     pub(crate) fn came_after_the_rollout(&self, release: &Release) -> bool {
-        let rotation = rotation_into(self.node.ledger(), release.epoch);
-        self.state.steering.next_amendment.zip(rotation).is_some_and(|(next, rotation)| next <= rotation)
+        let rotation = rotation_into(self.node.ledger_of(self.track), release.epoch);
+        self.state
+            .track(self.track)
+            .steering
+            .next_amendment
+            .zip(rotation)
+            .is_some_and(|(next, rotation)| next <= rotation)
     }
 }
 

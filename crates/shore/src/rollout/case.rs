@@ -30,7 +30,7 @@ impl Shore {
         prospect: Prospect,
         roster: &Roster,
     ) -> (verdict::Finding, Finding) {
-        let stages = drawn_stages(self.node.ledger().stages(release));
+        let stages = drawn_stages(self.node.ledger_of(self.track).stages(release));
         let boat = |id| {
             let report = self.reports.current(id);
             let runs = report.map_or(Runs::Older, |report| self.runs(release, report));
@@ -67,7 +67,7 @@ impl Shore {
     }
 
     fn runs(&self, release: &Release, report: &Report) -> Runs {
-        let ledger = self.node.ledger();
+        let ledger = self.node.ledger_of(self.track);
         let running = report.state.running.and_then(|version| ledger.release(version));
         // What a rolled-back version scores tells nothing of the weather.
         match report.runs(release.version) {

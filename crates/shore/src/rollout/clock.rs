@@ -9,6 +9,7 @@ use driftnet_node::Ledger;
 use driftnet_release::Epoch;
 use driftnet_release::verdict::Clock;
 
+#[derive(Clone)]
 pub(super) struct ShoreClock {
     started: Time,
     unix_s_at_start: u32,

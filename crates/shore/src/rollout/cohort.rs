@@ -5,9 +5,11 @@
 //! are not always the canaries. A boat chooses its place on the tour by the neighbour that it names, so the lots come
 //! from a secret: no boat can know which places will be drawn.
 
+use std::collections::BTreeMap;
+
 use driftnet_base::{Rng, UNREACHABLE};
 use driftnet_release::verdict::{Candidate, Clock, Order, Plan, Style, TooFewBoats, cohort_size, draw};
-use driftnet_release::{BitSet, BoatId, Hash, Record, Roster, Stage, Verified};
+use driftnet_release::{Audience, BitSet, BoatId, Hash, Record, Roster, Stage, Verified};
 
 use super::{Picks, Step, case};
 use crate::{
@@ -56,13 +58,15 @@ impl Wishes {
 impl Shore {
     /// Draws and signs a stage. It is not yet saved, or sent.
     pub(crate) fn sign_stage(&self, step: &Step) -> Result<Verified<Record>, Refusal> {
-        let (ledger, version, percent) = (self.node.ledger(), step.staging.version, step.staging.percent);
+        let (ledger, version, percent) =
+            (self.node.ledger_of(self.track), step.staging.version, step.staging.percent);
         let release = stageable(ledger, version)?;
         check_percent(percent)?;
         if percent < ledger.staged_percent(release) {
             return Err(Refusal::Narrower { version, percent: ledger.staged_percent(release) });
         }
-        let (key, roster) = (self.credentials.key(ledger)?, self.credentials.roster(ledger));
+        let key = self.credentials.key(ledger)?;
+        let (selection, roster) = self.audience(version, &step.staging.picks)?;
         let earlier = ledger.stages(release);
         let wishes = Wishes::of(&step.staging.picks, &roster, earlier)?;
         wishes.check_room(&roster, percent)?;
@@ -85,6 +89,8 @@ impl Shore {
         // A stage below 100% names its boats even if they are the whole fleet, so that it takes in no later enrolments.
         let named = || roster.boats.iter().map(|member| member.id.0).collect();
         let stage = Stage {
+            track: self.track,
+            audience: (!selection.is_everyone()).then(|| Box::new(Audience { selection, boats: named() })),
             release: release.id(),
             version,
             epoch: ledger.trust().epoch(),
@@ -100,7 +106,7 @@ impl Shore {
 
     /// Tells the station's log whom a new stage includes, and the audit log if that ends an exclusion.
     pub(crate) fn announce_cohort(&mut self, stage: &Stage) {
-        let mut included = self.credentials.roster(self.node.ledger()).boats;
+        let mut included = self.credentials.roster(self.node.ledger_of(self.track)).boats;
         included.retain(|member| stage.includes(member.id));
         let boats = included.iter().map(|member| member.id).collect();
         self.out.event(Event::Cohort {
@@ -117,15 +123,18 @@ impl Shore {
         }
     }
 
-    /// The boats in an order in which those behind one strait lie together. A boat on `hold` would not switch, so it is
-    /// drawn as late as one that shore cannot hear.
+    /// The boats in an order in which those of one kind, and among them those behind one strait, lie together. A boat on
+    /// `hold` would not switch, so it is drawn as late as one that shore cannot hear.
     fn tour(&self, boats: impl Iterator<Item = BoatId>, secret: [u8; 32]) -> Vec<Candidate> {
+        let (trust, mut kinds) = (self.node.ledgers().trust(), BTreeMap::new());
         let candidate = |id| {
+            let next_kind = kinds.len();
+            let kind = *kinds.entry(trust.labels_of(id)).or_insert(next_kind);
             let is_on_hold = self.reports.report(id).is_some_and(|report| report.health.is_held);
-            Candidate { id, is_heard: self.reports.heard(id, self.now) == Heard::Lately && !is_on_hold }
+            Candidate { id, kind, is_heard: self.reports.heard(id, self.now) == Heard::Lately && !is_on_hold }
         };
         let mut tour: Vec<_> = boats.map(candidate).collect();
-        tour.sort_by_cached_key(|candidate| self.way_out(candidate.id, secret));
+        tour.sort_by_cached_key(|candidate| (candidate.kind, self.way_out(candidate.id, secret)));
         tour
     }
 

@@ -10,6 +10,7 @@
 //! - `steering`: the next step of the rollout, and the end of a holdback.
 
 mod alarm;
+mod audience;
 mod case;
 mod clock;
 mod cohort;

@@ -7,7 +7,7 @@ use std::{
 
 use driftnet_node::Ledger;
 use driftnet_release::verdict::{self, Clock, Metric, Style, Widening, cohort_size, default_hold_back};
-use driftnet_release::{BoatId, Roster, Score, Stage, Version};
+use driftnet_release::{BoatId, Roster, Score, Selection, Stage, Version};
 use serde::{Deserialize, Serialize};
 
 use super::cohort::Wishes;
@@ -53,11 +53,13 @@ pub struct Watch {
     pub step_back: bool,
 }
 
-/// The operator's wishes, by name, for stages below 100%.
+/// The operator's wishes about who is staged. The names bear only on stages below 100%, and the labels on all.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Picks {
     pub pin: Vec<String>,
     pub exclude: Vec<String>,
+    #[serde(default)]
+    pub labels: Selection,
 }
 
 /// Boats that stay on their old version after the stage of 100%, so that a late fall can be told from weather.
@@ -151,11 +153,12 @@ impl Picks {
         Ok([pinned, excluded])
     }
 
-    /// A plan's names were checked when it began, so any that the fleet now lacks is of a boat that has been revoked.
+    /// A plan's names were checked when it began, so any that the fleet now lacks is of a boat that has been revoked
+    /// or relabelled.
     fn without_revoked(&self, roster: &Roster) -> Self {
         let enrolled: BTreeSet<_> = roster.boats.iter().map(|boat| &boat.name).collect();
         let keep = |names: &[String]| names.iter().filter(|name| enrolled.contains(name)).cloned().collect();
-        Self { pin: keep(&self.pin), exclude: keep(&self.exclude) }
+        Self { pin: keep(&self.pin), exclude: keep(&self.exclude), labels: self.labels.clone() }
     }
 }
 

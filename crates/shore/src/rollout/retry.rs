@@ -21,7 +21,7 @@ impl Shore {
         if !self.recovery.has_met_a_boat {
             return Err(Refusal::NotRecovered);
         }
-        let ledger = self.node.ledger();
+        let ledger = self.node.ledger_of(self.track);
         let (release, roster) = (stageable(ledger, version)?, self.credentials.roster(ledger));
         let ids: BTreeMap<_, _> = roster.boats.iter().map(|boat| (&boat.name, boat.id)).collect();
         let number = |name: &String| match ids.get(name) {

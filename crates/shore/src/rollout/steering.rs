@@ -46,7 +46,7 @@ impl Shore {
         if self.end_of_holdback().is_some_and(|step| self.advance(&step) == Ok(true)) {
             return;
         }
-        let Some(rollout) = self.state.rollout() else { return };
+        let Some(rollout) = self.state.track(self.track).rollout() else { return };
         let version = rollout.version;
         match self.next_move(rollout) {
             Some(Move::End(ending)) => self.audit(version, AuditAction::Ended(ending), None),
@@ -67,8 +67,8 @@ impl Shore {
         if let Some(ending) = self.cut_short(rollout.version) {
             return Some(Move::End(ending));
         }
-        let ledger = self.node.ledger();
-        let step_after = |percent| rollout.step_after(percent, &self.credentials.roster(ledger));
+        let ledger = self.node.ledger_of(self.track);
+        let step_after = |percent| rollout.step_after(percent, &self.audience_of(rollout));
         let Some((_, stage)) = ledger.on_trial().filter(|(staged, _)| staged.version == rollout.version)
         else {
             return if rollout.paused { None } else { step_after(0.0).map(Move::Sign) };
@@ -85,7 +85,7 @@ impl Shore {
             verdict::Verdict::TossAgain(widening)
                 if trial.wants_more_since.is_some_and(|since| self.now - since >= BEFORE_EXTRA_DRAW) =>
             {
-                Some(Move::Sign(rollout.extra_step(widening, &self.credentials.roster(ledger))))
+                Some(Move::Sign(rollout.extra_step(widening, &self.audience_of(rollout))))
             }
             _ => None,
         }
@@ -93,7 +93,7 @@ impl Shore {
 
     /// Why the rollout of this version cannot go on, whatever its verdict.
     fn cut_short(&self, version: Version) -> Option<Ending> {
-        let ledger = self.node.ledger();
+        let ledger = self.node.ledger_of(self.track);
         let release = ledger.live().find(|release| release.version == version);
         let Some(release) = release.filter(|release| !self.came_after_the_rollout(release)) else {
             return Some(Ending::RolledBack);
@@ -103,13 +103,13 @@ impl Shore {
         } else if ledger.on_trial().is_some_and(|(staged, _)| staged.version > version) {
             Some(Ending::Superseded)
         } else {
-            self.second_shore.is_in_charge_of(version).then_some(Ending::SecondShore)
+            self.second_shore.is_in_charge_of(self.track, version).then_some(Ending::SecondShore)
         }
     }
 
     /// The stage that takes in the boats that a version has held back, if that is due.
     fn end_of_holdback(&self) -> Option<Step> {
-        let under_way = self.state.rollout().map(|rollout| rollout.version);
+        let under_way = self.state.track(self.track).rollout().map(|rollout| rollout.version);
         let is_due = |stage: &&Stage| {
             let is_over = self.hold_back_left_s(stage) == Some(0) || under_way > Some(stage.version);
             !stage.plan.lots.held.is_empty()
@@ -117,7 +117,7 @@ impl Shore {
                 && under_way != Some(stage.version)
                 && self.judging.trial(stage).is_some_and(|trial| is_beyond_doubt(&trial.answer))
         };
-        let stage = self.node.ledger().staged().map(|(_, stage)| stage).find(is_due)?;
+        let stage = self.node.ledger_of(self.track).staged().map(|(_, stage)| stage).find(is_due)?;
         let watch = Watch::of(&stage.plan);
         Some(Step::by_hand(Staging {
             version: stage.version,

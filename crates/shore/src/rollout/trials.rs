@@ -3,13 +3,13 @@
 //! Shore judges the newest staged release, and every older live one that a boat in contact still runs. It acts on a
 //! verdict only once that is in the log, so the log explains every stage and every recall.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, mem, time::Duration};
 
 use driftnet_base::Time;
 use driftnet_release::verdict::{self, Alert, Clock, Reason, Rule};
 use driftnet_release::{BoatId, Release, ReleaseId, Report, Roster, Stage, Version};
 
-use super::{Finding, Verdict, alarm::Alarm, case::Prospect, clock::ShoreClock, scores::Scores};
+use super::{Finding, Verdict, alarm::Alarm, audience, case::Prospect, clock::ShoreClock, scores::Scores};
 use crate::{AuditAction, Heard, LATELY, Shore, orders::REST};
 
 /// How many releases with one number are judged. A thief can sign thousands, and a rollback takes them all.
@@ -57,6 +57,16 @@ impl Judging {
             scores: Scores::default(),
             attempt: None,
         }
+    }
+
+    pub fn for_another_track(&self) -> Self {
+        Self { clock: self.clock.clone(), trials: Vec::new(), scores: Scores::default(), attempt: None }
+    }
+
+    /// Boats take one clock from shore's lists, so every track must date its stages by that one.
+    pub fn swap_all_but_the_clock(&mut self, other: &mut Self) {
+        mem::swap(self, other);
+        mem::swap(&mut self.clock, &mut other.clock);
     }
 
     /// For a shore that leaves the verdict to another.
@@ -119,12 +129,12 @@ impl Shore {
 
     /// Takes a new look at every release that is watched.
     pub(crate) fn judge(&mut self) {
-        self.judging.clock.keep_up_with(self.node.ledger(), self.now);
-        let roster = self.credentials.roster(self.node.ledger());
+        self.judging.clock.keep_up_with(self.node.ledger_of(self.track), self.now);
+        let roster = self.credentials.roster(self.node.ledger_of(self.track));
         let mut trials: Vec<_> = self
             .watched(&roster)
             .into_iter()
-            .map(|(release, stage)| self.look(release, stage, &roster))
+            .map(|(release, stage)| self.look(release, stage, &audience::among(&roster, stage)))
             .collect();
         for (place, trial) in trials.iter_mut().enumerate() {
             if trial.is_news(self.now, place == 0, self.audit_rest()) {
@@ -145,7 +155,7 @@ impl Shore {
             Some(before) => before.was_healthy || before.verdict() == Some(Verdict::Healthy),
             None => in_log.is_some_and(|finding| finding.verdict == Verdict::Healthy),
         };
-        let rollout = self.state.rollout().filter(|it| it.version == release.version);
+        let rollout = self.state.track(self.track).rollout().filter(|it| it.version == release.version);
         let next_percent =
             rollout.filter(|it| it.runs_itself()).and_then(|it| it.percent_after(stage.percent));
         let in_transit_until = if self.is_in_transit(release, roster) {
@@ -191,7 +201,7 @@ impl Shore {
 
     /// The last verdict in the log on the stage's version, if that was at the same share.
     fn logged_finding(&self, stage: &Stage) -> Option<&Finding> {
-        match &self.state.releases.last_verdict(stage.version)?.action {
+        match &self.state.track(self.track).releases.last_verdict(stage.version)?.action {
             AuditAction::Judged { percent, finding } if *percent == stage.percent => Some(finding),
             _ => None,
         }
@@ -202,7 +212,7 @@ impl Shore {
         let heard = roster.boats.iter().filter(|it| self.reports.heard(it.id, self.now) == Heard::Lately);
         let in_use: BTreeSet<_> =
             heard.filter_map(|it| self.reports.report(it.id)).flat_map(versions_in_use).collect();
-        let mut staged = self.node.ledger().staged();
+        let mut staged = self.node.ledger_of(self.track).staged();
         let newest = staged.next();
         let watched: Vec<_> =
             newest.into_iter().chain(staged.filter(|(it, _)| in_use.contains(&it.version))).collect();
@@ -212,7 +222,9 @@ impl Shore {
 
     /// A live version that has been found sick. Its trial ends, so that it is judged afresh should signing fail.
     pub(super) fn take_sick(&mut self) -> Option<Version> {
-        let is_live = |trial: &Trial| self.node.ledger().live().any(|release| release.id() == trial.release);
+        let is_live = |trial: &Trial| {
+            self.node.ledger_of(self.track).live().any(|release| release.id() == trial.release)
+        };
         let trials = &mut self.judging.trials;
         let version = trials.iter().find(|it| it.verdict() == Some(Verdict::Sick) && is_live(it))?.version;
         trials.retain(|trial| trial.version != version);

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use driftnet_release::Version;
+use driftnet_release::{TrackName, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{AuditAction, Author, Entry};
@@ -21,6 +21,15 @@ struct Branch {
     is_behind: bool,
     /// The versions that the operator has rolled back meanwhile, and whether each number has been published here since.
     rollbacks: BTreeMap<Version, bool>,
+    /// The same for the tracks besides the default one.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    on_tracks: BTreeMap<TrackName, BTreeMap<Version, bool>>,
+}
+
+impl Branch {
+    fn rollbacks_on(&mut self, track: TrackName) -> &mut BTreeMap<Version, bool> {
+        if track.is_default() { &mut self.rollbacks } else { self.on_tracks.entry(track).or_default() }
+    }
 }
 
 impl Branches {
@@ -31,16 +40,20 @@ impl Branches {
         for parent in term.parents.iter().copied().chain(first_term).filter_map(|id| self.0.remove(&id)) {
             inherited.is_behind |= parent.is_behind;
             inherited.rollbacks.extend(parent.rollbacks);
+            parent.on_tracks.into_iter().for_each(|(track, its)| inherited.rollbacks_on(track).extend(its));
         }
         let branch = self.0.entry(term.id).or_insert(inherited);
         match entry.action {
             AuditAction::Restored => branch.is_behind = true,
             AuditAction::CaughtUp => *branch = Branch::default(),
             AuditAction::RolledBack { by: Author::Operator } if branch.is_behind => {
-                branch.rollbacks.insert(entry.version, false);
+                branch.rollbacks_on(entry.track).insert(entry.version, false);
             }
-            AuditAction::Published { by: Author::Operator } => {
-                branch.rollbacks.entry(entry.version).and_modify(|is_published| *is_published = true);
+            AuditAction::Published { by: Author::Operator } if branch.is_behind => {
+                branch
+                    .rollbacks_on(entry.track)
+                    .entry(entry.version)
+                    .and_modify(|is_published| *is_published = true);
             }
             _ => {}
         }
@@ -59,10 +72,13 @@ impl Branches {
     }
 
     /// What the operator has rolled back while shore was behind, and whether that number has been published here since.
-    pub fn blind_rollbacks(&self) -> impl Iterator<Item = (Version, bool)> {
+    pub fn blind_rollbacks(&self, track: TrackName) -> impl Iterator<Item = (Version, bool)> {
         self.0
             .values()
-            .flat_map(|branch| &branch.rollbacks)
+            .filter_map(
+                move |it| if track.is_default() { Some(&it.rollbacks) } else { it.on_tracks.get(&track) },
+            )
+            .flatten()
             .map(|(&version, &published)| (version, published))
     }
 

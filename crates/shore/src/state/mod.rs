@@ -10,10 +10,10 @@ mod steering;
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::LazyLock};
 
 use bytes::Bytes;
-use driftnet_release::Version;
+use driftnet_release::{TrackName, Version};
 use serde::{Deserialize, Serialize};
 
 pub use self::releases::PastRollback;
@@ -38,6 +38,10 @@ pub(crate) struct State {
     pub without_fallback: WithoutFallback,
     /// The last few, oldest first.
     pub deliveries: Vec<PastDelivery>,
+    /// The fields above are the default track's. Each other track has a state of its own here, without `applied` and
+    /// `branches`, which are about the whole log.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    tracks: BTreeMap<TrackName, Self>,
 }
 
 /// What the operator's tools need of the state. Unlike the audit log that they are shown, it outlasts archiving.
@@ -69,12 +73,35 @@ impl State {
     }
 
     pub fn apply(&mut self, entry: &Entry) {
-        use AuditAction::*;
         if let Some(snapshot) = &entry.basis.snapshot {
             self.take_in(snapshot);
         }
         self.applied += 1;
         self.branches.apply(entry);
+        if !entry.track.is_default() {
+            self.tracks.entry(entry.track).or_default();
+        }
+        if entry.bears_on(TrackName::DEFAULT) {
+            self.apply_to_track(entry);
+        }
+        let tracks = self.tracks.iter_mut().filter(|(track, _)| entry.bears_on(**track));
+        tracks.for_each(|(_, state)| state.apply_to_track(entry));
+    }
+
+    /// The state of one track.
+    pub fn track(&self, track: TrackName) -> &Self {
+        static NO_ENTRIES: LazyLock<State> = LazyLock::new(State::default);
+        if track.is_default() { self } else { self.tracks.get(&track).unwrap_or(&NO_ENTRIES) }
+    }
+
+    /// The rollouts that are under way, on all tracks.
+    pub fn rollouts(&self) -> impl Iterator<Item = (TrackName, &Rollout)> {
+        let tracks = [TrackName::DEFAULT].into_iter().chain(self.tracks.keys().copied());
+        tracks.filter_map(|track| Some((track, self.track(track).rollout()?)))
+    }
+
+    fn apply_to_track(&mut self, entry: &Entry) {
+        use AuditAction::*;
         self.steering.apply(entry);
         self.releases.apply(entry);
         if matches!(entry.action, Began(_) | Staged { by: Author::Operator, .. }) {
@@ -118,9 +145,16 @@ impl State {
     /// some came too late for it, and this state is the better one. The latest order counts, whichever of the two has it.
     fn take_in(&mut self, snapshot: &Self) {
         let steering = self.steering.merged_with(&snapshot.steering);
+        let merged = |&track: &TrackName| {
+            (track, self.track(track).steering.merged_with(&snapshot.track(track).steering))
+        };
+        let of_tracks: Vec<_> = self.tracks.keys().chain(snapshot.tracks.keys()).map(merged).collect();
         if snapshot.applied >= self.applied {
             *self = Self { branches: self.branches.updated_by(&snapshot.branches), ..snapshot.clone() };
         }
         self.steering = steering;
+        for (track, steering) in of_tracks {
+            self.tracks.entry(track).or_default().steering = steering;
+        }
     }
 }

@@ -181,7 +181,10 @@ fn a_fork_pauses_the_rollout_and_keeps_a_restore_open_whichever_branch_sorts_las
         restored.write(2, AuditAction::Rejoined);
         let branches = &restored.state.branches;
         assert!(restored.is_paused() && !branches.is_forked() && branches.awaits_catching_up());
-        assert_eq!(BTreeSet::from_iter(branches.blind_rollbacks()), [(Version(3), false)].into());
+        assert_eq!(
+            BTreeSet::from_iter(branches.blind_rollbacks(TrackName::DEFAULT)),
+            [(Version(3), false)].into()
+        );
     }
 }
 

@@ -7,9 +7,9 @@ use crate::{Author, Shore};
 impl Shore {
     /// The newest version that was rolled back or withdrawn, and not by the operator here, until the fleet has moved on.
     pub(crate) fn recalled(&self) -> Option<Version> {
-        let ledger = self.node.ledger();
+        let ledger = self.node.ledger_of(self.track);
         let on_trial = ledger.on_trial().map(|(release, _)| release.version);
-        let alerts = self.state.releases.all().filter(|&(version, facts)| {
+        let alerts = self.state.track(self.track).releases.all().filter(|&(version, facts)| {
             facts.recall.is_some_and(|recall| match ledger.release(version) {
                 // A shore that is catching up hears of old rollbacks, which are no news.
                 Some(release) => {

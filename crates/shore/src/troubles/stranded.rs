@@ -17,15 +17,15 @@ impl Shore {
             self.reports.report(boat.id).is_some_and(|it| it.state.running == Some(release.version))
         };
         self.node.has_at_hand(release)
-            || self.credentials.roster(self.node.ledger()).boats.iter().any(runs_it)
+            || self.credentials.roster(self.node.ledger_of(self.track)).boats.iter().any(runs_it)
     }
 
     /// Call at each look.
     pub(crate) fn watch_for_lost_bytes(&mut self) {
-        let ledger = self.node.ledger();
+        let ledger = self.node.ledger_of(self.track);
         let on_trial = ledger.on_trial().map(|(release, _)| release);
         // The boats outside that stage are to run this one.
-        let for_all = ledger.live().find(|release| ledger.staged_percent(release) == 100.0);
+        let for_all = ledger.live().find(|release| ledger.is_staged_for_all(release));
         // Every boat has the factory version.
         let damaged = ledger.live().filter(|it| it.version != Version::FACTORY && self.node.is_damaged(it));
         let needed = on_trial.into_iter().chain(for_all).chain(damaged);
@@ -41,7 +41,7 @@ impl Shore {
 
     /// For an order that would have boats fetch this version. Any other fault in it is found later.
     pub(crate) fn check_not_cleared(&self, version: Version) -> Result<(), Refusal> {
-        match stageable(self.node.ledger(), version) {
+        match stageable(self.node.ledger_of(self.track), version) {
             Ok(_) if self.node.awaits_spares() => Ok(()),
             Ok(release) if !self.node.is_in_demand(release) && !self.is_known_to_exist(release) => {
                 Err(Refusal::ClearedAway(version))
@@ -53,10 +53,10 @@ impl Shore {
     /// A rotation keeps only the stages in the export that it was made from, and shore may have gone on since. It does
     /// not sign them again by itself: the rotation may be meant to stop whoever ordered them.
     pub(crate) fn voided_stage(&self) -> Option<Alert> {
-        let ledger = self.node.ledger();
+        let ledger = self.node.ledger_of(self.track);
         let on_trial = ledger.on_trial().map(|(release, _)| release.version);
         let is_narrowed = |release: &&Release| {
-            let facts = self.state.releases.of(release.version);
+            let facts = self.state.track(self.track).releases.of(release.version);
             release.epoch < ledger.trust().epoch()
                 && facts.is_some_and(|it| it.staged_here_before_amendment > ledger.staged_percent(release))
         };

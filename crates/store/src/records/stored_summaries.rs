@@ -6,7 +6,7 @@ mod fleet;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use driftnet_release::Direct;
+use driftnet_release::{Direct, TrackName};
 
 use self::fleet::{Fleet, noise, one_file, stored_summary};
 use super::{Entry, encode};
@@ -33,7 +33,12 @@ fn one_in_any_place_forbids_its_versions_even_after_the_log_is_compacted() {
                 Store::open_with(disk.clone(), Arc::new(Direct), None, remembered).unwrap();
             assert!(contents.must_not_run(&second) && !contents.must_not_run(&fleet.factory.release));
             let records = vec![fleet.stage(&second, 100.0)];
-            store.run(Job::Forget(Past { records, before: fleet.factory.release.version, kept: Vec::new() }));
+            store.run(Job::Forget(Past {
+                track: TrackName::DEFAULT,
+                records,
+                before: fleet.factory.release.version,
+                kept: Vec::new(),
+            }));
         }
     }
 }

@@ -68,15 +68,15 @@ pub fn outcome(done: Done) -> Result<(), JobError> {
     match done {
         Done::Encode(_, result) => result.map(drop),
         Done::SaveOrders(result)
-        | Done::SaveMeasurements(result)
-        | Done::SaveStarts(result)
-        | Done::SaveSlowestLoad(result)
+        | Done::SaveMeasurements(_, result)
+        | Done::SaveStarts(_, result)
+        | Done::SaveSlowestLoad(_, result)
         | Done::SaveRecords(_, result)
         | Done::Assemble(_, result)
         | Done::Mark(_, _, result) => result,
         Done::SaveDelta(_, result) | Done::Build(_, result) => result,
         Done::Archive(result) | Done::Forget(result) | Done::SaveSecond(_, result) => result,
-        Done::Verify(_, result) | Done::VerifyFactory(result) | Done::Scrub(_, result) => result.map(drop),
+        Done::Verify(_, result) | Done::VerifyFactory(_, result) | Done::Scrub(_, result) => result.map(drop),
         Done::Offer(_, result)
         | Done::Swap(_, result)
         | Done::Unlink(_, result)

@@ -44,7 +44,7 @@ pub fn time(second: u32) -> Time {
 }
 
 pub fn tour(size: usize) -> Vec<Candidate> {
-    (1..=size as u16).map(|number| Candidate { id: BoatId(number), is_heard: true }).collect()
+    (1..=size as u16).map(|number| Candidate { kind: 0, id: BoatId(number), is_heard: true }).collect()
 }
 
 impl Fleet {

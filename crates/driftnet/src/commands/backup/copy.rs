@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use driftnet_store::{AUDIT, CHUNKS, CURRENT, RECORDS, VERSIONS};
+use driftnet_store::{AUDIT, CHUNKS, RECORDS, VERSIONS, current_link};
 
 use crate::{files, identity, web};
 
@@ -89,7 +89,8 @@ impl Walk<'_> {
         let target = fs::read_link(from)?;
         let is_in_versions = |path: &Path| matches!(path.components().collect::<Vec<_>>()[..], [folder, Component::Normal(_)] if folder.as_os_str() == VERSIONS);
         let is_link = |path: &Path| path.extension().is_some_and(|ending| ending == "link");
-        let is_in_place = place == Path::new(CURRENT) || is_in_versions(place) && is_link(place);
+        let track = place.to_str().and_then(|name| name.split_once('@')?.1.parse().ok()).unwrap_or_default();
+        let is_in_place = place == current_link(track) || is_in_versions(place) && is_link(place);
         if !is_in_place || !is_in_versions(&target) || is_link(&target) {
             bail!(
                 "it is a link to {}, which Driftnet did not make; see who did, and remove it",

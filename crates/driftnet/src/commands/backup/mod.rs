@@ -21,7 +21,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use driftnet_node::Ledger;
 use driftnet_release::{BoatId, Part, role};
-use driftnet_store::{Done, Job, RECORDS, RealDisk, Remembered, Scrub};
+use driftnet_store::{Contents, Done, Job, RECORDS, RealDisk, Remembered, Scrub};
 use serde_json::json;
 
 use super::{
@@ -33,6 +33,7 @@ use crate::{
     data::{self, Data},
     files::{self, DraftFolder},
     identity,
+    status::words,
 };
 
 /// For a second place that may hang.
@@ -43,7 +44,7 @@ pub struct Backup {
     /// The folder to make. It will hold shore's keys
     folder: PathBuf,
     #[command(flatten)]
-    station: StationArgs,
+    pub(super) station: StationArgs,
 }
 
 impl Backup {
@@ -104,12 +105,14 @@ impl Restore {
         draft.finish()?;
         let mut text =
             format!("Restored {}. Stop any other shore, then run `driftnet shore` there.", summary(&data));
-        if let Some(version) = paused {
+        for (track, version) in &paused {
             text += &format!(
                 "\nThe rollout of version {version} is paused, since it may have been stopped after the backup. \
-                 `driftnet rollout {version} resume` goes on with it."
+                 `driftnet rollout {version} resume{}` goes on with it.",
+                track.flag()
             );
         }
+        let paused = paused.iter().find_map(|(track, version)| track.is_default().then_some(version));
         format.tell(json!({ "shore": self.out.to_string_lossy(), "paused": paused }), text)
     }
 }
@@ -150,15 +153,23 @@ fn verify(copy: &Path, remembered: Remembered) -> Result<Data> {
     identity::check(&copy.join(config::IDENTITY), BoatId::SHORE, &contents.trust)?;
     // Some may have been only in the second place.
     carry_out(&data, Job::SaveRecords(contents.records.clone()))?;
-    for release in contents.built.iter().filter(|release| !contents.is_rolled_back(release)) {
-        carry_out(&data, Job::Verify(release.clone()))
-            .with_context(|| format!("the model of version {} is damaged", release.version))?;
-    }
-    for (release, chunks) in &contents.deltas {
-        carry_out(&data, Job::Scrub(Scrub::Chunks(release.clone(), Part::Delta, chunks.clone())))
-            .with_context(|| format!("the delta of version {} is damaged", release.version))?;
+    for contents in contents.of_each_track() {
+        verify_track(&data, contents)?;
     }
     Ok(data)
+}
+
+fn verify_track(data: &Data, contents: &Contents) -> Result<()> {
+    let track = words::of_track(contents.factory.track());
+    for release in contents.built.iter().filter(|release| !contents.is_rolled_back(release)) {
+        carry_out(data, Job::Verify(release.clone()))
+            .with_context(|| format!("the model of version {}{track} is damaged", release.version))?;
+    }
+    for (release, chunks) in &contents.deltas {
+        carry_out(data, Job::Scrub(Scrub::Chunks(release.clone(), Part::Delta, chunks.clone())))
+            .with_context(|| format!("the delta of version {}{track} is damaged", release.version))?;
+    }
+    Ok(())
 }
 
 /// A shore that has never run has no log yet. It has no version but the factory's either, with its spare link.

@@ -2,7 +2,7 @@
 // one says, and which orders are on offer.
 
 import { showBoats } from "./boats.js";
-import { $, TIME, count, el, fill, sentence, span } from "./common.js";
+import { $, TIME, count, dot, el, fill, sentence, span } from "./common.js";
 import { showDelivery } from "./delivery.js";
 import { showMap } from "./map.js";
 import { credentials, showOffers, withdrawOffers } from "./orders.js";
@@ -17,6 +17,17 @@ let shownAt = null;
 
 function showTotals({ totals }) {
   fill($("#totals"), totals.map(({ tone, boats, text }) => el("span", el(tone ? `b.${tone}` : "b", count(boats)), ` ${text}`)));
+}
+
+/** Each track is a page of its own, so an open question can never pass from one track to another. */
+function showTracks({ track, tracks }) {
+  const tab = ({ name, tone, text }) => {
+    const link = Object.assign(el("a", dot(tone), el("b", name), el("span.faint", text)), { href: `?track=${name}`, title: text });
+    if (name === track) link.setAttribute("aria-current", "page");
+    return link;
+  };
+  $("#tracks").hidden = tracks.length < 2;
+  fill($("#tracks"), tracks.map(tab));
 }
 
 function showAudit({ audit }) {
@@ -34,7 +45,8 @@ function showLink(tone, text) {
 
 async function ask() {
   try {
-    const reply = await fetch("fleet", { headers: credentials(), signal: AbortSignal.timeout(PATIENCE_MS) });
+    const reply = await fetch(`fleet${location.search}`, { headers: credentials(), signal: AbortSignal.timeout(PATIENCE_MS) });
+    if ([400, 404].includes(reply.status)) return { refusal: await reply.text() };
     return { fleet: await reply.json(), mayOrder: reply.headers.get("Driftnet-May-Order") === "true" };
   } catch {
     return {};
@@ -42,16 +54,16 @@ async function ask() {
 }
 
 async function refresh() {
-  const { fleet, mayOrder } = await ask();
+  const { fleet, mayOrder, refusal } = await ask();
   setTimeout(refresh, REFRESH_MS);
   document.body.classList.toggle("stale", !fleet);
   if (!fleet) {
     const age = shownAt ? `. This picture is ${span((Date.now() - shownAt) / 1000)} old` : "";
-    showLink("trouble", `Shore does not answer${age}`);
+    showLink("trouble", refusal ? sentence(refusal) : `Shore does not answer${age}`);
     return withdrawOffers("No order can be given while shore does not answer.");
   }
   shownAt = Date.now();
-  [showTotals, showRecall, showRollout, showHealth, showDelivery, showBoats, showMap, showAudit].forEach((show) => show(fleet));
+  [showTracks, showTotals, showRecall, showRollout, showHealth, showDelivery, showBoats, showMap, showAudit].forEach((show) => show(fleet));
   showLink(mayOrder ? "newest" : "warning", mayOrder ? "Live" : "View only");
   if (mayOrder) return showOffers(fleet.offers);
   const restarted = credentials().Authorization ? "Shore has restarted since this address was printed. " : "";

@@ -15,7 +15,7 @@ let asked = null;
 export function credentials() {
   if (location.hash) {
     sessionStorage.setItem("token", location.hash.slice(1));
-    history.replaceState(null, "", location.pathname);
+    history.replaceState(null, "", location.pathname + location.search);
   }
   const token = sessionStorage.getItem("token");
   return token ? { Authorization: `Bearer ${token}` } : {};
@@ -29,7 +29,7 @@ async function send(order) {
   const operator = String.fromCharCode(...new TextEncoder().encode(name));
   const headers = { ...credentials(), "Content-Type": "application/json", "Driftnet-Operator": operator };
   try {
-    const reply = await fetch("order", { method: "POST", headers, body: JSON.stringify(order) });
+    const reply = await fetch(`order${location.search}`, { method: "POST", headers, body: JSON.stringify(order) });
     const warning = reply.headers.get("Driftnet-Warning");
     if (reply.ok) return warning ? ["warning", warning] : ["newest", "Done."];
     const reason = await reply.text();

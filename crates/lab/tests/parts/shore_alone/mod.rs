@@ -386,8 +386,8 @@ impl ShoreAlone {
                     Output::Submitted { ticket, result } => {
                         self.answers.push((ticket, result.map_err(|it| it.to_string())))
                     }
-                    Output::Event(Event::Audit { entry }) => self.logged.push(entry.action),
-                    Output::Event(Event::Cohort { percent, boats, .. }) => {
+                    Output::Event(_, Event::Audit { entry }) => self.logged.push(entry.action),
+                    Output::Event(_, Event::Cohort { percent, boats, .. }) => {
                         self.cohorts.push((percent, boats.into_iter().collect()));
                     }
                     _ => {}
@@ -433,7 +433,7 @@ fn start(disk: &Arc<MemoryDisk>, now: Duration, credentials: Credentials) -> (St
         licence: Licence { station: BoatId::SHORE, key: key(0).public() }.sign(&FLEET.root, &FLEET.trust),
         frame_key: FrameKey([0; 32]),
         radio: Radio { kind: RadioKind::Links, bits_per_second: 2_000_000, share: 1.0 },
-        sample_every: None,
+        sample_every: Default::default(),
         retention: Retention {
             releases: MOST_RELEASES,
             audit_volumes: VOLUMES_KEPT.try_into().unwrap(),

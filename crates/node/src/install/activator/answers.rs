@@ -68,7 +68,7 @@ impl Activator {
         self.detector.handle_loaded(now, &change.release);
         self.silence.note_loaded();
         if let Some(seconds) = self.waits.note_load(now - change.step_began) {
-            out.job(Job::SaveSlowestLoad(seconds));
+            out.job(Job::SaveSlowestLoad(out.track, seconds));
         }
         (self.refuses, self.waits.failures) = (None, 0);
         if change.forward {

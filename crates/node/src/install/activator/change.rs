@@ -61,7 +61,7 @@ impl Change {
 }
 
 pub(super) fn verification(release: &Release) -> Job {
-    if release.version == Version::FACTORY { Job::VerifyFactory } else { Job::Verify(release.clone()) }
+    if release.is_factory() { Job::VerifyFactory(release.clone()) } else { Job::Verify(release.clone()) }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]

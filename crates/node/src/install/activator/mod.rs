@@ -379,7 +379,7 @@ impl Activator {
             }
             // Verifying the factory version may repair it, long before a build would have its turn.
             None if self.detector.time_gone(now).is_some() && is_due => {
-                self.begin(now, out, ledger.trust().factory(), false, Step::Verify);
+                self.begin(now, out, ledger.factory(), false, Step::Verify);
             }
             _ => {}
         }

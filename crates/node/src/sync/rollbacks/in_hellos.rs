@@ -7,13 +7,13 @@
 use std::collections::VecDeque;
 
 use driftnet_base::crowd;
-use driftnet_release::{Content, Epoch, Version};
+use driftnet_release::{Content, Epoch, Record, Verified, Version};
 
 use crate::{
-    ledger::Ledger,
+    ledger::{Ledger, Ledgers},
     link::{Class, Link},
     sync::{HELLO_PERIOD, is_level, replies},
-    wire::{self, Message, Piece},
+    wire::{self, Message, Piece, RecordTag},
 };
 
 /// Where air is short, only one hello in so many has an older rollback. Each that is new to a boat makes it wait 20 s
@@ -31,8 +31,8 @@ pub(in crate::sync) struct InHellos {
     /// Places in the two cycles. Each starts at random, so that neighbours send different records.
     next_older: usize,
     next_piece: usize,
-    /// The rolled-back versions that a neighbour says it has, and how many more times each is to go. Longest waiting first.
-    asked: VecDeque<(Version, u8)>,
+    /// The rollbacks of versions that a neighbour says it has, and how many more times each is to go. Longest waiting first.
+    asked: VecDeque<(RecordTag, u8)>,
 }
 
 impl InHellos {
@@ -42,25 +42,29 @@ impl InHellos {
     }
 
     /// Half of the places go to the newest rollbacks, and the other half to the rest in turn.
-    pub fn fill(&mut self, link: &Link, ledger: &Ledger, hello: &mut Vec<Message>) {
+    pub fn fill(&mut self, link: &Link, ledgers: &Ledgers, hello: &mut Vec<Message>) {
         self.hellos = (self.hellos + 1) % HELLOS_TO_A_TURN;
-        let (places, all) = (self.places(link, ledger, hello), Vec::from_iter(ledger.rolled_back_versions()));
+        let (places, all) = (self.places(link, ledgers, hello), ledgers.rollbacks());
         let (newest, older) = all.split_at(places.div_ceil(2).min(all.len()));
         let turns = (places / 2).min(older.len());
         let in_turn = older.iter().cycle().skip(self.next_older % older.len().max(1)).take(turns);
         self.next_older += turns;
-        for &version in newest.iter().chain(in_turn) {
-            add(hello, ledger, version);
+        for rollback in newest.iter().chain(in_turn) {
+            add(hello, ledgers, rollback);
         }
     }
 
     /// How many rollbacks this hello has room for in the hellos' share of the air.
-    fn places(&self, link: &Link, ledger: &Ledger, hello: &[Message]) -> usize {
-        let Some(newest) = ledger.newest_rollback() else { return 0 };
+    fn places(&self, link: &Link, ledgers: &Ledgers, hello: &[Message]) -> usize {
+        let Some(newest) = ledgers.iter().find_map(Ledger::newest_rollback) else { return 0 };
         let (hello_len, rollback_len) =
-            (wire::size(hello), wire::size(&[replies::piece(ledger, newest, 0)]) - wire::size(&[]));
+            (wire::size(hello), wire::size(&[replies::piece(ledgers, newest, 0)]) - wire::size(&[]));
         // A few boats that agree may sail together for weeks, so they repeat only what a boat could still be about to run.
-        let wanted = if is_level(link, ledger) { 2 * since_the_last_rollout(ledger) } else { MOST };
+        let wanted = if is_level(link, ledgers) {
+            2 * ledgers.iter().map(since_the_last_rollout).sum::<usize>()
+        } else {
+            MOST
+        };
         let has_air = |&places: &usize| {
             link.egress.period(link.now, Class::Hello, hello_len + places * rollback_len) <= HELLO_PERIOD / 2
         };
@@ -76,23 +80,24 @@ impl InHellos {
 
     /// For the hello that goes with an inventory. A neighbour under a hidden sender's symbols hears few frames, so one must
     /// be enough, with no exchange.
-    pub fn add_newest(ledger: &Ledger, frame: &mut Vec<Message>) {
-        if let Some(newest) = ledger.rolled_back_versions().next() {
-            add(frame, ledger, newest);
+    pub fn add_newest(ledgers: &Ledgers, frame: &mut Vec<Message>) {
+        for newest in ledgers.iter().filter_map(Ledger::newest_rollback) {
+            add(frame, ledgers, newest);
         }
     }
 
-    /// A neighbour says that it has this version, which is rolled back.
-    pub fn note_asked(&mut self, version: Version) {
-        match self.asked.iter_mut().find(|(asked, _)| *asked == version) {
+    /// A neighbour says that it has the version that this rollback forbids.
+    pub fn note_asked(&mut self, rollback: RecordTag) {
+        match self.asked.iter_mut().find(|(asked, _)| *asked == rollback) {
             Some((_, left)) => *left = REPEATS,
-            None => self.asked.push_back((version, REPEATS)),
+            None => self.asked.push_back((rollback, REPEATS)),
         }
     }
 
     /// Adds the rollbacks that neighbours have asked for, as many as fit.
-    pub fn add_asked(&mut self, ledger: &Ledger, frame: &mut Vec<Message>) {
-        let sent = self.asked.iter().take_while(|&&(version, _)| add(frame, ledger, version)).count();
+    pub fn add_asked(&mut self, ledgers: &Ledgers, frame: &mut Vec<Message>) {
+        let asked = self.asked.iter().map(|&(tag, _)| ledgers.record(tag));
+        let sent = asked.take_while(|rollback| rollback.is_none_or(|it| add(frame, ledgers, it))).count();
         self.asked.iter_mut().take(sent).for_each(|(_, left)| *left -= 1);
         self.asked.rotate_left(sent);
         self.asked.retain(|&(_, left)| left > 0);
@@ -100,28 +105,28 @@ impl InHellos {
 
     /// Now and then, the next piece of the amendments up to the last rotation. A boat that has missed a rotation, and cannot
     /// ask for it, could otherwise verify no later rollback.
-    pub fn amendment_piece(&mut self, link: &mut Link, ledger: &Ledger) -> Option<Message> {
-        if ledger.trust().epoch() == Epoch::FIRST
-            || ledger.newest_rollback().is_none()
+    pub fn amendment_piece(&mut self, link: &mut Link, ledgers: &Ledgers) -> Option<Message> {
+        if ledgers.trust().epoch() == Epoch::FIRST
+            || ledgers.iter().all(|ledger| ledger.newest_rollback().is_none())
             || link.egress.has_control_slots()
             || !crowd::speaks(&mut link.rng, AMENDMENT_PIECES, link.neighbours.count() + 1)
         {
             return None;
         }
-        let amendments = ledger.amendments();
+        let amendments = ledgers.amendments();
         let rotates =
             |content: &Content| matches!(content, Content::Amendment(it) if it.change.rotation().is_some());
         let needed = &amendments[..=amendments.iter().rposition(|record| rotates(&record.content))?];
         let mut pieces =
             needed.iter().flat_map(|&record| (0..Piece::count(record)).map(move |number| (record, number)));
         self.next_piece = (self.next_piece + 1) % pieces.clone().count();
-        pieces.nth(self.next_piece).map(|(record, number)| replies::piece(ledger, record, number))
+        pieces.nth(self.next_piece).map(|(record, number)| replies::piece(ledgers, record, number))
     }
 }
 
-/// Adds that version's rollback. Returns false if the frame has no room for it.
-fn add(frame: &mut Vec<Message>, ledger: &Ledger, version: Version) -> bool {
-    frame.extend(ledger.rollback_of(version).map(|record| replies::piece(ledger, record, 0)));
+/// Adds the rollback. Returns false if the frame has no room for it.
+fn add(frame: &mut Vec<Message>, ledgers: &Ledgers, rollback: &Verified<Record>) -> bool {
+    frame.push(replies::piece(ledgers, rollback, 0));
     let fits = wire::fits(frame);
     if !fits {
         frame.pop();
@@ -131,7 +136,7 @@ fn add(frame: &mut Vec<Message>, ledger: &Ledger, version: Version) -> bool {
 
 /// How many rollbacks are of versions after the newest that every boat is to run.
 fn since_the_last_rollout(ledger: &Ledger) -> usize {
-    let for_all = ledger.staged().find(|(_, stage)| stage.boats.is_none());
+    let for_all = ledger.staged().find(|(_, stage)| stage.is_for_all());
     let settled = for_all.map_or(Version::FACTORY, |(release, _)| release.version);
     ledger.rolled_back_versions().take_while(|&version| version > settled).count()
 }

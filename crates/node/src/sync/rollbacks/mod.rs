@@ -12,18 +12,47 @@ mod in_hellos;
 mod outliers;
 mod repeats;
 
-use driftnet_release::Version;
+use driftnet_release::{TrackName, Version};
 
 pub(super) use self::{burst::Burst, in_hellos::InHellos};
-use crate::{install::Installed, ledger::Ledger, wire::Message};
+use crate::{
+    install::Installed,
+    ledger::Ledgers,
+    link::Link,
+    wire::{self, Message},
+};
 
 /// The most versions in an `Installed` message. That is more than a boat keeps built by default.
 pub(super) const MOST_NAMED: usize = 8;
 
 /// Asks for the rollback of any version that this boat has. A boat that has been away for hundreds of releases takes
 /// minutes to fetch every record, and has 30 s to revert. With only the factory version there is nothing to ask.
-pub(super) fn name_installed(ledger: &Ledger, installed: &Installed) -> Option<Message> {
-    let live = installed.all().filter(|it| it.version != Version::FACTORY && !ledger.is_rolled_back(it));
-    let versions: Vec<_> = live.rev().take(MOST_NAMED).map(|release| release.version).collect();
+pub(super) fn name_installed(ledgers: &Ledgers, installed: &[&Installed]) -> Option<Message> {
+    let versions = live_versions(ledgers, installed, TrackName::DEFAULT);
     (!versions.is_empty()).then_some(Message::Installed(versions))
+}
+
+/// Adds the same for the other tracks. If the frame has no room for them all, chance picks those that are left out.
+pub(super) fn name_installed_on_tracks(
+    link: &mut Link,
+    ledgers: &Ledgers,
+    installed: &[&Installed],
+    frame: &mut Vec<Message>,
+) {
+    let others = ledgers.iter().skip(1).map(|it| (it.track(), live_versions(ledgers, installed, it.track())));
+    let mut tracks: Vec<_> = others.filter(|(_, versions)| !versions.is_empty()).collect();
+    while !tracks.is_empty() {
+        frame.push(Message::InstalledOnTracks(tracks.clone()));
+        if wire::fits(frame) {
+            return;
+        }
+        frame.pop();
+        tracks.remove(link.rng.usize(..tracks.len()));
+    }
+}
+
+fn live_versions(ledgers: &Ledgers, installed: &[&Installed], track: TrackName) -> Vec<Version> {
+    let of_track = installed.iter().flat_map(|it| it.all()).filter(|it| it.track() == track);
+    let live = of_track.filter(|it| !it.is_factory() && !ledgers.is_rolled_back(it));
+    live.rev().take(MOST_NAMED).map(|release| release.version).collect()
 }

@@ -5,7 +5,7 @@
 use std::{fs, os::unix::fs::PermissionsExt, path::Path};
 
 use driftnet_node::{Answer, DetectorCall, Hook, wire::*};
-use driftnet_release::{BoatId, Part, Report, Version};
+use driftnet_release::{BoatId, Part, Report, TrackName, Version};
 use driftnet_store::{CURRENT, Lane, chunk_file, version_folder};
 
 use crate::bench::{Bench, FLEET, fleet::Published, publish};
@@ -93,7 +93,7 @@ impl Aboard {
 
     /// The computer stays up, so the daemon's note of a suspicion counts.
     pub fn restart(self) -> Self {
-        let suspicion = self.bench.node.suspicion();
+        let suspicion = self.bench.node.suspicion(TrackName::DEFAULT);
         let mut bench = self.bench.restart();
         suspicion.into_iter().for_each(|spent| bench.resume_suspicion(spent));
         Self { bench, ..self }

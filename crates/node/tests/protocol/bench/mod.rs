@@ -12,7 +12,7 @@ use std::{
 };
 
 use driftnet_node::{wire::*, *};
-use driftnet_release::*;
+use driftnet_release::{TrackName, *};
 use driftnet_store::*;
 use driftnet_transfer::tdma::{self, Beacon, Params, Schedule};
 use fleet::{Fleet, Published, noise, one_file, overwritten};
@@ -85,7 +85,7 @@ impl Bench {
     }
 
     pub fn resume_suspicion(&mut self, spent: Duration) {
-        self.node.resume_suspicion(spent);
+        self.node.resume_suspicion(TrackName::DEFAULT, spent);
         self.carry_out();
     }
 
@@ -150,7 +150,7 @@ impl Bench {
                 frame_key: FrameKey([0; 32]),
                 radio,
                 strategy: config.build(radio.kind).unwrap(),
-                sample_every,
+                sample_every: sample_every.map(|every| (TrackName::DEFAULT, every)).into_iter().collect(),
                 retention: Retention::BOAT,
                 seed: 1 + shift(),
             },
@@ -310,7 +310,7 @@ impl Bench {
 
     pub fn answer_with(&mut self, answer: Answer) {
         let call = self.call.take().expect("the detector is running a command");
-        self.node.handle_detector(self.now, call.hook, answer);
+        self.node.handle_detector(self.now, TrackName::DEFAULT, call.hook, answer);
         self.carry_out();
     }
 
@@ -392,8 +392,8 @@ impl Bench {
             match output {
                 Output::Job(job) => self.waiting.push(job),
                 Output::Detector(call) => assert_eq!(self.call.replace(call), None, "one call at a time"),
-                Output::AbortDetector => self.call = None,
-                Output::Event(event) => self.events.push(event),
+                Output::AbortDetector(_) => self.call = None,
+                Output::Event(_, event) => self.events.push(event),
                 Output::Send { to, datagram } => {
                     self.sent.push(datagram.seal());
                     self.addressed.push(to);

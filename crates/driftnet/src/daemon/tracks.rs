@@ -1,0 +1,118 @@
+//! What the daemon keeps for each track: the threads that run its commands, and its notes on the disk.
+
+use std::{collections::BTreeMap, io};
+
+use driftnet_node::{Answer, DetectorCall, Hook, Node, Time};
+use driftnet_release::TrackName;
+
+use super::{
+    Role,
+    detector::{Detector, Exit},
+    diagnosis::{Symptom, Symptoms},
+    inbox::Post,
+    stop_deadline::StopDeadline,
+};
+use crate::{config::Config, replica::Replicas};
+
+pub struct Tracks {
+    all: BTreeMap<TrackName, Track>,
+    config: Config,
+    role: Role,
+    station: String,
+    post: Post,
+}
+
+pub struct Track {
+    pub detector: Detector,
+    /// For the `health` command, which must never stand in a revert's way.
+    sampler: Detector,
+    symptoms: Symptoms,
+    pub stop_deadline: StopDeadline,
+}
+
+impl Tracks {
+    pub fn start(
+        config: &Config,
+        role: Role,
+        station: &str,
+        known: &[TrackName],
+        post: Post,
+    ) -> io::Result<Self> {
+        let start =
+            |&track: &TrackName| Ok((track, Track::start(&config.on_track(track), role, station, &post)?));
+        let all = known.iter().map(start).collect::<io::Result<_>>()?;
+        Ok(Self { all, config: config.clone(), role, station: station.to_owned(), post })
+    }
+
+    /// Starts the track's threads if it has been declared since the daemon started.
+    pub fn of(&mut self, track: TrackName) -> &mut Track {
+        self.all.entry(track).or_insert_with(|| {
+            Track::start(&self.config.on_track(track), self.role, &self.station, &self.post)
+                .expect("a daemon that can start no thread must start again")
+        })
+    }
+
+    /// The tracks share one disk.
+    pub fn note_disk_error(&self, error: &str) {
+        self.all.values().for_each(|track| track.symptoms.note(Symptom::DiskError(error.to_owned())));
+    }
+
+    pub fn follow_stop_deadlines(&mut self, node: &Node) {
+        node.ledgers().iter().for_each(|ledger| self.of(ledger.track()).stop_deadline.follow(node));
+    }
+
+    pub fn finish(self) {
+        self.all.into_values().for_each(|track| track.stop_deadline.finish());
+    }
+}
+
+impl Track {
+    fn start(config: &Config, role: Role, station: &str, post: &Post) -> io::Result<Self> {
+        Ok(Self {
+            stop_deadline: StopDeadline::start(&Replicas::of(config), config.track, post.clone())?,
+            symptoms: match role {
+                Role::Boat => Symptoms::start(config, post.clone())?,
+                Role::Shore => Symptoms::default(),
+            },
+            detector: Detector::new(config, station, post.clone())?,
+            sampler: Detector::new(config, station, post.clone())?,
+        })
+    }
+
+    pub fn start_command(&mut self, now: Time, node: &mut Node, call: DetectorCall) {
+        if let Some(answer) = self.detector.start(call.clone()) {
+            node.handle_detector(now, call.track, call.hook, answer);
+            let failure = (answer != Answer::Passed)
+                .then(|| "it is not set, or could not be started".to_owned().into());
+            self.symptoms.note(Symptom::Ended(call, failure));
+        }
+    }
+
+    pub fn start_sample(&mut self, now: Time, node: &mut Node, call: DetectorCall) {
+        if self.sampler.start(call.clone()).is_some() {
+            node.handle_no_sample(now, call.track);
+            let failure = "it could not be started".to_owned().into();
+            self.symptoms.note(Symptom::Ended(call, Some(failure)));
+        }
+    }
+
+    pub fn finish_command(&mut self, now: Time, node: &mut Node, exit: Exit) {
+        let call = exit.call.clone();
+        let failure = if call.hook == Hook::Health {
+            let answer = self.sampler.finish(&exit);
+            let (metrics, failure) = exit.read_health(node.wanted_metrics(call.track, call.version));
+            let metrics: Vec<_> = metrics.iter().map(|(name, &value)| (name.as_str(), value)).collect();
+            match answer {
+                Some(Answer::DidNotRun) => node.handle_no_sample(now, call.track),
+                _ => node.handle_sample(now, call.track, &metrics),
+            }
+            failure
+        } else if let Some(answer) = self.detector.finish(&exit) {
+            node.handle_detector(now, call.track, call.hook, answer);
+            exit.result.err()
+        } else {
+            return;
+        };
+        self.symptoms.note(Symptom::Ended(call, failure));
+    }
+}

@@ -1,0 +1,260 @@
+use std::{
+    fs,
+    io::{Read, Write},
+    net::TcpStream,
+};
+
+use rustix::process::Signal;
+use serde_json::{Value, json};
+
+use crate::harbour::{Harbour, noise};
+
+/// Auk, which is next to shore, only relays the track. Brant runs it.
+const BOATS: [&str; 2] = ["auk", "brant"];
+const NEW_TRACK: &str =
+    "new-track sorter --fleet fleet --model sorter1 --only gpu --config shore/driftnet.toml";
+const HOOKS: &str = r#"
+[tracks.sorter]
+activate = 'echo $DRIFTNET_TRACK $DRIFTNET_VERSION $(cat "$DRIFTNET_CURRENT/name") >> loads'
+stop = 'echo stop $DRIFTNET_TRACK >> loads'
+health = 'cat "$DRIFTNET_CURRENT/score"'
+health_every = '1s'
+"#;
+
+impl Harbour {
+    /// The fleet is at sea before it has a label or a second track. Returns what `new-track` printed too.
+    fn with_sorter(options: &str) -> (Self, Value) {
+        let mut harbour = Self::new(&BOATS);
+        BOATS.iter().for_each(|boat| harbour.configure(boat, HOOKS));
+        harbour.configure(
+            "shore",
+            "[notify]\ncommand = 'echo $DRIFTNET_TRACK $DRIFTNET_KIND $DRIFTNET_TEXT >> told'",
+        );
+        harbour.start_all();
+        harbour.write_sorter(1, 0.9);
+        harbour.ok("label brant --add gpu --fleet fleet");
+        let made = serde_json::from_str(&harbour.ok(&format!("{NEW_TRACK} --json {options}"))).unwrap();
+        harbour.at_shore("import fleet/sorter.track");
+        harbour.wait_sorting("brant", 1);
+        (harbour, made)
+    }
+
+    fn write_sorter(&self, version: u32, score: f64) {
+        let folder = self.path(format!("sorter{version}"));
+        fs::create_dir_all(&folder).unwrap();
+        fs::write(folder.join("name"), format!("s{version}")).unwrap();
+        fs::write(folder.join("score"), score.to_string()).unwrap();
+        fs::write(folder.join("weights"), [noise(100, 150_000), noise(100 + version, 20_000)].concat())
+            .unwrap();
+    }
+
+    fn on_sorter(&self, line: &str) -> String {
+        self.at_shore(&format!("{line} --track sorter"))
+    }
+
+    fn release_sorter(&self, version: u32, key: &str) {
+        self.write_sorter(version, 0.9);
+        self.on_sorter(&format!("publish sorter{version} --version {version} --key {key}"));
+        self.on_sorter(&format!("stage {version} --percent 100"));
+    }
+
+    fn wait_sorting(&self, boat: &str, version: u32) {
+        self.wait_until(&format!("{boat} runs version {version} of the sorter"), || {
+            self.status(boat)["tracks"]["sorter"]["running"] == version
+                && self.read(&format!("{boat}/data/current@sorter/name")) == format!("s{version}")
+        });
+    }
+
+    fn get(&self, path: &str) -> String {
+        let address = self.events("shore", "serving")[0]["address"].as_str().unwrap().to_owned();
+        let (mut stream, mut reply) = (TcpStream::connect(&address).unwrap(), String::new());
+        write!(stream, "GET {path} HTTP/1.1\r\nHost: {address}\r\nConnection: close\r\n\r\n").unwrap();
+        stream.read_to_string(&mut reply).unwrap();
+        reply
+    }
+}
+
+#[test]
+fn a_track_that_is_added_at_sea_has_its_own_versions_and_rollbacks() {
+    let (mut harbour, _) = Harbour::with_sorter("");
+    harbour.release(2);
+    harbour.release_sorter(2, "fleet/release.key");
+    harbour.wait_running("brant", 2);
+    harbour.wait_sorting("brant", 2);
+
+    harbour.on_sorter("rollback 2");
+    harbour.wait_sorting("brant", 1);
+    assert_eq!(harbour.read("brant/loads"), "sorter 1 s1\nsorter 2 s2\nsorter 1 s1\n");
+    harbour.stop("brant", Signal::KILL);
+    harbour.start("brant");
+    harbour.wait_running("brant", 2);
+    harbour.wait_sorting("brant", 1);
+
+    harbour.release(3);
+    harbour.release_sorter(3, "fleet/release.key");
+    harbour.wait_running("brant", 3);
+    harbour.at_shore("rollback 3");
+    harbour.wait_running("brant", 2);
+    harbour.wait_sorting("brant", 3);
+
+    let built = fs::read_dir(harbour.path("auk/data/versions")).unwrap();
+    assert!(built.map(|it| it.unwrap().file_name()).all(|name| !name.to_string_lossy().contains("sorter")));
+    assert_eq!(harbour.read("auk/loads"), "");
+    assert_eq!(harbour.status("auk")["tracks"]["sorter"]["only_relays"], true);
+    harbour.ok("label auk --add gpu --fleet fleet");
+    harbour.at_shore("import fleet/amendments");
+    harbour.wait_sorting("auk", 3);
+}
+
+#[test]
+fn a_sick_version_is_recalled_on_its_own_track_and_everything_says_which() {
+    let (harbour, _) = Harbour::with_sorter("");
+    harbour.release(2);
+    harbour.write_sorter(2, 0.2);
+    let signed = harbour.on_sorter("publish sorter2 --version 2 --key fleet/release.key");
+    assert!(signed.contains("`driftnet rollout 2 --track sorter`"), "{signed}");
+    let rollout =
+        harbour.run("rollout 2 --stages 100 --soak 30s --wait --track sorter --config shore/driftnet.toml");
+    assert_eq!(rollout.status.code(), Some(3), "{rollout:?}");
+    harbour.wait_sorting("brant", 1);
+    harbour.wait_running("brant", 2);
+
+    harbour.wait_until("someone is told", || {
+        harbour.read("shore/told").contains("sorter recalled Track sorter: Version 2")
+    });
+    assert!(!harbour.read("shore/told").contains("default recalled"));
+    assert!(harbour.at_shore("status").contains("ALERT: version 2 was recalled"));
+    assert!(!harbour.at_shore("status --track default").contains("ALERT"));
+    assert!(harbour.at_shore("status --audit").contains("Track sorter: rolled back by shore"));
+    let series = [
+        r#"rolled_back{track="sorter",version="2"} 1"#,
+        r#"rolled_back{version="2"} 0"#,
+        "driftnet_fleet_boats 2",
+    ];
+    harbour
+        .wait_until("the metrics show it", || series.iter().all(|it| harbour.get("/metrics").contains(it)));
+    assert!(harbour.get("/fleet?track=sorter").contains(r#""track":"sorter","tracks":[{"name":"default""#));
+    assert!(harbour.get("/fleet?track=nope").contains("its tracks are: default, sorter"));
+}
+
+#[test]
+fn a_tracks_own_key_signs_for_no_other_and_can_be_replaced() {
+    let (harbour, made) = Harbour::with_sorter("--own-key");
+    let old = made["key"].as_str().unwrap();
+    harbour.release_sorter(2, old);
+    harbour.release(2);
+    harbour.wait_sorting("brant", 2);
+    let publish = |track, key| {
+        format!("publish sorter2 --version 9 --track {track} --key {key} --config shore/driftnet.toml")
+    };
+    harbour.refused(&publish("sorter", "fleet/release.key"), &["not the key in force"]);
+    harbour.refused(&publish("default", old), &["not the key in force"]);
+
+    harbour.release_sorter(3, old);
+    harbour.wait_sorting("brant", 3);
+    harbour.at_shore("export records --records-only");
+    let rotated =
+        harbour.ok("rotate root release --track sorter --withdraw 3 --fleet fleet --records records --json");
+    harbour.refused("import fleet/amendments --config shore/driftnet.toml", &["version 3 of sorter"]);
+    harbour.at_shore("import fleet/amendments --withdraw");
+    harbour.wait_sorting("brant", 2);
+    harbour.refused(&publish("sorter", old), &["not the key in force"]);
+    harbour.release_sorter(
+        4,
+        serde_json::from_str::<Value>(&rotated).unwrap()["keys"]["release"].as_str().unwrap(),
+    );
+    harbour.wait_sorting("brant", 4);
+    harbour.release(3);
+    harbour.wait_running("brant", 3);
+}
+
+#[test]
+fn holds_the_guard_and_recovery_are_each_tracks_own() {
+    let (mut harbour, _) = Harbour::with_sorter("");
+    let aboard = |line| format!("{line} --config brant/driftnet.toml");
+    harbour.ok(&aboard("hold 1h --track sorter"));
+    harbour.stop("brant", Signal::TERM);
+    harbour.start("brant");
+    harbour.release_sorter(2, "fleet/release.key");
+    harbour.release(5);
+    harbour.wait_running("brant", 5);
+    assert!(harbour.ok(&aboard("guard --track sorter")).contains("version 1"));
+    harbour.ok(&aboard("hold 0s --track sorter"));
+    harbour.wait_for("brant", "activated", 2);
+
+    harbour.stop("brant", Signal::TERM);
+    fs::remove_file(harbour.path("brant/data/current@sorter")).unwrap();
+    harbour.refused(&aboard("guard --track sorter"), &["missing"]);
+    harbour.ok(&aboard("guard"));
+    harbour.ok(&aboard("recover"));
+    assert!(harbour.ok(&aboard("guard --track sorter")).contains("version 2"));
+    assert!(
+        harbour
+            .ok(&aboard("doctor --no-radio"))
+            .contains("Track sorter: `current` matches the manifest of version 2")
+    );
+}
+
+#[test]
+fn a_backup_and_an_export_carry_every_track() {
+    let (mut harbour, _) = Harbour::with_sorter("");
+    BOATS.iter().for_each(|boat| _ = harbour.stop(boat, Signal::TERM));
+    harbour.write_sorter(2, 0.9);
+    harbour.on_sorter("publish sorter2 --version 2 --key fleet/release.key");
+    harbour.on_sorter("rollout 2 --stages 100");
+    harbour.wait_for("shore", "heard_stage", 2);
+    harbour.at_shore("backup kept");
+    harbour.stop("shore", Signal::KILL);
+    fs::remove_dir_all(harbour.path("shore")).unwrap();
+    let restored = harbour.ok("restore kept --out shore");
+    assert!(restored.contains("`driftnet rollout 2 resume --track sorter`"), "{restored}");
+
+    harbour.start("shore");
+    harbour.start("auk");
+    assert_eq!(harbour.status("shore")["tracks"]["sorter"]["fleet"]["rollout"]["paused"], true);
+    assert!(harbour.at_shore("export stick").contains("1 of sorter, 2 of sorter"));
+    harbour.stop("auk", Signal::TERM);
+    harbour.start("brant");
+    harbour.ok("import stick --config brant/driftnet.toml");
+    harbour.wait_sorting("brant", 2);
+}
+
+#[test]
+fn boats_that_are_enrolled_after_a_track_leave_with_its_first_model() {
+    let harbour = Harbour::empty(&BOATS);
+    harbour.write_model(1);
+    harbour.write_sorter(1, 0.9);
+    harbour.ok("new-fleet fleet --model model1");
+    let made = harbour.ok("new-track sorter --fleet fleet --model sorter1 --never small --json");
+    assert_eq!(
+        serde_json::from_str::<Value>(&made).unwrap(),
+        json!({ "track": "sorter", "key": null, "bundle": null })
+    );
+    harbour.ok("enrol --fleet fleet --out . auk --label small");
+    harbour.ok("enrol --fleet fleet --out . brant --link");
+    assert_eq!(BOATS.map(|boat| harbour.read(&format!("{boat}/data/current@sorter/name"))), ["", "s1"]);
+    harbour.ok("guard --track sorter --config brant/driftnet.toml");
+}
+
+#[test]
+fn an_unknown_track_is_refused_with_those_that_exist() {
+    let (harbour, _) = Harbour::with_sorter("");
+    let publish = "publish sorter1 --version 2 --key fleet/release.key";
+    for line in [
+        publish,
+        "status",
+        "rollback 2",
+        "rollout 2",
+        "rollout 2 wait",
+        "stage 2 --percent 3",
+        "export it",
+        "hold 1s",
+    ] {
+        let line = format!("{line} --track sroter --config shore/driftnet.toml");
+        harbour.refused(&line, &["no track named sroter", "default, sorter"]);
+    }
+    harbour.refused(NEW_TRACK, &["already", "default, sorter"]);
+    harbour
+        .refused("new-track other --fleet fleet --model sorter1 --only gpus", &["no label gpus", "gpu (1)"]);
+    assert_eq!(harbour.run("status --track ../up").status.code(), Some(2));
+}

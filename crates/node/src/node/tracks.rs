@@ -1,0 +1,163 @@
+//! The station's tracks: how one begins, how it is lent what they all share, and what the driver tells each.
+
+use std::time::Duration;
+
+use driftnet_base::Time;
+use driftnet_release::{BoatId, Diagnosis, TrackName, Version};
+use driftnet_store::Contents;
+use driftnet_transfer::Input;
+
+use super::Node;
+use crate::{
+    ledger::Ledger,
+    output::{Answer, Hook},
+    reports::{Reporter, wanted_metrics},
+    track::{Demand, Shared, Track},
+};
+
+const UNKNOWN: &str = "a driver names only tracks that are among the node's ledgers";
+
+/// Each of these panics unless the track is among [`Node::ledgers`].
+impl Node {
+    pub fn ledger_of(&self, track: TrackName) -> &Ledger {
+        self.ledgers.of(track).expect(UNKNOWN)
+    }
+
+    /// A detector command has ended. With none configured, give [`Answer::unset`] at once.
+    pub fn handle_detector(&mut self, now: Time, track: TrackName, hook: Hook, answer: Answer) {
+        self.link.now = now;
+        self.with_track(track, |track, shared| track.handle_detector(shared, hook, answer));
+        self.review();
+    }
+
+    /// The `health` command has ended, with the metrics that it gave: none if it failed or hung.
+    pub fn handle_sample(&mut self, now: Time, track: TrackName, metrics: &[(&str, f64)]) {
+        self.link.now = now;
+        self.with_track(track, |track, shared| track.handle_sample(shared, Some(metrics)));
+        self.review();
+    }
+
+    /// The names of the metrics that the stages want from `health`, while it runs on this version.
+    pub fn wanted_metrics(&self, track: TrackName, version: Version) -> Vec<&str> {
+        wanted_metrics(self.ledger_of(track), self.link.id, version)
+    }
+
+    /// The `health` command could not be run. That says nothing of the version: it is no score, and no failure.
+    pub fn handle_no_sample(&mut self, now: Time, track: TrackName) {
+        self.link.now = now;
+        self.with_track(track, |track, shared| track.handle_sample(shared, None));
+        self.review();
+    }
+
+    /// What this boat's reports are to say of why it is stuck. Only its driver can know that.
+    pub fn set_diagnosis(&mut self, track: TrackName, diagnosis: Diagnosis) {
+        self.with_track(track, |track, _| track.set_diagnosis(diagnosis));
+    }
+
+    /// For a version that someone else has found corrupt. It is read now, and not when the scrub comes round.
+    pub fn doubt(&mut self, track: TrackName, version: Version) {
+        self.with_track(track, |track, shared| track.doubt(shared.ledger, version));
+    }
+
+    /// Keeps the track from moving forward for this long, in place of any earlier hold. A rollback is not held.
+    /// It is too late if the detector is already being given a version, which is then the error.
+    pub fn hold(&mut self, now: Time, track: TrackName, lease: Duration) -> Result<(), Version> {
+        self.link.now = now;
+        self.with_track(track, |track, shared| track.hold(now, shared.out, lease))
+    }
+
+    /// For a hold that an earlier run granted. Call it as soon as the track is known.
+    pub fn resume_hold(&mut self, track: TrackName, left: Duration) {
+        self.with_track(track, |track, shared| track.resume_hold(shared.link.now + left));
+    }
+
+    /// For how long the track's detector has been suspected of a rolled-back version.
+    pub fn suspicion(&self, track: TrackName) -> Option<Duration> {
+        self.track(track).suspicion(self.link.now)
+    }
+
+    /// For one that an earlier run began, this long before this run took it up.
+    pub fn resume_suspicion(&mut self, track: TrackName, spent: Duration) {
+        self.with_track(track, |track, _| track.resume_suspicion(spent));
+        self.review();
+    }
+
+    pub(super) fn track(&self, name: TrackName) -> &Track {
+        self.tracks.iter().find(|track| track.name == name).expect(UNKNOWN)
+    }
+
+    /// Lends the track the parts that it shares with the rest of the station.
+    pub(super) fn with_track<T>(
+        &mut self,
+        name: TrackName,
+        act: impl FnOnce(&mut Track, &mut Shared) -> T,
+    ) -> T {
+        let Self { tracks, link, out, ledgers, gossip, table, router, .. } = self;
+        let track = tracks.iter_mut().find(|track| track.name == name).expect(UNKNOWN);
+        let ledger = ledgers.of(name).expect(UNKNOWN);
+        out.on_track(name, |out| {
+            act(track, &mut Shared { link, out, ledgers, ledger, gossip, table, router })
+        })
+    }
+}
+
+impl Node {
+    pub(super) fn with_each_track(&mut self, mut act: impl FnMut(&mut Track, &mut Shared)) {
+        for at in 0..self.tracks.len() {
+            self.with_track(self.tracks[at].name, &mut act);
+        }
+    }
+
+    pub(super) fn tracks_with_ledgers(&self) -> impl Iterator<Item = (&Track, &Ledger)> {
+        self.tracks.iter().map(|track| (track, self.ledger_of(track.name)))
+    }
+
+    /// Begins a track, at the start or when its declaration is heard.
+    pub(super) fn add_track(&mut self, contents: &Contents) {
+        let (name, link, out) = (contents.factory.track(), &self.link, &mut self.out);
+        let ledger = self.ledgers.of(name).expect("a track's ledger comes first");
+        let reporter = (link.id != BoatId::SHORE)
+            .then(|| Reporter::new(link.now, self.boot as u16, self.key.clone(), self.licence.clone()));
+        let (retention, sample_every) = (self.retention, self.sample_every.get(&name).copied());
+        let mut track = out
+            .on_track(name, |out| Track::new(link, out, ledger, contents, retention, sample_every, reporter));
+        if self.is_ending {
+            track.end(link.now);
+        }
+        self.tracks.reserve_exact(1);
+        self.tracks.push(track);
+    }
+
+    /// Has each track plan its versions, and the transfer fetch what those plans need.
+    pub(super) fn review_versions(&mut self) {
+        let Self { tracks, link, out, ledgers, gossip, table, router, transfer, .. } = self;
+        let (ledgers, model_cost) = (&*ledgers, transfer.strategy.model_cost());
+        let ledger_of = |track: &Track| ledgers.of(track.name).expect(UNKNOWN);
+        let review = |track: &mut Track| {
+            let ledger = ledger_of(track);
+            out.on_track(track.name, |out| {
+                track.review_versions(
+                    &mut Shared { link, out, ledgers, ledger, gossip, table, router },
+                    model_cost,
+                )
+            })
+        };
+        let Demand { wants, mut on_disk } = Demand::merge(tracks.iter_mut().map(review).collect());
+        on_disk.extend(&self.spares.at_work_on);
+        let models: Vec<_> = tracks.iter().flat_map(|it| it.installed().servable(ledger_of(it))).collect();
+        table.arrange(link, out, wants, &on_disk, &models, gossip.awake());
+        transfer.cache.keep_only(|stream| table.is_owned(stream));
+        transfer.handle(link, out, table, Input::Changed);
+        self.with_each_track(Track::scrub);
+    }
+
+    /// Has each track take a sample and send a report, if either is due.
+    pub(super) fn review_reports(&mut self) {
+        let is_reported = |track: &&Track| self.ledgers.trust().is_run_by(track.name, self.link.id);
+        let unhealthy = self.tracks.iter().filter(|track| track.is_unhealthy()).filter(is_reported);
+        let unhealthy: Vec<_> = unhealthy.map(|track| track.name).collect();
+        self.with_each_track(|track, shared| {
+            track.review_health(shared, unhealthy.iter().any(|&other| other != track.name))
+        });
+    }
+}

@@ -1,0 +1,90 @@
+//! Finds what a data folder holds of one track, from the names of its files and from its log.
+
+use driftnet_release::{Part, Record, Release, Verified};
+
+use crate::{
+    Contents, Mark, Store,
+    chunks::numbers,
+    durable::or_later,
+    paths::{self, of_track},
+    store::read_all,
+};
+
+/// What was found of all tracks when the store was opened.
+pub(crate) struct Stock<'a> {
+    pub store: &'a Store,
+    /// Oldest first, with those that a rotation has withdrawn.
+    pub releases: Vec<Release>,
+    /// The names in the folders of chunks and of versions.
+    pub chunks: Vec<String>,
+    pub folders: Vec<String>,
+    pub from_second: &'a [Verified<Record>],
+}
+
+impl Stock<'_> {
+    /// Fills in the fields that tell of the track's versions and its detector.
+    pub fn take(&self, mut contents: Contents) -> Contents {
+        let (store, track) = (self.store, contents.factory.track());
+        let read = |file| read_all(&*store.disk, &of_track(file, track)).ok().flatten();
+        let number = |file| read(file).and_then(|it| it[..].try_into().ok()).map_or(0, u32::from_le_bytes);
+        contents.measurements = read(paths::MEASUREMENTS);
+        (contents.short_starts, contents.slowest_load_s) =
+            (number(paths::STARTS), number(paths::SLOWEST_LOAD));
+        contents.is_unsettled = store.records().is_unsettled(track, self.from_second);
+
+        self.add_factory(&mut contents);
+        for release in self.releases.iter().filter(|release| release.track() == track) {
+            let held = numbers(&self.chunks, release, Part::Delta);
+            contents.deltas.extend((!held.is_empty()).then(|| (release.clone(), held)));
+            contents.has_run |= store.records().is_offered(release);
+            if !release.is_factory() {
+                self.add_version(&mut contents, release);
+            }
+        }
+        store.built().extend(contents.built.iter().cloned());
+        contents.built.iter().for_each(|release| or_later(store.restore_spare_link(release)));
+        self.follow_current(&mut contents);
+        contents
+    }
+
+    /// The default track's counts as built even if its folder is gone, and is then repaired. Another track's may never have
+    /// been here.
+    fn add_factory(&self, contents: &mut Contents) {
+        let factory = &contents.factory;
+        if factory.track().is_default() || self.folders.contains(&paths::name(factory)) {
+            contents.built.push(factory.clone());
+            contents.marks.push((factory.clone(), Mark::Loaded));
+            contents.detector_may_have.push(factory.clone());
+        }
+    }
+
+    fn add_version(&self, contents: &mut Contents, release: &Release) {
+        let log = self.store.records();
+        if self.folders.contains(&paths::name(release)) {
+            contents.built.push(release.clone());
+        } else {
+            let begun = [Part::Index, Part::Model]
+                .iter()
+                .any(|part| !numbers(&self.chunks, release, *part).is_empty());
+            // A folder can be lost while the detector still runs it, so the log says so until the version is removed.
+            let is_lost = log.is_offered(release);
+            contents.unfinished.extend((begun || is_lost).then(|| release.clone()));
+        }
+        contents.detector_may_have.extend(log.is_offered(release).then(|| release.clone()));
+        contents.marks.extend(log.mark(release.id()).map(|mark| (release.clone(), mark)));
+    }
+
+    fn follow_current(&self, contents: &mut Contents) {
+        let is_current = |release: &Release| self.store.is_current(release).unwrap_or(false);
+        // `recover` has gone back to it, and the detector may have started on it.
+        for (release, mark) in &mut contents.marks {
+            if *mark == Mark::LeftDamaged && is_current(release) {
+                *mark = Mark::Loaded;
+            }
+        }
+        if contents.detector_may_have.iter().any(|release| contents.must_not_run(release)) {
+            let fallback = contents.fallbacks().next().cloned();
+            contents.current_fallback = fallback.filter(is_current);
+        }
+    }
+}
