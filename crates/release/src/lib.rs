@@ -25,6 +25,7 @@ mod record;
 mod report;
 mod roster;
 mod rotation;
+pub mod signature_cache;
 mod signed;
 mod slice;
 mod source;

@@ -1,11 +1,11 @@
 //! Finds what a data folder holds of one track, from the names of its files and from its log.
 
-use driftnet_release::{Part, Record, Release, Verified};
+use driftnet_release::{BitSet, Part, Record, Release, Verified};
 
 use crate::{
     Contents, Mark, Store,
-    chunks::numbers,
     durable::or_later,
+    packs::ChunkFiles,
     paths::{self, of_track},
     store::read_all,
 };
@@ -34,7 +34,7 @@ impl Stock<'_> {
 
         self.add_factory(&mut contents);
         for release in self.releases.iter().filter(|release| release.track() == track) {
-            let held = numbers(&self.chunks, release, Part::Delta);
+            let held = self.held(release, Part::Delta);
             contents.deltas.extend((!held.is_empty()).then(|| (release.clone(), held)));
             contents.has_run |= store.records().is_offered(release);
             if !release.is_factory() {
@@ -63,15 +63,18 @@ impl Stock<'_> {
         if self.folders.contains(&paths::name(release)) {
             contents.built.push(release.clone());
         } else {
-            let begun = [Part::Index, Part::Model]
-                .iter()
-                .any(|part| !numbers(&self.chunks, release, *part).is_empty());
+            let begun = [Part::Index, Part::Model].iter().any(|part| !self.held(release, *part).is_empty());
             // A folder can be lost while the detector still runs it, so the log says so until the version is removed.
             let is_lost = log.is_offered(release);
             contents.unfinished.extend((begun || is_lost).then(|| release.clone()));
         }
         contents.detector_may_have.extend(log.is_offered(release).then(|| release.clone()));
         contents.marks.extend(log.mark(release.id()).map(|mark| (release.clone(), mark)));
+    }
+
+    fn held(&self, release: &Release, part: Part) -> BitSet {
+        ChunkFiles::in_data_folder(&*self.store.disk, &self.store.packs, release, part)
+            .held_among(&self.chunks)
     }
 
     fn follow_current(&self, contents: &mut Contents) {

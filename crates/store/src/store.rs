@@ -14,6 +14,7 @@ use crate::{
     chunks::Served,
     durable::{Drafts, file_len, or_later, tidy, tidy_leaving},
     forget::sweep_unclaimed,
+    packs::Packs,
     paths::{self, CHARTERS, CHUNKS, VERSIONS, of_track},
     records::{Found, Offers, Records},
     second::Second,
@@ -41,6 +42,7 @@ pub struct Store {
     pub(crate) math: Arc<dyn Math>,
     pub(crate) charter: Bytes,
     pub(crate) drafts: Arc<Drafts>,
+    pub(crate) packs: Arc<Packs>,
     pub(crate) served: Arc<Served>,
     records: Arc<Mutex<Records>>,
     pub(crate) offers: Offers,
@@ -87,6 +89,7 @@ impl Store {
             math,
             charter,
             drafts,
+            packs: Arc::new(Packs::among(Path::new(CHUNKS), &chunks)),
             served: Arc::default(),
             offers: log.offers.clone(),
             records: Mutex::new(log).into(),
@@ -160,6 +163,23 @@ impl Store {
         }
     }
 
+    /// Runs a job together with those that [commit with it](Job::commits_with), and answers each in order.
+    pub fn run_group(
+        &self,
+        mut jobs: Vec<Job>,
+        pace: impl Fn() -> io::Result<()> + Send + Sync + 'static,
+    ) -> Vec<Done> {
+        assert!(jobs[1..].iter().all(|job| job.commits_with(&jobs[0])));
+        if jobs.len() == 1 {
+            return vec![self.run_paced(jobs.remove(0), pace)];
+        }
+        let chunks = jobs.into_iter().map(|job| match job {
+            Job::Assemble(chunk, symbols) => (chunk, symbols),
+            _ => unreachable!("no other job shares a commit"),
+        });
+        self.on(Arc::new(Watched::new(self.disk.clone(), pace))).assemble(chunks.collect())
+    }
+
     /// The same store, reaching its disk through `disk`.
     fn on(&self, disk: Arc<dyn Disk>) -> Self {
         Self {
@@ -167,6 +187,7 @@ impl Store {
             math: self.math.clone(),
             charter: self.charter.clone(),
             drafts: self.drafts.clone(),
+            packs: self.packs.clone(),
             served: self.served.clone(),
             records: self.records.clone(),
             offers: self.offers.clone(),
@@ -186,7 +207,7 @@ impl Store {
             Job::SaveDelta(release, chunks) => {
                 Done::SaveDelta(release.clone(), self.save_delta(&release, &chunks))
             }
-            Job::Assemble(chunk, symbols) => Done::Assemble(chunk.clone(), self.assemble(&chunk, symbols)),
+            Job::Assemble(chunk, symbols) => self.assemble(vec![(chunk, symbols)]).remove(0),
             Job::Encode(chunk, xor, wanted) => Done::Encode(chunk.clone(), self.encode(&chunk, xor, wanted)),
             Job::Build { release, base } => Done::Build(release.clone(), self.build(&release, base.as_ref())),
             Job::Verify(release) => Done::Verify(release.clone(), self.verify(&release)),

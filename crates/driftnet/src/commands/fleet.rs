@@ -309,7 +309,7 @@ impl Fleet {
 
     /// A boat gets the first model of each track that it runs, and shore gets them all.
     fn provision_tracks(&self, disk: &RealDisk, number: BoatId, link: bool) -> Result<()> {
-        let is_needed = |it: &&Release| number == BoatId::SHORE || self.trust().is_run_by(it.track(), number);
+        let is_needed = |it: &&Release| number.is_shore() || self.trust().is_run_by(it.track(), number);
         for factory in self.factories().skip(1).filter(is_needed) {
             if link {
                 Store::provision_track_linked(disk, factory, &self.folder.join(FACTORY))?;

@@ -89,7 +89,7 @@ fn needed(ledger: &Ledger, station: BoatId, retention: Retention, copies_of_delt
         .checked_div(known.len() as u64)
         .unwrap_or((model as f64 * USUAL_DELTA) as u64);
     let models = model.saturating_mul((versions as u64).saturating_add(1));
-    let builds = station == BoatId::SHORE || ledger.trust().is_run_by(ledger.track(), station);
+    let builds = station.is_shore() || ledger.trust().is_run_by(ledger.track(), station);
     let models = if builds { models.saturating_add(ledger.factory().model.len) } else { 0 };
     models.saturating_add(delta.saturating_mul(deltas as u64 * copies_of_deltas))
 }

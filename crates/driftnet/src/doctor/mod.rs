@@ -14,7 +14,7 @@ use std::{fmt, fs, os::unix::fs::PermissionsExt, path::Path, thread, time::Durat
 
 use anyhow::{Context, Result, ensure};
 use driftnet_node::{Ledger, Ledgers, Radio, Retention};
-use driftnet_release::{BoatId, Direct, Index, TrackName, role};
+use driftnet_release::{Direct, Index, TrackName, role};
 use driftnet_store::ModelFiles;
 use serde::Serialize;
 
@@ -69,7 +69,7 @@ pub fn examine(config_file: &Path, track: Option<TrackName>, with_radio: bool) -
         Nameplate::read(&config.identity)
     };
     let Some(plate) = findings.need("keys", plate) else { return findings };
-    let is_boat = plate.number != BoatId::SHORE;
+    let is_boat = !plate.number.is_shore();
     let ledgers = findings.need("disk", records(&config));
     if let Some(ledgers) = &ledgers {
         findings.check("keys", keys(&config, &plate, ledgers.main()));

@@ -22,7 +22,7 @@ use super::{
     clock::Clock,
     daemon::{Daemon, Work},
     disk::MemoryDisk,
-    inspector::Inspector,
+    inspector::{Corrupted, Inspector},
     notes::Notebook,
     packet::{Incoming, Outgoing, Packet},
     stand_in::StandIn,
@@ -34,7 +34,7 @@ use crate::{
     gnss::Gnss,
     history::{Happening, Life, Mishap},
     hostile::{Attacker, Charge, Tactic, Tariff},
-    scenario::{Rot, SHORE, Scenario, Site, Station},
+    scenario::{Rot, Scenario, Site, Station},
     seed::{Dice, dice, shifted_dice},
     sickness::{self, Weather},
     signer::{StationRole, key},
@@ -43,6 +43,8 @@ use crate::{
 
 /// Frames that wait for a paused daemon: about what Linux's default receive buffer holds.
 const SOCKET_BUFFER: usize = 92;
+/// One frame in this many is sealed and opened again as a check. Doing that to all takes a third of a run on links.
+const SEALED_ONE_IN: u64 = 64;
 
 #[derive(Clone)]
 pub(super) enum Errand {
@@ -67,6 +69,7 @@ pub(super) struct Boat {
     pub notebook: Option<Box<Notebook>>,
     role: StationRole,
     now: Micros,
+    frames_sent: u64,
     clock: Clock,
     gnss: Option<Gnss>,
     /// The [`World::placed_at`] of its last fix.
@@ -75,7 +78,7 @@ pub(super) struct Boat {
     /// Its second place. Whatever befalls `disk` befalls this too, but for corruption and what names one place.
     second: Arc<MemoryDisk>,
     /// Of the two disks, with the files that were corrupt.
-    snapshot: Option<([MemoryDisk; 2], BTreeSet<PathBuf>)>,
+    snapshot: Option<([MemoryDisk; 2], Corrupted)>,
     corruption_due: Vec<(PathBuf, u64)>,
     inspector: Inspector,
     pub stand_in: StandIn,
@@ -109,6 +112,7 @@ impl Boat {
             notebook: Notebook::new(station),
             role,
             now: 0,
+            frames_sent: 0,
             clock: Clock::new(scenario.fleet.clock_ppm, dice(scenario.seed, "clock", station as u64)),
             gnss: Gnss::new(scenario, station),
             fixed_at: None,
@@ -223,7 +227,7 @@ impl Boat {
         for (file, offset) in places {
             // If it had to wait, the file may be gone.
             let _ = self.disk.flip(&file, offset);
-            self.inspector.corrupted.insert(file);
+            self.inspector.corrupted.insert((file, offset));
         }
     }
 
@@ -259,7 +263,7 @@ impl Boat {
         let frames = &inbox[..arriving];
         let own_turn = match &mut self.attacker {
             Some(attacker) => {
-                Ok(captured::run(attacker, self.station, world.noise_only, window, frames, &mut self.sent))
+                Ok(captured::run(attacker, self.station, world, window, frames, &mut self.sent))
             }
             None => catch_unwind(AssertUnwindSafe(|| self.serve(frames, window.end, world))),
         };
@@ -307,12 +311,13 @@ impl Boat {
     }
 
     fn settings(&mut self, world: &World) -> Settings {
-        let retention = if self.station == SHORE { Retention::SHORE } else { Retention::BOAT };
+        let id = world.chart.id(self.station);
+        let retention = if id.is_shore() { Retention::SHORE } else { Retention::BOAT };
         // As in a config, a limit that is set holds for shore too.
         let shelved = if world.kept_deltas == retention.deltas { retention.shelved } else { 0 };
         Settings {
-            id: BoatId(self.station as u16),
-            key: key(world.seed, self.station),
+            id,
+            key: key(world.seed, id),
             licence: world.licences[self.station].clone(),
             frame_key: world.frame_key.clone(),
             radio: world.radio,
@@ -451,9 +456,10 @@ impl Boat {
     }
 
     /// Opening a datagram undoes its sealing, so both are left out unless the radio can flip its bits in between.
-    /// Tests check that for every frame.
+    /// Each boat checks that on a sample of its frames.
     fn send(&mut self, to: Option<BoatId>, unsealed: Unsealed, daemon: &Daemon, world: &World) {
-        if cfg!(debug_assertions) {
+        self.frames_sent += 1;
+        if self.frames_sent % SEALED_ONE_IN == 1 {
             let datagram = unsealed.seal();
             assert_eq!(datagram.len(), unsealed.datagram_size());
             assert_eq!(Frame::open(daemon.node.keyring(), &datagram), unsealed.clone().into_frame());
@@ -466,7 +472,7 @@ impl Boat {
         ];
         self.note(findings.into_iter().flatten());
         self.jot(|notebook, _| notebook.sent(&frame));
-        let to = to.map(|to| to.0.into());
+        let to = to.map(|to| world.chart.station(to));
         let packet = Arc::new(Packet { frame: Some(frame), datagram });
         self.sent.push(Outgoing { at: self.now, from: self.station, to, length, packet });
     }

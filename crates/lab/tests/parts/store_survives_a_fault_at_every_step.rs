@@ -170,7 +170,7 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
         | Job::Unlink(_)
         | Job::Encode(..)
         | Job::Verify(_)
-        | Job::VerifyFactory
+        | Job::VerifyFactory(_)
         | Job::KeepParity(_)
         | Job::Scrub(_) => true,
     }
@@ -369,7 +369,7 @@ fn repairing_writes_only_the_corrupt_block_and_needs_no_space() {
     let (store, _) = open(disk.clone()).unwrap();
     disk.flip(&Path::new(CURRENT).join(WEIGHTS), 5).unwrap();
     disk.set_full(true);
-    let (done, usage) = disk.timed(NOW, || store.run(Job::VerifyFactory));
+    let (done, usage) = disk.timed(NOW, || store.run(Job::VerifyFactory(FLEET.factory.release.clone())));
     assert!(
         matches!(done, Done::VerifyFactory(_, Ok(Repairs { blocks: 1, .. })))
             && usage.written == BLOCK_SIZE as u64

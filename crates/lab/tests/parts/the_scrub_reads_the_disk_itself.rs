@@ -50,7 +50,7 @@ fn so_the_page_cache_hides_no_corruption_until_the_next_boot() {
 
     let parity = fs::read(folder.join("factory.parity")).unwrap();
     corrupt_under_the_cache(&folder, "factory.parity", 512);
-    run_all(&store, [Job::Scrub(Scrub::Parity)]);
+    run_all(&store, [Job::Scrub(Scrub::Parity(FLEET.factory.release.clone()))]);
     RealDisk::new(&folder).drop_cached("factory.parity".as_ref()).unwrap();
     assert!(fs::read(folder.join("factory.parity")).unwrap() == parity, "the scrub passed corrupt parity");
 }

@@ -93,7 +93,7 @@ pub struct Node {
 impl Node {
     pub fn new(settings: Settings, contents: Contents, now: Time) -> Self {
         let mut link = Link::new(settings.id, settings.radio, &settings.frame_key, settings.seed, now);
-        let at_shore = settings.id == BoatId::SHORE;
+        let at_shore = settings.id.is_shore();
         let boot = if at_shore { link.rng.u32(1..) } else { link.rng.u16(..).into() };
         let second = Second::new(&contents, at_shore);
         let mut ledgers = Ledgers::with_records(contents.trust.clone(), &contents.records);
@@ -382,7 +382,7 @@ impl Node {
         self.with_each_track(|track, shared| wake_at = wake_at.min(track.command_detector(shared)));
         self.review_at = wake_at;
         // A release on its way in may need as an ingredient what would now be cleared away.
-        let publishing = self.link.id == BoatId::SHORE && self.is_publishing();
+        let publishing = self.link.id.is_shore() && self.is_publishing();
         if self.saves.has_first_saves() {
             self.fall_back_if_need_be();
         } else if !publishing {
@@ -399,7 +399,7 @@ impl Node {
 
     fn review_health(&mut self) {
         self.router.relay.review(&mut self.link);
-        if self.link.id == BoatId::SHORE {
+        if self.link.id.is_shore() {
             let has_neighbours = self.link.neighbours.count() > 0;
             self.out.notice(Notice::Reviewed { has_neighbours, in_doubt: self.gossip.in_doubt(&self.link) });
         }

@@ -61,7 +61,7 @@ impl Node {
     fn check_base(&self, ledger: &Ledger, base: &Release) -> Result<(), LedgerError> {
         let is_kept = |base: &Release| base.is_factory() || self.has_at_hand(base);
         match ledger.releases().len() {
-            _ if self.link.id != BoatId::SHORE => Ok(()),
+            _ if !self.link.id.is_shore() => Ok(()),
             so_far if so_far >= self.retention.releases => Err(LedgerError::TooManyReleases(so_far)),
             _ if is_kept(base) => Ok(()),
             _ => {
@@ -85,7 +85,7 @@ impl Node {
         let mut save = Save::new(self.link.now, urgency, new.iter().cloned().map(Into::into).collect());
         (save.known, save.ticket, save.delta) = (known, Some(ticket), delta);
         // A boat's disk may hang, and the time for a revert runs from now.
-        if self.link.id != BoatId::SHORE {
+        if !self.link.id.is_shore() {
             save.news = new.iter().filter(|it| is_urgent(it) && self.admit(it)).cloned().collect();
         }
         self.saves.push(save);
@@ -183,7 +183,7 @@ impl Node {
             let (track, before) = (TrackName::DEFAULT, Version::FACTORY);
             self.out.job(Job::Forget(Past { track, records, before, kept: Vec::new() }));
         }
-        for track in self.tracks.iter_mut().filter(|_| self.link.id != BoatId::SHORE) {
+        for track in self.tracks.iter_mut().filter(|_| !self.link.id.is_shore()) {
             let (installed, ledger) = (track.installed(), self.ledgers.of_mut(track.name));
             if installed.is_clearing() || ledger.window_start() == Version::FACTORY {
                 continue;

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use driftnet_base::{Time, seconds};
-use driftnet_release::{BoatId, Part, TrackName};
+use driftnet_release::{Part, TrackName};
 use driftnet_store::{JobError, Kept};
 
 use super::{Node, records::announce};
@@ -34,7 +34,7 @@ impl Node {
                 self.put_in_force(&mut save);
             }
             // Shore's records are out at sea from now on, whether or not its disk ever answers.
-            let is_out = self.link.id == BoatId::SHORE && save.is_in_force();
+            let is_out = self.link.id.is_shore() && save.is_in_force();
             if !save.announced && (save.has_ended() || is_out) {
                 save.news.iter().for_each(|record| announce(&mut self.out, self.link.id, record));
                 save.announced = true;
@@ -87,7 +87,7 @@ impl Node {
     /// sound, live model gets one.
     pub(super) fn fall_back_if_need_be(&mut self) {
         let in_need = self.tracks_with_ledgers().filter(|(track, ledger)| track.needs_a_fallback(ledger));
-        let in_need = in_need.filter(|_| self.link.id != BoatId::SHORE).map(|(track, _)| track.name);
+        let in_need = in_need.filter(|_| !self.link.id.is_shore()).map(|(track, _)| track.name);
         for track in Vec::from_iter(in_need) {
             match self.head_start(track).filter(|&at| self.link.now < at) {
                 Some(at) => self.review_at = self.review_at.min(at),

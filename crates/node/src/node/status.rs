@@ -89,7 +89,7 @@ impl Node {
             id: self.link.id,
             track: name,
             track_names: self.ledgers.iter().map(|ledger| ledger.track()).collect(),
-            only_relays: self.link.id != BoatId::SHORE && !trust.is_run_by(name, self.link.id),
+            only_relays: !self.link.id.is_shore() && !trust.is_run_by(name, self.link.id),
             labels: trust.labels_of(self.link.id).into_iter().cloned().collect(),
             running: track.running(self.link.now),
             current: track.current(),

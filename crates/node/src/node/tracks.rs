@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use driftnet_base::Time;
-use driftnet_release::{BoatId, Diagnosis, TrackName, Version};
+use driftnet_release::{Diagnosis, TrackName, Version};
 use driftnet_store::Contents;
 use driftnet_transfer::Input;
 
@@ -116,7 +116,7 @@ impl Node {
     pub(super) fn add_track(&mut self, contents: &Contents) {
         let (name, link, out) = (contents.factory.track(), &self.link, &mut self.out);
         let ledger = self.ledgers.of(name).expect("a track's ledger comes first");
-        let reporter = (link.id != BoatId::SHORE)
+        let reporter = (!link.id.is_shore())
             .then(|| Reporter::new(link.now, self.boot as u16, self.key.clone(), self.licence.clone()));
         let (retention, sample_every) = (self.retention, self.sample_every.get(&name).copied());
         let mut track = out

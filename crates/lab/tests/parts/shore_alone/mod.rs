@@ -14,6 +14,7 @@ use bytes::Bytes;
 use driftnet_lab::sim::disk::MemoryDisk;
 use driftnet_node::{wire::*, *};
 use driftnet_release::{
+    TrackName,
     verdict::{Clock, Logbook, Metric},
     *,
 };
@@ -170,7 +171,7 @@ impl ShoreAlone {
     /// `None` if the power was cut before the answer.
     pub fn order(&mut self, order: Order) -> Option<Result<(), String>> {
         self.answers.clear();
-        let ticket = self.node.order_as(self.time(), order, Some(OPERATOR.into()));
+        let ticket = self.node.order_as(self.time(), TrackName::DEFAULT, order, Some(OPERATOR.into()));
         self.answer(ticket)
     }
 

@@ -275,7 +275,8 @@ impl Bench {
 
     /// Answers the verification that is waiting as a read error would.
     pub fn fail_to_read(&mut self) {
-        let at = self.waiting.iter().position(Job::verifies).expect("a verification is waiting");
+        let at =
+            self.waiting.iter().position(|job| job.verifies().is_some()).expect("a verification is waiting");
         let Job::Verify(release) = self.waiting.remove(at) else { panic!("it is the factory version's") };
         let (error, if_lasting) = (std::io::Error::other("input/output error"), JobError::Damaged.into());
         self.ended.push(Done::Verify(release, Err(JobError::Unreadable { error, if_lasting })));
