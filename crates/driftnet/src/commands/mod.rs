@@ -11,6 +11,7 @@ mod guard;
 mod introduced;
 mod label;
 mod last_published;
+mod new_delta;
 mod new_model;
 mod new_track;
 mod notify;

@@ -8,12 +8,14 @@ use std::path::PathBuf;
 use anyhow::{Context, Result, ensure};
 use clap::Args;
 use driftnet_release::{
-    BitSet, Direct, Founding, Index, MAX_TRACKS, MemoryModel, Packed, Release, Selection, Subject, TrackName,
-    pack, role,
+    BitSet, Founding, Index, MAX_TRACKS, MemoryModel, Release, Selection, Subject, TrackName, role,
 };
 use serde_json::json;
 
-use super::{Format, fleet::Fleet, label::SelectionArgs, list, new_model::NewModel, terminal::busy};
+use super::{
+    Format, fleet::Fleet, label::SelectionArgs, list, new_delta::NewDelta, new_model::NewModel,
+    terminal::busy,
+};
 use crate::{
     BundleWriter,
     config::{self, Config},
@@ -50,10 +52,10 @@ impl NewTrack {
         check_labels(&mut fleet, &boats)?;
         let model = NewModel::open(&self.model)?;
         model.inspect(!self.yes)?;
-        let factory = busy("Reading the model", || Index::of(&model.files, &Direct))?.model();
+        let factory = busy("Reading the model", || Index::in_parallel(&model.files))?.model();
         let packed = fleet.has_stations()?.then(|| pack_whole(&model, self.config, &fleet)).transpose()?;
         ensure!(
-            packed.as_ref().is_none_or(|it| it.model == factory),
+            packed.as_ref().is_none_or(|it| it.outline.model == factory),
             "the model changed while it was being read"
         );
 
@@ -67,7 +69,10 @@ impl NewTrack {
         let file = packed.is_some().then(|| fleet.bundle_of(track));
         if let Some((packed, file)) = packed.zip(file.as_ref()) {
             let mut bundle = BundleWriter::new(Vec::new(), fleet.ledgers.main())?;
-            bundle.delta(&record, packed.chunks.into_iter().map(Ok))?;
+            bundle.delta(
+                &record,
+                packed.chunks(fleet.trust().factory_of(track).context("the track was declared")?),
+            )?;
             files::replace_secret(file, &bundle.finish()?)?;
             lines.push(format!("It takes effect with `driftnet import {}`, at any station.", file.display()));
         }
@@ -100,11 +105,10 @@ fn check_labels(fleet: &mut Fleet, boats: &Selection) -> Result<()> {
     Ok(fleet.trust().check_selection(boats, &roster)?)
 }
 
-fn pack_whole(model: &NewModel, config: Option<PathBuf>, fleet: &Fleet) -> Result<Packed> {
+fn pack_whole(model: &NewModel, config: Option<PathBuf>, fleet: &Fleet) -> Result<NewDelta> {
     let starter = || Config::from_text(config::STARTER.into(), &fleet.folder.join(config::FILE_NAME));
     let radio = config.as_deref().map_or_else(starter, Config::load)?.radio.nominal();
     let (blank, cut) = (MemoryModel::blank(), |len| driftnet_node::cut(radio.kind, len));
     let (hints, _) = driftnet_tensors::hints(&blank, &model.files);
-    busy("Packing", || pack(Release::blank(), &blank, &model.files, &hints, cut, |_, _| ()))
-        .context("cannot pack the model")
+    NewDelta::pack(Release::blank(), &blank, &model.files, &hints, cut).context("cannot pack the model")
 }

@@ -109,26 +109,29 @@ fn a_track_that_is_added_at_sea_has_its_own_versions_and_rollbacks() {
 #[test]
 fn a_sick_version_is_recalled_on_its_own_track_and_everything_says_which() {
     let (harbour, _) = Harbour::with_sorter("");
-    harbour.release(2);
-    harbour.write_sorter(2, 0.2);
-    let signed = harbour.on_sorter("publish sorter2 --version 2 --key fleet/release.key");
-    assert!(signed.contains("`driftnet rollout 2 --track sorter`"), "{signed}");
-    let rollout =
-        harbour.run("rollout 2 --stages 100 --soak 30s --wait --track sorter --config shore/driftnet.toml");
-    assert_eq!(rollout.status.code(), Some(3), "{rollout:?}");
-    harbour.wait_sorting("brant", 1);
-    harbour.wait_running("brant", 2);
+    harbour.release(3);
+    for (version, score, code) in [(2, 0.9, 0), (3, 0.2, 3)] {
+        harbour.write_sorter(version, score);
+        let signed = harbour
+            .on_sorter(&format!("publish sorter{version} --version {version} --key fleet/release.key"));
+        assert!(signed.contains(&format!("`driftnet rollout {version} --track sorter`")), "{signed}");
+        let options = "--stages 100 --soak 10s --wait --timeout 100s --track sorter";
+        let rollout = harbour.run(&format!("rollout {version} {options} --config shore/driftnet.toml"));
+        assert_eq!(rollout.status.code(), Some(code), "{rollout:?}");
+    }
+    harbour.wait_sorting("brant", 2);
+    harbour.wait_running("brant", 3);
 
     harbour.wait_until("someone is told", || {
-        harbour.read("shore/told").contains("sorter recalled Track sorter: Version 2")
+        harbour.read("shore/told").contains("sorter recalled Track sorter: Version 3")
     });
     assert!(!harbour.read("shore/told").contains("default recalled"));
-    assert!(harbour.at_shore("status").contains("ALERT: version 2 was recalled"));
+    assert!(harbour.at_shore("status").contains("ALERT: version 3 was recalled"));
     assert!(!harbour.at_shore("status --track default").contains("ALERT"));
     assert!(harbour.at_shore("status --audit").contains("Track sorter: rolled back by shore"));
     let series = [
-        r#"rolled_back{track="sorter",version="2"} 1"#,
-        r#"rolled_back{version="2"} 0"#,
+        r#"rolled_back{track="sorter",version="3"} 1"#,
+        r#"rolled_back{version="3"} 0"#,
         "driftnet_fleet_boats 2",
     ];
     harbour
