@@ -24,7 +24,7 @@ pub fn run(input: &[u8]) {
 }
 
 pub(crate) fn orders() -> [Order; 8] {
-    let (version, picks) = (Version(2), Picks { pin: vec!["1".into()], exclude: vec!["2".into()] });
+    let (version, picks) = (Version(2), Picks { pin: vec!["1".into()], exclude: vec!["2".into()], ..Picks::default() });
     [
         Order::Stage(Staging { version, percent: 50.0, watch: Watch::default(), picks }),
         Order::Begin(version, Plan::default()),

@@ -49,9 +49,9 @@ pub fn run(input: &[u8]) {
 /// As docs/wire.md says, with the key that the first byte calls for.
 pub(crate) fn signed(statement: &[u8]) -> Bytes {
     let seed = match statement.first() {
-        Some(3) => 2,
-        Some(4 | 5 | 24 | 20 | 22) => 3,
-        Some(19 | 25) => 101,
+        Some(3 | 41) => 2,
+        Some(4 | 5 | 24 | 20 | 22 | 42 | 43) => 3,
+        Some(19 | 25 | 44) => 101,
         Some(23) => 100,
         _ => 1,
     };
@@ -66,6 +66,7 @@ pub(crate) fn unsigned(statement: &Bytes) -> Bytes {
 pub(crate) fn report() -> Bytes {
     let state = State { running: None, newest: Version(2), held_percent: 0, waiting: None, refused: None };
     let report = Report {
+        track: Default::default(),
         boat: BoatId(1),
         boot: 1,
         serial: 1,

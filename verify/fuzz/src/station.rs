@@ -52,6 +52,9 @@ impl Station {
     pub fn capped(id: BoatId, kind: RadioKind, share: f64) -> Self {
         let (release, record) = MOVING.clone();
         let contents = Contents {
+            factory: FLEET.factory.release.clone(),
+            tracks: Vec::new(),
+            has_run: true,
             short_starts: 0,
             slowest_load_s: 0,
             trust: FLEET.trust.clone(),
@@ -82,7 +85,7 @@ impl Station {
             licence: LICENCE.clone(),
             frame_key: FrameKey([0; 32]),
             radio: Radio { kind, bits_per_second: 2_000_000, share },
-            sample_every: None,
+            sample_every: Default::default(),
             retention: Retention::BOAT,
             seed: 1,
         };

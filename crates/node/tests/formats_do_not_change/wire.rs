@@ -169,6 +169,10 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("question", Message::Question("question".into())),
         ("challenge", Message::Challenge(300)),
         ("testimony", Message::Testimony("testimony".into())),
+        (
+            "installed_on_tracks",
+            Message::InstalledOnTracks(vec![("sorter".parse().unwrap(), vec![Version(2), Version(300)])]),
+        ),
     ]
 }
 
