@@ -97,6 +97,8 @@ pub enum Reply {
     Unsynced(String),
     /// The start of the bundle has taken effect, and the rest is refused.
     Unfinished(String),
+    /// The order went to the shores' shared log, and this is why nothing more is known.
+    Unknown(String),
 }
 
 impl From<Unconfirmed> for Reply {
@@ -104,6 +106,7 @@ impl From<Unconfirmed> for Reply {
         match unconfirmed {
             Unconfirmed::Refused(reason) => Self::Refused(reason),
             Unconfirmed::Unsynced(reason) => Self::Unsynced(reason),
+            Unconfirmed::Unknown(reason) => Self::Unknown(reason),
         }
     }
 }
@@ -144,6 +147,10 @@ pub fn ledgers_from(reply: Reply) -> Result<Ledgers> {
     let mut trust = Trust::from_bytes(charter)?;
     let records = trust.replay(records);
     Ok(Ledgers::with_records(trust, &records))
+}
+
+fn is_in_shared_log(station: &StationStatus) -> bool {
+    station.fleet.iter().flat_map(|fleet| &fleet.shores).any(|shore| shore.has_shared_all)
 }
 
 /// The command's end of the socket. It asks about the track of its config.
@@ -201,7 +208,7 @@ impl Client {
     /// Whether a neighbour says in time that it has the same records. One that only this computer has would be lost with it.
     pub fn is_soon_in_step(&self) -> bool {
         let (start, station) = (Instant::now(), self.with_patience(SHARING_TIME));
-        while !station.status().is_ok_and(|it| it.status.neighbours_in_step > 0) {
+        while !station.status().is_ok_and(|it| it.status.neighbours_in_step > 0 || is_in_shared_log(&it)) {
             if start.elapsed() >= SHARING_TIME {
                 return false;
             }
@@ -295,6 +302,7 @@ impl Client {
         match reply? {
             Reply::Refused(reason) => Err(Refused(reason).into()),
             Reply::Unsynced(reason) => Err(Unconfirmed::Unsynced(reason).into()),
+            Reply::Unknown(reason) => Err(anyhow!("{}", Unconfirmed::Unknown(reason)).context(Unanswered)),
             Reply::Unfinished(reason) => Err(Unfinished(reason).into()),
             reply => Ok(reply),
         }

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, mem};
 
 use driftnet_release::{Roster, TrackName};
 
-use crate::{ReportTable, Shore, delivery::Tracker, rollout::Judging, troubles::Troubles};
+use crate::{Refusal, ReportTable, Shore, delivery::Tracker, rollout::Judging, troubles::Troubles};
 
 /// For each track but the default one, the fields of [`Shore`] that every track has its own of.
 pub(crate) type OtherTracks = BTreeMap<TrackName, TrackParts>;
@@ -38,6 +38,16 @@ impl Shore {
         self.turn_to(TrackName::DEFAULT, &mut parts);
         self.other_tracks.insert(track, parts);
         result
+    }
+
+    /// For a name that the operator gave.
+    pub(crate) fn on_known_track(
+        &mut self,
+        track: TrackName,
+        act: impl FnOnce(&mut Self) -> Result<(), Refusal>,
+    ) -> Result<(), Refusal> {
+        self.node.ledgers().of(track)?;
+        self.on_track(track, act)
     }
 
     fn turn_to(&mut self, track: TrackName, parts: &mut TrackParts) {

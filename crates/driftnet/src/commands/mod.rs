@@ -4,6 +4,7 @@ mod amend;
 mod backup;
 mod base;
 mod carry;
+mod certify;
 mod clutter;
 mod enrol;
 mod fleet;
@@ -23,6 +24,7 @@ mod reverts;
 mod review;
 mod rollout;
 mod rules;
+mod shores;
 mod stage;
 mod station;
 mod terminal;
@@ -64,12 +66,14 @@ enum Command {
     NewFleet(fleet::NewFleet),
     /// Add boats to the fleet, and make a ready folder for each
     Enrol(enrol::Enrol),
-    /// Make the shore station's folder, for the boats enrolled so far
+    /// Make a shore station's folder, for the boats enrolled so far
     NewShore(fleet::NewShore),
     /// Add a track: another line of versions, with its own stages, rollbacks and commands
     NewTrack(new_track::NewTrack),
     /// Give boats labels or take them away, or list the fleet's labels
     Label(label::Relabel),
+    /// Make the certificates by which shores and gateways know each other, and etcd knows shores
+    Certify(certify::Certify),
     /// Replace the root, release or rollout key
     Rotate(amend::Rotate),
     /// Shut boats out of the fleet, and replace the key that models travel under
@@ -154,6 +158,7 @@ impl Cli {
             Command::NewShore(command) => command.run(format),
             Command::NewTrack(command) => command.run(format),
             Command::Label(command) => command.run(format),
+            Command::Certify(command) => command.run(format),
             Command::Boat(station) => daemon::run(&station.config, Role::Boat),
             Command::Shore(station) => daemon::run(&station.config, Role::Shore),
             Command::Publish(command) => command.run(format),

@@ -33,6 +33,7 @@ pub struct Station {
     pub id: BoatId,
     pub clock: Clock,
     pub udp: Udp,
+    pub backhaul: Option<driftnet_backhaul::Backhaul>,
     pub addresses: Addresses,
     pub workers: Workers,
     pub tracks: Tracks,
@@ -64,6 +65,7 @@ impl Station {
             }
             for input in if ready.inputs { inbox.collect()? } else { Vec::new() } {
                 match input {
+                    Input::Backhaul(input) => self.node.handle_backhaul(self.clock.now(), input),
                     Input::Done(done) => self.node.handle_done(self.clock.now(), done),
                     Input::Detector(exit) => {
                         self.tracks.of(exit.call.track).finish_command(self.clock.now(), &mut self.node, exit)
@@ -154,6 +156,9 @@ impl Station {
                 Output::Event(track, event) if needs_operator(&event) => log::alert(track, &event),
                 Output::Event(track, event) => log::event(track, &event),
             }
+        }
+        if let Some(backhaul) = &self.backhaul {
+            std::iter::from_fn(|| self.node.poll_backhaul()).for_each(|output| backhaul.send(output));
         }
         self.tracks.follow_stop_deadlines(&self.node);
         self.workers.set_reverting(self.node.is_reverting());

@@ -64,6 +64,7 @@ pub enum Kind {
     CannotGoOn,
     Twins,
     Cloned,
+    ShoreInTrouble,
     Test,
 }
 

@@ -9,6 +9,7 @@ mod health;
 mod offers;
 mod overview;
 mod recall;
+pub mod shores;
 mod tracks;
 pub mod unreverted;
 pub mod verdict;
@@ -86,6 +87,7 @@ impl fmt::Display for StationStatus {
         if !status.labels.is_empty() {
             writeln!(f, "Labels: {}.", words::labels(&status.labels))?;
         }
+        self.fleet.iter().flat_map(shores::lines).try_for_each(|line| writeln!(f, "{line}"))?;
         if let Some(Coordinates { latitude, longitude }) = status.position {
             writeln!(f, "Latitude {latitude:.5}, longitude {longitude:.5}.")?;
         }

@@ -1,5 +1,6 @@
 //! One station, boat or shore: the parts of the protocol, wired together.
 
+mod backhaul;
 mod for_shore;
 mod leftovers;
 mod records;
@@ -277,6 +278,8 @@ impl Node {
                 }
                 self.tracks.iter_mut().for_each(|track| track.handle_assembled(now, &chunk, &result));
             }
+            Done::ReadChunk(chunk, result) => return self.handle_chunk_read(chunk, result),
+            Done::SaveChunk(chunk, result) => self.handle_chunk_saved(chunk, result),
             Done::SaveRecords(_, result) | Done::SaveOrders(result) => self.handle_saved(result),
             Done::SaveSecond(found, result) => self.handle_second_saved(found, result),
             Done::SpareDelta(release, spared, result) => {
@@ -394,7 +397,9 @@ impl Node {
     }
 
     fn is_publishing(&self) -> bool {
-        self.submissions.is_saving() || self.saves.undecided().any(|save| save.delta.is_some())
+        self.submissions.is_saving()
+            || self.submissions.holds_any()
+            || self.saves.undecided().any(|save| save.delta.is_some())
     }
 
     fn review_health(&mut self) {

@@ -98,9 +98,11 @@ impl Shore {
         self.now = now;
         let ticket = self.node.ticket();
         self.desk.callers.extend(who.map(|who| (ticket, who)));
-        let is_known = self.node.ledgers().of(track).map(drop).map_err(Refusal::from);
-        let result = is_known.and_then(|()| self.on_track(track, |shore| shore.obey(ticket, order)));
-        result.unwrap_or_else(|refusal| self.out.answer(ticket, Err(refusal.to_string())));
+        if self.cluster.is_some() && !matches!(order, Order::Abort(_)) {
+            self.await_majority(ticket, Some((track, order)));
+        } else if let Err(refusal) = self.on_known_track(track, |shore| shore.obey(ticket, order)) {
+            self.out.answer(ticket, Err(refusal.to_string()));
+        }
         self.node.review_now(now);
         ticket
     }
@@ -125,6 +127,13 @@ impl Shore {
         for Queued { ticket, .. } in self.desk.queue.drain(..overdue) {
             self.out.answer(ticket, Err(Refusal::DiskHangs.to_string()));
         }
+    }
+
+    /// For one of several shores, whose orders have had their wait already.
+    pub(crate) fn obey_now(&mut self, ticket: Ticket, order: Order) -> Result<(), Refusal> {
+        self.obey(ticket, order)?;
+        let Some(order) = self.desk.queue.pop_front() else { return Ok(()) };
+        self.stage(ticket, &self.step(order)?, Author::Operator)
     }
 
     fn obey(&mut self, ticket: Ticket, order: Order) -> Result<(), Refusal> {
