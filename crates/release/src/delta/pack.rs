@@ -4,7 +4,10 @@ use std::io::{self, Read, Write};
 
 use bytes::Bytes;
 
-use super::{Changed, FORMAT, Head, Hint, matcher::Matcher, numbers::best_recipe, repeats::Repeats, varints};
+use super::{
+    Changed, FORMAT, Head, Hint, matcher::Matcher, numbers::best_recipe, recipe::Models, repeats::Repeats,
+    varints,
+};
 use crate::{
     Chunk, Cut, Delta, Hash, Index, Model, ModelError, ModelSource, Release, Verified, block_range,
     bounded::AtMost, index::block_count, join, map_in_parallel,
@@ -83,7 +86,8 @@ pub fn write_recipes(
     let runs = changed.chunk_by(|earlier, later| earlier.0 + 1 == later.0);
     let place = |block: &(u16, Hash)| block_range(block.0, size);
     let runs: Vec<_> = runs.map(|run| place(&run[0]).start..place(&run[run.len() - 1]).end).collect();
-    let (matcher, repeats) = join(|| study(base, |done| progress(done, total)), || Repeats::find(new, &runs));
+    let (matcher, repeats) =
+        join(|| study(base, |done| progress(done, total)), || Repeats::find(new, &runs, hints));
     let (mut matcher, repeats) = (matcher?, repeats?);
     let hints = varints::cut_at_blocks(hints, base, new)?;
 
@@ -97,7 +101,9 @@ pub fn write_recipes(
         ))
     });
     let recipes = map_in_parallel(matched, |matched| {
-        matched.and_then(|(start, plain, block)| best_recipe(start, &block, &plain, &hints, base))
+        matched.and_then(|(start, plain, block)| {
+            best_recipe(start, &block, &plain, &hints, Models { base, new })
+        })
     });
     let (mut blocks, mut len) = (index.blocks().iter().map(|_| None).collect::<Vec<_>>(), 0);
     for (block @ &(number, hash), recipe) in changed.iter().zip(recipes) {
