@@ -75,9 +75,7 @@ fn with_signatures(mut message: Message) -> Message {
         Message::Voucher(statement)
         | Message::MissingList(statement)
         | Message::Testimony(statement)
-        | Message::Question(statement) => {
-            *statement = signed(statement)
-        }
+        | Message::Question(statement) => *statement = signed(statement),
         Message::Piece(piece) => piece.bytes = signed(&piece.bytes),
         Message::Reports(batch) => {
             batch.envelopes.iter_mut().for_each(|envelope| envelope.report = signed(&envelope.report))
@@ -135,7 +133,10 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Message::FloodedReport(FloodedReport { licence: unsigned(&LICENCE), report: unsigned(&report()) }),
         Message::Chain { first: 0, tags: vec![rollback.id.into()] },
         Message::Challenge(1),
-        Message::Testimony(unsigned(&Testimony { challenge: 1, digest: 0, licence: LICENCE.clone() }.sign(&boat_key(us), &FLEET.trust))),
+        Message::Testimony(unsigned(
+            &Testimony { challenge: 1, digest: 0, licence: LICENCE.clone() }
+                .sign(&boat_key(us), &FLEET.trust),
+        )),
         Message::WantVouchers,
         Message::Signature(TalkSignature::new(vec![7; 64].into())),
         Message::Licence(TalkLicence::new(LICENCE.clone())),

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use driftnet::{Request, Who};
 use driftnet_node::RadioKind;
-use driftnet_release::{TrackName, BoatId, Version};
+use driftnet_release::{BoatId, TrackName, Version};
 use driftnet_shore::{Order, Picks, Plan, Shown, Staging, Watch};
 
 use crate::{joined, parts, station::Station};
@@ -14,7 +14,9 @@ pub fn run(input: &[u8]) {
     for request in parts(input).filter_map(|part| postcard::from_bytes(part).ok()) {
         shore.meet_a_boat();
         match request {
-            Request::Order(order, who) => _ = shore.node.order_as(shore.now, TrackName::DEFAULT, order, Some(who.name())),
+            Request::Order(order, who) => {
+                _ = shore.node.order_as(shore.now, TrackName::DEFAULT, order, Some(who.name()))
+            }
             Request::Hold(lease) => _ = shore.node.hold(shore.now, TrackName::DEFAULT, lease),
             Request::Outline => _ = shore.node.ledger().outline().count(),
             _ => _ = (shore.node.status(), shore.node.fleet(shore.now)),
@@ -24,7 +26,8 @@ pub fn run(input: &[u8]) {
 }
 
 pub(crate) fn orders() -> [Order; 8] {
-    let (version, picks) = (Version(2), Picks { pin: vec!["1".into()], exclude: vec!["2".into()], ..Picks::default() });
+    let (version, picks) =
+        (Version(2), Picks { pin: vec!["1".into()], exclude: vec!["2".into()], ..Picks::default() });
     [
         Order::Stage(Staging { version, percent: 50.0, watch: Watch::default(), picks }),
         Order::Begin(version, Plan::default()),

@@ -27,7 +27,12 @@ pub fn run(input: &[u8]) {
     let (store, contents) = Store::open(disk, Arc::new(Direct)).unwrap();
     let _ = store.recover(&contents, || false);
     store.run(Job::Build { release: FLEET.factory.release.clone(), base: None });
-    store.run(Job::Forget(Past { track: driftnet_release::TrackName::DEFAULT, records: contents.records.clone(), before: Version(9), kept: Vec::new() }));
+    store.run(Job::Forget(Past {
+        track: driftnet_release::TrackName::DEFAULT,
+        records: contents.records.clone(),
+        before: Version(9),
+        kept: Vec::new(),
+    }));
     let station = Station::start(BoatId((file >> 7).into()), RadioKind::Links, 1.0, contents);
     station.node.fleet(station.now);
 }

@@ -37,7 +37,8 @@ pub fn run(input: &[u8]) {
 fn with_note(model: &MemoryModel) -> Option<Vec<u8>> {
     let pair = pairs(model, model).pop().filter(|_| Note::fits_in(&model.files[0].path))?;
     let lines: u32 = pair.view?.new.iter().sum();
-    let factors = FactorText { rank: 1, exponent: -9, text: LowRank::text(&[7], (0..lines).map(|it| (it % 9) as i8)) };
+    let factors =
+        FactorText { rank: 1, exponent: -9, text: LowRank::text(&[7], (0..lines).map(|it| (it % 9) as i8)) };
     let (edit, file) = (NOTE.edit(model, 0, [(&pair.tensor, &factors)].into_iter()).ok()?, &model.blocks[0]);
     Some([&file[..edit.range.start as usize], &edit.bytes, &file[edit.range.end as usize..]].concat())
 }
@@ -46,7 +47,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let forms = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../crates/tensors/tests/models/forms");
     let mut seeds = Vec::new();
     for path in fs::read_dir(forms).unwrap().map(|entry| entry.unwrap().path()) {
-        let format = ENDINGS.iter().position(|ending| path.extension().unwrap() == *ending).unwrap_or(0) as u8;
+        let format =
+            ENDINGS.iter().position(|ending| path.extension().unwrap() == *ending).unwrap_or(0) as u8;
         let file = fs::read(path).unwrap();
         let files = with_note(&open(format, &file)).into_iter().chain([file]);
         seeds.extend(files.map(|file| [vec![format], file].concat()));

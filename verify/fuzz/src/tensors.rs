@@ -24,7 +24,9 @@ pub(crate) fn ensure_exact(base: &Published, model: MemoryModel) -> Published {
     let next = FLEET.publish_with(base, model, &hints);
     let index = Index::of(&base.model, &Direct).unwrap();
     let chunk = |number| next.chunks.get(usize::from(number)).cloned();
-    let block = Patch::open(&next.release, &index, chunk, &Direct).unwrap().block(0, |range| base.model.read(range).ok());
+    let block = Patch::open(&next.release, &index, chunk, &Direct)
+        .unwrap()
+        .block(0, |range| base.model.read(range).ok());
     assert_eq!(block.unwrap().bytes, next.model.blocks[0]);
     next
 }

@@ -16,7 +16,7 @@ pub fn run(input: &[u8]) {
         folder.path().join(name)
     });
     let _ = Nameplate::read(folder.path());
-    assert!(hold_remaining(folder.path(), None) <= Duration::from_secs(12 * 3600));
+    assert!(hold_remaining(folder.path(), None, Default::default()) <= Duration::from_secs(12 * 3600));
     if let Ok(config) = Config::load(&file) {
         config.radio.nominal().airtime(1472);
     }
