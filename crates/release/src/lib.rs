@@ -26,6 +26,7 @@ mod record;
 mod report;
 mod roster;
 mod rotation;
+mod short_code;
 pub mod signature_cache;
 mod signed;
 mod slice;

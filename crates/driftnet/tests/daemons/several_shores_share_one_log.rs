@@ -291,7 +291,7 @@ fn a_track_that_one_shore_takes_is_steered_from_either() {
     harbour.ok(&at("shore-west", "import fleet/sorter.track"));
     sorts(1);
     harbour.release(2);
-    harbour.ok(&at("shore", "publish model12 --track sorter --key fleet/release.key"));
+    harbour.ok(&at("shore", "publish model12 --version 2 --track sorter --key fleet/release.key"));
     harbour.ok(&at("shore-west", "rollout 2 --stages 100 --track sorter"));
     sorts(2);
     harbour.ok(&at("shore", "rollback 2 --track sorter"));
