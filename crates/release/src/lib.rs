@@ -74,4 +74,4 @@ pub use summary::Summary;
 pub use testimony::Testimony;
 pub use track::{BadName, Label, Selection, TrackName};
 pub use trust::{Charter, Epoch, FleetId, Trust};
-pub use voucher::{Fingerprint, Licence, Talk, Voucher};
+pub use voucher::{Fingerprint, Licence, Talk};

@@ -7,6 +7,7 @@ use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
+use driftnet_node::transfer::USUAL_HOPS;
 use driftnet_release::{
     BitSet, Founding, Index, MAX_TRACKS, MemoryModel, Release, Selection, Subject, TrackName, role,
 };
@@ -108,7 +109,7 @@ fn check_labels(fleet: &mut Fleet, boats: &Selection) -> Result<()> {
 fn pack_whole(model: &NewModel, config: Option<PathBuf>, fleet: &Fleet) -> Result<NewDelta> {
     let starter = || Config::from_text(config::STARTER.into(), &fleet.folder.join(config::FILE_NAME));
     let radio = config.as_deref().map_or_else(starter, Config::load)?.radio.nominal();
-    let (blank, cut) = (MemoryModel::blank(), |len| driftnet_node::cut(radio.kind, len));
+    let (blank, cut) = (MemoryModel::blank(), |len| driftnet_node::cut(&radio, USUAL_HOPS, len));
     let (hints, _) = driftnet_tensors::hints(&blank, &model.files);
     NewDelta::pack(Release::blank(), &blank, &model.files, &hints, cut).context("cannot pack the model")
 }
