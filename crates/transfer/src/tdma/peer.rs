@@ -14,15 +14,13 @@ const OUT_OF_REACH: f64 = 0.1;
 const GONE_AFTER: u8 = 6;
 /// A relay has had a turn within this many rounds.
 const LEAF_AFTER: u8 = 8;
-/// A list of neighbours that drops more than this share of the last may have been altered.
-const MOST_DROPPED: f64 = 0.15;
 
 pub(super) struct Peer {
     pub id: BoatId,
     pub is_delegate: bool,
+    /// The boats in its last two lists of neighbours, and any whose claims it has passed on since.
     pub hears: BitSet,
-    /// The length of a list of neighbours that was not believed.
-    doubted_list: Option<usize>,
+    last_list: BitSet,
     pub subtree: Subtree,
     /// At the end of this round: as it last said, less what it has been sent since.
     pub needs: Needs,
@@ -51,7 +49,7 @@ impl Peer {
             id,
             is_delegate: false,
             hears: BitSet::default(),
-            doubted_list: None,
+            last_list: BitSet::default(),
             subtree: Subtree::LEAF,
             needs: Needs::default(),
             weight: 0.0,
@@ -72,12 +70,10 @@ impl Peer {
         self.hears.contains(boat.0)
     }
 
-    /// A doubtful list must come twice, unless it `is_signed`.
-    pub fn hear_list(&mut self, list: BitSet, is_signed: bool) {
-        let is_plausible = self.hears.without(&list).count() as f64 <= MOST_DROPPED * self.hears.len() as f64;
-        if is_signed || is_plausible || self.doubted_list.replace(list.len()) == Some(list.len()) {
-            (self.hears, self.doubted_list) = (list, None);
-        }
+    /// A boat is dropped only when two lists in a row leave it out, so one forged list cannot hide a neighbour.
+    pub fn hear_list(&mut self, list: BitSet) {
+        self.hears = list.iter().chain(self.last_list.iter()).collect();
+        self.last_list = list;
     }
 
     /// Symbols of the chunk that it lacks.

@@ -24,8 +24,7 @@ const SHORTEST_PERIOD: Duration = seconds(10);
 const LONGEST_PERIOD: Duration = seconds(30);
 /// Under a cap the period is also at least this many of the gaps between adverts, since a list is long in a crowd.
 const ADVERT_GAPS: u32 = 6;
-/// Any list is told again after this many periods, for boats that have restarted. In a schedule it is told in every
-/// other period, since the election rests on it.
+/// Any list is told again after this many periods, for boats that have restarted.
 const REFRESH_AFTER: u8 = 16;
 
 /// What the election knows of each neighbour that takes part in it.
@@ -119,7 +118,7 @@ impl Topology {
         match (message, self.places.place(from)) {
             (Message::Neighbours(gaps), Some(at)) => {
                 let next = |id: &mut u16, gap: &u16| id.checked_add(*gap).inspect(|next| *id = *next);
-                self.peers[at].hear_list(gaps.iter().scan(0, next).collect(), config.signed_talk);
+                self.peers[at].hear_list(gaps.iter().scan(0, next).collect());
             }
             (Message::Greeting { delegate: Some(delegate), .. }, _) => {
                 let peer = self.entry(from);
@@ -161,25 +160,27 @@ impl Topology {
         if self.role.consider_bridging(cx, &delegates) {
             note!(cx, "bridge", "");
             // At once, so that others which could bridge the same gap need not.
-            cx.air.send(
-                Class::Advert,
-                None,
-                vec![Payload::new(&self.greeting(config, cx.neighbours)), self.list()],
-            );
+            cx.air.send(Class::Advert, None, self.introduction(config, cx.neighbours).into());
         }
-        if cx.now >= self.list_at && self.role.is_delegate {
-            self.send_list(cx, list, in_schedule);
+        if cx.now >= self.list_at && self.role.is_delegate && !in_schedule {
+            self.send_list(cx, list);
         }
     }
 
-    /// The delegates that this boat hears.
-    pub fn list(&self) -> Payload {
-        let gaps =
-            self.delegates().scan(0, |last, peer| Some(peer.id.0 - std::mem::replace(last, peer.id.0)));
+    /// This boat's greeting and its list, which together are all that a neighbour needs in order to plan for it.
+    pub fn introduction(&self, config: &Config, neighbours: &Neighbours) -> [Payload; 2] {
+        [Payload::new(&self.greeting(config, neighbours)), self.list()]
+    }
+
+    /// The delegates that this boat hears. That includes any whose beacons have lately been drowned, since their
+    /// symbols would still drown others.
+    fn list(&self) -> Payload {
+        let delegates = self.peers.iter().filter(|peer| peer.is_delegate);
+        let gaps = delegates.scan(0, |last, peer| Some(peer.id.0 - std::mem::replace(last, peer.id.0)));
         Payload::new(&Message::Neighbours(gaps.collect()))
     }
 
-    fn send_list(&mut self, cx: &mut Context, list: BitSet, in_schedule: bool) {
+    fn send_list(&mut self, cx: &mut Context, list: BitSet) {
         let changes = list.without(&self.listed).chain(self.listed.without(&list)).count();
         if changes * CHANGE > list.len() {
             (self.listed, self.age) = (list.clone(), 0);
@@ -187,9 +188,8 @@ impl Topology {
         let message = self.list();
         let period = (cx.air.period(Class::Background, message.frame_len()) * 2)
             .clamp(SHORTEST_PERIOD, LONGEST_PERIOD);
-        let period =
-            period.max(cx.air.period(Class::Advert, 64) * ADVERT_GAPS) * if in_schedule { 2 } else { 1 };
-        if !list.is_empty() && (in_schedule || self.age < REPEATS || self.age.is_multiple_of(REFRESH_AFTER)) {
+        let period = period.max(cx.air.period(Class::Advert, 64) * ADVERT_GAPS);
+        if !list.is_empty() && (self.age < REPEATS || self.age.is_multiple_of(REFRESH_AFTER)) {
             cx.air.send(Class::Background, None, vec![message]);
         }
         self.age = self.age.checked_add(1).unwrap_or(REFRESH_AFTER);

@@ -197,13 +197,15 @@ impl Member {
             speakers = topology.speakers().count()
         );
         // Nobody has a volunteer's list beforehand. Without it, senders that are hidden from each other would aim at it at once.
-        let is_volunteer = self.speaks && !topology.role.is_delegate;
-        let list = (is_first_step && is_volunteer).then(|| topology.list());
+        let chance =
+            if topology.role.is_delegate { self.config.introductions } else { f64::from(self.speaks) };
+        let introduces = is_first_step && cx.rng.f64() < chance;
+        let introduction = introduces.then(|| topology.introduction(&self.config, cx.neighbours));
         let guests =
             (!self.guest_needs.is_empty()).then(|| Payload::new(&Message::Guests(self.guest_needs.clone())));
         let mut room = (MAX_DATAGRAM - ROOM_TO_SIGN).saturating_sub(beacon.frame_len());
         let fits = |it: &Payload| room.checked_sub(it.frame_len()).inspect(|&left| room = left).is_some();
-        let others = guests.into_iter().chain(list).filter(fits);
+        let others = guests.into_iter().chain(introduction.into_iter().flatten()).filter(fits);
         cx.air.send(class, None, [beacon].into_iter().chain(others).collect());
     }
 
