@@ -22,6 +22,8 @@ pub(super) struct Peer {
     pub hears: BitSet,
     last_list: BitSet,
     pub subtree: Subtree,
+    /// Whether its last greeting named this boat as a parent.
+    pub names_us: bool,
     /// At the end of this round: as it last said, less what it has been sent since.
     pub needs: Needs,
     pub weight: f64,
@@ -51,6 +53,7 @@ impl Peer {
             hears: BitSet::default(),
             last_list: BitSet::default(),
             subtree: Subtree::LEAF,
+            names_us: false,
             needs: Needs::default(),
             weight: 0.0,
             wants_a_guest: false,
@@ -129,6 +132,7 @@ impl Peer {
             is_delegate: self.is_delegate,
             hears: std::mem::take(&mut self.hears),
             subtree: self.subtree,
+            names_us: self.names_us,
             ..Self::new(self.id)
         };
         (self.needs.chunks, self.is_presumed) = (lacks.clone(), true);

@@ -123,7 +123,8 @@ impl Topology {
             (Message::Greeting { delegate: Some(delegate), .. }, _) => {
                 let peer = self.entry(from);
                 (peer.is_delegate, peer.subtree) = (true, delegate.subtree);
-                if delegate.parents.len() <= config.parents && delegate.parents.contains(&cx.id) {
+                peer.names_us = delegate.parents.len() <= config.parents && delegate.parents.contains(&cx.id);
+                if peer.names_us {
                     self.role.name(cx.now);
                 }
             }
@@ -154,6 +155,9 @@ impl Topology {
         let own = parts(self.subtree.importance());
         self.voice = own / (others + own);
         let list: BitSet = self.delegates().map(|peer| peer.id.0).collect();
+        if self.peers.iter().any(|peer| peer.is_delegate && peer.names_us) {
+            self.role.name(cx.now);
+        }
         self.role.review(cx, config, list.iter().map(BoatId));
         let delegates: Vec<_> =
             self.peers.iter().filter(|peer| peer.is_delegate && !peer.is_gone()).collect();
