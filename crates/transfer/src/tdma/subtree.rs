@@ -9,9 +9,10 @@ use driftnet_base::Neighbours;
 
 use super::{Subtree, peer::Peer};
 
-/// A boat counts for the root of its subtree, and for less in a crowd, where many others count too. A leaf with this
-/// many neighbours counts for one.
+/// A boat counts for the root of its subtree. A leaf with this many neighbours counts for one.
 const USUAL_CROWD: f64 = 10.0;
+/// Among more neighbours a boat counts for less, by this power, so a whole crowd weighs little more than a few boats.
+const CROWD_POWER: f64 = 0.85;
 const SIXTEENTHS: f64 = 16.0;
 
 impl Subtree {
@@ -23,7 +24,7 @@ impl Subtree {
         let further_out = peers.iter().filter(|peer| neighbours.is_further_out(peer.id));
         let boats = 1.0 + further_out.map(|peer| f64::from(peer.subtree.share)).sum::<f64>() / SIXTEENTHS;
         let share = boats / peers.iter().filter(|peer| neighbours.is_nearer(peer.id)).count().max(1) as f64;
-        let importance = (boats * USUAL_CROWD / peers.len().max(1) as f64).sqrt();
+        let importance = boats.sqrt() * (USUAL_CROWD / peers.len().max(1) as f64).powf(CROWD_POWER);
         Self {
             share: (share * SIXTEENTHS).round() as u16,
             importance: (importance * SIXTEENTHS).round() as u8,

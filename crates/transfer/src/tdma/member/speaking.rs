@@ -130,7 +130,15 @@ impl Member {
             .filter(|_| self.since.heard.min(self.since.won) <= DUTY_WAITS);
         let had_claimed = self.election.own.state.is_claimed;
         let offered = if is_reading || self.timing.is_out_of_step(1) { &Plan::default() } else { plan };
-        self.election.decide(Situation { topology, plan: offered, utility, most_jammed, may_claim });
+        let is_being_fed = self.since.fed == 0;
+        self.election.decide(Situation {
+            topology,
+            plan: offered,
+            utility,
+            most_jammed,
+            may_claim,
+            is_being_fed,
+        });
         match (had_claimed, self.election.obstacle) {
             (false, None) => {
                 note!(cx, "claim", "", step = self.election.step, score = self.election.own.score)
