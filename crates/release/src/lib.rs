@@ -38,7 +38,10 @@ mod voucher;
 pub use amendment::{Amendment, Change, Keys, Rotation};
 pub use chunk::{BadChunk, Chunk, Symbol};
 pub use code::{Code, SYMBOL_SIZE, xor_into};
-pub use delta::{Hint, Outline, Packed, Patch, delta_len, pack, write_recipes};
+pub use delta::{
+    Derived, Element, Grid, Hint, LowRank, Outline, Packed, Patch, Precision, View, coded_len, delta_len,
+    pack, write_recipes,
+};
 pub use description::{Description, escape_bidi};
 pub use diagnosis::{Diagnosis, DiskTrouble, HookFailure, Line};
 pub use driftnet_base::{BitSet, BoatId, XorSet};

@@ -3,6 +3,7 @@
 
 use std::{collections::BTreeMap, io, ops::Range, path::Path, sync::Mutex};
 
+use bytes::Bytes;
 use driftnet_release::{Chunk, Hash, Index, Part, Release, Symbol, Verified, XorSet};
 
 use crate::{
@@ -118,6 +119,14 @@ impl Store {
             self.delta_chunk(release, number, hash)
         };
         xor.chunks().iter().map(read).collect()
+    }
+
+    pub(crate) fn read_chunk(&self, chunk: &ChunkRef) -> Result<Bytes, JobError> {
+        Ok(self.loose(&chunk.release, chunk.part, chunk.number, self.hash_of(chunk)?)?.bytes.clone())
+    }
+
+    pub(crate) fn save_chunk(&self, chunk: &ChunkRef, bytes: Bytes) -> Result<(), JobError> {
+        self.save_delta(&chunk.release, &[Chunk::verify(bytes, self.hash_of(chunk)?, &*self.math)?])
     }
 
     /// For a job that needs the chunk for something else, and so must say which one is damaged.

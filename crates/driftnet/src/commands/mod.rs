@@ -4,8 +4,10 @@ mod amend;
 mod backup;
 mod base;
 mod carry;
+mod certify;
 mod clutter;
 mod enrol;
+mod fit;
 mod fleet;
 mod guard;
 mod introduced;
@@ -21,6 +23,7 @@ mod reverts;
 mod review;
 mod rollout;
 mod rules;
+mod shores;
 mod stage;
 mod station;
 mod terminal;
@@ -61,8 +64,10 @@ enum Command {
     NewFleet(fleet::NewFleet),
     /// Add boats to the fleet, and make a ready folder for each
     Enrol(enrol::Enrol),
-    /// Make the shore station's folder, for the boats enrolled so far
+    /// Make a shore station's folder, for the boats enrolled so far
     NewShore(fleet::NewShore),
+    /// Make the certificates by which shores and gateways know each other, and etcd knows shores
+    Certify(certify::Certify),
     /// Replace the root, release or rollout key
     Rotate(amend::Rotate),
     /// Shut boats out of the fleet, and replace the key that models travel under
@@ -71,6 +76,8 @@ enum Command {
     Boat(StationArgs),
     /// Run the shore station
     Shore(StationArgs),
+    /// Write a model that is near to a fine-tuned one, and small enough to arrive in time
+    Fit(fit::Fit),
     /// Sign a new model and start sending it to every boat. None runs it until it is staged
     Publish(publish::Publish),
     /// Let shore take a version through its stages, and roll it back if health drops
@@ -133,8 +140,10 @@ impl Cli {
             Command::NewFleet(command) => command.run(format),
             Command::Enrol(command) => command.run(format),
             Command::NewShore(command) => command.run(format),
+            Command::Certify(command) => command.run(format),
             Command::Boat(station) => daemon::run(&station.config, Role::Boat),
             Command::Shore(station) => daemon::run(&station.config, Role::Shore),
+            Command::Fit(command) => command.run(format),
             Command::Publish(command) => command.run(format),
             Command::Rollout(command) => return command.run(format),
             Command::Stage(command) => command.run(format),
