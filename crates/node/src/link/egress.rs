@@ -111,7 +111,7 @@ impl Egress {
             && let Some(waiting) = self.piggybacked.pop()
         {
             messages.to_mut().push(waiting);
-            if !wire::fits(&messages) {
+            if !wire::fits(&messages) || wire::repeats_a_kind(&messages) {
                 messages.to_mut().pop();
             }
         }
