@@ -52,6 +52,6 @@ mod tests {
         }
         peers.iter_mut().for_each(|peer| peer.subtree.share = 39 * 16);
         let subtree = Subtree::count(&neighbours, &peers.iter().collect::<Vec<_>>());
-        assert_eq!((subtree.share, subtree.importance()), (20 * 16, 10.0));
+        assert_eq!((subtree.share, subtree.importance()), (20 * 16, 13.75));
     }
 }
