@@ -118,6 +118,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         tdma::Message::Greeting {
             reach: 300,
             delegate: Some(tdma::Delegate {
+                hops: 3,
                 subtree: Subtree { share: 400, importance: 50 },
                 parents: vec![us],
             }),

@@ -125,6 +125,7 @@ fn messages() -> Vec<(&'static str, Message)> {
             tdma::Message::Greeting {
                 reach: 300,
                 delegate: Some(tdma::Delegate {
+                    hops: 3,
                     subtree: Subtree { share: 400, importance: 50 },
                     parents: vec![TO],
                 }),

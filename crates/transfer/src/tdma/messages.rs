@@ -162,6 +162,8 @@ impl From<ClaimState> for u8 {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Delegate {
+    /// The hops from shore for which the subtree was counted.
+    pub hops: u8,
     pub subtree: Subtree,
     /// Neighbours nearer to shore, and perhaps one as far out, which are to be delegates too.
     pub parents: Vec<BoatId>,

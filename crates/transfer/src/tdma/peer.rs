@@ -1,6 +1,6 @@
 //! What the election knows of one neighbour: whom it hears, what it needs, and how much that matters.
 
-use driftnet_base::{BitSet, BoatId, XorSet};
+use driftnet_base::{BitSet, BoatId, UNREACHABLE, XorSet};
 
 use super::{Beacon, Needs, Subtree, delivery::Delivery, guard::ProgressCheck, utility::Utility};
 
@@ -22,6 +22,8 @@ pub(super) struct Peer {
     pub hears: BitSet,
     last_list: BitSet,
     pub subtree: Subtree,
+    /// Its hops from shore, as it said along with that subtree.
+    pub hops: u8,
     /// Whether its last greeting named this boat as a parent.
     pub names_us: bool,
     /// At the end of this round: as it last said, less what it has been sent since.
@@ -53,6 +55,7 @@ impl Peer {
             hears: BitSet::default(),
             last_list: BitSet::default(),
             subtree: Subtree::LEAF,
+            hops: UNREACHABLE,
             names_us: false,
             needs: Needs::default(),
             weight: 0.0,
@@ -132,6 +135,7 @@ impl Peer {
             is_delegate: self.is_delegate,
             hears: std::mem::take(&mut self.hears),
             subtree: self.subtree,
+            hops: self.hops,
             names_us: self.names_us,
             ..Self::new(self.id)
         };

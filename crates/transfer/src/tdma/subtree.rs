@@ -5,8 +5,6 @@
 //! out, and divides the sum among its neighbours that are nearer. It is only a hint: if it is stale, or the release
 //! comes from elsewhere, lag still puts things right.
 
-use driftnet_base::Neighbours;
-
 use super::{Subtree, peer::Peer};
 
 /// A boat counts for the root of its subtree. A leaf with this many neighbours counts for one.
@@ -19,11 +17,12 @@ impl Subtree {
     /// For a neighbour that has not said.
     pub(super) const LEAF: Self = Self { share: 0, importance: SIXTEENTHS as u8 };
 
-    /// This boat's own.
-    pub(super) fn count(neighbours: &Neighbours, peers: &[&Peer]) -> Self {
-        let further_out = peers.iter().filter(|peer| neighbours.is_further_out(peer.id));
+    /// The subtree of a boat that is so many `hops` from shore. Each peer's share counts at the distance for which the
+    /// peer worked it out. Distances from hellos are older, and by those two boats can each count the other without end.
+    pub(super) fn count(hops: u8, peers: &[&Peer]) -> Self {
+        let further_out = peers.iter().filter(|peer| peer.hops > hops);
         let boats = 1.0 + further_out.map(|peer| f64::from(peer.subtree.share)).sum::<f64>() / SIXTEENTHS;
-        let share = boats / peers.iter().filter(|peer| neighbours.is_nearer(peer.id)).count().max(1) as f64;
+        let share = boats / peers.iter().filter(|peer| peer.hops < hops).count().max(1) as f64;
         let importance = boats.sqrt() * (USUAL_CROWD / peers.len().max(1) as f64).powf(CROWD_POWER);
         Self {
             share: (share * SIXTEENTHS).round() as u16,
@@ -38,20 +37,18 @@ impl Subtree {
 
 #[cfg(test)]
 mod tests {
-    use driftnet_base::{BoatId, Time};
+    use driftnet_base::BoatId;
 
     use super::*;
 
     #[test]
     fn a_boat_hands_on_what_is_behind_it_in_equal_shares() {
-        let (mut neighbours, mut peers) = (Neighbours::new(BoatId(9)), Vec::new());
-        for (boat, hops) in [(1, 1), (2, 1), (3, 2), (4, 3)] {
-            neighbours.greeted(Time(0), BoatId(boat), 0);
-            neighbours.set_hops(BoatId(boat), hops);
-            peers.push(Peer::new(BoatId(boat)));
-        }
-        peers.iter_mut().for_each(|peer| peer.subtree.share = 39 * 16);
-        let subtree = Subtree::count(&neighbours, &peers.iter().collect::<Vec<_>>());
+        let peers = [(1, 1), (2, 1), (3, 2), (4, 3)].map(|(boat, hops)| {
+            let mut peer = Peer::new(BoatId(boat));
+            (peer.hops, peer.subtree.share) = (hops, 39 * 16);
+            peer
+        });
+        let subtree = Subtree::count(2, &peers.iter().collect::<Vec<_>>());
         assert_eq!((subtree.share, subtree.importance()), (20 * 16, 13.75));
     }
 }

@@ -91,9 +91,10 @@ impl Topology {
 
     pub fn greeting(&self, config: &Config, neighbours: &Neighbours) -> Message {
         let is_delegate = |boat| self.get(boat).is_some_and(|peer| peer.is_delegate && !peer.is_gone());
-        let further_out = self.delegates().filter(|peer| neighbours.is_further_out(peer.id));
+        let further_out = self.delegates().filter(|peer| peer.hops == neighbours.hops() + 1);
         let reach = further_out.map(|peer| u16::from(peer.subtree.importance)).fold(0, u16::saturating_add);
         let delegate = self.role.is_delegate.then(|| Delegate {
+            hops: neighbours.hops(),
             subtree: self.subtree,
             parents: self.role.names(config, neighbours, is_delegate),
         });
@@ -122,7 +123,7 @@ impl Topology {
             }
             (Message::Greeting { delegate: Some(delegate), .. }, _) => {
                 let peer = self.entry(from);
-                (peer.is_delegate, peer.subtree) = (true, delegate.subtree);
+                (peer.is_delegate, peer.subtree, peer.hops) = (true, delegate.subtree, delegate.hops);
                 peer.names_us = delegate.parents.len() <= config.parents && delegate.parents.contains(&cx.id);
                 if peer.names_us {
                     self.role.name(cx.now);
@@ -149,7 +150,7 @@ impl Topology {
         if self.peers.len() < self.places.len() {
             self.places.retain(|boat, ()| self.peers.binary_search_by_key(&boat, |peer| peer.id).is_ok());
         }
-        self.subtree = Subtree::count(cx.neighbours, &self.delegates().collect::<Vec<_>>());
+        self.subtree = Subtree::count(cx.neighbours.hops(), &self.delegates().collect::<Vec<_>>());
         let parts = |importance: f64| importance.powi(2).clamp(1.0, config.loudest_voice);
         let others: f64 = self.speakers().map(|peer| parts(peer.importance())).sum();
         let own = parts(self.subtree.importance());
