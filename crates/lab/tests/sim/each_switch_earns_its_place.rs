@@ -113,13 +113,16 @@ fn boats_that_each_missed_another_chunk_are_served_at_once() {
 #[test]
 fn no_relay_on_a_thin_fleet_sends_every_chunk_twice() {
     let file = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/found/a-relay-sends-every-chunk-twice.toml");
-    // About one seed in six falls into that rhythm, so the worst of many counts.
-    let copies = |setting: &str| {
-        let scenario = Scenario::load(file.as_ref(), &[setting.parse().unwrap()]).unwrap();
+    let copies = |settings: &str| {
+        let settings = settings.split_whitespace().map(|it| format!("transfer.tdma.{it}").parse().unwrap());
+        let scenario = Scenario::load(file.as_ref(), &Vec::from_iter(settings)).unwrap();
         let run = |seed| sim::run(&Scenario { seed, ..scenario.clone() }, sim::Options::default()).unwrap();
         (1..=24).map(|seed| run(seed).report.air.busiest_link).fold(0.0, f64::max)
     };
-    let (off, on) = (copies("transfer.tdma.duty_cycle=false"), copies("transfer.tdma.duty_cycle=true"));
+    assert!(copies("") <= 2.0);
+    // With steeper weights than the default, a few seeds fall into that rhythm. So the worst of many counts.
+    let steep = "lag=1.1 tidiness=2.0 relay_points=0";
+    let (off, on) = (copies(&format!("{steep} duty_cycle=false")), copies(steep));
     assert!(on <= 2.0 && off > 2.0, "{on} and {off}");
     assert_costs(1.15, off / on);
 }
