@@ -1,6 +1,6 @@
 //! What the election knows of one neighbour: whom it hears, what it needs, and how much that matters.
 
-use driftnet_base::{BitSet, BoatId, XorSet};
+use driftnet_base::{BitSet, BoatId, UNREACHABLE, XorSet};
 
 use super::{Beacon, Needs, Subtree, delivery::Delivery, guard::ProgressCheck, utility::Utility};
 
@@ -14,16 +14,18 @@ const OUT_OF_REACH: f64 = 0.1;
 const GONE_AFTER: u8 = 6;
 /// A relay has had a turn within this many rounds.
 const LEAF_AFTER: u8 = 8;
-/// A list of neighbours that drops more than this share of the last may have been altered.
-const MOST_DROPPED: f64 = 0.15;
 
 pub(super) struct Peer {
     pub id: BoatId,
     pub is_delegate: bool,
+    /// The boats in its last two lists of neighbours, and any whose claims it has passed on since.
     pub hears: BitSet,
-    /// The length of a list of neighbours that was not believed.
-    doubted_list: Option<usize>,
+    last_list: BitSet,
     pub subtree: Subtree,
+    /// Its hops from shore, as it said along with that subtree.
+    pub hops: u8,
+    /// Whether its last greeting named this boat as a parent.
+    pub names_us: bool,
     /// At the end of this round: as it last said, less what it has been sent since.
     pub needs: Needs,
     pub weight: f64,
@@ -51,8 +53,10 @@ impl Peer {
             id,
             is_delegate: false,
             hears: BitSet::default(),
-            doubted_list: None,
+            last_list: BitSet::default(),
             subtree: Subtree::LEAF,
+            hops: UNREACHABLE,
+            names_us: false,
             needs: Needs::default(),
             weight: 0.0,
             wants_a_guest: false,
@@ -72,12 +76,10 @@ impl Peer {
         self.hears.contains(boat.0)
     }
 
-    /// A doubtful list must come twice, unless it `is_signed`.
-    pub fn hear_list(&mut self, list: BitSet, is_signed: bool) {
-        let is_plausible = self.hears.without(&list).count() as f64 <= MOST_DROPPED * self.hears.len() as f64;
-        if is_signed || is_plausible || self.doubted_list.replace(list.len()) == Some(list.len()) {
-            (self.hears, self.doubted_list) = (list, None);
-        }
+    /// A boat is dropped only when two lists in a row leave it out, so one forged list cannot hide a neighbour.
+    pub fn hear_list(&mut self, list: BitSet) {
+        self.hears = list.iter().chain(self.last_list.iter()).collect();
+        self.last_list = list;
     }
 
     /// Symbols of the chunk that it lacks.
@@ -133,6 +135,8 @@ impl Peer {
             is_delegate: self.is_delegate,
             hears: std::mem::take(&mut self.hears),
             subtree: self.subtree,
+            hops: self.hops,
+            names_us: self.names_us,
             ..Self::new(self.id)
         };
         (self.needs.chunks, self.is_presumed) = (lacks.clone(), true);

@@ -24,8 +24,7 @@ const SHORTEST_PERIOD: Duration = seconds(10);
 const LONGEST_PERIOD: Duration = seconds(30);
 /// Under a cap the period is also at least this many of the gaps between adverts, since a list is long in a crowd.
 const ADVERT_GAPS: u32 = 6;
-/// Any list is told again after this many periods, for boats that have restarted. In a schedule it is told in every
-/// other period, since the election rests on it.
+/// Any list is told again after this many periods, for boats that have restarted.
 const REFRESH_AFTER: u8 = 16;
 
 /// What the election knows of each neighbour that takes part in it.
@@ -92,9 +91,10 @@ impl Topology {
 
     pub fn greeting(&self, config: &Config, neighbours: &Neighbours) -> Message {
         let is_delegate = |boat| self.get(boat).is_some_and(|peer| peer.is_delegate && !peer.is_gone());
-        let further_out = self.delegates().filter(|peer| neighbours.is_further_out(peer.id));
+        let further_out = self.delegates().filter(|peer| peer.hops == neighbours.hops() + 1);
         let reach = further_out.map(|peer| u16::from(peer.subtree.importance)).fold(0, u16::saturating_add);
         let delegate = self.role.is_delegate.then(|| Delegate {
+            hops: neighbours.hops(),
             subtree: self.subtree,
             parents: self.role.names(config, neighbours, is_delegate),
         });
@@ -119,12 +119,13 @@ impl Topology {
         match (message, self.places.place(from)) {
             (Message::Neighbours(gaps), Some(at)) => {
                 let next = |id: &mut u16, gap: &u16| id.checked_add(*gap).inspect(|next| *id = *next);
-                self.peers[at].hear_list(gaps.iter().scan(0, next).collect(), config.signed_talk);
+                self.peers[at].hear_list(gaps.iter().scan(0, next).collect());
             }
             (Message::Greeting { delegate: Some(delegate), .. }, _) => {
                 let peer = self.entry(from);
-                (peer.is_delegate, peer.subtree) = (true, delegate.subtree);
-                if delegate.parents.len() <= config.parents && delegate.parents.contains(&cx.id) {
+                (peer.is_delegate, peer.subtree, peer.hops) = (true, delegate.subtree, delegate.hops);
+                peer.names_us = delegate.parents.len() <= config.parents && delegate.parents.contains(&cx.id);
+                if peer.names_us {
                     self.role.name(cx.now);
                 }
             }
@@ -149,37 +150,42 @@ impl Topology {
         if self.peers.len() < self.places.len() {
             self.places.retain(|boat, ()| self.peers.binary_search_by_key(&boat, |peer| peer.id).is_ok());
         }
-        self.subtree = Subtree::count(cx.neighbours, &self.delegates().collect::<Vec<_>>());
+        self.subtree = Subtree::count(cx.neighbours.hops(), &self.delegates().collect::<Vec<_>>());
         let parts = |importance: f64| importance.powi(2).clamp(1.0, config.loudest_voice);
         let others: f64 = self.speakers().map(|peer| parts(peer.importance())).sum();
         let own = parts(self.subtree.importance());
         self.voice = own / (others + own);
         let list: BitSet = self.delegates().map(|peer| peer.id.0).collect();
+        if self.peers.iter().any(|peer| peer.is_delegate && peer.names_us) {
+            self.role.name(cx.now);
+        }
         self.role.review(cx, config, list.iter().map(BoatId));
         let delegates: Vec<_> =
             self.peers.iter().filter(|peer| peer.is_delegate && !peer.is_gone()).collect();
         if self.role.consider_bridging(cx, &delegates) {
             note!(cx, "bridge", "");
             // At once, so that others which could bridge the same gap need not.
-            cx.air.send(
-                Class::Advert,
-                None,
-                vec![Payload::new(&self.greeting(config, cx.neighbours)), self.list()],
-            );
+            cx.air.send(Class::Advert, None, self.introduction(config, cx.neighbours).into());
         }
-        if cx.now >= self.list_at && self.role.is_delegate {
-            self.send_list(cx, list, in_schedule);
+        if cx.now >= self.list_at && self.role.is_delegate && !in_schedule {
+            self.send_list(cx, list);
         }
     }
 
-    /// The delegates that this boat hears.
-    pub fn list(&self) -> Payload {
-        let gaps =
-            self.delegates().scan(0, |last, peer| Some(peer.id.0 - std::mem::replace(last, peer.id.0)));
+    /// This boat's greeting and its list, which together are all that a neighbour needs in order to plan for it.
+    pub fn introduction(&self, config: &Config, neighbours: &Neighbours) -> [Payload; 2] {
+        [Payload::new(&self.greeting(config, neighbours)), self.list()]
+    }
+
+    /// The delegates that this boat hears. That includes any whose beacons have lately been drowned, since their
+    /// symbols would still drown others.
+    fn list(&self) -> Payload {
+        let delegates = self.peers.iter().filter(|peer| peer.is_delegate);
+        let gaps = delegates.scan(0, |last, peer| Some(peer.id.0 - std::mem::replace(last, peer.id.0)));
         Payload::new(&Message::Neighbours(gaps.collect()))
     }
 
-    fn send_list(&mut self, cx: &mut Context, list: BitSet, in_schedule: bool) {
+    fn send_list(&mut self, cx: &mut Context, list: BitSet) {
         let changes = list.without(&self.listed).chain(self.listed.without(&list)).count();
         if changes * CHANGE > list.len() {
             (self.listed, self.age) = (list.clone(), 0);
@@ -187,9 +193,8 @@ impl Topology {
         let message = self.list();
         let period = (cx.air.period(Class::Background, message.frame_len()) * 2)
             .clamp(SHORTEST_PERIOD, LONGEST_PERIOD);
-        let period =
-            period.max(cx.air.period(Class::Advert, 64) * ADVERT_GAPS) * if in_schedule { 2 } else { 1 };
-        if !list.is_empty() && (in_schedule || self.age < REPEATS || self.age.is_multiple_of(REFRESH_AFTER)) {
+        let period = period.max(cx.air.period(Class::Advert, 64) * ADVERT_GAPS);
+        if !list.is_empty() && (self.age < REPEATS || self.age.is_multiple_of(REFRESH_AFTER)) {
             cx.air.send(Class::Background, None, vec![message]);
         }
         self.age = self.age.checked_add(1).unwrap_or(REFRESH_AFTER);
