@@ -55,7 +55,8 @@ impl Node {
 
     /// The releases whose deltas belong on this station's disk, newest first, each with the chunks that are there.
     pub fn deltas_to_keep(&self) -> Vec<(Release, BitSet)> {
-        let releases = self.ledger.in_demand(self.track.retention().deltas_on_disk()).into_iter();
+        let releases =
+            self.ledgers.iter().flat_map(|ledger| ledger.in_demand(self.retention.deltas_on_disk()));
         releases
             .map(|it| (it.clone(), self.table.held(it, Part::Delta).cloned().unwrap_or_default()))
             .collect()
@@ -79,7 +80,9 @@ impl Node {
 
     pub(super) fn handle_chunk_read(&mut self, chunk: ChunkRef, result: Result<Bytes, JobError>) {
         if let Err(error) = &result {
-            self.with_track(|track, shared| track.handle_unreadable(shared, &chunk, error));
+            self.with_track(chunk.release.track(), |track, shared| {
+                track.handle_unreadable(shared, &chunk, error)
+            });
         }
         self.out.notice(Notice::ChunkRead(chunk, result.ok()));
     }
@@ -103,10 +106,12 @@ impl Node {
     pub fn held_records(&self, ticket: Ticket) -> Result<Vec<Verified<Record>>, LedgerError> {
         let mut held = self.submissions.held.iter().flatten();
         let held = held.find(|it| it.ticket == ticket).expect("the ticket came with a notice");
-        if let Some(release) = held.delta.as_ref().filter(|it| !self.ledger.releases().contains(it)) {
-            self.ledger.check_release(release)?;
+        if let Some(release) =
+            held.delta.as_ref().filter(|it| self.ledgers.releases().all(|known| known != *it))
+        {
+            self.ledgers.of(release.track())?.check_release(release)?;
         }
-        Ok(held.records.iter().filter(|it| self.ledger.record(it.id.into()).is_none()).cloned().collect())
+        Ok(held.records.iter().filter(|it| self.ledgers.record(it.id.into()).is_none()).cloned().collect())
     }
 
     /// Forgets any submission that is held under the ticket, and returns the release whose delta came with it. With

@@ -6,7 +6,7 @@
 use std::{collections::VecDeque, mem, time::Duration};
 
 use driftnet_base::{Time, seconds};
-use driftnet_release::{BoatId, MAX_REPORT_SIZE, Report};
+use driftnet_release::{BoatId, MAX_REPORT_SIZE, Report, TrackName};
 
 use crate::wire::{Envelope, Priority};
 
@@ -52,15 +52,15 @@ struct Entry {
 /// What a report says of its origin, unverified.
 #[derive(Clone, Copy)]
 struct Claim {
-    /// The boat, and its boot.
-    writer: (BoatId, u16),
+    /// The boat, its boot, and the track that it reports on.
+    writer: (BoatId, u16, TrackName),
     serial: u32,
 }
 
 impl Entry {
     fn new(envelope: Envelope, leave_at: Time) -> Self {
         let report = Report::claimed(&envelope.report).ok().filter(|_| envelope.priority != Priority::Alarm);
-        let claim = report.map(|it| Claim { writer: (it.boat, it.boot), serial: it.serial });
+        let claim = report.map(|it| Claim { writer: (it.boat, it.boot, it.track), serial: it.serial });
         Self { envelope, leave_at, claim }
     }
 

@@ -6,7 +6,7 @@ use std::mem::discriminant;
 
 use bytes::Bytes;
 use driftnet_release::{
-    BitSet, BoatId, Fingerprint, FleetId, Part, Record, RecordId, ReleaseId, Slice, Version,
+    BitSet, BoatId, Fingerprint, FleetId, Part, Record, RecordId, ReleaseId, Slice, TrackName, Version,
 };
 use driftnet_transfer::{Payload, Protocol, floor};
 use serde::{Deserialize, Serialize};
@@ -93,6 +93,8 @@ pub enum Message {
     Challenge(#[serde(with = "postcard::fixint::le")] u64),
     /// A signed [`Testimony`](driftnet_release::Testimony), in answer.
     Testimony(Bytes),
+    /// The same as `Installed`, for tracks other than the default one.
+    InstalledOnTracks(Vec<(TrackName, Vec<Version>)>),
 }
 
 impl<M: Protocol> From<M> for Message {
