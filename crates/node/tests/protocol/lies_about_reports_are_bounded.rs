@@ -171,6 +171,23 @@ fn a_bag_full_of_false_alarms() {
 }
 
 #[test]
+fn a_newer_report_overtakes_an_older_one_and_a_forged_one_displaces_none() {
+    let report = |serial, signer| {
+        let state =
+            State { running: None, newest: Version(1), held_percent: 0, waiting: None, refused: None };
+        Report { serial, ..Report::new(CHILD, state) }.sign(&Secret::from_seed([signer; 32]), &FLEET.trust)
+    };
+    for (priority, expected) in [(Priority::Urgent, [9, 1, 2]), (Priority::Alarm, [1, 2, 9])] {
+        let mut line = Line::new(USUAL);
+        let reports = [report(1, 5), report(2, 5), report(9, 6)];
+        line.say(CHILD, batch(1, reports.map(|report| Envelope { priority, report }).into()));
+        line.pass(10, |_, _| {});
+        let serials: Vec<_> = line.home.iter().map(|it| Report::claimed(it).unwrap().serial).collect();
+        assert_eq!(serials, expected);
+    }
+}
+
+#[test]
 fn many_batches_to_a_frame() {
     for envelopes in [vec![], junk(Priority::Alarm, 1, 64)] {
         is_harmless(SLOW, |line, _| {
