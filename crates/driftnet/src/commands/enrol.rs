@@ -156,10 +156,16 @@ impl Enrol {
         let last = so_far.last().map_or(BoatId::SHORE, |boat| boat.id);
         let mut taken: BTreeSet<_> = so_far.iter().map(|boat| boat.name.clone()).collect();
         taken.extend(shores.into_names());
+        let (count, free) =
+            (self.count.map_or(self.names.len(), usize::from), BoatId::LAST_BOAT.0.saturating_sub(last.0));
+        ensure!(
+            count <= free.into(),
+            "cannot enrol {count} more: a fleet has {} boat numbers, which are never reused, and this one has {free} left. \
+             Enrol fewer, or make a second fleet with `driftnet new-fleet`",
+            BoatId::LAST_BOAT.0
+        );
         let recruit = |place: usize| {
-            let number = u16::try_from(usize::from(last.0) + 1 + place).ok();
-            let number = number.filter(|&number| number <= BoatId::LAST_BOAT.0);
-            let number = number.context("a fleet has room for 65,000 boats; found another")?;
+            let number = last.0 + 1 + place as u16;
             let name = self.names.get(place).cloned().unwrap_or_else(|| format!("boat{number:04}"));
             ensure!(
                 is_name(&name),
@@ -171,7 +177,7 @@ impl Enrol {
                 key: Secret::from_seed(random_seed()),
             })
         };
-        (0..self.count.map_or(self.names.len(), usize::from)).map(recruit).collect()
+        (0..count).map(recruit).collect()
     }
 
     fn draft_folders(

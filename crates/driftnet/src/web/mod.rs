@@ -31,6 +31,7 @@ use driftnet_release::TrackName;
 use driftnet_shore::Order;
 use tokio::{sync::watch, task};
 
+use self::picture::Rendered;
 pub use self::{guard::Token, picture::picture};
 use crate::{
     Who,
@@ -68,7 +69,7 @@ const PAGE: [(&str, &str, &str); 14] = [
 struct Snapshot {
     metrics: Bytes,
     /// The JSON of each track. A boat has none.
-    pictures: BTreeMap<TrackName, Bytes>,
+    pictures: BTreeMap<TrackName, Rendered>,
 }
 
 impl Snapshot {
@@ -77,10 +78,7 @@ impl Snapshot {
         let summaries: Vec<_> =
             tracks.iter().map(|(it, overview)| TrackSummary::new(it, overview.as_ref())).collect();
         let pictures = tracks.iter().filter_map(|(StationStatus { status, fleet, .. }, overview)| {
-            Some((
-                status.track,
-                picture::render(status, fleet.as_ref()?, overview.as_ref()?, &summaries).into(),
-            ))
+            Some((status.track, picture::render(status, fleet.as_ref()?, overview.as_ref()?, &summaries)))
         });
         Self { pictures: pictures.collect(), metrics: metrics::render(&tracks).into() }
     }
@@ -123,7 +121,10 @@ pub fn start(config: &Config, address: SocketAddr, dashboard: bool) -> Result<Op
 }
 
 fn dashboard_routes() -> Router<Site> {
-    let routes = Router::new().route("/fleet", get(serve_picture)).route("/order", post(obey));
+    let routes = Router::new()
+        .route("/fleet", get(|site, query| serve_picture(site, query, |it| &it.whole)))
+        .route("/overview", get(|site, query| serve_picture(site, query, |it| &it.without_boats)))
+        .route("/order", post(obey));
     let add = |routes: Router<Site>, (path, kind, text): (&str, &'static str, &'static str)| {
         routes.route(path, get(([(CONTENT_TYPE, kind)], text)))
     };
@@ -173,13 +174,17 @@ async fn serve_metrics(State(site): State<Site>) -> impl IntoResponse {
     site.serve(metrics::CONTENT_TYPE, |snapshot| Ok(snapshot.metrics.clone()))
 }
 
-async fn serve_picture(State(site): State<Site>, query: RawQuery) -> impl IntoResponse {
+async fn serve_picture(
+    State(site): State<Site>,
+    query: RawQuery,
+    part: fn(&Rendered) -> &Bytes,
+) -> impl IntoResponse {
     let track = track_in(query)?;
     site.serve("application/json", |Snapshot { pictures, .. }| {
         let known = || Vec::from_iter(pictures.keys().map(TrackName::to_string)).join(", ");
         let unknown =
             || (StatusCode::NOT_FOUND, LedgerError::NoSuchTrack { track, known: known() }.to_string());
-        pictures.get(&track).cloned().ok_or_else(unknown)
+        pictures.get(&track).map(part).cloned().ok_or_else(unknown)
     })
 }
 

@@ -1,5 +1,6 @@
 //! What the page is sent: the overview that `driftnet status` prints, with the rows and curves that the page draws.
 
+use bytes::Bytes;
 use driftnet_node::{Coordinates, ReleaseStatus, Status};
 use driftnet_release::{TrackName, Version};
 use driftnet_shore::{Delivery, Entry, FleetView, Rollout, TrialView};
@@ -14,7 +15,8 @@ struct Picture<'a> {
     track: TrackName,
     /// Every track, with this one.
     tracks: &'a [TrackSummary],
-    boats: &'a [Boat<'a>],
+    #[serde(skip_serializing_if = "Option::is_none")]
+    boats: Option<&'a [Boat<'a>]>,
     /// Shore's own.
     position: Option<Coordinates>,
     delivery: &'a Option<Delivery>,
@@ -36,17 +38,23 @@ struct Line {
     detail: Option<String>,
 }
 
-/// As JSON.
-pub fn picture(status: &Status, fleet: &FleetView) -> String {
-    render(status, fleet, &Overview::new(fleet, &status.releases), &[])
+/// A picture as JSON, with and without its row for each boat.
+pub struct Rendered {
+    pub whole: Bytes,
+    pub without_boats: Bytes,
 }
 
-pub fn render(status: &Status, fleet: &FleetView, overview: &Overview, tracks: &[TrackSummary]) -> String {
+/// As JSON.
+pub fn picture(status: &Status, fleet: &FleetView) -> String {
+    String::from_utf8_lossy(&render(status, fleet, &Overview::new(fleet, &status.releases), &[]).whole).into()
+}
+
+pub fn render(status: &Status, fleet: &FleetView, overview: &Overview, tracks: &[TrackSummary]) -> Rendered {
     let picture = Picture {
         overview,
         track: fleet.track,
         tracks,
-        boats: &overview.boats,
+        boats: Some(&overview.boats),
         position: status.position,
         delivery: &fleet.delivery,
         audit: fleet.audit.iter().rev().map(|entry| Line::new(entry, &status.releases)).collect(),
@@ -55,7 +63,8 @@ pub fn render(status: &Status, fleet: &FleetView, overview: &Overview, tracks: &
         rollout: &fleet.rollout,
         trial: &fleet.trial,
     };
-    serde_json::to_string(&picture).expect("a picture is plain data")
+    let json = |picture: &Picture| serde_json::to_string(picture).expect("a picture is plain data").into();
+    Rendered { whole: json(&picture), without_boats: json(&Picture { boats: None, ..picture }) }
 }
 
 impl Line {

@@ -130,3 +130,24 @@ fn a_shore_with_no_verdict_does_not_say_that_no_boat_runs_it() {
     page.wait_for("#stages", "100%");
     assert!(!page.text("#headline").contains("No boat runs it"), "{}", page.text("#headline"));
 }
+
+#[test]
+fn a_large_fleets_totals_are_fetched_more_often_than_its_rows() {
+    let harbour = scoring(&["auk"]);
+    let Some(page) = Browser::open(&harbour) else { return };
+    page.run(
+        "window.ask = fetch; window.asked = []; window.fetch = async (to, how) => {
+            const reply = await ask(to, how), picture = await reply.json();
+            asked.push([to, 'boats' in picture]);
+            picture.boats &&= Array.from({ length: 20000 }, (_, n) =>
+                ({ ...picture.boats[0], id: n + 1, name: `boat${n}`, keywords: `boat${n}`, hops: 1, neighbours: [n >> 1] }));
+            return Response.json(picture, { headers: reply.headers });
+        }",
+    );
+    harbour.wait_until("it has asked twice", || page.run("asked.length > 1") == true);
+    assert_eq!(page.run("asked.slice(0, 2).join()"), "fleet,true,overview,false");
+    page.type_into("#boats input", "boat19999");
+    page.wait_for("#matches", "1 of 20,000");
+    harbour.publish(3);
+    page.wait_for("#audit", "v3");
+}

@@ -1,6 +1,8 @@
 //! A boat keeps to its share by what it overhears, and it cannot overhear frames that collide. So a crowd that
 //! repeats its reports too eagerly takes the air for idle, and repeats them for good.
 
+use std::collections::BTreeMap;
+
 use driftnet_lab::{scenario::Scenario, sim};
 use driftnet_node::wire::{Body, Message};
 
@@ -33,4 +35,17 @@ fn batches_sent(seed: u64) -> f64 {
     let report = outcome.unwrap().report;
     assert!(report.passed(), "seed {seed}: {report}");
     batches as f64
+}
+
+/// The relay must not wait for the whole crowd after each lost frame.
+#[test]
+fn a_crowd_behind_one_relay_is_heard_with_no_flood() {
+    let crowd = (0..600).map(|boat| [1.4 + f64::from(boat) / 4000.0, 0.0]);
+    let boats = Vec::from_iter([[0.7, 0.0]].into_iter().chain(crowd));
+    let text = "warm_up = '125s'\nlimit = '1s'\nfleet = { positions = '', model = '200kB' }";
+    let (scenario, mut table) = (Scenario::parse(text, common::chart(&boats)).unwrap(), Vec::new());
+    sim::run_metered(&scenario, Default::default(), &mut table).unwrap();
+    let minutes: Vec<BTreeMap<String, f64>> =
+        csv::Reader::from_reader(&table[..]).deserialize().map(Result::unwrap).collect();
+    assert_eq!((minutes[1]["heard"], minutes[1]["flooded_ms"]), (601.0, 0.0), "{minutes:?}");
 }

@@ -11,9 +11,13 @@ import { showHealth, showRollout } from "./rollout.js";
 
 const REFRESH_MS = 1000;
 const PATIENCE_MS = 5000;
+/** The page fetches this many boats' rows a second, so a larger fleet's table and map are renewed less often than the rest. */
+const ROWS_A_SECOND = 1000;
 
 /** When the picture on show arrived, in milliseconds. */
 let shownAt = null;
+/** The latest rows, and when to ask for the next. */
+let rows = { boats: [], dueAt: 0 };
 
 function showTotals({ totals }) {
   fill($("#totals"), totals.map(({ tone, boats, text }) => el("span", el(tone ? `b.${tone}` : "b", count(boats)), ` ${text}`)));
@@ -45,7 +49,8 @@ function showLink(tone, text) {
 
 async function ask() {
   try {
-    const reply = await fetch(`fleet${location.search}`, { headers: credentials(), signal: AbortSignal.timeout(PATIENCE_MS) });
+    const path = performance.now() < rows.dueAt ? "overview" : "fleet";
+    const reply = await fetch(`${path}${location.search}`, { headers: credentials(), signal: AbortSignal.timeout(PATIENCE_MS) });
     if ([400, 404].includes(reply.status)) return { refusal: await reply.text() };
     return { fleet: await reply.json(), mayOrder: reply.headers.get("Driftnet-May-Order") === "true" };
   } catch {
@@ -63,7 +68,9 @@ async function refresh() {
     return withdrawOffers("No order can be given while shore does not answer.");
   }
   shownAt = Date.now();
-  [showTracks, showTotals, showRecall, showRollout, showHealth, showDelivery, showBoats, showMap, showAudit].forEach((show) => show(fleet));
+  if (fleet.boats) rows = { boats: fleet.boats, dueAt: performance.now() + (1000 * fleet.boats.length) / ROWS_A_SECOND };
+  [showTracks, showTotals, showRecall, showRollout, showHealth, showDelivery, showAudit].forEach((show) => show({ ...fleet, boats: rows.boats }));
+  if (fleet.boats) [showBoats, showMap].forEach((show) => show(fleet));
   showLink(mayOrder ? "newest" : "warning", mayOrder ? "Live" : "View only");
   if (mayOrder) return showOffers(fleet.offers);
   const restarted = credentials().Authorization ? "Shore has restarted since this address was printed. " : "";
