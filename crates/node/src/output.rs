@@ -79,6 +79,11 @@ pub enum Unconfirmed {
     /// The order was sent to the log that shores share, and no answer came.
     #[error("the order was sent to the shared log, and may or may not be in it: {0}")]
     Unknown(String),
+    #[error(
+        "the release is published, but no other shore has all of it yet; keep your copy until `driftnet status` shows \
+         that another holds it"
+    )]
+    Uncopied,
 }
 
 /// Matches an [`Output::Submitted`] to the request that it answers.

@@ -15,7 +15,7 @@ use driftnet_node::Withdrawal;
 use driftnet_release::{BoatId, Change, Public, Role, Roster, Version, role};
 use serde_json::json;
 
-use super::{Format, carry, fleet::Fleet, list};
+use super::{Format, carry, fleet::Fleet, list, shores::Shores};
 use crate::identity::{self, Nameplate, random_seed};
 
 /// The most ranges of versions that a refusal names.
@@ -136,6 +136,11 @@ impl Revoke {
         let (root, roster) = (fleet.root_key()?, fleet.roster()?.amended(fleet.trust()));
         let (shore_named, names): (Vec<_>, Vec<_>) =
             self.names.iter().partition(|&name| *name == Nameplate::shore().name);
+        let shores = Shores::read(&fleet)?;
+        ensure!(
+            names.iter().all(|name| shores.number_of(name).is_none()),
+            "shores share their keys, so none can be revoked alone; `shore` names them all, and docs/shores.md has the steps"
+        );
         let boats: BTreeSet<_> = names.iter().map(|name| number_of(&roster, name)).collect::<Result<_>>()?;
         let shore = if shore_named.is_empty() {
             fleet.shore_key()?.public()

@@ -144,7 +144,10 @@ impl Publish {
             Ok(bundle.finish().map(drop)?)
         });
         // One that is synced nowhere is at sea too, and is just what a restart makes shore forget.
-        let is_out = delivered.as_ref().err().is_none_or(|error| error.is::<Unconfirmed>());
+        let is_out = delivered
+            .as_ref()
+            .err()
+            .is_none_or(|error| error.is::<Unconfirmed>() || error.is::<crate::Unfinished>());
         last.iter().filter(|_| is_out && self.destination.is_station()).for_each(|last| last.note(version));
         if is_out {
             published.note(release.model, &introduced);

@@ -212,7 +212,7 @@ impl Server {
             );
             match self.ask(stream, VerifiedRequest::Submit(part, who.clone()))? {
                 unsynced @ Reply::Unsynced(_) => reply = unsynced,
-                unknown @ Reply::Unknown(_) => return Ok(unknown),
+                last @ (Reply::Unknown(_) | Reply::Unfinished(_)) => return Ok(last),
                 _ => {}
             }
             *has_begun |= is_news;

@@ -230,3 +230,24 @@ fn a_gateway_seeds_an_island_and_carries_its_reports() {
     let events = format!("{sick} {{ after = '60s', do = 'stage', version = 2, percent = 100 }}");
     play_on(islands, &events, &format!("{backhaul}\nexpect = {{ running = 1, rolled_back = [2] }}"));
 }
+
+#[test]
+fn a_release_is_not_confirmed_by_a_shore_that_is_cut_off_while_it_is_copied() {
+    let run = play(
+        &format!("{PUBLISH} {{ at = '1s', do = 'cut-backhaul', boats = 'shore' }}").replace("1MB", "8MB"),
+        "",
+    );
+    assert_eq!(*answer(&run, 1).1, Answer::Unknown);
+    assert_eq!(run.report.release(2).unwrap().delivered, 12);
+}
+
+#[test]
+fn a_rollback_that_is_handed_to_a_boat_is_entered_once() {
+    let run = play(&format!("{PUBLISH} {{ after = '30s', do = 'rollback', version = 2, via = 'all' }}"), "");
+    for shore in SHORES {
+        assert_eq!(
+            entered(&run, shore, |it| *it == AuditAction::RolledBack { by: Author::Elsewhere }).len(),
+            1
+        );
+    }
+}

@@ -55,6 +55,9 @@ impl Shore {
             // What this shore concluded until now went into no log, so it concludes that again, as after a start.
             self.judging.stop();
             self.troubles.alerted.clear();
+            if leads && self.cluster().heard.is_empty() {
+                self.log_lost_rollbacks();
+            }
         }
         self.agree_on_boot();
         self.follow_missing_lists();

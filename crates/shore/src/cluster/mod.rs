@@ -2,18 +2,21 @@
 //!
 //! - `replication`: each shore's own log and ledger are kept equal to the [shared log](crate::log::shared).
 //! - `orders`: an order takes effect only by coming back from the shared log. Rollbacks do not wait for that.
+//! - `confirming`, `strays`: when an order is safe from the loss of this shore, and records that no shore took.
 //! - `charge`: which shore judges the fleet and signs the missing-report lists.
 //! - `view`: what the operator is shown of the shores.
 
 mod charge;
+mod confirming;
 mod orders;
 mod replication;
+mod strays;
 mod view;
 
 use std::collections::BTreeMap;
 
 use driftnet_base::Time;
-use driftnet_release::BoatId;
+use driftnet_release::{BoatId, Record, RecordId, Verified};
 use serde::{Deserialize, Serialize};
 
 pub use self::view::{ShoreView, Trouble};
@@ -39,6 +42,9 @@ pub(crate) struct Cluster {
     /// What this shore had when the shared log was last found to lack none of it.
     shared_up_to: Option<replication::Mark>,
     orders: orders::Orders,
+    unconfirmed: Vec<confirming::InForce>,
+    /// The records that came without an entry and are not in the shared log, with when each came.
+    heard: BTreeMap<RecordId, (Time, Verified<Record>)>,
     charge: charge::Charge,
     /// The name of each other shore that has been heard since the start, and when it last was.
     seen: BTreeMap<BoatId, (String, Time)>,

@@ -2,7 +2,7 @@
 //!
 //! 1. The order waits for a read of the shared log that began after it came. If none succeeds, it is refused.
 //! 2. Shore decides on it as a lone shore would, and proposes the entry. If another shore writes first, shore decides again.
-//! 3. The order is confirmed once the entry has come back from the log. A release also waits for a second copy.
+//! 3. The order is confirmed once the entry has come back from the log. A release also waits for a second copy, in `confirming`.
 //!
 //! An order whose entry was sent, and of which the log then says nothing, is neither confirmed nor refused.
 
@@ -10,7 +10,7 @@ use std::{collections::VecDeque, mem, time::Duration};
 
 use driftnet_base::{Time, seconds};
 use driftnet_node::{Output, Ticket, Unconfirmed, wire::Digest};
-use driftnet_release::{Content, Part, Record, Release, Verified};
+use driftnet_release::{Record, Verified};
 
 use crate::{
     AuditAction, Author, Entry, Order, Refusal, Shore,
@@ -19,14 +19,6 @@ use crate::{
 
 /// Long enough for etcd to elect another leader, and for a request to a member that hangs to time out twice.
 const PATIENCE: Duration = seconds(12);
-/// A rollback is in force at once. Its caller waits this long at most for the shared log to have it too.
-const ROLLBACK_PATIENCE: Duration = seconds(3);
-/// A release is confirmed with one copy once no other shore has gained a chunk for this long.
-const COPY_STALLED: Duration = seconds(30);
-/// A release is also confirmed after this long in all, before its command gives up.
-const COPY_LIMIT: Duration = seconds(240);
-/// How long the shore that took a record has to enter it, before the record is entered as having come from elsewhere.
-const ENTERED_WITHIN: Duration = seconds(5);
 
 #[derive(Default)]
 pub(super) struct Orders {
@@ -34,10 +26,6 @@ pub(super) struct Orders {
     waiting: VecDeque<Waiting>,
     /// Whether the log's draft is that of the first order.
     is_proposed: bool,
-    /// The orders that are in force, and whose callers wait until they would survive this shore.
-    unconfirmed: Vec<InForce>,
-    /// The records that came by air or by the backhaul, and when.
-    heard: VecDeque<(Time, Verified<Record>)>,
 }
 
 struct Waiting {
@@ -47,14 +35,6 @@ struct Waiting {
     order: Option<Order>,
     /// The ledger's digest when shore first decided on the order.
     decided_on: Option<Digest>,
-}
-
-struct InForce {
-    ticket: Ticket,
-    since: Time,
-    release: Option<Release>,
-    /// The most chunks of the release that another shore has held, and since when.
-    copied: (usize, Time),
 }
 
 impl Orders {
@@ -81,12 +61,6 @@ impl Shore {
         self.cluster().log.read_now();
     }
 
-    /// Confirms an order that is in force, as soon as losing this shore would not undo it.
-    pub(crate) fn confirm_once_shared(&mut self, ticket: Ticket, release: Option<Release>) {
-        let order = InForce { ticket, since: self.now, release, copied: (0, self.now) };
-        self.cluster().orders.unconfirmed.push(order);
-    }
-
     pub(crate) fn propose(&mut self, entries: Vec<(Entry, Option<Verified<Record>>)>) {
         let item = |(place, (entry, record)): (usize, (Entry, Option<Verified<Record>>))| Item {
             record: record.map(|record| record.bytes.clone()),
@@ -95,12 +69,6 @@ impl Shore {
         let items = entries.into_iter().enumerate().map(item).collect();
         let writer = self.node.id();
         self.cluster().log.propose(writer, items, false);
-    }
-
-    /// Notes records that came without an entry. As a rule, the shore that took them is about to write one.
-    pub(crate) fn await_entries(&mut self, records: Vec<Verified<Record>>) {
-        let now = self.now;
-        self.cluster().orders.heard.extend(records.into_iter().map(|record| (now, record)));
     }
 
     pub(super) fn handle_draft_committed(&mut self) {
@@ -116,13 +84,7 @@ impl Shore {
         while let Some(result) = self.decide_first(is_shared).or_else(|| self.give_up_first().map(Err)) {
             self.finish_first(result);
         }
-        for mut order in mem::take(&mut self.cluster().orders.unconfirmed) {
-            if self.is_confirmed(&mut order, is_shared) {
-                self.out.answer(order.ticket, Ok(()));
-            } else {
-                self.cluster().orders.unconfirmed.push(order);
-            }
-        }
+        self.confirm_what_is_safe(is_shared);
         self.enter_strays();
     }
 
@@ -138,21 +100,25 @@ impl Shore {
             // The leader may just have signed the very stage that was meant, and this would then sign the one after.
             Some(Order::Promote(_)) if is_overtaken => Err(Refusal::NotAsShown),
             Some(order) => self.obey_now(ticket, order),
-            None => self.propose_submission(ticket),
+            None => {
+                let records = self.node.held_records(ticket).map_err(Refusal::from);
+                records.map(|records| self.propose_records(records, Author::Operator, Some(ticket)))
+            }
         };
         let cluster = self.cluster();
         cluster.orders.is_proposed = cluster.log.has_draft();
         (!cluster.orders.is_proposed).then(|| result.map_err(|why| Unconfirmed::Refused(why.to_string())))
     }
 
-    fn propose_submission(&mut self, ticket: Ticket) -> Result<(), Refusal> {
-        let records = self.node.held_records(ticket)?;
-        let with_entry =
-            |it: Verified<Record>| (self.entry_for(&it, Author::Operator, Some(ticket)), Some(it));
+    pub(super) fn propose_records(
+        &mut self,
+        records: Vec<Verified<Record>>,
+        by: Author,
+        ticket: Option<Ticket>,
+    ) {
         if !records.is_empty() {
-            self.propose(records.into_iter().map(with_entry).collect());
+            self.propose(records.into_iter().map(|it| (self.entry_for(&it, by, ticket), Some(it))).collect());
         }
-        Ok(())
     }
 
     /// Says how the first order ends, if the log has not answered for too long.
@@ -182,56 +148,6 @@ impl Shore {
         match result {
             Ok(()) if release.is_some() => self.confirm_once_shared(ticket, release),
             result => self.out.push(Output::Submitted { ticket, result }),
-        }
-    }
-
-    fn is_confirmed(&self, order: &mut InForce, is_shared: bool) -> bool {
-        let waited = self.now - order.since;
-        let Some(release) = &order.release else {
-            let is_cut_off = self.cluster.as_ref().is_some_and(|it| !it.log.is_in_touch(self.now));
-            return is_shared || is_cut_off || waited >= ROLLBACK_PATIENCE;
-        };
-        let copies = self.backhaul.peers().filter(|peer| peer.is_shore());
-        let Some(most) = copies.map(|shore| self.backhaul.chunks_at(shore, release)).max() else {
-            return true;
-        };
-        if most > order.copied.0 {
-            order.copied = (most, self.now);
-        }
-        most >= release.layout(Part::Delta).chunks().into()
-            || self.now - order.copied.1 >= COPY_STALLED
-            || waited >= COPY_LIMIT
-    }
-
-    /// Enters the records that no shore has entered, such as a rollback that was handed to a boat.
-    fn enter_strays(&mut self) {
-        let now = self.now;
-        let heard = &mut self.cluster().orders.heard;
-        let due = heard.partition_point(|(at, _)| now - *at >= ENTERED_WITHIN);
-        let mut strays = Vec::from_iter(heard.drain(..due));
-        strays.retain(|(_, record)| {
-            let entry = self.entry_for(record, Author::Elsewhere, None);
-            !self.log.entries().iter().any(|other| tell_of_one_record(&entry, other))
-        });
-        for (_, record) in strays {
-            // Without a majority the entry may only be unread. A rollback is entered all the same, so that it wakes someone.
-            if self.leads() || self.is_in_charge() && matches!(record.content, Content::Rollback(_)) {
-                let entry = self.entry_for(&record, Author::Elsewhere, None);
-                self.append(None, Proposal { entry, record: None, ticket: None });
-            } else {
-                self.await_entries(vec![record]);
-            }
-        }
-    }
-}
-
-fn tell_of_one_record(one: &Entry, other: &Entry) -> bool {
-    use AuditAction::{Amended, Staged};
-    match (&one.action, &other.action) {
-        (Amended { number, .. }, Amended { number: same, .. }) => number == same,
-        (Staged { percent, .. }, Staged { percent: same, .. }) if percent != same => false,
-        (action, same) => {
-            one.version == other.version && mem::discriminant(action) == mem::discriminant(same)
         }
     }
 }

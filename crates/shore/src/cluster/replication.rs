@@ -4,7 +4,7 @@
 //! restored shore up to date, and refills an etcd that has lost its data.
 
 use driftnet_node::{Urgency, wire::Digest};
-use driftnet_release::Content;
+use driftnet_release::{Content, Record};
 use driftnet_store::Noted;
 
 use super::Cluster;
@@ -30,9 +30,12 @@ impl Shore {
             Ok(page) => {
                 // Whatever shore decides meanwhile is drafted for the old head, and so is dropped.
                 self.take_in(&page.items);
-                if self.cluster().log.handle_page(page) {
+                let (now, log) = (self.now, &mut self.cluster().log);
+                let was_in_touch = log.is_in_touch(now);
+                if log.handle_page(page) {
                     self.handle_draft_committed();
                 }
+                self.forget_entered(was_in_touch);
             }
         }
         self.review_peers();
@@ -78,8 +81,14 @@ impl Shore {
         if !log.is_in_touch(self.now) || !log.is_complete && !knows_history {
             return false;
         }
-        let records =
-            in_verifiable_order(ledger).map(|it| Item { record: Some(it.bytes.clone()), note: None });
+        // A record that was only heard waits for its entry. No reader could verify what is signed under an amendment that waits.
+        let waits = |record: &Record| log.is_complete && cluster.heard.contains_key(&record.id);
+        if ledger.amendments().into_iter().any(|amendment| waits(amendment)) {
+            return false;
+        }
+        let records = in_verifiable_order(ledger)
+            .filter(|it| !waits(it))
+            .map(|it| Item { record: Some(it.bytes.clone()), note: None });
         let notes =
             self.log.entries().iter().map(|it| Item { record: None, note: Some(it.basis.note.clone()) });
         let mut lacking = records.chain(notes).filter(|item| !item.parts().all(|part| log.contains(part)));
