@@ -2,6 +2,8 @@
 //!
 //! The certificates do not expire, because no wall clock may block a rollback.
 
+use std::{fs, path::Path};
+
 use anyhow::{Context, Result};
 use driftnet_release::BoatId;
 use rcgen::{
@@ -70,6 +72,16 @@ impl Service {
         let certificate = station.signed_by(&key, &authority)?.pem();
         Ok(Files { authority: authority.pem(), certificate, key: key.serialize_pem() })
     }
+}
+
+pub(crate) fn read<T, E: Into<anyhow::Error>>(
+    folder: &Path,
+    name: &str,
+    parse: impl Fn(&[u8]) -> Result<T, E>,
+) -> Result<T> {
+    let path = folder.join(name);
+    let parsed = fs::read(&path).map_err(anyhow::Error::from).and_then(|pem| parse(&pem).map_err(Into::into));
+    parsed.with_context(|| format!("cannot use {}; `driftnet certify` writes it", path.display()))
 }
 
 pub fn new_authority_key() -> Result<String> {

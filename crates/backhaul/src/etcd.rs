@@ -1,4 +1,4 @@
-//! The shared log in etcd. These keys lie under `driftnet/FLEET/`:
+//! The shared log in etcd, by the JSON form of etcd's v3 API. These keys lie under `driftnet/FLEET/`:
 //!
 //! | Key | Value |
 //! |---|---|
@@ -6,18 +6,23 @@
 //! | `head` | The log's [`Head`]. Each append compares and replaces it in one transaction. |
 //! | `leader` | The number of the shore that leads, on a lease. |
 
-use std::{collections::VecDeque, fs, path::Path, time::Duration};
+use std::{collections::VecDeque, path::Path, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, anyhow};
+use anyhow::{Context, Result, bail};
+use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
 use driftnet_release::{BoatId, Hash};
-use driftnet_shore::backhaul::{Head, Input, LEASE, LogReply, LogRequest};
-use etcd_client::{
-    Certificate, Client, Compare, CompareOp, ConnectOptions, GetOptions, Identity, KeyValue, PutOptions,
-    TlsOptions, Txn, TxnOp, TxnOpResponse,
+use driftnet_shore::backhaul::{Head, LEASE, LogReply, LogRequest};
+use serde_json::{Value, json};
+use tokio_rustls::rustls::crypto::aws_lc_rs;
+use ureq::{
+    Agent,
+    tls::{Certificate, ClientCert, PrivateKey, RootCerts, TlsConfig},
 };
-use tokio::{sync::mpsc::UnboundedReceiver, time::timeout};
 
-use crate::{Address, Deliver, certificates::Service};
+use crate::{
+    Address,
+    certificates::{self, Service},
+};
 
 /// A member that has not answered by then is left for the next.
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -26,119 +31,133 @@ const LARGEST_PAGE: u64 = 64;
 pub(crate) struct Etcd {
     /// The first is in use.
     members: VecDeque<String>,
-    options: ConnectOptions,
-    client: Option<Client>,
+    agent: Agent,
     prefix: String,
     own: BoatId,
     /// How many batches to read at once. It begins again at one after a failure, so that a slow link still gets on.
     page: u64,
 }
 
+/// An HTTPS client with the station's certificate for etcd.
+pub(crate) fn agent(identity: &Path) -> Result<Agent> {
+    let names = Service::Etcd.file_names();
+    let authority = certificates::read(identity, &names.authority, |pem| Certificate::from_pem(pem))?;
+    let certificate = certificates::read(identity, &names.certificate, |pem| Certificate::from_pem(pem))?;
+    let key = certificates::read(identity, &names.key, |pem| PrivateKey::from_pem(pem))?;
+    let tls = TlsConfig::builder()
+        .root_certs(RootCerts::new_with_certs(&[authority]))
+        .client_cert(Some(ClientCert::new_with_certs(&[certificate], key)))
+        .unversioned_rustls_crypto_provider(Arc::new(aws_lc_rs::default_provider()));
+    let config = Agent::config_builder().tls_config(tls.build()).proxy(None).max_redirects(0);
+    Ok(config.timeout_global(Some(PATIENCE)).http_status_as_error(false).build().new_agent())
+}
+
 impl Etcd {
     pub fn new(members: &[Address], identity: &Path, fleet: Hash, own: BoatId) -> Result<Self> {
-        let (names, read) = (Service::Etcd.file_names(), |name| fs::read(identity.join(name)));
-        let tls = TlsOptions::new()
-            .ca_certificate(Certificate::from_pem(read(names.authority)?))
-            .identity(Identity::from_pem(read(names.certificate)?, read(names.key)?));
         Ok(Self {
             members: members.iter().map(|Address(address)| address.clone()).collect(),
-            options: ConnectOptions::new().with_tls(tls).with_require_leader(true),
-            client: None,
+            agent: agent(identity)?,
             prefix: format!("driftnet/{:016x}/", fleet.short()),
             own,
             page: 1,
         })
     }
 
-    pub async fn serve(mut self, mut requests: UnboundedReceiver<LogRequest>, deliver: Deliver) {
-        while let Some(request) = requests.recv().await {
-            let reply =
-                timeout(PATIENCE, self.ask(request)).await.unwrap_or_else(|_| Err(anyhow!("no answer came")));
-            let reply = reply.map_err(|error| format!("etcd at {}: {}", self.members[0], reason(&error)));
-            if reply.is_ok() {
-                self.page = LARGEST_PAGE.min(self.page * 2);
-            } else {
-                self.page = 1;
-                self.members.rotate_left(1);
-            }
-            deliver(Input::Log(reply));
+    pub fn serve(&mut self, request: &LogRequest) -> Result<LogReply, String> {
+        let reply = self.ask(request).map_err(|error| format!("etcd at {}: {error:#}", self.members[0]));
+        if reply.is_ok() {
+            self.page = LARGEST_PAGE.min(self.page * 2);
+        } else {
+            self.page = 1;
+            self.members.rotate_left(1);
         }
+        reply
     }
 
-    async fn ask(&mut self, request: LogRequest) -> Result<LogReply> {
-        // The connection is kept only if the request succeeds.
-        let mut client = match self.client.take() {
-            Some(client) => client,
-            None => Client::connect([&self.members[0]], Some(self.options.clone())).await?,
-        };
-        let answer =
-            client.kv_client().max_decoding_message_size(usize::MAX).txn(self.transaction(&request)?).await?;
-        let reads = answer.op_responses().into_iter().filter_map(|response| match response {
-            TxnOpResponse::Get(mut read) => Some(read.take_kvs()),
-            _ => None,
-        });
-        let [head, batches, leader] = Vec::from_iter(reads).try_into().ok().context("a read is missing")?;
-        let in_order = (request.head.length..)
-            .zip(batches)
-            .take_while(|(at, it)| it.key() == self.batch_key(*at).as_bytes());
-        let reply = LogReply {
-            batches: in_order.map(|(_, batch)| batch.into_key_value().1.into()).collect(),
-            head: head.first().map_or(Ok(Head::default()), |head| postcard::from_bytes(head.value()))?,
-            leader: self.elect(&mut client, leader.first(), request.wants_lead).await?,
-        };
-        self.client = Some(client);
-        Ok(reply)
+    fn ask(&self, request: &LogRequest) -> Result<LogReply> {
+        let answer = self.call("kv/txn", &self.transaction(request)?)?;
+        let [head, batches, leader] = list(&answer["responses"]).last_chunk().context("a read is missing")?;
+        let [head, batches, leader] =
+            [head, batches, leader].map(|read| list(&read["response_range"]["kvs"]));
+        let in_order =
+            (request.head.length..).zip(batches).take_while(|(at, it)| it["key"] == self.batch_key(*at));
+        Ok(LogReply {
+            batches: in_order.map(|(_, batch)| Ok(value(batch)?.into())).collect::<Result<_>>()?,
+            head: match head.first() {
+                Some(head) => postcard::from_bytes(&value(head)?)?,
+                None => Head::default(),
+            },
+            leader: self.elect(leader.first(), request.wants_lead)?,
+        })
     }
 
-    fn transaction(&self, LogRequest { head, append, .. }: &LogRequest) -> Result<Txn> {
-        let page = GetOptions::new().with_range(self.batch_key(head.length + self.page));
+    fn transaction(&self, LogRequest { head, append, .. }: &LogRequest) -> Result<Value> {
         let reads = [
-            TxnOp::get(self.key("head"), None),
-            TxnOp::get(self.batch_key(head.length), Some(page)),
-            TxnOp::get(self.key("leader"), None),
+            json!({ "key": self.key("head") }),
+            json!({ "key": self.batch_key(head.length), "range_end": self.batch_key(head.length + self.page) }),
+            json!({ "key": self.key("leader") }),
         ];
-        let Some(batch) = append else { return Ok(Txn::new().and_then(reads)) };
+        let reads = reads.map(|range| json!({ "request_range": range }));
+        let Some(batch) = append else { return Ok(json!({ "success": reads })) };
+        let encoded = |head: &Head| postcard::to_stdvec(head).map(|bytes| BASE64.encode(bytes));
         let is_unchanged = match head.length {
             0 => self.is_absent("head"),
-            _ => Compare::value(self.key("head"), CompareOp::Equal, postcard::to_stdvec(head)?),
+            _ => {
+                json!({ "key": self.key("head"), "target": "VALUE", "result": "EQUAL", "value": encoded(head)? })
+            }
         };
         let writes = [
-            TxnOp::put(self.batch_key(head.length), batch.to_vec(), None),
-            TxnOp::put(self.key("head"), postcard::to_stdvec(&head.after(batch))?, None),
+            json!({ "key": self.batch_key(head.length), "value": BASE64.encode(batch) }),
+            json!({ "key": self.key("head"), "value": encoded(&head.after(batch))? }),
         ];
-        Ok(Txn::new().when([is_unchanged]).and_then([&writes[..], &reads].concat()).or_else(reads))
+        let on_success = [&writes.map(|put| json!({ "request_put": put }))[..], &reads].concat();
+        Ok(json!({ "compare": [is_unchanged], "success": on_success, "failure": reads }))
     }
 
     /// Takes or renews the lead if that is wanted, and returns who has it.
-    async fn elect(
-        &self,
-        client: &mut Client,
-        leader: Option<&KeyValue>,
-        wants_lead: bool,
-    ) -> Result<Option<BoatId>> {
+    fn elect(&self, leader: Option<&Value>, wants_lead: bool) -> Result<Option<BoatId>> {
         if let Some(leader) = leader {
-            let id = BoatId(leader.value_str()?.parse()?);
+            let id = BoatId(String::from_utf8(value(leader)?)?.parse()?);
             if id == self.own && wants_lead {
-                client.lease_keep_alive(leader.lease()).await?;
+                self.call("lease/keepalive", &json!({ "ID": leader["lease"] }))?;
             }
             return Ok(Some(id));
         }
         if !wants_lead {
             return Ok(None);
         }
-        let lease = client.lease_grant(LEASE.as_secs().try_into()?, None).await?.id();
-        let claim =
-            TxnOp::put(self.key("leader"), self.own.to_string(), Some(PutOptions::new().with_lease(lease)));
-        let answer = client.txn(Txn::new().when([self.is_absent("leader")]).and_then([claim])).await?;
-        Ok(answer.succeeded().then_some(self.own))
+        let lease = self.call("lease/grant", &json!({ "TTL": LEASE.as_secs() }))?;
+        let lease = lease.get("ID").context("the lease has no ID")?;
+        let put = json!({ "key": self.key("leader"), "value": BASE64.encode(self.own.to_string()), "lease": lease });
+        let claim = json!({ "compare": [self.is_absent("leader")], "success": [{ "request_put": put }] });
+        Ok((self.call("kv/txn", &claim)?["succeeded"] == true).then_some(self.own))
     }
 
-    fn is_absent(&self, name: &str) -> Compare {
-        Compare::version(self.key(name), CompareOp::Equal, 0)
+    fn call(&self, method: &str, body: &Value) -> Result<Value> {
+        // With this header, a member that has no majority says so at once.
+        let request = self
+            .agent
+            .post(format!("https://{}/v3/{method}", self.members[0]))
+            .header("Grpc-Metadata-Hasleader", "true");
+        let mut response = request.send(body.to_string())?;
+        let answer = serde_json::from_slice::<Value>(&response.body_mut().with_config().read_to_vec()?);
+        if !response.status().is_success() {
+            match answer.unwrap_or_default()["message"].as_str() {
+                Some(message) => bail!("{message}"),
+                None => {
+                    bail!("HTTP status {}; etcd must not have its gRPC gateway turned off", response.status())
+                }
+            }
+        }
+        Ok(answer?)
+    }
+
+    fn is_absent(&self, name: &str) -> Value {
+        json!({ "key": self.key(name), "target": "VERSION", "result": "EQUAL", "version": 0 })
     }
 
     fn key(&self, name: &str) -> String {
-        format!("{}{name}", self.prefix)
+        BASE64.encode(format!("{}{name}", self.prefix))
     }
 
     fn batch_key(&self, number: u64) -> String {
@@ -146,13 +165,11 @@ impl Etcd {
     }
 }
 
-/// The cause alone. A gRPC status prints its metadata too.
-fn reason(error: &anyhow::Error) -> String {
-    match error.downcast_ref() {
-        Some(etcd_client::Error::GRpcStatus(status)) => anyhow::Chain::new(status)
-            .skip(1)
-            .last()
-            .map_or_else(|| status.message().into(), ToString::to_string),
-        _ => format!("{error:#}"),
-    }
+/// etcd leaves out a list that is empty.
+fn list(field: &Value) -> &[Value] {
+    field.as_array().map_or(&[], Vec::as_slice)
+}
+
+fn value(pair: &Value) -> Result<Vec<u8>> {
+    Ok(BASE64.decode(pair["value"].as_str().context("a key has no value")?)?)
 }

@@ -1,4 +1,4 @@
-//! The daemon's driver for [`driftnet_shore::backhaul`]. It decides nothing, and runs on a thread of its own.
+//! The daemon's driver for [`driftnet_shore::backhaul`]. It decides nothing, and runs on threads of its own.
 //!
 //! - `certificates`: who may use the backhaul and etcd.
 //! - `tls`, `links`: one authenticated connection to each peer.
@@ -12,7 +12,7 @@ mod tls;
 use std::{
     net::{SocketAddr, TcpListener},
     path::Path,
-    sync::Arc,
+    sync::{Arc, mpsc},
     thread,
 };
 
@@ -20,7 +20,7 @@ use anyhow::{Context, Result};
 use driftnet_release::{BoatId, Hash};
 use driftnet_shore::backhaul::{Input, LogRequest, Output};
 use serde::Deserialize;
-use tokio::{runtime, sync::mpsc};
+use tokio::runtime;
 
 use self::{etcd::Etcd, links::Links, tls::Tls};
 
@@ -58,7 +58,7 @@ type Deliver = Arc<dyn Fn(Input) + Send + Sync>;
 
 pub struct Backhaul {
     links: Arc<Links>,
-    log: mpsc::UnboundedSender<LogRequest>,
+    log: mpsc::Sender<LogRequest>,
 }
 
 impl Settings {
@@ -66,7 +66,7 @@ impl Settings {
     pub fn check(&self, identity: &Path, own: BoatId) -> Result<()> {
         Tls::load(identity, own)?;
         if !self.etcd.is_empty() {
-            tls::Credentials::load(identity, certificates::Service::Etcd)?;
+            etcd::agent(identity)?;
         }
         Ok(())
     }
@@ -94,9 +94,11 @@ impl Backhaul {
         for Address(address) in &settings.shores {
             runtime.spawn(links.clone().dial(address.clone()));
         }
-        let (log, requests) = mpsc::unbounded_channel();
+        let (log, requests) = mpsc::channel();
         if !settings.etcd.is_empty() {
-            runtime.spawn(Etcd::new(&settings.etcd, identity, fleet, own)?.serve(requests, deliver));
+            let mut etcd = Etcd::new(&settings.etcd, identity, fleet, own)?;
+            let serve = move || requests.iter().for_each(|request| deliver(Input::Log(etcd.serve(&request))));
+            thread::Builder::new().name("etcd".into()).spawn(serve)?;
         }
         thread::Builder::new()
             .name("backhaul".into())

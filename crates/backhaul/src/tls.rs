@@ -21,34 +21,12 @@ use tokio_rustls::{
     },
 };
 
-use crate::certificates::{ANY_SHORE, Service, station_name};
+use crate::certificates::{ANY_SHORE, Service, read, station_name};
 
 /// The kernel takes no more than this ahead of the network, so that an urgent message can overtake a release.
 const UNSENT: u32 = 32 << 10;
 
 pub(crate) type Stream = TlsStream<TcpStream>;
-
-pub(crate) struct Credentials {
-    authority: Arc<RootCertStore>,
-    certificate: CertificateDer<'static>,
-    key: PrivateKeyDer<'static>,
-}
-
-impl Credentials {
-    pub fn load(folder: &Path, service: Service) -> Result<Self> {
-        fn read<T: PemObject>(path: &Path) -> Result<T> {
-            T::from_pem_file(path)
-                .with_context(|| format!("cannot use {}; `driftnet certify` writes it", path.display()))
-        }
-        let (names, mut authority) = (service.file_names(), RootCertStore::empty());
-        authority.add(read(&folder.join(names.authority))?)?;
-        Ok(Self {
-            authority: authority.into(),
-            certificate: read(&folder.join(names.certificate))?,
-            key: read(&folder.join(names.key))?,
-        })
-    }
-}
 
 pub(crate) struct Tls {
     pub own: BoatId,
@@ -58,7 +36,11 @@ pub(crate) struct Tls {
 
 impl Tls {
     pub fn load(folder: &Path, own: BoatId) -> Result<Self> {
-        let Credentials { authority, certificate, key } = Credentials::load(folder, Service::Backhaul)?;
+        let (names, mut authority) = (Service::Backhaul.file_names(), RootCertStore::empty());
+        authority.add(read(folder, &names.authority, CertificateDer::from_pem_slice)?)?;
+        let authority = Arc::new(authority);
+        let certificate = read(folder, &names.certificate, CertificateDer::from_pem_slice)?;
+        let key = read(folder, &names.key, PrivateKeyDer::from_pem_slice)?;
         ensure!(
             is_of(&certificate, own)?,
             "the backhaul's certificate in {} is another station's",

@@ -23,7 +23,7 @@ impl Shore {
             return false;
         }
         self.look_at = self.now + LOOK_EVERY;
-        if self.cluster.is_none() && self.stands_by() {
+        if self.is_in_charge() && self.stands_by() {
             self.judging.stop();
             self.repeat_missing_list();
         } else {

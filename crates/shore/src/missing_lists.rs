@@ -5,7 +5,10 @@ use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 use driftnet_base::{backoff, seconds};
 use driftnet_release::{BoatId, MissingList, Page, Public, Report, Roster, Stamp, role};
 
-use crate::{Heard, ReportTable, Shore, second_shore::REMIND_EVERY};
+use crate::{
+    Heard, ReportTable, Shore,
+    second_shore::{LEADER, REMIND_EVERY},
+};
 use driftnet_node::{HEARTBEAT, Time};
 
 /// The least time between missing-report lists, however fast the news comes. One costs a neighbourhood about 40 ms of air.
@@ -28,32 +31,18 @@ pub(crate) struct MissingLists {
     key: Option<Public<role::Rollout>>,
     called_at: Time,
     repeat: Duration,
-    quiet_until: Time,
     /// While another shore leads: the clock in its latest list, and when that was heard.
     leaders_clock: (u32, Time),
 }
 
 impl MissingLists {
     pub fn new(now: Time) -> Self {
-        Self {
-            last: None,
-            key: None,
-            called_at: now,
-            quiet_until: now,
-            repeat: FIRST_REPEAT,
-            leaders_clock: (0, now),
-        }
+        Self { last: None, key: None, called_at: now, repeat: FIRST_REPEAT, leaders_clock: (0, now) }
     }
 
     /// Has the next list signed at once.
     pub fn begin_again(&mut self) {
         self.last = None;
-    }
-
-    /// Counts another shore's list as this shore's last, and gives the boats time to answer it before it is replaced.
-    pub fn give_way_to(&mut self, now: Time, list: MissingList) {
-        self.last = Some(list);
-        self.quiet_until = now + SOONEST / 2;
     }
 
     pub fn stamp(&self) -> Stamp {
@@ -64,7 +53,8 @@ impl MissingLists {
 impl Shore {
     /// Finds out whether another shore is running. Returns whether this one stands by for it.
     pub(crate) fn stands_by(&mut self) -> bool {
-        self.second_shore.review(self.now, self.node.latest_list().0, self.state.newest_ordered());
+        let rank = if self.leads() { LEADER } else { self.state.newest_ordered() };
+        self.second_shore.review(self.now, self.node.latest_list().0, rank);
         self.node.stand_by(self.second_shore.leads());
         self.second_shore.leads()
     }
@@ -99,7 +89,7 @@ impl Shore {
         // After a start, the boats hold a missing-report list of an earlier boot, and heed only a higher number.
         let standing = lists.last.as_ref().filter(|last| last.stamp == at_sea);
         let waited = self.now - lists.called_at;
-        if standing.is_some() && (waited < SOONEST || self.now < lists.quiet_until) {
+        if standing.is_some() && waited < SOONEST {
             return;
         }
         let roster = self.credentials.roster(ledger);

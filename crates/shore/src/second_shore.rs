@@ -1,10 +1,11 @@
-//! What a shore that shares no log does when another is running too, as when a lost shore turns up after it was replaced.
+//! What shore does when it hears another only by radio, which would split the boats' reports between the two. A lone shore
+//! may have turned up after it was replaced, or the backhaul between several may be cut.
 //!
 //! - Each missing-report list names the other shore that its signer last heard. A boot is drawn at the start, so a
 //!   missing-report list that names this one was signed while this shore ran. No replay, and no missing-report list
 //!   from before a restart, can do that.
 //! - The shore of lower rank stands by. It takes no reports and judges nothing, so the other hears the whole fleet.
-//!   Orders do not pass between shores. So it gives up its own rollout, and refuses what only the leader can do.
+//!   Orders do not pass between lone shores. So such a shore gives up its own rollout, and refuses what only the leader can do.
 //! - Each forgets the other once no new missing-report list of its has come for a while.
 
 use std::time::Duration;
@@ -17,8 +18,12 @@ pub(crate) const REMIND_EVERY: Duration = seconds(30);
 /// Several such exchanges in a row can be lost.
 const FORGET_AFTER: Duration = seconds(120);
 
+/// The rank of the leader of several shores. It never stands by, even for one whose last list says that it led.
+pub(crate) const LEADER: Option<Version> = Some(Version(u32::MAX));
+
 pub(crate) struct SecondShore {
     own: Signer,
+    is_alone: bool,
     /// Of the last missing-report list that another shore signed.
     seen: Stamp,
     /// The other shore, and when it last proved that it is running.
@@ -28,9 +33,10 @@ pub(crate) struct SecondShore {
 }
 
 impl SecondShore {
-    pub fn new(boot: u32) -> Self {
+    pub fn new(boot: u32, is_alone: bool) -> Self {
         Self {
             own: Signer { boot, ..Signer::default() },
+            is_alone,
             seen: Stamp::default(),
             running: None,
             last_ran: None,
@@ -44,14 +50,18 @@ impl SecondShore {
         let is_new = |list: &&MissingList| list.signer.boot != self.own.boot && list.stamp != self.seen;
         if let Some(&MissingList { stamp, signer, .. }) = latest.filter(is_new) {
             (self.seen, self.own.heard) = (stamp, signer.boot);
-            if signer.heard == self.own.boot {
+            let is_highest =
+                self.running.is_none_or(|(known, _)| known.boot == signer.boot || rank(signer) > rank(known));
+            if signer.heard == self.own.boot && (is_highest || self.is_alone) {
                 (self.running, self.last_ran) = (Some((signer, now)), Some(now));
             }
         }
     }
 
-    pub fn note_heard(&mut self, boot: u32) {
-        self.own.heard = boot;
+    /// For a shore that is not in charge. What it hears meanwhile says nothing of who runs once it is.
+    pub fn ignore(&mut self, latest: Stamp) {
+        self.seen = latest;
+        self.running = None;
     }
 
     /// For this shore's missing-report lists.
@@ -59,19 +69,23 @@ impl SecondShore {
         self.own
     }
 
+    /// Whether a shore is running that shares no log with this one.
     pub fn is_running(&self) -> bool {
-        self.running.is_some()
+        self.is_alone && self.running.is_some()
     }
 
     /// Whether the other shore leads, and would even if this one were told to stage that version.
     pub fn is_in_charge_of(&self, version: Version) -> bool {
-        self.leads() && self.running.is_some_and(|(other, _)| other.staging >= Some(version))
+        self.is_alone && self.leads() && self.running.is_some_and(|(other, _)| other.staging >= Some(version))
     }
 
     /// Whether the other shore leads. The one that the operator is using does. Otherwise chance decides, in the same
     /// way at both.
     pub fn leads(&self) -> bool {
-        let rank = |signer: Signer| (signer.staging, signer.boot);
-        self.running.is_some_and(|(other, _)| rank(other) > rank(self.own))
+        self.own.staging != LEADER && self.running.is_some_and(|(other, _)| rank(other) > rank(self.own))
     }
+}
+
+fn rank(signer: Signer) -> (Option<Version>, u32) {
+    (signer.staging, signer.boot)
 }

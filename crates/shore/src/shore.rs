@@ -87,7 +87,7 @@ impl Shore {
         }
         let mut shore = Self {
             reports: ReportTable::new(node.boot()),
-            second_shore: SecondShore::new(node.boot()),
+            second_shore: SecondShore::new(node.boot(), cluster.is_none()),
             missing_lists: MissingLists::new(now),
             questions: Questions::new(now, node.boot()),
             node,

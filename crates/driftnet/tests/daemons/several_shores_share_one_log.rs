@@ -30,7 +30,7 @@ fn start_etcd(harbour: &Harbour) -> Child {
     let line = format!(
         "--data-dir data --listen-client-urls https://{client} --advertise-client-urls https://{client} \
          --listen-peer-urls http://{peer} --initial-advertise-peer-urls http://{peer} --initial-cluster default=http://{peer} \
-         --enable-grpc-gateway=false --client-cert-auth --trusted-ca-file etcd-ca.pem --cert-file etcd.pem --key-file etcd.key"
+         --client-cert-auth --trusted-ca-file etcd-ca.pem --cert-file etcd.pem --key-file etcd.key"
     );
     let mut etcd = Command::new("etcd");
     etcd.args(line.split(' '))

@@ -129,7 +129,7 @@ impl Etcd {
         let cluster =
             Vec::from_iter(self.members.values().map(|it| format!("{}=https://{}", it.name, it.peer.outer)));
         let mut etcd = Command::new("etcd");
-        etcd.args(["--name", name, "--data-dir", "etcd", "--logger", "zap", "--enable-grpc-gateway=false"])
+        etcd.args(["--name", name, "--data-dir", "etcd", "--logger", "zap"])
             .args(["--pre-vote", "--max-request-bytes=10485760"])
             .args(["--initial-cluster", &cluster.join(",")])
             .args(["--initial-cluster-state", if has_rejoined { "existing" } else { "new" }])

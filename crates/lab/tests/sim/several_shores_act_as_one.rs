@@ -175,7 +175,14 @@ fn a_sick_release_is_recalled_with_no_majority() {
     ] {
         let events =
             format!("{PUBLISH_SICK} {{ after = '0s', do = 'stage', version = 2, percent = 50 }}, {fault}");
-        play(&events, "expect = { running = 1, rolled_back = [2], sick_for_at_most = '3m' }");
+        for seed in 1..=6 {
+            play(
+                &events,
+                &format!(
+                    "seed = {seed}\nexpect = {{ running = 1, rolled_back = [2], sick_for_at_most = '3m' }}"
+                ),
+            );
+        }
     }
 }
 

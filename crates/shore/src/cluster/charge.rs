@@ -1,7 +1,8 @@
 //! Which shore is in charge. That shore writes verdicts and alerts, recalls, and signs the missing-report lists.
 //!
 //! The leader is in charge. Shores that reach no leader put the one of them with the lowest number in charge, so a recall
-//! needs no majority. During a partition each side therefore has a shore in charge, and their lists take turns on the air.
+//! needs no majority. During a partition each side therefore has a shore in charge. If the radio joins the sides, all but
+//! one then [stand by](crate::second_shore), so that one hears the whole fleet.
 //!
 //! A report is evidence only if it names the boot in shore's lists, and a new boot makes every boat report again. So all
 //! shores use one boot, which passes from leader to leader.
@@ -9,7 +10,7 @@
 use std::{mem, time::Duration};
 
 use driftnet_base::{Time, seconds};
-use driftnet_release::{MissingList, Stamp};
+use driftnet_release::MissingList;
 
 use super::Trouble;
 use crate::Shore;
@@ -23,11 +24,9 @@ const BOOTS_APART: Duration = seconds(60);
 pub(super) struct Charge {
     is_here: bool,
     leaderless_since: Option<Time>,
-    /// A shore has connected since the boot was drawn, so that shore or this one has missed reports.
-    pub has_newcomer: bool,
+    /// Since the boot was drawn, a shore has connected or this one has stood by, so some shore has missed reports.
+    pub has_missed_reports: bool,
     next_boot_from: Time,
-    /// The stamp of the last missing-report list that was looked at.
-    seen: Stamp,
 }
 
 impl Shore {
@@ -60,42 +59,37 @@ impl Shore {
             }
         }
         self.agree_on_boot();
-        self.follow_missing_lists();
+        if !is_here {
+            self.follow_missing_lists();
+        }
     }
 
     fn agree_on_boot(&mut self) {
         let (now, own) = (self.now, self.reports.boot());
         let in_charge = self.backhaul.shores().filter_map(|(_, peer)| Some((peer.leads, peer.boot?))).max();
+        let stands_by = self.second_shore.leads();
         let charge = &mut self.cluster().charge;
-        if charge.is_here && now >= charge.next_boot_from && mem::take(&mut charge.has_newcomer) {
+        if stands_by {
+            charge.has_missed_reports = true;
+        } else if charge.is_here && now >= charge.next_boot_from && mem::take(&mut charge.has_missed_reports)
+        {
             charge.next_boot_from = now + BOOTS_APART;
             self.reports.set_boot(self.node.rng().u32(1..));
             self.missing_lists.begin_again();
         } else if let Some((_, boot)) = in_charge.filter(|&(_, boot)| !charge.is_here && boot != own) {
-            charge.has_newcomer = false;
-            charge.seen = Stamp::default();
+            charge.has_missed_reports = false;
             self.reports.set_boot(boot);
         }
     }
 
-    /// Treats another shore's list as this shore's own, unless it may be from before this shore's boot was drawn.
+    /// Has a shore that is not in charge date the reports by the lists of the one that is, and attract them only if that does.
     fn follow_missing_lists(&mut self) {
-        let Some(list) = self.node.latest_list().0.cloned() else { return };
-        let (stamp, signer, clock) = (list.stamp, list.signer, list.clock);
-        if mem::replace(&mut self.cluster().charge.seen, stamp) == stamp || signer.boot == self.node.boot() {
-            return;
-        }
-        if stamp.shore_boot == self.reports.boot()
-            || self.is_in_charge() && signer.heard == self.reports.boot()
-        {
-            self.reports.set_boot(stamp.shore_boot);
+        self.node.stand_by(self.backhaul.shores().any(|(_, peer)| peer.stands_by));
+        let Some(&MissingList { stamp, clock, .. }) = self.node.latest_list().0 else { return };
+        self.second_shore.ignore(stamp);
+        if stamp.shore_boot == self.reports.boot() {
             self.reports.note_stamp(self.now, stamp);
-            self.missing_lists
-                .give_way_to(self.now, MissingList { signer: self.second_shore.signer(), ..list });
             self.judging.keep_clock_up_with(self.now, clock);
-        } else {
-            // Naming the other boot in this shore's lists proves to a shore beyond a partition that they are new.
-            self.second_shore.note_heard(stamp.shore_boot);
         }
     }
 }

@@ -63,6 +63,8 @@ pub(crate) struct Standing {
     leads: bool,
     /// If the shore is in charge: the boot that its missing-report lists carry.
     boot: Option<u32>,
+    /// Whether the shore leaves the reports to one that it hears only by radio. Those that follow it do so too.
+    stands_by: bool,
     /// How far the shore has read the shared log. A shore that has read less reads again at once.
     log_length: u64,
     trouble: Option<Trouble>,
@@ -84,7 +86,7 @@ impl Shore {
             (Input::Unanswered(addresses), Some(cluster)) => return cluster.unanswered = addresses,
             (input, cluster) => {
                 if let (Input::Connected(peer), Some(cluster)) = (&input, cluster) {
-                    cluster.charge.has_newcomer |= peer.is_shore();
+                    cluster.charge.has_missed_reports |= peer.is_shore();
                 }
                 self.backhaul.handle(now, &mut self.node, input)
             }
@@ -126,7 +128,7 @@ impl Shore {
         self.cluster.as_ref().is_none_or(|it| self.leads() && !it.log.has_draft() && it.orders.is_idle())
     }
 
-    fn leads(&self) -> bool {
+    pub(crate) fn leads(&self) -> bool {
         let holds_lease = |log: &SharedLog| log.is_in_touch(self.now) && log.leader == Some(self.node.id());
         self.cluster.as_ref().is_some_and(|it| it.wants_lead && holds_lease(&it.log))
     }
@@ -137,6 +139,7 @@ impl Shore {
             name: cluster.name.clone(),
             leads: self.leads(),
             boot: self.is_in_charge().then(|| self.reports.boot()),
+            stands_by: self.second_shore.leads(),
             log_length: cluster.log.length(),
             trouble: self.own_trouble(),
         })
