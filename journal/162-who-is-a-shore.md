@@ -34,5 +34,5 @@ etcd needs X.509 anyway, so `certify` issues ordinary certificates from two auth
 
 ## The stand-by stays
 
-Several shores do not use the old stand-by of a second shore. It is not dead, though: a lone shore that was replaced can turn up again, and the two share no log. Without the
+The old stand-by of a second shore was to be deleted. But several shores [need it when the backhaul is cut](164-seeding-and-reports-on-the-backhaul.md#a-shore-that-is-cut-from-the-backhaul). And a lone shore that was replaced can turn up again, and the two share no log. Without the
 stand-by both would draw canaries for one version.

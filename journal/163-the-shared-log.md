@@ -27,7 +27,7 @@ Batches carry the signed records with their entries. That makes the ledger as cu
 | Watch or poll | One transaction appends, reads and names the leader. A shore sends it every second, and at once when a peer's hello tells of a longer log. | A watch needs resuming and compaction, and its silence does not prove that there is a majority. |
 | Refusal or exit 7 | An order waits for a read that began after it came. A cut-off shore then never sends it, and can refuse it truthfully. | Writing at once saves a round trip, but every order at a cut-off shore would end unknown. |
 | Trimming etcd | None. A new shore gets the whole audit log. | A start reads the whole log, so a very old fleet will need this. |
-| `protoc` | `protoc-bin-vendored`, found by a script that `.cargo/config.toml` names. | A crate cannot set the environment of its dependency's build script. |
+| The client | Three calls of etcd's JSON API, through the HTTP client that webhooks use. | The crate `etcd-client` worked, and is in 7e18842e. It needs `protoc`, which only `.cargo/config.toml` could point it to, and `cargo install --git` does not read that file. |
 
 ## What went wrong
 

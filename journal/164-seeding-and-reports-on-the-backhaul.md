@@ -30,6 +30,21 @@ So one shore is in charge, the others adopt its boot, and the boot passes to the
 A shore that has just connected has missed reports. The leader could send it its table, but the reports' ages and the evidence about clones would have to travel too. The leader draws a new boot instead, at most once a
 minute. That costs what a restart of a lone shore always has.
 
-During a partition each side has a shore in charge. At first a shore only noted the other side's stamp, and repeated its own list on its usual timer. A boat floods its report when the latest list
-is wrong about it, so boats that the other side had heard kept quiet: with three shores all cut apart, a recall took 162 s, against 91 s with no cut and 112 s with one shore. A shore now treats the other's list as its own last one,
-and answers whenever it disagrees. RECALL
+## A shore that is cut from the backhaul
+
+During a partition each side has a shore in charge, and each attracts the reports of the nearest boats. The first design let their lists take turns on the air, so that boats would flood what either
+side lacked. It passed its test on one seed, and failed on others. A boat floods once the lists have missed it for 20 s, and every list from the side that had heard it reset that timer.
+Answering the other side's list sooner did not help.
+
+The cause is that the reports are split. The old stand-by of a second shore already cures that: a shore that hears a higher one by radio stops attracting reports, so one shore hears the whole fleet.
+The leader ranks highest. A shore that hears no other judges its own boats, and so does one that has heard no other for two minutes.
+
+These are the seconds from `publish` until a sick release is recalled, in the simulator, with the cut just after the stage.
+
+| Shores | 12 boats of `coast`, staged to 50%, seeds 1 to 8 | 100 boats of `bay`, staged to 10%, seeds 11 to 14 |
+|---|---|---|
+| One | 93 to 114 | 93 to 95 |
+| Three | 91 to 93 | 93 to 94 |
+| Three, all cut apart, with lists in turn | 159 to 722, on six seeds | not run |
+| Three, all cut apart, with the stand-by | 89 to 127 | 94 to 114 |
+| Three, with the first cut off and the stand-by | 90 to 106 | 96 to 118 |
