@@ -99,3 +99,18 @@ fn a_shore_is_destroyed() {
         DELAYS_MS.into_iter().for_each(|delay| _ = scope.spawn(move || strike("destroy", None, &[delay])))
     });
 }
+
+#[test]
+fn a_rollout_outlives_the_disks_of_two_shores() {
+    play(
+        "warm_up = '15s'\nlimit = '8m'\nsettled_for = '12s'\nradio.kind = 'links'\nexpect.running = 2
+         fleet = { positions = 'coast.csv', model = '2MB', sample_every = '1s' }
+         event = [
+             { at = '0s', do = 'publish', version = 2, delta = '200kB' },
+             { after = '0s', do = 'rollout', version = 2, stages = [50, 100], soak = '10s', via = 'shore-east' },
+             { after = '1s', do = 'wipe', boats = ['shore', 'shore-middle'] },
+             { after = '60s', do = 'destroy', boats = 'shore-east' },
+             { after = '0s', do = 'stage', version = 2, percent = 100, via = 'shore-middle' },
+         ]",
+    );
+}

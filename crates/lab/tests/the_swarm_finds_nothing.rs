@@ -56,6 +56,11 @@ fn play(seeds: Range<u64>) {
 }
 
 #[test]
+fn among_several_shores() {
+    play(swarm::SEVERAL_SHORES..swarm::SEVERAL_SHORES + 150);
+}
+
+#[test]
 fn in_its_first_seeds() {
     play(0..300);
 }

@@ -49,7 +49,7 @@ impl Director<'_> {
         let mut any = false;
         for (index, event) in self.scenario.events.iter().enumerate() {
             let due = match &event.trigger {
-                _ if self.events[index].fired.is_some() => false,
+                _ if self.events[index].fired.is_some() || self.awaits_release(index) => false,
                 Trigger::When(when) => self.is_met(index, when, fleet),
                 _ => self.due_at(index).is_some_and(|at| at <= now),
             };
@@ -73,7 +73,8 @@ impl Director<'_> {
     }
 
     pub(super) fn next_due(&self, now: Micros) -> Micros {
-        let waiting = (0..self.events.len()).filter(|&index| self.events[index].fired.is_none());
+        let waiting = (0..self.events.len())
+            .filter(|&index| self.events[index].fired.is_none() && !self.awaits_release(index));
         let times = waiting.filter_map(|index| match &self.scenario.events[index].trigger {
             Trigger::When(when) => {
                 self.knowledge.releases.contains_key(&when.version).then_some(now + WHEN_EVERY)

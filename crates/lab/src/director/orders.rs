@@ -27,6 +27,19 @@ impl Director<'_> {
         self.scenario.chart.shores().find(is_awake).unwrap_or(SHORE)
     }
 
+    /// Whether the event is an order that needs a release whose `publish` has not returned. An operator would wait for that.
+    pub(super) fn awaits_release(&self, event: usize) -> bool {
+        let needed = match &self.scenario.events[event].action {
+            Action::Stage { version, .. } | Action::Rollout { version, .. } => Some(*version),
+            Action::Publish(release) => release.base,
+            _ => return false,
+        };
+        self.scenario.events.iter().zip(&self.events).any(|(other, progress)| {
+            progress.awaits_answer
+                && matches!(&other.action, Action::Publish(it) if needed.is_none_or(|needed| needed == it.version))
+        })
+    }
+
     pub(super) fn give(&mut self, event: usize, fleet: &mut impl Fleet) -> Result<Given> {
         let chart = &self.scenario.chart;
         let mut shores = match self.scenario.events[event].action.order().and_then(|(via, _)| via) {

@@ -1,7 +1,7 @@
 //! A real etcd member beside each shore. It is killed, paused and cut off together with its shore.
 //!
 //! A thread plays the operator of docs/shores.md. It removes a member whose disk was lost or put back and adds it again
-//! empty, or starts an empty cluster if that has befallen most of them.
+//! empty, and founds a new cluster on a survivor if that has befallen most of them.
 
 use std::{
     collections::BTreeMap,
@@ -9,7 +9,10 @@ use std::{
     net::SocketAddr,
     path::PathBuf,
     process::{Child, Command, Stdio},
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{
+        Arc, Mutex, MutexGuard,
+        atomic::{AtomicBool, Ordering},
+    },
     thread,
     time::Duration,
 };
@@ -33,6 +36,8 @@ const MEND_EVERY: Duration = Duration::from_millis(500);
 pub struct Etcd {
     members: BTreeMap<Station, Member>,
     state: Mutex<BTreeMap<Station, State>>,
+    /// The cluster has been founded again, and most members have yet to rejoin.
+    is_regrowing: AtomicBool,
     wires: Arc<Wires>,
     group: Group,
 }
@@ -51,8 +56,8 @@ struct State {
     process: Option<Child>,
     /// The member's data is gone, and the others do not know that yet.
     is_stale: bool,
-    /// Whether the member was added to a running cluster.
-    has_rejoined: bool,
+    /// Further options for its next start, which override the usual ones.
+    options: Vec<String>,
 }
 
 impl Etcd {
@@ -70,6 +75,7 @@ impl Etcd {
         let etcd = Arc::new(Self {
             members: operator.chart.shores().map(member).collect::<Result<_>>()?,
             state: Mutex::new(operator.chart.shores().map(|shore| (shore, State::default())).collect()),
+            is_regrowing: AtomicBool::new(false),
             wires: wires.clone(),
             group: Group::new()?,
         });
@@ -115,7 +121,7 @@ impl Etcd {
     fn enforce(&self, shore: Station, state: &mut State) -> Result<()> {
         match (&state.process, state.life) {
             (None, Life::Awake) if !state.is_stale => {
-                state.process = Some(self.start(shore, state.has_rejoined)?)
+                state.process = Some(self.start(shore, &state.options)?)
             }
             (Some(child), Life::Awake) => kill(Pid::from_raw(child.id() as i32), Signal::SIGCONT)?,
             (Some(child), Life::Paused) => kill(Pid::from_raw(child.id() as i32), Signal::SIGSTOP)?,
@@ -124,15 +130,14 @@ impl Etcd {
         Ok(())
     }
 
-    fn start(&self, shore: Station, has_rejoined: bool) -> Result<Child> {
+    fn start(&self, shore: Station, options: &[String]) -> Result<Child> {
         let Member { name, folder, client, peer } = &self.members[&shore];
-        let cluster =
-            Vec::from_iter(self.members.values().map(|it| format!("{}=https://{}", it.name, it.peer.outer)));
+        let cluster = Vec::from_iter(self.members.values().map(Member::entry));
         let mut etcd = Command::new("etcd");
         etcd.args(["--name", name, "--data-dir", "etcd", "--logger", "zap"])
             .args(["--pre-vote", "--max-request-bytes=10485760"])
             .args(["--initial-cluster", &cluster.join(",")])
-            .args(["--initial-cluster-state", if has_rejoined { "existing" } else { "new" }])
+            .args(options)
             .arg(format!("--initial-advertise-peer-urls=https://{}", peer.outer))
             .arg(format!("--listen-peer-urls=https://{}", peer.inner))
             .args(
@@ -158,32 +163,53 @@ impl Etcd {
         let (needed, sound) = (all.len() / 2 + 1, all.values().filter(|it| !it.is_stale).count());
         let awake = all.iter().filter(|(_, it)| it.life == Life::Awake).map(|(&shore, _)| shore);
         let (stale, running): (Vec<_>, Vec<_>) = awake.partition(|shore| all[shore].is_stale);
-        if sound < needed && stale.len() + running.len() >= needed {
-            all.iter_mut().for_each(|(&shore, state)| self.erase(shore, state));
-            return all.iter_mut().try_for_each(|(&shore, state)| {
-                *state = State { life: state.life, ..State::default() };
-                self.enforce(shore, state)
-            });
+        let is_short = sound < needed;
+        let is_regrowing = self.is_regrowing.fetch_and(is_short && sound > 0, Ordering::Relaxed);
+        if is_short && !is_regrowing && stale.len() + running.len() >= needed {
+            return self.refound(&mut all, *running.first().unwrap_or(&stale[0]));
         }
         drop(all);
         let Some(&shore) = stale.first() else { return Ok(()) };
         let helper =
             running.into_iter().find(|&other| self.wires.join(shore, other)).context("it is cut off")?;
-        self.add_again(&self.members[&shore], &self.members[&helper])?;
+        let cluster = self.add_again(&self.members[&shore], &self.members[&helper])?;
         let mut all = self.state();
         let state = all.get_mut(&shore).expect("every shore has a member");
-        *state = State { life: state.life, has_rejoined: true, ..State::default() };
+        state.is_stale = false;
+        state.options =
+            vec![format!("--initial-cluster={cluster}"), "--initial-cluster-state=existing".into()];
         self.enforce(shore, state)
     }
 
-    fn add_again(&self, member: &Member, helper: &Member) -> Result<()> {
+    /// Makes a cluster of one member, with whatever data that has. The others then join it as stale members do.
+    fn refound(&self, all: &mut BTreeMap<Station, State>, founder: Station) -> Result<()> {
+        all.iter_mut()
+            .filter(|(shore, _)| **shore != founder)
+            .for_each(|(&shore, state)| self.erase(shore, state));
+        let state = all.get_mut(&founder).expect("every shore has a member");
+        state.end();
+        state.is_stale = false;
+        state.options = vec![
+            format!("--initial-cluster={}", self.members[&founder].entry()),
+            "--force-new-cluster".into(),
+        ];
+        self.enforce(founder, state)?;
+        state.options.pop();
+        self.is_regrowing.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+
+    /// Returns the members that the cluster then has, as etcd's `--initial-cluster` takes them.
+    fn add_again(&self, member: &Member, helper: &Member) -> Result<String> {
         let url = format!("https://{}", member.peer.outer);
         let list = helper.etcdctl(&["member", "list"])?;
         let row = list.lines().find(|row| row.split(", ").any(|cell| cell == url));
         if let Some((id, _)) = row.and_then(|row| row.split_once(',')) {
             helper.etcdctl(&["member", "remove", id])?;
         }
-        helper.etcdctl(&["member", "add", &member.name, "--peer-urls", &url]).map(drop)
+        let added = helper.etcdctl(&["member", "add", &member.name, "--peer-urls", &url])?;
+        let cluster = added.lines().find_map(|line| line.strip_prefix("ETCD_INITIAL_CLUSTER="));
+        Ok(cluster.context("etcdctl did not list the members")?.trim_matches('"').into())
     }
 
     /// The member that owns the socket at this address. All members dial the same address of a peer, so nothing else tells.
@@ -206,6 +232,10 @@ impl Etcd {
 }
 
 impl Member {
+    fn entry(&self) -> String {
+        format!("{}=https://{}", self.name, self.peer.outer)
+    }
+
     fn etcdctl(&self, arguments: &[&str]) -> Result<String> {
         let mut etcdctl = Command::new("etcdctl");
         etcdctl.args([

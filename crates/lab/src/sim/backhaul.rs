@@ -68,7 +68,7 @@ impl Backhaul {
             settings: scenario.backhaul.clone(),
             ports: stations.iter().map(|&station| (station, port(chart.id(station)))).collect(),
             links: pairs.map(|pair| (pair, Link::default())).collect(),
-            log: SharedLog::new(chart.shores().count()),
+            log: SharedLog::new(chart.shores()),
             planned: BTreeMap::new(),
             plans: 0,
         };

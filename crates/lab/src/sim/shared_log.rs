@@ -2,7 +2,7 @@
 //!
 //! The model keeps one true copy, and serves a shore only while a majority of the members are awake on its side of any cut.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
 use driftnet_release::BoatId;
@@ -19,20 +19,21 @@ const PAGE: usize = 16;
 
 #[derive(Default)]
 pub(super) struct SharedLog {
-    members: usize,
     /// The members whose disks were lost or put back. They do not vote until they have rejoined.
     stale: BTreeSet<Station>,
     /// The members that form a majority, if any do, and from when they serve.
     majority: (BTreeSet<Station>, Micros),
     batches: Vec<Bytes>,
+    /// How many of them each member has.
+    lengths: BTreeMap<Station, usize>,
     head: Head,
     /// Who leads, and until when.
     lease: Option<(BoatId, Micros)>,
 }
 
 impl SharedLog {
-    pub fn new(members: usize) -> Self {
-        Self { members, ..Self::default() }
+    pub fn new(members: impl Iterator<Item = Station>) -> Self {
+        Self { lengths: members.map(|member| (member, 0)).collect(), ..Self::default() }
     }
 
     pub fn lose_disk(&mut self, member: Station) {
@@ -41,10 +42,14 @@ impl SharedLog {
 
     /// `group` is the largest set of members that are awake and reach each other.
     pub fn regroup(&mut self, now: Micros, group: BTreeSet<Station>) {
-        let needed = self.members / 2 + 1;
-        if self.members - self.stale.len() < needed && group.len() >= needed {
-            // Most disks are gone, so the operator starts an empty etcd, as the manual says.
-            *self = Self::new(self.members);
+        let needed = self.lengths.len() / 2 + 1;
+        if self.lengths.len() - self.stale.len() < needed && group.len() >= needed {
+            // Most disks are gone, so the operator makes a new cluster from one that is left, as the manual says.
+            let survivor = group.difference(&self.stale).next();
+            self.batches.truncate(survivor.and_then(|it| self.lengths.get(it)).copied().unwrap_or(0));
+            self.head = self.batches.iter().fold(Head::default(), |head, batch| head.after(batch));
+            self.stale = self.lengths.keys().filter(|member| !group.contains(member)).copied().collect();
+            self.lease = None;
         }
         let majority = if group.difference(&self.stale).count() >= needed { group } else { BTreeSet::new() };
         self.stale.retain(|member| !majority.contains(member));
@@ -67,6 +72,7 @@ impl SharedLog {
             self.head = self.head.after(&batch);
             self.batches.push(batch);
         }
+        self.lengths.extend(self.majority.0.iter().map(|&member| (member, self.batches.len())));
         self.lease.take_if(|(_, until)| now >= *until);
         if request.wants_lead && self.lease.is_none_or(|(leader, _)| leader == shore) {
             self.lease = Some((shore, lease_from(now)));

@@ -6,6 +6,7 @@
 mod drawn;
 mod exceptions;
 mod fleet;
+mod shores;
 mod story;
 mod wide;
 
@@ -38,6 +39,8 @@ const NEAR_MISS: f64 = 0.5;
 pub const PINNED: u64 = 300;
 /// The journal names seeds below this, so only the later ones draw crowds, real air, caps and bad detectors.
 pub const WIDE: u64 = 1_000_000;
+/// The seeds from this one on draw several shores, and faults only at those.
+pub const SEVERAL_SHORES: u64 = 2_000_000_000;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -120,7 +123,10 @@ impl Draw {
         if seed >= WIDE {
             wide::widen(&mut fleet, &mut dice(seed, "swarm's wide draw", 0));
         }
-        let story = story::tell(&fleet, dice(seed, "swarm's story", 0), later_tactic(seed));
+        let story = match seed {
+            SEVERAL_SHORES.. => shores::tell(&mut fleet, dice(seed, "swarm's shores", 0)),
+            _ => story::tell(&fleet, dice(seed, "swarm's story", 0), later_tactic(seed)),
+        };
         let Fleet { model, stations, radio, positions, .. } = fleet;
         let scenario = format!(
             "seed = {seed}\n{story}\n[fleet]\npositions = '{seed}.csv'\nmodel = '{model}kB'\n{stations}[radio]\n{radio}"

@@ -258,3 +258,10 @@ fn a_rollback_that_is_handed_to_a_boat_is_entered_once() {
         );
     }
 }
+
+#[test]
+fn an_order_for_a_release_waits_until_its_publish_has_returned() {
+    let events =
+        format!("{PUBLISH} {{ at = '0s', do = 'stage', version = 2, percent = 100, via = 'shore-east' }}");
+    play(&events, "expect = { running = 2 }");
+}
