@@ -24,7 +24,8 @@ const LAST: u32 = 50;
 pub fn tell(fleet: &mut Fleet, mut dice: Dice) -> String {
     let mut shores = vec!["shore".to_owned()];
     for place in 1..pick(&mut dice, &[3, 3, 5]) {
-        let [x, y] = [(); 2].map(|()| dice.random_range(-2.0..2.0));
+        // Boats may hang together only by the first shore, so the second stands in its place. Others may hear no boat.
+        let [x, y] = [(); 2].map(|()| if place == 1 { 0.001 } else { dice.random_range(-2.0..2.0) });
         shores.push(format!("shore{place}"));
         fleet.positions += &format!("shore{place},{x:.3},{y:.3},shore\n");
     }
