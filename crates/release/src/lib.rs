@@ -7,6 +7,7 @@ mod amendment;
 mod bounded;
 mod chunk;
 mod code;
+mod declaration;
 mod delta;
 mod description;
 mod diagnosis;
@@ -24,6 +25,7 @@ mod question;
 mod record;
 mod report;
 mod roster;
+mod rotation;
 mod short_code;
 pub mod signature_cache;
 mod signed;
@@ -32,13 +34,15 @@ mod source;
 mod stage;
 mod summary;
 mod testimony;
+mod track;
 mod trust;
 mod verify;
 mod voucher;
 
-pub use amendment::{Amendment, Change, Keys, Rotation};
+pub use amendment::{Amendment, Change, Keys};
 pub use chunk::{BadChunk, Chunk, Symbol};
 pub use code::{Code, SYMBOL_SIZE, xor_into};
+pub use declaration::{Declaration, Declared, Founding, MAX_LABELS, MAX_TRACKS, SelectionError, Subject};
 pub use delta::{
     Derived, Element, Grid, Hint, LowRank, Outline, Packed, Patch, Precision, View, coded_len, delta_len,
     pack, write_recipes,
@@ -61,11 +65,13 @@ pub use question::Question;
 pub use record::{Content, MAX_RECORD_SIZE, Record, RecordId, Rollback};
 pub use report::{Health, MAX_REPORT_SIZE, Report, Score, State, SteppedBack, Waiting};
 pub use roster::{Member, Roster};
+pub use rotation::Rotation;
 pub use signed::{Signature, Verified, VerifyError};
 pub use slice::Slice;
 pub use source::{MemoryModel, ModelError, ModelFile, ModelSource, block_range, places};
-pub use stage::{RetryOrder, Stage};
+pub use stage::{Audience, RetryOrder, Stage};
 pub use summary::Summary;
 pub use testimony::Testimony;
+pub use track::{BadName, Label, Selection, TrackName};
 pub use trust::{Charter, Epoch, FleetId, Trust};
 pub use voucher::{Fingerprint, Licence, Talk};

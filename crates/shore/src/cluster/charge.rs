@@ -52,10 +52,12 @@ impl Shore {
         let is_here = leads || is_first && stands_in;
         if !mem::replace(&mut charge.is_here, is_here) && is_here {
             // What this shore concluded until now went into no log, so it concludes that again, as after a start.
-            self.judging.stop();
-            self.troubles.alerted.clear();
+            self.on_each_track(|shore| {
+                shore.judging.stop();
+                shore.troubles.alerted.clear();
+            });
             if leads && self.cluster().heard.is_empty() {
-                self.log_lost_rollbacks();
+                self.on_each_track(Self::log_lost_rollbacks);
             }
         }
         self.agree_on_boot();

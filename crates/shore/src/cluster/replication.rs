@@ -4,12 +4,12 @@
 //! restored shore up to date, and refills an etcd that has lost its data.
 
 use driftnet_node::{Urgency, wire::Digest};
-use driftnet_release::{Content, Record};
+use driftnet_release::Record;
 use driftnet_store::Noted;
 
 use super::Cluster;
 use crate::{
-    Shore,
+    AuditAction, Entry, Shore,
     backhaul::{LogReply, fingerprint, in_verifiable_order},
     log::{
         Revision,
@@ -44,12 +44,12 @@ impl Shore {
     fn take_in(&mut self, items: &[Item]) {
         let mut has_news = false;
         for item in items {
-            let ledger = self.node.ledger();
+            let ledger = self.node.ledgers();
             // A record that does not verify is one that a later rotation has dropped.
             let record = item.record.clone().and_then(|bytes| ledger.trust().verify(bytes).ok());
             let record = record.filter(|record| ledger.record(record.id.into()).is_none());
             let note = item.note.clone().filter(|note| self.log.lacks(note));
-            let brings_keys = record.as_ref().is_some_and(|it| matches!(it.content, Content::Amendment(_)));
+            let brings_keys = record.as_ref().is_some_and(|it| it.content.is_roots());
             if record.is_some() || note.is_some() {
                 self.node.save_order(Noted { record, note }, Urgency::Committed, None);
                 has_news = true;
@@ -65,25 +65,27 @@ impl Shore {
     }
 
     pub(super) fn mark(&self, cluster: &Cluster) -> Mark {
-        (self.revision, fingerprint(self.node.ledger()), cluster.log.length())
+        (self.revision, fingerprint(self.node.ledgers()), cluster.log.length())
     }
 
     /// Proposes what the shared log lacks. Returns whether it lacks nothing, and no draft is under way.
     pub(super) fn share(&mut self) -> bool {
-        let (ledger, mark) = (self.node.ledger(), self.cluster.as_ref().map(|it| self.mark(it)));
+        let (ledger, mark) = (self.node.ledgers(), self.cluster.as_ref().map(|it| self.mark(it)));
         let Some(cluster) = self.cluster.as_mut().filter(|it| !it.log.has_draft()) else { return false };
         let log = &mut cluster.log;
         if cluster.shared_up_to == mark {
             return true;
         }
         // A further shore that is new must not pass an empty log off as the fleet's history.
-        let knows_history = cluster.is_founder || !self.state.history().staged_here.is_empty();
+        let is_history =
+            |it: &Entry| matches!(it.action, AuditAction::Published { .. } | AuditAction::Heading(_));
+        let knows_history = cluster.is_founder || self.log.entries().iter().any(is_history);
         if !log.is_in_touch(self.now) || !log.is_complete && !knows_history {
             return false;
         }
-        // A record that was only heard waits for its entry. No reader could verify what is signed under an amendment that waits.
+        // A record that was only heard waits for its entry. No reader could verify what is signed by a key whose record waits.
         let waits = |record: &Record| log.is_complete && cluster.heard.contains_key(&record.id);
-        if ledger.amendments().into_iter().any(|amendment| waits(amendment)) {
+        if ledger.main().roots_records().into_iter().any(|record| waits(record)) {
             return false;
         }
         let records = in_verifiable_order(ledger)
