@@ -27,7 +27,7 @@ pub struct ShoreView {
     pub log_error: Option<String>,
     /// Only for the shore that was asked: whether the shared log has every record and entry that it has.
     pub has_shared_all: bool,
-    /// The versions whose whole deltas it has synced, newest first.
+    /// The track's versions whose whole deltas it has synced, newest first.
     pub holds: Vec<Version>,
 }
 
@@ -56,7 +56,8 @@ impl Shore {
     /// Every shore, this one first. A shore that stands alone lists none.
     pub(crate) fn shores(&self, now: Time) -> Vec<ShoreView> {
         let Some(cluster) = &self.cluster else { return Vec::new() };
-        let deltas = self.node.deltas_to_keep();
+        let mut deltas = self.node.deltas_to_keep();
+        deltas.retain(|(release, _)| release.track() == self.track);
         let whole = |release: &Release, held| {
             (held >= usize::from(release.layout(Part::Delta).chunks())).then_some(release.version)
         };
