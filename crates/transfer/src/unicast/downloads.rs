@@ -9,15 +9,12 @@ use std::time::Duration;
 use driftnet_base::{BoatId, ChunkId, Promises, Recent, StreamId, Time, TokenBucket, millis};
 
 use super::{
-    Config, Message, Offer, Receipt, due_by, latest_end, needs::Needs, round_trip::RoundTrip, send,
+    Config, MAX_ORDERS, Message, Offer, Order, Receipt, due_by, latest_end, needs::Needs, round_trip::{RoundTrip, excess}, send,
     shortfall::Shortfall, to_read,
 };
 use crate::Context;
 
-/// With those in their tail.
 const MAX_DOWNLOADS: usize = 12;
-/// Offers taken from one provider that have yet to bring a symbol.
-const ON_TRUST: usize = 3;
 /// Under a cap, a provider cannot know how much else this boat is sent, as by a second crowd. So receipts wait while all that
 /// comes is this many times the cap's pace, which is within its headroom, once that has gone on for the second figure.
 const BUSIEST: f64 = 1.1;
@@ -29,6 +26,7 @@ const LONGEST_HELD: Duration = millis(900);
 pub(super) struct Downloads {
     config: Config,
     active: Vec<Download>,
+    serial: u16,
     /// Complete, but not yet verified.
     decoding: Vec<ChunkId>,
     /// The providers that have lately sent nothing, and those that have been too slow.
@@ -47,20 +45,40 @@ pub(super) struct Downloads {
 
 struct Download {
     provider: BoatId,
-    chunk: ChunkId,
-    next: u16,
-    /// Symbols arrived or lost since the last receipt.
+    stream: StreamId,
+    orders: Vec<Ordered>,
+    latest: Option<(u16, u16)>,
+    echo: Option<u32>,
+    /// Symbols since the last receipt, and how many draw the next.
     untold: u16,
-    /// Symbols still to come before the provider has done its part, whether or not they turn out to be of use.
-    owed: u16,
+    batch: u16,
+    /// Symbols so far.
+    brought: usize,
+    receipts: u8,
+    gap: Duration,
     receipt_at: Time,
     told_at: Time,
-    /// The offer that we took, until its first symbol comes.
-    offer: Option<u8>,
     heard_at: Time,
-    /// When the provider counts as slow, and when the download is given up.
+}
+
+struct Ordered {
+    chunk: ChunkId,
+    first: u16,
+    /// Symbols still to come before the provider has done its part, whether or not they turn out to be of use.
+    owed: u16,
+    /// When the provider counts as slow, and when the chunk is given up.
     due_at: Time,
     ends_at: Time,
+}
+
+impl Download {
+    fn new(now: Time, provider: BoatId, stream: StreamId) -> Self {
+        Self { provider, stream, orders: Vec::new(), latest: None, echo: None, untold: 0, batch: 0, brought: 0, receipts: 0, gap: millis(20), receipt_at: now, told_at: now, heard_at: now }
+    }
+
+    fn missing(&self, cx: &Context) -> usize {
+        self.orders.iter().map(|it| usize::from(cx.chunks.missing(it.chunk))).sum()
+    }
 }
 
 impl Downloads {
@@ -68,90 +86,148 @@ impl Downloads {
         Self { config, air: TokenBucket::new(BUSY_FOR), ..Self::default() }
     }
 
+    pub fn count(&self) -> usize { self.active.len() }
+
     pub fn count_frame(&mut self, cx: &Context, len: usize) {
         if cx.radio.is_capped() && self.air.ready_at() < cx.now + 2 * LONGEST_HELD {
             self.air.overdraw(cx.now, cx.radio.airtime(len).div_f64(BUSIEST));
         }
     }
 
-    pub fn needs(&self, cx: &Context, stream: StreamId) -> Message {
+    pub fn needs(&self, cx: &Context, stream: StreamId, to: Option<BoatId>) -> Message {
         let mut chunks = cx.chunks.asked_for(stream).cloned().unwrap_or_default();
         // Other providers are to go on offering what comes only slowly.
         let coming = self.active.iter().filter(|d| self.slow.is_clean(cx.now, d.provider));
-        let coming = coming.map(|d| d.chunk).chain(self.decoding.iter().copied());
+        let coming = coming.flat_map(|d| &d.orders).map(|it| it.chunk).chain(self.decoding.iter().copied());
         coming.filter(|chunk| chunk.stream == stream).for_each(|chunk| chunks.remove(chunk.number));
-        Message::Needs { stream, chunks }
+        let feeds = self.active.iter().filter(|it| Some(it.provider) != to).count() as u8;
+        Message::Needs { stream, chunks, feeds }
     }
 
-    /// Takes the offer's scarcest chunk, if we want one and have room.
-    pub fn consider(
-        &mut self,
-        cx: &mut Context,
-        needs: &Needs,
-        provider: BoatId,
-        offer: &Offer,
-    ) -> Option<Receipt> {
-        let stream = offer.stream;
-        let stays =
-            |it: &Download| self.slow.is_clean(cx.now, it.provider) || !self.slow.is_clean(cx.now, provider);
-        let staying = Vec::from_iter(self.active.iter().filter(|it| stays(it)).map(|it| it.chunk));
-        if !(cx.chunks.wanted().contains(&stream)
-            && self.has_room(cx, &staying)
-            && self.trusts(cx.now, provider)
-            && !cx.chunks.is_banned(provider))
-        {
-            return None;
-        }
-        let scarcity = needs.scarcity(stream);
-        // Backwards, so that a tie goes to the provider's first choice.
-        let chunk = (offer.chunks.iter().rev().map(|&number| ChunkId { stream, number }))
-            .filter(|&chunk| cx.chunks.missing(chunk) > 0 && !staying.contains(&chunk))
-            .max_by(|a, b| scarcity(a.number).total_cmp(&scarcity(b.number)))?;
-        // A provider that gives way hears of it in answer to its next symbol.
-        self.active.retain(|download| staying.contains(&download.chunk));
+    fn place(&self, provider: BoatId, stream: StreamId) -> Option<usize> {
+        self.active.iter().position(|it| (it.provider, it.stream) == (provider, stream))
+    }
 
-        // A chunk begun with another provider goes on elsewhere in the code.
-        let (code, missing) = (cx.chunks.code(chunk)?, cx.chunks.missing(chunk));
-        let next = if missing == code.needed { 0 } else { cx.rng.u16(code.needed..code.length) };
-        self.active.push(Download {
-            provider,
-            chunk,
-            next,
-            untold: 0,
-            owed: missing,
-            receipt_at: cx.now + millis(self.config.repeat_ms),
-            told_at: cx.now,
-            offer: Some(offer.serial),
-            heard_at: cx.now,
-            due_at: due_by(cx, missing, &self.round_trip),
-            ends_at: latest_end(cx, missing, &self.round_trip),
+    pub fn consider(&mut self, cx: &mut Context, needs: &Needs, provider: BoatId, offer: &Offer) {
+        let (now, stream) = (cx.now, offer.stream);
+        let own = self.place(provider, stream);
+        let is_welcome = cx.chunks.wanted().contains(&stream)
+            && self.has_place(cx, provider, stream, own)
+            && self.promises.is_clean(now, provider)
+            && !cx.chunks.is_banned(provider);
+        let at = own.unwrap_or_else(|| {
+            self.active.push(Download::new(now, provider, stream));
+            self.active.len() - 1
         });
-        Some(Receipt { chunk, next, missing })
+        let before = self.active[at].orders.len();
+        if is_welcome {
+            self.order(cx, needs, at, offer);
+        } else { note!(cx, "full", ""); }
+        let download = &mut self.active[at];
+        download.echo = Some(offer.stamp);
+        download.batch = ((f64::from(offer.symbols) / (1.0 + 1.5 * self.config.lead) / self.config.receipt_part) as u16).min(self.config.most_batch).max(self.config.receipt_symbols);
+        if own.is_none() && !download.orders.is_empty() {
+            // A later receipt covers for a lost one. Nothing covers for the first, so it goes twice.
+            self.tell(cx, at, false);
+            self.active[at].echo = Some(offer.stamp);
+        }
+        if own.is_none() || self.active[at].orders.len() > before || self.active[at].brought == 0 {
+            self.tell(cx, at, own.is_none());
+        }
+    }
+
+    fn order(&mut self, cx: &mut Context, needs: &Needs, at: usize, offer: &Offer) {
+        let mut ahead = self.active[at].missing(cx);
+        // A provider earns its orders, so one that sends nothing holds a single chunk.
+        let most = usize::from(offer.symbols).min(48 + 8 * self.active[at].brought);
+        let is_slow = !self.slow.is_clean(cx.now, self.active[at].provider);
+        let scarcity = needs.scarcity(offer.stream);
+        let mut ranked = Vec::from_iter(offer.chunks.iter().enumerate().map(|(i, &n)| (i as f64 * 0.01 - self.config.own * scarcity(n), n)));
+        ranked.sort_by(|a, b| a.0.total_cmp(&b.0));
+        for chunk in ranked.iter().map(|&(_, number)| offer.stream.chunk(number)) {
+            if ahead >= most || self.active[at].orders.len() >= MAX_ORDERS {
+                break;
+            }
+            let (Some(code), missing @ 1..) = (cx.chunks.code(chunk), cx.chunks.missing(chunk)) else { continue };
+            if let Some(holder) = self.active.iter_mut().find(|it| it.orders.iter().any(|it| it.chunk == chunk)) {
+                if is_slow || self.slow.is_clean(cx.now, holder.provider) {
+                    continue;
+                }
+                holder.orders.retain(|it| it.chunk != chunk);
+                holder.receipt_at = cx.now;
+            }
+            ahead += usize::from(missing);
+            let (count, round_trip) = (ahead.try_into().unwrap_or(u16::MAX), self.round_trip.get());
+            self.active[at].orders.push(Ordered {
+                chunk,
+                // A chunk begun with another provider goes on elsewhere in the code.
+                first: if missing == code.needed { 0 } else { cx.rng.u16(code.needed..code.length) },
+                owed: missing,
+                due_at: due_by(cx, count, round_trip),
+                ends_at: latest_end(cx, count, round_trip),
+            });
+        }
+    }
+
+    /// Sends a receipt. One with no orders ends the feed.
+    fn tell(&mut self, cx: &mut Context, at: usize, with_needs: bool) {
+        self.serial = self.serial.wrapping_add(1);
+        let download = &mut self.active[at];
+        let Download { provider, stream, latest, .. } = *download;
+        let order = |it: &Ordered| Order { chunk: it.chunk.number, first: it.first, missing: cx.chunks.missing(it.chunk) };
+        let orders = Vec::from_iter(download.orders.iter().map(order));
+        let receipt = Message::Receipt(Receipt { stream, serial: self.serial, echo: download.echo.take(), latest, orders });
+        download.untold = 0;
+        download.told_at = cx.now;
+        download.receipt_at = cx.now + millis(self.config.repeat_ms);
+        download.receipts = download.receipts.wrapping_add(1);
+        let with_needs = with_needs || download.receipts % self.config.needs_every == 0;
+        if download.orders.is_empty() {
+            self.active.remove(at);
+        }
+        if with_needs {
+            send(cx, provider, &[self.needs(cx, stream, Some(provider)), receipt]);
+        } else {
+            send(cx, provider, &[receipt]);
+        }
     }
 
     pub fn handle_symbol(&mut self, cx: &mut Context, provider: BoatId, chunk: ChunkId, number: u16) {
-        self.time_first_symbol(cx.now, provider, chunk);
         self.shortfall.count_symbol();
-        let Some(download) = self.active.iter_mut().find(|d| (d.provider, d.chunk) == (provider, chunk))
-        else {
-            // It has not heard that we are done with the chunk, or with its whole stream.
-            return send(cx, provider, &[Message::Receipt(Receipt { chunk, next: 0, missing: 0 })]);
-        };
-        let Some(length) = cx.chunks.code(chunk).map(|code| code.length) else { return };
-        let skipped = (number % length + length - download.next) % length;
-        if skipped < length / 2 {
-            download.next = (download.next + skipped + 1) % length;
-            download.untold += skipped + 1;
+        if let Some((.., taken_at)) = self.given_up.take(|it| (it.0, it.1) == (provider, chunk)) {
+            self.round_trip.add(cx.now - taken_at);
         }
+        let Some(at) = self.place(provider, chunk.stream) else {
+            // The provider has not heard that its feed is over.
+            self.active.push(Download::new(cx.now, provider, chunk.stream));
+            return self.tell(cx, self.active.len() - 1, false);
+        };
+        let download = &mut self.active[at];
         if cx.now >= download.receipt_at + millis(self.config.download_timeout_ms) {
             // Our own timer is long overdue, so it is we who were held up.
-            download.due_at = due_by(cx, cx.chunks.missing(chunk), &self.round_trip);
-            download.ends_at = latest_end(cx, cx.chunks.missing(chunk), &self.round_trip);
+            let pause = cx.now - download.receipt_at;
+            for order in &mut download.orders {
+                order.due_at += pause;
+                order.ends_at += pause;
+            }
         }
-        let due = download.untold >= self.config.receipt_symbols || cx.chunks.missing(chunk) == 0;
-        (download.offer, download.heard_at) = (None, cx.now);
-        download.owed = download.owed.saturating_sub(1);
-        download.receipt_at = if due { cx.now } else { cx.now + millis(self.config.receipt_pause_ms) };
+        if let Some(order) = download.orders.iter_mut().find(|it| it.chunk == chunk) {
+            if download.brought == 0 {
+                self.round_trip.add(cx.now - download.heard_at);
+            }
+            order.owed = order.owed.saturating_sub(1);
+            download.brought += 1;
+            if download.brought > 1 { download.gap = (download.gap * 7 + (cx.now - download.heard_at)) / 8; }
+            download.heard_at = cx.now;
+            if cx.chunks.missing(chunk) == 0 {
+                download.orders.retain(|it| it.chunk != chunk);
+                self.decoding.push(chunk);
+            }
+        }
+        download.latest = Some((chunk.number, number));
+        download.untold = download.untold.saturating_add(1);
+        let is_due = download.untold >= download.batch || download.orders.is_empty();
+        download.receipt_at = if is_due { cx.now } else { cx.now + millis(self.config.receipt_pause_ms).min(download.gap.mul_f64(self.config.gaps) + millis(8)) };
     }
 
     pub fn handle_change(&mut self, cx: &Context) {
@@ -165,11 +241,6 @@ impl Downloads {
         }
     }
 
-    /// One that is sending a chunk.
-    pub fn provider(&self) -> Option<BoatId> {
-        self.active.iter().find(|download| download.offer.is_none()).map(|download| download.provider)
-    }
-
     /// True once, when a failure has left nothing coming.
     pub fn stranded(&mut self) -> bool {
         self.active.is_empty() && std::mem::take(&mut self.let_down)
@@ -181,100 +252,59 @@ impl Downloads {
 
     pub fn poll(&mut self, cx: &mut Context) {
         while let Some(at) = self.active.iter().position(|download| cx.now >= download.receipt_at) {
+            self.review(cx, at);
             let download = &mut self.active[at];
-            let Download { provider, chunk, next, offer, heard_at, due_at, ends_at, owed, .. } = *download;
-            let timeout = millis(self.config.download_timeout_ms);
-            let patience = cx.chunks.code(chunk).map_or(timeout, |code| to_read(timeout, code))
-                + 2 * self.round_trip.excess();
+            let held_until = self.air.ready_at().min(download.told_at + LONGEST_HELD);
+            if !download.orders.is_empty() && download.brought > 0 && cx.now < held_until {
+                download.receipt_at = held_until;
+            } else {
+                let is_over = download.orders.is_empty();
+                self.tell(cx, at, is_over);
+            }
+        }
+    }
+
+    /// Drops the orders that are no longer wanted, or that the provider has failed to meet.
+    fn review(&mut self, cx: &mut Context, at: usize) {
+        let Download { provider, heard_at, brought, .. } = self.active[at];
+        let mut orders = std::mem::take(&mut self.active[at].orders);
+        orders.retain(|&Ordered { chunk, owed, due_at, ends_at, .. }| {
+            let Some(code) = cx.chunks.code(chunk).filter(|_| cx.chunks.missing(chunk) > 0) else {
+                self.decoding.push(chunk);
+                return false;
+            };
+            let patience = to_read(millis(self.config.download_timeout_ms), code) + 2 * excess(self.round_trip.get());
             let (silent, slow) = (cx.now - heard_at >= patience, cx.now >= ends_at);
             if cx.now >= due_at && owed > 0 && !silent && self.config.promise_check {
                 self.slow.broken(cx.now, provider, 1.0, millis(self.config.refuse_slow_ms));
                 self.shortfall.note_overrun(cx, provider);
             }
-            let missing = if silent || slow { 0 } else { cx.chunks.missing(chunk) };
-            let held_until = self.air.ready_at().min(download.told_at + LONGEST_HELD);
-            if missing > 0 && offer.is_none() && cx.now < held_until {
-                download.receipt_at = held_until;
-                continue;
-            }
-            download.told_at = cx.now;
-            let receipt = Receipt { chunk, next, missing };
-            let answer = |offer| Message::Answer { offer, receipt: Some(receipt) };
-            send(cx, provider, &[offer.map_or(Message::Receipt(receipt), answer)]);
-            (download.untold, download.receipt_at) = (0, cx.now + millis(self.config.repeat_ms));
-            if missing == 0 {
-                self.active.remove(at);
-                if offer.is_some() {
+            if silent || slow {
+                note!(cx, "download_failed", "", provider = provider.0, chunk = chunk.number);
+                self.let_down = true;
+                if brought == 0 {
                     self.given_up.push((provider, chunk, heard_at));
                 }
                 // Beside a polluter, an honest provider's symbols can fall short: a voucher is lost, or others spoil.
-                let was_useless = if slow && !silent { owed == 0 } else { offer.is_some() };
-                self.end(cx, provider, chunk, was_useless);
+                let was_useless = if silent { brought == 0 } else { owed == 0 };
+                if was_useless && self.config.promise_check {
+                    self.promises.broken(cx.now, provider, 1.0, millis(self.config.refuse_silent_ms));
+                }
             }
-        }
+            !(silent || slow)
+        });
+        self.active[at].orders = orders;
     }
 
-    fn time_first_symbol(&mut self, now: Time, provider: BoatId, chunk: ChunkId) {
-        let late = self.given_up.take(|it| (it.0, it.1) == (provider, chunk)).map(|it| it.2);
-        let awaited =
-            self.active.iter().find(|d| (d.provider, d.chunk) == (provider, chunk) && d.offer.is_some());
-        if let Some(taken_at) = late.or(awaited.map(|download| download.heard_at)) {
-            self.round_trip.add(now - taken_at);
-        }
-    }
-
-    fn end(&mut self, cx: &mut Context, provider: BoatId, chunk: ChunkId, was_useless: bool) {
-        if cx.chunks.missing(chunk) == 0 {
-            return self.decoding.push(chunk);
-        }
-        note!(cx, "download_failed", "", provider = provider.0, chunk = chunk.number);
-        self.let_down = true;
-        if was_useless && self.config.promise_check {
-            self.promises.broken(cx.now, provider, 1.0, millis(self.config.refuse_silent_ms));
-        }
-    }
-
-    fn has_room(&self, cx: &Context, active: &[ChunkId]) -> bool {
-        if cx.radio.is_capped() {
+    fn has_place(&self, cx: &Context, provider: BoatId, stream: StreamId, own: Option<usize>) -> bool {
+        let capped = cx.radio.is_capped();
+        let others = self.active.iter().enumerate().filter(|&(at, it)| Some(at) != own && (capped || it.stream == stream));
+        if capped {
             // Each provider may use the whole cap, so two at once would break it here.
-            return active.is_empty();
+            return others.count() == 0;
         }
-        let load =
-            active.iter().filter(|&&chunk| cx.chunks.missing(chunk) > self.config.tail_symbols).count();
-        load < self.config.downloads && active.len() < MAX_DOWNLOADS
-    }
-
-    fn trusts(&self, now: Time, provider: BoatId) -> bool {
-        self.active.iter().filter(|d| d.provider == provider && d.offer.is_some()).count() < ON_TRUST
-            && self.promises.is_clean(now, provider)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use driftnet_base::{MAX_DATAGRAM, Radio, RadioKind};
-
-    use super::*;
-    use crate::tdma::testing::{SCHEDULE, World};
-
-    /// How many receipts go in ten seconds, while symbols come at the cap's pace, each with so many bytes of talk.
-    fn receipts(talk: usize) -> usize {
-        let (mut downloads, mut world) = (Downloads::new(Config::default()), World::new(1));
-        world.radio = Radio { kind: RadioKind::Links, share: 0.2, ..world.radio };
-        let offer = Offer { serial: 0, stream: SCHEDULE.stream, chunks: vec![0] };
-        let chunk = downloads.consider(&mut world.cx(), &Needs::default(), BoatId(2), &offer).unwrap().chunk;
-        for number in 0..(10.0 / world.radio.airtime(MAX_DATAGRAM).as_secs_f64()) as u16 {
-            world.now += world.radio.airtime(MAX_DATAGRAM);
-            [MAX_DATAGRAM, talk].into_iter().for_each(|len| downloads.count_frame(&world.cx(), len));
-            downloads.handle_symbol(&mut world.cx(), BoatId(2), chunk, number);
-            downloads.poll(&mut world.cx());
-        }
-        world.air.0.len()
-    }
-
-    #[test]
-    fn receipts_wait_while_a_capped_radio_is_sent_too_much_but_not_for_long() {
-        let [quiet, busy] = [0, 700].map(receipts);
-        assert!(quiet > 50 && (10..25).contains(&busy), "{quiet}, {busy}");
+        let ahead = others.filter(|&(_, it)| it.missing(cx) > self.config.tail && self.slow.is_clean(cx.now, it.provider));
+        let extra = usize::from(own.is_some() || self.config.outward > 1.0 && cx.neighbours.is_nearer(provider));
+        ahead.count() < self.config.downloads + extra && (own.is_some() || self.active.len() < MAX_DOWNLOADS)
     }
 }

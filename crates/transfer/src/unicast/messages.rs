@@ -1,6 +1,6 @@
-//! What two boats say to move a chunk over their link. New kinds go at the end.
+//! What two boats say to move chunks over their link. New kinds go at the end.
 
-use driftnet_base::{BitSet, ChunkId, StreamId};
+use driftnet_base::{BitSet, StreamId};
 use serde::{Deserialize, Serialize};
 
 use crate::Protocol;
@@ -11,13 +11,10 @@ pub enum Message {
     Needs {
         stream: StreamId,
         chunks: BitSet,
+        /// How many others are feeding me.
+        feeds: u8,
     },
     Offer(Offer),
-    /// The answer to an offer. A first receipt takes it up.
-    Answer {
-        offer: u8,
-        receipt: Option<Receipt>,
-    },
     Receipt(Receipt),
 }
 
@@ -25,21 +22,34 @@ impl Protocol for Message {
     const ID: u8 = 3;
 }
 
-/// I have time to send you one of these chunks, and would rather it were the first.
+/// I have time for you. Order from these chunks, best first, until `symbols` are on order with me.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Offer {
-    /// Comes back in the answer.
-    pub serial: u8,
     pub stream: StreamId,
+    /// The provider's clock in milliseconds. The next receipt echoes it, which times the round trip.
+    pub stamp: u32,
+    pub symbols: u16,
     pub chunks: Vec<u16>,
 }
 
-/// How a chunk is coming along.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+/// The whole state of a feed, so that any receipt makes up for those that were lost.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Receipt {
-    pub chunk: ChunkId,
-    /// The symbols before this one, round the code, have arrived or are lost.
-    pub next: u16,
-    /// How many more it takes. Zero ends the upload.
+    pub stream: StreamId,
+    /// Counts the receiver's receipts, since they may overtake each other.
+    pub serial: u16,
+    pub echo: Option<u32>,
+    /// The chunk of the symbol that came last, and that symbol's number.
+    pub latest: Option<(u16, u16)>,
+    /// Oldest first. A chunk that is left out is no longer wanted from this provider.
+    pub orders: Vec<Order>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Order {
+    pub chunk: u16,
+    /// The symbol to begin with.
+    pub first: u16,
+    /// How many more symbols the chunk takes.
     pub missing: u16,
 }

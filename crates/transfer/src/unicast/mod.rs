@@ -16,11 +16,13 @@ mod config;
 mod downloads;
 mod messages;
 mod needs;
-mod offers;
+mod pace;
 mod prompts;
 mod round_trip;
 mod shortfall;
+mod upload;
 mod uploads;
+mod window;
 
 use std::time::Duration;
 
@@ -28,16 +30,16 @@ use driftnet_base::{BoatId, MAX_DATAGRAM, Time, millis};
 
 pub use self::{
     config::Config,
-    messages::{Message, Offer, Receipt},
+    messages::{Message, Offer, Order, Receipt},
 };
 use self::{
-    downloads::Downloads, needs::Needs, offers::Offers, prompts::Prompts, round_trip::RoundTrip,
+    downloads::Downloads, needs::Needs, prompts::Prompts, round_trip::excess,
     uploads::Uploads,
 };
 use crate::{Class, Code, Context, Input, Payload, SlowLink, Strategy};
 
 /// Calling out our needs only has to get offers started, so it is background traffic, and at least this far apart.
-const SHORTEST_CALL: Duration = millis(200);
+const SHORTEST_CALL: Duration = millis(3000);
 /// A boat that is far behind calls for a few streams at a time.
 const MAX_CALLED: usize = 4;
 
@@ -50,24 +52,25 @@ const LEAST_FOR_A_SYMBOL: Duration = millis(150);
 /// Each round trip makes up for most of the last one's losses, so a chunk seldom takes more than this many.
 const MOST_TRIPS: u32 = 12;
 
+/// The most chunks on order in one feed.
+const MAX_ORDERS: usize = 32;
+
 /// More than any chunk of a 45 MB delta, and a quarter of a block.
 const SYMBOLS_PER_PATIENCE: u16 = 174;
 
 pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
     let config = config.unicast;
     Box::new(Unicast {
-        needs: Needs::default(),
-        offers: Offers::new(config),
+        needs: Needs::new(config),
         uploads: Uploads::new(config),
         downloads: Downloads::new(config),
         call_at: Time::default(),
-        prompts: Prompts::default(),
+        prompts: Prompts::new(config),
     })
 }
 
 struct Unicast {
     needs: Needs,
-    offers: Offers,
     uploads: Uploads,
     downloads: Downloads,
     call_at: Time,
@@ -89,7 +92,7 @@ impl Strategy for Unicast {
             Input::Changed => {
                 self.needs.tidy(cx);
                 self.downloads.handle_change(cx);
-                self.offers.wake(cx.now);
+                self.uploads.seek_at = cx.now;
                 if self.call_at == Time::NEVER && !cx.chunks.wanted().is_empty() {
                     self.call_at = cx.now;
                 }
@@ -102,23 +105,24 @@ impl Strategy for Unicast {
         if self.downloads.stranded() || cx.now >= self.call_at {
             self.call(cx);
         }
-        for to in self.prompts.poll(cx, self.downloads.provider()) {
+        if let Some(to) = self.prompts.poll(cx, self.downloads.count()) {
             for &stream in cx.chunks.wanted().iter().take(MAX_CALLED) {
-                send(cx, to, &[self.downloads.needs(cx, stream)]);
+                send(cx, to, &[self.downloads.needs(cx, stream, Some(to))]);
             }
         }
-        if let Some((to, offer)) = self.offers.poll(cx, &mut self.needs, &self.uploads) {
-            note!(cx, "offer", "", to = to.0);
-            send(cx, to, &[self.downloads.needs(cx, offer.stream), Message::Offer(offer)]);
+        for (to, offer, is_first) in self.uploads.poll(cx, &mut self.needs) {
+            if is_first || cx.rng.u8(..4) == 0 {
+                send(cx, to, &[self.downloads.needs(cx, offer.stream, Some(to)), Message::Offer(offer)]);
+            } else {
+                send(cx, to, &[Message::Offer(offer)]);
+            }
         }
-        self.uploads.poll(cx, &self.offers.round_trip);
     }
 
     fn deadline(&self) -> Time {
         self.call_at
             .min(self.prompts.deadline())
             .min(self.downloads.deadline())
-            .min(self.offers.deadline())
             .min(self.uploads.deadline())
     }
 
@@ -130,24 +134,14 @@ impl Strategy for Unicast {
 impl Unicast {
     fn hear(&mut self, cx: &mut Context, from: BoatId, message: &Message) {
         match message {
-            Message::Needs { stream, chunks } => {
-                self.needs.heard(cx, from, *stream, chunks);
-                self.offers.wake(cx.now);
-            }
-            Message::Offer(offer) => self.answer(cx, from, offer),
-            &Message::Answer { offer, receipt } => {
-                let has_room = self.uploads.has_room_for(from);
-                match (self.offers.answered(cx.now, from, offer, receipt.is_some(), has_room), receipt) {
-                    (true, Some(receipt)) => {
-                        note!(cx, "upload", "", to = from.0, chunk = receipt.chunk.number);
-                        self.needs.met(from, receipt.chunk);
-                        self.uploads.begin(cx, from, receipt, &self.offers.round_trip);
-                    }
-                    (true, None) => note!(cx, "not_sent", "offer_declined", to = from.0),
-                    (false, _) => {}
+            Message::Needs { stream, chunks, feeds } => {
+                self.needs.heard(cx, from, *stream, chunks, *feeds);
+                if let Some(offer) = self.uploads.consider(cx, &mut self.needs, from, *stream) {
+                    send(cx, from, &[self.downloads.needs(cx, *stream, Some(from)), Message::Offer(offer)]);
                 }
             }
-            Message::Receipt(receipt) => self.uploads.acknowledge(cx.now, from, *receipt),
+            Message::Offer(offer) => self.downloads.consider(cx, &self.needs, from, offer),
+            Message::Receipt(receipt) => self.uploads.acknowledge(cx, &mut self.needs, from, receipt),
         }
     }
 
@@ -155,25 +149,13 @@ impl Unicast {
     fn call(&mut self, cx: &mut Context) {
         let mut period = Duration::ZERO;
         for &stream in cx.chunks.wanted().iter().take(MAX_CALLED) {
-            let needs = Payload::new(&self.downloads.needs(cx, stream));
+            let needs = Payload::new(&self.downloads.needs(cx, stream, None));
             period += cx.air.period(Class::Background, needs.frame_len());
             cx.air.send(Class::Control, None, vec![needs]);
         }
-        let period = period.max(SHORTEST_CALL);
+        let period = period.max(if self.downloads.count() == 0 { millis(200) } else { SHORTEST_CALL });
         let is_done = cx.chunks.wanted().is_empty();
         self.call_at = if is_done { Time::NEVER } else { cx.between(period * 3 / 4, period * 5 / 4) };
-        self.prompts.called(cx, period);
-    }
-
-    fn answer(&mut self, cx: &mut Context, provider: BoatId, offer: &Offer) {
-        let receipt = self.downloads.consider(cx, &self.needs, provider, offer);
-        let answer =
-            [Message::Answer { offer: offer.serial, receipt }, self.downloads.needs(cx, offer.stream)];
-        if receipt.is_some() {
-            // A later receipt covers for a lost one. Nothing covers for the first, so it goes twice.
-            send(cx, provider, &answer[..1]);
-        }
-        send(cx, provider, &answer);
     }
 }
 
@@ -182,15 +164,15 @@ fn send(cx: &mut Context, to: BoatId, messages: &[Message]) {
 }
 
 /// When a chunk is late, by the configured rate.
-fn due_by(cx: &Context, missing: u16, round_trip: &RoundTrip) -> Time {
+fn due_by(cx: &Context, missing: u16, round_trip: Duration) -> Time {
     cx.now
         + GRACE
-        + round_trip.excess() * MOST_TRIPS
+        + excess(round_trip) * MOST_TRIPS
         + cx.radio.airtime(MAX_DATAGRAM) * SLOWEST * missing.into()
 }
 
 /// When it is given up.
-fn latest_end(cx: &Context, missing: u16, round_trip: &RoundTrip) -> Time {
+fn latest_end(cx: &Context, missing: u16, round_trip: Duration) -> Time {
     due_by(cx, missing, round_trip).max(cx.now + GRACE + LEAST_FOR_A_SYMBOL * missing.into())
 }
 

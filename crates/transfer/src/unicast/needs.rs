@@ -1,4 +1,4 @@
-//! What the neighbours last said that they need, and so which chunks are scarce here.
+//! What the neighbours last said that they need, and so which chunks are best to offer.
 //!
 //! Invariant: a stream's `demand` counts, for each of its chunks, the `boats` that need it.
 
@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, ops::Range, time::Duration};
 
 use driftnet_base::{BitSet, BoatId, BoatMap, ChunkId, Rng, StreamId, Time, backoff, seconds};
 
+use super::Config;
 use crate::Context;
 
 /// In a larger crowd, those heard most lately are sample enough.
@@ -18,101 +19,150 @@ const MAX_UNANSWERED: u8 = 5;
 const CHANCE_UNTAKEN: u8 = 3;
 
 #[derive(Default)]
-pub(super) struct Needs(BTreeMap<StreamId, Crowd>);
+pub(super) struct Needs {
+    crowds: BTreeMap<StreamId, Crowd>,
+    last_rest_ends_at: Time,
+    pub config: Config,
+}
 
 struct Crowd {
     boats: BoatMap<Need>,
     demand: Vec<u16>,
+    /// How often this station has sent each chunk.
+    given: Vec<u8>,
 }
 
 #[derive(Default)]
 struct Need {
     chunks: BitSet,
+    /// The chunks that the boat may order.
+    offered: BitSet,
     heard_at: Time,
-    /// How many of them we held then. A count against what we hold now would grow merely because it has been quiet.
-    /// `None` if it had not begun: for all we know, it still has not.
-    lag: Option<usize>,
     unanswered: u8,
+    factor: f64,
     /// Offers in a row that it has not taken, and when it may have another.
     untaken: u8,
     rests_until: Time,
 }
 
 impl Needs {
-    pub fn heard(&mut self, cx: &Context, boat: BoatId, stream: StreamId, chunks: &BitSet) {
-        let Some(layout) = cx.chunks.stream(stream).map(|stream| stream.layout) else { return };
-        let empty = || Crowd { boats: BoatMap::default(), demand: vec![0; layout.chunks.into()] };
-        let crowd = self.0.entry(stream).or_insert_with(empty);
+    pub fn new(config: Config) -> Self { Self { config, ..Self::default() } }
+    pub fn heard(&mut self, cx: &Context, boat: BoatId, stream: StreamId, chunks: &BitSet, feeds: u8) {
+        let Some(count) = cx.chunks.stream(stream).map(|stream| usize::from(stream.layout.chunks)) else { return };
+        let empty = || Crowd { boats: BoatMap::default(), demand: vec![0; count], given: vec![0; count] };
+        let crowd = self.crowds.entry(stream).or_insert_with(empty);
         if !crowd.boats.contains(boat) {
             crowd.boats.insert(boat, Need::default());
         }
         let need = crowd.boats.get_mut(boat).expect("it is there now");
         recount(&mut crowd.demand, &need.chunks, chunks);
-        (need.chunks, need.heard_at, need.unanswered) = (chunks.clone(), cx.now, 0);
-        let lag = cx.chunks.offered(stream).map_or(0, |have| have.count_common(chunks));
-        need.lag = (chunks.len() < layout.chunks.into()).then_some(lag);
+        need.chunks.clone_from(chunks);
+        need.heard_at = cx.now;
+        need.unanswered = 0;
+        let c = &self.config;
+        need.factor = (4.0 / f64::from(feeds.min(3) + 1)).powf(c.dep) * if cx.neighbours.is_further_out(boat) { c.out } else if cx.neighbours.is_nearer(boat) { c.inn } else { 1.0 } * if usize::from(feeds) >= c.downloads { c.full } else { 1.0 };
         if crowd.boats.len() > MAX_BOATS {
             let oldest = crowd.boats.iter().map(|(_, need)| need.heard_at).fold(cx.now, Time::min);
             crowd.forget(|need| need.heard_at == oldest);
         }
     }
 
-    /// The boat rests for a time within `rest`, which doubles with each offer that it does not take.
-    pub fn offered(&mut self, now: Time, boat: BoatId, stream: StreamId, rest: Range<Duration>) {
-        if let Some(need) = self.0.get_mut(&stream).and_then(|crowd| crowd.boats.get_mut(boat)) {
+    pub fn streams(&self) -> impl Iterator<Item = StreamId> {
+        self.crowds.keys().copied()
+    }
+
+    fn get(&self, boat: BoatId, stream: StreamId) -> Option<&Need> {
+        self.crowds.get(&stream)?.boats.get(boat)
+    }
+
+    /// The boat has been offered a new feed. It rests for a time within `rest`, which doubles with each that it does not take.
+    pub fn approached(&mut self, now: Time, boat: BoatId, stream: StreamId, rest: Range<Duration>) {
+        if let Some(need) = self.crowds.get_mut(&stream).and_then(|crowd| crowd.boats.get_mut(boat)) {
             need.rests_until =
                 now + backoff(rest.start, need.untaken.saturating_sub(CHANCE_UNTAKEN).into(), rest.end);
-            (need.unanswered, need.untaken) = (need.unanswered + 1, need.untaken.saturating_add(1));
+            need.unanswered += 1;
+            need.untaken = need.untaken.saturating_add(1);
+            self.last_rest_ends_at = self.last_rest_ends_at.max(need.rests_until);
         }
     }
 
-    /// We have begun to send it that chunk.
-    pub fn met(&mut self, boat: BoatId, chunk: ChunkId) {
-        if let Some(Crowd { boats, demand }) = self.0.get_mut(&chunk.stream)
-            && let Some(need) = boats.get_mut(boat)
-        {
-            let before = need.chunks.clone();
-            need.chunks.remove(chunk.number);
-            (need.unanswered, need.untaken, need.rests_until) = (0, 0, Time::default());
-            recount(demand, &before, &need.chunks);
+    pub fn is_rested(&self, now: Time, boat: BoatId, stream: StreamId) -> bool {
+        self.get(boat, stream).is_some_and(|need| need.is_rested(now))
+    }
+
+    pub fn is_anyone_resting(&self, now: Time) -> bool {
+        now < self.last_rest_ends_at
+    }
+
+    /// The best `count` chunks for the boat, which it may order from now on. Other boats are about to order those `proposed`.
+    pub fn offer(&mut self, cx: &mut Context, config: &Config, boat: BoatId, stream: StreamId, proposed: &[u16], count: usize) -> Vec<u16> {
+        let Some((Crowd { boats, demand, given }, have)) = self.crowds.get_mut(&stream).zip(cx.chunks.offered(stream)) else { return Vec::new() };
+        let crowd = boats.len() as f64;
+        let Some(need) = boats.get_mut(boat) else { return Vec::new() };
+        let mut ranked = Vec::from_iter(have.common(&need.chunks).map(|chunk| {
+            let copies = usize::from(given[usize::from(chunk)]) + proposed.iter().filter(|&&it| it == chunk).count();
+            let scarcity = f64::from(demand[usize::from(chunk)]) / crowd * config.scarce + cx.rng.f64() * config.scarcity_noise;
+            (copies as f64 * config.given - scarcity, chunk)
+        }));
+        if ranked.len() > count {
+            ranked.select_nth_unstable_by(count, |a, b| a.0.total_cmp(&b.0));
+            ranked.truncate(count);
         }
+        ranked.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let chunks = Vec::from_iter(ranked.into_iter().map(|(_, chunk)| chunk));
+        need.offered.extend(chunks.iter().copied());
+        chunks
+    }
+
+    /// The boat has ordered the chunk. Returns whether it was on offer, which it no longer is.
+    pub fn take(&mut self, boat: BoatId, ChunkId { stream, number }: ChunkId) -> bool {
+        let Some(Crowd { boats, demand, given }) = self.crowds.get_mut(&stream) else { return false };
+        let Some(need) = boats.get_mut(boat).filter(|need| need.offered.contains(number)) else { return false };
+        let at = usize::from(number);
+        demand[at] -= u16::from(need.chunks.contains(number));
+        given[at] = given[at].saturating_add(1);
+        need.chunks.remove(number);
+        need.offered.remove(number);
+        (need.unanswered, need.untaken, need.rests_until) = (0, 0, Time::default());
+        true
     }
 
     pub fn tidy(&mut self, cx: &Context) {
-        self.0.retain(|&stream, crowd| {
+        self.crowds.retain(|&stream, crowd| {
             crowd.forget(|need| cx.now - need.heard_at > FORGET_AFTER);
-            !crowd.boats.is_empty() && cx.chunks.stream(stream).is_some()
+            let is_same = |it: &crate::Stream| usize::from(it.layout.chunks) == crowd.demand.len();
+            !crowd.boats.is_empty() && cx.chunks.stream(stream).is_some_and(is_same)
         });
     }
 
-    /// In random order, the boats that are worth an offer of what we `have`, with what they need and what that is.
-    pub fn needy<'a>(
-        &'a self,
-        now: Time,
-        rng: &mut Rng,
-        have: impl Fn(StreamId) -> Option<&'a BitSet>,
-    ) -> impl Iterator<Item = (BoatId, StreamId, &'a BitSet, &'a BitSet)> {
-        let mut left = Vec::new();
-        for (&stream, crowd) in &self.0 {
-            if let Some(have) = have(stream).filter(|have| !have.is_empty()) {
-                left.extend(crowd.boats.entries().iter().map(|entry| (entry, stream, have)));
-            }
-        }
+    /// In random order, the boats that are worth an offer, each with its lag.
+    pub fn needy(&self, cx: &Context, rng: &mut Rng, stream: StreamId) -> impl Iterator<Item = (BoatId, usize)> {
+        let have = cx.chunks.offered(stream).filter(|have| !have.is_empty());
+        let mut left = Vec::from_iter(have.and(self.crowds.get(&stream)).into_iter().flat_map(|it| it.boats.entries()));
         std::iter::from_fn(move || rng.choice(0..left.len()).map(|at| left.swap_remove(at)))
-            .filter(move |((_, need), ..)| need.unanswered < MAX_UNANSWERED && now >= need.rests_until)
-            .map(|((boat, need), stream, have)| (*boat, stream, &need.chunks, have))
+            .filter(|(_, need)| need.is_rested(cx.now))
+            .filter_map(move |(boat, need)| Some((*boat, need.lag(have?))))
+            .filter(|&(_, lag)| lag > 0)
     }
 
-    /// How many of our chunks the boat needed when it last spoke.
-    pub fn lag(&self, boat: BoatId, stream: StreamId) -> Option<usize> {
-        self.0.get(&stream)?.boats.get(boat)?.lag
+    /// How many of our chunks the boat needs.
+    pub fn lag(&self, cx: &Context, boat: BoatId, stream: StreamId) -> usize {
+        self.get(boat, stream).zip(cx.chunks.offered(stream)).map_or(0, |(need, have)| need.lag(have))
     }
 
     /// For each chunk of the stream, the share of the neighbours that need it.
     pub fn scarcity(&self, stream: StreamId) -> impl Fn(u16) -> f64 {
-        let crowd = self.0.get(&stream);
+        let crowd = self.crowds.get(&stream);
         let (demand, boats) = crowd.map_or((&[][..], 1), |crowd| (&crowd.demand, crowd.boats.len().max(1)));
         move |number| demand.get(usize::from(number)).map_or(0.0, |&count| f64::from(count) / boats as f64)
+    }
+}
+
+impl Need {
+    fn lag(&self, have: &BitSet) -> usize { (have.count_common(&self.chunks) as f64 * self.factor).ceil() as usize }
+
+    fn is_rested(&self, now: Time) -> bool {
+        self.unanswered < MAX_UNANSWERED && (now >= self.rests_until || self.unanswered > 0 && self.untaken <= CHANCE_UNTAKEN)
     }
 }
 

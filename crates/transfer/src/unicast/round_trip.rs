@@ -27,9 +27,9 @@ impl RoundTrip {
     pub fn get(&self) -> Duration {
         self.least
     }
+}
 
-    /// What to add to a timeout, for each round trip that it waits for.
-    pub fn excess(&self) -> Duration {
-        self.least.saturating_sub(ALLOWED_FOR)
-    }
+/// What to add to a timeout, for each round trip that it waits for.
+pub(super) fn excess(round_trip: Duration) -> Duration {
+    round_trip.saturating_sub(ALLOWED_FOR)
 }

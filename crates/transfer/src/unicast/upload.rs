@@ -1,0 +1,137 @@
+//! The providing end of one feed: what its receiver has ordered, and which symbol goes next.
+
+use std::time::Duration;
+
+use driftnet_base::{BoatId, StreamId, Time, millis};
+
+use super::{Config, MAX_ORDERS, Order, Receipt, latest_end, round_trip::excess, to_read, window::Window};
+use crate::{Code, Context, SymbolId};
+
+pub(super) struct Upload {
+    pub to: BoatId,
+    pub stream: StreamId,
+    /// How many of our chunks the receiver lacks.
+    pub lag: usize,
+    pub weight: f64,
+    pub window: Window,
+    /// The chunks that it is expected to take from the last offer.
+    pub proposed: Vec<u16>,
+    pub offered_at: Option<Time>,
+    pub heard_at: Time,
+    /// Oldest first.
+    jobs: Vec<Job>,
+    serial: Option<u16>,
+    active_at: Time,
+}
+
+/// One chunk that has been ordered.
+struct Job {
+    chunk: u16,
+    code: Code,
+    next: u16,
+    missing: u16,
+    in_flight: u16,
+    ends_at: Time,
+}
+
+impl Upload {
+    pub fn new(now: Time, to: BoatId, stream: StreamId) -> Self {
+        Self {
+            to,
+            stream,
+            lag: 0,
+            weight: 1.0,
+            window: Window::default(),
+            proposed: Vec::new(),
+            offered_at: None,
+            heard_at: now,
+            jobs: Vec::new(),
+            serial: None,
+            active_at: now,
+        }
+    }
+
+    pub fn orders(&self) -> usize {
+        self.jobs.len()
+    }
+
+    /// What will still be missing if all in flight arrive.
+    pub fn unsent(&self) -> usize {
+        self.jobs.iter().map(|job| usize::from(job.missing.saturating_sub(job.in_flight))).sum()
+    }
+
+    /// Whether the receipt is later than any before it.
+    pub fn is_news(&mut self, receipt: &Receipt) -> bool {
+        let is_news = self.serial.is_none_or(|last| last.wrapping_sub(receipt.serial) > 255);
+        if is_news {
+            self.serial = Some(receipt.serial);
+        }
+        is_news
+    }
+
+    pub fn acknowledged(&mut self, now: Time) {
+        self.heard_at = now;
+        self.active_at = now;
+    }
+
+    /// Takes the receiver's orders in place of the last. A new one counts only if it `was_offered`.
+    pub fn follow(&mut self, cx: &mut Context, orders: &[Order], round_trip: Duration, mut was_offered: impl FnMut(u16) -> bool) {
+        let was_idle = self.jobs.is_empty();
+        self.jobs.retain(|job| orders.iter().any(|order| order.chunk == job.chunk));
+        let mut ahead = 0_u16;
+        for &Order { chunk, first, missing } in orders.iter().take(MAX_ORDERS) {
+            let Some(code) = cx.chunks.code(self.stream.chunk(chunk)) else { continue };
+            let missing = missing.min(code.needed);
+            ahead = ahead.saturating_add(missing);
+            if let Some(job) = self.jobs.iter_mut().find(|job| job.chunk == chunk) {
+                job.missing = job.missing.min(missing);
+            } else if self.jobs.len() < MAX_ORDERS && was_offered(chunk) {
+                note!(cx, "upload", "", to = self.to.0, chunk = chunk);
+                let (next, ends_at) = (first % code.length, latest_end(cx, ahead, round_trip));
+                cx.air.prepare(SymbolId::plain(self.stream.chunk(chunk), next));
+                self.jobs.push(Job { chunk, code, next, missing, in_flight: 0, ends_at });
+                self.offered_at = None;
+                self.proposed.clear();
+                if was_idle {
+                    self.acknowledged(cx.now);
+                }
+            }
+        }
+        self.jobs.retain(|job| job.missing > 0 && cx.now < job.ends_at && cx.chunks.offers(self.stream.chunk(job.chunk)));
+        self.jobs.iter_mut().for_each(|job| job.in_flight = 0);
+        for chunk in self.window.awaited() {
+            if let Some(job) = self.jobs.iter_mut().find(|job| job.chunk == chunk) {
+                job.in_flight = job.in_flight.saturating_add(1);
+            }
+        }
+    }
+
+    /// When the feed ends, unless the receiver speaks.
+    pub fn lapses_at(&self, config: &Config, round_trip: Duration) -> Time {
+        // If the last symbols in flight are lost, it takes a second round trip to draw a receipt.
+        let timeout = millis(config.upload_timeout_ms) + 2 * excess(round_trip);
+        match (self.jobs.first(), self.offered_at) {
+            (Some(job), _) => self.heard_at + to_read(timeout, job.code),
+            (None, Some(at)) => at + round_trip + millis(config.offer_slack_ms),
+            (None, None) => Time::default(),
+        }
+    }
+
+    /// When a symbol goes whatever the windows say, to draw a receipt.
+    pub fn probe_at(&self, patience: Duration) -> Time {
+        if self.jobs.is_empty() { Time::NEVER } else { self.active_at + patience }
+    }
+
+    pub fn send(&mut self, cx: &mut Context, is_probe: bool, expect: f64) -> bool {
+        for job in self.jobs.iter_mut().filter(|job| is_probe || f64::from(job.missing) - 0.5 > f64::from(job.in_flight) * expect) {
+            if cx.air.send_symbol(Some(self.to), SymbolId::plain(self.stream.chunk(job.chunk), job.next)) > 0 {
+                self.window.push(cx.now, job.chunk, job.next);
+                job.next = (job.next + 1) % job.code.length;
+                job.in_flight = job.in_flight.saturating_add(1);
+                self.active_at = cx.now;
+                return true;
+            }
+        }
+        false
+    }
+}
