@@ -11,19 +11,21 @@ const FLOORS: [(&str, &str, f64); 1] = [("tdma", "loudest_voice", 1.0)];
 const LEAST_UNDER_A_CAP: f64 = 20e3;
 
 /// Declares a strategy's `Config`, with each field's default beside it. Any field can then be set in the table
-/// `[transfer.NAME]`, in a boat's config or in a scenario.
+/// `[transfer.NAME]`, in a boat's config or in a scenario. Keys that are `retired` are read and ignored, so that a stored
+/// config still opens.
 macro_rules! tuning {
-    ($($(#[$doc:meta])* $field:ident: $type:ty = $default:expr,)*) => {
+    ($($(#[$doc:meta])* $field:ident: $type:ty = $default:expr,)* $(; retired: $($retired:ident),+)?) => {
         /// This strategy's tuning. Each field names the journal entry that set it.
         #[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
         #[serde(default, deny_unknown_fields)]
         pub struct Config {
             $($(#[$doc])* pub $field: $type,)*
+            $($(#[serde(skip_serializing)] $retired: Option<f64>,)+)?
         }
 
         impl Default for Config {
             fn default() -> Self {
-                Self { $($field: $default,)* }
+                Self { $($field: $default,)* $($($retired: None,)+)? }
             }
         }
     };

@@ -106,7 +106,8 @@ fn burst(station: &mut Station, sender: BoatId, part: &[u8]) {
 pub fn seeds() -> Vec<Vec<u8>> {
     let (stream, us) = (stream_id(MOVING.0.id(), Part::Delta), BoatId(1));
     let (held, all) = (ChunkId { stream, number: 0 }, BitSet::full(6));
-    let receipt = unicast::Receipt { chunk: held, next: 0, missing: 64 };
+    let orders = vec![unicast::Order { chunk: held.number, first: 0, missing: 64 }];
+    let receipt = unicast::Receipt { stream, serial: 0, echo: Some(0), latest: None, orders };
     let rollback = FLEET.rollback(&MOVING.0);
     let envelope = Envelope { priority: Priority::Urgent, report: unsigned(&report()) };
     let model = stream_id(MOVING.0.id(), Part::Model);
@@ -163,10 +164,10 @@ pub fn seeds() -> Vec<Vec<u8>> {
         .into(),
         floor::Message::Plea(floor::Plea { needs: vec![(stream, all.clone())], provider: Some(us) }).into(),
         floor::Message::Offer { to: us }.into(),
-        unicast::Message::Needs { stream, chunks: all }.into(),
-        unicast::Message::Answer { offer: 0, receipt: Some(receipt) }.into(),
-        unicast::Message::Receipt(receipt).into(),
-        unicast::Message::Offer(unicast::Offer { serial: 0, stream, chunks: vec![4, 5] }).into(),
+        unicast::Message::Needs { stream, chunks: all, feeds: 0 }.into(),
+        unicast::Message::Receipt(receipt.clone()).into(),
+        unicast::Message::Receipt(unicast::Receipt { serial: 1, latest: Some((held.number, 3)), ..receipt }).into(),
+        unicast::Message::Offer(unicast::Offer { stream, stamp: 0, beat: 0, symbols: 99, chunks: vec![4, 5] }).into(),
         Message::Piece(Piece {
             record: rollback.id.into(),
             number: 0,

@@ -237,7 +237,7 @@ impl Tricks {
                 pull::Message::Ask(pull::Ask { provider: from, chunk, missing, lacking: more }).into()
             }
             RadioKind::Links => {
-                unicast::Message::Needs { stream: chunk.stream, chunks: BitSet::full(more) }.into()
+                unicast::Message::Needs { stream: chunk.stream, chunks: BitSet::full(more), feeds: 0 }.into()
             }
         })
     }

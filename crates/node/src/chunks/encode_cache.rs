@@ -12,7 +12,8 @@ use crate::output::Outputs;
 
 /// Two batches of a 45 MB delta: the one being sent, and the next.
 const MAX_SYMBOLS: usize = 3_500_000 / SYMBOL_SIZE;
-const MAX_BATCHES: usize = 8;
+/// A fast link has dozens of small chunks on order at once.
+const MAX_BATCHES: usize = 48;
 /// Keeps the disk's queue short whatever the neighbours ask.
 const MAX_PREPARING: usize = 4;
 /// After the disk fails a read, which would otherwise be asked for again at once.
@@ -43,7 +44,7 @@ impl EncodeCache {
         SymbolId { chunk, xor, number, .. }: SymbolId,
     ) -> Option<Verified<Symbol>> {
         if let Some(at) =
-            self.batches.iter().position(|b| (b.chunk, b.xor) == (chunk, xor) && b.numbers.contains(&number))
+            self.batches.iter().rposition(|b| (b.chunk, b.xor) == (chunk, xor) && b.numbers.contains(&number))
         {
             let batch = &self.batches[at];
             let symbol = batch.symbols.get(usize::from(number - batch.numbers.start))?.clone();

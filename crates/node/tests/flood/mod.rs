@@ -60,7 +60,7 @@ fn largest(dice: &mut Rng, stream: StreamId) -> Body {
             count: 215,
             bytes,
         }),
-        4 => unicast::Message::Needs { stream, chunks: BitSet::full(11_000) }.into(),
+        4 => unicast::Message::Needs { stream, chunks: BitSet::full(11_000), feeds: 0 }.into(),
         5 => tdma::Message::Neighbours(vec![u16::MAX]).into(),
         6 => pull::Message::Ask(pull::Ask {
             provider: BoatId(1),
@@ -69,8 +69,14 @@ fn largest(dice: &mut Rng, stream: StreamId) -> Body {
             lacking: dice.u16(..),
         })
         .into(),
-        7 => unicast::Message::Offer(unicast::Offer { serial: dice.u8(..), stream, chunks: vec![0; 1400] })
-            .into(),
+        7 => unicast::Message::Offer(unicast::Offer {
+            stamp: dice.u16(..),
+            beat: dice.u32(..),
+            symbols: u16::MAX,
+            stream,
+            chunks: vec![0; 1400],
+        })
+        .into(),
         8 => Message::Voucher(bytes),
         _ => {
             let envelopes = std::iter::repeat_with(envelope).take(7).collect();

@@ -72,7 +72,9 @@ fn beacon_with_a_change() -> Beacon {
 
 fn messages() -> Vec<(&'static str, Message)> {
     let talk = [tdma::Message::TimeBatch { last: 39 }.into()];
-    let receipt = unicast::Receipt { chunk: CHUNK, next: 20, missing: 5 };
+    let orders = vec![unicast::Order { chunk: 130, first: 20, missing: 5 }];
+    let receipt =
+        unicast::Receipt { stream: STREAM, serial: 300, echo: Some(9), latest: Some((130, 24)), orders };
     let route_advert = RouteAdvert {
         model: STREAM,
         lasts_s: 600,
@@ -92,13 +94,18 @@ fn messages() -> Vec<(&'static str, Message)> {
             pull::Message::Adverts(vec![pull::Advert { stream: STREAM, have: set(), wants: true }]).into(),
         ),
         ("ask", pull::Message::Ask(pull::Ask { provider: TO, chunk: CHUNK, missing: 40, lacking: 2 }).into()),
-        ("needs", unicast::Message::Needs { stream: STREAM, chunks: set() }.into()),
+        ("needs", unicast::Message::Needs { stream: STREAM, chunks: set(), feeds: 3 }.into()),
         (
             "offer",
-            unicast::Message::Offer(unicast::Offer { serial: 9, stream: STREAM, chunks: vec![130, 2] })
-                .into(),
+            unicast::Message::Offer(unicast::Offer {
+                stream: STREAM,
+                stamp: 9,
+                beat: 70_000,
+                symbols: 40,
+                chunks: vec![130, 2],
+            })
+            .into(),
         ),
-        ("answer", unicast::Message::Answer { offer: 9, receipt: Some(receipt) }.into()),
         ("receipt", unicast::Message::Receipt(receipt).into()),
         ("neighbours", tdma::Message::Neighbours(vec![1, 200]).into()),
         ("ping", tdma::Message::Ping { to: TO, sent: 1000 }.into()),

@@ -12,7 +12,7 @@ fn until_it_speaks_again() {
     bench.pass(30);
     let stream = stream_id(second.release.id(), Part::Delta);
     for _ in 0..2 {
-        let needs = unicast::Message::Needs { stream, chunks: BitSet::full(1) };
+        let needs = unicast::Message::Needs { stream, chunks: BitSet::full(1), feeds: 0 };
         bench.receive(BoatId(2), Body::Messages(vec![needs.into()]));
         (0..100).for_each(|_| bench.wait(0.1));
         let is_offer = |message: &&Message| matches!(message.decode(), Some(unicast::Message::Offer(_)));

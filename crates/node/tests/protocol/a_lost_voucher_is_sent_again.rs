@@ -23,17 +23,24 @@ fn when_the_upload_begins_again() {
     let chunk = ChunkId { stream: stream_id(second.release.id(), Part::Delta), number: 0 };
     for attempt in 1..=3 {
         bench.pass(30);
-        let needs = unicast::Message::Needs { stream: chunk.stream, chunks: BitSet::full(1) }.into();
+        let needs =
+            unicast::Message::Needs { stream: chunk.stream, chunks: BitSet::full(1), feeds: 0 }.into();
         let offer =
             answer(&mut bench, vec![Message::WantVouchers, needs]).into_iter().rev().find_map(|message| {
                 match message.decode()? {
-                    unicast::Message::Offer(offer) => Some(offer.serial),
+                    unicast::Message::Offer(offer) => Some(offer.stamp),
                     _ => None,
                 }
             });
-        let receipt = Some(unicast::Receipt { chunk, next: 0, missing: 1 });
-        let said =
-            answer(&mut bench, vec![unicast::Message::Answer { offer: offer.unwrap(), receipt }.into()]);
+        let orders = vec![unicast::Order { chunk: chunk.number, first: 0, missing: 1 }];
+        let receipt = unicast::Receipt {
+            stream: chunk.stream,
+            serial: attempt,
+            echo: Some(offer.unwrap()),
+            latest: None,
+            orders,
+        };
+        let said = answer(&mut bench, vec![unicast::Message::Receipt(receipt).into()]);
         assert!(said.iter().any(|message| matches!(message, Message::Voucher(_))), "attempt {attempt}");
     }
 }

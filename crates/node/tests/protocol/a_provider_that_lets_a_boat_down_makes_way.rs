@@ -16,11 +16,12 @@ const HONEST: BoatId = BoatId(3);
 /// Whether the boat takes up the offer.
 fn offer(bench: &mut Bench, provider: BoatId, chunk: ChunkId) -> bool {
     bench.take_said();
-    let offer = unicast::Offer { serial: 0, stream: chunk.stream, chunks: vec![chunk.number] };
+    let offer =
+        unicast::Offer { stream: chunk.stream, stamp: 0, beat: 0, symbols: 20, chunks: vec![chunk.number] };
     bench.receive(provider, Body::Messages(vec![unicast::Message::Offer(offer).into()]));
     let said = bench.take_said();
     let mut answers = said.iter().filter_map(|message| match message.decode()? {
-        unicast::Message::Answer { receipt, .. } => Some(receipt.is_some()),
+        unicast::Message::Receipt(receipt) => Some(!receipt.orders.is_empty()),
         _ => None,
     });
     answers.next_back().expect("every offer is answered")

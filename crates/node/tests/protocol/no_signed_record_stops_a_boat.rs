@@ -34,7 +34,14 @@ fn two_releases_with_one_stream_number_are_kept_apart() {
             bench.receive(
                 BoatId(3),
                 Body::Messages(vec![
-                    unicast::Message::Offer(unicast::Offer { serial: 0, stream, chunks }).into(),
+                    unicast::Message::Offer(unicast::Offer {
+                        stream,
+                        stamp: 0,
+                        beat: 0,
+                        symbols: u16::MAX,
+                        chunks,
+                    })
+                    .into(),
                 ]),
             );
         }
@@ -58,7 +65,7 @@ fn a_withdrawn_release_gives_its_stream_number_up() {
     bench.take_said();
     bench.pass(10);
     let (stream, chunks) = (stream_id(honest.id(), Part::Delta), honest.layout(Part::Delta).all());
-    let needs = unicast::Message::Needs { stream, chunks };
+    let needs = unicast::Message::Needs { stream, chunks, feeds: 0 };
     assert!(bench.take_said().iter().any(|said| said.decode() == Some(&needs)));
 }
 

@@ -27,7 +27,9 @@ impl Protocol for Message {
 pub struct Offer {
     pub stream: StreamId,
     /// The provider's clock in milliseconds. The next receipt echoes it, which times the round trip.
-    pub stamp: u32,
+    pub stamp: u16,
+    /// The clock by which the provider times its rests.
+    pub beat: u32,
     pub symbols: u16,
     pub chunks: Vec<u16>,
 }
@@ -38,7 +40,7 @@ pub struct Receipt {
     pub stream: StreamId,
     /// Counts the receiver's receipts, since they may overtake each other.
     pub serial: u16,
-    pub echo: Option<u32>,
+    pub echo: Option<u16>,
     /// The chunk of the symbol that came last, and that symbol's number.
     pub latest: Option<(u16, u16)>,
     /// Oldest first. A chunk that is left out is no longer wanted from this provider.

@@ -1,22 +1,31 @@
-//! Transfer on point-to-point links. A boat with time to send offers a needy neighbour a few chunks; the
-//! neighbour takes the one that is scarcest around it, and that one provider sends all of it.
+//! Transfer on point-to-point links. Each station feeds a few neighbours and is fed by a few. A *feed* is a standing flow of
+//! chunks from one provider to one receiver, which orders the next chunk before the last has ended.
 //!
 //! ```text
-//! receiver                         provider
-//!     | --- Needs, now and then ---> |
-//!     | <------ Needs, Offer ------- |
-//!     | ------ Answer, Needs ------> |
-//!     | <--------- symbols --------- |
-//!     | --------- Receipts --------> |    until nothing is missing
+//! receiver                           provider
+//!     | ---- Needs, now and then ----> |
+//!     | <----------- Offer ----------- |
+//!     | ---- Receipt, with orders ---> |
+//!     | <---------- symbols ---------- |
+//!     | ---------- Receipts ---------> |
+//!     | <--- Offer, among symbols ---- |    whenever the orders run short
 //! ```
 //!
-//! The provider moves first, because only it knows when its radio is free and what it has just decoded.
+//! The provider proposes chunks, because only it knows what it has just decoded and what it has sent to others. The receiver
+//! decides, because only it knows what its other providers are sending. So no chunk is sent to a boat twice.
+//!
+//! - Providing: `needs` (who needs what), `offers` (whom to feed), `uploads` and `upload` (what to send), and `window`,
+//!   `pipe` and `beat` (when to send it).
+//! - Receiving: `prompts` (finding providers), `downloads` and `download` (orders and receipts), and `shortfall`.
 
+mod beat;
 mod config;
+mod download;
 mod downloads;
 mod messages;
 mod needs;
-mod pace;
+mod offers;
+mod pipe;
 mod prompts;
 mod round_trip;
 mod shortfall;
@@ -33,13 +42,14 @@ pub use self::{
     messages::{Message, Offer, Order, Receipt},
 };
 use self::{
-    downloads::Downloads, needs::Needs, prompts::Prompts, round_trip::excess,
+    downloads::Downloads, needs::Needs, offers::Offers, prompts::Prompts, round_trip::excess,
     uploads::Uploads,
 };
 use crate::{Class, Code, Context, Input, Payload, SlowLink, Strategy};
 
 /// Calling out our needs only has to get offers started, so it is background traffic, and at least this far apart.
-const SHORTEST_CALL: Duration = millis(3000);
+const SHORTEST_CALL: Duration = millis(200);
+const SHORTEST_CALL_WHILE_FED: Duration = millis(3000);
 /// A boat that is far behind calls for a few streams at a time.
 const MAX_CALLED: usize = 4;
 
@@ -61,7 +71,8 @@ const SYMBOLS_PER_PATIENCE: u16 = 174;
 pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
     let config = config.unicast;
     Box::new(Unicast {
-        needs: Needs::new(config),
+        needs: Needs::default(),
+        offers: Offers::new(config),
         uploads: Uploads::new(config),
         downloads: Downloads::new(config),
         call_at: Time::default(),
@@ -71,6 +82,7 @@ pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
 
 struct Unicast {
     needs: Needs,
+    offers: Offers,
     uploads: Uploads,
     downloads: Downloads,
     call_at: Time,
@@ -92,7 +104,7 @@ impl Strategy for Unicast {
             Input::Changed => {
                 self.needs.tidy(cx);
                 self.downloads.handle_change(cx);
-                self.uploads.seek_at = cx.now;
+                self.offers.wake(cx.now);
                 if self.call_at == Time::NEVER && !cx.chunks.wanted().is_empty() {
                     self.call_at = cx.now;
                 }
@@ -105,17 +117,16 @@ impl Strategy for Unicast {
         if self.downloads.stranded() || cx.now >= self.call_at {
             self.call(cx);
         }
-        if let Some(to) = self.prompts.poll(cx, self.downloads.count()) {
+        if let Some(to) = self.prompts.poll(cx, !self.downloads.is_empty()) {
             for &stream in cx.chunks.wanted().iter().take(MAX_CALLED) {
                 send(cx, to, &[self.downloads.needs(cx, stream, Some(to))]);
             }
         }
-        for (to, offer, is_first) in self.uploads.poll(cx, &mut self.needs) {
-            if is_first || cx.rng.u8(..4) == 0 {
-                send(cx, to, &[self.downloads.needs(cx, offer.stream, Some(to)), Message::Offer(offer)]);
-            } else {
-                send(cx, to, &[Message::Offer(offer)]);
-            }
+        if self.uploads.poll(cx) {
+            self.offers.wake(cx.now);
+        }
+        for (to, offer) in self.offers.poll(cx, &mut self.needs, &mut self.uploads) {
+            send(cx, to, &[Message::Offer(offer)]);
         }
     }
 
@@ -123,6 +134,7 @@ impl Strategy for Unicast {
         self.call_at
             .min(self.prompts.deadline())
             .min(self.downloads.deadline())
+            .min(self.offers.deadline())
             .min(self.uploads.deadline())
     }
 
@@ -136,11 +148,14 @@ impl Unicast {
         match message {
             Message::Needs { stream, chunks, feeds } => {
                 self.needs.heard(cx, from, *stream, chunks, *feeds);
-                if let Some(offer) = self.uploads.consider(cx, &mut self.needs, from, *stream) {
-                    send(cx, from, &[self.downloads.needs(cx, *stream, Some(from)), Message::Offer(offer)]);
-                }
+                self.offers.heard(from, *stream);
             }
-            Message::Offer(offer) => self.downloads.consider(cx, &self.needs, from, offer),
+            Message::Offer(offer) => {
+                if cx.neighbours.is_nearer(from) {
+                    self.uploads.beat.follow(cx.now, offer.beat);
+                }
+                self.downloads.consider(cx, from, offer);
+            }
             Message::Receipt(receipt) => self.uploads.acknowledge(cx, &mut self.needs, from, receipt),
         }
     }
@@ -153,7 +168,8 @@ impl Unicast {
             period += cx.air.period(Class::Background, needs.frame_len());
             cx.air.send(Class::Control, None, vec![needs]);
         }
-        let period = period.max(if self.downloads.count() == 0 { millis(200) } else { SHORTEST_CALL });
+        let period =
+            period.max(if self.downloads.is_empty() { SHORTEST_CALL } else { SHORTEST_CALL_WHILE_FED });
         let is_done = cx.chunks.wanted().is_empty();
         self.call_at = if is_done { Time::NEVER } else { cx.between(period * 3 / 4, period * 5 / 4) };
     }
@@ -161,6 +177,11 @@ impl Unicast {
 
 fn send(cx: &mut Context, to: BoatId, messages: &[Message]) {
     cx.air.send(Class::Control, Some(to), messages.iter().map(Payload::new).collect());
+}
+
+/// What an offer that is made then carries, to time its answer.
+fn stamp(at: Time) -> u16 {
+    beat::in_millis(at) as u16
 }
 
 /// When a chunk is late, by the configured rate.

@@ -17,12 +17,13 @@ const FORGET_AFTER: Duration = seconds(60);
 const MAX_UNANSWERED: u8 = 5;
 /// Losses alone often leave this many offers in a row untaken, and a boat's only provider must not slow down for them.
 const CHANCE_UNTAKEN: u8 = 3;
+/// A boat with this many providers depends on none of them.
+const WELL_FED: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Needs {
     crowds: BTreeMap<StreamId, Crowd>,
     last_rest_ends_at: Time,
-    pub config: Config,
 }
 
 struct Crowd {
@@ -37,18 +38,20 @@ struct Need {
     chunks: BitSet,
     /// The chunks that the boat may order.
     offered: BitSet,
+    /// How many others are feeding it.
+    feeds: u8,
     heard_at: Time,
     unanswered: u8,
-    factor: f64,
     /// Offers in a row that it has not taken, and when it may have another.
     untaken: u8,
     rests_until: Time,
 }
 
 impl Needs {
-    pub fn new(config: Config) -> Self { Self { config, ..Self::default() } }
     pub fn heard(&mut self, cx: &Context, boat: BoatId, stream: StreamId, chunks: &BitSet, feeds: u8) {
-        let Some(count) = cx.chunks.stream(stream).map(|stream| usize::from(stream.layout.chunks)) else { return };
+        let Some(count) = cx.chunks.stream(stream).map(|stream| usize::from(stream.layout.chunks)) else {
+            return;
+        };
         let empty = || Crowd { boats: BoatMap::default(), demand: vec![0; count], given: vec![0; count] };
         let crowd = self.crowds.entry(stream).or_insert_with(empty);
         if !crowd.boats.contains(boat) {
@@ -59,8 +62,7 @@ impl Needs {
         need.chunks.clone_from(chunks);
         need.heard_at = cx.now;
         need.unanswered = 0;
-        let c = &self.config;
-        need.factor = (4.0 / f64::from(feeds.min(3) + 1)).powf(c.dep) * if cx.neighbours.is_further_out(boat) { c.out } else if cx.neighbours.is_nearer(boat) { c.inn } else { 1.0 } * if usize::from(feeds) >= c.downloads { c.full } else { 1.0 };
+        need.feeds = feeds;
         if crowd.boats.len() > MAX_BOATS {
             let oldest = crowd.boats.iter().map(|(_, need)| need.heard_at).fold(cx.now, Time::min);
             crowd.forget(|need| need.heard_at == oldest);
@@ -95,15 +97,31 @@ impl Needs {
     }
 
     /// The best `count` chunks for the boat, which it may order from now on. Other boats are about to order those `proposed`.
-    pub fn offer(&mut self, cx: &mut Context, config: &Config, boat: BoatId, stream: StreamId, proposed: &[u16], count: usize) -> Vec<u16> {
-        let Some((Crowd { boats, demand, given }, have)) = self.crowds.get_mut(&stream).zip(cx.chunks.offered(stream)) else { return Vec::new() };
+    pub fn offer(
+        &mut self,
+        cx: &mut Context,
+        config: &Config,
+        boat: BoatId,
+        stream: StreamId,
+        proposed: &[u16],
+        count: usize,
+    ) -> Vec<u16> {
+        let Some((Crowd { boats, demand, given }, have)) =
+            self.crowds.get_mut(&stream).zip(cx.chunks.offered(stream))
+        else {
+            return Vec::new();
+        };
         let crowd = boats.len() as f64;
         let Some(need) = boats.get_mut(boat) else { return Vec::new() };
-        let mut ranked = Vec::from_iter(have.common(&need.chunks).map(|chunk| {
-            let copies = usize::from(given[usize::from(chunk)]) + proposed.iter().filter(|&&it| it == chunk).count();
-            let scarcity = f64::from(demand[usize::from(chunk)]) / crowd * config.scarce + cx.rng.f64() * config.scarcity_noise;
-            (copies as f64 * config.given - scarcity, chunk)
-        }));
+        let mut ranked = Vec::from_iter(
+            have.common(&need.chunks).take_while(|&chunk| usize::from(chunk) < given.len()).map(|chunk| {
+                let copies = usize::from(given[usize::from(chunk)])
+                    + proposed.iter().filter(|&&it| it == chunk).count();
+                let scarcity =
+                    f64::from(demand[usize::from(chunk)]) / crowd + cx.rng.f64() * config.scarcity_noise;
+                (copies as f64 * config.copy_penalty - scarcity, chunk)
+            }),
+        );
         if ranked.len() > count {
             ranked.select_nth_unstable_by(count, |a, b| a.0.total_cmp(&b.0));
             ranked.truncate(count);
@@ -117,7 +135,9 @@ impl Needs {
     /// The boat has ordered the chunk. Returns whether it was on offer, which it no longer is.
     pub fn take(&mut self, boat: BoatId, ChunkId { stream, number }: ChunkId) -> bool {
         let Some(Crowd { boats, demand, given }) = self.crowds.get_mut(&stream) else { return false };
-        let Some(need) = boats.get_mut(boat).filter(|need| need.offered.contains(number)) else { return false };
+        let Some(need) = boats.get_mut(boat).filter(|need| need.offered.contains(number)) else {
+            return false;
+        };
         let at = usize::from(number);
         demand[at] -= u16::from(need.chunks.contains(number));
         given[at] = given[at].saturating_add(1);
@@ -136,33 +156,35 @@ impl Needs {
     }
 
     /// In random order, the boats that are worth an offer, each with its lag.
-    pub fn needy(&self, cx: &Context, rng: &mut Rng, stream: StreamId) -> impl Iterator<Item = (BoatId, usize)> {
+    pub fn needy(
+        &self,
+        cx: &Context,
+        rng: &mut Rng,
+        stream: StreamId,
+    ) -> impl Iterator<Item = (BoatId, usize)> {
         let have = cx.chunks.offered(stream).filter(|have| !have.is_empty());
-        let mut left = Vec::from_iter(have.and(self.crowds.get(&stream)).into_iter().flat_map(|it| it.boats.entries()));
+        let mut left =
+            Vec::from_iter(have.and(self.crowds.get(&stream)).into_iter().flat_map(|it| it.boats.entries()));
         std::iter::from_fn(move || rng.choice(0..left.len()).map(|at| left.swap_remove(at)))
             .filter(|(_, need)| need.is_rested(cx.now))
             .filter_map(move |(boat, need)| Some((*boat, need.lag(have?))))
             .filter(|&(_, lag)| lag > 0)
     }
 
-    /// How many of our chunks the boat needs.
+    /// How much the boat depends on this station: how many of our chunks it needs, counted up to four times if few others feed it.
     pub fn lag(&self, cx: &Context, boat: BoatId, stream: StreamId) -> usize {
         self.get(boat, stream).zip(cx.chunks.offered(stream)).map_or(0, |(need, have)| need.lag(have))
-    }
-
-    /// For each chunk of the stream, the share of the neighbours that need it.
-    pub fn scarcity(&self, stream: StreamId) -> impl Fn(u16) -> f64 {
-        let crowd = self.crowds.get(&stream);
-        let (demand, boats) = crowd.map_or((&[][..], 1), |crowd| (&crowd.demand, crowd.boats.len().max(1)));
-        move |number| demand.get(usize::from(number)).map_or(0.0, |&count| f64::from(count) / boats as f64)
     }
 }
 
 impl Need {
-    fn lag(&self, have: &BitSet) -> usize { (have.count_common(&self.chunks) as f64 * self.factor).ceil() as usize }
+    fn lag(&self, have: &BitSet) -> usize {
+        (have.count_common(&self.chunks) * WELL_FED).div_ceil(WELL_FED.min(usize::from(self.feeds) + 1))
+    }
 
     fn is_rested(&self, now: Time) -> bool {
-        self.unanswered < MAX_UNANSWERED && (now >= self.rests_until || self.unanswered > 0 && self.untaken <= CHANCE_UNTAKEN)
+        self.unanswered < MAX_UNANSWERED
+            && (now >= self.rests_until || self.unanswered > 0 && self.untaken <= CHANCE_UNTAKEN)
     }
 }
 

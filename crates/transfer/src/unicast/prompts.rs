@@ -8,14 +8,15 @@ use crate::{Class, Context};
 
 /// In bytes, for a boat that wants two streams.
 const USUAL_SIZE: usize = 128;
-/// Of the boats that are equally far from shore, about this many prompt a nearer one in each period. It may be their
+/// Of the boats that are equally far from shore, about this many prompt a nearer one in two periods. It may be their
 /// only relay.
 const PROMPTERS: f64 = 8.0;
 
 #[derive(Default)]
 pub(super) struct Prompts {
     config: Config,
-    next_at: Time,
+    /// `None` while nothing is wanted.
+    next_at: Option<Time>,
 }
 
 impl Prompts {
@@ -24,23 +25,28 @@ impl Prompts {
     }
 
     pub fn deadline(&self) -> Time {
-        self.next_at
+        self.next_at.unwrap_or(Time::NEVER)
     }
 
-    /// Whom to tell now.
-    pub fn poll(&mut self, cx: &mut Context, feeds: usize) -> Option<BoatId> {
+    /// Whom to tell now. Under a cap a boat takes one feed, so it looks for no other while it `is_fed`.
+    pub fn poll(&mut self, cx: &mut Context, is_fed: bool) -> Option<BoatId> {
         if cx.chunks.wanted().is_empty() {
-            self.next_at = Time::NEVER;
-            return None;
+            self.next_at = None;
+        } else if self.next_at.is_none_or(|at| cx.now >= at) {
+            // A cap must hold even if the whole crowd prompts the same boat.
+            let period = millis(self.config.prompt_ms).max(cx.air.period(Class::Advert, USUAL_SIZE));
+            let was_due = self.next_at.replace(cx.between(period * 3 / 4, period * 5 / 4)).is_some();
+            if was_due && !(is_fed && cx.radio.is_capped()) {
+                return draw(cx);
+            }
         }
-        if cx.now < self.next_at && self.next_at != Time::NEVER {
-            return None;
-        }
-        let period = millis(if feeds + 1 < self.config.downloads { self.config.hungry_ms } else { self.config.prompt_ms });
-        let period = period.max(cx.air.period(Class::Advert, USUAL_SIZE));
-        self.next_at = cx.between(period * 3 / 4, period * 5 / 4);
-        let prompts_nearer = cx.rng.bool() && crowd::speaks(cx.rng, PROMPTERS, cx.neighbours.abreast());
-        if prompts_nearer { return cx.rng.choice(Vec::from_iter(cx.neighbours.nearer())) }
-        cx.neighbours.iter().nth(cx.rng.choice(0..cx.neighbours.count())?).map(|(boat, _)| boat)
+        None
     }
+}
+
+fn draw(cx: &mut Context) -> Option<BoatId> {
+    if cx.rng.bool() && crowd::speaks(cx.rng, PROMPTERS, cx.neighbours.abreast()) {
+        return cx.rng.choice(Vec::from_iter(cx.neighbours.nearer()));
+    }
+    cx.neighbours.iter().nth(cx.rng.choice(0..cx.neighbours.count())?).map(|(boat, _)| boat)
 }

@@ -4,18 +4,24 @@ use std::time::Duration;
 
 use driftnet_base::{BoatId, StreamId, Time, millis};
 
-use super::{Config, MAX_ORDERS, Order, Receipt, latest_end, round_trip::excess, to_read, window::Window};
+use super::{
+    Config, MAX_ORDERS, Order, Receipt, latest_end, needs::Needs, round_trip::excess, to_read, window::Window,
+};
 use crate::{Code, Context, SymbolId};
+
+/// A receipt that is further behind the last than this comes from a receiver that has restarted.
+const MOST_OVERTAKEN: u16 = 255;
 
 pub(super) struct Upload {
     pub to: BoatId,
     pub stream: StreamId,
-    /// How many of our chunks the receiver lacks.
+    /// The receiver's lag, with what is on order, and the feed's claim on the radio.
     pub lag: usize,
     pub weight: f64,
     pub window: Window,
     /// The chunks that it is expected to take from the last offer.
     pub proposed: Vec<u16>,
+    /// When the offer was made that still awaits an answer.
     pub offered_at: Option<Time>,
     pub heard_at: Time,
     /// Oldest first.
@@ -41,7 +47,7 @@ impl Upload {
             stream,
             lag: 0,
             weight: 1.0,
-            window: Window::default(),
+            window: Window::new(now),
             proposed: Vec::new(),
             offered_at: None,
             heard_at: now,
@@ -60,22 +66,40 @@ impl Upload {
         self.jobs.iter().map(|job| usize::from(job.missing.saturating_sub(job.in_flight))).sum()
     }
 
+    /// Whether the feed has more to do than make up for losses.
+    pub fn goes_on(&self) -> bool {
+        self.offered_at.is_some() || self.unsent() > 0
+    }
+
+    /// The weight is the lag as a share of the stream, so a small release passes a large one.
+    pub fn weigh(&mut self, cx: &Context, needs: &Needs, config: &Config) {
+        self.lag = needs.lag(cx, self.to, self.stream) + self.orders();
+        let chunks = cx.chunks.stream(self.stream).map_or(1, |it| it.layout.chunks);
+        self.weight = (self.lag + config.far_behind_chunks) as f64 / f64::from(chunks);
+    }
+
     /// Whether the receipt is later than any before it.
     pub fn is_news(&mut self, receipt: &Receipt) -> bool {
-        let is_news = self.serial.is_none_or(|last| last.wrapping_sub(receipt.serial) > 255);
+        let is_news = self.serial.is_none_or(|last| last.wrapping_sub(receipt.serial) > MOST_OVERTAKEN);
         if is_news {
             self.serial = Some(receipt.serial);
         }
         is_news
     }
 
-    pub fn acknowledged(&mut self, now: Time) {
+    pub fn heard(&mut self, now: Time) {
         self.heard_at = now;
         self.active_at = now;
     }
 
     /// Takes the receiver's orders in place of the last. A new one counts only if it `was_offered`.
-    pub fn follow(&mut self, cx: &mut Context, orders: &[Order], round_trip: Duration, mut was_offered: impl FnMut(u16) -> bool) {
+    pub fn follow(
+        &mut self,
+        cx: &mut Context,
+        orders: &[Order],
+        round_trip: Duration,
+        mut was_offered: impl FnMut(u16) -> bool,
+    ) {
         let was_idle = self.jobs.is_empty();
         self.jobs.retain(|job| orders.iter().any(|order| order.chunk == job.chunk));
         let mut ahead = 0_u16;
@@ -93,11 +117,13 @@ impl Upload {
                 self.offered_at = None;
                 self.proposed.clear();
                 if was_idle {
-                    self.acknowledged(cx.now);
+                    self.heard(cx.now);
                 }
             }
         }
-        self.jobs.retain(|job| job.missing > 0 && cx.now < job.ends_at && cx.chunks.offers(self.stream.chunk(job.chunk)));
+        self.jobs.retain(|job| {
+            job.missing > 0 && cx.now < job.ends_at && cx.chunks.offers(self.stream.chunk(job.chunk))
+        });
         self.jobs.iter_mut().for_each(|job| job.in_flight = 0);
         for chunk in self.window.awaited() {
             if let Some(job) = self.jobs.iter_mut().find(|job| job.chunk == chunk) {
@@ -122,9 +148,12 @@ impl Upload {
         if self.jobs.is_empty() { Time::NEVER } else { self.active_at + patience }
     }
 
-    pub fn send(&mut self, cx: &mut Context, is_probe: bool, expect: f64) -> bool {
-        for job in self.jobs.iter_mut().filter(|job| is_probe || f64::from(job.missing) - 0.5 > f64::from(job.in_flight) * expect) {
-            if cx.air.send_symbol(Some(self.to), SymbolId::plain(self.stream.chunk(job.chunk), job.next)) > 0 {
+    /// Sends a symbol of the oldest chunk that lacks one. Allowing for losses would waste air, and later chunks fill the
+    /// round trips that it would save.
+    pub fn send(&mut self, cx: &mut Context, is_probe: bool) -> bool {
+        for job in self.jobs.iter_mut().filter(|job| is_probe || job.missing > job.in_flight) {
+            if cx.air.send_symbol(Some(self.to), SymbolId::plain(self.stream.chunk(job.chunk), job.next)) > 0
+            {
                 self.window.push(cx.now, job.chunk, job.next);
                 job.next = (job.next + 1) % job.code.length;
                 job.in_flight = job.in_flight.saturating_add(1);

@@ -4,6 +4,8 @@ use std::{collections::VecDeque, time::Duration};
 
 use driftnet_base::Time;
 
+use super::pipe::{JITTER, Pipe};
+
 /// Events a second, averaged over about the last `span`.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Meter {
@@ -18,16 +20,16 @@ impl Meter {
         self.at = now;
     }
 
+    /// How many events that rate brings in so long.
     pub fn within(&self, span: Duration) -> f64 {
         self.rate * span.as_secs_f64()
     }
 }
 
-#[derive(Default)]
 pub(super) struct Window {
     /// Oldest first.
     sent: VecDeque<Sent>,
-    /// How many of the oldest have been overtaken by a symbol that arrived, too lately to be counted as lost.
+    /// So many of the oldest have left the link. The last of them has arrived, and the others may only have been overtaken.
     overtaken: usize,
     pub rate: Meter,
 }
@@ -39,6 +41,10 @@ struct Sent {
 }
 
 impl Window {
+    pub fn new(now: Time) -> Self {
+        Self { sent: VecDeque::new(), overtaken: 0, rate: Meter { rate: 0.0, at: now } }
+    }
+
     pub fn in_flight(&self) -> usize {
         self.sent.len() - self.overtaken
     }
@@ -50,20 +56,23 @@ impl Window {
     }
 
     pub fn push(&mut self, now: Time, chunk: u16, number: u16) {
-        if self.rate.at == Time::default() {
-            self.rate.at = now;
-        }
         self.sent.push_back(Sent { chunk, number, at: now });
     }
 
-    /// This symbol has arrived. Returns how many have left the link with it, and its round trip.
-    pub fn acknowledge(&mut self, now: Time, latest: (u16, u16), span: Duration, reorder: Duration) -> Option<(usize, Duration)> {
-        let left = 1 + self.sent.range(self.overtaken..).position(|sent| (sent.chunk, sent.number) == latest)?;
-        let passed = self.overtaken + left;
-        let trip = now - self.sent[passed - 1].at;
-        self.rate.add(now, left, span);
-        self.overtaken = if passed == self.sent.len() { 0 } else { passed.min(1 + self.rate.within(reorder) as usize) };
+    /// This symbol has arrived. Returns whether that is news.
+    pub fn acknowledge(&mut self, now: Time, symbol: (u16, u16), pipe: &mut Pipe) -> bool {
+        let Some(at) = self.sent.range(self.overtaken..).position(|sent| (sent.chunk, sent.number) == symbol)
+        else {
+            return false;
+        };
+        let passed = self.overtaken + at + 1;
+        pipe.time(now - self.sent[passed - 1].at);
+        pipe.count_carried(now, at + 1);
+        self.rate.add(now, at + 1, pipe.span());
+        // No later receipt would settle what became of them, if nothing else is in flight.
+        let in_doubt = if passed == self.sent.len() { 0 } else { 1 + self.rate.within(JITTER) as usize };
+        self.overtaken = passed.min(in_doubt);
         self.sent.drain(..passed - self.overtaken);
-        Some((left, trip))
+        true
     }
 }

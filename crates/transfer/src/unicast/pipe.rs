@@ -1,0 +1,76 @@
+//! What this station's links really carry, and how long they take, as the receipts show. The configured rate plays no part.
+//!
+//! The radio's queue cannot be seen, but every symbol in it is in flight. So a bound on what is in flight beyond a round trip's
+//! worth also bounds the queue, and with it the time that a rollback can wait behind data.
+
+use std::time::Duration;
+
+use driftnet_base::{Time, millis};
+
+use super::{round_trip::LONGEST, window::Meter};
+
+/// An idle link's usual round trip is at most this much longer than its shortest.
+pub(super) const JITTER: Duration = millis(10);
+/// Rates are averaged over this many round trips, and this long at least.
+const TRIPS_AVERAGED: u32 = 4;
+const SHORTEST_AVERAGE: Duration = millis(200);
+/// Symbols go in bursts of at most this many, or of this long if a timer could not keep up with that.
+const BURST: u32 = 16;
+const SHORTEST_BURST: Duration = millis(2);
+
+#[derive(Default)]
+pub(super) struct Pipe {
+    /// The shortest round trip, the recent mean, and the least that the mean has been.
+    pub round_trip: Duration,
+    pub usual_trip: Duration,
+    idle_trip: Duration,
+    is_timed: bool,
+    rate: Meter,
+    spread_until: Time,
+}
+
+impl Pipe {
+    pub fn time(&mut self, trip: Duration) {
+        let trip = trip.min(LONGEST);
+        if !std::mem::replace(&mut self.is_timed, true) {
+            self.round_trip = trip;
+            self.usual_trip = trip + JITTER;
+            self.idle_trip = trip + JITTER;
+        }
+        self.round_trip = self.round_trip.min(trip);
+        self.usual_trip = (self.usual_trip * 7 + trip) / 8;
+        self.idle_trip = self.idle_trip.min(self.usual_trip).min(self.round_trip + JITTER);
+    }
+
+    /// Call while nothing is queued. The next round trip then replaces what is known, since links may have changed.
+    pub fn time_afresh(&mut self) {
+        self.is_timed = false;
+    }
+
+    /// The time over which rates are averaged.
+    pub fn span(&self) -> Duration {
+        SHORTEST_AVERAGE.max(self.round_trip * TRIPS_AVERAGED)
+    }
+
+    /// So many symbols have arrived or been lost.
+    pub fn count_carried(&mut self, now: Time, symbols: usize) {
+        self.rate.add(now, symbols, self.span());
+    }
+
+    /// How many symbols are in flight without waiting anywhere.
+    pub fn holds(&self) -> f64 {
+        self.rate.within(self.idle_trip)
+    }
+
+    /// When the next symbol may go, if a `budget` of them is spread over a round trip. On a fast link it would overflow the
+    /// radio's queue if it went at once.
+    pub fn ready_at(&self, now: Time, budget: f64) -> Time {
+        let burst = SHORTEST_BURST.max(self.idle_trip.div_f64(budget) * BURST);
+        let ahead = self.spread_until - now;
+        if ahead > burst { now + (ahead - burst * 3 / 4) } else { now }
+    }
+
+    pub fn count_symbol(&mut self, now: Time, budget: f64) {
+        self.spread_until = self.spread_until.max(now) + self.idle_trip.div_f64(budget);
+    }
+}
