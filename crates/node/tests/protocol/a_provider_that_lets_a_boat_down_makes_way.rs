@@ -83,7 +83,7 @@ fn but_a_slow_provider_is_kept_while_there_is_no_other_and_the_log_says_so_once(
         bench.receive(HONEST, Body::Symbol(chunk, symbol));
         (0..10).for_each(|_| bench.wait(0.1));
     }
-    assert!(taken >= 4, "it was taken up {taken} times");
+    assert!(taken >= 25, "the chunk was on order after {taken} offers of 30");
     let is_warning =
         |it: &&Event| matches!(it, Event::SlowerThanRate { boat: HONEST, measured_bps: 9000..14_000, .. });
     assert_eq!(bench.events.iter().filter(is_warning).count(), 1, "{:?}", bench.events);

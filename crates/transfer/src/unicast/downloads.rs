@@ -91,7 +91,6 @@ impl Downloads {
 
     pub fn consider(&mut self, cx: &mut Context, provider: BoatId, offer: &Offer) {
         let at = self.open(cx.now, provider, offer.stream);
-        let before = self.active[at].orders.len();
         if cx.chunks.wanted().contains(&offer.stream)
             && self.has_place(cx, at)
             && self.promises.is_clean(cx.now, provider)
@@ -99,16 +98,8 @@ impl Downloads {
         {
             self.order(cx, at, offer);
         }
-        let download = &mut self.active[at];
-        download.echo = Some(offer.stamp);
-        let has_ordered = download.orders.len() > before;
-        if has_ordered || !download.has_begun {
-            let receipt = self.tell(cx, at);
-            if has_ordered && before == 0 {
-                // A later receipt covers for a lost one. Nothing covers for the first, so it goes twice.
-                send(cx, provider, &[receipt]);
-            }
-        }
+        self.active[at].echo = Some(offer.stamp);
+        self.active[at].receipt_at = cx.now;
     }
 
     fn has_place(&self, cx: &Context, at: usize) -> bool {
@@ -148,22 +139,23 @@ impl Downloads {
         }
     }
 
-    /// Sends a receipt, and returns it. One with no orders ends the feed.
-    fn tell(&mut self, cx: &mut Context, at: usize) -> Message {
+    /// Sends a receipt. One with no orders ends the feed.
+    fn tell(&mut self, cx: &mut Context, at: usize) {
         self.serial = self.serial.wrapping_add(1);
         let receipt = self.active[at].receipt(cx, &self.config, self.serial);
         let Download { provider, stream, has_begun, .. } = self.active[at];
-        let is_first_or_last = if has_begun { receipt.orders.is_empty() } else { receipt.echo.is_some() };
-        if receipt.orders.is_empty() {
+        let (is_first, is_last) = (!has_begun && receipt.echo.is_some(), receipt.orders.is_empty());
+        let mut messages = vec![Message::Receipt(receipt)];
+        if is_last {
             self.active.remove(at);
+        } else if is_first {
+            // A later receipt covers for a lost one. Nothing covers for the first, so it goes twice.
+            send(cx, provider, &messages);
         }
-        let receipt = Message::Receipt(receipt);
-        if is_first_or_last || cx.rng.u8(..RECEIPTS_PER_NEEDS) == 0 {
-            send(cx, provider, &[self.needs(cx, stream, Some(provider)), receipt.clone()]);
-        } else {
-            send(cx, provider, std::slice::from_ref(&receipt));
+        if is_first || is_last && has_begun || cx.rng.u8(..RECEIPTS_PER_NEEDS) == 0 {
+            messages.insert(0, self.needs(cx, stream, Some(provider)));
         }
-        receipt
+        send(cx, provider, &messages);
     }
 
     /// A provider that has not heard that its feed is over is told again.

@@ -3,13 +3,12 @@
 //! The places go to the boats with the greatest [lag](super::needs::Needs::lag). So a boat in a strait spends its radio on the
 //! island beyond, and a crowd's only way out gives all of it to the relay that depends on it.
 
-use std::time::Duration;
-
 use driftnet_base::{BoatId, MAX_DATAGRAM, StreamId, Time, millis};
 
 use super::{
     Config, MAX_ORDERS, Offer,
     needs::Needs,
+    pipe::Pipe,
     stamp,
     upload::Upload,
     uploads::{MAX_UPLOADS, Uploads},
@@ -94,16 +93,16 @@ impl Offers {
     }
 
     /// How many symbols a feed should have left to send, to last until the answer to an offer.
-    fn lead(&self, usual_trip: Duration, Upload { window, .. }: &Upload) -> usize {
-        let per_trip = window.rate.within(usual_trip).max(window.in_flight() as f64);
-        (per_trip.max(self.config.window_symbols) * self.config.lead) as usize
+    fn lead(&self, pipe: &Pipe, Upload { window, .. }: &Upload) -> usize {
+        let per_trip = window.rate.within(pipe.usual_trip).max(window.in_flight() as f64);
+        (per_trip.max(pipe.first_window(&self.config)) * self.config.lead) as usize
     }
 
     /// An offer may have been lost, so it is made again with each receipt until it is answered.
     fn runs_short(&self, now: Time, Uploads { pipe, .. }: &Uploads, upload: &Upload) -> bool {
         let is_awaited =
             upload.offered_at.is_some_and(|at| now < at + pipe.round_trip / 2 || upload.heard_at <= at);
-        upload.orders() > 0 && !is_awaited && upload.unsent() < self.lead(pipe.usual_trip, upload)
+        upload.orders() > 0 && !is_awaited && upload.unsent() < self.lead(pipe, upload)
     }
 
     fn may_begin(&self, cx: &Context, uploads: &Uploads) -> bool {
@@ -162,7 +161,7 @@ impl Offers {
         let others = active.iter().filter(|it| it.stream == stream && it.to != to);
         let proposed = Vec::from_iter(others.flat_map(|it| it.proposed.iter().copied()));
         let upload = &mut active[at];
-        let lead = self.lead(pipe.usual_trip, upload) * 3 / 2;
+        let lead = self.lead(pipe, upload) * 3 / 2;
         let count =
             lead.saturating_sub(upload.unsent()).div_ceil(chunk_size(cx, stream)).clamp(1, MAX_ORDERS);
         let chunks = needs.offer(

@@ -7,7 +7,11 @@ use std::time::Duration;
 
 use driftnet_base::{Time, millis};
 
-use super::{round_trip::LONGEST, window::Meter};
+use super::{
+    Config,
+    round_trip::{LONGEST, excess},
+    window::Meter,
+};
 
 /// An idle link's usual round trip is at most this much longer than its shortest.
 pub(super) const JITTER: Duration = millis(10);
@@ -45,6 +49,12 @@ impl Pipe {
     /// Call while nothing is queued. The next round trip then replaces what is known, since links may have changed.
     pub fn time_afresh(&mut self) {
         self.is_timed = false;
+    }
+
+    /// How many symbols a feed may have in flight before any receipt has come. Over a very long trip, a window that had to grow
+    /// would take minutes to.
+    pub fn first_window(&self, config: &Config) -> f64 {
+        config.queue_symbols.min(config.window_symbols * (1.0 + excess(self.round_trip).as_secs_f64()))
     }
 
     /// The time over which rates are averaged.

@@ -86,8 +86,8 @@ impl Uploads {
         let mut is_spent = [false; MAX_UPLOADS];
         loop {
             let is_due = |it: &Upload| {
-                let most =
-                    config.window_symbols + it.window.rate.within(pipe.round_trip + millis(config.window_ms));
+                let most = pipe.first_window(config)
+                    + it.window.rate.within(pipe.round_trip + millis(config.window_ms));
                 let in_flight = it.window.in_flight();
                 now >= it.probe_at(patience)
                     || it.unsent() > 0
