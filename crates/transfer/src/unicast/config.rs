@@ -3,11 +3,11 @@
 tuning! {
     /// The feeds of one stream that a station provides at once. With fewer, its radio often finds every receiver busy with
     /// another sender. With more, each chunk takes longer to become someone else's to give (journal 132).
-    uploads: f64 = 4.0,
+    uploads: f64 = 5.0,
     /// The feeds of one stream that a boat takes at once. With more, some boats take what others need (journal 132).
-    downloads: usize = 4,
+    downloads: usize = 5,
     /// A feed with at most this many symbols on order is about to end, and leaves room for another (journal 11).
-    tail_symbols: usize = 6,
+    tail_symbols: usize = 3,
 
     /// An unanswered offer keeps its place for a round trip and this long (journal 132).
     offer_slack_ms: u64 = 200,
@@ -19,7 +19,7 @@ tuning! {
     offer_share: f64 = 0.05,
     /// A free place goes to the neediest of this many boats, drawn at random. Were all compared, every provider would
     /// pick the same one (journal 11).
-    boats_compared: usize = 8,
+    boats_compared: usize = 12,
     /// A boat is far behind another if its lag is twice as great, and this much more. It then takes the other's place (journal 133).
     far_behind_chunks: usize = 6,
     /// An offer names at least this many chunks, since others may just have sent the receiver some of them (journal 11).
@@ -36,9 +36,9 @@ tuning! {
     window_ms: u64 = 300,
     /// All feeds together have at most this many in flight beyond a round trip's worth, and a few more for each feed. That
     /// must fit in the radio's queue, or it would drop a rollback (journal 134).
-    queue_symbols: f64 = 44.0,
+    queue_symbols: f64 = 42.0,
     /// The next chunk is offered when a feed has fewer symbols left to send than this many times those in flight (journal 132).
-    lead: f64 = 1.2,
+    lead: f64 = 1.4,
     /// A relay whose receipts come late rests for so many airtimes in each beat (journal 135).
     rest_airtimes: f64 = 3.0,
     beat_airtimes: f64 = 32.0,

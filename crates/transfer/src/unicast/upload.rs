@@ -11,6 +11,7 @@ use crate::{Code, Context, SymbolId};
 
 /// A receipt that is further behind the last than this comes from a receiver that has restarted.
 const MOST_OVERTAKEN: u16 = 255;
+const PREPARED: usize = 6;
 
 pub(super) struct Upload {
     pub to: BoatId,
@@ -112,7 +113,6 @@ impl Upload {
             } else if self.jobs.len() < MAX_ORDERS && was_offered(chunk) {
                 note!(cx, "upload", "", to = self.to.0, chunk = chunk);
                 let (next, ends_at) = (first % code.length, latest_end(cx, ahead, round_trip));
-                cx.air.prepare(SymbolId::plain(self.stream.chunk(chunk), next));
                 self.jobs.push(Job { chunk, code, next, missing, in_flight: 0, ends_at });
                 self.offered_at = None;
                 self.proposed.clear();
@@ -129,6 +129,13 @@ impl Upload {
             if let Some(job) = self.jobs.iter_mut().find(|job| job.chunk == chunk) {
                 job.in_flight = job.in_flight.saturating_add(1);
             }
+        }
+    }
+
+    /// Has the next few chunks read and encoded. More would be pushed out of the node's cache before their turn.
+    pub fn prepare(&self, cx: &mut Context) {
+        for job in self.jobs.iter().filter(|job| job.in_flight == 0).take(PREPARED) {
+            cx.air.prepare(SymbolId::plain(self.stream.chunk(job.chunk), job.next));
         }
     }
 

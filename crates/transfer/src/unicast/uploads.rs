@@ -55,6 +55,7 @@ impl Uploads {
         }
         upload
             .follow(cx, &receipt.orders, self.pipe.round_trip, |chunk| needs.take(from, stream.chunk(chunk)));
+        upload.prepare(cx);
         upload.weigh(cx, needs, &self.config);
         self.send_at = now;
     }
