@@ -95,7 +95,7 @@ impl Offers {
     /// How many symbols a feed should have left to send, to last until the answer to an offer.
     fn lead(&self, pipe: &Pipe, Upload { window, .. }: &Upload) -> usize {
         let per_trip = window.rate.within(pipe.usual_trip).max(window.in_flight() as f64);
-        (per_trip.max(pipe.first_window(&self.config)) * self.config.lead) as usize
+        (per_trip.max(pipe.first_window(&self.config)) * self.config.lead).ceil() as usize
     }
 
     /// An offer may have been lost, so it is made again with each receipt until it is answered.
