@@ -24,10 +24,10 @@ impl Shore {
         }
         self.look_at = self.now + LOOK_EVERY;
         if self.cluster.is_none() && self.stands_by() {
-            self.judging.stop();
+            self.on_each_track(|shore| shore.judging.stop());
             self.repeat_missing_list();
         } else {
-            self.judge();
+            self.on_each_track(Self::judge);
             if self.is_in_charge() {
                 self.call_missing_list();
             }
@@ -36,7 +36,7 @@ impl Shore {
     }
 
     pub(crate) fn roll_back(&mut self, ticket: Ticket, version: Version, by: Author) -> Result<(), Refusal> {
-        let ledger = self.node.ledger();
+        let ledger = self.node.ledger_of(self.track);
         let record = signing::rollback(self.credentials.key(ledger)?, ledger, version)?;
         self.issue(record, by, ticket);
         Ok(())

@@ -27,7 +27,7 @@ pub fn run(input: &[u8]) {
     let _ = Report::verify_licensed(&REPORT, &statement, ledger.trust());
     let _ = MissingList::verify(&statement, ledger.trust());
     let _ = Question::verify(&statement, ledger.trust());
-    let _ = Voucher::verify(&statement, ledger.trust());
+    let _ = Licence::verify(&statement, ledger.trust());
     let Ok(record) = ledger.trust().verify(statement) else { return };
     if let Content::Release(release) = &record.content {
         for layout in [Part::Delta, Part::Index, Part::Model].map(|part| release.layout(part)) {
@@ -49,9 +49,9 @@ pub fn run(input: &[u8]) {
 /// As docs/wire.md says, with the key that the first byte calls for.
 pub(crate) fn signed(statement: &[u8]) -> Bytes {
     let seed = match statement.first() {
-        Some(3) => 2,
-        Some(4 | 5 | 24 | 20 | 22) => 3,
-        Some(19 | 25) => 101,
+        Some(3 | 41) => 2,
+        Some(4 | 5 | 24 | 20 | 22 | 42 | 43) => 3,
+        Some(19 | 25 | 44) => 101,
         Some(23) => 100,
         _ => 1,
     };
@@ -66,6 +66,7 @@ pub(crate) fn unsigned(statement: &Bytes) -> Bytes {
 pub(crate) fn report() -> Bytes {
     let state = State { running: None, newest: Version(2), held_percent: 0, waiting: None, refused: None };
     let report = Report {
+        track: Default::default(),
         boat: BoatId(1),
         boot: 1,
         serial: 1,
@@ -93,7 +94,7 @@ pub(crate) fn question() -> Bytes {
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    let (trust, id) = (&FLEET.trust, BoatId(1));
+    let trust = &FLEET.trust;
     let changes = [
         Change::Enrol { boats: roster().boats, frame_key: None },
         Change::revoke([BoatId(2)].into(), &roster(), boat_key(BoatId::SHORE).public(), [[7; 32], [8; 32]]),
@@ -102,10 +103,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let records =
         [SECOND.records[0].clone(), FLEET.stage(&SECOND.release, 50.0), FLEET.rollback(&SECOND.release)];
     let records = records.into_iter().chain(changes.map(|change| change.sign(&FLEET.root, trust).unwrap()));
-    let voucher =
-        Voucher { licence: LICENCE.clone(), symbols: Vec::new() }.sign(&boat_key(id), trust.fleet());
     let others = [
-        voucher,
         missing_list(),
         question(),
         LICENCE.clone(),

@@ -43,7 +43,7 @@ impl Leftovers {
 impl Node {
     pub(super) fn clear_leftovers(&mut self) {
         let has_come = |(release, at): &(Release, _)| {
-            *at == Some(Time::NEVER) && self.ledger.releases().contains(&release)
+            *at == Some(Time::NEVER) && self.ledgers.releases().any(|known| known == release)
         };
         while let Some((release, _)) = self.leftovers.0.take(has_come) {
             self.table.add(&mut self.out, &release, 0..release.layout(Part::Delta).chunks());
@@ -51,7 +51,7 @@ impl Node {
         if self.leftovers.0.is_empty() || self.is_publishing() {
             return;
         }
-        let known = self.ledger.releases();
+        let known = Vec::from_iter(self.ledgers.releases());
         self.leftovers.0.retain(|(release, _)| !known.contains(&release));
         for (release, at) in self.leftovers.0.iter_mut() {
             if at.take_if(|at| *at <= self.link.now).is_some() {

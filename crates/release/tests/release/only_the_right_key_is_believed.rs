@@ -1,6 +1,6 @@
 use crate::common::{Fleet, Published, one_file};
 use bytes::Bytes;
-use driftnet_release::*;
+use driftnet_release::{TrackName, *};
 use proptest::prelude::*;
 
 fn fleet() -> (Fleet, Published) {
@@ -70,7 +70,7 @@ fn the_rollout_key_cannot_sign_a_model() {
 #[test]
 fn nobody_can_roll_back_or_replace_the_factory_version() {
     let (fleet, second) = fleet();
-    let rollback = Rollback { version: Version::FACTORY, epoch: Epoch::FIRST };
+    let rollback = Rollback { track: TrackName::DEFAULT, version: Version::FACTORY, epoch: Epoch::FIRST };
     assert!(matches!(rollback.sign(&fleet.rollout_key, &fleet.trust), Err(VerifyError::Invalid(_))));
     let usurper = Manifest { version: Version::FACTORY, ..(*second.release).clone() };
     assert!(matches!(usurper.sign(&fleet.release_key, &fleet.trust), Err(VerifyError::Invalid(_))));
@@ -100,8 +100,10 @@ fn a_voucher_needs_a_key_that_the_root_has_licensed() {
     let signer = |key, root| {
         let licence =
             Licence { station: BoatId(1), key: Secret::from_seed([7; 32]).public() }.sign(root, &fleet.trust);
-        let voucher = Voucher { licence, symbols: Vec::new() }.sign(key, fleet.trust.fleet());
-        Voucher::verify(&voucher, &fleet.trust).ok().map(|(signer, _)| signer)
+        let talk = Talk(Hash::of(b"a voucher"));
+        let licence = Licence::verify(&licence, &fleet.trust).ok()?;
+        let signature = talk.sign(key, fleet.trust.fleet());
+        talk.is_signed(&signature, &licence.key, fleet.trust.fleet()).then_some(licence.station)
     };
     assert_eq!(signer(&key, &fleet.root), Some(BoatId(1)));
     assert_eq!(signer(&other, &fleet.root), None);

@@ -162,6 +162,8 @@ impl From<ClaimState> for u8 {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Delegate {
+    /// The hops from shore for which the subtree was counted.
+    pub hops: u8,
     pub subtree: Subtree,
     /// Neighbours nearer to shore, and perhaps one as far out, which are to be delegates too.
     pub parents: Vec<BoatId>,
@@ -199,7 +201,7 @@ pub struct Schedule {
     pub coordinator: BoatId,
     /// The least time that a beacon takes to arrive.
     pub latency: u32,
-    /// When its lease ends, on its own clock. Of two descriptions, the one that ends later counts.
+    /// When its lease ends at the coordinator, on its own clock. Of two descriptions, the one that ends later counts.
     pub expires: u64,
     pub params: Params,
     /// A change, announced some rounds ahead.

@@ -12,7 +12,7 @@ use std::{
 };
 
 use driftnet_node::{wire::*, *};
-use driftnet_release::*;
+use driftnet_release::{TrackName, *};
 use driftnet_store::*;
 use driftnet_transfer::tdma::{self, Beacon, Params, Schedule};
 use fleet::{Fleet, Published, noise, one_file, overwritten};
@@ -85,7 +85,7 @@ impl Bench {
     }
 
     pub fn resume_suspicion(&mut self, spent: Duration) {
-        self.node.resume_suspicion(spent);
+        self.node.resume_suspicion(TrackName::DEFAULT, spent);
         self.carry_out();
     }
 
@@ -150,7 +150,7 @@ impl Bench {
                 frame_key: FrameKey([0; 32]),
                 radio,
                 strategy: config.build(radio.kind).unwrap(),
-                sample_every,
+                sample_every: sample_every.map(|every| (TrackName::DEFAULT, every)).into_iter().collect(),
                 retention: Retention::BOAT,
                 seed: 1 + shift(),
             },
@@ -275,7 +275,8 @@ impl Bench {
 
     /// Answers the verification that is waiting as a read error would.
     pub fn fail_to_read(&mut self) {
-        let at = self.waiting.iter().position(Job::verifies).expect("a verification is waiting");
+        let at =
+            self.waiting.iter().position(|job| job.verifies().is_some()).expect("a verification is waiting");
         let Job::Verify(release) = self.waiting.remove(at) else { panic!("it is the factory version's") };
         let (error, if_lasting) = (std::io::Error::other("input/output error"), JobError::Damaged.into());
         self.ended.push(Done::Verify(release, Err(JobError::Unreadable { error, if_lasting })));
@@ -310,7 +311,7 @@ impl Bench {
 
     pub fn answer_with(&mut self, answer: Answer) {
         let call = self.call.take().expect("the detector is running a command");
-        self.node.handle_detector(self.now, call.hook, answer);
+        self.node.handle_detector(self.now, TrackName::DEFAULT, call.hook, answer);
         self.carry_out();
     }
 
@@ -359,24 +360,20 @@ impl Bench {
     /// Talk on a channel is signed for its sender, whose licence comes with the first of it. Route adverts get a proof.
     pub fn receive(&mut self, sender: BoatId, mut body: Body) {
         if let Body::Messages(messages) = &mut body
-            && self.radio.kind == RadioKind::Channel
-            && messages.iter().any(|message| matches!(message, Message::Transfer(_)))
+            && !messages.iter().any(|message| matches!(message, Message::Proof(_)))
         {
-            messages.retain(|message| !matches!(message, Message::Signature(_) | Message::Licence(_)));
-            let key = &*NEIGHBOURS_KEY;
-            messages.push(Message::Signature(TalkSignature::sign(messages, key, FLEET.trust.fleet())));
-            if self.licensed.insert(sender.0) {
-                let licence = Licence { station: sender, key: key.public() }.sign(&FLEET.root, &FLEET.trust);
-                messages.push(Message::Licence(TalkLicence::new(licence)));
+            let needs_one = messages.iter().any(|message| matches!(message, Message::Search(_)));
+            if needs_one
+                || self.radio.kind == RadioKind::Channel && messages.iter().any(Message::can_be_signed)
+            {
+                self.proofs += 1;
+                let (key, serial) = (&*NEIGHBOURS_KEY, self.proofs << u16::BITS);
+                let licence = (needs_one || self.licensed.insert(sender.0))
+                    .then(|| Licence { station: sender, key: key.public() }.sign(&FLEET.root, &FLEET.trust));
+                let proof =
+                    Proof::new(messages, serial, key, licence.unwrap_or_default(), FLEET.trust.fleet());
+                messages.push(Message::Proof(proof));
             }
-        }
-        if let Body::Messages(messages) = &mut body
-            && messages.iter().any(|message| matches!(message, Message::Search(_)))
-        {
-            self.proofs += 1;
-            let (key, serial) = (&*NEIGHBOURS_KEY, self.proofs << u16::BITS);
-            let licence = Licence { station: sender, key: key.public() }.sign(&FLEET.root, &FLEET.trust);
-            messages.push(Message::Proof(Proof::new(messages, serial, key, licence, FLEET.trust.fleet())));
         }
         self.receive_as_it_is(sender, body);
     }
@@ -392,8 +389,8 @@ impl Bench {
             match output {
                 Output::Job(job) => self.waiting.push(job),
                 Output::Detector(call) => assert_eq!(self.call.replace(call), None, "one call at a time"),
-                Output::AbortDetector => self.call = None,
-                Output::Event(event) => self.events.push(event),
+                Output::AbortDetector(_) => self.call = None,
+                Output::Event(_, event) => self.events.push(event),
                 Output::Send { to, datagram } => {
                     self.sent.push(datagram.seal());
                     self.addressed.push(to);

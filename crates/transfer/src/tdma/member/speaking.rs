@@ -130,7 +130,15 @@ impl Member {
             .filter(|_| self.since.heard.min(self.since.won) <= DUTY_WAITS);
         let had_claimed = self.election.own.state.is_claimed;
         let offered = if is_reading || self.timing.is_out_of_step(1) { &Plan::default() } else { plan };
-        self.election.decide(Situation { topology, plan: offered, utility, most_jammed, may_claim });
+        let is_being_fed = self.since.fed == 0;
+        self.election.decide(Situation {
+            topology,
+            plan: offered,
+            utility,
+            most_jammed,
+            may_claim,
+            is_being_fed,
+        });
         match (had_claimed, self.election.obstacle) {
             (false, None) => {
                 note!(cx, "claim", "", step = self.election.step, score = self.election.own.score)
@@ -197,13 +205,15 @@ impl Member {
             speakers = topology.speakers().count()
         );
         // Nobody has a volunteer's list beforehand. Without it, senders that are hidden from each other would aim at it at once.
-        let is_volunteer = self.speaks && !topology.role.is_delegate;
-        let list = (is_first_step && is_volunteer).then(|| topology.list());
+        let chance =
+            if topology.role.is_delegate { self.config.introductions } else { f64::from(self.speaks) };
+        let introduces = is_first_step && cx.rng.f64() < chance;
+        let introduction = introduces.then(|| topology.introduction(&self.config, cx.neighbours));
         let guests =
             (!self.guest_needs.is_empty()).then(|| Payload::new(&Message::Guests(self.guest_needs.clone())));
         let mut room = (MAX_DATAGRAM - ROOM_TO_SIGN).saturating_sub(beacon.frame_len());
         let fits = |it: &Payload| room.checked_sub(it.frame_len()).inspect(|&left| room = left).is_some();
-        let others = guests.into_iter().chain(list).filter(fits);
+        let others = guests.into_iter().chain(introduction.into_iter().flatten()).filter(fits);
         cx.air.send(class, None, [beacon].into_iter().chain(others).collect());
     }
 
