@@ -43,6 +43,8 @@ pub(crate) struct Link {
     pub egress: Egress,
     /// When this station last gained a manifest, or a verified chunk.
     pub gained_at: Option<Time>,
+    /// Whether it is trying to fetch any chunk.
+    pub lacks_chunks: bool,
     /// The last position that this station was told, and when.
     pub fix: Option<(Time, Position)>,
     sweep_at: Time,
@@ -59,6 +61,7 @@ impl Link {
             neighbours: Neighbours::new(id),
             egress: Egress::new(now, radio, sealer, prover, rng.fork()),
             gained_at: None,
+            lacks_chunks: false,
             fix: None,
             rng,
             sweep_at: now,
