@@ -1,11 +1,14 @@
 #!/usr/bin/env python3
 """Draws a large fleet with one shore or four, and plays a scenario of scenarios/large on it.
 
-With one shore the fleet fills half a disc, with shore in the middle of the straight edge. With four it fills a square,
-with a shore at each corner. The script prints the reports' air in each minute, the run's summary and its cost.
+With one shore the fleet fills half a disc, with shore in the middle of the straight edge. With four it
+fills a square, with a shore at each corner. The script prints the reports' air in each minute, the run's
+summary and its cost.
 """
 
 import argparse
+import csv
+import json
 import math
 import random
 import resource
@@ -67,7 +70,7 @@ def fleet_of_depth(boats: int, shores: int, hops: int, seed: int) -> list[Point]
 
 def write(points: list[Point], shores: int, path: Path) -> None:
     names = ["shore", *(f"shore{n + 1}" for n in range(1, shores))]
-    rows = [f"{name},{x},{y},shore\n" for name, (x, y) in zip(names, points)]
+    rows = [f"{name},{x},{y},shore\n" for name, (x, y) in zip(names, points[:shores], strict=True)]
     rows += [f"boat{n:05},{x},{y},sea\n" for n, (x, y) in enumerate(points[shores:], 1)]
     path.write_text("name,x,y,group\n" + "".join(rows))
 
@@ -90,11 +93,16 @@ def main() -> None:
     write(fleet_of_depth(args.boats, args.shores, args.hops, args.seed), args.shores, positions)
     command = [args.lab, "sim", STORIES / f"{args.story}.toml", f"--seed={args.seed}", f"--talk={talk}"]
     command += [f"--set=fleet.positions={positions}", f"--set=radio.kind={args.radio}", *for_the_lab]
+    report = args.out / f"{name}.json"
+    command += [f"--report={report}"]
     began = time.monotonic()
     run = subprocess.run(command, stdout=subprocess.PIPE, text=True)
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
     if talk.exists():
-        print(talk.read_text(), end="")
+        with talk.open() as rows:
+            print("% of the air at a shore:", *(row["percent_at_a_shore"] for row in csv.DictReader(rows)))
+    if report.exists() and report.stat().st_size:
+        print({key: value for key, value in json.loads(report.read_text()).items() if key.startswith("roll")})
     print(f"{name}: {run.stdout}", end="")
     print(
         f"cost: {time.monotonic() - began:.0f} s, {usage.ru_utime + usage.ru_stime:.0f} core seconds,"
