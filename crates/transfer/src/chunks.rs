@@ -13,6 +13,11 @@ pub trait Chunks {
     /// The streams to ask for now, most urgent first. Each has a chunk that is wanted.
     fn wanted(&self) -> &[StreamId];
 
+    /// How many chunks are wanted of all deltas, including those that are not being asked for yet.
+    fn backlog(&self) -> usize {
+        0
+    }
+
     /// False until the node has compared records with its neighbours. Nothing may be offered before that.
     fn is_serving(&self) -> bool;
 

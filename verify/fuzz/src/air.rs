@@ -146,6 +146,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         tdma::Message::OnTime { sender: us, slot: 4 }.into(),
         tdma::Message::Pause.into(),
         tdma::Message::Guests(vec![tdma::GuestNeeds {
+            queued: 20,
             stream,
             can_wait: false,
             needs: Needs { chunks: all.clone(), partial: vec![(1, 9)] },

@@ -89,6 +89,10 @@ impl transfer::Chunks for TableAt<'_> {
         self.0.priority.streams()
     }
 
+    fn backlog(&self) -> usize {
+        self.0.streams.values().filter(|it| it.state.is_delta).map(|it| it.state.want.len()).sum()
+    }
+
     fn is_serving(&self) -> bool {
         self.0.is_serving
     }

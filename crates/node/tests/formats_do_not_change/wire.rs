@@ -141,8 +141,13 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("pause", tdma::Message::Pause.into()),
         (
             "guests",
-            tdma::Message::Guests(vec![GuestNeeds { stream: STREAM, can_wait: true, needs: beacon().needs }])
-                .into(),
+            tdma::Message::Guests(vec![GuestNeeds {
+                stream: STREAM,
+                can_wait: true,
+                needs: beacon().needs,
+                queued: 300,
+            }])
+            .into(),
         ),
         (
             "proof",

@@ -18,7 +18,12 @@ const ROOM: usize = 1024;
 /// The weights of a guest's listeners span this many factors of e. A model's lie just below the host's, since a boat that
 /// needs one is furthest behind. A delta's lie below those, and one that can wait is a whole span lower again.
 const MODEL_SPAN: f64 = 4.0;
-const DELTA_SPAN: f64 = 12.0;
+const DELTA_SPAN: f64 = 90.0;
+/// A delta's listener weighs by all the chunks that it lacks of any delta, up to this many. Otherwise a boat that had just
+/// begun the next delta would outbid all who were still finishing this one.
+const LONGEST_BACKLOG: u16 = 128;
+/// However few listeners a plan suits, it counts as suiting this share of them, and so stays near its span.
+const LEAST_SUITED: f64 = 0.05;
 
 /// By stream, and by whether it can wait. Only streams that this boat knows are here, and only its peers listen.
 #[derive(Default)]
@@ -37,7 +42,8 @@ pub(super) fn needs(cx: &Context, arrivals: &Arrivals, timing: &Timing) -> Vec<G
     let predict = |&id: &StreamId| {
         let stream = cx.chunks.stream(id).filter(|it| id != timing.schedule.stream && it.can_be_a_guest())?;
         let needs = Prediction::new(cx, arrivals, timing, id, stream.layout.usual.needed).needs;
-        Some(GuestNeeds { stream: id, can_wait: stream.can_wait, needs })
+        let queued = cx.chunks.backlog().saturating_sub(stream.want.len()).try_into().unwrap_or(u16::MAX);
+        Some(GuestNeeds { stream: id, can_wait: stream.can_wait, needs, queued })
     };
     let mut room = ROOM;
     let fits = |GuestNeeds { needs, .. }: &GuestNeeds| {
@@ -53,10 +59,11 @@ impl Guests {
         peer.wants_a_guest = !named.is_empty();
         let listeners = self.0.values_mut().flat_map(|guest| &mut guest.listeners);
         listeners.filter(|it| it.id == peer.id).for_each(|listener| listener.needs = Needs::default());
-        for &GuestNeeds { stream: id, can_wait, ref needs } in named.iter().take(MOST_NAMED) {
+        for &GuestNeeds { stream: id, can_wait, ref needs, queued } in named.iter().take(MOST_NAMED) {
             let Some(stream) = cx.chunks.stream(id).filter(|it| it.can_be_a_guest()) else { continue };
             let guest = self.0.entry((id, can_wait)).or_insert_with(|| Guest::new(host, stream, can_wait));
-            if guest.hear(peer, needs) > 0.0 && needs.chunks.count_common(&stream.have) > 0 {
+            let queued = if stream.is_delta { queued.min(LONGEST_BACKLOG - stream.layout.chunks) } else { 0 };
+            if guest.hear(peer, needs, queued) > 0.0 && needs.chunks.count_common(&stream.have) > 0 {
                 break;
             }
         }
@@ -75,7 +82,8 @@ impl Guests {
             let have = Prediction::new(cx, arrivals, timing, id, guest.utility.symbols).have;
             let have = slow_disk.allows(id, &have);
             let plan = Plan::new(&guest.listeners, &have, timing.round.slots, &guest.utility);
-            let gain = |peer: &Peer| guest.place(peer.id).map_or(0.0, |at| plan.gains[at] * guest.scale);
+            let scale = guest.scale * guest.tidiness(&plan, timing.round.slots);
+            let gain = |peer: &Peer| guest.place(peer.id).map_or(0.0, |at| plan.gains[at] * scale);
             Plan { guest: Some(id), gains: topology.peers.iter().map(gain).collect(), ..plan }
         });
         plans.max_by(|a, b| a.total().total_cmp(&b.total()))
@@ -122,7 +130,11 @@ impl Guest {
     fn new(host: &Utility, stream: &Stream, can_wait: bool) -> Self {
         let (chunks, symbols) = (f64::from(stream.layout.chunks), f64::from(stream.layout.usual.needed));
         let config = Config {
-            lag: host.config.lag.min(if stream.is_delta { DELTA_SPAN } else { MODEL_SPAN } / chunks),
+            lag: host.config.lag.min(if stream.is_delta {
+                DELTA_SPAN / f64::from(LONGEST_BACKLOG)
+            } else {
+                MODEL_SPAN / chunks
+            }),
             xor_coding: host.config.xor_coding && stream.is_delta,
             ..host.config
         };
@@ -135,18 +147,26 @@ impl Guest {
         Self { utility, scale, listeners: Vec::new() }
     }
 
+    /// Favours a plan that suits all of the listeners, as the election does for the host.
+    fn tidiness(&self, plan: &Plan, slots: u32) -> f64 {
+        let weight: f64 =
+            self.listeners.iter().filter(|it| !it.needs.chunks.is_empty()).map(|it| it.weight).sum();
+        (plan.total() / weight / f64::from(slots)).max(LEAST_SUITED).powf(self.utility.config.tidiness)
+    }
+
     fn place(&self, boat: BoatId) -> Result<usize, usize> {
         self.listeners.binary_search_by_key(&boat, |listener| listener.id)
     }
 
     /// Returns the peer's weight as a listener.
-    fn hear(&mut self, peer: &Peer, needs: &Needs) -> f64 {
+    fn hear(&mut self, peer: &Peer, needs: &Needs, queued: u16) -> f64 {
         let at = self.place(peer.id).unwrap_or_else(|at| {
             self.listeners.insert(at, Peer::new(peer.id));
             at
         });
         let (listener, delivery) = (&mut self.listeners[at], peer.delivery.this_round().unwrap_or_default());
         (listener.subtree, listener.unproven) = (peer.subtree, peer.unproven);
+        listener.queued = queued;
         let beacon =
             Beacon { needs: needs.clone(), is_delegate: peer.is_delegate, delivery, ..Beacon::default() };
         listener.hear(&beacon, &self.utility);

@@ -117,6 +117,8 @@ pub struct GuestNeeds {
     /// No boat is known to be waiting for it.
     pub can_wait: bool,
     pub needs: Needs,
+    /// The chunks that the sender lacks of all other deltas.
+    pub queued: u16,
 }
 
 /// A bid for the next round.

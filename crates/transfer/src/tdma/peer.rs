@@ -28,6 +28,8 @@ pub(super) struct Peer {
     pub needs: Needs,
     pub weight: f64,
     pub wants_a_guest: bool,
+    /// The chunks that it lacks of other deltas. They count towards its weight, unless it is deaf.
+    pub queued: u16,
     /// Its score in this election.
     pub bid: u16,
     /// Rounds since its last beacon.
@@ -56,6 +58,7 @@ impl Peer {
             needs: Needs::default(),
             weight: 0.0,
             wants_a_guest: false,
+            queued: 0,
             bid: 0,
             silent: 0,
             is_presumed: false,
@@ -211,7 +214,7 @@ impl Peer {
         } else if self.is_deaf(utility) {
             importance * DEAF_WEIGHT * utility.weight(lack.min(utility.own_lack + 1.0))
         } else {
-            importance * utility.weight(lack)
+            importance * utility.weight(lack + f64::from(self.queued))
         };
     }
 }
