@@ -42,8 +42,7 @@ pub(super) fn needs(cx: &Context, arrivals: &Arrivals, timing: &Timing) -> Vec<G
     let predict = |&id: &StreamId| {
         let stream = cx.chunks.stream(id).filter(|it| id != timing.schedule.stream && it.can_be_a_guest())?;
         let needs = Prediction::new(cx, arrivals, timing, id, stream.layout.usual.needed).needs;
-        let queued = cx.chunks.backlog().saturating_sub(stream.want.len()).try_into().unwrap_or(u16::MAX);
-        Some(GuestNeeds { stream: id, can_wait: stream.can_wait, needs, queued })
+        Some(GuestNeeds { stream: id, can_wait: stream.can_wait, needs, queued: own_queued(cx, stream) })
     };
     let mut room = ROOM;
     let fits = |GuestNeeds { needs, .. }: &GuestNeeds| {
@@ -51,6 +50,15 @@ pub(super) fn needs(cx: &Context, arrivals: &Arrivals, timing: &Timing) -> Vec<G
         size.and_then(|size| room.checked_sub(size)).inspect(|&left| room = left).is_some()
     };
     cx.chunks.wanted().iter().filter_map(predict).filter(fits).take(MOST_NAMED).collect()
+}
+
+/// The chunks that this boat lacks of deltas other than this guest.
+fn own_queued(cx: &Context, guest: &Stream) -> u16 {
+    cx.chunks.backlog().saturating_sub(guest.want.len()).min(most_queued(guest).into()) as u16
+}
+
+fn most_queued(guest: &Stream) -> u16 {
+    if guest.is_delta { LONGEST_BACKLOG - guest.layout.chunks } else { 0 }
 }
 
 impl Guests {
@@ -62,8 +70,10 @@ impl Guests {
         for &GuestNeeds { stream: id, can_wait, ref needs, queued } in named.iter().take(MOST_NAMED) {
             let Some(stream) = cx.chunks.stream(id).filter(|it| it.can_be_a_guest()) else { continue };
             let guest = self.0.entry((id, can_wait)).or_insert_with(|| Guest::new(host, stream, can_wait));
-            let queued = if stream.is_delta { queued.min(LONGEST_BACKLOG - stream.layout.chunks) } else { 0 };
-            if guest.hear(peer, needs, queued) > 0.0 && needs.chunks.count_common(&stream.have) > 0 {
+            guest.utility.own_queued = own_queued(cx, stream);
+            if guest.hear(peer, needs, queued.min(most_queued(stream))) > 0.0
+                && needs.chunks.count_common(&stream.have) > 0
+            {
                 break;
             }
         }

@@ -28,7 +28,7 @@ pub(super) struct Peer {
     pub needs: Needs,
     pub weight: f64,
     pub wants_a_guest: bool,
-    /// The chunks that it lacks of other deltas. They count towards its weight, unless it is deaf.
+    /// The chunks that it lacks of other deltas. They count towards its weight.
     pub queued: u16,
     /// Its score in this election.
     pub bid: u16,
@@ -203,7 +203,7 @@ impl Peer {
     }
 
     fn weigh(&mut self, utility: &Utility) {
-        let lack = self.lack(utility).min(self.progress.most_lacked());
+        let lack = self.lack(utility).min(self.progress.most_lacked()) + f64::from(self.queued);
         let importance = if utility.config.subtree_weights { self.importance() } else { 1.0 };
         let importance = importance * if self.delivery.is_out_of_reach() { OUT_OF_REACH } else { 1.0 };
         self.weight = if self.progress.is_greedy(utility) {
@@ -212,9 +212,11 @@ impl Peer {
             // It gets the rounds that nobody else wants. A liar would wipe out a milder verdict with each true gain.
             DEAF_WEIGHT * utility.weight(0.0)
         } else if self.is_deaf(utility) {
-            importance * DEAF_WEIGHT * utility.weight(lack.min(utility.own_lack + 1.0))
+            importance
+                * DEAF_WEIGHT
+                * utility.weight(lack.min(utility.own_lack + f64::from(utility.own_queued) + 1.0))
         } else {
-            importance * utility.weight(lack + f64::from(self.queued))
+            importance * utility.weight(lack)
         };
     }
 }

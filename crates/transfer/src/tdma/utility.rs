@@ -23,12 +23,23 @@ pub(super) struct Utility {
     /// The chunks that this boat lacks, and those that it lacked when it joined the schedule.
     pub own_lack: f64,
     pub first_lack: f64,
+    /// For a guest: the chunks that this boat lacks of other deltas.
+    pub own_queued: u16,
 }
 
 impl Utility {
     pub fn new(now: Time, config: Config, stream: &Stream, params: Params) -> Self {
         let (layout, lack) = (stream.layout, stream.want.len() as f64);
-        Self { config, now, layout, symbols: layout.usual.needed, params, own_lack: lack, first_lack: lack }
+        Self {
+            config,
+            now,
+            layout,
+            symbols: layout.usual.needed,
+            params,
+            own_lack: lack,
+            first_lack: lack,
+            own_queued: 0,
+        }
     }
 
     pub fn begin_round(&mut self, now: Time, stream: &Stream, timing: &Timing) {
