@@ -5,7 +5,10 @@ use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 use driftnet_base::{backoff, seconds};
 use driftnet_release::{BoatId, MissingList, Page, Public, Report, Roster, Stamp, role};
 
-use crate::{Heard, ReportTable, Shore, second_shore::REMIND_EVERY};
+use crate::{
+    Heard, ReportTable, Shore,
+    second_shore::{LEADER, REMIND_EVERY},
+};
 use driftnet_node::{HEARTBEAT, Time};
 
 /// The least time between missing-report lists, however fast the news comes. One costs a neighbourhood about 40 ms of air.
@@ -28,32 +31,18 @@ pub(crate) struct MissingLists {
     key: Option<Public<role::Rollout>>,
     called_at: Time,
     repeat: Duration,
-    quiet_until: Time,
     /// While another shore leads: the clock in its latest list, and when that was heard.
     leaders_clock: (u32, Time),
 }
 
 impl MissingLists {
     pub fn new(now: Time) -> Self {
-        Self {
-            last: None,
-            key: None,
-            called_at: now,
-            quiet_until: now,
-            repeat: FIRST_REPEAT,
-            leaders_clock: (0, now),
-        }
+        Self { last: None, key: None, called_at: now, repeat: FIRST_REPEAT, leaders_clock: (0, now) }
     }
 
     /// Has the next list signed at once.
     pub fn begin_again(&mut self) {
         self.last = None;
-    }
-
-    /// Counts another shore's list as this shore's last, and gives the boats time to answer it before it is replaced.
-    pub fn give_way_to(&mut self, now: Time, list: MissingList) {
-        self.last = Some(list);
-        self.quiet_until = now + SOONEST / 2;
     }
 
     pub fn stamp(&self) -> Stamp {
@@ -64,7 +53,8 @@ impl MissingLists {
 impl Shore {
     /// Finds out whether another shore is running. Returns whether this one stands by for it.
     pub(crate) fn stands_by(&mut self) -> bool {
-        self.second_shore.review(self.now, self.node.latest_list().0, self.state.newest_ordered());
+        let rank = if self.leads() { LEADER } else { self.state.newest_ordered() };
+        self.second_shore.review(self.now, self.node.latest_list().0, rank);
         self.node.stand_by(self.second_shore.leads());
         self.second_shore.leads()
     }
@@ -94,17 +84,21 @@ impl Shore {
     pub(crate) fn call_missing_list(&mut self) {
         let (ledger, (_, at_sea)) = (self.node.ledger(), self.node.latest_list());
         let Ok(key) = self.credentials.key(ledger) else { return self.ask_which_starts_run() };
-        let (clock, is_wanted) = (self.verdict_clock().0, self.judging.wanted().next().is_some());
-        let lists = &mut self.missing_lists;
+        let mut judgings = self.other_tracks.values().map(|track| &track.judging).chain([&self.judging]);
+        let (clock, is_wanted) = (self.verdict_clock().0, judgings.any(|it| it.wanted().next().is_some()));
+        let lists = &self.missing_lists;
         // After a start, the boats hold a missing-report list of an earlier boot, and heed only a higher number.
         let standing = lists.last.as_ref().filter(|last| last.stamp == at_sea);
         let waited = self.now - lists.called_at;
-        if standing.is_some() && (waited < SOONEST || self.now < lists.quiet_until) {
+        if standing.is_some() && waited < SOONEST {
             return;
         }
         let roster = self.credentials.roster(ledger);
         let mut list = draw_up(&roster, &self.reports, self.judging.wanted().collect(), self.now);
+        self.add_other_tracks(&mut list);
         (list.signer, list.clock) = (self.second_shore.signer(), clock);
+        list.boats_per_shore =
+            (roster.boats.len() / self.cluster.as_ref().map_or(1, |it| it.shores())) as u16;
         let pages = pages_in_turn(&roster, lists.last.as_ref());
         let changed = pages.iter().find(|&&page| standing.is_none_or(|last| !last.agrees_on(page, &list)));
         list.page = changed.or(pages.first()).copied().unwrap_or_default();
@@ -112,11 +106,12 @@ impl Shore {
             changed.is_none() && (&last.polled, last.signer) == (&list.polled, list.signer)
         };
         let is_urgent = self.reports.suspects_a_clone() || is_wanted && waited >= REPEAT_FOR_A_VERDICT;
-        lists.repeat = match standing.filter(|_| !is_urgent) {
+        self.missing_lists.repeat = match standing.filter(|_| !is_urgent) {
             Some(last) if is_repeat(last) && waited < lists.repeat => return,
             Some(last) if is_repeat(last) => backoff(lists.repeat, 1, HEARTBEAT),
             _ => FIRST_REPEAT,
         };
+        let lists = &mut self.missing_lists;
         // After a rotation any number would do. But a late report that names an old list must not pass for a new one.
         let own = Some(lists.stamp().number).filter(|&number| number < USED_UP).unwrap_or(0);
         let number = at_sea.number.max(own).saturating_add(1);
@@ -129,6 +124,19 @@ impl Shore {
         self.node.flood_list(&list.sign(key, self.node.ledger().trust()));
         self.reports.note_stamp(self.now, list.stamp);
         (lists.last, lists.called_at) = (Some(list.after(lists.last.as_ref())), self.now);
+    }
+
+    /// One list serves all tracks, so it names a boat if any track would.
+    fn add_other_tracks(&self, list: &mut MissingList) {
+        let mut polls: Vec<_> = list.polled.drain(..).enumerate().collect();
+        for (roster, track) in self.other_tracks() {
+            let its = draw_up(&roster, &track.reports, track.judging.wanted().collect(), self.now);
+            list.unhealthy.add(&its.unhealthy);
+            list.awaited.add(&its.awaited);
+            polls.extend(its.polled.into_iter().enumerate());
+        }
+        polls.sort_by_key(|&(rank, _)| rank);
+        list.polled = polls.into_iter().map(|(_, boat)| boat).take(MOST_POLLED).collect();
     }
 }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use driftnet_node::wire::*;
 use driftnet_release::{
+    TrackName,
     verdict::{Clock, Lots, Plan, Runs},
     *,
 };
@@ -56,7 +57,7 @@ impl Boat {
             self.on_second += u32::from(self.running() == Some(2));
             let is_on_second = self.bench.holds(driftnet_store::CURRENT, &self.second);
             let score = Some(("score", self.scores[usize::from(is_on_second)])).filter(|it| !it.1.is_nan());
-            self.bench.node.handle_sample(self.bench.now, score.as_slice());
+            self.bench.node.handle_sample(self.bench.now, TrackName::DEFAULT, score.as_slice());
             for message in self.bench.take_said() {
                 let Message::Reports(Batch { number, envelopes, .. }) = message else { continue };
                 let taken = Message::Taken { from: BoatId(1), number, count: envelopes.len() as u8 };
@@ -190,9 +191,19 @@ fn unreadable_output_counts_against_a_version_only_if_it_was_readable_before() {
 fn three_hundred_canaries_keep_their_priority_and_a_quarter_of_the_fleet_has_none() {
     for (percent, is_urgent) in [(3.0, true), (25.0, false)] {
         let mut boat = Boat::new([0.9, 0.9]);
+        // Until a staged boat has named a list of shore's, its reports are urgent in a stage of any size.
+        let list = MissingList { stamp: Stamp { number: 1, shore_boot: 1 }, ..MissingList::default() };
+        let list = Message::MissingList(list.sign(&FLEET.rollout_key, &FLEET.trust));
+        boat.bench.receive(BoatId::SHORE, Body::Messages(vec![list]));
         boat.stage(|stage| (stage.percent, stage.boats) = (percent, Some(BitSet::full(301))));
-        boat.pass(1500);
-        assert_eq!(boat.reports.last().unwrap().0 == Priority::Urgent, is_urgent, "{percent}");
+        boat.pass(300);
+        boat.reports.clear();
+        boat.pass(1200);
+        assert!(!boat.reports.is_empty());
+        assert!(
+            boat.reports.iter().all(|(priority, _)| (*priority == Priority::Urgent) == is_urgent),
+            "{percent}"
+        );
     }
 }
 
@@ -200,7 +211,7 @@ fn three_hundred_canaries_keep_their_priority_and_a_quarter_of_the_fleet_has_non
 fn a_boat_on_hold_says_so_before_any_stage_includes_it() {
     let mut boat = Boat::new([0.9, 0.9]);
     boat.pass(30);
-    boat.bench.node.hold(boat.bench.now, Duration::from_secs(60)).unwrap();
+    boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, Duration::from_secs(60)).unwrap();
     boat.pass(30);
     assert_eq!(boat.report().runs(Version(2)), Runs::Excused);
     boat.pass(60);
@@ -282,7 +293,7 @@ fn a_hold_puts_off_stepping_back() {
     let mut boat = Boat::new([0.9, 0.5]);
     boat.stage(licensed);
     boat.pass(20);
-    boat.bench.node.hold(boat.bench.now, Duration::from_secs(500)).unwrap();
+    boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, Duration::from_secs(500)).unwrap();
     boat.pass(490);
     assert!(boat.on_second > 500);
     boat.pass(40);

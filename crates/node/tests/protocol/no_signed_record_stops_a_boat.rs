@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use crate::bench::{Bench, FLEET, fleet::Published, publish};
 use driftnet_node::{RadioKind, wire::*};
-use driftnet_release::*;
+use driftnet_release::{TrackName, *};
 use driftnet_store::version_folder;
 use driftnet_transfer::unicast;
 use fastrand::Rng;
@@ -15,7 +15,7 @@ const SEEDS: u64 = 40;
 #[test]
 fn a_rollback_of_number_one_does_not_reach_the_factory_version() {
     let mut bench = Bench::new();
-    let rollback = Rollback { version: Version::FACTORY, epoch: Epoch::FIRST };
+    let rollback = Rollback { track: TrackName::DEFAULT, version: Version::FACTORY, epoch: Epoch::FIRST };
     rollback.sign(&FLEET.rollout_key, &FLEET.trust).iter().for_each(|record| bench.hear(record));
     bench.pass(30);
     assert!(bench.runs(&FLEET.factory));
@@ -34,7 +34,14 @@ fn two_releases_with_one_stream_number_are_kept_apart() {
             bench.receive(
                 BoatId(3),
                 Body::Messages(vec![
-                    unicast::Message::Offer(unicast::Offer { serial: 0, stream, chunks }).into(),
+                    unicast::Message::Offer(unicast::Offer {
+                        stream,
+                        stamp: 0,
+                        beat: 0,
+                        symbols: u16::MAX,
+                        chunks,
+                    })
+                    .into(),
                 ]),
             );
         }
@@ -58,7 +65,7 @@ fn a_withdrawn_release_gives_its_stream_number_up() {
     bench.take_said();
     bench.pass(10);
     let (stream, chunks) = (stream_id(honest.id(), Part::Delta), honest.layout(Part::Delta).all());
-    let needs = unicast::Message::Needs { stream, chunks };
+    let needs = unicast::Message::Needs { stream, chunks, feeds: 0 };
     assert!(bench.take_said().iter().any(|said| said.decode() == Some(&needs)));
 }
 
@@ -97,7 +104,8 @@ fn records_that_contradict_each_other_leave_a_boat_with_a_model() {
                     bench.hear(&stage.sign(&FLEET.rollout_key, &FLEET.trust).unwrap());
                 }
                 6 => {
-                    let rollback = Rollback { version, epoch }.sign(&FLEET.rollout_key, &FLEET.trust);
+                    let rollback = Rollback { track: TrackName::DEFAULT, version, epoch }
+                        .sign(&FLEET.rollout_key, &FLEET.trust);
                     rollback.iter().for_each(|record| bench.hear(record));
                 }
                 _ => bench = bench.restart(),

@@ -15,7 +15,7 @@ use std::{
 use bytes::Bytes;
 use driftnet_base::{Time, seconds};
 use driftnet_node::{
-    Ledger, Node, Notice,
+    Ledgers, Node, Notice,
     wire::{Digest, RecordTag},
 };
 use driftnet_release::{BoatId, Record, Verified};
@@ -102,11 +102,11 @@ impl Backhaul {
         match input {
             Input::Connected(id) => {
                 self.remove(id);
-                if !node.ledger().trust().is_revoked(id) {
+                if !node.ledgers().trust().is_revoked(id) {
                     self.peers.insert(id, Peer::default());
                     self.chunks.add(id);
                     self.out
-                        .send(id, Body::Inventory(node.ledger().records().map(|it| it.id.into()).collect()));
+                        .send(id, Body::Inventory(node.ledgers().records().map(|it| it.id.into()).collect()));
                     self.hello.1 = now;
                 }
             }
@@ -124,12 +124,12 @@ impl Backhaul {
             Body::Hello(standing) => peer.standing = standing.filter(|_| from.is_shore()),
             Body::Inventory(tags) => {
                 peer.records = Some(tags.into_iter().collect());
-                let records = peer.unsent_records(node.ledger()).into_iter().map(Body::Record);
+                let records = peer.unsent_records(node.ledgers()).into_iter().map(Body::Record);
                 records.chain([Body::InStep]).for_each(|body| self.out.send(from, body));
             }
             Body::InStep => node.note_in_step(),
             Body::Record(bytes) => {
-                let Ok(record) = node.ledger().trust().verify(bytes) else { return false };
+                let Ok(record) = node.ledgers().trust().verify(bytes) else { return false };
                 peer.records.iter_mut().for_each(|known| _ = known.insert(record.id.into()));
                 node.hear_record(now, record);
             }
@@ -162,14 +162,16 @@ impl Backhaul {
 
     /// Sends each peer what it lacks, and asks for the chunks that this station lacks.
     pub fn review(&mut self, now: Time, node: &mut Node, standing: Option<Standing>) {
-        let revoked = Vec::from_iter(self.peers().filter(|&id| node.ledger().trust().is_revoked(id)));
+        let revoked = Vec::from_iter(self.peers().filter(|&id| node.ledgers().trust().is_revoked(id)));
         revoked.into_iter().for_each(|id| self.remove(id));
         if self.is_hello_due(now) || standing != self.hello.0 {
             self.peers.keys().for_each(|&id| self.out.send(id, Body::Hello(standing.clone())));
             self.hello = (standing, now + HELLO_EVERY);
         }
         for (&id, peer) in &mut self.peers {
-            peer.unsent_records(node.ledger()).into_iter().for_each(|it| self.out.send(id, Body::Record(it)));
+            peer.unsent_records(node.ledgers())
+                .into_iter()
+                .for_each(|it| self.out.send(id, Body::Record(it)));
             if let Some(list) = node.signed_list().filter(|&list| *list != peer.missing_list) {
                 peer.missing_list = list.clone();
                 self.out.send(id, Body::MissingList(list.clone()));
@@ -186,7 +188,7 @@ impl Backhaul {
 
 impl Peer {
     /// The records that the peer lacks, which count as sent from now on.
-    fn unsent_records(&mut self, ledger: &Ledger) -> Vec<Bytes> {
+    fn unsent_records(&mut self, ledger: &Ledgers) -> Vec<Bytes> {
         let Some(known) = &mut self.records else { return Vec::new() };
         if self.compared_at.replace(fingerprint(ledger)) == Some(fingerprint(ledger)) {
             return Vec::new();
@@ -199,11 +201,11 @@ impl Peer {
 }
 
 /// A value that changes whenever the ledger does. The digest alone covers only recent releases.
-pub(crate) fn fingerprint(ledger: &Ledger) -> (Digest, usize) {
-    (ledger.digest(), ledger.records().len())
+pub(crate) fn fingerprint(ledger: &Ledgers) -> (Digest, usize) {
+    (ledger.digest(), ledger.iter().map(|track| track.records().len()).sum())
 }
 
-/// Every record, beginning with the amendments, which bring the keys that verify the others.
-pub(crate) fn in_verifiable_order(ledger: &Ledger) -> impl Iterator<Item = &Verified<Record>> {
-    ledger.amendments().into_iter().chain(ledger.records().filter(|it| it.content.version().is_some()))
+/// Every record, beginning with the amendments and declarations, which bring the keys that verify the others.
+pub(crate) fn in_verifiable_order(ledger: &Ledgers) -> impl Iterator<Item = &Verified<Record>> {
+    ledger.main().roots_records().into_iter().chain(ledger.records().filter(|it| !it.content.is_roots()))
 }

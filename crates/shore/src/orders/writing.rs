@@ -66,22 +66,22 @@ impl Shore {
         self.state.follow(&self.log, &mut self.revision);
         let Some(entry) = committed else { return };
         self.recovery.handle_committed(&entry);
-        let has_stage = entry.basis.stage.is_some();
-        self.out.event(Event::Audit { entry: Box::new(entry) });
+        let (track, has_stage) = (entry.track, entry.basis.stage.is_some());
+        self.out.event_of(track, Event::Audit { entry: Box::new(entry) });
         if has_stage {
-            self.send_committed_stage();
+            self.on_track(track, Self::send_committed_stage);
         }
     }
 
     /// Sends shore's last stage if the ledger lacks it. A crash can come between the commit and the record's own save.
     /// Returns whether a stage has left.
     pub(crate) fn send_committed_stage(&mut self) -> bool {
-        let Some(bytes) = &self.state.stage_to_send else { return false };
-        if self.desk.stage_sent.as_ref() == Some(bytes) || self.recovery.unsure_since.is_some() {
+        let Some(bytes) = &self.state.track(self.track).stage_to_send else { return false };
+        if self.desk.stage_sent.as_ref() == Some(bytes) || self.recovery.unsure_of(self.track).is_some() {
             return false;
         }
         self.desk.stage_sent = Some(bytes.clone());
-        let ledger = self.node.ledger();
+        let ledger = self.node.ledger_of(self.track);
         let is_live = |it: &Record| it.content.version().is_some_and(|it| ledger.live_release(it).is_ok());
         let record = ledger.trust().verify(bytes.clone()).ok();
         let Some(record) = record.filter(|it| is_live(it) && ledger.record(it.id.into()).is_none()) else {
@@ -119,7 +119,7 @@ impl Shore {
 
     /// For entries that are about no version.
     pub(crate) fn newest_version(&self) -> Version {
-        self.node.ledger().releases()[0].version
+        self.node.ledger_of(self.track).releases()[0].version
     }
 
     pub(crate) fn append(&mut self, expected: Option<Revision>, proposal: Proposal) {
@@ -135,10 +135,16 @@ impl Shore {
 
     fn entry(&self, version: Version, action: AuditAction, ticket: Option<Ticket>) -> Entry {
         let who = ticket.and_then(|ticket| self.desk.callers.get(&ticket).cloned());
-        Entry { who, ..Entry::new(self.clock.unix_s(self.now), version, action) }
+        Entry { who, track: self.track, ..Entry::new(self.clock.unix_s(self.now), version, action) }
     }
 
-    pub(crate) fn entry_for(&self, record: &Record, by: Author, ticket: Option<Ticket>) -> Entry {
+    pub(crate) fn entry_for(&mut self, record: &Record, by: Author, ticket: Option<Ticket>) -> Entry {
+        self.on_track(record.content.track().unwrap_or_default(), |shore| {
+            shore.entry_on_its_track(record, by, ticket)
+        })
+    }
+
+    fn entry_on_its_track(&self, record: &Record, by: Author, ticket: Option<Ticket>) -> Entry {
         let action = match &record.content {
             Content::Release(_) => AuditAction::Published { by },
             Content::Stage(stage) if stage.retry > 0 => {
@@ -147,6 +153,9 @@ impl Shore {
             Content::Stage(stage) => AuditAction::Staged { percent: stage.percent, by },
             Content::Rollback(_) => AuditAction::RolledBack { by },
             Content::Amendment(amendment) => AuditAction::Amended { number: amendment.place + 1, by },
+            Content::Declaration(declared) => {
+                AuditAction::Declared { what: declared.declaration.subject.to_string(), by }
+            }
         };
         let version = record.content.version().unwrap_or_else(|| self.newest_version());
         let mut entry = self.entry(version, action, ticket);

@@ -1,26 +1,37 @@
-//! Transfer on point-to-point links. A boat with time to send offers a needy neighbour a few chunks; the
-//! neighbour takes the one that is scarcest around it, and that one provider sends all of it.
+//! Transfer on point-to-point links. Each station feeds a few neighbours and is fed by a few. A *feed* is a standing flow of
+//! chunks from one provider to one receiver, which orders the next chunk before the last has ended.
 //!
 //! ```text
-//! receiver                         provider
-//!     | --- Needs, now and then ---> |
-//!     | <------ Needs, Offer ------- |
-//!     | ------ Answer, Needs ------> |
-//!     | <--------- symbols --------- |
-//!     | --------- Receipts --------> |    until nothing is missing
+//! receiver                           provider
+//!     | ---- Needs, now and then ----> |
+//!     | <----------- Offer ----------- |
+//!     | ---- Receipt, with orders ---> |
+//!     | <---------- symbols ---------- |
+//!     | ---------- Receipts ---------> |
+//!     | <--- Offer, among symbols ---- |    whenever the orders run short
 //! ```
 //!
-//! The provider moves first, because only it knows when its radio is free and what it has just decoded.
+//! The provider proposes chunks, because only it knows what it has just decoded and what it has sent to others. The receiver
+//! decides, because only it knows what its other providers are sending. So no chunk is sent to a boat twice.
+//!
+//! - Providing: `needs` (who needs what), `offers` (whom to feed), `uploads` and `upload` (what to send), and `window`,
+//!   `pipe` and `beat` (when to send it).
+//! - Receiving: `prompts` (finding providers), `downloads` and `download` (orders and receipts), and `shortfall`.
 
+mod beat;
 mod config;
+mod download;
 mod downloads;
 mod messages;
 mod needs;
 mod offers;
+mod pipe;
 mod prompts;
 mod round_trip;
 mod shortfall;
+mod upload;
 mod uploads;
+mod window;
 
 use std::time::Duration;
 
@@ -28,16 +39,17 @@ use driftnet_base::{BoatId, MAX_DATAGRAM, Time, millis};
 
 pub use self::{
     config::Config,
-    messages::{Message, Offer, Receipt},
+    messages::{Message, Offer, Order, Receipt},
 };
 use self::{
-    downloads::Downloads, needs::Needs, offers::Offers, prompts::Prompts, round_trip::RoundTrip,
+    downloads::Downloads, needs::Needs, offers::Offers, prompts::Prompts, round_trip::excess,
     uploads::Uploads,
 };
 use crate::{Class, Code, Context, Input, Payload, SlowLink, Strategy};
 
 /// Calling out our needs only has to get offers started, so it is background traffic, and at least this far apart.
 const SHORTEST_CALL: Duration = millis(200);
+const SHORTEST_CALL_WHILE_FED: Duration = millis(3000);
 /// A boat that is far behind calls for a few streams at a time.
 const MAX_CALLED: usize = 4;
 
@@ -50,6 +62,9 @@ const LEAST_FOR_A_SYMBOL: Duration = millis(150);
 /// Each round trip makes up for most of the last one's losses, so a chunk seldom takes more than this many.
 const MOST_TRIPS: u32 = 12;
 
+/// The most chunks on order in one feed.
+const MAX_ORDERS: usize = 32;
+
 /// More than any chunk of a 45 MB delta, and a quarter of a block.
 const SYMBOLS_PER_PATIENCE: u16 = 174;
 
@@ -61,7 +76,7 @@ pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
         uploads: Uploads::new(config),
         downloads: Downloads::new(config),
         call_at: Time::default(),
-        prompts: Prompts::default(),
+        prompts: Prompts::new(config),
     })
 }
 
@@ -102,16 +117,17 @@ impl Strategy for Unicast {
         if self.downloads.stranded() || cx.now >= self.call_at {
             self.call(cx);
         }
-        for to in self.prompts.poll(cx, self.downloads.provider()) {
+        if let Some(to) = self.prompts.poll(cx, !self.downloads.is_empty()) {
             for &stream in cx.chunks.wanted().iter().take(MAX_CALLED) {
-                send(cx, to, &[self.downloads.needs(cx, stream)]);
+                send(cx, to, &[self.downloads.needs(cx, stream, Some(to))]);
             }
         }
-        if let Some((to, offer)) = self.offers.poll(cx, &mut self.needs, &self.uploads) {
-            note!(cx, "offer", "", to = to.0);
-            send(cx, to, &[self.downloads.needs(cx, offer.stream), Message::Offer(offer)]);
+        if self.uploads.poll(cx) {
+            self.offers.wake(cx.now);
         }
-        self.uploads.poll(cx, &self.offers.round_trip);
+        for (to, offer) in self.offers.poll(cx, &mut self.needs, &mut self.uploads) {
+            send(cx, to, &[Message::Offer(offer)]);
+        }
     }
 
     fn deadline(&self) -> Time {
@@ -130,24 +146,17 @@ impl Strategy for Unicast {
 impl Unicast {
     fn hear(&mut self, cx: &mut Context, from: BoatId, message: &Message) {
         match message {
-            Message::Needs { stream, chunks } => {
-                self.needs.heard(cx, from, *stream, chunks);
-                self.offers.wake(cx.now);
+            Message::Needs { stream, chunks, feeds } => {
+                self.needs.heard(cx, from, *stream, chunks, *feeds);
+                self.offers.heard(from, *stream);
             }
-            Message::Offer(offer) => self.answer(cx, from, offer),
-            &Message::Answer { offer, receipt } => {
-                let has_room = self.uploads.has_room_for(from);
-                match (self.offers.answered(cx.now, from, offer, receipt.is_some(), has_room), receipt) {
-                    (true, Some(receipt)) => {
-                        note!(cx, "upload", "", to = from.0, chunk = receipt.chunk.number);
-                        self.needs.met(from, receipt.chunk);
-                        self.uploads.begin(cx, from, receipt, &self.offers.round_trip);
-                    }
-                    (true, None) => note!(cx, "not_sent", "offer_declined", to = from.0),
-                    (false, _) => {}
+            Message::Offer(offer) => {
+                if cx.neighbours.is_nearer(from) {
+                    self.uploads.beat.follow(cx.now, offer.beat);
                 }
+                self.downloads.consider(cx, from, offer);
             }
-            Message::Receipt(receipt) => self.uploads.acknowledge(cx.now, from, *receipt),
+            Message::Receipt(receipt) => self.uploads.acknowledge(cx, &mut self.needs, from, receipt),
         }
     }
 
@@ -155,25 +164,14 @@ impl Unicast {
     fn call(&mut self, cx: &mut Context) {
         let mut period = Duration::ZERO;
         for &stream in cx.chunks.wanted().iter().take(MAX_CALLED) {
-            let needs = Payload::new(&self.downloads.needs(cx, stream));
+            let needs = Payload::new(&self.downloads.needs(cx, stream, None));
             period += cx.air.period(Class::Background, needs.frame_len());
             cx.air.send(Class::Control, None, vec![needs]);
         }
-        let period = period.max(SHORTEST_CALL);
+        let period =
+            period.max(if self.downloads.is_empty() { SHORTEST_CALL } else { SHORTEST_CALL_WHILE_FED });
         let is_done = cx.chunks.wanted().is_empty();
         self.call_at = if is_done { Time::NEVER } else { cx.between(period * 3 / 4, period * 5 / 4) };
-        self.prompts.called(cx, period);
-    }
-
-    fn answer(&mut self, cx: &mut Context, provider: BoatId, offer: &Offer) {
-        let receipt = self.downloads.consider(cx, &self.needs, provider, offer);
-        let answer =
-            [Message::Answer { offer: offer.serial, receipt }, self.downloads.needs(cx, offer.stream)];
-        if receipt.is_some() {
-            // A later receipt covers for a lost one. Nothing covers for the first, so it goes twice.
-            send(cx, provider, &answer[..1]);
-        }
-        send(cx, provider, &answer);
     }
 }
 
@@ -181,16 +179,21 @@ fn send(cx: &mut Context, to: BoatId, messages: &[Message]) {
     cx.air.send(Class::Control, Some(to), messages.iter().map(Payload::new).collect());
 }
 
+/// What an offer that is made then carries, to time its answer.
+fn stamp(at: Time) -> u16 {
+    beat::in_millis(at) as u16
+}
+
 /// When a chunk is late, by the configured rate.
-fn due_by(cx: &Context, missing: u16, round_trip: &RoundTrip) -> Time {
+fn due_by(cx: &Context, missing: u16, round_trip: Duration) -> Time {
     cx.now
         + GRACE
-        + round_trip.excess() * MOST_TRIPS
+        + excess(round_trip) * MOST_TRIPS
         + cx.radio.airtime(MAX_DATAGRAM) * SLOWEST * missing.into()
 }
 
 /// When it is given up.
-fn latest_end(cx: &Context, missing: u16, round_trip: &RoundTrip) -> Time {
+fn latest_end(cx: &Context, missing: u16, round_trip: Duration) -> Time {
     due_by(cx, missing, round_trip).max(cx.now + GRACE + LEAST_FOR_A_SYMBOL * missing.into())
 }
 
