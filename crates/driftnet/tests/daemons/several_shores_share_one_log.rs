@@ -11,7 +11,7 @@ use std::{
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::harbour::Harbour;
+use crate::{browser::Browser, harbour::Harbour, stations_can_be_watched::http};
 
 const SHORES: [&str; 2] = ["shore", "shore-west"];
 
@@ -298,4 +298,46 @@ fn a_track_that_one_shore_takes_is_steered_from_either() {
     sorts(1);
     harbour.wait_running("auk", 2);
     coast.wait_same_audit();
+}
+
+#[test]
+fn the_metrics_and_the_dashboard_show_the_shores() {
+    let mut coast = Coast::running();
+    let metrics = |coast: &Coast| http(&coast.harbour, "shore", "GET /metrics", "", "");
+    assert!(metrics(&coast).contains("\ndriftnet_shores_reachable 2\n"));
+    assert!(metrics(&coast).contains("\ndriftnet_shore_has_majority 1\n"));
+    coast.harbour.stop("shore-west", Signal::KILL);
+    coast.stop_etcd();
+    coast.harbour.wait_until("the majority is missed", || {
+        metrics(&coast).contains("\ndriftnet_shore_has_majority 0\n")
+    });
+    assert!(metrics(&coast).contains("\ndriftnet_shores_reachable 1\n"));
+    let Some(page) = Browser::open(&coast.harbour) else { return };
+    page.wait_for("#headline", "Shore shore-west has been out of reach");
+}
+
+#[test]
+fn a_track_that_one_shore_took_is_rolled_out_and_recalled_by_the_other() {
+    let mut coast = Coast::running();
+    let harbour = &mut coast.harbour;
+    harbour.stop("auk", Signal::KILL);
+    let health = "if grep -q 13 $DRIFTNET_CURRENT/name; then echo 0.1; else echo 0.9; fi";
+    harbour.configure("auk", &format!("[tracks.sorter]\nhealth = '{health}'\nhealth_every = '1s'"));
+    harbour.start("auk");
+    [11, 12, 13].into_iter().for_each(|model| harbour.write_model(model));
+    harbour.at_shore("new-track sorter --fleet fleet --model model11");
+    harbour.at_shore("import fleet/sorter.track");
+    let publish = |version| {
+        format!("publish model1{version} --version {version} --key fleet/release.key --track sorter")
+    };
+    assert!(harbour.warnings(&at("shore", &publish(2))).contains("saved at 2 shores"));
+    harbour.at_shore("rollout 2 --stages 100 --soak 5s --track sorter");
+    harbour.stop("shore", Signal::KILL);
+
+    harbour.ok(&at("shore-west", "rollout 2 wait --timeout 3m --track sorter"));
+    harbour.ok(&at("shore-west", &publish(3)));
+    let sick = harbour
+        .run(&at("shore-west", "rollout 3 --stages 100 --soak 60s --wait --timeout 3m --track sorter"));
+    assert_eq!(sick.status.code(), Some(3), "{sick:?}");
+    assert_eq!(coast.fleet("shore-west")["shores"][0]["holds"], json!([]));
 }

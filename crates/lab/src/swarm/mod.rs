@@ -120,7 +120,7 @@ struct Draw {
 impl Draw {
     fn new(seed: u64) -> Self {
         let mut fleet = Fleet::draw(&mut dice(seed, "swarm's fleet", 0));
-        if seed >= WIDE {
+        if (WIDE..SEVERAL_SHORES).contains(&seed) {
             wide::widen(&mut fleet, &mut dice(seed, "swarm's wide draw", 0));
         }
         let story = match seed {

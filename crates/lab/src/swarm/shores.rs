@@ -22,6 +22,9 @@ const LAST: u32 = 50;
 
 /// Adds shores to the fleet, and returns the story.
 pub fn tell(fleet: &mut Fleet, mut dice: Dice) -> String {
+    // No boat is captured in these stories, and those that were drawn for that may be out of everyone's range.
+    let rows = fleet.positions.split_inclusive('\n');
+    fleet.positions = rows.filter(|row| !row.starts_with("pirate")).collect();
     let mut shores = vec!["shore".to_owned()];
     for place in 1..pick(&mut dice, &[3, 3, 5]) {
         // Boats may hang together only by the first shore, so the second stands in its place. Others may hear no boat.
@@ -42,7 +45,7 @@ pub fn tell(fleet: &mut Fleet, mut dice: Dice) -> String {
          {{ after = '0s', do = 'stage', version = {LAST}, percent = 100 }},\n]\n\
          expect = {{ running = {LAST}, ever_ran_at_most = {{ version = 2, boats = {} }} }}\n",
         pick(&mut dice, &[1, 50, 200]),
-        (fleet.boats + fleet.pirates).div_ceil(2),
+        fleet.boats.div_ceil(2),
     )
 }
 

@@ -13,6 +13,7 @@ export function showRollout({ headline, progress, caveats, alerts, unreverted, s
     description(headline.description),
     el("p.faint", headline.detail),
     progress && el("p.faint", progress),
+    shores.map((line) => el("p.faint", line)),
   );
   fill($("#stages"), headline.stages.map(stage));
   fill(
@@ -20,7 +21,6 @@ export function showRollout({ headline, progress, caveats, alerts, unreverted, s
     alerts.map((alert) => el("p.trouble", `${alert}.`)),
     unreverted.map(({ text }) => el("p.trouble", text)),
     caveats.map((caveat) => el("p.warning", caveat)),
-    shores.length ? [el("p.faint", shores.join(" "))] : [],
   );
 }
 
