@@ -303,15 +303,17 @@ fn a_track_that_one_shore_takes_is_steered_from_either() {
 #[test]
 fn the_metrics_and_the_dashboard_show_the_shores() {
     let mut coast = Coast::running();
-    let metrics = |coast: &Coast| http(&coast.harbour, "shore", "GET /metrics", "", "");
-    assert!(metrics(&coast).contains("\ndriftnet_shores_reachable 2\n"));
-    assert!(metrics(&coast).contains("\ndriftnet_shore_has_majority 1\n"));
+    // The metrics are worked out once a second.
+    let wait_for = |coast: &Coast, lines: [&str; 2]| {
+        coast.harbour.wait_until(&lines.join(" and "), || {
+            let metrics = http(&coast.harbour, "shore", "GET /metrics", "", "");
+            lines.iter().all(|line| metrics.contains(&format!("\ndriftnet_{line}\n")))
+        });
+    };
+    wait_for(&coast, ["shores_reachable 2", "shore_has_majority 1"]);
     coast.harbour.stop("shore-west", Signal::KILL);
     coast.stop_etcd();
-    coast.harbour.wait_until("the majority is missed", || {
-        metrics(&coast).contains("\ndriftnet_shore_has_majority 0\n")
-    });
-    assert!(metrics(&coast).contains("\ndriftnet_shores_reachable 1\n"));
+    wait_for(&coast, ["shores_reachable 1", "shore_has_majority 0"]);
     let Some(page) = Browser::open(&coast.harbour) else { return };
     page.wait_for("#headline", "Shore shore-west has been out of reach");
 }
