@@ -43,5 +43,9 @@ Batches carry the signed records with their entries. That makes the ledger as cu
 
 The simulator's tests strike a shore at seven moments of three kinds of order, with five faults. The rig's do so at four moments on real etcd.
 
-A throwaway generator made 300 random stories with three or five shores, up to twelve overlapping faults, and latencies of 1 to 200 ms. Each ended by destroying a shore and rolling out a good or a sick release.
-One was reported, and it lies beyond what a majority can promise. Both shores that had seen a `publish` lost their disks while the third was paused. The release itself survived, and its line in the audit log did not.
+A throwaway generator made 450 random stories with three or five shores, up to twelve overlapping faults, and latencies of 1 to 200 ms. Each ended by destroying a shore and rolling out a release.
+Three stories lost an order, and in each of them two of the three shores had lost their disks. In two of those stories no copy was left. In the third, the surviving etcd member had the order and its shore had
+not yet read it, so the manual's advice to start an empty etcd threw it away. The manual, the simulator and the rig now found the new cluster on a survivor.
+
+The swarm draws such stories from seed 2,000,000,000 on, and lets only a minority lose their disks. Its first version failed one story in ten, because it could destroy the only shore in the boats' range,
+or count boats that were out of everyone's.
