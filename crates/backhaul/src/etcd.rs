@@ -6,7 +6,12 @@
 //! | `head` | The log's [`Head`]. Each append compares and replaces it in one transaction. |
 //! | `leader` | The number of the shore that leads, on a lease. |
 
-use std::{collections::VecDeque, path::Path, sync::Arc, time::Duration};
+use std::{
+    collections::VecDeque,
+    path::Path,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::{Context, Result, bail};
 use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
@@ -26,6 +31,8 @@ use crate::{
 
 /// A member that has not answered by then is left for the next.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// Once every member has failed, etcd may only be slow, so each gets this long.
+const LONG_PATIENCE: Duration = Duration::from_secs(7);
 const LARGEST_PAGE: u64 = 64;
 
 pub(crate) struct Etcd {
@@ -36,6 +43,8 @@ pub(crate) struct Etcd {
     own: BoatId,
     /// How many batches to read at once. It begins again at one after a failure, so that a slow link still gets on.
     page: u64,
+    /// How many requests in a row have failed or been slow.
+    misses: usize,
 }
 
 /// An HTTPS client with the station's certificate for etcd.
@@ -49,7 +58,7 @@ pub(crate) fn agent(identity: &Path) -> Result<Agent> {
         .client_cert(Some(ClientCert::new_with_certs(&[certificate], key)))
         .unversioned_rustls_crypto_provider(Arc::new(aws_lc_rs::default_provider()));
     let config = Agent::config_builder().tls_config(tls.build()).proxy(None).max_redirects(0);
-    Ok(config.timeout_global(Some(PATIENCE)).http_status_as_error(false).build().new_agent())
+    Ok(config.http_status_as_error(false).build().new_agent())
 }
 
 impl Etcd {
@@ -60,11 +69,14 @@ impl Etcd {
             prefix: format!("driftnet/{:016x}/", fleet.short()),
             own,
             page: 1,
+            misses: 0,
         })
     }
 
     pub fn serve(&mut self, request: &LogRequest) -> Result<LogReply, String> {
+        let start = Instant::now();
         let reply = self.ask(request).map_err(|error| format!("etcd at {}: {error:#}", self.members[0]));
+        self.misses = if reply.is_ok() && start.elapsed() < PATIENCE { 0 } else { self.misses + 1 };
         if reply.is_ok() {
             self.page = LARGEST_PAGE.min(self.page * 2);
         } else {
@@ -139,7 +151,8 @@ impl Etcd {
             .agent
             .post(format!("https://{}/v3/{method}", self.members[0]))
             .header("Grpc-Metadata-Hasleader", "true");
-        let mut response = request.send(body.to_string())?;
+        let patience = if self.misses < self.members.len() { PATIENCE } else { LONG_PATIENCE };
+        let mut response = request.config().timeout_global(Some(patience)).build().send(body.to_string())?;
         let answer = serde_json::from_slice::<Value>(&response.body_mut().with_config().read_to_vec()?);
         if !response.status().is_success() {
             match answer.unwrap_or_default()["message"].as_str() {

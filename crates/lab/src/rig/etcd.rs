@@ -14,7 +14,7 @@ use std::{
         atomic::{AtomicBool, Ordering},
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -32,6 +32,7 @@ use super::{
 use crate::{history::Life, scenario::Station};
 
 const MEND_EVERY: Duration = Duration::from_millis(500);
+const START_PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Etcd {
     members: BTreeMap<Station, Member>,
@@ -61,7 +62,7 @@ struct State {
 }
 
 impl Etcd {
-    /// The members are all down.
+    /// Returns once every member serves, so that etcd's first start is no part of the scenario.
     pub fn new(operator: &Operator, wires: &Arc<Wires>) -> Result<Arc<Self>> {
         for (program, argument) in [("etcd", "--version"), ("etcdctl", "version")] {
             Command::new(program).arg(argument).output().with_context(|| {
@@ -84,6 +85,7 @@ impl Etcd {
             wires
                 .relay(&member.peer, (shore, member.peer.inner), move |from| etcd.upgrade()?.caller(from))?;
         }
+        etcd.found()?;
         let weak = Arc::downgrade(&etcd);
         thread::Builder::new().name("etcd".into()).spawn(move || {
             // A repair that fails, as it does without a majority, is tried again.
@@ -92,6 +94,22 @@ impl Etcd {
             }
         })?;
         Ok(etcd)
+    }
+
+    fn found(&self) -> Result<()> {
+        self.members.keys().try_for_each(|&shore| self.set_life(shore, Life::Awake))?;
+        let start = Instant::now();
+        for member in self.members.values() {
+            while let Err(error) = member.etcdctl(&["endpoint", "health"]) {
+                ensure!(
+                    start.elapsed() < START_PATIENCE,
+                    "the etcd member of {} does not start: {error:#}",
+                    member.name
+                );
+                thread::sleep(MEND_EVERY);
+            }
+        }
+        Ok(())
     }
 
     /// Where a shore reaches its own member.

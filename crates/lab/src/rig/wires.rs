@@ -65,7 +65,7 @@ impl Wires {
         self: &Arc<Self>,
         entrance: &Reserved,
         (to, target): (Station, SocketAddr),
-        caller: impl Fn(SocketAddr) -> Option<Station> + Send + 'static,
+        caller: impl Fn(SocketAddr) -> Option<Station> + Clone + Send + 'static,
     ) -> io::Result<()> {
         let (wires, listener) = (self.clone(), entrance.listener.try_clone()?);
         let connect = move |near: TcpStream| {
@@ -75,7 +75,13 @@ impl Wires {
             wires.clone().pump((to, far), (from, near))
         };
         // A call that cannot be put through is closed, and its caller dials again.
-        spawn(move || listener.incoming().flatten().for_each(|near| _ = connect(near)))
+        // Finding the caller takes time, in which the calls behind this one must not time out.
+        spawn(move || {
+            for near in listener.incoming().flatten() {
+                let connect = connect.clone();
+                let _ = spawn(move || _ = connect(near));
+            }
+        })
     }
 
     fn pump(

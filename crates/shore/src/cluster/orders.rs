@@ -19,6 +19,8 @@ use crate::{
 
 /// Long enough for etcd to elect another leader, and for a request to a member that hangs to time out twice.
 const PATIENCE: Duration = seconds(12);
+/// An order that has been sent can no longer be refused, so it is worth a longer wait to learn how it ended.
+const PATIENCE_ONCE_SENT: Duration = seconds(30);
 
 #[derive(Default)]
 pub(super) struct Orders {
@@ -130,11 +132,11 @@ impl Shore {
         let (since, log) = (cluster.orders.waiting.front()?.since, &cluster.log);
         let has_failed = log.failure.as_ref().is_some_and(|(at, _)| *at >= since);
         let waited_from = if has_failed { since.min(log.current_as_of.unwrap_or(started)) } else { since };
-        if now - waited_from < PATIENCE {
+        let may_be_committed = cluster.orders.is_proposed && log.is_draft_sent;
+        if now < if may_be_committed { since + PATIENCE_ONCE_SENT } else { waited_from + PATIENCE } {
             return None;
         }
         let why = cluster.why_no_majority();
-        let may_be_committed = cluster.orders.is_proposed && log.is_draft_sent;
         if mem::take(&mut cluster.orders.is_proposed) {
             cluster.log.abandon_draft();
         }
