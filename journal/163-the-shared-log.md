@@ -36,6 +36,9 @@ Batches carry the signed records with their entries. That makes the ledger as cu
   wrote that an unknown station had signed the operator's stage. Reading the code showed that a new shore would do the same for every archived release. Such a record is now entered by
   compare-and-swap, and only if the shared log lacks the record itself. That removed the matching of entries.
 - A shore that lost its peers in the middle of copying a release confirmed it with one copy, as if the others were down. It now does so only if it still reaches a majority, and otherwise exits with 8.
+- Two of the rig's tests failed on a machine with ten times more work than cores. In one, etcd had not begun to serve 30 s after its start. In the other, an order just after a cut ended as unknown.
+  The members' logs were gone, so the cause is not proven. The rig put etcd's calls through one at a time, and now does that side by side and starts etcd before the scenario.
+  A shore now waits 30 s for an order that it has sent, and gives each member 7 s once all have missed 3 s.
 - Three of the first tests were wrong. Two ended before any verdict could come. One allowed a rollout six minutes and exactly three stages, but one shore took 200 to 388 s on six seeds, and the verdict may ask for an extra draw.
   Three shores took 191 to 277 s on those seeds.
 

@@ -30,6 +30,7 @@ impl Backhaul {
         let shores = chart.shores().map(|shore| Ok((shore, Reserved::new()?))).collect::<Result<_>>()?;
         let backhaul = Self { wires, etcd, shores };
         scenario.on_backhaul().into_iter().try_for_each(|station| backhaul.connect(station, operator))?;
+        backhaul.etcd.iter().try_for_each(|etcd| etcd.found())?;
         Ok(backhaul)
     }
 

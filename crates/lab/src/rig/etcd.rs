@@ -62,7 +62,7 @@ struct State {
 }
 
 impl Etcd {
-    /// Returns once every member serves, so that etcd's first start is no part of the scenario.
+    /// The members are all down.
     pub fn new(operator: &Operator, wires: &Arc<Wires>) -> Result<Arc<Self>> {
         for (program, argument) in [("etcd", "--version"), ("etcdctl", "version")] {
             Command::new(program).arg(argument).output().with_context(|| {
@@ -85,7 +85,6 @@ impl Etcd {
             wires
                 .relay(&member.peer, (shore, member.peer.inner), move |from| etcd.upgrade()?.caller(from))?;
         }
-        etcd.found()?;
         let weak = Arc::downgrade(&etcd);
         thread::Builder::new().name("etcd".into()).spawn(move || {
             // A repair that fails, as it does without a majority, is tried again.
@@ -96,7 +95,8 @@ impl Etcd {
         Ok(etcd)
     }
 
-    fn found(&self) -> Result<()> {
+    /// Starts the members and waits until each serves, so that etcd's first start is no part of the scenario.
+    pub fn found(&self) -> Result<()> {
         self.members.keys().try_for_each(|&shore| self.set_life(shore, Life::Awake))?;
         let start = Instant::now();
         for member in self.members.values() {
