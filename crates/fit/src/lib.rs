@@ -18,6 +18,7 @@ mod plan;
 mod progress;
 mod rounding;
 mod selection;
+mod steering;
 mod target;
 mod trials;
 

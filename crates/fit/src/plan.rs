@@ -62,7 +62,7 @@ pub(crate) fn cheapest(target: &Target, coarseness: f64) -> io::Result<(Treatmen
 fn rounded(target: &Target, factor: f64) -> Treatment {
     let scale =
         target.change.usual_move() * target.change.usual_size() * (target.count as f64 / LARGE).min(1.0);
-    let cut = Grid::near((factor * scale.sqrt()) as f32).step();
+    let cut = Grid::near((factor * (target.count as f64 / LARGE).max(1.0).powf(crate::steering::knob(5, 0.0)) * scale.sqrt()) as f32).step();
     Treatment::Round { cut, grid: Grid::near(cut * stretch(target, cut) as f32) }
 }
 
@@ -75,7 +75,7 @@ fn stretch(target: &Target, cut: f32) -> f64 {
         along += moved * steps;
         made += steps * steps;
     }
-    if made > 0.0 { (wanted / along).min(MAX_STRETCH * along / made) } else { 1.0 }
+    if made > 0.0 { (wanted / along).min(crate::steering::knob(3, MAX_STRETCH) * along / made) } else { 1.0 }
 }
 
 /// The bytes that a tensor of `count` weights should take, going by its sample.
