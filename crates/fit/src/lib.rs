@@ -7,7 +7,7 @@
 //! 3. `draft` copies the model, with a note in its metadata.
 //! 4. `target` measures how far each tensor moved, and takes a sample of its weights.
 //! 5. `plan` finds the finest steps that the budget allows, going by the samples.
-//! 6. `rounding` moves the weights. The real delta is then measured, and if it missed, the last two are done again.
+//! 6. `rounding` and `steering` move the weights. The real delta is then measured, and `trials` corrects the steps until it fits.
 
 mod band;
 mod directions;

@@ -27,7 +27,7 @@ pub(crate) enum Treatment {
     /// The tensor stays as the base has it.
     Drop,
     /// Each move is counted in `cut`s, and the weight then moves that many of the grid's steps.
-    Round { cut: f32, grid: Grid },
+    Round { cut: f32, grid: Grid, is_steered: bool },
 }
 
 /// Whether the new model may be within the budget as it is. Finding that out for certain takes long.
@@ -62,8 +62,10 @@ pub(crate) fn cheapest(target: &Target, coarseness: f64) -> io::Result<(Treatmen
 fn rounded(target: &Target, factor: f64) -> Treatment {
     let scale =
         target.change.usual_move() * target.change.usual_size() * (target.count as f64 / LARGE).min(1.0);
-    let cut = Grid::near((factor * (target.count as f64 / LARGE).max(1.0).powf(crate::steering::knob(5, 0.0)) * scale.sqrt()) as f32).step();
-    Treatment::Round { cut, grid: Grid::near(cut * stretch(target, cut) as f32) }
+    let cut = Grid::near((factor * scale.sqrt()) as f32).step();
+    // What factors leave over is noise, which says nothing of a layer's inputs.
+    let is_steered = target.view.low_rank.is_none();
+    Treatment::Round { cut, grid: Grid::near(cut * stretch(target, cut) as f32), is_steered }
 }
 
 /// Rounding drops the small moves, which weakens the tuning as a whole. Longer steps give it back its strength.
@@ -75,7 +77,7 @@ fn stretch(target: &Target, cut: f32) -> f64 {
         along += moved * steps;
         made += steps * steps;
     }
-    if made > 0.0 { (wanted / along).min(crate::steering::knob(3, MAX_STRETCH) * along / made) } else { 1.0 }
+    if made > 0.0 { (wanted / along).min(MAX_STRETCH * along / made) } else { 1.0 }
 }
 
 /// The bytes that a tensor of `count` weights should take, going by its sample.

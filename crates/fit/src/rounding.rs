@@ -12,7 +12,7 @@ pub(crate) const MAX_MOVE: f32 = Grid::MAX_STEPS as f32;
 const ROUND_UP_FROM: f32 = 0.6;
 
 pub(crate) fn steps(moved: f32) -> i8 {
-    ((moved + (1.0 - steering::knob(4, ROUND_UP_FROM.into()) as f32).copysign(moved)) as i8).max(-Grid::MAX_STEPS)
+    ((moved + (1.0 - ROUND_UP_FROM).copysign(moved)) as i8).max(-Grid::MAX_STEPS)
 }
 
 /// The band's fitted weights.
@@ -20,7 +20,14 @@ pub(crate) fn apply(band: &Band, treatment: Treatment) -> Vec<u8> {
     let (cut, grid, counts) = match treatment {
         Treatment::Exact => return band.new.clone(),
         Treatment::Drop => (f32::INFINITY, Grid::near(0.0), DMatrix::zeros(0, 0)),
-        Treatment::Round { cut, grid } => (cut, grid, steering::round(&band.matrix(cut, MAX_MOVE), grid.step() / cut)),
+        Treatment::Round { cut, grid, is_steered } => {
+            let moves = band.matrix(cut, MAX_MOVE);
+            (
+                cut,
+                grid,
+                if is_steered { steering::round(&moves, grid.step() / cut) } else { moves.map(steps) },
+            )
+        }
     };
     let (precision, width, mut fitted) = (band.precision, band.precision.width().bytes(), band.old.clone());
     let counts = band.moves(cut, MAX_MOVE).zip(counts.as_slice().iter().chain(std::iter::repeat(&0)));

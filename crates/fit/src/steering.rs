@@ -11,8 +11,8 @@ use nalgebra::{DMatrix, DVector};
 use crate::{directions, rounding::steps};
 
 /// The error is steered away from one direction in this many, and from no more than the second number.
-const ONE_DIRECTION_IN: usize = 12;
-const MOST_DIRECTIONS: usize = 96;
+const ONE_DIRECTION_IN: usize = 4;
+const MOST_DIRECTIONS: usize = 192;
 
 /// All other directions together are taken to have at least this share of the change.
 const MIN_REST: f64 = 0.01;
@@ -20,20 +20,15 @@ const MIN_REST: f64 = 0.01;
 /// The feedback between batches of this many weights is done by matrix products, which are fast.
 const BATCH: usize = 32;
 
-pub(crate) fn knob(n: usize, default: f64) -> f64 {
-    static K: std::sync::LazyLock<Vec<f64>> = std::sync::LazyLock::new(|| std::env::var("STEER").unwrap_or_default().split('/').filter_map(|it| it.parse().ok()).collect());
-    K.get(n).copied().unwrap_or(default)
-}
-
 /// The steps for each of the `wanted` moves, which have a column for each of the tensor's rows. A step is `stretch` of their units.
 pub(crate) fn round(wanted: &DMatrix<f32>, stretch: f32) -> DMatrix<i8> {
-    let count = (knob(1, MOST_DIRECTIONS as f64) as usize).min(wanted.nrows() / knob(0, ONE_DIRECTION_IN as f64) as usize).min(wanted.ncols() / 2);
+    let count = MOST_DIRECTIONS.min(wanted.nrows() / ONE_DIRECTION_IN).min(wanted.ncols() / 2);
     if count == 0 {
         return wanted.map(steps);
     }
     let directions = directions::strongest(wanted, count);
     let gains = gains(&directions, importance(&directions, wanted));
-    // All rows are rounded side by side, so each now has a row here too. An aim is replaced by its error once it is rounded.
+    // All rows are rounded side by side, so each now has a row here too.
     let wanted = wanted.transpose();
     let mut rounded = DMatrix::zeros(wanted.nrows(), wanted.ncols());
     let mut error_so_far = DMatrix::zeros(wanted.nrows(), count);
@@ -43,7 +38,12 @@ pub(crate) fn round(wanted: &DMatrix<f32>, stretch: f32) -> DMatrix<i8> {
         let (mut amends, within) = (&error_so_far * gains, directions * gains);
         let mut errors = DMatrix::zeros(wanted.nrows(), len);
         for turn in 0..len {
-            amends.column_mut(turn).gemv(1.0, &errors.columns(0, turn), &within.column(turn).rows(0, turn), 1.0);
+            amends.column_mut(turn).gemv(
+                1.0,
+                &errors.columns(0, turn),
+                &within.column(turn).rows(0, turn),
+                1.0,
+            );
             for (row, &wanted) in wanted.column(first + turn).iter().enumerate() {
                 // A weight that is kept exactly can make up for nothing.
                 let steps = if wanted == 0.0 { 0 } else { steps(wanted + amends[(row, turn)]) };
@@ -61,7 +61,7 @@ fn importance(directions: &DMatrix<f32>, wanted: &DMatrix<f32>) -> DMatrix<f64> 
     let along = directions.transpose() * wanted;
     let (squares, total) = ((&along * along.transpose()).cast::<f64>(), f64::from(wanted.norm_squared()));
     let rest = (total - squares.trace()).max(MIN_REST * total).max(f64::MIN_POSITIVE);
-    squares * knob(2, 1.0) * (wanted.nrows() - directions.ncols()) as f64 / rest
+    squares * (wanted.nrows() - directions.ncols()) as f64 / rest
 }
 
 /// For each weight, the share of the error so far along each direction that it should make up.

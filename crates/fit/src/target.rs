@@ -33,7 +33,7 @@ pub(crate) struct Target {
     source: u64,
     /// Where it begins in the draft.
     start: u64,
-    view: View,
+    pub view: View,
 }
 
 impl Target {
