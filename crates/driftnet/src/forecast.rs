@@ -13,6 +13,12 @@ use crate::{status::words::range, warn};
 /// The time in which a release is promised to arrive.
 const PROMISED: Duration = Duration::from_secs(15 * 60);
 
+/// The seconds to allow for a delivery. A range that goes by the airtime covers fleets of every size and shape, so its
+/// upper end is used only once it comes from this fleet's own releases.
+pub fn seconds_to_allow(estimate: &Estimate) -> u64 {
+    if estimate.is_from_history { estimate.range.most_s } else { estimate.likely_s }
+}
+
 #[derive(Serialize)]
 pub struct Forecast {
     pub version: Version,
@@ -23,11 +29,15 @@ pub struct Forecast {
     delivery_range: Range,
     /// Whether that goes by this fleet's last releases, and not by the airtime.
     from_history: bool,
+    #[serde(skip)]
+    may_be_late: bool,
 }
 
 impl Forecast {
     pub fn new(version: Version, base: Version, delta: &Delta, radio: Radio, past: &[PastDelivery]) -> Self {
-        let Estimate { likely_s, range, is_from_history } = before_publishing(radio, past, delta.len);
+        let estimate = before_publishing(radio, past, delta.len);
+        let may_be_late = seconds_to_allow(&estimate) > PROMISED.as_secs();
+        let Estimate { likely_s, range, is_from_history } = estimate;
         Self {
             version,
             base,
@@ -36,13 +46,14 @@ impl Forecast {
             delivery_s: likely_s,
             delivery_range: range,
             from_history: is_from_history,
+            may_be_late,
         }
     }
 
     pub fn warn_if_slow(&self) {
-        if self.delivery_s > PROMISED.as_secs() {
+        if self.may_be_late {
             warn(format_args!(
-                "Warning: this release will take over 15 minutes to arrive. If it is a fine-tune, \
+                "Warning: this release may take over 15 minutes to arrive. If it is a fine-tune, \
                  `driftnet fit MODEL --budget 15min --out FITTED` writes a model like it that arrives in time."
             ));
         }

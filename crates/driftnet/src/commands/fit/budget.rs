@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use driftnet_node::Radio;
 use driftnet_shore::forecast::{PastDelivery, before_publishing};
 
-use crate::commands::quantities;
+use crate::{commands::quantities, forecast::seconds_to_allow};
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Budget {
@@ -39,7 +39,8 @@ impl FromStr for Budget {
 pub fn bytes_in(time: Duration, radio: Radio, deliveries: &[PastDelivery]) -> u64 {
     /// No model has this many bytes.
     const BITS: u32 = 34;
-    let is_in_time = |bytes: &u64| before_publishing(radio, deliveries, *bytes).likely_s <= time.as_secs();
+    let is_in_time =
+        |bytes: &u64| seconds_to_allow(&before_publishing(radio, deliveries, *bytes)) <= time.as_secs();
     (0..BITS).rev().fold(0, |bytes, bit| Some(bytes | 1 << bit).filter(is_in_time).unwrap_or(bytes))
 }
 
