@@ -2,6 +2,7 @@
 
 import filecmp
 import json
+import shutil
 import socket
 import subprocess
 import tempfile
@@ -41,7 +42,7 @@ class Shore:
 
     driftnet: Path
     folder: Path
-    pid: int
+    daemon: subprocess.Popen[bytes]
     version: int = 1
 
     def publish(self, model: Path) -> dict[str, Any]:
@@ -49,12 +50,30 @@ class Shore:
         self.version += 1
         options = ["--version", str(self.version), "--key", "../fleet/release.key", "--yes"]
         result = run(self.driftnet, "publish", model, *options, cwd=self.folder)
+        built = self.built()
+        assert all(filecmp.cmp(file, built / file.name, shallow=False) for file in model.iterdir())
+        return result
+
+    def built(self) -> Path:
         pattern = f"data/versions/{self.version}-" + "?" * 16
         wait_for(lambda: any(self.folder.glob(pattern)))
-        built = next(self.folder.glob(pattern))
-        assert all(filecmp.cmp(file, built / file.name, shallow=False) for file in model.iterdir())
-        peak_kib = int(Path(f"/proc/{self.pid}/status").read_text().split("VmHWM:")[1].split()[0])
-        return result | {"station_mb": peak_kib * 1024 / 1e6}
+        return next(self.folder.glob(pattern))
+
+    def memory_to_build(self) -> float:
+        """The peak MB of a whole daemon that starts with the last delta on its disk, and builds the model."""
+        self.stop()
+        shutil.rmtree(self.built())
+        self.daemon = subprocess.Popen(self.daemon.args, cwd=self.folder, stderr=subprocess.DEVNULL)
+        self.built()
+        status = Path(f"/proc/{self.daemon.pid}/status").read_text()
+        return int(status.split("VmHWM:")[1].split()[0]) * 1024 / 1e6
+
+    def is_up(self) -> bool:
+        return subprocess.run([self.driftnet, "status"], cwd=self.folder, capture_output=True).returncode == 0
+
+    def stop(self) -> None:
+        self.daemon.terminate()
+        self.daemon.wait()
 
 
 @contextmanager
@@ -67,15 +86,10 @@ def shore(driftnet: Path, factory: Path, daemon: list[str] | None = None) -> Ite
         run(driftnet, "new-shore", "--fleet", "fleet", "--out", folder, "--link", cwd=work)
         neighbour.bind(("127.0.0.1", 0))
         (folder / "driftnet.toml").write_text(CONFIG.format(port=neighbour.getsockname()[1]))
-        with subprocess.Popen(
-            [*(daemon or [str(driftnet)]), "shore"], cwd=folder, stderr=subprocess.DEVNULL
-        ) as station:
-            try:
-                wait_for(
-                    lambda: (
-                        subprocess.run([driftnet, "status"], cwd=folder, capture_output=True).returncode == 0
-                    )
-                )
-                yield Shore(driftnet, folder, station.pid)
-            finally:
-                station.terminate()
+        command = [*(daemon or [str(driftnet)]), "shore"]
+        station = Shore(driftnet, folder, subprocess.Popen(command, cwd=folder, stderr=subprocess.DEVNULL))
+        try:
+            wait_for(station.is_up)
+            yield station
+        finally:
+            station.stop()

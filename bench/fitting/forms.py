@@ -23,7 +23,9 @@ def weights(name: str) -> Weights:
 
 
 def changed(change: Callable[[str, torch.Tensor], tuple[str, torch.Tensor]]) -> Form:
-    return lambda name, folder: save_file(dict(change(*it) for it in weights(name).items()), folder / "model.safetensors")
+    return lambda name, folder: save_file(
+        dict(change(*it) for it in weights(name).items()), folder / "model.safetensors"
+    )
 
 
 def as_gguf(kind: gguf.GGMLQuantizationType) -> Form:
@@ -32,7 +34,12 @@ def as_gguf(kind: gguf.GGMLQuantizationType) -> Form:
         for key, tensor in weights(name).items():
             own_kind = kind if tensor.ndim > 1 else gguf.GGMLQuantizationType.F32
             writer.add_tensor(key, gguf.quants.quantize(tensor.numpy(), own_kind), raw_dtype=own_kind)
-        for part in [writer.write_header_to_file, writer.write_kv_data_to_file, writer.write_tensors_to_file, writer.close]:
+        for part in [
+            writer.write_header_to_file,
+            writer.write_kv_data_to_file,
+            writer.write_tensors_to_file,
+            writer.close,
+        ]:
             part()
 
     return write
@@ -67,5 +74,5 @@ if __name__ == "__main__":
             for program in args.programs:
                 with commands.shore(program.resolve(), Path(old)) as shore:
                     sent = shore.publish(Path(new))
-                costs = f"{sent['core_seconds']:.0f} core seconds, {sent['station_mb']:.0f} MB at the station"
+                costs = f"{sent['core_seconds']:.0f} core seconds"
                 print(f"{form}, {program}: {sent['delta_bytes'] / 1e6:.1f} MB, {costs}", flush=True)

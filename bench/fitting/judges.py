@@ -26,7 +26,7 @@ Judge = Callable[[Path], Answers]
 
 
 def text(name: str, head: Any, count: int, question: str = "") -> Judge:
-    """Judges a model like the hub's `name`, which `head` loads. The answer to a question is a place in the text."""
+    """Judges a model like the hub's `name`, which `head` loads. Any question is asked of each text."""
 
     def judge(path: Path) -> Answers:
         tokenizer, lines, rows = (

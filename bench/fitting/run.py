@@ -21,7 +21,7 @@ from transformers import AutoModelForTokenClassification as Tagger
 
 CASED = "distilbert/distilbert-base-cased"
 SMOL = "HuggingFaceTB/SmolLM2"
-COLUMNS = "Case|Delta, MB|Bits|Error|Score|Fitted score|Same answers|KL|Seconds|Core seconds|Peak MB|Station MB|Warned"
+COLUMNS = "Case|MB|Bits|Error|Score|Fitted score|Same answers|KL|Seconds|Core seconds|Peak MB|Warned"
 
 
 @dataclass
@@ -92,10 +92,7 @@ def play(name: str, case: Case, args: argparse.Namespace, work: Path) -> None:
                     f"{fit['bits_per_weight']:.2f}",
                     f"{fit['error']:.2%}",
                 ]
-                costs = [
-                    f"{cost:.0f}"
-                    for cost in [fit["seconds"], fit["core_seconds"], fit["peak_mb"], sent["station_mb"]]
-                ]
+                costs = [f"{cost:.0f}" for cost in [fit["seconds"], fit["core_seconds"], fit["peak_mb"]]]
                 row = [name, *sizes, *compare(truth, judge(fitted)), *costs, "yes" if fit["warned"] else "no"]
                 print("|", " | ".join(row), "|", flush=True)
                 fitted.unlink()

@@ -11,6 +11,17 @@ pub struct Output {
     draft: DraftFolder,
     /// The file's name in the draft, if the model is one file.
     only_file: Option<PathBuf>,
+    /// This comes after the draft, so that it is dropped after it.
+    _parents: NewFolders,
+}
+
+/// The folders that had to be made on the way to the output, innermost first. Those that end up empty are removed.
+struct NewFolders(Vec<PathBuf>);
+
+impl Drop for NewFolders {
+    fn drop(&mut self) {
+        self.0.iter().for_each(|folder| _ = std::fs::remove_dir(folder));
+    }
 }
 
 impl Output {
@@ -33,7 +44,9 @@ impl Output {
             let is_inside = input.canonicalize().is_ok_and(|input| folder.starts_with(input));
             ensure!(!is_inside, "--out must lie outside {}", input.display());
         }
-        Ok(Self { draft: DraftFolder::new(&path)?, path, only_file })
+        let missing = absolute.ancestors().skip(1).take_while(|folder| !folder.exists());
+        let _parents = NewFolders(missing.map(Path::to_owned).collect());
+        Ok(Self { draft: DraftFolder::new(&path)?, path, only_file, _parents })
     }
 
     pub fn draft(&self) -> &Path {

@@ -85,7 +85,7 @@ pub fn over_budget(budget: u64, least: u64, kept: &[Kept]) -> String {
     let parts = if kept.is_empty() { String::new() } else { format!("{}; and ", list(kept)) };
     format!(
         "a budget of {} cannot be met, so nothing was written. What must be sent exactly makes a delta of {}. That is \
-         {parts}any change to the model that is not in a tensor",
+         {parts}whatever else cannot be rounded, such as other files, the graph and pruned weights",
         size(budget),
         size(least)
     )
