@@ -6,7 +6,7 @@ use std::{fmt, path::PathBuf};
 use anyhow::{Context, Result};
 use clap::{ArgGroup, Args};
 use driftnet_node::{Ledger, Unconfirmed, transfer::USUAL_HOPS};
-use driftnet_release::{Description, Manifest, Version, join};
+use driftnet_release::{Description, Manifest, TrackName, Version, join};
 use driftnet_shore::FleetView;
 use serde::Serialize;
 
@@ -73,9 +73,11 @@ impl Publish {
         let hops = fleet.as_ref().map_or(USUAL_HOPS, FleetView::depth);
         let deliveries = fleet.map(|fleet| fleet.history.deliveries).unwrap_or_default();
         let key = self.key.as_ref().filter(|_| !self.dry_run);
-        let last = key.map(|path| LastPublished::beside(path, &ledger));
+        let public = ledger.trust().release_key(config.track);
+        let public = public.context("the track's release key is retired; import the fleet's amendments")?;
+        let last = key.map(|path| LastPublished::beside(path, &public, &ledger));
         let published = PublishedFiles::open(self.key.as_deref(), self.records.is_none().then_some(&station));
-        let key = key.map(|path| identity::read_key(path, &ledger.trust().keys().release)).transpose()?;
+        let key = key.map(|path| identity::read_key(path, &public)).transpose()?;
         let version = Version(self.version);
         let base = ledger.base_for(version, self.base.map(Version))?;
         last.iter().try_for_each(|last| last.ensure_below(version))?;
@@ -130,7 +132,9 @@ impl Publish {
             delta: Some(packed.delta.clone()),
             description,
         };
-        let record = manifest.sign(&key, ledger.trust()).context("boats would refuse this release")?;
+        let record = manifest
+            .sign_for(config.track, &key, ledger.trust())
+            .context("boats would refuse this release")?;
         let release = record.content.release().expect("a manifest was signed");
         busy("Trying the delta", || packed.try_out(release, base, &base_model))
             .with_context(|| {
@@ -156,15 +160,15 @@ impl Publish {
         if self.destination.is_station() {
             carry::tell_of_copies(&station, release);
         }
-        format.print(&Published(preview))
+        format.print(&Published(preview, config.track))
     }
 
     /// The records, and what shore knows of the fleet if shore is there to ask.
     fn past(&self, station: &Client) -> Result<(Ledger, Option<FleetView>)> {
         if let Some(path) = &self.records {
-            let ledger =
+            let ledgers =
                 carry::read_records(path, None).with_context(|| format!("cannot use {}", path.display()))?;
-            return Ok((ledger, None));
+            return Ok((ledgers.into_ledger(station.track())?, None));
         }
         let fleet =
             caught_up(station)?.fleet.context("only shore can publish; name its config with --config")?;
@@ -191,11 +195,12 @@ impl fmt::Display for Preview {
 }
 
 #[derive(Serialize)]
-struct Published(Preview);
+#[serde(transparent)]
+struct Published(Preview, #[serde(skip)] TrackName);
 
 impl fmt::Display for Published {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let version = self.0.forecast.version;
-        write!(f, "Signed version {version}. No boat runs it until `driftnet rollout {version}`.")
+        let (version, flag) = (self.0.forecast.version, self.1.flag());
+        write!(f, "Signed version {version}. No boat runs it until `driftnet rollout {version}{flag}`.")
     }
 }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use driftnet_node::Position;
-use driftnet_release::Diagnosis;
+use driftnet_release::{Diagnosis, TrackName};
 use driftnet_store::{Done, Remembered};
 use rustix::{
     event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll},
@@ -24,12 +24,12 @@ pub enum Input {
     Backhaul(driftnet_shore::backhaul::Input),
     Done(Done),
     Detector(Exit),
-    Diagnosis(Diagnosis),
+    Diagnosis(TrackName, Diagnosis),
     Operator(Call),
     Position(Position),
     Remembered(Box<Remembered>),
     /// How much of the time until `stop` had gone before this run began to suspect the detector.
-    Suspected(Duration),
+    Suspected(TrackName, Duration),
     Stop,
 }
 

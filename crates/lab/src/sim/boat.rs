@@ -10,7 +10,7 @@ use std::{
 };
 
 use driftnet_node::{Frame, Ledger, Output, Retention, Settings, Time, wire::Unsealed};
-use driftnet_release::{BoatId, Version, verdict::Metric};
+use driftnet_release::{BoatId, TrackName, Version, verdict::Metric};
 use driftnet_shore::{Event, backhaul};
 use driftnet_store::{Done, Store};
 use rand::RngExt;
@@ -308,7 +308,7 @@ impl Boat {
             frame_key: world.frame_key.clone(),
             radio: world.radio,
             strategy: world.transfer.build(world.radio.kind).expect("checked as the scenario was read"),
-            sample_every: Some(self.role.sample_every),
+            sample_every: [(TrackName::DEFAULT, self.role.sample_every)].into(),
             retention: Retention { deltas: world.kept_deltas, shelved, ..retention },
             seed: self.seeds.random(),
         }
@@ -377,7 +377,7 @@ impl Boat {
                     self.note([line]);
                 }
                 Some(Work::Answer { hook, answer }) => {
-                    daemon.node.handle_detector(self.time(), hook, answer);
+                    daemon.node.handle_detector(self.time(), TrackName::DEFAULT, hook, answer);
                     self.doubt_status(daemon);
                 }
                 // A job has paused.
@@ -409,16 +409,18 @@ impl Boat {
                 Output::Detector(call) => {
                     daemon.await_detector(self.awake(), self.stand_in.call(call, &self.disk, world))
                 }
-                Output::AbortDetector => daemon.abort_detector(),
-                Output::Sample(call) => daemon
-                    .node
-                    .handle_sample(self.time(), &[(Metric::SCORE, self.score(call.version, world))]),
+                Output::AbortDetector(_) => daemon.abort_detector(),
+                Output::Sample(call) => daemon.node.handle_sample(
+                    self.time(),
+                    call.track,
+                    &[(Metric::SCORE, self.score(call.version, world))],
+                ),
                 Output::Submitted { ticket, result } => {
                     let refusal = self.errands.finish(self.now, ticket, result);
                     self.note(refusal);
                     self.errands.submit(self.time(), &mut daemon.node);
                 }
-                Output::Event(event) => self.witness(&event, daemon, world),
+                Output::Event(_, event) => self.witness(&event, daemon, world),
             }
         }
         while let Some(output) = daemon.node.poll_backhaul() {

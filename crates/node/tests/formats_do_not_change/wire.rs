@@ -126,6 +126,7 @@ fn messages() -> Vec<(&'static str, Message)> {
             tdma::Message::Greeting {
                 reach: 300,
                 delegate: Some(tdma::Delegate {
+                    hops: 3,
                     subtree: Subtree { share: 400, importance: 50 },
                     parents: vec![TO],
                 }),
@@ -163,6 +164,10 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("question", Message::Question("question".into())),
         ("challenge", Message::Challenge(300)),
         ("testimony", Message::Testimony("testimony".into())),
+        (
+            "installed_on_tracks",
+            Message::InstalledOnTracks(vec![("sorter".parse().unwrap(), vec![Version(2), Version(300)])]),
+        ),
     ]
 }
 

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use driftnet_lab::sim::disk::MemoryDisk;
 use driftnet_node::{wire::*, *};
 use driftnet_release::{
+    TrackName,
     verdict::{Clock, Logbook, Metric},
     *,
 };
@@ -170,7 +171,7 @@ impl ShoreAlone {
     /// `None` if the power was cut before the answer.
     pub fn order(&mut self, order: Order) -> Option<Result<(), String>> {
         self.answers.clear();
-        let ticket = self.node.order_as(self.time(), order, Some(OPERATOR.into()));
+        let ticket = self.node.order_as(self.time(), TrackName::DEFAULT, order, Some(OPERATOR.into()));
         self.answer(ticket)
     }
 
@@ -386,8 +387,8 @@ impl ShoreAlone {
                     Output::Submitted { ticket, result } => {
                         self.answers.push((ticket, result.map_err(|it| it.to_string())))
                     }
-                    Output::Event(Event::Audit { entry }) => self.logged.push(entry.action),
-                    Output::Event(Event::Cohort { percent, boats, .. }) => {
+                    Output::Event(_, Event::Audit { entry }) => self.logged.push(entry.action),
+                    Output::Event(_, Event::Cohort { percent, boats, .. }) => {
                         self.cohorts.push((percent, boats.into_iter().collect()));
                     }
                     _ => {}
@@ -433,7 +434,7 @@ fn start(disk: &Arc<MemoryDisk>, now: Duration, credentials: Credentials) -> (St
         licence: Licence { station: BoatId::SHORE, key: key(0).public() }.sign(&FLEET.root, &FLEET.trust),
         frame_key: FrameKey([0; 32]),
         radio: Radio { kind: RadioKind::Links, bits_per_second: 2_000_000, share: 1.0 },
-        sample_every: None,
+        sample_every: Default::default(),
         retention: Retention {
             releases: MOST_RELEASES,
             audit_volumes: VOLUMES_KEPT.try_into().unwrap(),
