@@ -56,10 +56,10 @@ def text(name: str, head: Any, count: int, question: str = "") -> Judge:
 
 
 def torch_runner(path: Path, name: str, head: Any) -> Callable[..., torch.Tensor]:
-    config = transformers.AutoConfig.from_pretrained(name)
     with tempfile.TemporaryDirectory() as folder:
         Path(folder, "model.safetensors").symlink_to(path)
-        model = head.from_pretrained(folder, config=config, dtype=torch.float32)
+        transformers.AutoConfig.from_pretrained(name).save_pretrained(folder)
+        model = head.from_pretrained(folder, dtype=torch.float32)
     return lambda ids, mask: model(input_ids=ids, attention_mask=mask)[0]
 
 
