@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use anyhow::{Context, Result};
-use driftnet_node::Frame;
 use driftnet_release::{Part, Version};
 use driftnet_shore::{Order, Picks, Plan, Staging, Watch};
 use driftnet_store::{Disk, Store};
@@ -124,7 +123,7 @@ impl SimFleet {
         &mut self,
         until: Micros,
         mut record: impl FnMut(Micros, Station, Happening),
-        mut tap: impl FnMut(&Frame),
+        mut tap: impl FnMut(&Outgoing),
     ) {
         while self.now < until {
             let next = self
@@ -142,7 +141,7 @@ impl SimFleet {
                 self.due[station] = start;
             }
             self.run_boats(start, &mut record);
-            self.sent.iter().filter_map(|sent| sent.packet.frame.as_ref()).for_each(&mut tap);
+            self.sent.iter().for_each(&mut tap);
             self.run_radio();
         }
     }
