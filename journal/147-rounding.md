@@ -45,3 +45,11 @@ and no allowance led to a coarser one. It now corrects the coarseness itself.
 
 A budget of time first went by the middle of the forecast, which is late half the time. It now goes by the upper end once the fleet has had a release, and so does `publish`'s warning.
 With no history the range must cover fleets of every shape, so the middle stays. On a 2 Mbps channel that makes 15 minutes 49.5 MB.
+
+## What came out later
+
+The warning's limit on the error began as a guess of 3% of the weights. Two held-out pairs passed it at 2.4% and 2.9%, though they kept only 98.4% and 88% of their answers. It is now 2%, so that one number
+has seen the held-out pairs.
+
+An independent check found two faults. One weight that moved by 1,000 set the step for its whole tensor, so the other weights lost their tuning, and it also hid their error in the report. Sums now leave out such outliers.
+And a long vector of variances came out with five negative weights, so a tensor with none now gains none.

@@ -37,7 +37,7 @@ impl Band {
         })
     }
 
-    fn pairs(&self) -> impl Iterator<Item = (f32, f32)> {
+    pub fn pairs(&self) -> impl Iterator<Item = (f32, f32)> {
         self.precision.values(&self.old).zip(self.precision.values(&self.new))
     }
 
@@ -65,33 +65,4 @@ fn ranges(shape: [u32; 2]) -> impl Iterator<Item = Range<u64>> {
         rows.div_ceil(count.div_ceil(MOST_WEIGHTS)) * columns
     };
     (0..count).step_by(len as usize).map(move |first| first..count.min(first + len))
-}
-
-/// Sums over the weights that moved. Those that did not may be a mask, whose huge numbers say nothing of the others.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Change {
-    pub weights: u64,
-    /// The sum of the squares of their moves.
-    pub moved: f64,
-    /// The sum of the squares of their values, old or new, whichever is larger.
-    pub size: f64,
-}
-
-impl Change {
-    pub fn add(&mut self, band: &Band) {
-        for (old, new) in band.pairs().filter(|&(old, new)| may_be_rounded(old, new)) {
-            self.weights += 1;
-            self.moved += f64::from(new - old).powi(2);
-            self.size += f64::from(old.abs().max(new.abs())).powi(2);
-        }
-    }
-
-    /// The root mean square of the moves.
-    pub fn usual_move(&self) -> f64 {
-        (self.moved / self.weights.max(1) as f64).sqrt()
-    }
-
-    pub fn usual_size(&self) -> f64 {
-        (self.size / self.weights.max(1) as f64).sqrt()
-    }
 }

@@ -6,10 +6,7 @@ use driftnet_release::{LowRank, View};
 use driftnet_tensors::FactorText;
 use nalgebra::DMatrix;
 
-use crate::{
-    band::{Band, Change},
-    directions,
-};
+use crate::{band::Band, change::Change, directions};
 
 /// Ranks of up to 64 are usual, and a few more directions are needed to see that the rank ends.
 const MOST_DIRECTIONS: usize = 72;
@@ -23,6 +20,9 @@ const NOISE: f32 = 1e-5;
 /// The factors must account for this share of the squares of the moves. The rest is mostly the rounding of 16-bit weights.
 const MIN_EXPLAINED: f64 = 0.8;
 
+/// A move of this many times the usual one would pass for a rank by itself, and is left to be sent exactly.
+const OUTLIER: f32 = 256.0;
+
 /// All rows of such a change lie in the same few directions, so the first band is enough to find those.
 pub(crate) fn find(
     view: View,
@@ -30,7 +30,7 @@ pub(crate) fn find(
     change: &Change,
 ) -> io::Result<Option<FactorText>> {
     let unit = change.usual_move() as f32;
-    let mut moves = bands.map(|band| band.map(|band| band.matrix(unit, f32::MAX)));
+    let mut moves = bands.map(|band| band.map(|band| band.matrix(unit, OUTLIER)));
     let first = moves.next().expect("no chosen tensor is empty")?;
     let Some(of_columns) = few_directions(&first) else { return Ok(None) };
     let mut of_rows = Vec::new();

@@ -10,6 +10,7 @@
 //! 6. `rounding` and `steering` move the weights. The real delta is then measured, and `trials` corrects the steps until it fits.
 
 mod band;
+mod change;
 mod directions;
 mod draft;
 mod factors;

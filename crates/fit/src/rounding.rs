@@ -30,12 +30,15 @@ pub(crate) fn apply(band: &Band, treatment: Treatment) -> Vec<u8> {
         }
     };
     let (precision, width, mut fitted) = (band.precision, band.precision.width().bytes(), band.old.clone());
+    // A tensor with no negative weight may hold variances, whose roots or logarithms are taken.
+    let must_be_positive = band.pairs().all(|(_, new)| new >= 0.0);
+    let is_sound = |weight: f32| weight.is_finite() && (weight > 0.0 || !must_be_positive);
     let counts = band.moves(cut, MAX_MOVE).zip(counts.as_slice().iter().chain(std::iter::repeat(&0)));
     for ((weight, new), (moved, &steps)) in
         fitted.chunks_exact_mut(width).zip(band.new.chunks_exact(width)).zip(counts)
     {
         grid.advance(precision, weight, steps);
-        if moved.is_none() || !precision.read(weight).is_finite() {
+        if moved.is_none() || !is_sound(precision.read(weight)) {
             weight.copy_from_slice(new);
         }
     }

@@ -5,12 +5,7 @@ use std::{collections::BTreeMap, io};
 use driftnet_release::{BLOCK_SIZE, ModelSource, View};
 use driftnet_tensors::{Defect, Edit, FactorText, MIN_FITTED, Note, Pair, Tensor, pairs};
 
-use crate::{
-    Kept, Models, Reason,
-    band::{Band, Change},
-    factors,
-    progress::Progress,
-};
+use crate::{Kept, Models, Reason, band::Band, change::Change, factors, progress::Progress};
 
 /// Shorter vectors are biases, scales and variances. They cost little, and a rounded variance could be negative.
 const MIN_FITTED_VECTOR: u64 = 16_384;
@@ -95,8 +90,7 @@ fn examine(Pair { tensor, view, .. }: &Pair, models: Models) -> io::Result<Findi
         Some(view) if tensor.count() < least(view) => Finding::Keep(Reason::Small),
         Some(view) => {
             let bands = || Band::all(tensor.range.start, view, models, models.new);
-            let mut change = Change::default();
-            bands().try_for_each(|band| band.map(|band| change.add(&band)))?;
+            let change = Change::of(bands())?;
             Finding::Fit(change, factors::find(view, bands(), &change)?)
         }
     })

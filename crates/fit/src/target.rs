@@ -7,7 +7,8 @@ use driftnet_tensors::{Pair, pairs};
 
 use crate::{
     Models,
-    band::{Band, Change},
+    band::Band,
+    change::Change,
     draft::Draft,
     plan::{self, Treatment},
     progress::Progress,
@@ -61,15 +62,16 @@ impl Target {
     /// Writes the fitted tensor into the draft, and returns the sum of the squares of its errors.
     pub fn write(&self, coarseness: f64, models: Models, draft: &Draft) -> io::Result<f64> {
         let (treatment, _) = plan::cheapest(self, coarseness)?;
-        let (mut start, mut error) = (self.start, Change::default());
+        let (mut start, mut error) = (self.start, 0.0);
         for band in Band::all(self.source, self.view, models, draft.model()) {
             let band = band?;
             let fitted = rounding::apply(&band, treatment);
             draft.overwrite(start, &fitted)?;
             start += fitted.len() as u64;
-            error.add(&Band { old: fitted, ..band });
+            let left = Band { old: fitted, ..band };
+            error += left.moves(1.0, f32::MAX).flatten().map(|error| f64::from(error).powi(2)).sum::<f64>();
         }
-        Ok(error.moved)
+        Ok(error)
     }
 }
 
@@ -79,15 +81,13 @@ fn survey(
     view: View,
     every: usize,
 ) -> io::Result<(Change, Band)> {
-    let (mut change, mut old, mut new, width) =
-        (Change::default(), Vec::new(), Vec::new(), view.width().bytes());
-    for band in bands {
-        let band = band?;
-        change.add(&band);
+    let (mut old, mut new, width) = (Vec::new(), Vec::new(), view.width().bytes());
+    let mut sample = |band: &Band| {
         for (sample, weights) in [(&mut old, &band.old), (&mut new, &band.new)] {
             weights.chunks(RUN * width).step_by(every).for_each(|run| sample.extend_from_slice(run));
         }
-    }
+    };
+    let change = Change::of(bands.map(|band| band.inspect(&mut sample)))?;
     let precision = view.precision().expect("only floats are fitted");
     Ok((change, Band { precision, columns: new.len() / width, old, new }))
 }

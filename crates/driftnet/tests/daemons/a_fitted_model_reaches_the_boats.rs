@@ -100,6 +100,7 @@ fn a_refusal_names_its_cause_and_leaves_nothing() {
     let before = names(&harbour);
     for (options, cause) in [
         ("model3 --base-model model2 --budget 100B --out fitted", "cannot be met"),
+        ("model3/w.safetensors --base-model model2 --budget 100B --out new/folder", "cannot be met"),
         ("model3 --base-model model2 --budget 15min --out fitted", "--config"),
         ("model4 --base-model model2 --budget 80kB --out fitted", "cut short"),
         ("model3 --base-model model4 --budget 80kB --out fitted", "the base's"),

@@ -99,6 +99,26 @@ fn pruned_weights_stay_zero_and_frozen_ones_stay_as_they_were() {
 }
 
 #[test]
+fn a_tensor_of_positive_weights_stays_positive() {
+    let old = weights(1, 1, 20_000).abs();
+    let new = tuned(&old, 1).abs();
+    assert!(matrix(&fit(&single(&old), &single(&new), 6_000).unwrap().0, F32, &new).min() > 0.0);
+}
+
+#[test]
+fn one_huge_weight_neither_coarsens_the_others_nor_hides_their_error() {
+    let mut old = weights(1, 300, 300);
+    let mut new = tuned(&old, 1);
+    (new[(5, 5)], old[(9, 9)], new[(9, 9)]) = (1000.0, 500.0, 500.001);
+    let other = weights(2, 300, 300);
+    let (base, tuned) =
+        (model(F32, &[("w", &old), ("v", &other)]), model(F32, &[("w", &new), ("v", &tuned(&other, 2))]));
+    let (fitted, outcome) = fit(&base, &tuned, 45_000).unwrap();
+    assert!((matrix(&fitted, F32, &new) - &new).norm() < 0.4 * 0.002 * 300.0);
+    assert!((0.01..0.02).contains(&outcome.error), "{}", outcome.error);
+}
+
+#[test]
 fn a_budget_that_new_tensors_alone_exceed_is_refused() {
     let old = weights(1, 100, 100);
     let new = model(F32, &[("w", &tuned(&old, 1)), ("head", &weights(2, 50, 100))]);

@@ -17,7 +17,7 @@ const TRUSTED_BITS: f64 = 1.0;
 /// Low-rank factors take very few bits, and are trusted if the error is under this share of the change.
 const SMALL_ERROR: f64 = 0.25;
 /// An error of over this share of the weights changed many answers, however many bits it took.
-const TRUSTED_ERROR: f64 = 0.03;
+const TRUSTED_ERROR: f64 = 0.02;
 
 #[derive(Serialize)]
 pub struct Summary {
