@@ -53,3 +53,4 @@ has seen the held-out pairs.
 
 An independent check found two faults. One weight that moved by 1,000 set the step for its whole tensor, so the other weights lost their tuning, and it also hid their error in the report. Sums now leave out such outliers.
 And a long vector of variances came out with five negative weights, so a tensor with none now gains none.
+The figures were measured before these two fixes. After them, the fitted files of detr, large, sst2, topics and smol had the same bytes.
