@@ -1,17 +1,19 @@
 //! The record of a run: one JSON object a line, in time order.
 
 use std::{
+    borrow::Cow,
     io::{self, Write},
     ops::Not,
 };
 
+use driftnet_release::TrackName;
 use driftnet_shore::AuditAction;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     hostile::{Charge, Tactic},
     misbehaviour::Misbehaviour,
-    scenario::{DiskFault, HoldBack, Point, Rot, Version},
+    scenario::{DiskFault, FACTORY, HoldBack, Point, Rot, Version},
     units::{Shift, Size, Span},
 };
 
@@ -20,6 +22,8 @@ pub struct Line {
     /// Seconds from time zero, so negative during the warm-up.
     pub t: f64,
     pub boat: String,
+    #[serde(default, skip_serializing_if = "TrackName::is_default")]
+    pub track: TrackName,
     #[serde(flatten)]
     pub event: Happening,
 }
@@ -36,6 +40,8 @@ pub enum Happening {
         #[serde(default, skip_serializing_if = "Vec::is_empty")]
         further_shores: Vec<String>,
     },
+    /// The boat does not run the line's track.
+    OnlyRelays,
     Publish {
         version: Version,
         delta: Size,
@@ -249,6 +255,13 @@ pub enum Happening {
     Exited {
         reason: String,
     },
+
+    /// Made by [`Happening::on`]. No history has this, because the director moves the track into the line.
+    #[serde(skip)]
+    OnTrack {
+        track: TrackName,
+        event: Box<Self>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -271,6 +284,53 @@ pub enum Mishap {
 }
 
 impl Happening {
+    /// Adds the track, where the version does not tell it.
+    pub fn on(self, track: TrackName) -> Self {
+        let is_unclear = self.is_about_a_track() && self.version().is_none_or(|version| version == FACTORY);
+        if is_unclear && !track.is_default() { Self::OnTrack { track, event: Box::new(self) } } else { self }
+    }
+
+    pub fn version(&self) -> Option<Version> {
+        match *self {
+            Self::Install { version, .. }
+            | Self::Publish { version, .. }
+            | Self::Rollout { version, .. }
+            | Self::Stage { version, .. }
+            | Self::Rollback { version, .. }
+            | Self::HeardStage { version, .. }
+            | Self::SteppedBack { version, .. }
+            | Self::Audit { version, .. }
+            | Self::Running { version, .. }
+            | Self::HeardRollback { version }
+            | Self::Delivered { version }
+            | Self::Activated { version }
+            | Self::LoadFailed { version }
+            | Self::StepBackEnded { version }
+            | Self::Damaged { version }
+            | Self::Refused { version }
+            | Self::SentBad { version }
+            | Self::SentRolledBack { version }
+            | Self::FalseDelivery { version }
+            | Self::FalseStatus { version } => Some(version),
+            _ => None,
+        }
+    }
+
+    /// Anything else befalls a whole station, and so counts on every track.
+    pub fn is_about_a_track(&self) -> bool {
+        use Happening::*;
+        self.version().is_some()
+            || matches!(
+                self,
+                OnlyRelays
+                    | FactoryMended
+                    | WillConfirmLate
+                    | Stopped
+                    | NoFallback { .. }
+                    | Rot { what: self::Rot::Running, .. }
+            )
+    }
+
     pub fn strikes_second(&self) -> Option<Mishap> {
         match *self {
             Self::Restore { spares_second: false } => Some(Mishap::Restore),
@@ -288,6 +348,16 @@ impl Happening {
             self,
             Self::Kill | Self::PowerCut | Self::Restore { .. } | Self::Wipe { .. } | Self::Exited { .. }
         )
+    }
+}
+
+/// The history as it would read if the fleet had only this track.
+pub fn of_track(history: &[Line], track: TrackName) -> Cow<'_, [Line]> {
+    let counts = |line: &Line| line.track == track || !line.event.is_about_a_track();
+    if history.iter().all(counts) {
+        history.into()
+    } else {
+        history.iter().filter(|line| counts(line)).cloned().collect()
     }
 }
 

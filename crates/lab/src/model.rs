@@ -1,11 +1,11 @@
 //! The scenario's models: incompressible bytes, the same for the same seed.
 
 use bytes::Bytes;
-use driftnet_release::{BLOCK_SIZE, MemoryModel};
+use driftnet_release::{BLOCK_SIZE, MemoryModel, TrackName};
 use rand::{Rng, RngExt};
 
 use crate::{
-    scenario::{FACTORY, Version},
+    scenario::{FACTORY, Scenario, Version},
     seed::{Dice, dice},
 };
 
@@ -23,7 +23,15 @@ pub struct Model {
 
 impl Model {
     pub fn factory(seed: u64, size: u64) -> Self {
-        let mut dice = dice(seed, "model", FACTORY.into());
+        Self::random(size, dice(seed, "model", FACTORY.into()))
+    }
+
+    /// Version 1 of a track other than the default one.
+    pub fn first_of(scenario: &Scenario, track: TrackName) -> Self {
+        Self::random(scenario.model_size(track), dice(scenario.seed, &format!("model of {track}"), 0))
+    }
+
+    fn random(size: u64, mut dice: Dice) -> Self {
         let blocks = (0..size).step_by(BLOCK_SIZE).map(|start| {
             let mut block = vec![0; BLOCK_SIZE.min((size - start) as usize)];
             dice.fill_bytes(&mut block);

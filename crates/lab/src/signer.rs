@@ -6,11 +6,11 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::Result;
 use bytes::Bytes;
-use driftnet_node::{BundlePart, Ledger, Radio};
+use driftnet_node::{BundlePart, Ledgers, Radio};
 use driftnet_release::{
-    BoatId, Change, Charter, Content, Epoch, FrameKey, Index, Keys, Licence, Manifest, Math, Member,
-    MemoryModel, Packed, Record, Release, Role, Roster, Rotation, Secret, Trust, Verified, Version, pack,
-    role,
+    BoatId, Change, Charter, Content, Epoch, Founding, FrameKey, Index, Keys, Licence, Manifest, Math,
+    Member, MemoryModel, Packed, Record, Release, Role, Roster, Rotation, Secret, Subject, TrackName, Trust,
+    Verified, Version, pack, role,
 };
 use driftnet_shore::{Credentials, Membership};
 use rand::RngExt;
@@ -26,8 +26,8 @@ pub(crate) struct Signer {
     shore: Credentials,
     roster: Bytes,
     /// What has been handed to shore, whether or not shore is up to take it.
-    ledger: Ledger,
-    models: BTreeMap<Version, MemoryModel>,
+    ledgers: Ledgers,
+    models: BTreeMap<(TrackName, Version), MemoryModel>,
 }
 
 pub struct StationRole {
@@ -60,13 +60,35 @@ impl Signer {
         let rotations =
             scenario.events.iter().filter(|event| matches!(event.action, Action::Rotate {})).count();
         let rollout_keys = (0..=rotations as u32).map(|n| epoch_key(seed, Epoch(Epoch::FIRST.0 + n)));
-        Ok(Self {
+        let mut signer = Self {
             seed,
             shore: Credentials::new(rollout_keys.collect(), Roster::verify(&roster, &trust)?),
             roster,
-            ledger: Ledger::new(trust),
-            models: BTreeMap::from([(Version::FACTORY, factory)]),
-        })
+            ledgers: Ledgers::new(trust),
+            models: BTreeMap::from([((TrackName::DEFAULT, Version::FACTORY), factory)]),
+        };
+        signer.declare_tracks(scenario, math)?;
+        Ok(signer)
+    }
+
+    fn declare_tracks(&mut self, scenario: &Scenario, math: &dyn Math) -> Result<()> {
+        for (label, boats) in scenario.labels()? {
+            let boats = boats.into_iter().map(|boat| scenario.chart.id(boat).0).collect();
+            self.ledgers.insert(Subject::Label { label, boats }.sign(&self.key(), self.trust())?);
+        }
+        for track in scenario.other_tracks() {
+            let files = Model::first_of(scenario, track).as_file();
+            let (boats, factory) = (scenario.selection(track)?, Index::of(&files, math)?.model());
+            let founding = Founding { track, boats, key: None, factory, delta: None };
+            self.ledgers.insert(Subject::Track(founding).sign(&self.key(), self.trust())?);
+            self.models.insert((track, Version::FACTORY), files);
+        }
+        Ok(())
+    }
+
+    /// All that has been signed so far.
+    pub fn records(&self) -> Vec<Verified<Record>> {
+        self.ledgers.records().cloned().collect()
     }
 
     /// What a station is provisioned to be.
@@ -94,25 +116,26 @@ impl Signer {
     }
 
     pub fn trust(&self) -> &Trust {
-        self.ledger.trust()
+        self.ledgers.trust()
     }
 
-    pub fn model(&self, version: Version) -> &MemoryModel {
-        &self.models[&version]
+    pub fn model(&self, release: &Release) -> &MemoryModel {
+        &self.models[&(release.track(), release.version)]
     }
 
     pub fn publish(
         &mut self,
+        track: TrackName,
         version: Version,
         base: Version,
         model: &Model,
         radio: Radio,
         hops: u8,
     ) -> Result<(Release, BundlePart)> {
-        let (base, files) = (self.ledger.base_for(version, Some(base))?, model.as_file());
+        let (base, files) = (self.ledgers.of(track)?.base_for(version, Some(base))?, model.as_file());
         let Packed { model, delta, chunks } = pack(
             base,
-            self.model(base.version),
+            self.model(base),
             &files,
             &[],
             |len| driftnet_node::cut(&radio, hops, len),
@@ -125,39 +148,41 @@ impl Signer {
             delta: Some(delta),
             description: Default::default(),
         };
-        let record = manifest.sign(&self.key(), self.trust())?;
+        let record = manifest.sign_for(track, &self.key(), self.trust())?;
         let Content::Release(release) = record.content.clone() else { unreachable!("a manifest was signed") };
-        self.models.insert(version, files);
+        self.models.insert((track, version), files);
         Ok((release, BundlePart { chunks, ..self.for_shore(record) }))
     }
 
-    pub fn rollback(&mut self, version: Version, via: BoatId) -> Result<BundlePart> {
-        let record = driftnet_shore::rollback(self.shore.key(&self.ledger)?, &self.ledger, version)?;
+    pub fn rollback(&mut self, track: TrackName, version: Version, via: BoatId) -> Result<BundlePart> {
+        let ledger = self.ledgers.of(track)?;
+        let record = driftnet_shore::rollback(self.shore.key(ledger)?, ledger, version)?;
         Ok(if via.is_shore() { self.for_shore(record) } else { bundle(record) })
     }
 
     /// Keeps all that is in `export`, which is shore's ledger.
-    pub fn rotate(&mut self, export: &Ledger) -> Result<BundlePart> {
-        export.records().for_each(|record| _ = self.ledger.insert(record.clone()));
+    pub fn rotate(&mut self, export: &Ledgers) -> Result<BundlePart> {
+        export.records().for_each(|record| _ = self.ledgers.insert(record.clone()));
         let (seed, next) = (self.seed, Epoch(self.trust().epoch().0 + 1));
         let keys = Keys {
             root: epoch_key(seed, next).public(),
             release: epoch_key(seed, next).public(),
             rollout: epoch_key(seed, next).public(),
         };
-        self.amend(Change::Rotate(Rotation { keys, ..self.ledger.closing(&[])? }))
+        self.amend(Change::Rotate(Rotation { keys, ..self.ledgers.closing(|_| Vec::new())? }))
     }
 
     pub fn revoke(&mut self, boats: &[Station]) -> Result<BundlePart> {
         let mut dice = dice(self.seed, "revocation", self.trust().generation().0.into());
         let boats = boats.iter().map(|&boat| BoatId(boat as u16)).collect();
-        let (roster, shore) = (self.shore.roster(&self.ledger), key(self.seed, BoatId::SHORE).public());
+        let (roster, shore) =
+            (self.shore.roster(self.ledgers.main()), key(self.seed, BoatId::SHORE).public());
         self.amend(Change::revoke(boats, &roster, shore, dice.random()))
     }
 
     fn amend(&mut self, change: Change) -> Result<BundlePart> {
         let records = change.sign_in_parts(&self.key(), self.trust())?;
-        records.iter().for_each(|record| _ = self.ledger.insert(record.clone()));
+        records.iter().for_each(|record| _ = self.ledgers.insert(record.clone()));
         Ok(BundlePart { records, chunks: Vec::new() })
     }
 
@@ -167,7 +192,7 @@ impl Signer {
     }
 
     fn for_shore(&mut self, record: Verified<Record>) -> BundlePart {
-        self.ledger.insert(record.clone());
+        self.ledgers.insert(record.clone());
         bundle(record)
     }
 }

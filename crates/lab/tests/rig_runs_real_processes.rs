@@ -441,3 +441,22 @@ fn weather_on_the_only_staged_boat_gets_a_good_release_recalled() {
     let report = Rig::start_with("links", "1MB", events, &options).report();
     assert!(only_lag(&report) && report.violations.is_empty(), "{report:#?}");
 }
+
+#[test]
+fn two_tracks_revert_at_once_beyond_a_boat_that_only_relays_one() {
+    let events = "event = [
+        { at = '0s', do = 'publish', version = 2, delta = '50kB', track = 'sorter' },
+        { after = '0s', do = 'publish', version = 3, delta = '50kB' },
+        { after = '0s', do = 'publish', version = 4, delta = '50kB', track = 'sorter' },
+        { after = '0s', do = 'stage', version = 3, percent = 100 },
+        { after = '0s', do = 'rollout', version = 2, stages = [100], soak = '5s' },
+        { at = '40s', do = 'stage', version = 4, percent = 100 },
+        { after = '10s', do = 'rollback', version = 3 },
+        { after = '0s', do = 'rollback', version = 4, via = 'near' },
+    ]
+    fleet.tracks.sorter = { model = '500kB', boats = ['middle', 'far'] }
+    expect.running = [1, 2]";
+    let report = Rig::start("links", "1MB", events).report();
+    assert!(report.violations.is_empty() && only_lag(&report), "{report:#?}");
+    assert_eq!(report.running, [(1, 3), (2, 2)].into());
+}

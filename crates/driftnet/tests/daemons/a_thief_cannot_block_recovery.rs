@@ -2,7 +2,7 @@ use std::{fs::File, io::BufWriter, net::UdpSocket, thread, time::Duration};
 
 use driftnet::{BundleReader, BundleWriter};
 use driftnet_node::wire::{Keyring, Message, Piece, Sealer};
-use driftnet_release::{TrackName, *};
+use driftnet_release::*;
 use rustix::process::Signal;
 
 use crate::{harbour::Harbour, later_formats_are_ignored::secret};

@@ -12,12 +12,16 @@ const RESTART_LIMIT: f64 = 300.0;
 pub(super) fn check(is_shore: bool, log: &Log) -> Vec<Breach> {
     let mut breaches = Vec::new();
     let mut without_model_since = None;
+    let only_relays = log.first(|event| *event == Happening::OnlyRelays).is_some();
     for entry in &log.entries {
         match entry.event {
             Happening::NoFallback { .. } => {
                 breaches.push((entry.t, "had no verified last-known-good version".into()))
             }
             Happening::Exited { reason } => breaches.push((entry.t, format!("exited unasked: {reason}"))),
+            Happening::Running { .. } if only_relays => {
+                breaches.push((entry.t, "ran a track that it should only relay".into()))
+            }
             Happening::Running { .. } => without_model_since = None,
             _ => {}
         }
@@ -27,7 +31,8 @@ pub(super) fn check(is_shore: bool, log: &Log) -> Vec<Breach> {
     }
     let end = log.end();
     // Shore has no detector.
-    if !is_shore && without_model_since.is_some_and(|since| end.awake - since > RESTART_LIMIT) {
+    if !is_shore && !only_relays && without_model_since.is_some_and(|since| end.awake - since > RESTART_LIMIT)
+    {
         breaches.push((end.t, "ran no model after it was restarted".into()));
     }
     breaches

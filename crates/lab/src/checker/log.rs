@@ -86,7 +86,7 @@ impl<'a> Log<'a> {
 impl<'a> Logs<'a> {
     pub fn new(history: &'a [Line]) -> Self {
         let (mut boats, mut signed) = (BTreeMap::<_, Log>::new(), Signed::default());
-        for Line { t, boat, event } in history {
+        for Line { t, boat, event, .. } in history {
             match event {
                 Happening::Install { version, hash, .. } | Happening::Publish { version, hash, .. } => {
                     signed.models.entry(*version).or_insert((*t, hash));

@@ -10,8 +10,9 @@ mod rollback;
 mod second;
 mod staging;
 
-use std::fmt;
+use std::{collections::BTreeSet, fmt};
 
+use driftnet_release::TrackName;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::{
@@ -20,27 +21,38 @@ pub(crate) use self::{
     log::{Entry, Log, Logs},
     rollback::reverts,
 };
-use crate::history::{Line, is_shore};
+use crate::history::{Line, is_shore, of_track};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Violation {
     pub promise: u8,
     pub boat: String,
+    #[serde(default, skip_serializing_if = "TrackName::is_default")]
+    pub track: TrackName,
     pub t: f64,
     pub what: String,
 }
 
 impl fmt::Display for Violation {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "promise {} broken at {:.3} s: {} {}", self.promise, self.t, self.boat, self.what)
+        write!(f, "promise {} broken at {:.3} s: {} {}", self.promise, self.t, self.boat, self.what)?;
+        if self.track.is_default() { Ok(()) } else { write!(f, ", on the track {}", self.track) }
     }
 }
 
 /// When a promise was broken, and how.
 type Breach = (f64, String);
 
-/// Every violation, in time order.
+/// Every violation, in time order. The promises hold for each track by itself.
 pub fn check(history: &[Line]) -> Vec<Violation> {
+    let tracks: BTreeSet<_> = history.iter().map(|line| line.track).collect();
+    let mut violations: Vec<_> =
+        tracks.into_iter().flat_map(|track| check_track(track, &of_track(history, track))).collect();
+    violations.sort_by(|a, b| a.t.total_cmp(&b.t));
+    violations
+}
+
+fn check_track(track: TrackName, history: &[Line]) -> Vec<Violation> {
     let Logs { boats, signed } = Logs::new(history);
     let mut violations = Vec::new();
     for (&boat, log) in &boats {
@@ -54,11 +66,11 @@ pub fn check(history: &[Line]) -> Vec<Violation> {
             violations.extend(breaches.into_iter().map(|(t, what)| Violation {
                 promise,
                 boat: boat.into(),
+                track,
                 t,
                 what,
             }));
         }
     }
-    violations.sort_by(|a, b| a.t.total_cmp(&b.t));
     violations
 }

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Knowledge;
+use super::Director;
 use crate::{
     radio::Medium,
     scenario::{Station, Version},
@@ -19,15 +19,15 @@ struct Watch {
 
 impl Company {
     /// Call as its daemon ends. The station is watched until it is up, and knows all that it does now.
-    pub fn watch(&mut self, station: Station, knowledge: &Knowledge) {
-        self.0.entry(station).or_default().rollbacks.extend(&knowledge.stations[station].rollbacks);
+    pub fn watch(&mut self, station: Station, known: BTreeSet<Version>) {
+        self.0.entry(station).or_default().rollbacks.extend(known);
     }
 
-    pub fn changes(&mut self, knowledge: &Knowledge, medium: &Medium) -> Vec<(Station, Vec<Station>)> {
+    pub fn changes(&mut self, director: &Director, medium: &Medium) -> Vec<(Station, Vec<Station>)> {
         let mut changes = Vec::new();
         self.0.retain(|&station, Watch { rollbacks, in_range }| {
-            let (state, near) = (&knowledge.stations[station], medium.neighbours(station));
-            let has_lost = !rollbacks.is_subset(&state.rollbacks);
+            let (state, near) = (&director.knowledge.stations[station], medium.neighbours(station));
+            let has_lost = !rollbacks.is_subset(&director.rollbacks_at(station));
             if has_lost && in_range.as_deref() != Some(near) {
                 changes.push((station, in_range.insert(near.to_vec()).clone()));
             }

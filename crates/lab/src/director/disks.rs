@@ -6,10 +6,14 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use driftnet_release::TrackName;
 use driftnet_store::{CHUNKS, Disk, Kind, RECORDS, VERSIONS, chunks_in};
-use rand::{RngExt, seq::IndexedRandom};
+use rand::{
+    RngExt,
+    seq::{IndexedRandom, IteratorRandom},
+};
 
-use super::{Director, Fleet};
+use super::{Director, Fleet, Knowledge};
 use crate::{
     history::{Happening, Life, Mishap},
     model::MODEL_FILE,
@@ -157,6 +161,13 @@ impl Director<'_> {
     /// Chooses the bytes to corrupt.
     fn aim(&mut self, station: Station, what: Rot, fleet: &impl Fleet) -> (Tamper, Happening) {
         let (disk, dice) = (fleet.disk(station), &mut dice(self.dice.random(), "rot", 0));
+        let track = match what {
+            Rot::Running if !self.other_tracks.is_empty() => {
+                self.tracks().filter(|it| it.runners.contains(&station)).choose(dice)
+            }
+            _ => None,
+        };
+        let Knowledge { track, stations, .. } = track.unwrap_or(&self.knowledge);
         let places = match what {
             Rot::Records => in_records(&*disk, dice),
             Rot::Chunks => {
@@ -169,18 +180,18 @@ impl Director<'_> {
                 files.into_iter().filter_map(|file| anywhere(&*disk, file, dice)).collect()
             }
             Rot::Running => {
-                let running = Some(self.knowledge.stations[station].last_ran());
+                let running = Some((*track, stations[station].last_ran()));
                 let folders =
                     in_folder(&*disk, VERSIONS).into_iter().filter(|path| path.extension().is_none());
                 let models =
-                    folders.filter(|path| version_of(path) == running).map(|path| path.join(MODEL_FILE));
+                    folders.filter(|path| release_of(path) == running).map(|path| path.join(MODEL_FILE));
                 let models = models.flat_map(|model| vec![model; FLIPS]);
                 models.filter_map(|model| anywhere(&*disk, &model, dice)).collect()
             }
         };
         let hit = places.iter().map(|(file, _)| file).filter(|file| what == Rot::Running || is_delta(file));
         let versions = hit.filter_map(|file| version_of(file)).collect::<BTreeSet<_>>().into_iter().collect();
-        (Tamper::Corrupt(what, places), Happening::Rot { what, versions })
+        (Tamper::Corrupt(what, places), Happening::Rot { what, versions }.on(*track))
     }
 }
 
@@ -209,9 +220,15 @@ fn is_delta(file: &impl AsRef<Path>) -> bool {
     file.as_ref().to_string_lossy().contains(".delta.")
 }
 
-/// Names in `chunks/` and `versions/` begin with it.
+/// Names in `chunks/` and `versions/` begin with the track, unless that is the default one, and the version.
+fn release_of(path: &Path) -> Option<(TrackName, Version)> {
+    let name = path.iter().nth(1)?.to_str()?;
+    let (track, rest) = name.split_once('@').unwrap_or(("default", name));
+    Some((track.parse().ok()?, rest.split_once('-')?.0.parse().ok()?))
+}
+
 fn version_of(path: &Path) -> Option<Version> {
-    path.iter().nth(1)?.to_str()?.split_once('-')?.0.parse().ok()
+    Some(release_of(path)?.1)
 }
 
 fn len(disk: &dyn Disk, file: &Path) -> Option<u64> {

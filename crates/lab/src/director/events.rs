@@ -76,7 +76,7 @@ impl Director<'_> {
         let waiting = (0..self.events.len()).filter(|&index| self.events[index].fired.is_none());
         let times = waiting.filter_map(|index| match &self.scenario.events[index].trigger {
             Trigger::When(when) => {
-                self.knowledge.releases.contains_key(&when.version).then_some(now + WHEN_EVERY)
+                self.track_of(when.version).releases.contains_key(&when.version).then_some(now + WHEN_EVERY)
             }
             _ => self
                 .due_at(index)
@@ -110,9 +110,9 @@ impl Director<'_> {
             let stations = self.watched(index, &when.boats, fleet);
             return self.hold_together(index, when, &stations, fleet);
         }
-        self.knowledge.releases.contains_key(&when.version)
+        self.track_of(when.version).releases.contains_key(&when.version)
             && self.watched(index, &when.boats, fleet).into_iter().any(|station| {
-                let state = &self.knowledge.stations[station];
+                let state = &self.track_of(when.version).stations[station];
                 state.holds.contains(&when.version)
                     || state.life == Life::Awake && fleet.holds(station, when.version) >= when.hold.0
             })
@@ -247,7 +247,7 @@ impl Director<'_> {
         release: &Publish,
         fleet: &mut impl Fleet,
     ) -> Result<()> {
-        let Publish { version, delta, base, starts, ref sick, ref refused_by, .. } = *release;
+        let Publish { track, version, delta, base, starts, ref sick, ref refused_by, .. } = *release;
         let sick = self.select(index, sick.as_ref().unwrap_or(&Boats(vec![Selector::All])), fleet);
         let sickness = Sickness::of(release, sick);
         fleet.sicken(version, sickness.clone())?;
@@ -258,8 +258,11 @@ impl Director<'_> {
             Some(boats) => self.select(index, boats, fleet),
             None => Vec::new(),
         };
-        let base = base.unwrap_or_else(|| self.knowledge.newest_live());
-        let model = self.models.get(&base).with_context(|| format!("version {base} is not published yet"))?;
+        let base = base.unwrap_or_else(|| self.track_of(version).newest_live());
+        let model = self
+            .models
+            .get(&(track, base))
+            .with_context(|| format!("version {base} is not published yet"))?;
         let model = model.changed(self.scenario.seed, version, delta.0);
         let given = self.give(index, fleet)?;
         fleet.prepare(given.via, version, base, &model)?;
@@ -270,8 +273,11 @@ impl Director<'_> {
             given.via,
             Happening::Publish { version, delta, base, starts, hash: model.hash().to_owned() },
         );
-        self.knowledge.releases.entry(version).and_modify(|release| release.refused_by = refused_by);
-        self.models.insert(version, model);
+        self.track_of_mut(version)
+            .releases
+            .entry(version)
+            .and_modify(|release| release.refused_by = refused_by);
+        self.models.insert((track, version), model);
         Ok(())
     }
 

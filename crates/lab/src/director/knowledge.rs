@@ -6,7 +6,7 @@ use std::{
     ops::Range,
 };
 
-use driftnet_release::Charter;
+use driftnet_release::{Charter, TrackName};
 use driftnet_shore::{AuditAction, Doubt, Verdict};
 
 use super::blame::Blame;
@@ -17,6 +17,9 @@ use crate::{
 };
 
 pub(crate) struct Knowledge {
+    pub track: TrackName,
+    /// The boats that run the track.
+    pub runners: BTreeSet<Station>,
     pub stations: Vec<State>,
     /// Those of the stations that are not shores.
     pub boats: Range<Station>,
@@ -83,10 +86,12 @@ impl State {
 }
 
 impl Knowledge {
-    pub fn new(scenario: &Scenario) -> Self {
+    pub fn new(scenario: &Scenario, track: TrackName) -> Self {
         let chart = &scenario.chart;
         let stations = vec![State::default(); chart.stations().len()];
         Self {
+            track,
+            runners: scenario.runners(track),
             stations,
             boats: chart.boats(),
             backhaul_sides: scenario.on_backhaul().into_iter().map(|station| (station, 0)).collect(),
@@ -115,7 +120,7 @@ impl Knowledge {
                 self.releases.insert(version, Release { base, refused_by: Vec::new(), stages: Vec::new() });
             }
             Happening::Stage { version, percent, ref includes, .. } => {
-                let is_for_all = includes.len() == chart.boats().len();
+                let is_for_all = includes.len() == self.runners.len();
                 self.held_back.take_if(|held| version > *held || version == *held && is_for_all);
                 self.drop_lost_stages(version);
                 self.stations[station].hear_stage(version, percent);

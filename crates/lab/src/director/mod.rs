@@ -9,24 +9,26 @@ mod knowledge;
 mod orders;
 mod select;
 mod settled;
+mod tracks;
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use anyhow::{Result, bail};
+use driftnet_release::TrackName;
 use driftnet_shore::{FleetView, Plan};
 use driftnet_store::Disk;
 
 pub(crate) use self::knowledge::Knowledge;
-use self::{company::Company, events::Progress};
+use self::{company::Company, events::Progress, settled::Review};
 pub use self::{disks::Tamper, orders::Given};
 use crate::{
     checker::Logs,
-    history::{Answer, Happening, Life, Line},
+    history::{Answer, Happening, Life, Line, of_track},
     misbehaviour::Misbehaviour,
     model::Model,
     radio::Medium,
     report::{Ending, Report},
-    scenario::{FACTORY, SHORE, Scenario, Station, Version},
+    scenario::{SHORE, Scenario, Station, Version},
     seed::{Dice, dice},
     sickness::Sickness,
     units::{Micros, SECOND},
@@ -81,7 +83,7 @@ pub trait Fleet {
     /// How the orders that were accepted above have ended since the last call, and when.
     fn take_answers(&mut self) -> Vec<(Micros, Given, Answer)>;
 
-    /// What a shore that is awake knows.
+    /// What a shore that is awake knows of the default track, with the audit log of every track.
     fn view_from(&mut self, shore: Station) -> Result<FleetView>;
 
     /// Lets these stations reach, over the backhaul, only those that are on the same side. All begin on side 0.
@@ -132,10 +134,12 @@ pub trait Fleet {
 /// [`check_orders`](Self::check_orders) while the stations still run, and [`finish`](Self::finish).
 pub struct Director<'a> {
     scenario: &'a Scenario,
-    models: BTreeMap<Version, Model>,
+    models: BTreeMap<(TrackName, Version), Model>,
     sicknesses: BTreeMap<Version, Sickness>,
     history: Vec<Line>,
+    /// The default track's, which also answers whatever is asked about a whole station.
     knowledge: Knowledge,
+    other_tracks: Vec<Knowledge>,
     company: Company,
     /// In step with the scenario's events.
     events: Vec<Progress>,
@@ -157,17 +161,13 @@ pub struct Outcome {
 
 impl<'a> Director<'a> {
     pub fn new(scenario: &'a Scenario) -> Self {
-        let factory = Model::factory(scenario.seed, scenario.fleet.model.0);
-        let further_shores =
-            scenario.chart.shores().skip(1).map(|shore| scenario.chart.name(shore).into()).collect();
-        let install =
-            Happening::Install { version: FACTORY, hash: factory.hash().to_owned(), further_shores };
         let mut director = Self {
             scenario,
-            models: BTreeMap::from([(FACTORY, factory)]),
+            models: BTreeMap::new(),
             sicknesses: BTreeMap::new(),
             history: Vec::new(),
-            knowledge: Knowledge::new(scenario),
+            knowledge: Knowledge::new(scenario, TrackName::DEFAULT),
+            other_tracks: scenario.other_tracks().map(|track| Knowledge::new(scenario, track)).collect(),
             company: Company::default(),
             events: vec![Progress::default(); scenario.events.len()],
             refusals: Vec::new(),
@@ -178,19 +178,23 @@ impl<'a> Director<'a> {
             settled_since: None,
             stranded_hold: 0.0,
         };
-        director.record(0, SHORE, install);
+        scenario.tracks().for_each(|track| director.install(track));
         director
     }
 
     /// Version 1, to install on every station.
     pub fn factory(&self) -> &Model {
-        &self.models[&FACTORY]
+        self.factory_of(TrackName::DEFAULT)
     }
 
     /// Adds a line to the history. Lines may come a little late, but each station's must come in order.
     pub fn record(&mut self, at: Micros, station: Station, event: Happening) {
+        let (track, event) = match event {
+            Happening::OnTrack { track, event } => (track, *event),
+            event => (event.version().map(|it| self.track_of(it).track).unwrap_or_default(), event),
+        };
         match event {
-            _ if self.knowledge.is_repeat(&self.scenario.chart, &event) => return,
+            _ if self.tracks().any(|it| it.is_repeat(&self.scenario.chart, &event)) => return,
             Happening::SentBad { .. } if self.knowledge.stations[station].life.is_hostile() => return,
             Happening::Stage { .. } => self.staging_since = None,
             Happening::HeardRollback { version }
@@ -206,13 +210,16 @@ impl<'a> Director<'a> {
             self.settled_since = None;
         }
         if event.stops() {
-            self.company.watch(station, &self.knowledge);
+            self.company.watch(station, self.rollbacks_at(station));
         }
-        self.knowledge.note(&self.scenario.chart, at, station, &event);
+        let chart = &self.scenario.chart;
+        for knowledge in self.tracks_mut().filter(|it| it.track == track || !event.is_about_a_track()) {
+            knowledge.note(chart, at, station, &event);
+        }
         let boat = self.scenario.chart.name(station).to_owned();
         let stops = event.stops();
-        self.history.push(Line { t: self.since_zero(at), boat, event });
-        if stops && !self.knowledge.stations[station].rollbacks.is_empty() {
+        self.history.push(Line { t: self.since_zero(at), boat, track, event });
+        if stops && !self.rollbacks_at(station).is_empty() {
             self.drop_unsaved_rollbacks(station);
         }
     }
@@ -222,8 +229,11 @@ impl<'a> Director<'a> {
     fn drop_unsaved_rollbacks(&mut self, station: Station) {
         let name = self.scenario.chart.name(station);
         let lines: Vec<_> = self.history.iter().filter(|line| line.boat == name).cloned().collect();
-        let logs = Logs::new(&lines);
-        self.knowledge.lose_rollbacks(station, |version| logs.boats[name].never_saved(version));
+        for knowledge in self.tracks_mut() {
+            let lines = of_track(&lines, knowledge.track);
+            let logs = Logs::new(&lines);
+            knowledge.lose_rollbacks(station, |version| logs.boats[name].never_saved(version));
+        }
     }
 
     /// Does what is due. Returns when to call again at the latest, or `None` when the run is over.
@@ -238,9 +248,7 @@ impl<'a> Director<'a> {
         let quiet_since =
             self.settled_since.zip(self.last_event()).map(|(settled, event)| settled.max(event));
         let quiet_since = quiet_since.filter(|_| {
-            self.knowledge.rollout.is_none()
-                && self.knowledge.held_back.is_none()
-                && !self.knowledge.confirming
+            self.tracks().all(|it| it.rollout.is_none() && it.held_back.is_none() && !it.confirming)
         });
         let end = quiet_since.map_or(limit, |since| limit.min(since + self.scenario.settling_time()));
         (now < end).then(|| self.next_due(now).min(self.next_review).min(end))
@@ -257,7 +265,8 @@ impl<'a> Director<'a> {
 
     /// One line on how far the run has come.
     pub fn progress(&self, now: Micros) -> String {
-        format!("{:.0} s: {}", self.since_zero(now), self.knowledge)
+        let others: String = self.other_tracks.iter().map(|it| format!(". {}: {it}", it.track)).collect();
+        format!("{:.0} s: {}{others}", self.since_zero(now), self.knowledge)
     }
 
     pub fn finish(mut self, now: Micros, fleet: &mut impl Fleet) -> Outcome {
@@ -280,14 +289,20 @@ impl<'a> Director<'a> {
 
     fn review(&mut self, now: Micros, fleet: &mut impl Fleet) {
         let disks: Vec<_> = (0..self.knowledge.stations.len()).map(|station| fleet.disk(station)).collect();
-        self.knowledge.clear_old_deltas(|station| disks::deltas_on(&*disks[station]));
-        self.knowledge.find_orphans(|station, version| fleet.lacks_manifest(station, version));
+        for knowledge in self.tracks_mut() {
+            knowledge.clear_old_deltas(|station| disks::deltas_on(&*disks[station]));
+            knowledge.find_orphans(|station, version| fleet.lacks_manifest(station, version));
+        }
         let review = fleet.with_medium(|medium| {
-            let review = settled::review(&self.knowledge, medium, &disks);
+            let mut review = Review { settled: true, delta_moving: false, stranded: Vec::new() };
+            self.tracks().for_each(|track| settled::review(track, medium, &disks, &mut review));
             medium.set_counting(review.delta_moving);
             review
         });
-        for (station, near) in fleet.with_medium(|medium| self.company.changes(&self.knowledge, medium)) {
+        let mut company = std::mem::take(&mut self.company);
+        let changes = fleet.with_medium(|medium| company.changes(self, medium));
+        self.company = company;
+        for (station, near) in changes {
             let stations = near.into_iter().map(|near| self.scenario.chart.name(near).to_owned()).collect();
             self.record(fleet.now(now), station, Happening::InRange { stations });
         }

@@ -37,7 +37,10 @@ impl Director<'_> {
         shores.retain(|&it| !chart.has_several_shores() || self.knowledge.stations[it].life == Life::Awake);
         let via = *shores.first().context("the shore is down or paused")?;
         self.events[event].awaits_answer = chart.has_several_shores();
-        self.events[event].rollout_before = (self.knowledge.rollout, self.knowledge.held_back);
+        if let Action::Rollout { version, .. } = self.scenario.events[event].action {
+            let track = self.track_of(version);
+            self.events[event].rollout_before = (track.rollout, track.held_back);
+        }
         Ok(Given { event, via })
     }
 
@@ -68,9 +71,12 @@ impl Director<'_> {
     fn stop_expecting(&mut self, event: usize) {
         self.staging_since = None;
         match &self.scenario.events[event].action {
-            Action::Publish(release) => _ = self.knowledge.releases.remove(&release.version),
-            Action::Rollout { version, .. } if self.knowledge.rollout == Some(*version) => {
-                (self.knowledge.rollout, self.knowledge.held_back) = self.events[event].rollout_before;
+            Action::Publish(release) => {
+                _ = self.track_of_mut(release.version).releases.remove(&release.version)
+            }
+            Action::Rollout { version, .. } if self.track_of(*version).rollout == Some(*version) => {
+                let (before, track) = (self.events[event].rollout_before, self.track_of_mut(*version));
+                (track.rollout, track.held_back) = before;
             }
             _ => {}
         }

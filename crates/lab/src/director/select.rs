@@ -48,7 +48,7 @@ impl Director<'_> {
                 boats.truncate(*count);
                 boats
             }
-            Selector::Canaries => self.knowledge.canaries(),
+            Selector::Canaries => self.canaries(),
             Selector::Same => {
                 let earlier = self.scenario.events[..index].iter().rposition(|e| e.action.boats().is_some());
                 earlier.map(|earlier| self.events[earlier].chosen.clone()).unwrap_or_default()

@@ -16,7 +16,7 @@ use super::{
 use crate::{
     history::Life,
     radio::Medium,
-    scenario::{Station, Version},
+    scenario::{FACTORY, Station, Version},
 };
 
 pub(super) struct Review {
@@ -27,8 +27,8 @@ pub(super) struct Review {
     pub stranded: Vec<(Station, Version)>,
 }
 
-pub(super) fn review(knowledge: &Knowledge, medium: &Medium, disks: &[Arc<dyn Disk>]) -> Review {
-    let mut review = Review { settled: true, delta_moving: false, stranded: Vec::new() };
+/// Adds one track to the review.
+pub(super) fn review(knowledge: &Knowledge, medium: &Medium, disks: &[Arc<dyn Disk>], review: &mut Review) {
     let stations = knowledge.stations.iter().enumerate();
     let talks: Vec<_> =
         stations.map(|(at, state)| state.life == Life::Awake && !medium.is_deaf(at)).collect();
@@ -57,7 +57,6 @@ pub(super) fn review(knowledge: &Knowledge, medium: &Medium, disks: &[Arc<dyn Di
             }
         }
     }
-    review
 }
 
 /// Every station that is up is on one island. One that is paused or deaf is alone on its own.
@@ -110,7 +109,8 @@ fn is_settled(
     can_reach: impl Fn(Version) -> bool,
 ) -> bool {
     let state = &knowledge.stations[boat];
-    let Some(running) = state.running else { return false };
+    let only_relays = !knowledge.runners.contains(&boat);
+    let Some(running) = state.running.or(only_relays.then_some(FACTORY)) else { return false };
     let is_live = |version: &Version| !island.rollbacks.contains(version);
     let live = knowledge.releases.keys().rev().copied().filter(is_live);
     let newest = live.clone().next().filter(|newest| island.holds.contains(newest));
@@ -133,6 +133,7 @@ fn is_settled(
 fn may_run(knowledge: &Knowledge, island: &State, boat: Station, version: Version) -> bool {
     let release = &knowledge.releases[&version];
     let known = |percent: &f64| island.stages.get(&version).is_some_and(|widest| percent <= widest);
-    !release.refused_by.contains(&boat)
+    knowledge.runners.contains(&boat)
+        && !release.refused_by.contains(&boat)
         && release.stages.iter().any(|(percent, boats)| known(percent) && boats.contains(&boat))
 }

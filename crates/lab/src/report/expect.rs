@@ -4,25 +4,36 @@ use std::collections::BTreeSet;
 
 use super::{Report, Survivors, first_ran, shown, sick_time::SickTime};
 use crate::{
-    scenario::{Deadline, Expect, Exposure},
+    scenario::{Deadline, Expect, Exposure, Version},
     units::{Span, seconds},
 };
 
-/// One line for each expectation that is not met, starting with its key.
-pub(super) fn unmet(expect: &Expect, report: &Report, up: &Survivors) -> Vec<String> {
+/// One line for each expectation about this track's boats that is not met, starting with its key.
+pub(super) fn unmet_on_track(
+    expect: &Expect,
+    report: &Report,
+    up: &Survivors,
+    is_on_track: impl Fn(Version) -> bool,
+) -> Vec<String> {
     let mut unmet = Vec::new();
-    if let Some(version) = expect.running {
+    for &version in expect.running.iter().filter(|&&it| is_on_track(it)) {
         let running = report.running.get(&version).copied().unwrap_or(0);
         if running < up.len() {
             unmet.push(format!("running: {running} of {} boats end on version {version}", up.len()));
         }
     }
-    if let Some(Exposure { version, boats }) = expect.ever_ran_at_most {
+    if let Some(Exposure { version, boats }) = expect.ever_ran_at_most.filter(|it| is_on_track(it.version)) {
         let ran = up.values().filter_map(|log| first_ran(log, version)).count();
         if ran > boats {
             unmet.push(format!("ever_ran_at_most: {ran} boats ran version {version}, over {boats}"));
         }
     }
+    unmet
+}
+
+/// One line for each other expectation that is not met.
+pub(super) fn unmet(expect: &Expect, report: &Report) -> Vec<String> {
+    let mut unmet = Vec::new();
     if let Some(expected) = &expect.rolled_back {
         let actual: BTreeSet<_> = report.rollbacks.iter().map(|rollback| rollback.version).collect();
         if actual != expected.iter().copied().collect() {

@@ -5,12 +5,13 @@ mod sick_time;
 
 use std::{collections::BTreeMap, fmt};
 
+use driftnet_release::TrackName;
 use driftnet_shore::AuditAction;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     checker::{self, Log, Logs, Violation},
-    history::{Happening, Line},
+    history::{Happening, Line, of_track},
     radio::AirUse,
     rig::RigFigures,
     scenario::{Scenario, Version},
@@ -80,16 +81,6 @@ type Survivors<'a> = BTreeMap<&'a str, &'a Log<'a>>;
 
 impl Report {
     pub(crate) fn new(scenario: &Scenario, history: &[Line], ending: Ending) -> Self {
-        let (logs, silent) = (Logs::new(history), Log::default());
-        let names = scenario.chart.boats().map(|boat| scenario.chart.name(boat));
-        let mut up: Survivors = names.map(|name| (name, logs.boats.get(name).unwrap_or(&silent))).collect();
-        up.retain(|_, log| log.entries.last().is_none_or(|end| end.life.is_up()));
-
-        let mut running = BTreeMap::new();
-        for version in up.values().filter_map(|log| running_at_end(log)) {
-            *running.entry(version).or_default() += 1;
-        }
-        let sickest = sick_time::longest(&logs, &scenario.chart, &ending.sicknesses);
         let mut report = Self {
             boats: scenario.chart.boats().len(),
             hops: ending.hops,
@@ -97,27 +88,48 @@ impl Report {
             settled_s: ending.settled_after.map(seconds),
             violations: checker::check(history),
             unmet: ending.unmet,
-            running,
-            releases: history.iter().filter_map(|line| release(line, history, &logs, &up)).collect(),
-            rollbacks: logs
-                .signed
-                .rollbacks
-                .iter()
-                .map(|(&version, &at)| rollback(version, at, &up))
-                .collect(),
-            longest_sick_s: sickest.as_ref().map(|it| it.seconds),
+            running: BTreeMap::new(),
+            releases: Vec::new(),
+            rollbacks: Vec::new(),
+            longest_sick_s: None,
             air: ending.air,
             drowned: ending.drowned,
             rig: None,
         };
-        report.unmet.extend(expect::unmet(&scenario.expect, &report, &up));
-        report.unmet.extend(expect::sick_for_too_long(&scenario.expect, sickest));
+        scenario.tracks().for_each(|track| {
+            report.add_track(scenario, track, &of_track(history, track), &ending.sicknesses)
+        });
+        report.unmet.extend(expect::unmet(&scenario.expect, &report));
         if let (Some(cap), Some(used)) = (scenario.radio.share, report.air.busiest_share)
             && used > cap.0
         {
             report.unmet.push(format!("radio.share: {used:.3} of one station's air, over {}", cap.0));
         }
         report
+    }
+
+    fn add_track(
+        &mut self,
+        scenario: &Scenario,
+        track: TrackName,
+        history: &[Line],
+        sicknesses: &BTreeMap<Version, Sickness>,
+    ) {
+        let (logs, silent) = (Logs::new(history), Log::default());
+        let names = scenario.runners(track).into_iter().map(|boat| scenario.chart.name(boat));
+        let mut up: Survivors = names.map(|name| (name, logs.boats.get(name).unwrap_or(&silent))).collect();
+        up.retain(|_, log| log.entries.last().is_none_or(|end| end.life.is_up()));
+
+        let is_its_own = |version: Version| scenario.track_of(version) == track;
+        for version in up.values().filter_map(|log| running_at_end(log)).filter(|&it| is_its_own(it)) {
+            *self.running.entry(version).or_default() += 1;
+        }
+        self.releases.extend(history.iter().filter_map(|line| release(line, history, &logs, &up)));
+        self.rollbacks.extend(logs.signed.rollbacks.iter().map(|(&version, &at)| rollback(version, at, &up)));
+        let sickest = sick_time::longest(&logs, &scenario.chart, sicknesses);
+        self.longest_sick_s = sickest.iter().map(|it| it.seconds).chain(self.longest_sick_s).reduce(f64::max);
+        self.unmet.extend(expect::unmet_on_track(&scenario.expect, self, &up, is_its_own));
+        self.unmet.extend(expect::sick_for_too_long(&scenario.expect, sickest));
     }
 
     pub fn passed(&self) -> bool {

@@ -76,12 +76,13 @@ impl<'a> Crew<'a> {
         let (wall, known) = (clock.wall(), self.logged.len());
         // Before the log is read, so that its last words are in it.
         let exit = self[station].exited()?;
-        while let Some(Entry { time_us, said }) = self[station].next_entry()? {
+        while let Some(Entry { time_us, track, said }) = self[station].next_entry()? {
             if self.idles_workers && matches!(said, Said::Started) {
                 self[station].idle_workers()?;
             }
-            self.logged
-                .extend(said.happening(self.chart).map(|event| (wall.moment(time_us), station, event)));
+            self.logged.extend(
+                said.happening(self.chart).map(|event| (wall.moment(time_us), station, event.on(track))),
+            );
         }
         // First, since a later line may excuse the loss of a delta that an earlier one claims.
         for (.., event) in &self.logged[known..] {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc, thread, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
 use driftnet_node::{Settings, Time};
-use driftnet_release::{BoatId, Content, Trust};
+use driftnet_release::{BoatId, Content, TrackName, Trust};
 use driftnet_shore::{FleetView, Plan};
 use driftnet_store::{Disk, RealDisk};
 
@@ -65,7 +65,7 @@ impl<'a> Processes<'a> {
     ) -> Result<Self> {
         match port {
             Some(_) => hosts::provision(scenario, &operator, factory)?,
-            None => operator.provision(factory)?,
+            None => operator.provision(scenario, factory)?,
         }
         let disks = Disks::new(scenario, &operator);
         let (crew, antennas) = Crew::new(scenario, &operator, &operator.root, factory)?;
@@ -184,7 +184,7 @@ impl Fleet for Processes<'_> {
             return Ok(());
         }
         self.reach(via)?;
-        let bundle = self.operator.pack(via, version, base, model)?;
+        let bundle = self.operator.pack(via, self.scenario.track_of(version), version, base, model)?;
         let contents = self.operator.read(&bundle, &self.trust)?;
         let manifest = contents.records.first().context("the bundle is empty")?;
         let chunks = contents.chunks.iter().map(|chunk| chunk.bytes.clone()).collect();
@@ -221,12 +221,16 @@ impl Fleet for Processes<'_> {
 
     fn stage(&mut self, given: Given, version: Version, percent: f64, step_back: bool) -> Result<()> {
         self.reach(given.via)?;
-        self.orders.follow(given, self.operator.stage(given.via, version, percent, step_back)?)
+        self.orders.follow(
+            given,
+            self.operator.stage(given.via, self.scenario.track_of(version), version, percent, step_back)?,
+        )
     }
 
     fn rollout(&mut self, given: Given, version: Version, plan: Plan) -> Result<()> {
         self.reach(given.via)?;
-        self.orders.follow(given, self.operator.rollout(given.via, version, &plan)?)
+        self.orders
+            .follow(given, self.operator.rollout(given.via, self.scenario.track_of(version), version, &plan)?)
     }
 
     fn rollback(&mut self, version: Version, via: Station) -> Result<()> {
@@ -239,7 +243,7 @@ impl Fleet for Processes<'_> {
             .filter(|_| !self.scenario.chart.is_shore(via))
             .find(|&shore| self.reach(shore).is_ok())
             .unwrap_or(via);
-        let bundle = self.operator.sign_rollback(version, signer)?;
+        let bundle = self.operator.sign_rollback(self.scenario.track_of(version), version, signer)?;
         self.crew.inspector.roll_back(version);
         self.operator.import(&bundle, via)
     }
@@ -250,7 +254,13 @@ impl Fleet for Processes<'_> {
 
     fn view_from(&mut self, shore: Station) -> Result<FleetView> {
         self.reach(shore)?;
-        self.operator.view_from(shore)
+        let mut view = self.operator.view_from(shore, TrackName::DEFAULT)?;
+        for track in self.scenario.other_tracks() {
+            view.audit.extend(
+                self.operator.view_from(shore, track)?.audit.into_iter().filter(|it| it.track == track),
+            );
+        }
+        Ok(view)
     }
 
     fn set_backhaul_side(&mut self, stations: &[Station], side: usize) {

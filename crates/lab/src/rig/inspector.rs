@@ -145,9 +145,14 @@ impl Inspector {
 
     /// Looks at the station's disk if this is a claim about it, or a moment when its fallback could be lost.
     pub fn note(&mut self, at: Micros, station: Station, event: &Happening) {
+        let is_on_default_track = event.version().is_none_or(|version| {
+            let published = self.published.read().expect(UNPOISONED);
+            published.releases.get(&version).is_none_or(|it| it.release.track().is_default())
+        });
         let good = &mut self.good[station];
         let claim = match *event {
             Happening::Delivered { version } => Claim::Delta(version),
+            _ if !is_on_default_track => return,
             Happening::Activated { version } => {
                 good.insert(version);
                 Claim::Fallback(good.clone())

@@ -8,6 +8,7 @@ use std::{
     path::{Path, PathBuf},
 };
 
+use driftnet_release::TrackName;
 use driftnet_shore::Event;
 use serde::{Deserialize, Serialize};
 
@@ -22,6 +23,8 @@ use crate::{
 pub struct Entry {
     /// By the writer's own reading of the wall clock.
     pub time_us: Micros,
+    #[serde(default, skip_serializing_if = "TrackName::is_default")]
+    pub track: TrackName,
     #[serde(flatten)]
     pub said: Said,
 }

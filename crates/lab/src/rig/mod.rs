@@ -156,13 +156,13 @@ pub fn watch(
 /// Packing 600 MB takes seconds, which would put off the events at time zero. Later releases are packed when
 /// they are due, because only then is their base known.
 fn prepare_first_release(scenario: &Scenario, director: &Director, fleet: &mut Processes) {
-    if let Some(&Publish { version, delta, .. }) = scenario.releases().next() {
+    if let Some(&Publish { track, version, delta, .. }) = scenario.releases().next() {
         // If shore refuses it will do so again when the event is due, and that goes in the report.
         let _ = fleet.prepare(
             SHORE,
             version,
             FACTORY,
-            &director.factory().changed(scenario.seed, version, delta.0),
+            &director.factory_of(track).changed(scenario.seed, version, delta.0),
         );
     }
 }

@@ -13,7 +13,7 @@ use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use driftnet::{BundleReader, Group};
 use driftnet_node::BundlePart;
-use driftnet_release::{Direct, FrameKey, Secret, Trust, role};
+use driftnet_release::{Direct, FrameKey, Secret, TrackName, Trust, role};
 use driftnet_shore::{FleetView, HoldBack, Plan};
 use driftnet_store::{Contents, RealDisk, Store};
 
@@ -83,11 +83,10 @@ impl<'a> Operator<'a> {
     }
 
     /// Boats are enrolled in the chart's order, so a station's index is its number in the fleet.
-    pub fn provision(&self, factory: &Model) -> Result<()> {
+    pub fn provision(&self, scenario: &Scenario, factory: &Model) -> Result<()> {
         self.with_file(factory, |file| self.run(&["new-fleet", FLEET, "--model", file]))?;
-        let mut enrol = vec!["enrol", "--fleet", FLEET, "--out", STATIONS, "--link", "--"];
-        enrol.extend(self.chart.boats().map(|boat| self.chart.name(boat)));
-        self.run(&enrol)?;
+        scenario.other_tracks().try_for_each(|track| self.add_track(scenario, track))?;
+        self.enrol(scenario)?;
         self.chart.shores().map(|shore| self.chart.name(shore)).try_for_each(|name| {
             self.run(&[
                 "new-shore",
@@ -101,6 +100,35 @@ impl<'a> Operator<'a> {
             ])
             .map(drop)
         })
+    }
+
+    fn add_track(&self, scenario: &Scenario, track: TrackName) -> Result<()> {
+        let only: String = scenario.selection(track)?.only.iter().map(|it| format!(" --only={it}")).collect();
+        self.with_file(&Model::first_of(scenario, track), |file| {
+            let line = format!("new-track {track} --fleet {FLEET} --model {file} --yes{only}");
+            self.run(&Vec::from_iter(line.split(' '))).map(drop)
+        })
+    }
+
+    /// One command enrols each run of boats that have the same labels.
+    fn enrol(&self, scenario: &Scenario) -> Result<()> {
+        let labels = scenario.labels()?;
+        let options = |boat| -> Vec<_> {
+            labels
+                .iter()
+                .filter(|(_, boats)| boats.contains(&boat))
+                .map(|(it, _)| format!("--label={it}"))
+                .collect()
+        };
+        for boats in Vec::from_iter(self.chart.boats()).chunk_by(|&one, &next| options(one) == options(next))
+        {
+            let options = options(boats[0]);
+            let mut enrol = vec!["enrol", "--fleet", FLEET, "--out", STATIONS, "--link"];
+            enrol.extend(options.iter().map(String::as_str).chain(["--"]));
+            enrol.extend(boats.iter().map(|&boat| self.chart.name(boat)));
+            self.run(&enrol)?;
+        }
+        Ok(())
     }
 
     pub fn certify(&self, station: Station, options: &[&str]) -> Result<()> {
@@ -159,6 +187,10 @@ impl<'a> Operator<'a> {
                     stop = stop
                     health_every = every
                 };
+                if !scenario.fleet.tracks.is_empty() {
+                    let tracks = scenario.other_tracks().map(|it| (it.to_string(), detector.clone().into()));
+                    config.insert("tracks".into(), toml::Table::from_iter(tracks).into());
+                }
                 config.insert("detector".into(), detector.into());
             }
             fs::write(self.root.join(self.config(station)), config.to_string())?;
@@ -185,11 +217,18 @@ impl<'a> Operator<'a> {
     }
 
     /// Packs and signs a release. Nobody knows of it until the bundle is imported.
-    pub fn pack(&self, via: Station, version: Version, base: Version, model: &Model) -> Result<BundleFile> {
+    pub fn pack(
+        &self,
+        via: Station,
+        track: TrackName,
+        version: Version,
+        base: Version,
+        model: &Model,
+    ) -> Result<BundleFile> {
         let (name, version, base) = (format!("release-{version}"), version.to_string(), base.to_string());
         self.with_file(model, |file| {
             let publish = ["publish", file, "--version", &version, "--base", &base, "--yes"];
-            self.run_at(via, &[&publish[..], &["--key", RELEASE_KEY, "--out", &name]].concat())
+            self.run_at(via, &[&publish[..], &["--key", RELEASE_KEY, "--out", &name], &on(&track)].concat())
         })?;
         Ok(BundleFile(name))
     }
@@ -214,9 +253,9 @@ impl<'a> Operator<'a> {
         self.order(via, format!("import {name}"), false)
     }
 
-    pub fn view_from(&self, shore: Station) -> Result<FleetView> {
+    pub fn view_from(&self, shore: Station, track: TrackName) -> Result<FleetView> {
         let mut status: serde_json::Value =
-            serde_json::from_slice(&self.run_at(shore, &["status", "--json"])?)?;
+            serde_json::from_slice(&self.run_at(shore, &[vec!["status", "--json"], on(&track)].concat())?)?;
         Ok(serde_json::from_value(status["fleet"].take())?)
     }
 
@@ -235,11 +274,18 @@ impl<'a> Operator<'a> {
         health::sicken(&self.root, version, sickness)
     }
 
-    pub fn stage(&self, via: Station, version: Version, percent: f64, step_back: bool) -> Result<Child> {
-        self.order(via, format!("stage {version} --percent {percent}"), step_back)
+    pub fn stage(
+        &self,
+        via: Station,
+        track: TrackName,
+        version: Version,
+        percent: f64,
+        step_back: bool,
+    ) -> Result<Child> {
+        self.order(via, format!("stage {version} --percent {percent}{}", track.flag()), step_back)
     }
 
-    pub fn rollout(&self, via: Station, version: Version, plan: &Plan) -> Result<Child> {
+    pub fn rollout(&self, via: Station, track: TrackName, version: Version, plan: &Plan) -> Result<Child> {
         let stages = plan.stages.iter().map(f64::to_string).collect::<Vec<_>>().join(",");
         let hold_back = match plan.hold_back {
             Some(HoldBack { percent: Some(percent), for_s }) => {
@@ -249,7 +295,7 @@ impl<'a> Operator<'a> {
             None => "--hold-back 0".to_owned(),
         };
         let line = format!("rollout {version} --stages {stages} --soak {}s {hold_back}", plan.watch.soak_s);
-        self.order(via, line, plan.watch.step_back)
+        self.order(via, line + &track.flag(), plan.watch.step_back)
     }
 
     /// No argument in `line` has a space in it.
@@ -259,9 +305,12 @@ impl<'a> Operator<'a> {
     }
 
     /// Signs a rollback of a release that `signer` knows. Nobody hears of it until the bundle is imported.
-    pub fn sign_rollback(&self, version: Version, signer: Station) -> Result<BundleFile> {
+    pub fn sign_rollback(&self, track: TrackName, version: Version, signer: Station) -> Result<BundleFile> {
         let (name, version) = (format!("rollback-{version}"), version.to_string());
-        self.run_at(signer, &["rollback", &version, "--key", ROLLOUT_KEY, "--out", &name])?;
+        self.run_at(
+            signer,
+            &[vec!["rollback", &version, "--key", ROLLOUT_KEY, "--out", &name], on(&track)].concat(),
+        )?;
         Ok(BundleFile(name))
     }
 
@@ -297,6 +346,11 @@ impl<'a> Operator<'a> {
         command.args(arguments).stdout(Stdio::piped()).stderr(Stdio::piped());
         self.spawn(&mut command)
     }
+}
+
+/// The default track needs no option, so the rig can also run a program that has no tracks.
+fn on(track: &TrackName) -> Vec<&str> {
+    if track.is_default() { Vec::new() } else { vec!["--track", track.as_str()] }
 }
 
 /// Waits for a command, and returns what it printed or fails with its complaint.

@@ -15,6 +15,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use driftnet_release::TrackName;
 
 use super::{
     clock::wall_clock,
@@ -41,6 +42,8 @@ pub struct StandIn {
     /// This is the process that has left the command's group
     #[arg(long)]
     escaped: bool,
+    #[arg(long, env = "DRIFTNET_TRACK", default_value_t)]
+    track: TrackName,
     #[arg(long, env = "DRIFTNET_VERSION")]
     version: Version,
     #[arg(long, env = "DRIFTNET_CURRENT")]
@@ -60,7 +63,7 @@ impl StandIn {
     /// Returns whether the model loaded.
     pub fn load(&self) -> Result<bool> {
         if self.stop {
-            say(Said::Stopped)?;
+            say(self.track, Said::Stopped)?;
             return Ok(true);
         }
         let told: Option<Misbehaviour> = health::read_note(Path::new(MISBEHAVIOUR_FILE))?;
@@ -82,7 +85,7 @@ impl StandIn {
         let dawdle = |slow: bool| slow.then(|| thread::sleep(Duration::from_micros(SLOWNESS)));
         dawdle(self.escaped);
         health::note_loaded(version)?;
-        say(Said::Running { version, hash })?;
+        say(self.track, Said::Running { version, hash })?;
         dawdle(misbehaviour == Misbehaviour::ConfirmsLate);
         Ok(true)
     }
@@ -99,6 +102,6 @@ pub fn hash_file(path: &Path) -> io::Result<String> {
     Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize().to_string())
 }
 
-fn say(said: Said) -> io::Result<()> {
-    Entry { time_us: wall_clock(), said }.write(io::stdout())
+fn say(track: TrackName, said: Said) -> io::Result<()> {
+    Entry { time_us: wall_clock(), track, said }.write(io::stdout())
 }

@@ -122,6 +122,10 @@ impl Chart {
         &self.places[station].name
     }
 
+    pub fn group_of(&self, station: Station) -> &str {
+        &self.places[station].group
+    }
+
     pub fn find(&self, name: &str) -> Option<Station> {
         self.by_name.get(name).copied()
     }

@@ -1,5 +1,6 @@
 //! What happens in a scenario, and when.
 
+use driftnet_release::TrackName;
 use serde::{Deserialize, Serialize};
 
 use super::{Boats, Point, Selector, Version};
@@ -203,6 +204,8 @@ pub enum Rot {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Publish {
+    #[serde(default)]
+    pub track: TrackName,
     pub version: Version,
     pub delta: Size,
     pub base: Option<Version>,

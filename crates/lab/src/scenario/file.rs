@@ -67,6 +67,7 @@ impl Scenario {
             let is_boat = self.chart.find(name).is_some_and(|station| !self.chart.is_shore(station));
             ensure!(is_boat, "backhaul.gateways: no boat is named {name:?}");
         }
+        self.check_tracks()?;
         for (index, event) in self.events.iter().enumerate() {
             self.check_event(event, &self.events[..index]).with_context(|| format!("event {}", index + 1))?;
         }
@@ -82,12 +83,14 @@ impl Scenario {
             self.check_boats(via, earlier)?;
         }
         match &event.action {
-            &Action::Publish(Publish { version, delta, base, ref sick, ref refused_by, .. }) => {
+            Action::Publish(release) => {
+                let Publish { track, version, delta, base, ref sick, ref refused_by, .. } = *release;
+                self.check_track_of(release)?;
                 sick.iter().chain(refused_by).try_for_each(|boats| self.check_boats(boats, earlier))?;
                 ensure!(version > FACTORY, "version {FACTORY} is the factory's: publish a higher one");
                 ensure!(!publishes(earlier, version), "version {version} is published twice");
                 ensure!(
-                    (1..=self.fleet.model.0).contains(&delta.0),
+                    (1..=self.model_size(track)).contains(&delta.0),
                     "delta must be from 1B to the model's size"
                 );
                 self.check_version(base.unwrap_or(FACTORY))
@@ -122,7 +125,7 @@ impl Scenario {
         }
     }
 
-    fn check_version(&self, version: Version) -> Result<()> {
+    pub(super) fn check_version(&self, version: Version) -> Result<()> {
         ensure!(
             version == FACTORY || publishes(&self.events, version),
             "no event publishes version {version}"
@@ -130,7 +133,7 @@ impl Scenario {
         Ok(())
     }
 
-    fn check_boats(&self, boats: &Boats, earlier: &[Event]) -> Result<()> {
+    pub(super) fn check_boats(&self, boats: &Boats, earlier: &[Event]) -> Result<()> {
         for selector in &boats.0 {
             match selector {
                 Selector::Name(name) if self.chart.find(name).is_none() => bail!("no boat is named {name:?}"),

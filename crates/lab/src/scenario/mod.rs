@@ -5,10 +5,12 @@ mod event;
 mod file;
 mod positions;
 mod selector;
+mod tracks;
 
-use std::{num::NonZero, path::PathBuf};
+use std::{collections::BTreeMap, num::NonZero, path::PathBuf};
 
 use driftnet_node::{Retention, transfer};
+use driftnet_release::TrackName;
 use serde::Deserialize;
 
 pub use chart::{Chart, Place, Point, SHORE, Station};
@@ -16,6 +18,7 @@ pub use driftnet_node::RadioKind;
 pub use event::{Action, DiskFault, Event, HoldBack, Publish, Rot, Site, Trigger, When};
 pub use file::Override;
 pub use selector::{Boats, Selector};
+pub use tracks::TrackSettings;
 
 use crate::{
     radio::HEADERS,
@@ -101,6 +104,8 @@ impl Scenario {
 pub struct FleetSettings {
     pub positions: PathBuf,
     pub model: Size,
+    #[serde(default)]
+    pub tracks: BTreeMap<TrackName, TrackSettings>,
     #[serde(default = "default_disk")]
     pub disk: ByteRate,
     /// For the store's jobs, in place of `disk`.
@@ -277,7 +282,8 @@ impl Default for RadioSettings {
 #[derive(Clone, Debug, Default, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Expect {
-    pub running: Option<Version>,
+    #[serde(default, deserialize_with = "tracks::one_or_more")]
+    pub running: Vec<Version>,
     pub delivered_within: Option<Deadline>,
     pub running_within: Option<Deadline>,
     pub rollout_within: Option<Deadline>,

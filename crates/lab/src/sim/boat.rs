@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use driftnet_node::{Frame, Ledger, Output, Retention, Settings, Time, wire::Unsealed};
+use driftnet_node::{Frame, Ledgers, Output, Retention, Settings, Time, wire::Unsealed};
 use driftnet_release::{BoatId, TrackName, Version, verdict::Metric};
 use driftnet_shore::{Event, backhaul};
 use driftnet_store::{Done, Store};
@@ -69,7 +69,7 @@ pub(super) struct Boat {
     inspector: Inspector,
     pub stand_in: StandIn,
     daemon: Option<Box<Daemon>>,
-    suspicion: Suspicion,
+    suspicions: Vec<Suspicion>,
     attacker: Option<Box<Attacker>>,
     /// The node's deadline, and the true time at which its timer will fire.
     timer: Option<(Time, Micros)>,
@@ -109,7 +109,7 @@ impl Boat {
             snapshot: None,
             corruption_due: Vec::new(),
             daemon: None,
-            suspicion: Suspicion::default(),
+            suspicions: scenario.tracks().map(Suspicion::new).collect(),
             attacker: None,
             timer: None,
             paused_at: None,
@@ -151,7 +151,7 @@ impl Boat {
             self.inspector.forget();
         }
         if matches!(tamper, Tamper::CutPower | Tamper::Strike(Mishap::Wipe | Mishap::Restore, None)) {
-            self.suspicion.remove();
+            self.suspicions.iter_mut().for_each(Suspicion::remove);
         }
         let disks = [&self.disk, &self.second];
         match tamper {
@@ -217,16 +217,25 @@ impl Boat {
         }
     }
 
-    pub fn ledger(&self) -> Option<&Ledger> {
-        self.daemon.as_ref().map(|daemon| daemon.node.ledger())
+    pub fn ledgers(&self) -> Option<&Ledgers> {
+        self.daemon.as_ref().map(|daemon| daemon.node.ledgers())
     }
 
     pub fn view(&self) -> Option<driftnet_shore::FleetView> {
         self.daemon.as_ref()?.node.fleet(self.time())
     }
 
-    pub fn holds(&self, version: Version) -> f64 {
-        let releases = self.daemon.iter().flat_map(|daemon| daemon.node.status().releases);
+    pub fn view_with_whole_log(&mut self) -> Option<driftnet_shore::FleetView> {
+        let (mut view, time, node) = (self.view()?, self.time(), &mut self.daemon.as_mut()?.node);
+        for track in node.ledgers().trust().tracks().into_iter().skip(1) {
+            view.audit.extend(node.fleet_on(time, track)?.audit.into_iter().filter(|it| it.track == track));
+        }
+        Some(view)
+    }
+
+    pub fn holds(&self, track: TrackName, version: Version) -> f64 {
+        let knowing = self.daemon.iter().filter(|daemon| daemon.node.ledgers().of(track).is_ok());
+        let releases = knowing.flat_map(|daemon| daemon.node.status_of(track).releases);
         let mut held = releases.filter(|release| release.version == version);
         held.next().map_or(0.0, |release| release.held_bytes as f64 / release.delta_bytes as f64)
     }
@@ -308,7 +317,7 @@ impl Boat {
             frame_key: world.frame_key.clone(),
             radio: world.radio,
             strategy: world.transfer.build(world.radio.kind).expect("checked as the scenario was read"),
-            sample_every: [(TrackName::DEFAULT, self.role.sample_every)].into(),
+            sample_every: world.load_times.keys().map(|&track| (track, self.role.sample_every)).collect(),
             retention: Retention { deltas: world.kept_deltas, shelved, ..retention },
             seed: self.seeds.random(),
         }
@@ -339,11 +348,20 @@ impl Boat {
         self.disk.kill(self.disk_time());
         self.second.kill(self.disk_time());
         self.corrupt_what_waited();
-        self.suspicion.outlive_the_daemon();
+        self.suspicions.iter_mut().for_each(Suspicion::outlive_the_daemon);
         self.errands.outlive_the_daemon(self.now);
         self.timer = None;
         if let Some(daemon) = self.daemon.take() {
-            self.note(self.inspector.fallbacks(self.disk_time(), daemon.node.ledger()));
+            self.check_fallbacks(&daemon);
+        }
+    }
+
+    fn check_fallbacks(&mut self, daemon: &Daemon) {
+        let id = daemon.node.id();
+        for ledger in
+            daemon.node.ledgers().iter().filter(|it| id.is_shore() || it.trust().is_run_by(it.track(), id))
+        {
+            self.note(self.inspector.fallbacks(self.disk_time(), ledger).map(|it| it.on(ledger.track())));
         }
     }
 
@@ -359,7 +377,7 @@ impl Boat {
             match daemon.finish(self.awake()) {
                 Some(Work::Job(done)) => {
                     if matches!(done, Done::RemoveVersion(..) | Done::Build(..)) {
-                        self.note(self.inspector.fallbacks(self.disk_time(), daemon.node.ledger()));
+                        self.check_fallbacks(daemon);
                     }
                     if let Done::Assemble(chunk, Ok(())) | Done::SaveChunk(chunk, Ok(())) = &done {
                         self.inspector.fetched(chunk);
@@ -367,18 +385,18 @@ impl Boat {
                     }
                     daemon.node.handle_done(self.time(), done);
                 }
-                Some(Work::Seen(line)) => {
+                Some(Work::Seen(track, line)) => {
                     if let Happening::Running { version, .. } = line {
-                        self.stand_in.has = Some(version);
+                        self.stand_in.has.insert(track, version);
                         self.loaded_at.entry(version).or_insert(self.now);
                     } else if line == Happening::Stopped {
-                        self.stand_in.has = None;
+                        self.stand_in.has.remove(&track);
                     }
-                    self.note([line]);
+                    self.note([line.on(track)]);
                 }
-                Some(Work::Answer { hook, answer }) => {
-                    daemon.node.handle_detector(self.time(), TrackName::DEFAULT, hook, answer);
-                    self.doubt_status(daemon);
+                Some(Work::Answer { track, hook, answer }) => {
+                    daemon.node.handle_detector(self.time(), track, hook, answer);
+                    self.doubt_status(track, daemon);
                 }
                 // A job has paused.
                 None if next < timer => {}
@@ -392,16 +410,16 @@ impl Boat {
     }
 
     /// Working out a status takes long, so this is only for a boat whose detector has been made to misbehave.
-    fn doubt_status(&mut self, daemon: &Daemon) {
-        let said = self.stand_in.misbehaviour.and_then(|_| daemon.node.status().running);
-        let wrong = said.filter(|said| Some(said.0) != self.stand_in.has);
-        self.note(wrong.map(|said| Happening::FalseStatus { version: said.0 }));
+    fn doubt_status(&mut self, track: TrackName, daemon: &Daemon) {
+        let said = self.stand_in.misbehaviour.and_then(|_| daemon.node.status_of(track).running);
+        let wrong = said.filter(|said| Some(&said.0) != self.stand_in.has.get(&track));
+        self.note(wrong.map(|said| Happening::FalseStatus { version: said.0 }.on(track)));
     }
 
     /// Does what the node asks for, and sets its timer.
     fn react(&mut self, daemon: &mut Daemon, world: &World) {
         self.errands.submit(self.time(), &mut daemon.node);
-        self.suspicion.follow(self.now, &mut daemon.node);
+        self.suspicions.iter_mut().for_each(|it| it.follow(self.now, &mut daemon.node));
         while let Some(output) = daemon.node.poll_output() {
             match output {
                 Output::Send { to, datagram } => self.send(to, datagram, daemon, world),
@@ -409,7 +427,7 @@ impl Boat {
                 Output::Detector(call) => {
                     daemon.await_detector(self.awake(), self.stand_in.call(call, &self.disk, world))
                 }
-                Output::AbortDetector(_) => daemon.abort_detector(),
+                Output::AbortDetector(track) => daemon.abort_detector(track),
                 Output::Sample(call) => daemon.node.handle_sample(
                     self.time(),
                     call.track,
@@ -420,7 +438,7 @@ impl Boat {
                     self.note(refusal);
                     self.errands.submit(self.time(), &mut daemon.node);
                 }
-                Output::Event(_, event) => self.witness(&event, daemon, world),
+                Output::Event(track, event) => self.witness(track, &event, daemon, world),
             }
         }
         while let Some(output) = daemon.node.poll_backhaul() {
@@ -465,12 +483,12 @@ impl Boat {
         sickness::score(world.sicknesses.get(&version), self.station, loaded_for, shift, &mut self.noise)
     }
 
-    fn witness(&mut self, event: &Event, daemon: &Daemon, world: &World) {
+    fn witness(&mut self, track: TrackName, event: &Event, daemon: &Daemon, world: &World) {
         if matches!(event, Event::Node(driftnet_node::Event::Activated { .. })) {
-            self.suspicion.remove();
+            self.suspicions.iter_mut().filter(|it| it.track == track).for_each(Suspicion::remove);
         }
-        let lines = self.inspector.event(self.disk_time(), daemon.node.ledger(), event, world);
-        self.note(lines.into_iter().flatten());
+        let lines = self.inspector.event(self.disk_time(), daemon.node.ledger_of(track), event, world);
+        self.note(lines.into_iter().flatten().map(|line| line.on(track)));
     }
 
     fn note(&mut self, events: impl IntoIterator<Item = Happening>) {

@@ -5,6 +5,7 @@
 use std::sync::Arc;
 
 use driftnet_node::{Answer, Hook, Settings, Time};
+use driftnet_release::TrackName;
 use driftnet_shore::{Credentials, Station};
 use driftnet_store::{Done, Job, Remembered, Store, StoreError};
 
@@ -21,9 +22,10 @@ pub(super) struct Daemon {
 pub(super) enum Work {
     Job(Done),
     /// The stand-in for the detector loads a model, or stops.
-    Seen(Happening),
+    Seen(TrackName, Happening),
     /// Its command ends.
     Answer {
+        track: TrackName,
         hook: Hook,
         answer: Answer,
     },
@@ -63,8 +65,10 @@ impl Daemon {
             || self.lanes.queued().any(|job| matches!(job, Job::Offer(_) | Job::Swap(_)))
     }
 
-    pub fn abort_detector(&mut self) {
-        self.under_way.clear();
+    pub fn abort_detector(&mut self, of: TrackName) {
+        self.under_way.retain(
+            |(_, work)| !matches!(*work, Work::Seen(track, _) | Work::Answer { track, .. } if track == of),
+        );
     }
 
     /// When the next piece of work ends, or a job pauses.

@@ -4,6 +4,7 @@
 //! several shores, each errand is a command of its own, which ends with the daemon.
 
 use driftnet_node::{BundlePart, Ticket, Time, Unconfirmed};
+use driftnet_release::TrackName;
 use driftnet_shore::{Order, Station};
 
 use crate::{
@@ -15,7 +16,7 @@ use crate::{
 #[derive(Clone)]
 pub(super) enum Errand {
     Submit(BundlePart),
-    Order(Order),
+    Order(TrackName, Order),
 }
 
 impl Errand {
@@ -54,7 +55,7 @@ impl Errands {
         while let Some(at) =
             self.open.iter().position(|it| it.ticket.is_none()).filter(|&at| at == 0 || self.are_commands)
         {
-            let ledger = station.ledger();
+            let ledger = station.ledgers();
             match self.open[at].errand.clone() {
                 Errand::Submit(bundle)
                     if bundle.records.iter().all(|record| ledger.record(record.id.into()).is_some()) =>
@@ -62,7 +63,9 @@ impl Errands {
                     self.open.remove(at);
                 }
                 Errand::Submit(bundle) => self.open[at].ticket = Some(station.submit(time, bundle)),
-                Errand::Order(order) => self.open[at].ticket = Some(station.order(time, order)),
+                Errand::Order(track, order) => {
+                    self.open[at].ticket = Some(station.order_as(time, track, order, None))
+                }
             }
         }
     }

@@ -6,7 +6,7 @@ use anyhow::{Context, Result};
 use driftnet_node::Frame;
 use driftnet_release::{Part, Version};
 use driftnet_shore::{Order, Picks, Plan, Staging, Watch};
-use driftnet_store::{Disk, Store};
+use driftnet_store::Disk;
 use rayon::prelude::*;
 
 use super::{
@@ -16,6 +16,7 @@ use super::{
     errands::Errand,
     notes::Note,
     packet::{Incoming, Outgoing, Packet},
+    provision,
     world::World,
 };
 use crate::{
@@ -42,8 +43,8 @@ pub(super) struct SimFleet {
     backhaul: Backhaul,
     world: World,
     signer: Signer,
-    /// What every disk holds at first, and after a wipe.
-    provisioned: Arc<MemoryDisk>,
+    /// What each disk holds at first, and after a wipe.
+    provisioned: Vec<Arc<MemoryDisk>>,
     boats: Vec<Boat>,
     /// In step with `boats`, but apart, since the radio writes to them millions of times a second.
     inboxes: Vec<Vec<Incoming>>,
@@ -59,17 +60,12 @@ impl SimFleet {
         let signer = Signer::new(scenario, factory, &*world.math)?;
         world.licences =
             scenario.chart.stations().map(|station| signer.licence(scenario.chart.id(station))).collect();
-        let files = signer.model(Version::FACTORY);
-        world.add_model(signer.trust().factory(), files, factory.hash())?;
-        let disk = MemoryDisk::new(world.math.clone(), scenario.fleet.disk.0);
-        let disk = Arc::new(disk.with_sharing(scenario.fleet.shared_disk));
-        Store::provision(&*disk, signer.trust(), files)?;
-        // This reserves the room for records, as `new-fleet` does.
-        Store::open(disk.clone(), world.math.clone())?;
+        let provisioned = provision::disks(scenario, &signer, factory, &mut world)?;
 
         let stations = scenario.chart.stations();
         let boats = stations.clone().into_par_iter().map(|station| {
-            let mut boat = Boat::new(scenario, station, signer.role(scenario, station), disk.fork());
+            let mut boat =
+                Boat::new(scenario, station, signer.role(scenario, station), provisioned[station].fork());
             boat.set_life(0, Life::Down, Life::Awake, &world);
             boat
         });
@@ -83,7 +79,7 @@ impl SimFleet {
             due: vec![0; stations.len()],
             sent: Vec::new(),
             goes_backwards: false,
-            provisioned: disk,
+            provisioned,
             world,
             signer,
         })
@@ -101,7 +97,8 @@ impl SimFleet {
     /// The mean over the boats.
     pub fn share_held(&self, version: Version) -> f64 {
         let boats = &self.boats[self.world.chart.boats()];
-        boats.iter().map(|boat| boat.holds(version)).sum::<f64>() / boats.len() as f64
+        boats.iter().map(|boat| boat.holds(self.world.track_of(version.0), version)).sum::<f64>()
+            / boats.len() as f64
     }
 
     pub fn refusals(&self) -> impl Iterator<Item = String> {
@@ -217,8 +214,15 @@ impl Fleet for SimFleet {
     ) -> Result<()> {
         let version = Version(version);
         let hops = self.boats[SHORE].view().map_or(driftnet_node::transfer::USUAL_HOPS, |view| view.depth());
-        let (release, bundle) = self.signer.publish(version, Version(base), model, self.world.radio, hops)?;
-        self.world.add_model(&release, self.signer.model(version), model.hash())?;
+        let (release, bundle) = self.signer.publish(
+            self.world.track_of(version.0),
+            version,
+            Version(base),
+            model,
+            self.world.radio,
+            hops,
+        )?;
+        self.world.add_model(&release, self.signer.model(&release), model.hash())?;
         self.world.codewords.add(
             &release,
             Part::Delta,
@@ -247,27 +251,27 @@ impl Fleet for SimFleet {
     fn stage(&mut self, given: Given, version: u32, percent: f64, step_back: bool) -> Result<()> {
         let watch = Watch { step_back, ..Watch::default() };
         let staging = Staging { version: Version(version), percent, watch, picks: Picks::default() };
-        self.disturb(given.via).0.errands.add(Errand::Order(Order::Stage(staging)), Some(given));
+        let order = Errand::Order(self.world.track_of(version), Order::Stage(staging));
+        self.disturb(given.via).0.errands.add(order, Some(given));
         Ok(())
     }
 
     fn rollout(&mut self, given: Given, version: u32, plan: Plan) -> Result<()> {
-        self.disturb(given.via)
-            .0
-            .errands
-            .add(Errand::Order(Order::Begin(Version(version), plan)), Some(given));
+        let order = Errand::Order(self.world.track_of(version), Order::Begin(Version(version), plan));
+        self.disturb(given.via).0.errands.add(order, Some(given));
         Ok(())
     }
 
     fn rollback(&mut self, version: u32, via: Station) -> Result<()> {
-        let bundle = self.signer.rollback(Version(version), self.world.chart.id(via))?;
+        let bundle =
+            self.signer.rollback(self.world.track_of(version), Version(version), self.world.chart.id(via))?;
         self.disturb(via).0.errands.add(Errand::Submit(bundle), None);
         Ok(())
     }
 
     fn rotate(&mut self, via: Station) -> Result<()> {
         let bundle =
-            self.signer.rotate(self.boats[via].ledger().context("shore is down, and cannot export")?)?;
+            self.signer.rotate(self.boats[via].ledgers().context("shore is down, and cannot export")?)?;
         self.disturb(via).0.errands.add(Errand::Submit(bundle), None);
         Ok(())
     }
@@ -287,7 +291,7 @@ impl Fleet for SimFleet {
     }
 
     fn view_from(&mut self, shore: Station) -> Result<driftnet_shore::FleetView> {
-        self.boats[shore].view().context("it is down")
+        self.boats[shore].view_with_whole_log().context("it is down")
     }
 
     fn set_backhaul_side(&mut self, stations: &[Station], side: usize) {
@@ -313,15 +317,17 @@ impl Fleet for SimFleet {
         if tamper.replaces_data() {
             self.backhaul.lose_disk(station);
         }
-        self.boats[station].tamper(self.now, tamper, &self.provisioned);
+        self.boats[station].tamper(self.now, tamper, &self.provisioned[station]);
         Ok(())
     }
 
     fn lacks_manifest(&self, station: Station, version: u32) -> bool {
-        self.boats[station].ledger().is_some_and(|ledger| ledger.release(Version(version)).is_none())
+        self.boats[station]
+            .ledgers()
+            .is_some_and(|all| all.iter().all(|ledger| ledger.release(Version(version)).is_none()))
     }
 
     fn holds(&mut self, station: Station, version: u32) -> f64 {
-        self.boats[station].holds(Version(version))
+        self.boats[station].holds(self.world.track_of(version), Version(version))
     }
 }

@@ -6,7 +6,7 @@ use driftnet_node::{
     Event::{Activated, Built, Damaged, Delivered},
     Frame, Ledger,
 };
-use driftnet_release::Version;
+use driftnet_release::{TrackName, Version};
 use driftnet_shore::Event;
 use driftnet_store::{ChunkRef, version_folder};
 
@@ -18,7 +18,7 @@ pub(super) type Corrupted = BTreeSet<(PathBuf, u64)>;
 
 pub(super) struct Inspector {
     disk: Arc<MemoryDisk>,
-    activated: BTreeSet<Version>,
+    activated: BTreeSet<(TrackName, Version)>,
     /// The bytes that the lab has corrupted, and that have not been fetched again. A job may have removed them, and not
     /// yet told the boat. The factory model leaves this set when the boat finds it damaged, which is before any repair.
     pub corrupted: Corrupted,
@@ -61,7 +61,7 @@ impl Inspector {
         event: &Event,
         world: &World,
     ) -> [Option<Happening>; 2] {
-        let factory = || version_folder(ledger.trust().factory()).join(MODEL_FILE);
+        let factory = || version_folder(ledger.factory()).join(MODEL_FILE);
         let finding = match *event {
             Event::Node(Delivered { version }) => {
                 match world.releases.get(&version).map(|release| self.disk.gaps(now, release)) {
@@ -82,12 +82,12 @@ impl Inspector {
             // The lab has corrupted it again behind the repair's reads, so it is not mended.
             Event::Node(Built { version: Version::FACTORY })
                 if self.corrupted.iter().any(|(file, _)| *file == factory())
-                    && !self.disk.has_whole_model(now, ledger.trust().factory()) =>
+                    && !self.disk.has_whole_model(now, ledger.factory()) =>
             {
                 return [None, None];
             }
             Event::Node(Activated { version }) => {
-                self.activated.insert(version);
+                self.activated.insert((ledger.track(), version));
                 self.fallbacks(now, ledger)
             }
             _ => None,
@@ -116,7 +116,8 @@ impl Inspector {
     /// `no_fallback`, unless the two newest versions that it activated and the factory version are each
     /// whole on disk, rolled back, or corrupted by the lab.
     pub fn fallbacks(&self, now: Duration, ledger: &Ledger) -> Option<Happening> {
-        let needed: BTreeSet<_> = self.activated.iter().rev().take(2).chain([&Version::FACTORY]).collect();
+        let activated = self.activated.iter().filter(|it| it.0 == ledger.track()).map(|(_, version)| version);
+        let needed: BTreeSet<_> = activated.rev().take(2).chain([&Version::FACTORY]).collect();
         let found = self.disk.fallbacks(now);
         let is_kept = |release| {
             found.contains(release)

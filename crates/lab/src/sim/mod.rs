@@ -20,6 +20,7 @@ pub mod math;
 mod notes;
 mod packet;
 mod processor;
+mod provision;
 mod shared_log;
 mod stand_in;
 mod suspicion;

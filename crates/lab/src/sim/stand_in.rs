@@ -1,8 +1,9 @@
 //! The stand-in for a simulated boat's detector. It outlives the daemon, as a real one does.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use driftnet_node::{Answer, DetectorCall, Hook};
+use driftnet_release::TrackName;
 use driftnet_store::current_link;
 
 use super::{daemon::Work, disk::MemoryDisk, world::World};
@@ -23,29 +24,30 @@ pub(super) struct StandIn {
     pub misbehaviour: Option<Misbehaviour>,
     /// The versions that it fails to load.
     pub duds: Vec<Version>,
-    /// What it has loaded.
-    pub has: Option<Version>,
+    /// What it has loaded on each track.
+    pub has: BTreeMap<TrackName, Version>,
 }
 
 impl StandIn {
     /// What comes of a command, each thing with its delay. To load a model, it hashes what it finds.
     pub fn call(&self, call: DetectorCall, disk: &Arc<MemoryDisk>, world: &World) -> Vec<(Micros, Work)> {
-        let (DetectorCall { track, hook, version, folder }, load) = (call, world.load_time);
-        let answer = |after, ok| (after, Work::Answer { hook, answer: Answer::of(ok) });
+        let DetectorCall { track, hook, version, folder } = call;
+        let load = world.load_times[&track];
+        let answer = |after, ok| (after, Work::Answer { track, hook, answer: Answer::of(ok) });
         let (loads_after, answers_after) = match (hook, self.misbehaviour.unwrap_or_default()) {
             (_, Misbehaviour::Unstartable) => {
-                return vec![(0, Work::Answer { hook, answer: Answer::DidNotRun })];
+                return vec![(0, Work::Answer { track, hook, answer: Answer::DidNotRun })];
             }
             (Hook::Stop | Hook::Activate | Hook::ActivateFolder, Misbehaviour::Deaf) => {
                 return vec![answer(ACTIVATE_LIMIT, false)];
             }
-            (Hook::Stop, _) => return vec![(0, Work::Seen(Happening::Stopped)), answer(0, true)],
+            (Hook::Stop, _) => return vec![(0, Work::Seen(track, Happening::Stopped)), answer(0, true)],
             (Hook::Check, Misbehaviour::Spoils) => {
                 return vec![answer(0, disk.flip(&folder.join(MODEL_FILE), 0).is_ok())];
             }
             (Hook::Check | Hook::Health, _) => return vec![answer(0, true)],
             (Hook::ActivateFolder, Misbehaviour::OnlyCurrent) => {
-                return vec![(0, Work::Answer { hook, answer: Answer::unset(hook) })];
+                return vec![(0, Work::Answer { track, hook, answer: Answer::unset(hook) })];
             }
             (_, Misbehaviour::Refuses) => return vec![answer(load, false)],
             (_, Misbehaviour::Hangs) => return vec![answer(ACTIVATE_LIMIT, false)],
@@ -60,7 +62,7 @@ impl StandIn {
         let hash = world.hashes.get(&index).cloned().unwrap_or_else(|| index.to_string());
         let running = Happening::Running { version: version.0, hash };
         let late = (answers_after > loads_after).then_some(Happening::WillConfirmLate);
-        let seen = [running].into_iter().chain(late).map(|line| (loads_after, Work::Seen(line)));
+        let seen = [running].into_iter().chain(late).map(|line| (loads_after, Work::Seen(track, line)));
         seen.chain([answer(answers_after, true)]).collect()
     }
 }

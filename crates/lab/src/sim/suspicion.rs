@@ -9,6 +9,7 @@ use crate::units::Micros;
 
 #[derive(Default)]
 pub(super) struct Suspicion {
+    pub track: TrackName,
     since: Option<Micros>,
     /// Whether this run of the daemon has a suspicion, and whether it has had any.
     is_noted: bool,
@@ -16,6 +17,10 @@ pub(super) struct Suspicion {
 }
 
 impl Suspicion {
+    pub fn new(track: TrackName) -> Self {
+        Self { track, ..Self::default() }
+    }
+
     pub fn outlive_the_daemon(&mut self) {
         (self.is_noted, self.has_had_one) = (false, false);
     }
@@ -26,7 +31,11 @@ impl Suspicion {
 
     /// Only a run's first suspicion can be an earlier run's.
     pub fn follow(&mut self, now: Micros, node: &mut Node) {
-        let spent = node.suspicion(TrackName::DEFAULT);
+        // A station can lose a track's declaration with its records.
+        if node.ledgers().iter().all(|ledger| ledger.track() != self.track) {
+            return;
+        }
+        let spent = node.suspicion(self.track);
         if mem::replace(&mut self.is_noted, spent.is_some()) == spent.is_some() {
             return;
         }
@@ -34,7 +43,7 @@ impl Suspicion {
         let since = now.saturating_sub(spent.as_micros() as Micros);
         let noted = *self.since.get_or_insert(since);
         if !mem::replace(&mut self.has_had_one, true) && noted < since {
-            node.resume_suspicion(TrackName::DEFAULT, Duration::from_micros(since - noted));
+            node.resume_suspicion(self.track, Duration::from_micros(since - noted));
         }
     }
 }

@@ -8,7 +8,7 @@ use std::{
 use anyhow::Result;
 use bytes::Bytes;
 use driftnet_node::Radio;
-use driftnet_release::{FrameKey, Hash, Index, MemoryModel, Part, Release, Version};
+use driftnet_release::{FrameKey, Hash, Index, MemoryModel, Part, Release, TrackName, Version};
 
 use super::{math::SharedMath, processor::Processor};
 use crate::{
@@ -36,8 +36,10 @@ pub(super) struct World {
     /// Whether the radio ever flips bits.
     pub corrupts: bool,
     pub math: Arc<SharedMath>,
-    /// How long the detector takes to read a model.
-    pub load_time: Micros,
+    /// How long each track's detector takes to read a model.
+    pub load_times: BTreeMap<TrackName, Micros>,
+    /// The track of each version that the scenario publishes.
+    tracks: BTreeMap<u32, TrackName>,
     /// The versions that some station has heard a rollback of.
     pub rolled_back: BTreeSet<u32>,
     pub sicknesses: BTreeMap<Version, Sickness>,
@@ -67,7 +69,11 @@ impl World {
             kept_deltas: scenario.fleet.keep.deltas(),
             corrupts: scenario.radio.corrupt.0 > 0.0,
             math: Arc::default(),
-            load_time: scenario.fleet.model.0 * SECOND / scenario.fleet.disk.0,
+            load_times: scenario
+                .tracks()
+                .map(|it| (it, scenario.model_size(it) * SECOND / scenario.fleet.disk.0))
+                .collect(),
+            tracks: scenario.releases().map(|it| (it.version, it.track)).collect(),
             rolled_back: BTreeSet::new(),
             sicknesses: BTreeMap::new(),
             chart: scenario.chart.clone(),
@@ -79,10 +85,16 @@ impl World {
         }
     }
 
+    pub fn track_of(&self, version: u32) -> TrackName {
+        self.tracks.get(&version).copied().unwrap_or_default()
+    }
+
     /// Learns a model's true bytes, to hold the boats to.
     pub fn add_model(&mut self, release: &Release, model: &MemoryModel, hash: &str) -> Result<()> {
         let index = Index::of(model, &*self.math)?;
-        self.releases.insert(release.version, release.clone());
+        if release.track() == self.track_of(release.version.0) {
+            self.releases.insert(release.version, release.clone());
+        }
         self.hashes.insert(index.model().index, hash.to_owned());
         self.codewords.add(release, Part::Index, [index.bytes().clone()]);
         self.codewords.add(release, Part::Model, model.blocks.iter().cloned());

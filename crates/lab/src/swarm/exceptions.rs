@@ -5,7 +5,7 @@ use std::{ops::Range, str::FromStr};
 
 use crate::{
     checker::{self, Entry, Log, Logs, SAYS_WITHIN, Violation},
-    history::{Happening, Line},
+    history::{Happening, Line, of_track},
     misbehaviour::{Misbehaviour, SLOWNESS},
     scenario::{FACTORY, Rot, Version},
     units::seconds,
@@ -19,6 +19,7 @@ const MARKS_AGAIN: f64 = 120.0;
 
 /// Which one covers the violation, if any does.
 pub fn exception(violation: &Violation, history: &[Line]) -> Option<&'static str> {
+    let history = &*of_track(history, violation.track);
     let logs = Logs::new(history);
     let log = logs.boats.get(&*violation.boat)?;
     let before = &log.entries[..log.entries.partition_point(|entry| entry.t <= violation.t)];

@@ -7,6 +7,7 @@ mod drawn;
 mod exceptions;
 mod fleet;
 mod story;
+mod tracks;
 mod wide;
 
 use std::{
@@ -38,6 +39,8 @@ const NEAR_MISS: f64 = 0.5;
 pub const PINNED: u64 = 300;
 /// The journal names seeds below this, so only the later ones draw crowds, real air, caps and bad detectors.
 pub const WIDE: u64 = 1_000_000;
+/// These seeds also draw tracks.
+pub const TRACKS: Range<u64> = 1_000_000_000..2_000_000_000;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -122,9 +125,12 @@ impl Draw {
         }
         let story = story::tell(&fleet, dice(seed, "swarm's story", 0), later_tactic(seed));
         let Fleet { model, stations, radio, positions, .. } = fleet;
-        let scenario = format!(
+        let mut scenario = format!(
             "seed = {seed}\n{story}\n[fleet]\npositions = '{seed}.csv'\nmodel = '{model}kB'\n{stations}[radio]\n{radio}"
         );
+        if TRACKS.contains(&seed) {
+            scenario = tracks::add(&scenario, dice(seed, "swarm's tracks", 0));
+        }
         Self { seed, scenario, positions }
     }
 

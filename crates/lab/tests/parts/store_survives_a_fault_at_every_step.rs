@@ -14,7 +14,7 @@ use driftnet_lab::{
     rig::{Volume, isolate},
     sim::{disk::MemoryDisk, math::SharedMath},
 };
-use driftnet_release::{TrackName, *};
+use driftnet_release::*;
 use driftnet_store::*;
 
 const NOW: Duration = Duration::ZERO;

@@ -1,6 +1,6 @@
 use std::{fs, path::Path, sync::Arc};
 
-use driftnet_release::{TrackName, *};
+use driftnet_release::*;
 use driftnet_store::*;
 
 use crate::{delta, expect_vectors};

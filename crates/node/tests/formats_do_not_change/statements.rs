@@ -1,6 +1,6 @@
 //! The root, release and rollout keys have seeds of all 1s, 2s and 3s. Signing a record also reads it back.
 
-use driftnet_release::{TrackName, *};
+use driftnet_release::*;
 
 use crate::{delta, expect_vectors};
 

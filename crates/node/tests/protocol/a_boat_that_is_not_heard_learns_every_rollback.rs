@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::bench::{Bench, FLEET, fleet::Published, publish};
 use crate::office::{Office, boat_key};
 use driftnet_node::{Event, Hook, RadioKind, transfer::tdma, wire::*};
-use driftnet_release::{TrackName, *};
+use driftnet_release::*;
 use driftnet_store::{CURRENT, Kept, Lane, Remembered};
 
 const ROLLBACKS: u32 = 40;

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::bench::{Bench, FLEET, publish};
 use driftnet_base::{Coordinates, Position, Time};
 use driftnet_node::wire::*;
-use driftnet_release::{TrackName, *};
+use driftnet_release::*;
 use driftnet_store::Lane;
 
 fn failing(line: &str) -> Diagnosis {

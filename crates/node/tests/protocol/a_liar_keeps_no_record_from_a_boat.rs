@@ -4,7 +4,7 @@
 use crate::bench::{Bench, FLEET};
 use bytes::Bytes;
 use driftnet_node::{RadioKind, wire::*};
-use driftnet_release::{TrackName, *};
+use driftnet_release::*;
 use driftnet_store::Lane;
 use fastrand::Rng;
 

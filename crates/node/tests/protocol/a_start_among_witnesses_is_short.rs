@@ -6,7 +6,7 @@ use crate::bench::{Bench, FLEET, fleet::Published, publish};
 use crate::office::boat_key;
 use driftnet_base::UNREACHABLE;
 use driftnet_node::{RadioKind, wire::*};
-use driftnet_release::{TrackName, *};
+use driftnet_release::*;
 
 /// Just restarted on version 2, with version 3 built and staged.
 fn restarted() -> (Bench, Published, Published) {

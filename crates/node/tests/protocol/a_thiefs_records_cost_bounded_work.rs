@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 use crate::bench::{Bench, FLEET};
 use crate::office::Office;
 use driftnet_node::wire::*;
-use driftnet_release::{TrackName, *};
+use driftnet_release::*;
 use driftnet_store::Lane;
 
 fn manifest(version: u32, number: u32, base: ReleaseId, chunks: usize) -> (Release, Verified<Record>) {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use crate::bench::{Bench, FLEET, fleet::Published, publish};
 use driftnet_node::{RadioKind, wire::*};
-use driftnet_release::{TrackName, *};
+use driftnet_release::*;
 use driftnet_store::version_folder;
 use driftnet_transfer::unicast;
 use fastrand::Rng;

@@ -8,7 +8,7 @@ use driftnet_node::{
     BundlePart, Frame, Keyring, LedgerError, Withdrawal,
     wire::{BadFrame, Body, ChunkId, Digest, Message, stream_id},
 };
-use driftnet_release::{TrackName, *};
+use driftnet_release::*;
 use driftnet_store::{Lane, version_folder};
 
 #[test]

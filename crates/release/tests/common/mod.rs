@@ -3,7 +3,7 @@
 #![allow(dead_code, reason = "each test file uses its own share")]
 
 use bytes::Bytes;
-use driftnet_release::{TrackName, *};
+use driftnet_release::*;
 
 #[derive(Clone)]
 pub struct Fleet {

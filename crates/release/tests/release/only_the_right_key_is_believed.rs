@@ -1,6 +1,6 @@
 use crate::common::{Fleet, Published, one_file};
 use bytes::Bytes;
-use driftnet_release::{TrackName, *};
+use driftnet_release::*;
 use proptest::prelude::*;
 
 fn fleet() -> (Fleet, Published) {

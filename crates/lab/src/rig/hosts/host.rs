@@ -179,7 +179,11 @@ impl Watch<'_> {
 
     fn read_logs(&mut self) -> Result<()> {
         for (time_us, boat, what) in self.crew.take_seen() {
-            self.crew[boat].add_entry(&Entry { time_us, said: Said::Seen { what } })?;
+            self.crew[boat].add_entry(&Entry {
+                track: Default::default(),
+                time_us,
+                said: Said::Seen { what },
+            })?;
         }
         self.reporter.lines.extend(self.crew.take_logged(Clock::Wall)?);
         for release in self.scenario.releases() {
@@ -190,7 +194,7 @@ impl Watch<'_> {
     }
 
     fn log_for_all(&self, time_us: Micros, what: &Happening) -> Result<()> {
-        let entry = Entry { time_us, said: Said::Seen { what: what.clone() } };
+        let entry = Entry { track: Default::default(), time_us, said: Said::Seen { what: what.clone() } };
         Ok(self.operator.stations.clone().try_for_each(|boat| self.crew[boat].add_entry(&entry))?)
     }
 

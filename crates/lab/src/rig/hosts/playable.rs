@@ -6,6 +6,7 @@ use crate::scenario::{Action, Boats, Event, Scenario, Selector, Trigger};
 
 pub fn check(scenario: &Scenario) -> Result<()> {
     ensure!(scenario.on_backhaul().is_empty(), "several shores, or gateways, can be played only on one host");
+    ensure!(scenario.fleet.tracks.is_empty(), "tracks can be played only on one host");
     let first_release = scenario.releases().next().map(|release| release.version);
     for (event, number) in scenario.events.iter().zip(1..) {
         let why = match event {

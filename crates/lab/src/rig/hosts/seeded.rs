@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs};
 
 use anyhow::{Context, Result};
 use driftnet_node::transfer::USUAL_HOPS;
-use driftnet_release::{Direct, Version, role};
+use driftnet_release::{Direct, TrackName, Version, role};
 use driftnet_store::{RealDisk, Store};
 
 use crate::{
@@ -67,8 +67,14 @@ pub fn foresee(
         let (version, base) = (publish.version, publish.base.unwrap_or(FACTORY));
         let model = models.get(&base).with_context(|| format!("publish version {base} before {version}"))?;
         let model = model.changed(scenario.seed, version, publish.delta.0);
-        let (release, bundle) =
-            signer.publish(Version(version), Version(base), &model, scenario.radio.as_told(), USUAL_HOPS)?;
+        let (release, bundle) = signer.publish(
+            TrackName::DEFAULT,
+            Version(version),
+            Version(base),
+            &model,
+            scenario.radio.as_told(),
+            USUAL_HOPS,
+        )?;
         inspector.foresee(Truth::new(
             &release,
             bundle.chunks.iter().map(|chunk| chunk.bytes.clone()).collect(),

@@ -52,7 +52,8 @@ impl MemoryDisk {
         let Ok((_, contents)) = Store::open(synced.clone(), self.math.clone()) else { return Vec::new() };
         let whole =
             |release: &Release| synced.model_hash(&version_folder(release)) == Some(release.model.index);
-        let loaded = contents.marks.into_iter().filter(|(_, mark)| mark.has_loaded());
+        let loaded =
+            contents.of_each_track().flat_map(|it| it.marks.clone()).filter(|(_, mark)| mark.has_loaded());
         let standing =
             loaded.map(|(release, _)| release).filter(|release| contents.trust.upholds_release(release));
         standing.filter(whole).collect()

@@ -12,7 +12,7 @@ use std::{
 };
 
 use driftnet_node::{wire::*, *};
-use driftnet_release::{TrackName, *};
+use driftnet_release::*;
 use driftnet_store::*;
 use driftnet_transfer::tdma::{self, Beacon, Params, Schedule};
 use fleet::{Fleet, Published, noise, one_file, overwritten};

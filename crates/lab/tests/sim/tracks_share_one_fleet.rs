@@ -1,0 +1,84 @@
+//! Two tracks in the simulator. The checker holds each to the promises by itself.
+
+use std::path::Path;
+
+use driftnet_lab::{
+    checker,
+    director::Outcome,
+    history::Happening,
+    scenario::{Chart, Scenario},
+    sim,
+};
+
+/// The second track reaches its boats only through one that does not run it.
+const POSITIONS: &str =
+    "name,x,y,group\nshore,0,0,shore\nauk,0.9,0,old\nbrant,1.8,0,gpu\ncoot,1.8,0.3,gpu\ndiver,2.6,0,gpu\n";
+const BOTH: &str = "{ at = '0s', do = 'publish', version = 2, delta = '1MB' },
+    { at = '0s', do = 'publish', version = 3, delta = '200kB', track = 'sorter' },
+    { at = '0s', do = 'rollout', version = 2, stages = [50, 100], soak = '40s' },
+    { at = '0s', do = 'rollout', version = 3, stages = [50, 100], soak = '40s' },";
+
+fn scenario(events: &str, expect: &str) -> anyhow::Result<Scenario> {
+    let text = format!(
+        "limit = '60m'\nevent = [{BOTH}{events}]\nexpect = {{ {expect} }}\n[fleet]\npositions = ''\nmodel = '5MB'\n\
+         [fleet.tracks.sorter]\nmodel = '2MB'\nboats = 'group:gpu'"
+    );
+    Scenario::parse(&text, Chart::read(POSITIONS.as_bytes()).unwrap())
+}
+
+#[track_caller]
+fn play(scenario: anyhow::Result<Scenario>) -> Outcome {
+    let outcome = sim::run(&scenario.unwrap(), sim::Options::default()).unwrap();
+    assert!(outcome.report.passed(), "{:#?}", outcome.report);
+    outcome
+}
+
+#[test]
+fn a_sick_release_is_recalled_while_the_other_track_rolls_on() {
+    let events =
+        "{ at = '10m', do = 'publish', version = 4, delta = '200kB', track = 'sorter', health = 0.2 },
+        { after = '0s', do = 'publish', version = 5, delta = '200kB' },
+        { after = '0s', do = 'rollout', version = 4, stages = [50, 100], soak = '40s' },
+        { after = '0s', do = 'rollout', version = 5, stages = [50, 100], soak = '40s' },
+        { at = '20m', do = 'power-cut', boats = ['all', 'shore'] },
+        { after = '5s', do = 'start', boats = 'same' },";
+    let Outcome { report, .. } =
+        play(scenario(events, "running = [5, 3], rolled_back = [4], settled_within = '2m'"));
+    assert_eq!(report.running, [(3, 3), (5, 4)].into());
+}
+
+#[test]
+fn the_checker_sees_a_fault_on_one_track_that_the_other_would_hide() {
+    let Outcome { history, .. } =
+        play(scenario("{ at = '10m', do = 'rollback', version = 3 }", "running = 2"));
+    let mut unreverted = history.clone();
+    unreverted.retain(|line| line.t < 600.0 || !matches!(line.event, Happening::Running { .. }));
+    let found =
+        Vec::from_iter(checker::check(&unreverted).iter().map(|it| format!("{} {}", it.promise, it.track)));
+    assert_eq!(found, ["2 sorter"; 3]);
+
+    let mut crossed = history;
+    let revert = crossed.iter_mut().rfind(|line| matches!(line.event, Happening::Running { .. })).unwrap();
+    revert.track = Default::default();
+    assert!(checker::check(&crossed).iter().any(|it| it.promise == 1 && it.track.is_default()));
+}
+
+#[test]
+fn a_release_cannot_name_an_unknown_track_or_a_base_on_another() {
+    for (keys, why) in [("track = 'sroter'", "default, sorter"), ("base = 3", "another track")] {
+        let event = format!("{{ at = '0s', do = 'publish', version = 4, delta = '1kB', {keys} }}");
+        assert!(format!("{:#}", scenario(&event, "").unwrap_err()).contains(why));
+    }
+}
+
+#[test]
+fn a_small_release_passes_a_large_one_and_both_revert_at_once() {
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios/two-tracks.toml");
+    for radio in ["radio.kind=channel", "radio.kind=links"] {
+        let changes = [radio, "fleet.positions=line.csv"].map(|it| it.parse().unwrap());
+        let Outcome { report, .. } = play(Scenario::load(&file, &changes));
+        let [large, small] = [2, 3].map(|version| report.release(version).unwrap());
+        assert!(60.0 + small.last_s.unwrap() < large.median_s.unwrap());
+        assert_eq!([large.ever_ran, small.ever_ran], [report.boats; 2]);
+    }
+}
