@@ -82,7 +82,7 @@ impl Rig {
         let positions = "name,x,y,group\nshore,0,0,a\nnear,0.8,0,a\nmiddle,1.6,0,a\nfar,2.4,0,a\n";
         let scenario = format!(
             "warm_up = '1s'\nlimit = '8m'\nsettled_for = '1s'\n\
-             fleet = {{ positions = 'line.csv', model = '{model}' }}\n\
+             fleet.positions = 'line.csv'\nfleet.model = '{model}'\n\
              radio = {{ kind = '{kind}' }}\n{events}"
         );
         fs::write(folder.path().join("line.csv"), positions).unwrap();

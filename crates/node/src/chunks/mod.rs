@@ -8,6 +8,7 @@
 
 mod encode_cache;
 mod intake;
+mod overtaking;
 mod owners;
 mod priority;
 mod reassembly;
@@ -158,7 +159,14 @@ impl ChunkTable {
             stream.state.have.add(&fetched);
             if wanted.iter().all(|item: &Item| item.stream != id) {
                 stream.state.can_wait = can_wait;
-                wanted.push(Item { stream: id, lacking: !stream.state.want.is_empty(), can_wait });
+                let (track, len) = (release.track(), release.layout(part).len);
+                wanted.push(Item {
+                    stream: id,
+                    track,
+                    len,
+                    lacking: !stream.state.want.is_empty(),
+                    can_wait,
+                });
             }
         }
         let streams = &self.streams;

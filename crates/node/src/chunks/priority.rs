@@ -6,6 +6,9 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_base::{StreamId, Time, seconds};
+use driftnet_release::TrackName;
+
+use super::overtaking::Overtaking;
 
 /// A transfer asks for only four streams at a time, and the most urgent may be on offer nowhere. So behind these
 /// few, the others take turns. A turn outlasts the longest gap between two adverts.
@@ -17,6 +20,7 @@ const MOVING_FOR: Duration = seconds(30);
 #[derive(Default)]
 pub(super) struct Priority {
     one_at_a_time: bool,
+    overtaking: Overtaking,
     streams: Vec<StreamId>,
     /// When a wanted symbol of each stream last came, and when we last sent one.
     received_at: BTreeMap<StreamId, Time>,
@@ -24,8 +28,11 @@ pub(super) struct Priority {
 }
 
 /// A stream that is wanted, or would be if it were not whole.
+#[derive(Clone, Copy)]
 pub(super) struct Item {
     pub stream: StreamId,
+    pub track: TrackName,
+    pub len: u64,
     pub lacking: bool,
     pub can_wait: bool,
 }
@@ -56,7 +63,10 @@ impl Priority {
         // that is not among the items is a built model, which counts as more urgent than any.
         let mut is_sending = self.sent_at.keys().any(|&sent| items.iter().all(|item| item.stream != sent));
         self.streams.clear();
-        for &Item { stream, lacking, can_wait } in items {
+        self.overtaking.review(now, items, self.one_at_a_time);
+        for &Item { stream, lacking, can_wait, .. } in
+            items.iter().filter(|it| !self.overtaking.holds_back(now, it))
+        {
             if lacking && !(can_wait && is_sending) {
                 if self.received_at.contains_key(&stream) {
                     self.streams.insert(0, stream);
