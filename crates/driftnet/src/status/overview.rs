@@ -23,6 +23,8 @@ pub struct Overview<'a> {
     pub alerts: Vec<String>,
     /// Reasons not to take the rest for the whole truth.
     pub caveats: Vec<&'static str>,
+    /// One sentence for each of several shores, and one for any gateways.
+    pub shores: Vec<String>,
     /// The newest rollback, until the fleet is sent on to a newer version.
     pub recall: Option<Recall>,
     /// The boats that may still run a rolled-back version. Each is listed once, and those of `recall` come first.
@@ -100,6 +102,7 @@ impl<'a> Overview<'a> {
         Self {
             alerts: fleet.alerts.iter().map(words::alert).collect(),
             caveats: caveats(fleet),
+            shores: super::shores::lines(fleet),
             headline: Headline::new(&facts, subject),
             progress: headline::progress(fleet),
             verdict,

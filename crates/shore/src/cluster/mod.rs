@@ -2,18 +2,21 @@
 //!
 //! - `replication`: each shore's own log and ledger are kept equal to the [shared log](crate::log::shared).
 //! - `orders`: an order takes effect only by coming back from the shared log. Rollbacks do not wait for that.
+//! - `confirming`, `strays`: when an order is safe from the loss of this shore, and records that no shore took.
 //! - `charge`: which shore judges the fleet and signs the missing-report lists.
 //! - `view`: what the operator is shown of the shores.
 
 mod charge;
+mod confirming;
 mod orders;
 mod replication;
+mod strays;
 mod view;
 
 use std::collections::BTreeMap;
 
 use driftnet_base::Time;
-use driftnet_release::BoatId;
+use driftnet_release::{BoatId, Record, RecordId, Verified};
 use serde::{Deserialize, Serialize};
 
 pub use self::view::{ShoreView, Trouble};
@@ -39,6 +42,9 @@ pub(crate) struct Cluster {
     /// What this shore had when the shared log was last found to lack none of it.
     shared_up_to: Option<replication::Mark>,
     orders: orders::Orders,
+    unconfirmed: Vec<confirming::InForce>,
+    /// The records that came without an entry and are not in the shared log, with when each came.
+    heard: BTreeMap<RecordId, (Time, Verified<Record>)>,
     charge: charge::Charge,
     /// The name of each other shore that has been heard since the start, and when it last was.
     seen: BTreeMap<BoatId, (String, Time)>,
@@ -57,6 +63,8 @@ pub(crate) struct Standing {
     leads: bool,
     /// If the shore is in charge: the boot that its missing-report lists carry.
     boot: Option<u32>,
+    /// Whether the shore leaves the reports to one that it hears only by radio. Those that follow it do so too.
+    stands_by: bool,
     /// How far the shore has read the shared log. A shore that has read less reads again at once.
     log_length: u64,
     trouble: Option<Trouble>,
@@ -83,7 +91,7 @@ impl Shore {
             (Input::Unanswered(addresses), Some(cluster)) => return cluster.unanswered = addresses,
             (input, cluster) => {
                 if let (Input::Connected(peer), Some(cluster)) = (&input, cluster) {
-                    cluster.charge.has_newcomer |= peer.is_shore();
+                    cluster.charge.has_missed_reports |= peer.is_shore();
                 }
                 self.backhaul.handle(now, &mut self.node, input)
             }
@@ -125,7 +133,7 @@ impl Shore {
         self.cluster.as_ref().is_none_or(|it| self.leads() && !it.log.has_draft() && it.orders.is_idle())
     }
 
-    fn leads(&self) -> bool {
+    pub(crate) fn leads(&self) -> bool {
         let holds_lease = |log: &SharedLog| log.is_in_touch(self.now) && log.leader == Some(self.node.id());
         self.cluster.as_ref().is_some_and(|it| it.wants_lead && holds_lease(&it.log))
     }
@@ -136,6 +144,7 @@ impl Shore {
             name: cluster.name.clone(),
             leads: self.leads(),
             boot: self.is_in_charge().then(|| self.reports.boot()),
+            stands_by: self.second_shore.leads(),
             log_length: cluster.log.length(),
             trouble: self.own_trouble(),
         })
