@@ -21,6 +21,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 pub fn wait_for_build(shore: &Client, config: &Config, base: &Release) -> Result<ModelFiles> {
     let (folder, version, start) = (config.data.join(version_folder(base)), base.version, Instant::now());
+    let track = base.track();
     let (kept, mut fed) = (config.disk.retention(Retention::SHORE).versions, None);
     while !folder.try_exists().with_context(|| format!("cannot look for {}", folder.display()))? {
         let releases = shore.status()?.status.releases;
@@ -37,6 +38,11 @@ pub fn wait_for_build(shore: &Client, config: &Config, base: &Release) -> Result
         let instead =
             live().find(|release| release.built).map_or(Version::FACTORY, |release| release.version);
         ensure!(place < kept || base.built, LedgerError::BaseGone { base: version, instead });
+        ensure!(
+            is_coming || live().any(|release| release.built) || track.is_default(),
+            "the station does not have the first model of the track {track}; `driftnet import` the file {track}.track \
+             from the fleet's folder, and try again"
+        );
         ensure!(is_coming, LedgerError::BaseLacking { base: version, instead });
         ensure!(
             start.elapsed() < BUILD_PATIENCE,

@@ -54,7 +54,12 @@ impl Stage {
         let stages = ledger.release(version).map_or(&[][..], |release| ledger.stages(release));
         let included =
             fleet.boats.into_iter().filter(|boat| stages.iter().any(|stage| stage.includes(boat.id)));
-        let staged = Staged { version, percent, boats: included.map(|boat| boat.name).collect() };
+        let among = match stages.iter().any(|stage| stage.audience.is_some()) {
+            true => "the boats that its labels pick",
+            false if fleet.track.is_default() => "the fleet",
+            false => "the boats that run its track",
+        };
+        let staged = Staged { version, percent, among, boats: included.map(|boat| boat.name).collect() };
         format.tell(&staged, format_args!("{staged}{taken_in}"))
     }
 }
@@ -64,11 +69,14 @@ struct Staged {
     version: Version,
     percent: f64,
     boats: Vec<String>,
+    /// The boats of which `percent` is a share, in words.
+    #[serde(skip)]
+    among: &'static str,
 }
 
 impl fmt::Display for Staged {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        write!(f, "Staged version {} to {}% of the fleet: ", self.version, self.percent)?;
+        write!(f, "Staged version {} to {}% of {}: ", self.version, self.percent, self.among)?;
         match self.boats.len() {
             1..=NAMES_SHOWN => write!(f, "{}.", self.boats.join(", ")),
             count => write!(f, "{count} boats."),

@@ -92,8 +92,8 @@ pub(crate) struct Gossip {
     /// `Some` while an inventory waits for its turn.
     listing: Option<Turn>,
     urgent_until: Time,
-    /// By the epoch of the rollbacks. A retired key can still sign some, and must have no hold on a later release.
-    behind_until: BTreeMap<Epoch, Time>,
+    /// By the track and the epoch of the rollbacks. A retired key can still sign some, and must have no hold on a later release.
+    behind_until: BTreeMap<(TrackName, Epoch), Time>,
     news: Recent<(RecordTag, Time), MAX_NEWS>,
     burst: Burst,
     next_listed: usize,
@@ -156,12 +156,13 @@ impl Gossip {
 
     /// Whether a neighbour may be in the midst of telling this boat of the rollbacks that it has missed, such as that of `next`.
     pub fn is_behind(&self, link: &Link, next: &Release) -> bool {
-        link.now < self.patient_until(link, next.epoch)
+        link.now < self.patient_until(link, next.track(), next.epoch)
             && link.neighbours.iter().any(|(_, neighbour)| !self.digests.contains(&Digest(neighbour.digest)))
     }
 
-    fn patient_until(&self, link: &Link, epoch: Epoch) -> Time {
-        self.behind_until.range(epoch..).map(|(_, &until)| until).fold(link.now, Time::max)
+    fn patient_until(&self, link: &Link, track: TrackName, epoch: Epoch) -> Time {
+        let since = self.behind_until.range((track, epoch)..).take_while(|((of, _), _)| *of == track);
+        since.map(|(_, &until)| until).fold(link.now, Time::max)
     }
 
     /// Call once the ledger holds the record.
@@ -175,9 +176,9 @@ impl Gossip {
         }
         self.urgent_until = link.now + URGENT_FOR;
         if let Content::Rollback(rollback) = &record.content {
-            let until = self.patient_until(link, rollback.epoch) + BEHIND_FOR;
+            let until = self.patient_until(link, rollback.track, rollback.epoch) + BEHIND_FOR;
             self.behind_until.retain(|_, until| *until > link.now);
-            self.behind_until.insert(rollback.epoch, until.min(link.now + LONGEST_BEHIND));
+            self.behind_until.insert((rollback.track, rollback.epoch), until.min(link.now + LONGEST_BEHIND));
             self.burst.begin(link, replies::piece(ledgers, record, 0));
         } else if record.bytes.len() <= PIECE_SIZE {
             self.news.push((record.id.into(), link.now + NEWS_FOR));

@@ -166,3 +166,52 @@ fn every_kind_of_amendment() {
     }
     expect_vectors("amendments.txt", vectors);
 }
+
+#[test]
+fn every_kind_that_names_a_track_holds_for_that_track_alone() {
+    let (mut fleet, mut vectors) = (delta::fleet(), Vec::new());
+    let (second, mut ledgers) =
+        (delta::second(&fleet).release, driftnet_node::Ledgers::new(fleet.trust.clone()));
+    let [porter, track] = ["porter", "sorter"].map(|name| name.parse().unwrap());
+    let (label, boats): (Label, BitSet) = ("gpu".parse().unwrap(), [1, 9].into_iter().collect());
+    let selection = Selection { only: [label.clone()].into(), ..Selection::default() };
+    let found = |track| {
+        Subject::Track(Founding {
+            track,
+            boats: selection.clone(),
+            key: None,
+            factory: second.model,
+            delta: None,
+        })
+    };
+    for (name, subject) in [
+        ("label", Subject::Label { label, boats: boats.clone() }),
+        ("track", found(track)),
+        ("another_track", found(porter)),
+        ("track_key", Subject::TrackKey { track, key: Secret::from_seed([7; 32]).public() }),
+    ] {
+        let record = subject.sign(&fleet.root, ledgers.trust()).unwrap();
+        vectors.push((name, record.bytes.clone()));
+        assert!(ledgers.insert(record));
+    }
+    fleet.trust = ledgers.trust().clone();
+    let manifest = second.sign_for(track, &fleet.release_key, &fleet.trust).unwrap();
+    let for_all = Stage::for_all(manifest.content.release().unwrap().id(), Version(2), Epoch::FIRST);
+    let stage = Stage { track, audience: Some(Box::new(Audience { selection, boats })), ..for_all };
+    let rollback = Rollback { track, version: Version(2), epoch: Epoch::FIRST };
+    for (name, default_kind, record) in [
+        ("manifest", 3, manifest),
+        ("stage", 24, stage.sign(&fleet.rollout_key, &fleet.trust).unwrap()),
+        ("rollback", 5, rollback.sign(&fleet.rollout_key, &fleet.trust).unwrap()),
+    ] {
+        let (kind, rest) = (record.bytes[0], record.bytes[1..].strip_prefix(b"\x06sorter").unwrap());
+        assert_eq!(record.content.track(), Some(track));
+        for (kind, name) in
+            [(kind, &b"\x06porter"[..]), (kind, b"\x07default"), (kind, b"\0"), (default_kind, b"")]
+        {
+            assert!(fleet.trust.verify([&[kind], name, rest].concat().into()).is_err());
+        }
+        vectors.push((name, record.bytes.clone()));
+    }
+    expect_vectors("tracks.txt", vectors);
+}

@@ -2,6 +2,7 @@
 
 mod a_boat_keeps_a_logbook;
 mod a_sickness_of_some_boats;
+mod canaries_come_from_every_kind;
 mod fleet;
 mod lots_are_fair;
 mod one_version_answers_for_no_other;
