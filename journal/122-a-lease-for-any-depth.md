@@ -27,3 +27,20 @@ The floor also took 40 s without a chunk for starvation, at any distance. That c
 | 300 boats, 30 hops | 946; 1,067 | 813; 914 | 44 and 46, then 1 |
 | 480 boats, 60 hops | 1,258 | 936 | 97, then 1 |
 | The archipelago | 831 | 832 | 1 |
+
+We did not run the two changes apart. In the earlier study, at 60 hops, a longer lease alone gave 1,105 s for 1,313, and chunks of 300 symbols alone gave 989.
+
+## On fresh seeds
+
+Seeds 7101 to 7103 each drew their own coast. These runs are from before the retuning of the election.
+
+| | Before | After | Target |
+|---|--:|--:|--:|
+| 30 hops | 852; 971; 929 | 766; 760; 769 | 880 |
+| 60 hops | 1,379; 1,358; 1,342 | 977; 959; 939 | 980 |
+| 9 hops | 656; 680; 663 | 656; 661; 659 | |
+| The archipelago | 813; 813; 821 | 823; 825; 811 | |
+
+The archipelago's mean rose by 4 s, which is less than one run differs from the next. The tuning fleet that took 914 s takes 800 with the retuned election.
+
+**What is left.** A change of parameters is announced ten rounds ahead at most, so far boats hear of it late, and 544 had to realign at 60 hops. `publish --records` cannot see the depth, and assumes nine hops.

@@ -20,3 +20,5 @@ Chunks of 1,450 symbols gained 2 s at 100 Mbps, but need twice the memory and a 
 
 **The roofline at 100 Mbps.** Three copies at 20% loss take 43.5 s of frames. A round must also hold a margin of 4%, 30 ms of latency, the relay's disk and 47 ms of control slots, most of that guard time. That makes 0.6 s, and 99 rounds and a start of 4 s make 63 s.
 With the largest chunks that a manifest allows it is about 62. So the target of 55 s needs rounds that overlap, with the next hop starting before the election has closed. That was not tried.
+
+**On fresh seeds** (7101 to 7103), the archipelago took 123, 128 and 123 s at 20 Mbps, where it had taken 192, 206 and 141. At 100 Mbps it took 64, 63 and 64 s, for 80, 78 and 79. Real daemons were not timed at these rates.

@@ -1,6 +1,9 @@
 //! Schedules that begin amid the traffic of other releases run at the radio's own pace.
 
-use driftnet_lab::{scenario::Scenario, sim};
+use driftnet_lab::{
+    scenario::{Chart, Scenario},
+    sim,
+};
 use driftnet_node::{transfer::tdma, wire::Body};
 
 use crate::{
@@ -45,4 +48,26 @@ fn however_many_follow_each_other() {
     let frame_times = frame_times(&scenario);
     let (first, last) = (frame_times[0], frame_times[frame_times.len() - 1]);
     assert!(last < first + first / 100, "the pace crept from {first} to {last}");
+}
+
+/// With each delta weighed by itself, they took 1.6 to 1.9 times as long.
+#[test]
+fn six_small_deltas_take_little_longer_than_one_of_their_size() {
+    let last_s = |deltas: u32| {
+        let publish = |version| {
+            let keys = format!("version = {version}\nbase = {}\ndelta = '{}MB'", version - 1, 18 / deltas);
+            event("after = '2s'", "publish", &keys)
+        };
+        let text = format!(
+            "limit = '20m'\nsettled_for = '1s'\n[fleet]\npositions = ''\nmodel = '46MB'\n[radio]\nkind = 'channel'\n{}{}",
+            String::from_iter((2..2 + deltas).map(publish)),
+            event("after = '1s'", "stage", &format!("version = {}\npercent = 100", 1 + deltas)),
+        );
+        let bay =
+            Chart::load(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/bay.csv").as_ref()).unwrap();
+        let report = sim::run(&Scenario::parse(&text, bay).unwrap(), sim::Options::default()).unwrap().report;
+        report.releases.iter().map(|release| release.last_s.unwrap()).fold(0.0, f64::max)
+    };
+    let [six, one] = [6, 1].map(last_s);
+    assert!(six < 1.4 * one, "{six} s for {one}");
 }
