@@ -2,8 +2,8 @@
 
 **The problem.** If a tenth of the boats lose power for 20 s in each minute, 45 MB takes about 1.4 times as long to cross a coast of 300 boats and nine hops. The target is 1.2. **It is missed, and nothing here was kept.**
 
-**Where the time goes.** The calm run needs 2.3 rounds for each chunk, and this one 3.3. Rejoining is not the main cost. A boat misses one or two chunks, and so weighs several times as much as its neighbours, and gets a round nearly to itself.
-About 85 boats share one sender's air, and they miss some 14 chunks a minute, in which there are under ten rounds. Most are made up by overhearing the next hop, and the rest stall the pipeline.
+**Where the time goes.** The calm run needs 2.3 rounds for each chunk, and this one 3.3. A boat misses one or two chunks, and so weighs several times as much as its neighbours, and gets a round nearly to itself.
+About 85 boats share one sender's air, and they miss some 14 chunks a minute, in which there are under ten rounds. Some are made up by overhearing the next hop, and the rest stall the pipeline.
 
 | Attempt, one run each on one fleet, good to about 25 s | Seconds |
 |---|--:|

@@ -22,5 +22,5 @@ The second gave a listener that seems deaf no credit for its backlog. A relay th
 | `bay.csv` | 1.62; 1.70; 1.86 | 1.24; 1.23; 1.25 |
 | Drawn harbours of 100 | 1.78; 1.80; 1.60 | 1.40; 1.34; 1.35 |
 
-**Narrow fleets still miss the 1.3.** A delta of 3 MB has chunks of 190 symbols, whose margin and control slots alone cost about 1.12 times what those of 18 MB do. Most of the rest looks like chunks that are sent twice:
+**Narrow fleets still miss the 1.3.** A delta of 3 MB has chunks of 190 symbols, whose margin and control slots alone should cost about 1.1 times what those of 18 MB do. Most of the rest looks like chunks that are sent twice:
 a claim does not say which guest's chunk it is for, so neighbours cannot count on it. Naming the chunk in the claim is the next thing to try. Backlogs of whole models were not worked on.

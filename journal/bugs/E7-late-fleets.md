@@ -96,3 +96,6 @@ The new reports are not the cause. We played the story on seeds 1 to 32:
 
 So the order in which models are asked for is not the cause either, and we did not find what is. None of the three changes was kept.
 The story is now listed in `EXPECTED_TO_FAIL`, which excuses its lateness and nothing else. That is weaker than the test was, and the fault stays open.
+
+Since [fleets turn wary](../124-a-fleet-that-turns-wary.md), the story is late on none of those 32 seeds, and on 1 of 48 fresh ones, where the program before was late on 13. Other changes came at the same time, and we did not tell them apart.
+The story is no longer excused.

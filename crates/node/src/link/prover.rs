@@ -24,6 +24,8 @@ const SHORT_PROOF: usize = 73;
 const LICENCE_EVERY: Duration = seconds(12);
 const LICENCES_SAVED: Duration = seconds(60);
 const MOST_ASKED: usize = 12;
+/// Twice the largest crowd. A station whose key has been displaced is asked for its licence again.
+const MOST_KEYS: usize = 2048;
 const STARTS_KEPT: usize = 32;
 /// Serial numbers that are further apart than this are from different starts.
 const ONE_START: u64 = 1 << 38;
@@ -40,19 +42,15 @@ pub(crate) struct Prover {
     /// Zero on links, where no boat steers any transfer but its own.
     wary_for: Duration,
     wary_until: Time,
-    /// Only licensed stations can be here, and none can push out another.
-    known: BTreeMap<BoatId, Known>,
+    /// Only licensed stations can be here.
+    keys: BTreeMap<BoatId, Public<role::Boat>>,
+    /// The latest serial number from each start of each neighbour, so that its old words cannot be said again. Only licensed
+    /// stations can be here, and none can push out another's.
+    starts: BTreeMap<BoatId, Recent<Start, STARTS_KEPT>>,
     /// The stations whose proofs could not be checked, since this one last spoke.
     strangers: Recent<BoatId, MOST_ASKED>,
     is_asked_for_licence: bool,
     air_for_licence: TokenBucket,
-}
-
-#[derive(Default)]
-struct Known {
-    key: Option<Public<role::Boat>>,
-    /// The latest serial number from each of its starts, so that its old words cannot be said again.
-    starts: Recent<Start, STARTS_KEPT>,
 }
 
 struct Start {
@@ -80,7 +78,8 @@ impl Prover {
             list: None,
             wary_for: if radio == RadioKind::Channel { WARY_FOR } else { Duration::ZERO },
             wary_until: Time::default(),
-            known: BTreeMap::new(),
+            keys: BTreeMap::new(),
+            starts: BTreeMap::new(),
             strangers: Recent::default(),
             is_asked_for_licence: false,
             air_for_licence: TokenBucket::new(LICENCES_SAVED),
@@ -97,7 +96,7 @@ impl Prover {
 
     /// Call after an amendment, which may have ended any neighbour's licence.
     pub fn forget_keys(&mut self) {
-        self.known.values_mut().for_each(|known| known.key = None);
+        self.keys.clear();
     }
 
     /// About how many bytes a proof adds to these messages, or `None` if they need none.
@@ -153,11 +152,6 @@ impl Prover {
     ) -> Proven {
         let proof = messages.iter().find_map(|it| if let Message::Proof(it) = it { Some(it) } else { None });
         let Some(proof) = proof else { return Proven::Nothing };
-        if let Some(licence) = proof.licence(trust).filter(|licence| licence.station == from) {
-            self.known.entry(from).or_default().key = Some(licence.key);
-        }
-        let is_signer =
-            |known: &&mut Known| known.key.is_some_and(|key| proof.is_by(&key, messages, trust.fleet()));
         for message in messages {
             match message {
                 Message::WantLicences(boats) => self.is_asked_for_licence |= boats.contains(&own),
@@ -168,12 +162,21 @@ impl Prover {
                 _ => {}
             }
         }
+        if self.adds(now, messages).is_none() {
+            return Proven::Nothing;
+        }
+        if let Some(licence) = proof.licence(trust).filter(|licence| licence.station == from) {
+            if self.keys.len() >= MOST_KEYS {
+                self.keys.pop_last();
+            }
+            self.keys.insert(from, licence.key);
+        }
         self.strangers.take(|&boat| boat == from);
-        let Some(signer) = self.known.get_mut(&from).filter(is_signer) else {
+        if !self.keys.get(&from).is_some_and(|key| proof.is_by(key, messages, trust.fleet())) {
             self.strangers.push(from);
             return Proven::Nothing;
-        };
-        let is_newest = messages.iter().any(Message::is_rationed) && signer.advance(proof.serial, self.list);
+        }
+        let is_newest = messages.iter().any(Message::is_rationed) && self.advance(from, proof.serial);
         if is_newest { Proven::SenderAndOrder } else { Proven::Sender }
     }
 
@@ -185,17 +188,16 @@ impl Prover {
             Proven::SenderAndOrder => true,
         }
     }
-}
 
-impl Known {
-    /// Notes a serial number, and returns whether it is new. `list` is the tag of the listener's own list.
-    fn advance(&mut self, serial: u64, list: Option<u16>) -> bool {
-        let last = self.starts.take(|last| last.serial.abs_diff(serial) < ONE_START);
+    /// Notes a neighbour's serial number, and returns whether it is new.
+    fn advance(&mut self, from: BoatId, serial: u64) -> bool {
+        let starts = self.starts.entry(from).or_default();
+        let last = starts.take(|last| last.serial.abs_diff(serial) < ONE_START);
         let is_new = last.as_ref().is_none_or(|last| last.serial < serial);
-        let is_current = is_new && list == Some(serial as u16);
-        self.starts.iter_mut().for_each(|other| other.is_over |= is_current);
+        let is_current = is_new && self.list == Some(serial as u16);
+        starts.iter_mut().for_each(|other| other.is_over |= is_current);
         let is_over = !is_current && last.as_ref().is_some_and(|last| last.is_over);
-        self.starts.push(Start { serial: last.map_or(serial, |last| last.serial.max(serial)), is_over });
+        starts.push(Start { serial: last.map_or(serial, |last| last.serial.max(serial)), is_over });
         is_new && !is_over
     }
 }
