@@ -102,7 +102,9 @@ def main() -> None:
         with talk.open() as rows:
             print("% of the air at a shore:", *(row["percent_at_a_shore"] for row in csv.DictReader(rows)))
     if report.exists() and report.stat().st_size:
-        print({key: value for key, value in json.loads(report.read_text()).items() if key.startswith("roll")})
+        figures = json.loads(report.read_text())
+        print("rollouts, s:", *(release.get("rollout_s") for release in figures["releases"]))
+        print("rollbacks, s:", *(rollback["last_heard_s"] for rollback in figures["rollbacks"]))
     print(f"{name}: {run.stdout}", end="")
     print(
         f"cost: {time.monotonic() - began:.0f} s, {usage.ru_utime + usage.ru_stime:.0f} core seconds,"

@@ -30,7 +30,7 @@ const LATEST: Duration = seconds(20);
 /// shore, so news from a whole large fleet then takes 3% of it (journal/156-ten-thousand-boats.md).
 const BOATS_WITHIN_LATEST: u16 = 1000;
 const LATER_FOR_EACH_BOAT: Duration = millis(60);
-const LATEST_IN_ANY_FLEET: Duration = seconds(300);
+const MOST_EXTRA_SPREAD: Duration = seconds(280);
 /// A report may be lost with a relay, so one that a verdict rests on is repeated, at intervals that double.
 /// A canary's do not, so that the operator sees its scores.
 const FIRST_REPEAT: Duration = seconds(60);
@@ -196,8 +196,9 @@ impl Reporter {
         // Shore cannot count a report that names none of its lists. But a shore without the rollout key signs none.
         let awaits_a_list = router.flood.list().is_none() && link.now - self.booted_at < LATEST;
         let can_leave = !awaits_a_list && router.relay.has_way(link, self.due.1);
-        if link.now >= self.due.0 && !can_leave && self.due.1 > Priority::Urgent {
-            self.due.0 = after_a_wait(link);
+        let extra = extra_spread(link, router);
+        if link.now + extra >= self.due.0 && !can_leave && self.due.1 > Priority::Urgent {
+            self.due.0 = after_a_wait(link, extra);
         }
         if link.now >= self.due.0 && can_leave {
             let has_line = !(in_a_crowd && self.repeat == FIRST_REPEAT);
@@ -261,7 +262,7 @@ impl Reporter {
         let is_missed = self.flood_timer.notice(link.now, missed_by);
         if self.news.replace(news) != Some(news) || is_missed {
             self.due.1 = priority;
-            self.bring_forward(link, priority, latest(link, router));
+            self.bring_forward(link, priority, extra_spread(link, router));
             let is_in_cohort = stage.is_some_and(|stage| stage.boats.is_some());
             let on_trial = is_in_cohort && state.waiting != Some(Waiting::Downloading);
             let stopped = matches!(state.waiting, Some(Waiting::Stopped | Waiting::StopFailed));
@@ -286,7 +287,7 @@ impl Reporter {
         let (at, priority) = match urgency {
             Urgency::Alarm => (link.between(Duration::ZERO, period), Priority::Alarm),
             Urgency::Watched => (link.between(Duration::ZERO, period), Priority::Urgent),
-            Urgency::News => (link.between(SOONEST, latest(link, router)), Priority::Soon),
+            Urgency::News => (link.between(SOONEST, LATEST + extra_spread(link, router)), Priority::Soon),
         };
         self.due = (self.due.0.min(at.max(self.last_sent.0 + 2 * period)), self.due.1.min(priority));
     }
@@ -295,19 +296,21 @@ impl Reporter {
         let is_news =
             link.now >= self.diagnosed.1 && self.diagnosis.clone().without_line() != self.diagnosed.0;
         if is_news && self.due.0 > link.now + LATEST {
-            self.bring_forward(link, Priority::Soon, LATEST);
+            self.bring_forward(link, Priority::Soon, Duration::ZERO);
             self.diagnosed.1 = link.now + DIAGNOSE_EVERY;
         }
     }
 
-    fn bring_forward(&mut self, link: &mut Link, priority: Priority, latest: Duration) {
+    fn bring_forward(&mut self, link: &mut Link, priority: Priority, extra: Duration) {
         // A crowd's reports must fit under a cap beside whatever they tell of, such as a rollback's volleys.
         // On links each station keeps the cap by itself.
         let period = link.egress.period(link.now, Class::Routine, self.last_sent.1);
         let shares_a_cap = link.radio.is_capped() && link.radio.kind == RadioKind::Channel;
-        let latest = if shares_a_cap { latest.max(period) } else { latest };
+        let latest = extra + if shares_a_cap { LATEST.max(period) } else { LATEST };
         let at = if priority <= Priority::Urgent { link.now } else { link.between(SOONEST, latest) };
-        self.due = (self.due.0.min(at), self.due.1.min(priority));
+        // News comes in runs, and the earliest of several draws would undo a large fleet's spread.
+        let is_planned = priority > Priority::Urgent && self.due.0 < link.now + extra;
+        self.due = (if is_planned { self.due.0 } else { self.due.0.min(at) }, self.due.1.min(priority));
     }
 
     /// A report that names shore's latest list.
@@ -364,11 +367,11 @@ fn is_of_canaries(stage: &Stage) -> bool {
         .is_some_and(|boats| boats.len() <= MOST_CANARIES || stage.percent <= MOST_CANARY_PERCENT)
 }
 
-/// The longest that this boat's news waits. Shore asks only for what it needs, so an answer is never put off.
-fn latest(link: &Link, router: &Router) -> Duration {
+/// How much longer this boat's news may wait because the fleet is large. Shore asks only for what it needs, so an answer is never put off.
+fn extra_spread(link: &Link, router: &Router) -> Duration {
     let boats =
         router.flood.list().filter(|list| !list.asks_for(link.id)).map_or(0, |list| list.boats_per_shore);
-    LATEST_IN_ANY_FLEET.min(LATEST + LATER_FOR_EACH_BOAT * boats.saturating_sub(BOATS_WITHIN_LATEST).into())
+    MOST_EXTRA_SPREAD.min(LATER_FOR_EACH_BOAT * boats.saturating_sub(BOATS_WITHIN_LATEST).into())
 }
 
 fn is_polled(link: &Link, router: &Router) -> bool {

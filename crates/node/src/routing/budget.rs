@@ -46,9 +46,9 @@ pub(super) fn keeps_to_slots(link: &Link) -> bool {
 }
 
 /// When a routine report that is held up now may next try to leave. The way opens for a whole crowd at once.
-pub(crate) fn after_a_wait(link: &mut Link) -> Time {
+pub(crate) fn after_a_wait(link: &mut Link, extra_spread: Duration) -> Time {
     let whole_crowd = link.radio.airtime(MAX_DATAGRAM) * SPREAD_FRAMES * link.egress.listeners() as u32;
-    link.between(Duration::ZERO, whole_crowd.min(LONGEST_SPREAD))
+    link.between(Duration::ZERO, whole_crowd.min(LONGEST_SPREAD) + extra_spread)
 }
 
 pub(super) fn room(link: &Link) -> usize {
