@@ -8,6 +8,7 @@ mod exceptions;
 mod fleet;
 mod shores;
 mod story;
+mod tracks;
 mod wide;
 
 use std::{
@@ -39,6 +40,8 @@ const NEAR_MISS: f64 = 0.5;
 pub const PINNED: u64 = 300;
 /// The journal names seeds below this, so only the later ones draw crowds, real air, caps and bad detectors.
 pub const WIDE: u64 = 1_000_000;
+/// These seeds also draw tracks.
+pub const TRACKS: Range<u64> = 1_000_000_000..2_000_000_000;
 /// The seeds from this one on draw several shores, and faults only at those.
 pub const SEVERAL_SHORES: u64 = 2_000_000_000;
 
@@ -128,9 +131,12 @@ impl Draw {
             _ => story::tell(&fleet, dice(seed, "swarm's story", 0), later_tactic(seed)),
         };
         let Fleet { model, stations, radio, positions, .. } = fleet;
-        let scenario = format!(
+        let mut scenario = format!(
             "seed = {seed}\n{story}\n[fleet]\npositions = '{seed}.csv'\nmodel = '{model}kB'\n{stations}[radio]\n{radio}"
         );
+        if TRACKS.contains(&seed) {
+            scenario = tracks::add(&scenario, dice(seed, "swarm's tracks", 0));
+        }
         Self { seed, scenario, positions }
     }
 
