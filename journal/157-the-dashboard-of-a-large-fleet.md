@@ -11,6 +11,8 @@ We ran both layouts in Node on graphs in which each boat names three neighbours.
 | 3,000 | 1.9 | 0.4 | 14% | 11% |
 | 10,000 | 8.2 | 0.7 | 15% | 9% |
 
+In Chromium, fed such a graph of 10,000 by a stand-in for shore on an overloaded machine, the map appeared after 1.3, 1.7 and 2.5 s. With the old layout it took 9.4 s.
+
 **The payload.** At a real shore with 20,000 boats, the picture was 6.8 MB, of which all but 5 kB was the boats' rows.
 
 | Option | Why not, or why |
