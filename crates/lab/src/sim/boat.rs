@@ -9,7 +9,10 @@ use std::{
     time::Duration,
 };
 
-use driftnet_node::{Frame, Ledgers, Output, Retention, Settings, Time, wire::Unsealed};
+use driftnet_node::{
+    Frame, Ledgers, Output, Retention, Settings, Time,
+    wire::{Body, Unsealed},
+};
 use driftnet_release::{BoatId, TrackName, Version, verdict::Metric};
 use driftnet_shore::{Event, backhaul};
 use driftnet_store::{Done, Store};
@@ -456,16 +459,17 @@ impl Boat {
     }
 
     /// Opening a datagram undoes its sealing, so both are left out unless the radio can flip its bits in between.
-    /// Each boat checks that on a sample of its frames.
+    /// Each boat checks that on a sample of its frames. Tests also check every frame but plain symbols, which are all alike.
     fn send(&mut self, to: Option<BoatId>, unsealed: Unsealed, daemon: &Daemon, world: &World) {
+        let mut frame = unsealed.clone().into_frame().expect("a node sends sound frames");
+        let is_plain_symbol = matches!(&frame.body, Body::Symbol(_, symbol) if symbol.xor.is_empty());
         self.frames_sent += 1;
-        if self.frames_sent % SEALED_ONE_IN == 1 {
+        if self.frames_sent % SEALED_ONE_IN == 1 || cfg!(debug_assertions) && !is_plain_symbol {
             let datagram = unsealed.seal();
             assert_eq!(datagram.len(), unsealed.datagram_size());
-            assert_eq!(Frame::open(daemon.node.keyring(), &datagram), unsealed.clone().into_frame());
+            assert_eq!(Frame::open(daemon.node.keyring(), &datagram).as_ref(), Ok(&frame));
         }
         let (length, datagram) = (unsealed.datagram_size(), world.corrupts.then(|| unsealed.seal()));
-        let mut frame = unsealed.into_frame().expect("a node sends sound frames");
         let findings = [
             self.inspector.frame(&mut frame, world),
             self.inspector.rolled_back(self.disk_time(), &frame, world),

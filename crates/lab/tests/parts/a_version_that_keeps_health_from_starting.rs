@@ -11,6 +11,8 @@ fn is_recalled_short_of_the_next_stage() {
     for first in [1.5, 4.5, 25.0] {
         let mut sea = Sea::rolling_out(plan(&[first, 100.0]));
         check!(sea, sea.recalls(5 * MINUTE, cannot_run(Boat::is_new)) && sea.percent() < 100.0, first);
+        check!(sea, sea.shore.last_finding().cause.is_some_and(|it| it.contains("too many open files")));
+        check!(sea, sea.shore.cohorts.len() == 2, first);
     }
 }
 

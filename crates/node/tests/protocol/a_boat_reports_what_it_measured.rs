@@ -207,6 +207,17 @@ fn three_hundred_canaries_keep_their_priority_and_a_quarter_of_the_fleet_has_non
     }
 }
 
+/// The urgent repeats end by 1,200 s, and the next report comes within 800 s of them.
+#[test]
+fn a_boat_that_hears_no_list_does_not_stay_urgent_unless_it_is_a_canary() {
+    for (percent, is_urgent) in [(3.0, true), (25.0, false)] {
+        let mut boat = Boat::new([0.9, 0.9]);
+        boat.stage(|stage| (stage.percent, stage.boats) = (percent, Some(BitSet::full(301))));
+        boat.pass(2000);
+        assert_eq!(boat.reports.last().unwrap().0 == Priority::Urgent, is_urgent, "{percent}");
+    }
+}
+
 #[test]
 fn a_boat_on_hold_says_so_before_any_stage_includes_it() {
     let mut boat = Boat::new([0.9, 0.9]);

@@ -35,6 +35,7 @@ mod a_start_among_witnesses_is_short;
 mod a_thiefs_records_cost_bounded_work;
 mod a_version_is_blamed_only_for_its_own_faults;
 mod a_version_is_tried_again;
+mod a_voucher_counts_only_with_its_senders_proof;
 mod any_order_keeps_the_promises;
 mod corruption_never_reaches_the_detector;
 mod disk_use_stays_bounded;

@@ -2,7 +2,7 @@
 
 use std::{path::Path, sync::Arc, time::Duration};
 
-use driftnet_release::{Hash, Index, Part, Release};
+use driftnet_release::{Hash, Index, Math, Part, Release};
 use driftnet_store::{ChunkRef, ModelFiles, RECORDS, Store, StoredDelta, version_folder};
 
 use super::MemoryDisk;
@@ -20,9 +20,11 @@ impl MemoryDisk {
         let synced = self.synced(now);
         let delta = StoredDelta::open(&synced, release);
         let mut chunks = delta.iter().flat_map(|delta| delta.chunks(&*self.math));
-        let gaps =
-            (0..release.layout(Part::Delta).chunks()).filter(|_| !matches!(chunks.next(), Some(Ok(_))));
-        gaps.map(|number| ChunkRef { release: release.clone(), part: Part::Delta, number }).collect()
+        // The store checks each hash too, but the store is what is being tested.
+        let gaps = (0..).zip(release.delta.iter().flat_map(|delta| &delta.chunks)).filter(
+            |&(_, hash)| !matches!(chunks.next(), Some(Ok(chunk)) if self.math.hash(&chunk.bytes) == *hash),
+        );
+        gaps.map(|(number, _)| ChunkRef { release: release.clone(), part: Part::Delta, number }).collect()
     }
 
     /// Whether a power cut at `now` would leave the model as the lab corrupted it, or it is so at present.
