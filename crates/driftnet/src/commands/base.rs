@@ -6,8 +6,9 @@ use std::{
 };
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
-use driftnet_node::{LedgerError, ReleaseStatus, Retention};
+use driftnet_node::{Ledger, LedgerError, ReleaseStatus, Retention};
 use driftnet_release::{Release, Version};
+use driftnet_shore::FleetView;
 use driftnet_store::{ModelFiles, version_folder};
 
 use super::open_model;
@@ -18,6 +19,24 @@ const BUILD_PATIENCE: Duration = Duration::from_secs(600);
 /// For bytes that must come from the boats, counted from the last that did.
 const FETCH_PATIENCE: Duration = Duration::from_secs(30);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+
+/// Another base than the usual one, if the newest release was never staged and none of several shores holds it. That is
+/// what a shore leaves behind if it is lost during `publish`.
+pub fn instead_of_a_lost_one(ledger: &Ledger, fleet: &FleetView) -> Option<Version> {
+    let is_lost = |version: &Version| {
+        !fleet.shores.is_empty()
+            && *version != Version::FACTORY
+            && !fleet.history.staged_here.contains_key(version)
+            && fleet.shores.iter().all(|shore| !shore.holds.contains(version))
+    };
+    let mut live = ledger.live().map(|release| release.version);
+    let lost = live.next().filter(is_lost)?;
+    let instead = live.find(|version| !is_lost(version))?;
+    warn(format_args!(
+        "No shore in reach holds version {lost}, which was never staged, so the base is version {instead}."
+    ));
+    Some(instead)
+}
 
 pub fn wait_for_build(shore: &Client, config: &Config, base: &Release) -> Result<ModelFiles> {
     let (folder, version, start) = (config.data.join(version_folder(base)), base.version, Instant::now());

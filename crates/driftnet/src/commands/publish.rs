@@ -12,7 +12,7 @@ use serde::Serialize;
 
 use super::{
     Format, StationArgs,
-    base::{explain, wait_for_build},
+    base::{explain, instead_of_a_lost_one, wait_for_build},
     carry::{self, Destination},
     introduced::{Introduced, PublishedFiles},
     last_published::LastPublished,
@@ -71,6 +71,7 @@ impl Publish {
         let station = Client::new(&config);
         let (ledger, fleet) = self.past(&station)?;
         let hops = fleet.as_ref().map_or(USUAL_HOPS, FleetView::depth);
+        let base = self.base.map(Version).or_else(|| instead_of_a_lost_one(&ledger, fleet.as_ref()?));
         let deliveries = fleet.map(|fleet| fleet.history.deliveries).unwrap_or_default();
         let key = self.key.as_ref().filter(|_| !self.dry_run);
         let public = ledger.trust().release_key(config.track);
@@ -79,7 +80,7 @@ impl Publish {
         let published = PublishedFiles::open(self.key.as_deref(), self.records.is_none().then_some(&station));
         let key = key.map(|path| identity::read_key(path, &public)).transpose()?;
         let version = Version(self.version);
-        let base = ledger.base_for(version, self.base.map(Version))?;
+        let base = ledger.base_for(version, base)?;
         last.iter().try_for_each(|last| last.ensure_below(version))?;
         let model = NewModel::open(&self.model)?;
         let must_ask = key.is_some() && !self.yes;

@@ -343,3 +343,23 @@ fn a_track_that_one_shore_took_is_rolled_out_and_recalled_by_the_other() {
     assert_eq!(sick.status.code(), Some(3), "{sick:?}");
     assert_eq!(coast.fleet("shore-west")["shores"][0]["holds"], json!([]));
 }
+
+#[test]
+fn a_release_whose_only_copy_went_with_its_shore_is_not_the_next_ones_base() {
+    let mut coast = Coast::running();
+    coast.harbour.publish(2);
+    coast.harbour.stop("auk", Signal::KILL);
+    coast.harbour.stop("shore-west", Signal::KILL);
+    coast.harbour.publish(3);
+    coast.harbour.stop("shore", Signal::KILL);
+
+    let harbour = &mut coast.harbour;
+    harbour.start("shore-west");
+    harbour.start("auk");
+    harbour.wait_for("shore-west", "heard_release", 3);
+    harbour.write_model(4);
+    let warnings = harbour.warnings(&at("shore-west", "publish model4 --version 4 --key fleet/release.key"));
+    assert!(warnings.contains("so the base is version 2"), "{warnings}");
+    harbour.ok(&at("shore-west", "stage 4 --percent 100"));
+    harbour.wait_running("auk", 4);
+}
