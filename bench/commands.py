@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times every command, the dashboard, a transfer and a boat's build, with a real shore and boat on loopback."""
+"""Times every command, the dashboard, a transfer and a boat's build, with real daemons on loopback."""
 
 import argparse
 import filecmp
