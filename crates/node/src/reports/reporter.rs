@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftnet_base::{BoatId, RadioKind, Time, UNREACHABLE, backoff, millis, seconds};
+use driftnet_base::{BoatId, RadioKind, Rng, Time, UNREACHABLE, backoff, millis, seconds};
 use driftnet_release::{
     Diagnosis, Health, Report, Secret, Stage, Stamp, State, SteppedBack, Version, Waiting, role,
     verdict::{Clock, Logbook, Radio, Urgency},
@@ -378,12 +378,13 @@ fn is_polled(link: &Link, router: &Router) -> bool {
     router.flood.list().is_some_and(|list| list.polled.contains(&link.id))
 }
 
-/// A few neighbours, for shore's map. The first is the nearest to shore with the lowest number, which the boats around
-/// will mostly name too.
+/// A few neighbours, for shore's map. The first is one of the nearest to shore, which the boats around will mostly name
+/// too, so shore compares them with one another. All boats rank their neighbours alike, but not by number: a fleet may
+/// be launched in the order of its numbers, and each boat would then name another one at the edge of its range.
 fn named_neighbours(link: &mut Link) -> Vec<BoatId> {
     let mut nearest: Vec<_> = link.neighbours.iter().map(|(boat, it)| (it.hops, boat)).collect();
     nearest.retain(|&(hops, _)| hops < UNREACHABLE);
-    nearest.sort_unstable();
+    nearest.sort_unstable_by_key(|&(hops, boat)| (hops, Rng::with_seed(boat.0.into()).u64(..)));
     nearest.truncate(NAMED_AMONG);
     if let [_, others @ ..] = &mut nearest[..] {
         link.rng.shuffle(others);
