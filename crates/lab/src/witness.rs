@@ -98,7 +98,7 @@ impl Codewords {
     /// `sent_bad`, if the frame carries a symbol that is not the true one. A symbol of nothing that was
     /// ever published counts as version 0.
     ///
-    /// A true symbol is left pointing at the one shared copy of its bytes, for those who keep the frame.
+    /// A true, plain symbol is left pointing at the one shared copy of its bytes, for those who keep the frame.
     pub fn check(&self, frame: &mut Frame, math: &dyn Math) -> Option<Happening> {
         let Body::Symbol(chunk, symbol) = &mut frame.body else { return None };
         let Some((version, codewords)) = self.streams.get(&chunk.stream) else {
@@ -117,7 +117,9 @@ impl Codewords {
         let Some(truth) = truth.filter(|truth| are_equal(truth, &symbol.bytes)) else {
             return Some(Happening::SentBad { version: *version });
         };
-        symbol.bytes = truth;
+        if symbol.xor.is_empty() {
+            symbol.bytes = truth;
+        }
         None
     }
 }

@@ -6,6 +6,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap},
+    hash,
     ops::Range,
     sync::{Arc, Mutex, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard},
 };
@@ -20,6 +21,8 @@ const CODEWORD_BUDGET: usize = 1 << 30;
 const SYMBOLS_IN_A_BUFFER: usize = 32;
 /// The receivers of one sender decode within a round or two of each other, so few subtractions need remembering.
 const SUBTRACTIONS_KEPT: usize = 256;
+/// Senders all over a large fleet blend the same chunks, and would otherwise each hold a megabyte of the same symbols.
+const BLENDS_KEPT: usize = 512;
 
 /// An address and a length.
 type Place = (usize, usize);
@@ -27,8 +30,11 @@ type Place = (usize, usize);
 /// Every symbol of a chunk, made by the first thread to need it.
 type Codeword = Arc<OnceLock<Vec<Bytes>>>;
 
+/// Some of one code's symbols, by number.
+type SymbolTable = Arc<Mutex<Vec<Option<Bytes>>>>;
+
 /// By number, an XOR-coded symbol that has been seen to leave the true one. Holding it keeps its address its own.
-type Subtraction = Arc<Mutex<Vec<Option<Bytes>>>>;
+type Subtraction = SymbolTable;
 
 #[derive(Default)]
 pub struct SharedMath(RwLock<Memory>);
@@ -45,6 +51,8 @@ struct Memory {
     woven: HashMap<(Width, Place, Option<Place>), Bytes>,
     codewords: HashMap<(Code, Hash), Codeword>,
     codeword_bytes: usize,
+    /// By the chunks that are XORed together.
+    blends: HashMap<(Code, Vec<Hash>), SymbolTable>,
     /// By the chunk that is left, and those that are taken out.
     subtractions: HashMap<(Code, Hash, Vec<Hash>), Subtraction>,
 }
@@ -102,12 +110,7 @@ impl SharedMath {
 
     fn subtraction(&self, code: Code, left: Hash, chunks: &[&Bytes]) -> Subtraction {
         let key = (code, left, chunks.iter().map(|chunk| self.hash(chunk)).collect());
-        let mut memory = self.learn();
-        if memory.subtractions.len() > SUBTRACTIONS_KEPT {
-            memory.subtractions.clear();
-        }
-        let unseen = || Arc::new(Mutex::new(vec![None; code.length().into()]));
-        memory.subtractions.entry(key).or_insert_with(unseen).clone()
+        table(&mut self.learn().subtractions, key, code, SUBTRACTIONS_KEPT)
     }
 
     /// What is left of each symbol once the chunks are taken out.
@@ -169,9 +172,16 @@ impl Math for SharedMath {
 
     /// The code is linear, so the symbols of a sum are the sums of the symbols.
     fn encode_sum(&self, code: Code, chunks: &[&Bytes], numbers: &[u16]) -> Vec<Bytes> {
-        let mut sums = vec![vec![0; SYMBOL_SIZE]; numbers.len()];
-        self.add_symbols(code, chunks, numbers, &mut sums);
-        sums.into_iter().map(Bytes::from).collect()
+        let mut hashes: Vec<_> = chunks.iter().map(|chunk| self.hash(chunk)).collect();
+        hashes.sort_by_key(|hash| hash.0);
+        let blend = table(&mut self.learn().blends, (code, hashes), code, BLENDS_KEPT);
+        let mut blend = blend.lock().expect("nothing panics while learning");
+        let new: Vec<_> =
+            numbers.iter().copied().filter(|&number| blend[usize::from(number)].is_none()).collect();
+        let mut sums = vec![vec![0; SYMBOL_SIZE]; new.len()];
+        self.add_symbols(code, chunks, &new, &mut sums);
+        new.iter().zip(sums).for_each(|(&number, sum)| blend[usize::from(number)] = Some(sum.into()));
+        numbers.iter().map(|&number| blend[usize::from(number)].clone().expect("just made")).collect()
     }
 
     /// All who hear a frame share its bytes, so only the first of them need work out what is left.
@@ -254,6 +264,19 @@ impl Math for SharedMath {
         self.learn().decompressed.insert(place(bytes), plain.clone());
         Some(plain)
     }
+}
+
+/// The table under this key, which is empty if it is new. All are forgotten once there are over `most`.
+fn table<K: Eq + hash::Hash>(
+    tables: &mut HashMap<K, SymbolTable>,
+    key: K,
+    code: Code,
+    most: usize,
+) -> SymbolTable {
+    if tables.len() > most {
+        tables.clear();
+    }
+    tables.entry(key).or_insert_with(|| Arc::new(Mutex::new(vec![None; code.length().into()]))).clone()
 }
 
 fn in_one_buffer(symbols: &[Symbol]) -> impl Iterator<Item = Bytes> {
