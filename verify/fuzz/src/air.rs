@@ -106,6 +106,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
             reach: 300,
             delegate: Some(tdma::Delegate {
                 hops: 3,
+                has_lone_relay: true,
                 subtree: Subtree { share: 400, importance: 50 },
                 parents: vec![us],
             }),
@@ -206,6 +207,7 @@ fn beacon(stream: StreamId, milliseconds: u64) -> Message {
         overhead: 0,
         duty: Fraction::ONE,
         has_long_steps: false,
+        phase: Some(0),
     };
     let schedule =
         Schedule { stream, coordinator: BoatId(2), latency: 20_000, expires: 70_000_000, params, next: None };

@@ -37,6 +37,7 @@ fn beacon() -> Beacon {
         overhead: 350,
         duty: Fraction::ONE,
         has_long_steps: false,
+        phase: None,
     };
     Beacon {
         tag: 1,
@@ -64,7 +65,7 @@ fn beacon() -> Beacon {
 
 fn beacon_with_a_change() -> Beacon {
     let change = |old: Schedule| Schedule {
-        next: Some(Params { from: 40_000_000, has_long_steps: true, ..old.params }),
+        next: Some(Params { from: 40_000_000, has_long_steps: true, phase: Some(2), ..old.params }),
         ..old
     };
     Beacon { schedule: beacon().schedule.map(change), ..beacon() }
@@ -126,6 +127,7 @@ fn messages() -> Vec<(&'static str, Message)> {
             tdma::Message::Greeting {
                 reach: 300,
                 delegate: Some(tdma::Delegate {
+                    has_lone_relay: true,
                     hops: 3,
                     subtree: Subtree { share: 400, importance: 50 },
                     parents: vec![TO],

@@ -123,6 +123,7 @@ impl Guest {
         let (chunks, symbols) = (f64::from(stream.layout.chunks), f64::from(stream.layout.usual.needed));
         let config = Config {
             lag: host.config.lag.min(if stream.is_delta { DELTA_SPAN } else { MODEL_SPAN } / chunks),
+            phase_lag: 0.0,
             xor_coding: host.config.xor_coding && stream.is_delta,
             ..host.config
         };

@@ -165,6 +165,8 @@ pub struct Delegate {
     /// The hops from shore for which the subtree was counted.
     pub hops: u8,
     pub subtree: Subtree,
+    /// Whether some boat of the subtree is the only way to another relay.
+    pub has_lone_relay: bool,
     /// Neighbours nearer to shore, and perhaps one as far out, which are to be delegates too.
     pub parents: Vec<BoatId>,
 }
@@ -235,4 +237,6 @@ pub struct Params {
     pub duty: Fraction,
     /// Whether the election's control slots are long ones.
     pub has_long_steps: bool,
+    /// The hops from shore, modulo three, of the senders that the first of these rounds favours.
+    pub phase: Option<u8>,
 }

@@ -24,6 +24,9 @@ pub(super) struct Peer {
     pub subtree: Subtree,
     /// Its hops from shore, as it said along with that subtree.
     pub hops: u8,
+    pub has_lone_relay: bool,
+    /// Whether it hears a delegate that is further from shore.
+    pub has_reach: bool,
     /// Whether its last greeting named this boat as a parent.
     pub names_us: bool,
     /// At the end of this round: as it last said, less what it has been sent since.
@@ -56,6 +59,8 @@ impl Peer {
             last_list: BitSet::default(),
             subtree: Subtree::LEAF,
             hops: UNREACHABLE,
+            has_lone_relay: false,
+            has_reach: false,
             names_us: false,
             needs: Needs::default(),
             weight: 0.0,
@@ -136,6 +141,8 @@ impl Peer {
             hears: std::mem::take(&mut self.hears),
             subtree: self.subtree,
             hops: self.hops,
+            has_lone_relay: self.has_lone_relay,
+            has_reach: self.has_reach,
             names_us: self.names_us,
             ..Self::new(self.id)
         };

@@ -14,7 +14,7 @@ use std::ops::Range;
 
 use driftnet_base::Fraction;
 
-use super::{Config, Params, Schedule, rests::Rests};
+use super::{Config, Params, Schedule, phase::PHASES, rests::Rests};
 
 /// Beacons in one frame time. Each pays a frame's overhead, so where that is large, control slots must grow far more
 /// than symbols do.
@@ -94,6 +94,12 @@ impl Round {
     /// When so many more rounds will have followed this one.
     pub fn end_after(&self, rounds: u64) -> u64 {
         self.rests.clock(self.air.end + rounds * (self.air.end - self.air.start))
+    }
+
+    /// The [`Params::phase`] of the round that is so many after this one.
+    pub(super) fn phase_after(&self, rounds: u64) -> Option<u8> {
+        let gone = (self.air.start - self.rests.air_time(self.params.from)) / (self.air.end - self.air.start);
+        self.params.phase.map(|first| ((u64::from(first) + gone + rounds) % u64::from(PHASES)) as u8)
     }
 
     /// When it is safe to speak in each control slot and rest.

@@ -21,6 +21,7 @@ pub const PARAMS: Params = Params {
     overhead: 0,
     duty: Fraction::ONE,
     has_long_steps: false,
+    phase: None,
 };
 pub const SCHEDULE: Schedule = Schedule {
     stream: StreamId(1),

@@ -245,6 +245,8 @@ impl Timing {
         };
         let change =
             coordinator.revise(&self.schedule.params, self.round.end_after(notice)).filter(may_change);
+        let phase = self.round.phase_after(notice + 1).unwrap_or(0);
+        let change = change.map(|new| Params { phase: new.phase.and(Some(phase)), ..new });
         if change.is_some() || self.schedule.expires + part < self.limits.expiry(end) {
             self.schedule.next = self.schedule.next.or(change);
             self.lease_ends = self.limits.expiry(self.clock.read(now));

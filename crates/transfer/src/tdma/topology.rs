@@ -7,7 +7,7 @@ use driftnet_base::{BitSet, BoatId, BoatMap, Neighbours, Time, crowd, seconds};
 
 use super::{
     Config, Delegate, Message, Subtree, answers::Answers, delegates::Role, interferers::Interferers,
-    peer::Peer,
+    peer::Peer, phase,
 };
 use crate::{Class, Context, Payload};
 
@@ -35,6 +35,7 @@ pub(super) struct Topology {
     pub answers: Answers,
     /// This boat's own.
     subtree: Subtree,
+    pub has_lone_relay: bool,
     /// This boat's part of all that the speakers around it say.
     voice: f64,
     /// By rising number.
@@ -96,6 +97,7 @@ impl Topology {
         let delegate = self.role.is_delegate.then(|| Delegate {
             hops: neighbours.hops(),
             subtree: self.subtree,
+            has_lone_relay: self.has_lone_relay,
             parents: self.role.names(config, neighbours, is_delegate),
         });
         Message::Greeting { reach, delegate }
@@ -121,9 +123,10 @@ impl Topology {
                 let next = |id: &mut u16, gap: &u16| id.checked_add(*gap).inspect(|next| *id = *next);
                 self.peers[at].hear_list(gaps.iter().scan(0, next).collect());
             }
-            (Message::Greeting { delegate: Some(delegate), .. }, _) => {
+            (Message::Greeting { delegate: Some(delegate), reach }, _) => {
                 let peer = self.entry(from);
                 (peer.is_delegate, peer.subtree, peer.hops) = (true, delegate.subtree, delegate.hops);
+                (peer.has_lone_relay, peer.has_reach) = (delegate.has_lone_relay, *reach > 0);
                 peer.names_us = delegate.parents.len() <= config.parents && delegate.parents.contains(&cx.id);
                 if peer.names_us {
                     self.role.name(cx.now);
@@ -150,7 +153,7 @@ impl Topology {
         if self.peers.len() < self.places.len() {
             self.places.retain(|boat, ()| self.peers.binary_search_by_key(&boat, |peer| peer.id).is_ok());
         }
-        self.subtree = Subtree::count(cx.neighbours.hops(), &self.delegates().collect::<Vec<_>>());
+        self.review_subtree(cx.neighbours.hops());
         let parts = |importance: f64| importance.powi(2).clamp(1.0, config.loudest_voice);
         let others: f64 = self.speakers().map(|peer| parts(peer.importance())).sum();
         let own = parts(self.subtree.importance());
@@ -170,6 +173,13 @@ impl Topology {
         if cx.now >= self.list_at && self.role.is_delegate && !in_schedule {
             self.send_list(cx, list);
         }
+    }
+
+    fn review_subtree(&mut self, hops: u8) {
+        let delegates: Vec<_> = self.delegates().collect();
+        let has_lone_relay = delegates.iter().any(|peer| peer.hops > hops && peer.has_lone_relay)
+            || self.role.is_delegate && phase::is_lone_relay(hops, &delegates);
+        (self.subtree, self.has_lone_relay) = (Subtree::count(hops, &delegates), has_lone_relay);
     }
 
     /// This boat's greeting and its list, which together are all that a neighbour needs in order to plan for it.

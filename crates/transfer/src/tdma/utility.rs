@@ -37,7 +37,8 @@ impl Utility {
 
     /// The weight of a boat that lacks so many chunks.
     pub fn weight(&self, lack: f64) -> f64 {
-        let lag = self.config.lag.min(LARGEST_EXPONENT / f64::from(self.layout.chunks));
+        let lag = self.config.lag + self.params.phase.map_or(0.0, |_| self.config.phase_lag);
+        let lag = lag.min(LARGEST_EXPONENT / f64::from(self.layout.chunks));
         (lag * lack).exp() * (1.0 + lack)
     }
 

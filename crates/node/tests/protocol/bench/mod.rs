@@ -219,6 +219,7 @@ impl Bench {
             overhead: 0,
             duty: Fraction::ONE,
             has_long_steps: false,
+            phase: None,
         };
         let expires = self.now.0 + 60_000_000;
         Schedule { stream, coordinator: BoatId::SHORE, latency: 0, expires, params, next: None }

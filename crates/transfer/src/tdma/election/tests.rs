@@ -21,14 +21,7 @@ impl Boat {
         let Self { topology, plan, election } = self;
         let utility = &utility();
         (election.step, election.steps_left) = (step, Config::default().steps - 1 - step);
-        election.decide(Situation {
-            topology,
-            plan,
-            utility,
-            most_jammed,
-            may_claim: step > 0,
-            is_being_fed: false,
-        });
+        election.decide(Situation { topology, plan, utility, most_jammed, may_claim: step > 0, bonus: 0 });
         election.bid = election.own.score;
         election.obstacle
     }

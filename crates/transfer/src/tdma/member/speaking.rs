@@ -11,6 +11,7 @@ use crate::tdma::{
     guard::Rumours,
     guests::{self, Guests},
     peer::Peer,
+    phase::PHASES,
     plan::Plan,
     prediction::Prediction,
     topology::Topology,
@@ -130,15 +131,8 @@ impl Member {
             .filter(|_| self.since.heard.min(self.since.won) <= DUTY_WAITS);
         let had_claimed = self.election.own.state.is_claimed;
         let offered = if is_reading || self.timing.is_out_of_step(1) { &Plan::default() } else { plan };
-        let is_being_fed = self.since.fed == 0;
-        self.election.decide(Situation {
-            topology,
-            plan: offered,
-            utility,
-            most_jammed,
-            may_claim,
-            is_being_fed,
-        });
+        let bonus = self.bonus(cx);
+        self.election.decide(Situation { topology, plan: offered, utility, most_jammed, may_claim, bonus });
         match (had_claimed, self.election.obstacle) {
             (false, None) => {
                 note!(cx, "claim", "", step = self.election.step, score = self.election.own.score)
@@ -155,6 +149,13 @@ impl Member {
                 self.since.served = 0;
             }
         }
+    }
+
+    /// The points that keep relays in step: for passing a chunk on at once, and for being in phase.
+    fn bonus(&self, cx: &Context) -> u16 {
+        let is_in_phase = self.timing.round.phase_after(1) == Some(cx.neighbours.hops() % PHASES);
+        let for_relaying = if self.since.fed == 0 { self.config.relay_points } else { 0 };
+        for_relaying.saturating_add(if is_in_phase { self.config.phase_points } else { 0 })
     }
 
     /// For the host or for a guest.

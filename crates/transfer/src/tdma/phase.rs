@@ -1,0 +1,59 @@
+//! The phase keeps lone relays in step. A relay needs three rounds for each chunk: one to hear it, one to send it, and
+//! one of silence while the next hop sends. A lone relay has no round to spare, so the boats behind it never win back
+//! one that it loses.
+//!
+//! In a fleet with such a relay, each round therefore favours the senders at every third hop from shore. A wide fleet
+//! does better than three rounds a chunk, so there the coordinator leaves the phase off. Each lone relay recognises itself
+//! from its neighbours' lists, and the news goes to the coordinator with the [subtrees](super::subtree).
+
+use super::peer::Peer;
+
+pub(super) const PHASES: u8 = 3;
+
+/// Whether a boat that is so many `hops` from shore is the only link between some relay further out and the rest of
+/// these `delegates`. A relay whose list has not come yet is left out.
+pub(super) fn is_lone_relay(hops: u8, delegates: &[&Peer]) -> bool {
+    let (mut unreached, mut reached): (Vec<&Peer>, Vec<_>) =
+        delegates.iter().partition(|peer| peer.hops > hops);
+    while let Some(relay) = reached.pop() {
+        reached.extend(unreached.extract_if(.., |peer| relay.hears(peer.id) || peer.hears(relay.id)));
+    }
+    hops > 0 && unreached.iter().any(|peer| peer.has_reach && !peer.hears.is_empty())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tdma::{
+        Config, Params, Round, Schedule,
+        testing::{PARAMS, SCHEDULE, peer},
+    };
+
+    fn at(hops: u8, id: u16, hears: &[u16], has_reach: bool) -> Peer {
+        let mut peer = peer(id, hears, &[]);
+        (peer.hops, peer.has_reach) = (hops, has_reach);
+        peer
+    }
+
+    #[test]
+    fn a_relay_is_lone_if_no_other_boat_joins_the_next_relay_to_the_last() {
+        let (last, next, beside) = (at(1, 1, &[9], true), at(3, 3, &[9], true), at(2, 2, &[1, 3], true));
+        assert!(is_lone_relay(2, &[&last, &next]));
+        assert!(!is_lone_relay(2, &[&last, &next, &beside]));
+    }
+
+    #[test]
+    fn neither_a_leaf_nor_a_boat_with_no_list_makes_a_relay_lone() {
+        let (last, leaf, stranger) = (at(1, 1, &[9], true), at(3, 3, &[9], false), at(3, 4, &[], true));
+        assert!(!is_lone_relay(2, &[&last, &leaf, &stranger]));
+    }
+
+    #[test]
+    fn the_phase_moves_out_by_a_hop_in_each_round() {
+        let schedule = Schedule { params: Params { phase: Some(2), ..PARAMS }, ..SCHEDULE };
+        let at = |now| Round::at(&Config::default(), &schedule, now).unwrap();
+        let first = at(0);
+        assert_eq!([0, 1, 2].map(|rounds| first.phase_after(rounds)), [2, 0, 1].map(Some));
+        assert_eq!(at(first.end_after(4)).phase_after(0), first.phase_after(5));
+    }
+}
