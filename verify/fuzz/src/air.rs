@@ -106,6 +106,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
             reach: 300,
             delegate: Some(tdma::Delegate {
                 hops: 3,
+                has_one_feeder: true,
                 has_lone_relay: true,
                 subtree: Subtree { share: 400, importance: 50 },
                 parents: vec![us],

@@ -121,7 +121,7 @@ fn no_relay_on_a_thin_fleet_sends_every_chunk_twice() {
     };
     assert!(copies("") <= 2.0);
     // With steeper weights than the default, a few seeds fall into that rhythm. So the worst of many counts.
-    let steep = "lag=1.1 tidiness=2.0 relay_points=0";
+    let steep = "lag=1.1 tidiness=2.0 relay_points=1";
     let (off, on) = (copies(&format!("{steep} duty_cycle=false")), copies(steep));
     assert!(on <= 2.0 && off > 2.0, "{on} and {off}");
     assert_costs(1.15, off / on);

@@ -127,6 +127,7 @@ fn messages() -> Vec<(&'static str, Message)> {
             tdma::Message::Greeting {
                 reach: 300,
                 delegate: Some(tdma::Delegate {
+                    has_one_feeder: false,
                     has_lone_relay: true,
                     hops: 3,
                     subtree: Subtree { share: 400, importance: 50 },

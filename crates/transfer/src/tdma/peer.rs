@@ -25,8 +25,7 @@ pub(super) struct Peer {
     /// Its hops from shore, as it said along with that subtree.
     pub hops: u8,
     pub has_lone_relay: bool,
-    /// Whether it hears a delegate that is further from shore.
-    pub has_reach: bool,
+    pub has_one_feeder: bool,
     /// Whether its last greeting named this boat as a parent.
     pub names_us: bool,
     /// At the end of this round: as it last said, less what it has been sent since.
@@ -60,7 +59,7 @@ impl Peer {
             subtree: Subtree::LEAF,
             hops: UNREACHABLE,
             has_lone_relay: false,
-            has_reach: false,
+            has_one_feeder: false,
             names_us: false,
             needs: Needs::default(),
             weight: 0.0,
@@ -142,7 +141,7 @@ impl Peer {
             subtree: self.subtree,
             hops: self.hops,
             has_lone_relay: self.has_lone_relay,
-            has_reach: self.has_reach,
+            has_one_feeder: self.has_one_feeder,
             names_us: self.names_us,
             ..Self::new(self.id)
         };
@@ -210,7 +209,7 @@ impl Peer {
         (self.needs.chunks.len() as f64 - held / f64::from(utility.symbols)).max(0.0)
     }
 
-    fn weigh(&mut self, utility: &Utility) {
+    pub fn weigh(&mut self, utility: &Utility) {
         let lack = self.lack(utility).min(self.progress.most_lacked());
         let importance = if utility.config.subtree_weights { self.importance() } else { 1.0 };
         let importance = importance * if self.delivery.is_out_of_reach() { OUT_OF_REACH } else { 1.0 };

@@ -6,9 +6,19 @@
 //! does better than three rounds a chunk, so there the coordinator leaves the phase off. Each lone relay recognises itself
 //! from its neighbours' lists, and the news goes to the coordinator with the [subtrees](super::subtree).
 
+use driftnet_base::Neighbours;
+
 use super::peer::Peer;
 
 pub(super) const PHASES: u8 = 3;
+
+/// Whether this boat is a relay that gets its chunks through one neighbour alone. A delegate abreast of it that does
+/// not hear that neighbour must have another way.
+pub(super) fn has_one_feeder(neighbours: &Neighbours, delegates: &[&Peer]) -> bool {
+    let [feeder] = Vec::from_iter(neighbours.nearer().take(2))[..] else { return false };
+    let at = |hops| delegates.iter().filter(move |peer| peer.hops == hops);
+    at(neighbours.hops() + 1).next().is_some() && at(neighbours.hops()).all(|peer| peer.hears(feeder))
+}
 
 /// Whether a boat that is so many `hops` from shore is the only link between some relay further out and the rest of
 /// these `delegates`. A relay whose list has not come yet is left out.
@@ -18,20 +28,22 @@ pub(super) fn is_lone_relay(hops: u8, delegates: &[&Peer]) -> bool {
     while let Some(relay) = reached.pop() {
         reached.extend(unreached.extract_if(.., |peer| relay.hears(peer.id) || peer.hears(relay.id)));
     }
-    hops > 0 && unreached.iter().any(|peer| peer.has_reach && !peer.hears.is_empty())
+    hops > 0 && unreached.iter().any(|peer| peer.has_one_feeder && !peer.hears.is_empty())
 }
 
 #[cfg(test)]
 mod tests {
+    use driftnet_base::{BoatId, Time};
+
     use super::*;
     use crate::tdma::{
         Config, Params, Round, Schedule,
         testing::{PARAMS, SCHEDULE, peer},
     };
 
-    fn at(hops: u8, id: u16, hears: &[u16], has_reach: bool) -> Peer {
+    fn at(hops: u8, id: u16, hears: &[u16], has_one_feeder: bool) -> Peer {
         let mut peer = peer(id, hears, &[]);
-        (peer.hops, peer.has_reach) = (hops, has_reach);
+        (peer.hops, peer.has_one_feeder) = (hops, has_one_feeder);
         peer
     }
 
@@ -46,6 +58,16 @@ mod tests {
     fn neither_a_leaf_nor_a_boat_with_no_list_makes_a_relay_lone() {
         let (last, leaf, stranger) = (at(1, 1, &[9], true), at(3, 3, &[9], false), at(3, 4, &[], true));
         assert!(!is_lone_relay(2, &[&last, &leaf, &stranger]));
+    }
+
+    #[test]
+    fn a_relay_has_one_feeder_only_if_the_boats_abreast_of_it_share_that() {
+        let mut neighbours = Neighbours::new(BoatId(9));
+        neighbours.greeted(Time(0), BoatId(1), 0);
+        neighbours.set_hops(BoatId(1), 1);
+        let (next, sibling, cousin) = (at(3, 3, &[9], false), at(2, 2, &[1], false), at(2, 4, &[7], false));
+        assert!(has_one_feeder(&neighbours, &[&next, &sibling]));
+        assert!(!has_one_feeder(&neighbours, &[&next, &cousin]) && !has_one_feeder(&neighbours, &[&sibling]));
     }
 
     #[test]

@@ -97,6 +97,7 @@ impl Topology {
         let delegate = self.role.is_delegate.then(|| Delegate {
             hops: neighbours.hops(),
             subtree: self.subtree,
+            has_one_feeder: phase::has_one_feeder(neighbours, &Vec::from_iter(self.delegates())),
             has_lone_relay: self.has_lone_relay,
             parents: self.role.names(config, neighbours, is_delegate),
         });
@@ -123,10 +124,11 @@ impl Topology {
                 let next = |id: &mut u16, gap: &u16| id.checked_add(*gap).inspect(|next| *id = *next);
                 self.peers[at].hear_list(gaps.iter().scan(0, next).collect());
             }
-            (Message::Greeting { delegate: Some(delegate), reach }, _) => {
+            (Message::Greeting { delegate: Some(delegate), .. }, _) => {
                 let peer = self.entry(from);
                 (peer.is_delegate, peer.subtree, peer.hops) = (true, delegate.subtree, delegate.hops);
-                (peer.has_lone_relay, peer.has_reach) = (delegate.has_lone_relay, *reach > 0);
+                (peer.has_lone_relay, peer.has_one_feeder) =
+                    (delegate.has_lone_relay, delegate.has_one_feeder);
                 peer.names_us = delegate.parents.len() <= config.parents && delegate.parents.contains(&cx.id);
                 if peer.names_us {
                     self.role.name(cx.now);
