@@ -22,7 +22,7 @@ use super::{
     terminal::{live_line, shown},
 };
 use crate::{
-    control::Client,
+    control::{Client, Refused},
     status::{Recall, StationStatus, words},
     warn,
 };
@@ -60,6 +60,7 @@ pub fn wait(shore: &Client, version: Version, timeout: Option<Duration>, format:
                 }
                 progress.show(start.elapsed(), standing(fleet, version), counts(fleet, version));
             }
+            Err(error) if error.is::<Refused>() => return Err(error),
             Err(error) => {
                 progress.show(start.elapsed(), "Shore does not answer".into(), format!("{error:#}"))
             }
@@ -89,7 +90,8 @@ fn ending(station: &StationStatus, fleet: &FleetView, version: Version) -> Resul
     }
     if fleet.alerts.contains(&Alert::StageVoided(version)) {
         bail!(
-            "a rotation has voided a stage of version {version}; `driftnet rollout {version}` signs it again"
+            "a rotation has voided a stage of version {version}; `driftnet rollout {version}{}` signs it again",
+            fleet.track.flag()
         );
     }
     let is_known = station.status.releases.iter().any(|release| release.version == version);
@@ -123,7 +125,10 @@ fn ending(station: &StationStatus, fleet: &FleetView, version: Version) -> Resul
         }
         Some(ended) => (Outcome::Replaced, format!("Version {version}: {}.", words::action(ended))),
         None => {
-            bail!("shore knows of no rollout of version {version}; `driftnet rollout {version}` begins one")
+            bail!(
+                "shore knows of no rollout of version {version}; `driftnet rollout {version}{}` begins one",
+                fleet.track.flag()
+            )
         }
     }))
 }
@@ -160,7 +165,7 @@ fn counts(fleet: &FleetView, version: Version) -> String {
     let delivery = fleet.delivery.as_ref().filter(|delivery| delivery.version == version);
     let left = delivery.and_then(|delivery| delivery.remaining_range).map(words::range);
     let left = left.map(|left| format!("; it should arrive in {left}")).unwrap_or_default();
-    format!("{running} of {} boats have said that they run it{left}", fleet.boats.len())
+    format!("{running} of {} boats have said that they run it{left}", fleet.audience(version).count())
 }
 
 /// Progress goes to stderr. A terminal gets one live line, and a pipeline's log gets whole lines.

@@ -276,3 +276,26 @@ fn etcd_takes_no_certificate_of_the_backhaul_and_a_shore_does_not_run_without_et
     coast.harbour.refused("enrol --fleet fleet --out boats shore-west", &["already in the fleet"]);
     coast.harbour.refused("certify --fleet fleet shore-east --out east", &["not in the fleet"]);
 }
+
+#[test]
+fn a_track_that_one_shore_takes_is_steered_from_either() {
+    let coast = Coast::running();
+    let harbour = &coast.harbour;
+    let sorts = |version: u32| {
+        let runs = || harbour.status("auk")["tracks"]["sorter"]["running"] == version;
+        harbour.wait_until(&format!("auk runs version {version} of the sorter"), runs);
+    };
+    (11..=12).for_each(|model| harbour.write_model(model));
+    harbour.ok("label auk --add gpu --fleet fleet");
+    harbour.ok("new-track sorter --fleet fleet --model model11 --only gpu --config shore/driftnet.toml");
+    harbour.ok(&at("shore-west", "import fleet/sorter.track"));
+    sorts(1);
+    harbour.release(2);
+    harbour.ok(&at("shore", "publish model12 --version 2 --track sorter --key fleet/release.key"));
+    harbour.ok(&at("shore-west", "rollout 2 --stages 100 --track sorter"));
+    sorts(2);
+    harbour.ok(&at("shore", "rollback 2 --track sorter"));
+    sorts(1);
+    harbour.wait_running("auk", 2);
+    coast.wait_same_audit();
+}

@@ -53,8 +53,10 @@ impl Shore {
         let is_here = leads || is_first && stands_in;
         if !mem::replace(&mut charge.is_here, is_here) && is_here {
             // What this shore concluded until now went into no log, so it concludes that again, as after a start.
-            self.judging.stop();
-            self.troubles.alerted.clear();
+            self.on_each_track(|shore| {
+                shore.judging.stop();
+                shore.troubles.alerted.clear();
+            });
         }
         self.agree_on_boot();
         self.follow_missing_lists();

@@ -4,7 +4,6 @@
 //! restored shore up to date, and refills an etcd that has lost its data.
 
 use driftnet_node::{Urgency, wire::Digest};
-use driftnet_release::Content;
 use driftnet_store::Noted;
 
 use super::Cluster;
@@ -41,12 +40,12 @@ impl Shore {
     fn take_in(&mut self, items: &[Item]) {
         let mut has_news = false;
         for item in items {
-            let ledger = self.node.ledger();
+            let ledger = self.node.ledgers();
             // A record that does not verify is one that a later rotation has dropped.
             let record = item.record.clone().and_then(|bytes| ledger.trust().verify(bytes).ok());
             let record = record.filter(|record| ledger.record(record.id.into()).is_none());
             let note = item.note.clone().filter(|note| self.log.lacks(note));
-            let brings_keys = record.as_ref().is_some_and(|it| matches!(it.content, Content::Amendment(_)));
+            let brings_keys = record.as_ref().is_some_and(|it| it.content.is_roots());
             if record.is_some() || note.is_some() {
                 self.node.save_order(Noted { record, note }, Urgency::Committed, None);
                 has_news = true;
@@ -62,12 +61,12 @@ impl Shore {
     }
 
     pub(super) fn mark(&self, cluster: &Cluster) -> Mark {
-        (self.revision, fingerprint(self.node.ledger()), cluster.log.length())
+        (self.revision, fingerprint(self.node.ledgers()), cluster.log.length())
     }
 
     /// Proposes what the shared log lacks. Returns whether it lacks nothing, and no draft is under way.
     pub(super) fn share(&mut self) -> bool {
-        let (ledger, mark) = (self.node.ledger(), self.cluster.as_ref().map(|it| self.mark(it)));
+        let (ledger, mark) = (self.node.ledgers(), self.cluster.as_ref().map(|it| self.mark(it)));
         let Some(cluster) = self.cluster.as_mut().filter(|it| !it.log.has_draft()) else { return false };
         let log = &mut cluster.log;
         if cluster.shared_up_to == mark {

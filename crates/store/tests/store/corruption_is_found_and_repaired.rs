@@ -165,7 +165,7 @@ fn a_scrub_repairs_the_records_the_charter_and_the_parity() {
     let sound = ["charter.a", "factory.parity"].map(|file| std::fs::read(boat.path(file)).unwrap());
     ["records.a", "charter.a", "factory.parity"].iter().for_each(|file| boat.corrupt(file, 40));
     std::fs::remove_file(boat.path("records.b")).unwrap();
-    boat.run_all([Scrub::Records, Scrub::Parity].map(Job::Scrub));
+    boat.run_all([Scrub::Records, Scrub::Parity(FLEET.factory.release.clone())].map(Job::Scrub));
     assert!(["charter.a", "factory.parity"].map(|file| std::fs::read(boat.path(file)).unwrap()) == sound);
     std::fs::remove_file(boat.path("records.a")).unwrap();
     assert_eq!(boat.restart().records, SECOND.records);
@@ -188,7 +188,7 @@ fn the_scrub_repairs_either_copy_of_the_factorys_index() {
         let boat = Boat::new();
         let sound = fs::read(boat.path(&file)).unwrap();
         boat.corrupt(&file, 5);
-        boat.run_all([Job::Scrub(Scrub::Parity)]);
+        boat.run_all([Job::Scrub(Scrub::Parity(FLEET.factory.release.clone()))]);
         assert!(fs::read(boat.path(&file)).is_ok_and(|now| now == sound), "{file:?}");
     }
 }
