@@ -165,7 +165,7 @@ pub struct Delegate {
     /// The hops from shore for which the subtree was counted.
     pub hops: u8,
     pub subtree: Subtree,
-    /// Whether the sender is a relay that gets its chunks through one neighbour alone.
+    /// Whether the sender gets its chunks through one neighbour alone.
     pub has_one_feeder: bool,
     /// Whether some boat of the subtree is behind a lone relay.
     pub has_lone_relay: bool,

@@ -26,6 +26,8 @@ pub(super) struct Peer {
     pub hops: u8,
     pub has_lone_relay: bool,
     pub has_one_feeder: bool,
+    /// Whether it hears a delegate that is further from shore.
+    pub is_relay: bool,
     /// Whether its last greeting named this boat as a parent.
     pub names_us: bool,
     /// At the end of this round: as it last said, less what it has been sent since.
@@ -60,6 +62,7 @@ impl Peer {
             hops: UNREACHABLE,
             has_lone_relay: false,
             has_one_feeder: false,
+            is_relay: false,
             names_us: false,
             needs: Needs::default(),
             weight: 0.0,
@@ -142,6 +145,7 @@ impl Peer {
             hops: self.hops,
             has_lone_relay: self.has_lone_relay,
             has_one_feeder: self.has_one_feeder,
+            is_relay: self.is_relay,
             names_us: self.names_us,
             ..Self::new(self.id)
         };

@@ -12,23 +12,24 @@ use super::peer::Peer;
 
 pub(super) const PHASES: u8 = 3;
 
-/// Whether this boat is a relay that gets its chunks through one neighbour alone. A delegate abreast of it that does
+/// Whether this boat gets its chunks through one neighbour alone. A delegate abreast of it that does
 /// not hear that neighbour must have another way.
 pub(super) fn has_one_feeder(neighbours: &Neighbours, delegates: &[&Peer]) -> bool {
     let [feeder] = Vec::from_iter(neighbours.nearer().take(2))[..] else { return false };
-    let at = |hops| delegates.iter().filter(move |peer| peer.hops == hops);
-    at(neighbours.hops() + 1).next().is_some() && at(neighbours.hops()).all(|peer| peer.hears(feeder))
+    let mut abreast = delegates.iter().filter(|peer| peer.hops == neighbours.hops());
+    abreast.all(|peer| peer.hears.is_empty() || peer.hears(feeder))
 }
 
 /// Whether a boat that is so many `hops` from shore is the only link between some relay further out and the rest of
-/// these `delegates`. A relay whose list has not come yet is left out.
+/// these `delegates`. A gap in the lists can look like that, so most of the boats beyond it must agree.
 pub(super) fn is_lone_relay(hops: u8, delegates: &[&Peer]) -> bool {
     let (mut unreached, mut reached): (Vec<&Peer>, Vec<_>) =
         delegates.iter().partition(|peer| peer.hops > hops);
     while let Some(relay) = reached.pop() {
         reached.extend(unreached.extract_if(.., |peer| relay.hears(peer.id) || peer.hears(relay.id)));
     }
-    hops > 0 && unreached.iter().any(|peer| peer.has_one_feeder && !peer.hears.is_empty())
+    let agreeing = unreached.iter().filter(|peer| peer.has_one_feeder).count();
+    hops > 0 && 2 * agreeing > unreached.len() && unreached.iter().any(|peer| peer.is_relay)
 }
 
 #[cfg(test)]
@@ -43,7 +44,7 @@ mod tests {
 
     fn at(hops: u8, id: u16, hears: &[u16], has_one_feeder: bool) -> Peer {
         let mut peer = peer(id, hears, &[]);
-        (peer.hops, peer.has_one_feeder) = (hops, has_one_feeder);
+        (peer.hops, peer.has_one_feeder, peer.is_relay) = (hops, has_one_feeder, true);
         peer
     }
 
@@ -55,9 +56,11 @@ mod tests {
     }
 
     #[test]
-    fn neither_a_leaf_nor_a_boat_with_no_list_makes_a_relay_lone() {
-        let (last, leaf, stranger) = (at(1, 1, &[9], true), at(3, 3, &[9], false), at(3, 4, &[], true));
-        assert!(!is_lone_relay(2, &[&last, &leaf, &stranger]));
+    fn neither_a_leaf_nor_a_group_with_other_feeders_makes_a_relay_lone() {
+        let (last, mut next, fed) = (at(1, 1, &[9], true), at(3, 3, &[9], true), at(3, 4, &[9], false));
+        assert!(!is_lone_relay(2, &[&last, &next, &fed]));
+        next.is_relay = false;
+        assert!(!is_lone_relay(2, &[&last, &next]));
     }
 
     #[test]
@@ -67,7 +70,7 @@ mod tests {
         neighbours.set_hops(BoatId(1), 1);
         let (next, sibling, cousin) = (at(3, 3, &[9], false), at(2, 2, &[1], false), at(2, 4, &[7], false));
         assert!(has_one_feeder(&neighbours, &[&next, &sibling]));
-        assert!(!has_one_feeder(&neighbours, &[&next, &cousin]) && !has_one_feeder(&neighbours, &[&sibling]));
+        assert!(!has_one_feeder(&neighbours, &[&next, &cousin]));
     }
 
     #[test]

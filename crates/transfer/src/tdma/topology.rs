@@ -124,11 +124,12 @@ impl Topology {
                 let next = |id: &mut u16, gap: &u16| id.checked_add(*gap).inspect(|next| *id = *next);
                 self.peers[at].hear_list(gaps.iter().scan(0, next).collect());
             }
-            (Message::Greeting { delegate: Some(delegate), .. }, _) => {
+            (Message::Greeting { delegate: Some(delegate), reach }, _) => {
                 let peer = self.entry(from);
                 (peer.is_delegate, peer.subtree, peer.hops) = (true, delegate.subtree, delegate.hops);
                 (peer.has_lone_relay, peer.has_one_feeder) =
                     (delegate.has_lone_relay, delegate.has_one_feeder);
+                peer.is_relay = *reach > 0;
                 peer.names_us = delegate.parents.len() <= config.parents && delegate.parents.contains(&cx.id);
                 if peer.names_us {
                     self.role.name(cx.now);
