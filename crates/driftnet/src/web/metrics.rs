@@ -24,6 +24,7 @@ pub fn render(tracks: &[(&StationStatus, Option<Overview>)]) -> String {
         if status.track.is_default() {
             station(out, status);
             radio(out, traffic);
+            fleet.iter().for_each(|fleet| shores(out, fleet));
         }
         if let Some((fleet, overview)) = fleet.as_ref().zip(overview.as_ref()) {
             let is_own = |alert: &&Alert| fleet.track.is_default() || alert.is_about_a_track();
@@ -77,6 +78,15 @@ fn releases(out: &mut Metrics, releases: &[ReleaseStatus]) {
     each("release_rolled_back", "1 if the release is rolled back", |r| r.rolled_back.into());
     each("release_damaged", "1 if the release is corrupt on this disk", |r| r.damaged.into());
     each("release_load_failed", "1 if the detector refused the release", |r| r.failed.into());
+}
+
+fn shores(out: &mut Metrics, fleet: &FleetView) {
+    out.gauge("gateways", "Boats that are connected by the backhaul", fleet.gateways.len() as u64);
+    let Some(here) = fleet.shores.first() else { return };
+    out.gauge("shore_leads", "1 if this shore signs the stages of rollouts", here.leads);
+    out.gauge("shore_has_majority", "1 if this shore takes orders", here.log_error.is_none());
+    let reachable = fleet.shores.iter().filter(|shore| shore.unreachable_s.is_none()).count();
+    out.gauge("shores_reachable", "Shores on the backhaul, this one included", reachable as u64);
 }
 
 fn radio(out: &mut Metrics, traffic: &Traffic) {

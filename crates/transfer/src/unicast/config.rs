@@ -1,58 +1,56 @@
-//! Unicast's tuning. The values were tuned together (journal 11).
+//! Unicast's tuning. The values were searched for together.
 
 tuning! {
-    /// Uploads to keep going. With fewer, the radio often finds every receiver busy with another sender. With more,
-    /// each chunk takes longer to become someone else's to give (journal 11).
-    uploads: f64 = 4.0,
-    /// Downloads at once, not counting those in their tail (journal 11).
+    /// The feeds of one stream that a station provides at once. With fewer, its radio often finds every receiver busy with
+    /// another sender. With more, each chunk takes longer to become someone else's to give (journal 132).
+    uploads: f64 = 5.0,
+    /// The feeds of one stream that a boat takes at once. With more, some boats take what others need (journal 132).
     downloads: usize = 5,
-    /// A transfer with at most this many symbols to go is in its tail, and leaves room for another (journal 11).
-    tail_symbols: u16 = 6,
-    /// Uploads to one boat, not counting those in their tail. With fewer, a lone link idles between chunks (journal 11).
-    uploads_to_one: usize = 3,
+    /// A feed with at most this many symbols on order is about to end, and leaves room for another (journal 11).
+    tail_symbols: usize = 3,
 
-    /// An unanswered offer counts as this much of an upload, until a round trip and the slack have passed (journal 11).
-    offer_weight: f64 = 0.7,
-    offer_slack_ms: u64 = 130,
-    /// The least gap between offers: to anyone, to the same boat, and to one that has declined (journal 11).
-    offer_gap_ms: u64 = 15,
-    offer_again_ms: u64 = 100,
-    offer_declined_ms: u64 = 250,
+    /// An unanswered offer keeps its place for a round trip and this long (journal 132).
+    offer_slack_ms: u64 = 200,
+    /// The least gap between the offers that begin feeds: to anyone, and to a boat that has declined (journal 132).
+    offer_gap_ms: u64 = 30,
+    offer_declined_ms: u64 = 700,
     /// The gap to one boat doubles while it takes no offer, until a whole crowd's offers would fill only this share of
     /// its radio (journal 57).
     offer_share: f64 = 0.05,
-    /// An offer goes to the neediest of this many boats, drawn at random. Were all compared, every provider would
+    /// A free place goes to the neediest of this many boats, drawn at random. Were all compared, every provider would
     /// pick the same one (journal 11).
-    boats_compared: usize = 4,
-    /// A boat is far behind another if it needs twice as many of our chunks, and this many more. It then comes first,
-    /// drawn or not (journal 70).
-    far_behind_chunks: usize = 5,
-    /// While we serve such a boat, the least gap between offers to any that are so far ahead of it (journal 70).
-    offer_ahead_ms: u64 = 1000,
-    /// An offer names this many of the scarcest chunks (journal 11).
+    boats_compared: usize = 12,
+    /// A boat is far behind another if its lag is twice as great, and this much more. It then takes the other's place (journal 133).
+    far_behind_chunks: usize = 6,
+    /// An offer names at least this many chunks, since others may just have sent the receiver some of them (journal 11).
     chunks_offered: usize = 8,
     /// Noise in a chunk's scarcity, which runs from 0 to 1, so that two providers seldom offer the same (journal 11).
     scarcity_noise: f64 = 0.3,
+    /// What each copy that this station has sent takes from a chunk's scarcity, so that a relay sends each chunk once (journal 133).
+    copy_penalty: f64 = 0.5,
+    /// A boat tells its needs to one neighbour this often (journal 133).
+    prompt_ms: u64 = 1400,
 
-    /// Symbols in flight for each upload, besides its share of a round trip's worth. It covers the gap between
-    /// receipts, and leaves a few frames queued so that the radio can pass over a receiver that is busy (journal 11).
+    /// A feed has this many symbols in flight, and as many more as it carries in a round trip and `window_ms` (journal 134).
     window_symbols: f64 = 10.0,
-    /// Airtimes from one symbol to the next. A radio often waits for a receiver, so at its nominal rate it would fall
-    /// behind, and our own receipts would wait in its queue (journal 11).
-    pace: f64 = 1.1,
-    /// No pace is kept while at most this many symbols are in flight beyond a round trip's worth: the radio is then
-    /// keeping up. The second is for a boat that wants nothing, and so has no receipts to delay (journal 11).
-    unpaced_symbols: f64 = 9.0,
-    unpaced_symbols_when_done: f64 = 26.0,
+    window_ms: u64 = 300,
+    /// All feeds together have at most this many in flight beyond a round trip's worth, and a few more for each feed. That
+    /// must fit in the radio's queue, or it would drop a rollback (journal 134).
+    queue_symbols: f64 = 42.0,
+    /// The next chunk is offered when a feed has fewer symbols left to send than this many times those in flight (journal 132).
+    lead: f64 = 1.4,
+    /// A relay whose receipts come late rests for so many airtimes in each beat (journal 135).
+    rest_airtimes: f64 = 3.0,
+    beat_airtimes: f64 = 32.0,
 
-    /// A receipt goes after this many symbols, or when they pause for this long (journal 11).
-    receipt_symbols: u16 = 4,
+    /// A receipt goes after this many symbols, or when they pause for this long at most (journal 11).
+    receipt_symbols: u16 = 5,
     receipt_pause_ms: u64 = 90,
     /// While nothing comes, a receiver repeats its receipt this often, and a provider sends a symbol to draw one (journal 11).
     repeat_ms: u64 = 220,
     /// An upload that is silent for this long leaves room for another (journal 11).
     stalled_ms: u64 = 700,
-    /// After this much silence a receiver gives a chunk up, and so does a provider (journal 11).
+    /// After this much silence a receiver gives a feed up, and so does a provider (journal 11).
     download_timeout_ms: u64 = 1500,
     upload_timeout_ms: u64 = 2000,
 
@@ -61,4 +59,5 @@ tuning! {
     /// For how long the first is refused, and for how long the second gives way to any other provider (journal 27).
     refuse_silent_ms: u64 = 1500,
     refuse_slow_ms: u64 = 20_000,
+    ; retired: uploads_to_one, offer_weight, offer_again_ms, offer_ahead_ms, pace, unpaced_symbols, unpaced_symbols_when_done
 }

@@ -6,7 +6,7 @@ function stage({ percent, boats, done, tone, text }) {
   return el("li", el("span", el("b", `${percent}% `), el("span.faint", boats)), bar(done, tone), el("span.faint", text));
 }
 
-export function showRollout({ headline, progress, caveats, alerts, unreverted }) {
+export function showRollout({ headline, progress, caveats, alerts, unreverted, shores }) {
   fill(
     $("#headline"),
     el("h2.headline", headline.title, el(`span.pill.${headline.tone}`, headline.word)),
@@ -20,6 +20,7 @@ export function showRollout({ headline, progress, caveats, alerts, unreverted })
     alerts.map((alert) => el("p.trouble", `${alert}.`)),
     unreverted.map(({ text }) => el("p.trouble", text)),
     caveats.map((caveat) => el("p.warning", caveat)),
+    shores.length ? [el("p.faint", shores.join(" "))] : [],
   );
 }
 
