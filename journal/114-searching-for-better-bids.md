@@ -60,5 +60,8 @@ None was built. The fleet already repeats a good pattern while nothing disturbs 
 
 ## What it changed elsewhere
 
+We tuned only on 45 MB, and a test then showed that the flat lag slows a short delta. With 6 MB through a strait in bad weather, 24 seeds took 161.4 s on average, where the old code took 156.5 s.
+A lag of 1.1 gave 157.1 s, the old tidiness 159.2 s, and no points for being fed 163.4 s. So the lag now grows with the root of how many times fewer chunks a delta has, until it is about the old 1.1.
+
 On the thin fleet for which the duty cycle was made, no relay now sends two copies even with the duty cycle off: the worst of 24 seeds is 1.82, and 1.74 with it on.
 So that switch now shows its worth only under the old weights. We kept it, since it is the only thing that guards the promise of two copies, and one fleet does not show that no other needs it.

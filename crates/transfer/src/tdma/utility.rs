@@ -12,6 +12,11 @@ const LARGEST_EXPONENT: f64 = 600.0;
 const WORST_PLANNED: f64 = 0.6;
 const CHANCE: f64 = 1.03;
 
+/// `lag` is tuned for a delta of this many chunks. A shorter delta leaves a boat fewer rounds in which to catch up,
+/// so its weights are up to this many times as steep.
+const USUAL_CHUNKS: f64 = 42.0;
+const MOST_STEEPER: f64 = 1.6;
+
 /// The terms on which needs are weighed in one round.
 pub(super) struct Utility {
     pub config: Config,
@@ -31,13 +36,18 @@ impl Utility {
         Self { config, now, layout, symbols: layout.usual.needed, params, own_lack: lack, first_lack: lack }
     }
 
+    pub fn for_host(now: Time, config: Config, stream: &Stream, params: Params) -> Self {
+        let steeper = (USUAL_CHUNKS / f64::from(stream.layout.chunks)).sqrt().clamp(1.0, MOST_STEEPER);
+        Self::new(now, Config { lag: config.lag * steeper, ..config }, stream, params)
+    }
+
     pub fn begin_round(&mut self, now: Time, stream: &Stream, timing: &Timing) {
         (self.now, self.params, self.own_lack) = (now, timing.round.params, stream.want.len() as f64);
     }
 
     /// The weight of a boat that lacks so many chunks.
     pub fn weight(&self, lack: f64) -> f64 {
-        let lag = self.config.lag + self.params.phase.map_or(0.0, |_| self.config.phase_lag);
+        let lag = self.config.lag.max(self.params.phase.map_or(0.0, |_| self.config.phase_lag));
         let lag = lag.min(LARGEST_EXPONENT / f64::from(self.layout.chunks));
         (lag * lack).exp() * (1.0 + lack)
     }
