@@ -20,7 +20,8 @@ pub(super) struct Peer {
     pub is_delegate: bool,
     /// The boats in its last two lists of neighbours, and any whose claims it has passed on since.
     pub hears: BitSet,
-    last_list: BitSet,
+    /// A set would take 8 kB for a single made-up name with a high number.
+    last_list: Box<[u16]>,
     pub subtree: Subtree,
     /// Its hops from shore, as it said along with that subtree.
     pub hops: u8,
@@ -57,7 +58,7 @@ impl Peer {
             id,
             is_delegate: false,
             hears: BitSet::default(),
-            last_list: BitSet::default(),
+            last_list: Box::default(),
             subtree: Subtree::LEAF,
             hops: UNREACHABLE,
             has_lone_relay: false,
@@ -84,8 +85,8 @@ impl Peer {
     }
 
     /// A boat is dropped only when two lists in a row leave it out, so one forged list cannot hide a neighbour.
-    pub fn hear_list(&mut self, list: BitSet) {
-        self.hears = list.iter().chain(self.last_list.iter()).collect();
+    pub fn hear_list(&mut self, list: Box<[u16]>) {
+        self.hears = list.iter().chain(&self.last_list).copied().collect();
         self.last_list = list;
     }
 
