@@ -64,4 +64,4 @@ We tuned only on 45 MB, and a test then showed that the flat lag slows a short d
 A lag of 1.1 gave 157.1 s, the old tidiness 159.2 s, and no points for being fed 163.4 s. So the lag now grows with the root of how many times fewer chunks a delta has, until it is about the old 1.1.
 
 On the thin fleet for which the duty cycle was made, no relay now sends two copies even with the duty cycle off: the worst of 24 seeds is 1.82, and 1.74 with it on.
-So that switch now shows its worth only under the old weights. We kept it, since it is the only thing that guards the promise of two copies, and one fleet does not show that no other needs it.
+With the phase, the old lag and the old tidiness, it is 1.57 either way. So no test now shows that switch's worth, and its test checks only the promise. We kept it, since it is the only thing that guards the promise of two copies, and one fleet does not show that no other needs it.
