@@ -145,6 +145,7 @@ impl Guest {
             } else {
                 MODEL_SPAN / chunks
             }),
+            phase_lag: 0.0,
             xor_coding: host.config.xor_coding && stream.is_delta,
             ..host.config
         };

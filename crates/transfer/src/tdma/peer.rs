@@ -20,10 +20,15 @@ pub(super) struct Peer {
     pub is_delegate: bool,
     /// The boats in its last two lists of neighbours, and any whose claims it has passed on since.
     pub hears: BitSet,
-    last_list: BitSet,
+    /// A set would take 8 kB for a single made-up name with a high number.
+    last_list: Box<[u16]>,
     pub subtree: Subtree,
     /// Its hops from shore, as it said along with that subtree.
     pub hops: u8,
+    pub has_lone_relay: bool,
+    pub has_one_feeder: bool,
+    /// Whether it hears a delegate that is further from shore.
+    pub is_relay: bool,
     /// Whether its last greeting named this boat as a parent.
     pub names_us: bool,
     /// At the end of this round: as it last said, less what it has been sent since.
@@ -55,9 +60,12 @@ impl Peer {
             id,
             is_delegate: false,
             hears: BitSet::default(),
-            last_list: BitSet::default(),
+            last_list: Box::default(),
             subtree: Subtree::LEAF,
             hops: UNREACHABLE,
+            has_lone_relay: false,
+            has_one_feeder: false,
+            is_relay: false,
             names_us: false,
             needs: Needs::default(),
             weight: 0.0,
@@ -80,8 +88,8 @@ impl Peer {
     }
 
     /// A boat is dropped only when two lists in a row leave it out, so one forged list cannot hide a neighbour.
-    pub fn hear_list(&mut self, list: BitSet) {
-        self.hears = list.iter().chain(self.last_list.iter()).collect();
+    pub fn hear_list(&mut self, list: Box<[u16]>) {
+        self.hears = list.iter().chain(&self.last_list).copied().collect();
         self.last_list = list;
     }
 
@@ -139,6 +147,9 @@ impl Peer {
             hears: std::mem::take(&mut self.hears),
             subtree: self.subtree,
             hops: self.hops,
+            has_lone_relay: self.has_lone_relay,
+            has_one_feeder: self.has_one_feeder,
+            is_relay: self.is_relay,
             names_us: self.names_us,
             ..Self::new(self.id)
         };
@@ -206,7 +217,7 @@ impl Peer {
         (self.needs.chunks.len() as f64 - held / f64::from(utility.symbols)).max(0.0)
     }
 
-    fn weigh(&mut self, utility: &Utility) {
+    pub fn weigh(&mut self, utility: &Utility) {
         let lack = self.lack(utility).min(self.progress.most_lacked()) + f64::from(self.queued);
         let importance = if utility.config.subtree_weights { self.importance() } else { 1.0 };
         let importance = importance * if self.delivery.is_out_of_reach() { OUT_OF_REACH } else { 1.0 };
