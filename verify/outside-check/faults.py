@@ -130,8 +130,9 @@ class Faults:
             self.unmount(station, place)
         if station.role == "boat":
             sleep(0.3)
-            with open(f"{station.folder}/loads", "a") as loads:
-                loads.write(f"{now()} 0 {now()} power 0 none -\n")
+            for detector in [".", *self.fleet.work.more_tracks]:
+                with open(f"{station.folder}/{detector}/loads", "a") as loads:
+                    loads.write(f"{now()} 0 {now()} power 0 none -\n")
 
     def unmount(self, station: Station, place: Place) -> None:
         for tries in range(300):

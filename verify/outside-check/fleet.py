@@ -33,11 +33,13 @@ class Fleet:
     """Shore lies at one end of a grid of boats. `boats` and `stations` leave out the captured boats and
     the stranger."""
 
+    relay_host = "127.0.0.1"
+
     def __init__(self, binary: str, folder: str, seed: int, radio: str, work: Work) -> None:
         self.binary, self.folder, self.work, self.dice = binary, folder, work, random.Random(seed)
         self.events: list[dict] = []
         self.names, self.models = itertools.count(1), Models(folder)
-        self.relay = Relay(seed, Air(radio, work.mbps))
+        self.relay = Relay(seed, Air(radio, work.mbps), self.relay_host)
         self.faulty, self.over, self.failure, self.webhook_up = True, False, "", True
         self.keys = {key: f"{folder}/fleet/{key}.key" for key in ("release", "rollout")}
         self.backups: list[dict] = []
@@ -195,13 +197,17 @@ class Fleet:
     def collect(self) -> list[dict]:
         """The whole record, with the detectors' notes."""
         for boat in self.boats + self.captured:
-            for t, pid, hook, version, phase, *given in map(str.split, boat.read("calls").splitlines()):
-                call = {"pid": pid, "hook": hook, "version": int(version), "digest": "".join(given)}
-                self.note("call", t=float(t), at=boat.name, phase=phase, **call)
-            for t, pid, began, hook, version, tag, loaded in map(str.split, boat.read("loads").splitlines()):
-                asked = {"pid": pid, "began": float(began), "hook": hook, "asked": int(version)}
-                self.note("load", t=float(t), at=boat.name, tag=tag, digest=loaded, **asked)
+            self.read_detector(boat, ".")
         return sorted(self.events, key=lambda event: event["t"])
+
+    def read_detector(self, boat: Station, folder: str, **fields: Any) -> None:
+        calls, loads = (map(str.split, boat.read(f"{folder}/{it}").splitlines()) for it in ("calls", "loads"))
+        for t, pid, hook, version, phase, *given in calls:
+            call = {"pid": pid, "hook": hook, "version": int(version), "digest": "".join(given)}
+            self.note("call", t=float(t), at=boat.name, phase=phase, **call, **fields)
+        for t, pid, began, hook, version, tag, loaded in loads:
+            asked = {"pid": pid, "began": float(began), "hook": hook, "asked": int(version)}
+            self.note("load", t=float(t), at=boat.name, tag=tag, digest=loaded, **asked, **fields)
 
     def close(self) -> None:
         self.over = True

@@ -29,8 +29,8 @@ def receive(antenna):
 
 
 class Relay:
-    def __init__(self, seed, air):
-        self.dice, self.air = random.Random(f"{seed} relay"), air
+    def __init__(self, seed, air, host="127.0.0.1"):
+        self.dice, self.air, self.host = random.Random(f"{seed} relay"), air, host
         self.selector = selectors.DefaultSelector()
         self.hub = self.listen(None)
         self.stand_ins, self.names, self.addresses, self.places = {}, {}, {}, {}
@@ -47,7 +47,7 @@ class Relay:
         antenna = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         antenna.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
         antenna.setsockopt(socket.SOL_SOCKET, SO_TIMESTAMPNS, 1)
-        antenna.bind(("127.0.0.1", 0))
+        antenna.bind((self.host, 0))
         self.selector.register(antenna, selectors.EVENT_READ, name)
         return antenna
 

@@ -23,6 +23,7 @@ from time import sleep
 from time import time as now
 
 import gauges
+import several
 from aims import Aims
 from clients import Clients
 from disks import sh
@@ -37,7 +38,7 @@ NAMESPACES = ["unshare", "--mount", "--net"]
 
 
 @contextmanager
-def a_fleet(binary: str, seed: int, radio: str, work: Work) -> Iterator[Fleet]:
+def a_fleet(binary: str, seed: int, radio: str, work: Work, kind: type[Fleet] = Fleet) -> Iterator[Fleet]:
     """The caller must be in namespaces of its own. The disk images are in memory, so a busy host disk
     slows no sync."""
     sh("ip link set lo up")
@@ -46,7 +47,7 @@ def a_fleet(binary: str, seed: int, radio: str, work: Work) -> Iterator[Fleet]:
     with tempfile.TemporaryDirectory() as folder:
         sh(f"mount -t tmpfs -o mode=700 none {folder}")
         try:
-            fleet = Fleet(binary, folder, seed, radio, work)
+            fleet = kind(binary, folder, seed, radio, work)
             try:
                 yield fleet
             finally:
@@ -118,8 +119,10 @@ def read(path: Path) -> list[dict]:
 def record(options: argparse.Namespace) -> list[dict]:
     work = WORK[options.work].without(options.without.split(","))
     work = replace(work, boats=options.boats or work.boats, seconds=options.seconds or work.seconds)
-    with a_fleet(str(options.binary.resolve()), options.seed, options.radio, work) as fleet:
-        fleet.thread(play, fleet).join()
+    is_several = work.more_shores or work.more_tracks
+    kind = several.Coast if is_several else Fleet
+    with a_fleet(str(options.binary.resolve()), options.seed, options.radio, work, kind) as fleet:
+        fleet.thread(several.play if is_several else play, fleet).join()
         fleet.over = True
         events = fleet.collect()
     print(f"The relay carried {fleet.relay.carried} datagrams and forged {fleet.relay.forged}.")
@@ -146,8 +149,9 @@ def describe(events: list[dict]) -> None:
 
 def judge(events: list[dict], show: int) -> bool:
     describe(events)
-    breaches = 0
-    for name, promises, cases, broken in violations(events):
+    breaches, work = 0, next(event["work"] for event in events if event["kind"] == "setup")
+    is_several = work.get("more_shores") or work.get("more_tracks")
+    for name, promises, cases, broken in (several.violations if is_several else violations)(events):
         bare = [text for excuse, text in broken if not excuse]
         breaches += len(bare)
         state = "BROKEN" if bare else "excused" if broken else "kept" if cases else "no case"

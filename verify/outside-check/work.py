@@ -58,6 +58,9 @@ class Work:
     at_once: int = 4
     # Whether daemons are also killed within 30 ms of what they log.
     aims: bool = False
+    # With either of these, the package `several` plays and judges the run.
+    more_shores: tuple[str, ...] = ()
+    more_tracks: tuple[str, ...] = ()
 
     def without(self, names: list[str]) -> "Work":
         """This work with some faults left out. The name `all` stands for every fault."""
@@ -106,7 +109,34 @@ ROLLOUTS = replace(
     duties=("survey", "pause_often"),
     boat_faults=OLD_DISKS,
 )
+SHORES = Work(
+    more_shores=("shore-west", "shore-east"),
+    jobs=("rollout", "rollout", "sick_rollout", "by_hand"),
+    duties=("pause_and_resume",),
+    troubles=(),
+    boat_faults={"kill": 1, "power_cut": 1},
+    shore_faults={
+        **{"kill_shore": 2, "freeze": 2, "kill_member": 1, "black_out": 1, "cut_backhaul": 3},
+        **{"put_shore_back": 2, "destroy": 2, "lose_majority": 1, "lose_every_member": 0.7},
+    },
+    at_once=1,
+    seconds=300,
+)
+TRACKS = Work(
+    more_tracks=("sorter",),
+    jobs=("rollout", "sick_rollout", "by_hand", "by_hand", "by_hand"),
+    duties=("pause_and_resume", "roll_back_every_track"),
+    troubles=("partitions",),
+    boat_faults={"kill": 3, "power_cut": 3, "ambush": 6, "pause": 1},
+    shore_faults={"kill": 1, "power_cut": 1, "ambush": 2},
+    is_rough=True,
+)
 WORK = {
+    "shores": SHORES,
+    "tracks": TRACKS,
+    "shores-and-tracks": replace(
+        TRACKS, more_shores=SHORES.more_shores, shore_faults=SHORES.shore_faults, seconds=SHORES.seconds
+    ),
     "disks": DISKS,
     "starts": STARTS,
     "eager": replace(STARTS, is_eager=True),

@@ -1,7 +1,5 @@
 """The verdict, which comes from the record alone."""
 
-from collections.abc import Iterator
-
 from record import Record
 
 from . import (
@@ -19,18 +17,12 @@ from . import (
     stages,
     stops,
 )
-from .registry import CHECKS
+from .registry import CHECKS, Verdicts, apply
 
 __all__ = ["CHECKS", "violations"]
 __all__ += ["air", "answers", "audit", "commands", "disks", "ending", "notifications"]
 __all__ += ["refusals", "reverts", "rollouts", "running", "stages", "stops"]
 
 
-def violations(events: list[dict]) -> Iterator[tuple[str, tuple[int, ...], int, list[tuple]]]:
-    """For each check: its name, its promises, how many cases it examined, and (excuse, text) for each
-    that broke."""
-    record = Record(events)
-    for function, promises in CHECKS:
-        cases = [(*case, None)[:3] for case in function(record)]
-        broken = [(excuse or None, text) for kept, text, excuse in cases if not kept]
-        yield function.__name__, promises, len(cases), broken
+def violations(events: list[dict]) -> Verdicts:
+    return apply(CHECKS, Record(events))

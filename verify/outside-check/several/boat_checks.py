@@ -1,0 +1,95 @@
+"""Kestrel's five promises, for each track, from what each detector loaded."""
+
+import math
+from itertools import pairwise
+
+from events import REVERT_S, SLACK
+from promises.registry import Cases
+
+from .history import REFUSED, History, check
+
+
+@check(155, 160)
+def each_track_loads_only_its_own_published_bytes(r: History) -> Cases:
+    digests = {it.tag: it.digest for it in r.all["model"]}
+    signed = {(c.release, c.tag) for c in r.orders if c.verb == "publish" and c.rc != REFUSED}
+    signed |= {((track, 1), "v1" if track == "default" else f"v1-{track}") for track in r.coast.runs}
+    for load in r.loads:
+        is_signed = (load.release, load.tag) in signed and load.digest == digests[load.tag]
+        yield is_signed and load.at in r.coast.runs[load.track], r.loaded(load)
+
+
+@check(156)
+def no_track_loads_a_version_after_its_rollback(r: History) -> Cases:
+    for load in r.loads:
+        yield load.began < r.heard.get((load.at, load.release), math.inf) + SLACK, r.loaded(load)
+
+
+@check(156, 162)
+def each_track_reverts_in_30_seconds(r: History) -> Cases:
+    """The time leaves out the seconds in which the daemon was down or paused. A power cut ends the case."""
+    for (boat, release), t in r.heard.items():
+        changes = r.detector(boat, release[0])
+        had = [it for it in changes if it.t < t + SLACK and it.release == release and it.tag != "none"]
+        later = [it for it in changes if had and it.t > had[-1].t]
+        if had and not any(it.t < t for it in later):
+            ends = [it.t for it in later if it.hook != "stop" and it.release != release]
+            is_in_time = min(ends, default=math.inf) <= r.after(boat, t, REVERT_S)
+            yield is_in_time, f"{boat} heard of {release} at {r.when(t)}, and had no other model in time"
+
+
+@check(157)
+def each_track_restarts_into_a_model(r: History) -> Cases:
+    """A daemon listens for 20 s at most before it loads a model."""
+    for c in [it for it in r.commands if it.verb == "recover"]:
+        yield c.rc == 0, f"{r.said(c)}: {c.err}"
+    for start in r.all["start"]:
+        until = start.t + REVERT_S
+        for track in r.coast.runs if not r.faults([start.at], start.t + SLACK, until) else []:
+            times = [it.t for it in r.detector(start.at, track) if it.tag != "none"]
+            if times and times[0] < start.t:
+                has_loaded = any(start.t < t < until for t in times)
+                yield has_loaded, f"{start.at} started at {r.when(start.t)}, and loaded nothing on {track}"
+
+
+@check(139, 158)
+def no_track_runs_beyond_its_stage(r: History) -> Cases:
+    runners: dict[tuple, set[str]] = {}
+    for load in [it for it in r.loads if it.asked > 1]:
+        stages = [e for e in r.log if (e.action, e.release) == ("staged", load.release)]
+        percent = max((e.detail["percent"] for e in stages if e.unix_s <= load.t), default=0)
+        share = math.ceil(percent * len(r.coast.runs[load.track]) / 100 - 1e-4)
+        boats = runners.setdefault(load.release, set())
+        boats.add(load.at)
+        yield len(boats) <= share, f"{r.loaded(load)}, as one of {len(boats)} at {percent}%"
+        for c in r.orders:
+            if (c.verb, c.release, c.rc) == ("stage", load.release, 0) and c.out["percent"] == percent < 100:
+                yield load.at in c.out["boats"], f"{r.loaded(load)}, and {r.said(c)} left it out"
+
+
+@check(157, 158, 161)
+def a_sound_model_is_left_alone(r: History) -> Cases:
+    """A detector leaves a live version only for a newer one, and loads it again only after a restart or
+    a rollback on its own track. A swap that the daemon never confirmed has not happened."""
+    for track, boats in r.coast.runs.items():
+        for boat in boats:
+            rollbacks = {it: t for (at, it), t in r.heard.items() if (at, it[0]) == (boat, track)}
+            confirmed = [e for e in r.all["log activated"] if (e.at, e.track) == (boat, track)]
+            causes = [*rollbacks.values(), *(e.t for e in r.all["start"] if e.at == boat)]
+            for old, new in pairwise(it for it in r.detector(boat, track) if it.hook != "power"):
+                gone = {release for release, t in rollbacks.items() if t < new.t + SLACK}
+                floor = max((e.version for e in confirmed if e.t < new.t and e.release not in gone), default=1)
+                has_cause = any(old.began - SLACK < t < new.t for t in causes)
+                if new.hook == "stop":
+                    is_right = old.tag == "none" or old.release in gone or (new.release in gone and has_cause)
+                else:
+                    is_right = new.asked >= floor and (new.tag != old.tag or has_cause)
+                yield is_right, f"{r.loaded(new)}, after {old.tag}"
+
+
+@check(159)
+def every_boat_ends_on_the_last_release_of_each_track(r: History) -> Cases:
+    for c in [it for it in r.commands if it.verb == "wait" and it.is_last]:
+        for boat in r.coast.runs[c.track]:
+            tags = [it.tag for it in r.detector(boat, c.track)][-1:]
+            yield tags == [r.tag(c.release)], f"{boat} ends with {tags}, and not {c.release}"

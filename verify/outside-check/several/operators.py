@@ -1,0 +1,117 @@
+"""Operators who give their orders at any shore, and do not wait for one another."""
+
+from concurrent.futures import ThreadPoolExecutor
+from time import sleep
+from time import time as now
+from typing import Any
+
+from clients import RELEASE, Clients, only
+from station import Station
+
+from .coast import PROBE, Coast
+
+PLAN = ("--stages", "30,60,100", "--soak", "8s")
+
+
+class TrackClients(Clients):
+    def shorten(self, status: dict) -> dict:
+        tracks, fleet = {"default": status, **status.get("tracks", {})}, status.get("fleet") or {}
+        entries = [entry for it in tracks.values() for entry in (it.get("fleet") or {}).get("audit", [])]
+        return {
+            "releases": {name: [only(one, RELEASE) for one in it["releases"]] for name, it in tracks.items()},
+            "audit": list(dict.fromkeys(map(self.audit_key, entries))),
+            **only(fleet, "shores gateways alerts"),
+        }
+
+
+class Operators:
+    def __init__(self, coast: Coast, clients: Clients) -> None:
+        self.coast, self.clients, self.dice = coast, clients, coast.dice
+        # By track: the highest number that was tried, and the highest that was confirmed.
+        self.tried = dict.fromkeys([*coast.tracks, PROBE], 1)
+        self.newest = dict(self.tried)
+
+    def order(self, track: str, *args: Any, at: Station | None = None, **fields: Any) -> dict:
+        shore = at or self.dice.choice(self.coast.shores)
+        return self.clients.run(shore, *args, "--track", track, track=track, **fields)
+
+    def insist(self, track: str, *args: Any) -> None:
+        """Tries other shores while the order is refused."""
+        for _ in range(4):
+            if self.order(track, *args)["rc"] != 1:
+                return
+            sleep(1)
+
+    def publish(self, track: str, is_sick: bool = False) -> int:
+        """Often two operators publish different models under one number at the same moment. A number
+        that was not confirmed is tried once more, with yet another model."""
+
+        def attempt(version: int) -> bool:
+            tag = f"v{version}-{track}-{next(self.coast.names)}" + "-sick" * is_sick
+            model = self.coast.small_model(tag, self.dice.choice([20_000, 20_000, 200_000]))
+            options = ["--version", version, "--label", tag, "--key", self.coast.keys["release"]]
+            return self.order(track, "publish", model, *options)["rc"] == 0
+
+        end = now() + self.coast.work.catch_up_s
+        while now() < end:
+            self.tried[track] = version = self.tried[track] + 1
+            for _ in range(2):
+                with ThreadPoolExecutor() as pool:
+                    if any(list(pool.map(attempt, [version] * self.dice.choice([1, 2])))):
+                        self.newest[track] = version
+                        return version
+                sleep(1.5)
+        raise RuntimeError("No shore takes a release.")
+
+    def release_again_and_again(self, track: str) -> None:
+        while self.coast.faulty:
+            getattr(self, self.dice.choice(self.coast.work.jobs))(track)
+
+    def by_hand(self, track: str) -> None:
+        version = self.publish(track)
+        for percent in (20, 50, 100):
+            self.insist(track, "stage", version, "--percent", percent)
+            self.coast.nap(1, 6)
+        if self.dice.random() < 0.5:
+            self.order(track, "rollback", version)
+
+    def rollout(self, track: str, is_sick: bool = False) -> None:
+        version = self.publish(track, is_sick)
+        self.insist(track, "rollout", version, *PLAN)
+        if self.order(track, "rollout", version, "wait", "--timeout", "40s")["rc"] != 3 and is_sick:
+            self.insist(track, "rollback", version)
+
+    def sick_rollout(self, track: str) -> None:
+        self.rollout(track, is_sick=True)
+
+    def roll_back(self, track: str, at: Station | None = None) -> None:
+        if self.newest[track] > 1:
+            self.order(track, "rollback", self.newest[track], at=at)
+
+    def roll_back_every_track(self) -> None:
+        while self.coast.faulty:
+            self.coast.nap(25, 50)
+            with ThreadPoolExecutor() as pool:
+                list(pool.map(self.roll_back, self.coast.tracks))
+
+    def pause_and_resume(self) -> None:
+        while self.coast.faulty:
+            self.coast.nap(3, 15)
+            track = self.dice.choice(self.coast.tracks)
+            version = self.newest[track]
+            if self.order(track, "rollout", version, "pause")["rc"] != 1:
+                self.coast.nap(5, 25)
+                self.insist(track, "rollout", version, "resume")
+
+    def probe(self, shore: Station) -> None:
+        """Each order has its own thread, so that one which hangs hides no recovery."""
+        orders = []
+        while self.coast.faulty:
+            word = self.dice.choice(["pause", "resume"])
+            orders.append(self.coast.thread(self.steer_probe, shore, word))
+            self.coast.nap(2, 4)
+        for thread in orders:
+            thread.join()
+
+    def steer_probe(self, shore: Station, word: str) -> None:
+        self.order(PROBE, "rollout", self.newest[PROBE], word, at=shore)
