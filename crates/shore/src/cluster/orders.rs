@@ -10,7 +10,7 @@ use std::{collections::VecDeque, mem, time::Duration};
 
 use driftnet_base::{Time, seconds};
 use driftnet_node::{Output, Ticket, Unconfirmed, wire::Digest};
-use driftnet_release::{Content, Part, Record, Release, Verified};
+use driftnet_release::{Content, Part, Record, Release, TrackName, Verified};
 
 use crate::{
     AuditAction, Author, Entry, Order, Refusal, Shore,
@@ -44,8 +44,8 @@ struct Waiting {
     ticket: Ticket,
     since: Time,
     /// `None` for signed records, which the node holds under the ticket.
-    order: Option<Order>,
-    /// The ledger's digest when shore first decided on the order.
+    order: Option<(TrackName, Order)>,
+    /// The digest of the track's ledger when shore first decided on the order.
     decided_on: Option<Digest>,
 }
 
@@ -75,7 +75,7 @@ impl Proposal {
 }
 
 impl Shore {
-    pub(crate) fn await_majority(&mut self, ticket: Ticket, order: Option<Order>) {
+    pub(crate) fn await_majority(&mut self, ticket: Ticket, order: Option<(TrackName, Order)>) {
         let waiting = Waiting { ticket, since: self.now, order, decided_on: None };
         self.cluster().orders.waiting.push_back(waiting);
         self.cluster().log.read_now();
@@ -128,16 +128,17 @@ impl Shore {
 
     /// Proposes the first order, if the log has been read since it came. Returns its result if it needs no entry.
     fn decide_first(&mut self, is_shared: bool) -> Option<Result<(), Unconfirmed>> {
-        let digest = self.node.ledger().digest();
         let cluster = self.cluster.as_mut().filter(|it| is_shared && !it.log.has_draft())?;
         let first =
             cluster.orders.waiting.front_mut().filter(|it| cluster.log.current_as_of >= Some(it.since))?;
+        let track = first.order.as_ref().map(|(track, _)| *track).unwrap_or_default();
+        let digest = self.node.ledgers().of(track).unwrap_or(self.node.ledger()).digest();
         let is_overtaken = *first.decided_on.get_or_insert(digest) != digest;
         let ticket = first.ticket;
         let result = match first.order.clone() {
             // The leader may just have signed the very stage that was meant, and this would then sign the one after.
-            Some(Order::Promote(_)) if is_overtaken => Err(Refusal::NotAsShown),
-            Some(order) => self.obey_now(ticket, order),
+            Some((_, Order::Promote(_))) if is_overtaken => Err(Refusal::NotAsShown),
+            Some((_, order)) => self.on_known_track(track, |shore| shore.obey_now(ticket, order)),
             None => self.propose_submission(ticket),
         };
         let cluster = self.cluster();
@@ -149,8 +150,9 @@ impl Shore {
         let records = self.node.held_records(ticket)?;
         let with_entry =
             |it: Verified<Record>| (self.entry_for(&it, Author::Operator, Some(ticket)), Some(it));
-        if !records.is_empty() {
-            self.propose(records.into_iter().map(with_entry).collect());
+        let entries: Vec<_> = records.into_iter().map(with_entry).collect();
+        if !entries.is_empty() {
+            self.propose(entries);
         }
         Ok(())
     }
@@ -226,12 +228,14 @@ impl Shore {
 }
 
 fn tell_of_one_record(one: &Entry, other: &Entry) -> bool {
-    use AuditAction::{Amended, Staged};
+    use AuditAction::{Amended, Declared, Staged};
     match (&one.action, &other.action) {
         (Amended { number, .. }, Amended { number: same, .. }) => number == same,
+        (Declared { what, .. }, Declared { what: same, .. }) => what == same,
         (Staged { percent, .. }, Staged { percent: same, .. }) if percent != same => false,
         (action, same) => {
-            one.version == other.version && mem::discriminant(action) == mem::discriminant(same)
+            (one.track, one.version) == (other.track, other.version)
+                && mem::discriminant(action) == mem::discriminant(same)
         }
     }
 }
