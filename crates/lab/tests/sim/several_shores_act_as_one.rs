@@ -175,7 +175,14 @@ fn a_sick_release_is_recalled_with_no_majority() {
     ] {
         let events =
             format!("{PUBLISH_SICK} {{ after = '0s', do = 'stage', version = 2, percent = 50 }}, {fault}");
-        play(&events, "expect = { running = 1, rolled_back = [2], sick_for_at_most = '3m' }");
+        for seed in 1..=6 {
+            play(
+                &events,
+                &format!(
+                    "seed = {seed}\nexpect = {{ running = 1, rolled_back = [2], sick_for_at_most = '3m' }}"
+                ),
+            );
+        }
     }
 }
 
@@ -229,4 +236,32 @@ fn a_gateway_seeds_an_island_and_carries_its_reports() {
     let sick = PUBLISH_SICK.replace("health", "sick = 'group:isle', health");
     let events = format!("{sick} {{ after = '60s', do = 'stage', version = 2, percent = 100 }}");
     play_on(islands, &events, &format!("{backhaul}\nexpect = {{ running = 1, rolled_back = [2] }}"));
+}
+
+#[test]
+fn a_release_is_not_confirmed_by_a_shore_that_is_cut_off_while_it_is_copied() {
+    let run = play(
+        &format!("{PUBLISH} {{ at = '1s', do = 'cut-backhaul', boats = 'shore' }}").replace("1MB", "8MB"),
+        "",
+    );
+    assert_eq!(*answer(&run, 1).1, Answer::Unknown);
+    assert_eq!(run.report.release(2).unwrap().delivered, 12);
+}
+
+#[test]
+fn a_rollback_that_is_handed_to_a_boat_is_entered_once() {
+    let run = play(&format!("{PUBLISH} {{ after = '30s', do = 'rollback', version = 2, via = 'all' }}"), "");
+    for shore in SHORES {
+        assert_eq!(
+            entered(&run, shore, |it| *it == AuditAction::RolledBack { by: Author::Elsewhere }).len(),
+            1
+        );
+    }
+}
+
+#[test]
+fn an_order_for_a_release_waits_until_its_publish_has_returned() {
+    let events =
+        format!("{PUBLISH} {{ at = '0s', do = 'stage', version = 2, percent = 100, via = 'shore-east' }}");
+    play(&events, "expect = { running = 2 }");
 }
