@@ -33,13 +33,14 @@ class Fleet:
     """Shore lies at one end of a grid of boats. `boats` and `stations` leave out the captured boats and
     the stranger."""
 
-    relay_host = "127.0.0.1"
+    # Where the relay and the webhook listen.
+    host = "127.0.0.1"
 
     def __init__(self, binary: str, folder: str, seed: int, radio: str, work: Work) -> None:
         self.binary, self.folder, self.work, self.dice = binary, folder, work, random.Random(seed)
         self.events: list[dict] = []
         self.names, self.models = itertools.count(1), Models(folder)
-        self.relay = Relay(seed, Air(radio, work.mbps), self.relay_host)
+        self.relay = Relay(seed, Air(radio, work.mbps), self.host)
         self.faulty, self.over, self.failure, self.webhook_up = True, False, "", True
         self.keys = {key: f"{folder}/fleet/{key}.key" for key in ("release", "rollout")}
         self.backups: list[dict] = []
@@ -149,9 +150,9 @@ class Fleet:
             def log_message(self, format: str, *_: Any) -> None:
                 pass
 
-        server = http.server.ThreadingHTTPServer(("127.0.0.1", 0), Hook)
+        server = http.server.ThreadingHTTPServer((self.host, 0), Hook)
         self.thread(server.serve_forever)
-        return f"http://127.0.0.1:{server.server_port}/"
+        return f"http://{self.host}:{server.server_port}/"
 
     def start(self, station: Station) -> None:
         with station.life:

@@ -1,9 +1,11 @@
 """Kestrel's five promises, for each track, from what each detector loaded."""
 
 import math
+from collections.abc import Iterator
 from itertools import pairwise
 
-from events import REVERT_S, SLACK
+from events import REVERT_S, SLACK, Event
+from promises.excuses import UNSURE
 from promises.registry import Cases
 
 from .history import REFUSED, History, check
@@ -29,9 +31,9 @@ def no_track_loads_a_version_after_its_rollback(r: History) -> Cases:
 def each_track_reverts_in_30_seconds(r: History) -> Cases:
     """The time leaves out the seconds in which the daemon was down or paused. A power cut ends the case."""
     for (boat, release), t in r.heard.items():
-        changes = r.detector(boat, release[0])
-        had = [it for it in changes if it.t < t + SLACK and it.release == release and it.tag != "none"]
-        later = [it for it in changes if had and it.t > had[-1].t]
+        models = r.detector(boat, release[0])
+        had = [it for it in models if it.t < t + SLACK and it.release == release and it.tag != "none"]
+        later = [it for it in models if had and it.t > had[-1].t]
         if had and not any(it.t < t for it in later):
             ends = [it.t for it in later if it.hook != "stop" and it.release != release]
             is_in_time = min(ends, default=math.inf) <= r.after(boat, t, REVERT_S)
@@ -67,24 +69,34 @@ def no_track_runs_beyond_its_stage(r: History) -> Cases:
                 yield load.at in c.out["boats"], f"{r.loaded(load)}, and {r.said(c)} left it out"
 
 
-@check(157, 158, 161)
+def changes(r: History) -> Iterator[tuple[Event, Event, dict[tuple, float], list[Event]]]:
+    """Each change of a detector's model: from what, to what, and its track's rollbacks and swaps so far."""
+    for track, boat in [(track, boat) for track, boats in r.coast.runs.items() for boat in boats]:
+        rollbacks = {it: t for (at, it), t in r.heard.items() if (at, it[0]) == (boat, track)}
+        swaps = [e for e in r.all["log activated"] if (e.at, e.track) == (boat, track)]
+        for old, new in pairwise(it for it in r.detector(boat, track) if it.hook != "power"):
+            known = {release: t for release, t in rollbacks.items() if t < new.t + SLACK}
+            yield old, new, known, [e for e in swaps if e.t < new.t]
+
+
+@check(157, 158)
+def no_track_goes_below_its_last_known_good(r: History) -> Cases:
+    for _, new, rollbacks, swaps in changes(r):
+        floor = max((e.version for e in swaps if e.release not in rollbacks), default=1)
+        yield new.hook == "stop" or new.asked >= floor, f"{r.loaded(new)}, though {floor} is live"
+
+
+@check(161)
 def a_sound_model_is_left_alone(r: History) -> Cases:
-    """A detector leaves a live version only for a newer one, and loads it again only after a restart or
-    a rollback on its own track. A swap that the daemon never confirmed has not happened."""
-    for track, boats in r.coast.runs.items():
-        for boat in boats:
-            rollbacks = {it: t for (at, it), t in r.heard.items() if (at, it[0]) == (boat, track)}
-            confirmed = [e for e in r.all["log activated"] if (e.at, e.track) == (boat, track)]
-            causes = [*rollbacks.values(), *(e.t for e in r.all["start"] if e.at == boat)]
-            for old, new in pairwise(it for it in r.detector(boat, track) if it.hook != "power"):
-                gone = {release for release, t in rollbacks.items() if t < new.t + SLACK}
-                floor = max((e.version for e in confirmed if e.t < new.t and e.release not in gone), default=1)
-                has_cause = any(old.began - SLACK < t < new.t for t in causes)
-                if new.hook == "stop":
-                    is_right = old.tag == "none" or old.release in gone or (new.release in gone and has_cause)
-                else:
-                    is_right = new.asked >= floor and (new.tag != old.tag or has_cause)
-                yield is_right, f"{r.loaded(new)}, after {old.tag}"
+    """Only a restart, or a rollback on its own track, may stop a detector or make it load its model again."""
+    for old, new, rollbacks, swaps in changes(r):
+        text = f"{r.loaded(new)}, after {old.tag}"
+        if new.hook == "stop":
+            is_unsure = new.release in rollbacks and not any(e.t > old.t for e in swaps)
+            yield old.tag == "none" or old.release in rollbacks, text, is_unsure and UNSURE
+        else:
+            causes = [*rollbacks.values(), *(e.t for e in r.all["start"] if e.at == new.at)]
+            yield new.tag != old.tag or any(old.began - SLACK < t < new.t for t in causes), text
 
 
 @check(159)

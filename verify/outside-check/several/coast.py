@@ -17,7 +17,7 @@ PROBE = "probe"
 class Coast(Fleet):
     """Two boats in three have the label `gpu`, and only they run the further tracks."""
 
-    relay_host = f"{NETWORKS['air']}.254"
+    host = f"{NETWORKS['air']}.254"
 
     def __init__(self, binary: str, folder: str, seed: int, radio: str, work: Work) -> None:
         lay_networks()
@@ -74,7 +74,9 @@ class Coast(Fleet):
         shores, members = ([f"{it.host}:{port}" for it in cluster] for port in (7475, 2379))
         for shore, machine in self.machines.items():
             self.certify(shore, shore.folder)
-            add_table(shore, "backhaul", {"listen": f"{machine.host}:7475", "shores": shores, "etcd": members})
+            add_table(
+                shore, "backhaul", {"listen": f"{machine.host}:7475", "shores": shores, "etcd": members}
+            )
             shore.program = [*machine.enter.split(), self.binary]
             machine.start_member(cluster)
         self.offline(f"certify --fleet fleet {self.gateway.name} --out {self.gateway.folder}/identity")

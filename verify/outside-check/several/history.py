@@ -35,7 +35,9 @@ class History:
         self.last = {view.at: view for view in self.views if view.is_last}
         self.entries = {it.key: read_entry(it.entry) for it in self.all["audit"]}
         self.logs = {
-            at: sorted((self.entries[key] for key in view.out["audit"]), key=lambda it: it.serial)
+            at: sorted(
+                (self.entries[key] for key in {*view.volumes, *view.out["audit"]}), key=lambda it: it.serial
+            )
             for at, view in self.last.items()
         }
         self.log = max(self.logs.values(), key=len)
@@ -48,7 +50,9 @@ class History:
 
     def said(self, c: Event) -> str:
         words = " ".join(c.args[:4])
-        return f"`{words}` on {c.track} ({c.who}) at {c.at}, {self.when(c.t)} to {self.when(c.end)}, exit {c.rc}"
+        return (
+            f"`{words}` on {c.track} ({c.who}) at {c.at}, {self.when(c.t)} to {self.when(c.end)}, exit {c.rc}"
+        )
 
     def loaded(self, load: Event) -> str:
         return f"{load.at} had {load.tag} on {load.track} by `{load.hook}` at {self.when(load.t)}"
@@ -62,8 +66,8 @@ class History:
         return [it for it in self.all["load"] if (it.at, it.track) == (boat, track)]
 
     def faults(self, places: Collection[str | None], since: float, until: float) -> list[Event]:
-        """Those of stations or of etcd. A cut of the radio is left out."""
-        faults = [f for f in self.all["fault"] if f.at in places and f.what != "cut"]
+        """Those of stations or of etcd. Cuts of the radio and slow detectors are left out."""
+        faults = [f for f in self.all["fault"] if f.at in places and f.what not in ("cut", "detector")]
         return [f for f in faults if f.t <= until and f.end >= since]
 
     def after(self, at: str, since: float, seconds: float) -> float:

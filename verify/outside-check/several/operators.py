@@ -1,6 +1,8 @@
 """Operators who give their orders at any shore, and do not wait for one another."""
 
+import json
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from time import sleep
 from time import time as now
 from typing import Any
@@ -22,6 +24,14 @@ class TrackClients(Clients):
             "audit": list(dict.fromkeys(map(self.audit_key, entries))),
             **only(fleet, "shores gateways alerts"),
         }
+
+    def read_volumes(self, shore: Station) -> list[str]:
+        """The part of the audit log that is too old for `status` to show."""
+        volumes = Path(shore.data.folder).glob("audit/*.jsonl")
+        return [self.audit_key(json.loads(line)) for it in volumes for line in it.read_text().splitlines()]
+
+    def audit_key(self, entry: dict) -> str:
+        return super().audit_key(only(entry, "serial unix_s track version action who"))
 
 
 class Operators:
@@ -91,8 +101,11 @@ class Operators:
     def roll_back_every_track(self) -> None:
         while self.coast.faulty:
             self.coast.nap(25, 50)
-            with ThreadPoolExecutor() as pool:
-                list(pool.map(self.roll_back, self.coast.tracks))
+            self.roll_back_at_once()
+
+    def roll_back_at_once(self) -> None:
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(self.roll_back, self.coast.tracks))
 
     def pause_and_resume(self) -> None:
         while self.coast.faulty:

@@ -14,7 +14,7 @@ from .operators import PLAN, Operators, TrackClients
 
 def play(coast: Coast) -> None:
     run = Run(coast)
-    for part in (run.begin, run.storm, run.recall_alone, run.finish):
+    for part in (run.begin, run.revert_together, run.storm, run.recall_alone, run.finish):
         if not coast.failure:
             part()
 
@@ -54,13 +54,30 @@ class Run:
             self.clients.status(self.coast.dice.choice(stations))
             sleep(every)
 
+    def revert_together(self) -> None:
+        """Under faults, few boats run the newest version of every track at the moment of its rollback. Here
+        all do, their detectors are slow, and the faults begin in the middle of the reverts."""
+        coast, operators = self.coast, self.operators
+        for track in coast.tracks:
+            operators.insist(track, "stage", operators.publish(track), "--percent", 100)
+        logs = [(boat, f"{it}/loads") for boat in coast.boats for it in [".", *self.work.more_tracks]]
+        self.wait(lambda: not any(" v1" in boat.read(log).rpartition("\n")[2] for boat, log in logs))
+        sleep(2)
+        with ExitStack() as slow:
+            for boat in coast.boats:
+                slow.enter_context(self.faults.misbehaving(boat, "activate", "slow"))
+            operators.roll_back_at_once()
+            sleep(1)
+
     def storm(self) -> None:
         coast, work, faults, operators = self.coast, self.work, self.faults, self.operators
         tasks: list[tuple] = [(operators.release_again_and_again, track) for track in coast.tracks]
         tasks += [(operators.probe, shore) for shore in coast.machines]
         tasks += [(getattr(operators, name),) for name in work.duties]
         tasks += [(getattr(faults, name),) for name in work.troubles]
-        tasks += [(faults.hurt, coast.boats, work.boat_faults, (0, 4))] * work.at_once * bool(work.boat_faults)
+        tasks += (
+            [(faults.hurt, coast.boats, work.boat_faults, (0, 4))] * work.at_once * bool(work.boat_faults)
+        )
         tasks += [(faults.hurt, coast.shores, work.shore_faults, (6, 16))] * bool(work.shore_faults)
         threads = [coast.thread(*task) for task in tasks]
         end = now() + work.seconds
@@ -107,4 +124,4 @@ class Run:
                 code = machine.etcdctl("member list", certificates.get(holder)).returncode
                 coast.note("etcd", holder=holder, rc=code)
         for shore in coast.shores:
-            self.clients.run(shore, "status", "--audit", is_last=True)
+            self.clients.run(shore, "status", is_last=True, volumes=self.clients.read_volumes(shore))

@@ -16,11 +16,16 @@ def no_shore_loses_a_confirmed_order(r: History) -> Cases:
     """A version is rolled back only once, so a rollback's entry may bear another name."""
     for c in [it for it in r.orders if it.rc == 0]:
         for shore in r.coast.shores:
-            entries = [e for e in r.logs.get(shore, []) if (e.action, e.release) == (ACTIONS[c.verb], c.release)]
+            entries = [
+                e for e in r.logs.get(shore, []) if (e.action, e.release) == (ACTIONS[c.verb], c.release)
+            ]
             is_entered = any(e.who == c.who or c.verb == "rollback" for e in entries)
             yield is_entered, f"{r.said(c)} is not in the audit log of {shore}"
             if is_entered:
-                yield is_in_force(c, r.last[shore].releases.get(c.release)), f"{r.said(c)} is undone at {shore}"
+                yield (
+                    is_in_force(c, r.last[shore].releases.get(c.release)),
+                    f"{r.said(c)} is undone at {shore}",
+                )
 
 
 def is_in_force(c: Event, release: dict | None) -> bool:
@@ -177,7 +182,10 @@ def waiting_at_any_shore_ends_truly(r: History) -> Cases:
 @check(148)
 def etcd_answers_only_a_shore(r: History) -> Cases:
     for e in r.all["etcd"]:
-        yield (e.rc == 0) == (e.holder == "shore"), f"etcdctl exited {e.rc} with the certificate of {e.holder}"
+        yield (
+            (e.rc == 0) == (e.holder == "shore"),
+            f"etcdctl exited {e.rc} with the certificate of {e.holder}",
+        )
 
 
 @check(149)
@@ -187,6 +195,14 @@ def each_shore_lists_the_others_and_the_gateway(r: History) -> Cases:
         yield names == set(r.coast.shores), f"{shore} lists {view.out['shores']}"
         yield r.coast.gateway in view.out["gateways"], f"{shore} lists the gateways {view.out['gateways']}"
         yield "shore" not in str(view.out["alerts"]), f"{shore} still alerts: {view.out['alerts']}"
+
+
+@check(153, 169)
+def every_shore_notifies_a_completion_under_one_id(r: History) -> Cases:
+    bodies = [it.body for it in r.all["webhook"] if it.body["kind"] == "rollout_complete"]
+    for release in {e.release for e in r.log if (e.action, e.detail) == ("ended", "complete")}:
+        ids = [it["id"] for it in bodies if (it.get("track", "default"), it["version"]) == release]
+        yield len(set(ids)) == 1 and len(ids) >= len(r.coast.shores), f"{release} was notified as {ids}"
 
 
 @check(119, 101)
