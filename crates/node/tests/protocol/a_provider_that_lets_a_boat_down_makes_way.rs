@@ -16,11 +16,12 @@ const HONEST: BoatId = BoatId(3);
 /// Whether the boat takes up the offer.
 fn offer(bench: &mut Bench, provider: BoatId, chunk: ChunkId) -> bool {
     bench.take_said();
-    let offer = unicast::Offer { serial: 0, stream: chunk.stream, chunks: vec![chunk.number] };
+    let offer =
+        unicast::Offer { stream: chunk.stream, stamp: 0, beat: 0, symbols: 20, chunks: vec![chunk.number] };
     bench.receive(provider, Body::Messages(vec![unicast::Message::Offer(offer).into()]));
     let said = bench.take_said();
     let mut answers = said.iter().filter_map(|message| match message.decode()? {
-        unicast::Message::Answer { receipt, .. } => Some(receipt.is_some()),
+        unicast::Message::Receipt(receipt) => Some(!receipt.orders.is_empty()),
         _ => None,
     });
     answers.next_back().expect("every offer is answered")
@@ -82,7 +83,7 @@ fn but_a_slow_provider_is_kept_while_there_is_no_other_and_the_log_says_so_once(
         bench.receive(HONEST, Body::Symbol(chunk, symbol));
         (0..10).for_each(|_| bench.wait(0.1));
     }
-    assert!(taken >= 4, "it was taken up {taken} times");
+    assert!(taken >= 25, "the chunk was on order after {taken} offers of 30");
     let is_warning =
         |it: &&Event| matches!(it, Event::SlowerThanRate { boat: HONEST, measured_bps: 9000..14_000, .. });
     assert_eq!(bench.events.iter().filter(is_warning).count(), 1, "{:?}", bench.events);

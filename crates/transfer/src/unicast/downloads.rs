@@ -1,4 +1,4 @@
-//! The receiving end of a link: which offers to take, and the receipts that keep their symbols coming.
+//! All the feeds that this boat takes: which offers to order from, and when to give a provider up.
 //!
 //! A chunk has one provider at a time. Anyone in the fleet can send under any name, so one that lets us down is
 //! never refused for long. One that is slow is not refused at all, since its link may be this boat's only one: it only
@@ -9,15 +9,19 @@ use std::time::Duration;
 use driftnet_base::{BoatId, ChunkId, Promises, Recent, StreamId, Time, TokenBucket, millis};
 
 use super::{
-    Config, Message, Offer, Receipt, due_by, latest_end, needs::Needs, round_trip::RoundTrip, send,
-    shortfall::Shortfall, to_read,
+    Config, Message, Offer,
+    download::{Download, Ordered},
+    round_trip::{RoundTrip, excess},
+    send,
+    shortfall::Shortfall,
+    to_read,
 };
 use crate::Context;
 
-/// With those in their tail.
+/// Of all streams, with those in their tail.
 const MAX_DOWNLOADS: usize = 12;
-/// Offers taken from one provider that have yet to bring a symbol.
-const ON_TRUST: usize = 3;
+/// About one receipt in this many goes with the boat's needs, which keeps the provider's offers of use.
+const RECEIPTS_PER_NEEDS: u8 = 8;
 /// Under a cap, a provider cannot know how much else this boat is sent, as by a second crowd. So receipts wait while all that
 /// comes is this many times the cap's pace, which is within its headroom, once that has gone on for the second figure.
 const BUSIEST: f64 = 1.1;
@@ -29,6 +33,7 @@ const LONGEST_HELD: Duration = millis(900);
 pub(super) struct Downloads {
     config: Config,
     active: Vec<Download>,
+    serial: u16,
     /// Complete, but not yet verified.
     decoding: Vec<ChunkId>,
     /// The providers that have lately sent nothing, and those that have been too slow.
@@ -45,27 +50,13 @@ pub(super) struct Downloads {
     air: TokenBucket,
 }
 
-struct Download {
-    provider: BoatId,
-    chunk: ChunkId,
-    next: u16,
-    /// Symbols arrived or lost since the last receipt.
-    untold: u16,
-    /// Symbols still to come before the provider has done its part, whether or not they turn out to be of use.
-    owed: u16,
-    receipt_at: Time,
-    told_at: Time,
-    /// The offer that we took, until its first symbol comes.
-    offer: Option<u8>,
-    heard_at: Time,
-    /// When the provider counts as slow, and when the download is given up.
-    due_at: Time,
-    ends_at: Time,
-}
-
 impl Downloads {
     pub fn new(config: Config) -> Self {
         Self { config, air: TokenBucket::new(BUSY_FOR), ..Self::default() }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.active.is_empty()
     }
 
     pub fn count_frame(&mut self, cx: &Context, len: usize) {
@@ -74,84 +65,111 @@ impl Downloads {
         }
     }
 
-    pub fn needs(&self, cx: &Context, stream: StreamId) -> Message {
+    /// What to tell one neighbour, or all.
+    pub fn needs(&self, cx: &Context, stream: StreamId, to: Option<BoatId>) -> Message {
         let mut chunks = cx.chunks.asked_for(stream).cloned().unwrap_or_default();
         // Other providers are to go on offering what comes only slowly.
         let coming = self.active.iter().filter(|d| self.slow.is_clean(cx.now, d.provider));
-        let coming = coming.map(|d| d.chunk).chain(self.decoding.iter().copied());
+        let coming = coming.flat_map(|d| &d.orders).map(|it| it.chunk).chain(self.decoding.iter().copied());
         coming.filter(|chunk| chunk.stream == stream).for_each(|chunk| chunks.remove(chunk.number));
-        Message::Needs { stream, chunks }
+        let feeds =
+            self.active.iter().filter(|it| it.stream == stream && Some(it.provider) != to).count() as u8;
+        Message::Needs { stream, chunks, feeds }
     }
 
-    /// Takes the offer's scarcest chunk, if we want one and have room.
-    pub fn consider(
-        &mut self,
-        cx: &mut Context,
-        needs: &Needs,
-        provider: BoatId,
-        offer: &Offer,
-    ) -> Option<Receipt> {
-        let stream = offer.stream;
-        let stays =
-            |it: &Download| self.slow.is_clean(cx.now, it.provider) || !self.slow.is_clean(cx.now, provider);
-        let staying = Vec::from_iter(self.active.iter().filter(|it| stays(it)).map(|it| it.chunk));
-        if !(cx.chunks.wanted().contains(&stream)
-            && self.has_room(cx, &staying)
-            && self.trusts(cx.now, provider)
-            && !cx.chunks.is_banned(provider))
+    fn place(&self, provider: BoatId, stream: StreamId) -> Option<usize> {
+        self.active.iter().position(|it| (it.provider, it.stream) == (provider, stream))
+    }
+
+    /// The place of the provider's feed. A new one has no orders yet.
+    fn open(&mut self, now: Time, provider: BoatId, stream: StreamId) -> usize {
+        self.place(provider, stream).unwrap_or_else(|| {
+            self.active.push(Download::new(now, provider, stream));
+            self.active.len() - 1
+        })
+    }
+
+    pub fn consider(&mut self, cx: &mut Context, provider: BoatId, offer: &Offer) {
+        let at = self.open(cx.now, provider, offer.stream);
+        if cx.chunks.wanted().contains(&offer.stream)
+            && self.has_place(cx, at)
+            && self.promises.is_clean(cx.now, provider)
+            && !cx.chunks.is_banned(provider)
         {
-            return None;
+            self.order(cx, at, offer);
         }
-        let scarcity = needs.scarcity(stream);
-        // Backwards, so that a tie goes to the provider's first choice.
-        let chunk = (offer.chunks.iter().rev().map(|&number| ChunkId { stream, number }))
-            .filter(|&chunk| cx.chunks.missing(chunk) > 0 && !staying.contains(&chunk))
-            .max_by(|a, b| scarcity(a.number).total_cmp(&scarcity(b.number)))?;
-        // A provider that gives way hears of it in answer to its next symbol.
-        self.active.retain(|download| staying.contains(&download.chunk));
-
-        // A chunk begun with another provider goes on elsewhere in the code.
-        let (code, missing) = (cx.chunks.code(chunk)?, cx.chunks.missing(chunk));
-        let next = if missing == code.needed { 0 } else { cx.rng.u16(code.needed..code.length) };
-        self.active.push(Download {
-            provider,
-            chunk,
-            next,
-            untold: 0,
-            owed: missing,
-            receipt_at: cx.now + millis(self.config.repeat_ms),
-            told_at: cx.now,
-            offer: Some(offer.serial),
-            heard_at: cx.now,
-            due_at: due_by(cx, missing, &self.round_trip),
-            ends_at: latest_end(cx, missing, &self.round_trip),
-        });
-        Some(Receipt { chunk, next, missing })
+        self.active[at].echo = Some(offer.stamp);
+        self.active[at].receipt_at = cx.now;
     }
 
+    fn has_place(&self, cx: &Context, at: usize) -> bool {
+        let Download { stream, ref orders, .. } = self.active[at];
+        let others = self.active.iter().enumerate().filter(|&(other, _)| other != at).map(|(_, it)| it);
+        let others = others.filter(|it| !self.gives_way(cx.now, it, &self.active[at]));
+        if cx.radio.is_capped() {
+            // Each provider may use the whole cap, so two at once would break it here. Streams therefore take turns.
+            return others.count() == 0 && (orders.is_empty() || cx.chunks.wanted().len() == 1);
+        }
+        let busy = others.filter(|it| it.stream == stream && it.missing(cx) > self.config.tail_symbols);
+        // A feed that was in its tail when another began may still go on.
+        busy.count() < self.config.downloads + usize::from(!orders.is_empty())
+            && self.active.len() <= MAX_DOWNLOADS
+    }
+
+    fn gives_way(&self, now: Time, download: &Download, to: &Download) -> bool {
+        !self.slow.is_clean(now, download.provider) && self.slow.is_clean(now, to.provider)
+    }
+
+    fn order(&mut self, cx: &mut Context, at: usize, offer: &Offer) {
+        let slow = Vec::from_iter(
+            (0..self.active.len()).filter(|&it| self.gives_way(cx.now, &self.active[it], &self.active[at])),
+        );
+        for chunk in offer.chunks.iter().map(|&number| offer.stream.chunk(number)) {
+            if !self.active[at].has_room(cx, offer.symbols, self.round_trip.get()) {
+                break;
+            }
+            let holder = self.active.iter().position(|it| it.orders.iter().any(|it| it.chunk == chunk));
+            let is_free = cx.chunks.missing(chunk) > 0 && holder.is_none_or(|it| slow.contains(&it));
+            let Some(code) = cx.chunks.code(chunk).filter(|_| is_free) else { continue };
+            for &other in &slow {
+                self.active[other].orders.clear();
+                self.active[other].receipt_at = cx.now;
+            }
+            self.active[at].order(cx, chunk, code, self.round_trip.get());
+        }
+    }
+
+    /// Sends a receipt. One with no orders ends the feed.
+    fn tell(&mut self, cx: &mut Context, at: usize) {
+        self.serial = self.serial.wrapping_add(1);
+        let receipt = self.active[at].receipt(cx, &self.config, self.serial);
+        let Download { provider, stream, has_begun, .. } = self.active[at];
+        let (is_first, is_last) = (!has_begun && receipt.echo.is_some(), receipt.orders.is_empty());
+        let mut messages = vec![Message::Receipt(receipt)];
+        if is_last {
+            self.active.remove(at);
+        } else if is_first {
+            // A later receipt covers for a lost one. Nothing covers for the first, so it goes twice.
+            send(cx, provider, &messages);
+        }
+        if is_first || is_last && has_begun || cx.rng.u8(..RECEIPTS_PER_NEEDS) == 0 {
+            messages.insert(0, self.needs(cx, stream, Some(provider)));
+        }
+        send(cx, provider, &messages);
+    }
+
+    /// A provider that has not heard that its feed is over is told again.
     pub fn handle_symbol(&mut self, cx: &mut Context, provider: BoatId, chunk: ChunkId, number: u16) {
-        self.time_first_symbol(cx.now, provider, chunk);
         self.shortfall.count_symbol();
-        let Some(download) = self.active.iter_mut().find(|d| (d.provider, d.chunk) == (provider, chunk))
-        else {
-            // It has not heard that we are done with the chunk, or with its whole stream.
-            return send(cx, provider, &[Message::Receipt(Receipt { chunk, next: 0, missing: 0 })]);
-        };
-        let Some(length) = cx.chunks.code(chunk).map(|code| code.length) else { return };
-        let skipped = (number % length + length - download.next) % length;
-        if skipped < length / 2 {
-            download.next = (download.next + skipped + 1) % length;
-            download.untold += skipped + 1;
+        let at = self.open(cx.now, provider, chunk.stream);
+        let Download { has_begun, heard_at, .. } = self.active[at];
+        if self.active[at].count_symbol(cx, &self.config, chunk, number) {
+            self.decoding.push(chunk);
         }
-        if cx.now >= download.receipt_at + millis(self.config.download_timeout_ms) {
-            // Our own timer is long overdue, so it is we who were held up.
-            download.due_at = due_by(cx, cx.chunks.missing(chunk), &self.round_trip);
-            download.ends_at = latest_end(cx, cx.chunks.missing(chunk), &self.round_trip);
+        let late = self.given_up.take(|it| (it.0, it.1) == (provider, chunk)).map(|it| it.2);
+        if let Some(ordered_at) = late.or((self.active[at].has_begun != has_begun).then_some(heard_at)) {
+            self.round_trip.add(cx.now - ordered_at);
         }
-        let due = download.untold >= self.config.receipt_symbols || cx.chunks.missing(chunk) == 0;
-        (download.offer, download.heard_at) = (None, cx.now);
-        download.owed = download.owed.saturating_sub(1);
-        download.receipt_at = if due { cx.now } else { cx.now + millis(self.config.receipt_pause_ms) };
     }
 
     pub fn handle_change(&mut self, cx: &Context) {
@@ -165,11 +183,6 @@ impl Downloads {
         }
     }
 
-    /// One that is sending a chunk.
-    pub fn provider(&self) -> Option<BoatId> {
-        self.active.iter().find(|download| download.offer.is_none()).map(|download| download.provider)
-    }
-
     /// True once, when a failure has left nothing coming.
     pub fn stranded(&mut self) -> bool {
         self.active.is_empty() && std::mem::take(&mut self.let_down)
@@ -181,72 +194,48 @@ impl Downloads {
 
     pub fn poll(&mut self, cx: &mut Context) {
         while let Some(at) = self.active.iter().position(|download| cx.now >= download.receipt_at) {
+            self.review(cx, at);
             let download = &mut self.active[at];
-            let Download { provider, chunk, next, offer, heard_at, due_at, ends_at, owed, .. } = *download;
-            let timeout = millis(self.config.download_timeout_ms);
-            let patience = cx.chunks.code(chunk).map_or(timeout, |code| to_read(timeout, code))
-                + 2 * self.round_trip.excess();
+            let held_until = self.air.ready_at().min(download.told_at + LONGEST_HELD);
+            if !download.orders.is_empty() && download.has_begun && cx.now < held_until {
+                download.receipt_at = held_until;
+            } else {
+                self.tell(cx, at);
+            }
+        }
+    }
+
+    /// Drops the orders that are no longer wanted, or that the provider has failed to meet.
+    fn review(&mut self, cx: &mut Context, at: usize) {
+        let Download { provider, heard_at, has_begun, .. } = self.active[at];
+        let mut orders = std::mem::take(&mut self.active[at].orders);
+        orders.retain(|&Ordered { chunk, owed, due_at, ends_at, .. }| {
+            let Some(code) = cx.chunks.code(chunk).filter(|_| cx.chunks.missing(chunk) > 0) else {
+                self.decoding.push(chunk);
+                return false;
+            };
+            let patience =
+                to_read(millis(self.config.download_timeout_ms), code) + 2 * excess(self.round_trip.get());
             let (silent, slow) = (cx.now - heard_at >= patience, cx.now >= ends_at);
             if cx.now >= due_at && owed > 0 && !silent && self.config.promise_check {
                 self.slow.broken(cx.now, provider, 1.0, millis(self.config.refuse_slow_ms));
                 self.shortfall.note_overrun(cx, provider);
             }
-            let missing = if silent || slow { 0 } else { cx.chunks.missing(chunk) };
-            let held_until = self.air.ready_at().min(download.told_at + LONGEST_HELD);
-            if missing > 0 && offer.is_none() && cx.now < held_until {
-                download.receipt_at = held_until;
-                continue;
-            }
-            download.told_at = cx.now;
-            let receipt = Receipt { chunk, next, missing };
-            let answer = |offer| Message::Answer { offer, receipt: Some(receipt) };
-            send(cx, provider, &[offer.map_or(Message::Receipt(receipt), answer)]);
-            (download.untold, download.receipt_at) = (0, cx.now + millis(self.config.repeat_ms));
-            if missing == 0 {
-                self.active.remove(at);
-                if offer.is_some() {
+            if silent || slow {
+                note!(cx, "download_failed", "", provider = provider.0, chunk = chunk.number);
+                self.let_down = true;
+                if !has_begun {
                     self.given_up.push((provider, chunk, heard_at));
                 }
                 // Beside a polluter, an honest provider's symbols can fall short: a voucher is lost, or others spoil.
-                let was_useless = if slow && !silent { owed == 0 } else { offer.is_some() };
-                self.end(cx, provider, chunk, was_useless);
+                let was_useless = if silent { !has_begun } else { owed == 0 };
+                if was_useless && self.config.promise_check {
+                    self.promises.broken(cx.now, provider, 1.0, millis(self.config.refuse_silent_ms));
+                }
             }
-        }
-    }
-
-    fn time_first_symbol(&mut self, now: Time, provider: BoatId, chunk: ChunkId) {
-        let late = self.given_up.take(|it| (it.0, it.1) == (provider, chunk)).map(|it| it.2);
-        let awaited =
-            self.active.iter().find(|d| (d.provider, d.chunk) == (provider, chunk) && d.offer.is_some());
-        if let Some(taken_at) = late.or(awaited.map(|download| download.heard_at)) {
-            self.round_trip.add(now - taken_at);
-        }
-    }
-
-    fn end(&mut self, cx: &mut Context, provider: BoatId, chunk: ChunkId, was_useless: bool) {
-        if cx.chunks.missing(chunk) == 0 {
-            return self.decoding.push(chunk);
-        }
-        note!(cx, "download_failed", "", provider = provider.0, chunk = chunk.number);
-        self.let_down = true;
-        if was_useless && self.config.promise_check {
-            self.promises.broken(cx.now, provider, 1.0, millis(self.config.refuse_silent_ms));
-        }
-    }
-
-    fn has_room(&self, cx: &Context, active: &[ChunkId]) -> bool {
-        if cx.radio.is_capped() {
-            // Each provider may use the whole cap, so two at once would break it here.
-            return active.is_empty();
-        }
-        let load =
-            active.iter().filter(|&&chunk| cx.chunks.missing(chunk) > self.config.tail_symbols).count();
-        load < self.config.downloads && active.len() < MAX_DOWNLOADS
-    }
-
-    fn trusts(&self, now: Time, provider: BoatId) -> bool {
-        self.active.iter().filter(|d| d.provider == provider && d.offer.is_some()).count() < ON_TRUST
-            && self.promises.is_clean(now, provider)
+            !(silent || slow)
+        });
+        self.active[at].orders = orders;
     }
 }
 
@@ -261,8 +250,10 @@ mod tests {
     fn receipts(talk: usize) -> usize {
         let (mut downloads, mut world) = (Downloads::new(Config::default()), World::new(1));
         world.radio = Radio { kind: RadioKind::Links, share: 0.2, ..world.radio };
-        let offer = Offer { serial: 0, stream: SCHEDULE.stream, chunks: vec![0] };
-        let chunk = downloads.consider(&mut world.cx(), &Needs::default(), BoatId(2), &offer).unwrap().chunk;
+        let offer = Offer { stream: SCHEDULE.stream, stamp: 0, beat: 0, symbols: 1, chunks: vec![0] };
+        let chunk = offer.stream.chunk(0);
+        downloads.consider(&mut world.cx(), BoatId(2), &offer);
+        world.air.0.clear();
         for number in 0..(10.0 / world.radio.airtime(MAX_DATAGRAM).as_secs_f64()) as u16 {
             world.now += world.radio.airtime(MAX_DATAGRAM);
             [MAX_DATAGRAM, talk].into_iter().for_each(|len| downloads.count_frame(&world.cx(), len));

@@ -1,41 +1,27 @@
-//! The providing end of a link: sends each receiver as many symbols as its receipts say are missing.
-//!
-//! The radio's queue cannot be seen, but every symbol in it is in flight. So the windows bound the queue,
-//! whatever the radio's true rate, and with it the time that a rollback can wait behind data.
+//! All the feeds that this station provides, and how they share its radio.
 
+use driftnet_base::{BoatId, StreamId, Time, millis};
 use std::time::Duration;
 
-use driftnet_base::{BoatId, ChunkId, MAX_DATAGRAM, StreamId, Time, millis};
+use super::{Config, Receipt, beat::Beat, needs::Needs, pipe::Pipe, stamp, upload::Upload};
+use crate::Context;
 
-use super::{Config, Receipt, latest_end, round_trip::RoundTrip, to_read};
-use crate::{Code, Context, SymbolId};
-
-/// No new upload is offered beyond these, stalled or not: symbols are kept ready for no more.
-const MAX_UPLOADS: usize = 8;
-const MAX_SYMBOLS: usize = 1000;
-/// A paced symbol goes at most this early.
-const LEAD: Duration = millis(20);
+/// Of all streams, with those that are stalled or only offered.
+pub(super) const MAX_UPLOADS: usize = 12;
+/// A feed may always have this many symbols in flight, so that no other can starve it.
+const LEAST_WINDOW: usize = 4;
+/// Receipts that take this much longer than a round trip are being crowded out by data.
+const LATE: Duration = millis(60);
+/// Time for the receiver to notice that symbols have paused.
+const NOTICE: Duration = millis(20);
 
 #[derive(Default)]
 pub(super) struct Uploads {
     config: Config,
-    /// Longest waiting first.
-    active: Vec<Upload>,
-    paced_until: Time,
+    pub active: Vec<Upload>,
+    pub pipe: Pipe,
+    pub beat: Beat,
     send_at: Time,
-}
-
-struct Upload {
-    to: BoatId,
-    chunk: ChunkId,
-    code: Code,
-    /// The next symbol to send. Those just before it are `in_flight`.
-    next: u16,
-    in_flight: u16,
-    missing: u16,
-    heard_at: Time,
-    active_at: Time,
-    ends_at: Time,
 }
 
 impl Uploads {
@@ -43,124 +29,90 @@ impl Uploads {
         Self { config, ..Self::default() }
     }
 
-    pub fn is_empty(&self) -> bool {
-        self.active.is_empty()
+    pub fn place(&self, boat: BoatId, stream: StreamId) -> Option<usize> {
+        self.active.iter().position(|upload| (upload.to, upload.stream) == (boat, stream))
     }
 
-    pub fn has_room_for(&self, boat: BoatId) -> bool {
-        let theirs = || self.active.iter().filter(|upload| upload.to == boat);
-        let symbols: usize = self.active.iter().map(|upload| usize::from(upload.code.needed)).sum();
-        self.active.len() < MAX_UPLOADS
-            && symbols < MAX_SYMBOLS
-            && theirs().count() < 2 * self.config.uploads_to_one
-            && theirs().filter(|upload| upload.unsent() > self.config.tail_symbols).count()
-                < self.config.uploads_to_one
-    }
-
-    /// The uploads that have plenty to send, and a receiver that answers.
-    pub fn busy(&self, now: Time) -> impl Iterator<Item = (BoatId, StreamId)> {
-        let Config { tail_symbols, stalled_ms, .. } = self.config;
-        let is_busy =
-            move |it: &&Upload| it.unsent() > tail_symbols && now - it.heard_at < millis(stalled_ms);
-        self.active.iter().filter(is_busy).map(|upload| (upload.to, upload.chunk.stream))
-    }
-
-    pub fn begin(
-        &mut self,
-        cx: &Context,
-        to: BoatId,
-        Receipt { chunk, next, missing }: Receipt,
-        round_trip: &RoundTrip,
-    ) {
-        let Some(code) = cx.chunks.code(chunk) else { return };
-        let (next, missing) = (next % code.length, missing.min(code.needed));
-        let (now, ends_at) = (cx.now, latest_end(cx, missing, round_trip));
-        self.active.retain(|upload| (upload.to, upload.chunk) != (to, chunk));
-        self.active.push(Upload {
-            to,
-            chunk,
-            code,
-            next,
-            in_flight: 0,
-            missing,
-            heard_at: now,
-            active_at: now,
-            ends_at,
-        });
-        self.send_at = now;
-    }
-
-    /// Receipts may overtake each other.
-    pub fn acknowledge(&mut self, now: Time, from: BoatId, receipt: Receipt) {
-        let Some(upload) = self.active.iter_mut().find(|u| (u.to, u.chunk) == (from, receipt.chunk)) else {
+    /// On a link that is slower than any timeout allows for, every receipt comes after its feed has lapsed. So a receipt
+    /// opens the feed again, though only for chunks that were offered.
+    pub fn acknowledge(&mut self, cx: &mut Context, needs: &mut Needs, from: BoatId, receipt: &Receipt) {
+        let (now, stream) = (cx.now, receipt.stream);
+        if self.place(from, stream).is_none() && self.active.len() < MAX_UPLOADS {
+            self.active.push(Upload::new(now, from, stream));
+        }
+        let Some(at) = self.place(from, stream).filter(|&at| self.active[at].is_news(receipt)) else {
             return;
         };
-        let length = upload.code.length;
-        let in_flight = (upload.next + length - receipt.next % length) % length;
-        if in_flight < upload.in_flight {
-            (upload.in_flight, upload.heard_at, upload.active_at) = (in_flight, now, now);
+        let upload = &mut self.active[at];
+        if let Some(echo) = receipt.echo {
+            self.pipe.time(millis(stamp(now).wrapping_sub(echo).into()));
+            if upload.offered_at.take_if(|at| stamp(*at) == echo).is_some() && receipt.orders.is_empty() {
+                note!(cx, "not_sent", "offer_declined", to = from.0);
+            }
         }
-        upload.missing = upload.missing.min(receipt.missing);
+        if receipt.latest.is_some_and(|symbol| upload.window.acknowledge(now, symbol, &mut self.pipe)) {
+            upload.heard(now);
+        }
+        upload
+            .follow(cx, &receipt.orders, self.pipe.round_trip, |chunk| needs.take(from, stream.chunk(chunk)));
+        upload.prepare(cx);
+        upload.weigh(cx, needs, &self.config);
         self.send_at = now;
     }
 
     pub fn deadline(&self) -> Time {
-        self.send_at
+        let lapses = self.active.iter().map(|upload| upload.lapses_at(&self.config, self.pipe.round_trip));
+        lapses.fold(self.send_at, Time::min)
     }
 
-    pub fn poll(&mut self, cx: &mut Context, round_trip: &RoundTrip) {
-        // If the last symbols in flight are lost, it takes a second round trip to draw a receipt.
-        let timeout = millis(self.config.upload_timeout_ms) + 2 * round_trip.excess();
-        let (now, round_trip, repeat) = (cx.now, round_trip.get(), millis(self.config.repeat_ms));
-        self.active.retain(|upload| upload.goes_on(now, timeout) && cx.chunks.offers(upload.chunk));
-        let airtime = cx.radio.airtime(MAX_DATAGRAM);
-        let pipe = round_trip.div_duration_f64(airtime);
-        let window = self.config.window_symbols + pipe / self.busy(now).count().max(1) as f64;
-        let unpaced = pipe
-            + if !cx.chunks.wanted().is_empty() {
-                self.config.unpaced_symbols
-            } else {
-                self.config.unpaced_symbols_when_done
-            };
-        let probe_at = |upload: &Upload| upload.active_at + round_trip + repeat;
+    /// Returns whether a feed has ended.
+    pub fn poll(&mut self, cx: &mut Context) -> bool {
+        let before = self.active.len();
+        self.active.retain(|upload| cx.now < upload.lapses_at(&self.config, self.pipe.round_trip));
+        self.send_at = self.send(cx);
+        self.active.len() < before
+    }
+
+    /// Sends what the windows allow, and returns when to go on. Each feed's part of what is in flight follows its weight.
+    fn send(&mut self, cx: &mut Context) -> Time {
+        let Self { config, active, pipe, beat, .. } = self;
+        let now = cx.now;
+        let patience = (pipe.round_trip + millis(config.repeat_ms)).min(2 * pipe.usual_trip + NOTICE);
+        // A station that wants nothing has no receipts of its own to make room for.
+        let rests = !cx.chunks.wanted().is_empty()
+            && !cx.radio.is_capped()
+            && pipe.usual_trip > pipe.round_trip + LATE;
+        let budget = config.queue_symbols + pipe.holds() + (LEAST_WINDOW * active.len()) as f64;
+        let mut room = budget - active.iter().map(|upload| upload.window.in_flight() as f64).sum::<f64>();
+        let mut is_spent = [false; MAX_UPLOADS];
         loop {
-            if cx.radio.is_capped() && now < cx.air.idle_at() && !self.is_empty() {
-                self.send_at = cx.air.idle_at();
-                return;
+            let is_due = |it: &Upload| {
+                let most = pipe.first_window(config)
+                    + it.window.rate.within(pipe.round_trip + millis(config.window_ms));
+                let in_flight = it.window.in_flight();
+                now >= it.probe_at(patience)
+                    || it.unsent() > 0
+                        && (in_flight < LEAST_WINDOW || room > 0.0 && (in_flight as f64) < most)
+            };
+            let load = |at: &usize| active[*at].window.in_flight() as f64 / active[*at].weight;
+            let due = (0..active.len()).filter(|&at| !is_spent[at] && is_due(&active[at]));
+            let Some(at) = due.min_by(|a, b| load(a).total_cmp(&load(b))) else { break };
+            let ready_at = match () {
+                _ if cx.radio.is_capped() => cx.air.idle_at(),
+                _ if rests => beat.ready_at(cx, config, pipe.round_trip),
+                _ => pipe.ready_at(now, budget),
+            };
+            if now < ready_at {
+                return ready_at;
             }
-            let in_flight: f64 = self.active.iter().map(|upload| f64::from(upload.in_flight)).sum();
-            let early = (self.paced_until - now).saturating_sub(LEAD);
-            if !early.is_zero() && in_flight > unpaced {
-                self.send_at = now + early;
-                return;
+            let is_probe = now >= active[at].probe_at(patience);
+            is_spent[at] = !active[at].send(cx, is_probe);
+            if !is_spent[at] {
+                room -= 1.0;
+                if rests { beat.count_symbol(cx) } else { pipe.count_symbol(now, budget) }
             }
-            let due = |u: &Upload| u.unsent() > 0 && f64::from(u.in_flight) < window || now >= probe_at(u);
-            let Some(at) = self.active.iter_mut().position(|u| due(u) && u.send(cx)) else { break };
-            self.active[at..].rotate_left(1);
-            self.paced_until = self.paced_until.clamp(now, now + LEAD) + airtime.mul_f64(self.config.pace);
         }
         // A probe that is overdue waits for its symbol, and `poll` is called when that is ready.
-        self.send_at = self.active.iter().map(probe_at).filter(|&at| at > now).min().unwrap_or(Time::NEVER);
-    }
-}
-
-impl Upload {
-    fn goes_on(&self, now: Time, timeout: Duration) -> bool {
-        self.missing > 0 && now < self.ends_at.min(self.heard_at + to_read(timeout, self.code))
-    }
-
-    /// What will still be missing if all in flight arrive. Allowing for losses would waste air, and the other
-    /// uploads fill the round trips that it would save.
-    fn unsent(&self) -> u16 {
-        self.missing.saturating_sub(self.in_flight)
-    }
-
-    fn send(&mut self, cx: &mut Context) -> bool {
-        if cx.air.send_symbol(Some(self.to), SymbolId::plain(self.chunk, self.next)) == 0 {
-            return false;
-        }
-        self.next = (self.next + 1) % self.code.length;
-        (self.in_flight, self.active_at) = (self.in_flight + 1, cx.now);
-        true
+        active.iter().map(|it| it.probe_at(patience)).filter(|&at| at > now).min().unwrap_or(Time::NEVER)
     }
 }
