@@ -607,3 +607,32 @@ All of these are open.
   The check looks only at the version that `stop` names, and does not excuse it.
 
 `capped`, `captured-rollouts` and the trials of the air, of boats and of keys were not run in this round. On the last build, 1ca9c822, only 9117 and the 34 cases were run.
+
+## Several shores, tracks and fitting
+
+An independent check listed what the new parts promise, as promises 135 to 176, and added three kinds of run: `shores`, `tracks` and `shores-and-tracks`.
+They have checks of their own, because the older checks assume one shore and one line of versions throughout. Each shore has a network namespace and a real etcd member.
+Loopback addresses would have been simpler, but there every connection leaves from 127.0.0.1, so one shore cannot be cut from the others by its address.
+
+The transfer, the routing of reports and the storage of chunks were being rewritten meanwhile, so the older kinds were played too. Odd seeds are on `links`, and even seeds on `channel`.
+No seed was played twice, and no older check or trial was changed. All builds are of the dev profile.
+
+| Seed | Work | Build | Result |
+|---|---|---|---|
+| 9201 | the trials of G and H | 91db7095 | H's was kept. **Broken:** G again |
+| 9202 | `by-hand` | 91db7095 | Kept |
+| 9203 | `shores-and-tracks`, 120 s | a preview of tracks | **The check failed** at its last step, and its shores could not reach the webhook. The rest of the record showed one stop (M), and a long wait (N) |
+| 9204 | `tracks` | 1ac9d7e4 | Stopped by hand, because the check would have failed in the same way. No record |
+| 9205, 9206 | `shores`, `tracks` | 1ac9d7e4 | Both kept. The check of notifications crashed on a wrong key, so it was mended and the saved records were judged again |
+| 9208 | `shores-and-tracks` | d4bc3ccb | Stopped by hand, because the check gave etcd the options of an older unit. No record. It now reads them from the unit |
+
+### Do G and J ask for too much?
+
+**G's trial does.** In its fleet of twelve, every boat runs the release and none is held back. The design rules that, with no other boats to compare with, only falls within the soak count.
+The manual says so too, and its limits name this very case. Promise 94 says only that shore goes on watching, which the alert fulfils. Promise 20 is Kestrel's own sentence, and has no
+limit in time, so it stays as written: a fleet of under 60 boats keeps it only until the last soak. The trial is unchanged, and still fails. A fair replacement would demand the alert in this
+story, and the recall in the same story with a holdback. Someone other than its author should check that change.
+
+**Promise 86 did, and J's check does in part.** The list said that each boat must have soaked, where the design and the manual say "nearly all". The list now says that too.
+Neither gives a number. The product lets two boats be missing if three quarters remain, and the check lets none be missing from fewer than nine. So four of five, and five of six, break no written promise.
+But 13 of 18 is not nearly all by either measure, and an operator who pins a canary would expect it to be waited for. The check is unchanged until the manual gives the number.

@@ -17,6 +17,9 @@ SHORE_FAULTS: Weights = {
     **{"old_disk": 2, "blank_disk": 0.3, "full_disk": 1.5, "read_only_disk": 1.5, "hung_disk": 2},
 }
 AT_A_START: Weights = {"swap_under_the_detector": 8, "start_with_hung": 4, "typo": 4, "spoil_the_fallback": 6}
+# These are methods of `Mishaps`.
+OUTAGES = ("kill_shore", "freeze", "kill_member", "black_out", "cut_backhaul", "lose_majority")
+LOSSES = ("put_shore_back", "destroy", "lose_every_member")
 
 
 @dataclass(frozen=True)
@@ -115,12 +118,9 @@ SHORES = Work(
     duties=("pause_and_resume",),
     troubles=(),
     boat_faults={"kill": 1, "power_cut": 1},
-    shore_faults={
-        **{"kill_shore": 2, "freeze": 2, "kill_member": 1, "black_out": 1, "cut_backhaul": 3},
-        **{"put_shore_back": 2, "destroy": 2, "lose_majority": 1, "lose_every_member": 0.7},
-    },
+    shore_faults=dict.fromkeys([*OUTAGES, *LOSSES], 1),
     at_once=1,
-    seconds=300,
+    seconds=330,
 )
 TRACKS = Work(
     more_tracks=("sorter",),
@@ -128,7 +128,7 @@ TRACKS = Work(
     duties=("pause_and_resume", "roll_back_every_track"),
     troubles=("partitions",),
     boat_faults={"kill": 3, "power_cut": 3, "ambush": 6, "pause": 1},
-    shore_faults={"kill": 1, "power_cut": 1, "ambush": 2},
+    shore_faults={"kill": 1, "power_cut": 1, "ambush": 1},
     is_rough=True,
 )
 WORK = {

@@ -44,7 +44,8 @@ class Coast(Fleet):
         """The further shores lie off the far end of the grid, and off one side."""
         first, *boats = super().enrol()
         self.shores, end = [first], boats[-1].position.real
-        for name, position in zip(self.work.more_shores, [complex(end + 1, 1), complex(end // 2, -1)]):
+        positions = [complex(end + 1, 1), complex(end // 2, -1)]
+        for name, position in zip(self.work.more_shores, positions, strict=False):
             self.offline(f"new-shore --fleet fleet --name {name} --out {name}")
             shore = Station(name, f"{self.folder}/{name}", len(boats) + len(self.shores), "shore")
             shore.position = position

@@ -2,21 +2,15 @@
 
 import shutil
 import subprocess
+from pathlib import Path
 
 from disks import sh
 from station import Station
 
 # Both networks are bridges in the check's own namespace, which has no other interface but loopback.
 NETWORKS = {"air": "198.51.100", "haul": "192.0.2"}
-# These are the options of the packaged unit.
-ETCD = """etcd --data-dir etcd --logger zap --enable-grpc-gateway=false --pre-vote
-    --max-request-bytes 10485760 --auto-compaction-retention 24h
-    --listen-client-urls https://{host}:2379 --advertise-client-urls https://{host}:2379
-    --listen-peer-urls https://{host}:2380 --initial-advertise-peer-urls https://{host}:2380
-    --client-cert-auth --trusted-ca-file identity/etcd-ca.pem
-    --cert-file identity/etcd.pem --key-file identity/etcd.key
-    --peer-client-cert-auth --peer-trusted-ca-file identity/etcd-ca.pem
-    --peer-cert-file identity/etcd.pem --peer-key-file identity/etcd.key"""
+UNIT = Path(__file__).resolve().parents[3] / "packaging/systemd/driftnet-etcd.service"
+ETCD = UNIT.read_text().replace("\\\n", " ").partition("ExecStart=")[2].splitlines()[0]
 
 
 def lay_networks() -> None:
@@ -49,7 +43,7 @@ class Machine:
 
     def start_member(self, cluster: list["Machine"], state: str = "new") -> None:
         peers = ",".join(f"{it.shore.name}={it.peer_url}" for it in cluster)
-        command = f"{self.enter} {ETCD.format(host=self.host)} --name {self.shore.name}"
+        command = f"{self.enter} {ETCD.replace('${HOST}', self.host)} --name {self.shore.name}"
         command += f" --initial-cluster {peers} --initial-cluster-state {state}"
         with open(f"{self.shore.folder}/etcd.log", "a") as log:
             self.member = subprocess.Popen(command.split(), cwd=self.shore.folder, stdout=log, stderr=log)

@@ -3,6 +3,7 @@
 import signal
 from collections.abc import Iterator
 from contextlib import contextmanager
+from itertools import cycle
 from time import sleep
 from time import time as now
 
@@ -19,6 +20,15 @@ class Mishaps(Troubles):
         super().__init__(coast, operators.clients, lambda *_: None)
         self.coast, self.operators, self.machines = coast, operators, coast.machines
         self.cluster = list(coast.machines.values())
+
+    def hurt_shores(self) -> None:
+        """A run has time for only about ten of these faults, so each kind strikes before any is repeated."""
+        kinds = list(self.coast.work.shore_faults)
+        for kind in cycle(self.dice.sample(kinds, len(kinds))):
+            self.nap(6, 16)
+            if not self.coast.faulty:
+                return
+            getattr(self, kind)(self.dice.choice(self.coast.shores))
 
     def aim(self, shore: Station) -> None:
         """Waits until an order is under way at this shore, or has just been confirmed."""

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from contextlib import ExitStack
+from functools import partial
 from time import sleep
 from time import time as now
 
@@ -25,7 +26,7 @@ class Run:
         self.operators = Operators(coast, self.clients)
         self.faults = Mishaps(coast, self.operators)
 
-    def wait(self, holds: Callable[[], object]) -> None:
+    def wait(self, holds: Callable) -> None:
         """Gives up in silence, since the checks judge the record."""
         end = now() + self.work.catch_up_s
         while now() < end and not holds():
@@ -39,12 +40,12 @@ class Run:
         coast.thread(gauges.watch_the_machine, coast)
         for name in ["amendments", *(f"{it}.track" for it in [PROBE, *self.work.more_tracks])]:
             file = f"{coast.folder}/fleet/{name}"
-            self.wait(lambda: self.clients.run(coast.shore, "import", file)["rc"] == 0)
+            self.wait(lambda it=file: self.clients.run(coast.shore, "import", it)["rc"] == 0)
         version = self.operators.publish(PROBE)
         self.wait(lambda: self.operators.order(PROBE, "rollout", version, "--gate")["rc"] == 0)
         # Each shore gets an old copy of its disk to come back with.
         for shore in coast.machines:
-            self.faults.kill(shore, lambda: self.faults.exchange(shore, []), rest=0)
+            self.faults.kill(shore, partial(self.faults.exchange, shore, []), rest=0)
         for stations, every in [*(([it], 1) for it in coast.shores), (coast.boats, 0.3)]:
             coast.thread(self.watch, stations, every)
         sleep(15)
@@ -78,7 +79,7 @@ class Run:
         tasks += (
             [(faults.hurt, coast.boats, work.boat_faults, (0, 4))] * work.at_once * bool(work.boat_faults)
         )
-        tasks += [(faults.hurt, coast.shores, work.shore_faults, (6, 16))] * bool(work.shore_faults)
+        tasks += [(faults.hurt_shores,)] * bool(work.shore_faults)
         threads = [coast.thread(*task) for task in tasks]
         end = now() + work.seconds
         while now() < end and not coast.failure:
@@ -92,7 +93,7 @@ class Run:
     def shown(self, track: str, version: int, key: str) -> list[bool]:
         """Whether each shore says this of the release."""
         answers = [self.clients.status(shore) for shore in self.coast.shores]
-        lists = [it["releases"].get(track, []) if it else [] for it in answers]
+        lists: list[list] = [it["releases"].get(track, []) if it else [] for it in answers]
         return [any(it["version"] == version and it[key] for it in releases) for releases in lists]
 
     def recall_alone(self) -> None:

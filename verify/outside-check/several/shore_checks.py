@@ -63,7 +63,7 @@ def the_shores_end_with_one_log(r: History) -> Cases:
     """The logs are read one after another, so one may be longer than another."""
     for shore in r.coast.shores:
         yield shore in r.logs, f"{shore} does not answer at the end"
-        for ours, theirs in zip(r.logs.get(shore, []), r.log):
+        for ours, theirs in zip(r.logs.get(shore, []), r.log, strict=False):
             yield ours == theirs, f"{shore} has {ours}, where another has {theirs}"
 
 
@@ -201,7 +201,7 @@ def each_shore_lists_the_others_and_the_gateway(r: History) -> Cases:
 def every_shore_notifies_a_completion_under_one_id(r: History) -> Cases:
     bodies = [it.body for it in r.all["webhook"] if it.body["kind"] == "rollout_complete"]
     for release in {e.release for e in r.log if (e.action, e.detail) == ("ended", "complete")}:
-        ids = [it["id"] for it in bodies if (it.get("track", "default"), it["version"]) == release]
+        ids = [it["id"] for it in bodies if it["track"] == release[0] and f"({r.tag(release)})" in it["text"]]
         yield len(set(ids)) == 1 and len(ids) >= len(r.coast.shores), f"{release} was notified as {ids}"
 
 
