@@ -17,7 +17,7 @@ const TRUSTED_BITS: f64 = 1.0;
 /// Low-rank factors take very few bits, and are trusted if the error is under this share of the change.
 const SMALL_ERROR: f64 = 0.25;
 /// An error of over this share of the weights changed many answers, however many bits it took.
-const TRUSTED_ERROR: f64 = 0.03;
+const TRUSTED_ERROR: f64 = 0.02;
 
 #[derive(Serialize)]
 pub struct Summary {
@@ -85,7 +85,7 @@ pub fn over_budget(budget: u64, least: u64, kept: &[Kept]) -> String {
     let parts = if kept.is_empty() { String::new() } else { format!("{}; and ", list(kept)) };
     format!(
         "a budget of {} cannot be met, so nothing was written. What must be sent exactly makes a delta of {}. That is \
-         {parts}any change to the model that is not in a tensor",
+         {parts}whatever else cannot be rounded, such as other files, the graph and pruned weights",
         size(budget),
         size(least)
     )
