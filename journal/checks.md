@@ -625,6 +625,32 @@ No seed was played twice, and no older check or trial was changed. All builds ar
 | 9204 | `tracks` | 1ac9d7e4 | Stopped by hand, because the check would have failed in the same way. No record |
 | 9205, 9206 | `shores`, `tracks` | 1ac9d7e4 | Both kept. The check of notifications crashed on a wrong key, so it was mended and the saved records were judged again |
 | 9208 | `shores-and-tracks` | d4bc3ccb | Stopped by hand, because the check gave etcd the options of an older unit. No record. It now reads them from the unit |
+| 9207, 9212 | `rollouts`, `disks` | d4bc3ccb | Both kept |
+| 9210 | `shores-and-tracks` | d4bc3ccb | **Broken:** no shore took a release for 240 s (O). The run ended there, and the rest was not judged |
+| 9211 | `shores-and-tracks` | 3b3201c1 | Kept, with one stop excused (M). This is the sample of the new checks' own tests |
+
+- **M. A boat that is paused in mid-revert may stop a sound detector for 0.1 s.** In 9203 it was frozen for 22 s while its fallback loaded, so it had no confirmation when its time ran out.
+  The older checks excuse and count such a stop. The new one was changed to do the same after that run.
+- **N. Canaries waited 25 to 85 s in a calm sea,** with the model built and staged, after 15 rollbacks on two tracks. The manual allows 20 s for each rollback while a neighbour seems to know more.
+  That allowance was shared by all tracks, so one track's rollbacks could slow another's releases. The cause was read from the code, and not confirmed.
+- **O. A shore that is destroyed during `publish` can block later releases.** The manifest was committed, the command exited with 7, and no other shore had the delta. Every later `publish` on that
+  track then waited 30 s for its base, and was refused. Nothing confirmed was lost, and the error says to name another base, but an unattended pipeline stops.
+  The check's operators now follow that advice so that a run can finish, and `no_lost_delta_blocks_later_releases` counts each such refusal as a broken promise.
+
+### By hand
+
+`fit` got some 40 odd commands, and the commands for tracks, labels and certificates some 45. They included budgets with wrong units, a file that was cut short, a Git LFS pointer, symbolic links, NaN,
+weights at the top of fp16, unknown labels and the wrong track's key. None crashed, and each refusal but one named its cause. No delta that `fit` reported exceeded its budget, and `publish` gave the same size for the one model that was compared.
+Three real boats rebuilt that model bit for bit. These were found, on 91db7095 and d4bc3ccb:
+
+| | Finding | State |
+|---|---|---|
+| P | `fit` turned 5 of 20,000 positive weights negative, with no warning. That would matter in a variance. | Open |
+| Q | One weight that had moved by 1,000 made `fit` drop the tuning of the rest of its tensor, and report an error of 0.04%. | Open |
+| R | A `fit` that failed on an ONNX file without its external data left an empty folder. | Open |
+| S | `publish` warns of the wrong base only if the delta is also over its budget. The manual said that it always warns. | Open |
+| T | If a new track's amendment is imported without its `.track` file, `publish` says that version 1 is lost, and does not name that file. | Open |
+| U | `stage --only` speaks of "100% of the fleet" when it means the labelled boats. | Open |
 
 ### Do G and J ask for too much?
 

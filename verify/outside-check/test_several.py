@@ -92,6 +92,9 @@ class Forgeries:
         for c in r.orders:
             c.end += 30 * (c.at == "shore-west")
 
+    def no_lost_delta_blocks_later_releases(r):
+        vars(order(r, "publish")).update(rc=1, err="shore does not have version 2 to build on")
+
     def a_shore_without_a_majority_refuses_and_says_why(r):
         next(c for c, _ in given_without_a_majority(r) if c.verb == "pause").rc = 0
 

@@ -1,6 +1,7 @@
 """Operators who give their orders at any shore, and do not wait for one another."""
 
 import json
+import re
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from time import sleep
@@ -55,12 +56,17 @@ class Operators:
     def publish(self, track: str, is_sick: bool = False) -> int:
         """Often two operators publish different models under one number at the same moment. A number
         that was not confirmed is tried once more, with yet another model."""
+        advice: list[str] = []
 
         def attempt(version: int) -> bool:
             tag = f"v{version}-{track}-{next(self.coast.names)}" + "-sick" * is_sick
             model = self.coast.small_model(tag, self.dice.choice([20_000, 20_000, 200_000]))
             options = ["--version", version, "--label", tag, "--key", self.coast.keys["release"]]
-            return self.order(track, "publish", model, *options)["rc"] == 0
+            answer = self.order(track, "publish", model, *options, *advice)
+            # The refusal stays on record, and following its advice lets the rest of the run be played.
+            if found := re.search(r"again with `(--base \d+)`", answer["err"]):
+                advice[:] = found[1].split()
+            return answer["rc"] == 0
 
         end = now() + self.coast.work.catch_up_s
         while now() < end:

@@ -113,6 +113,14 @@ def orders_are_taken_again_in_30_seconds(r: History) -> Cases:
                 yield first <= until, f"{shore} took no order for {first - since:.1f} s after {r.when(since)}"
 
 
+@check(141)
+def no_lost_delta_blocks_later_releases(r: History) -> Cases:
+    """Only a shore that was left in peace, and is one of several, must be able to get its base."""
+    for c in [it for it in r.orders if it.verb == "publish" and r.coast.shores[1:]]:
+        if not r.faults([None, c.at], c.t, c.end):
+            yield c.rc != REFUSED or "to build on" not in c.err, f"{r.said(c)}: {c.err}"
+
+
 def given_without_a_majority(r: History) -> list[tuple[Event, Event]]:
     """Each order that had its full time within such a fault, and the fault."""
     faults = [f for f in r.all["fault"] if f.what in ("isolated", "no_majority")]
