@@ -30,6 +30,8 @@ seldom hold anything that a neighbour lacks. They sent for 75 to 88 s where 106 
 
 What standing feeds do allow is smaller chunks, since a chunk no longer costs a round trip.
 
+A random search over 29 settings at once, stopped after 240 trials, moved little but the chunk's size, which it drove down to 10 symbols.
+
 | Option† | Seconds | Kept |
 |---|---|---|
 | Symbols in a chunk, on the archipelago with 45 MB | 46: 323; 16: 310 | 26, because the manifest grows, and with 46 it already takes 14 s to reach every boat in `sim` |

@@ -20,6 +20,8 @@ With `rate` set to 2 Mbps, the fourth row took 12.8 and 24 s, so the setting no 
 - *Bursts.* A queue that overflows looks like a faster link, because dropped symbols also leave it. The window then grew, and a third of all frames were dropped, as a rollback could have been.
 - *A fifth more in flight than measured.* The bay took 20 s for 24, but 1.5% of frames were dropped.
 - *Raising a pace from `rate` while little is in flight.* With several feeds, that much is always in flight, and the pace never rose.
+- *Believing one slow answer.* A boat that had been paused answered an old offer, the round trip seemed to be 10 s, and the next lost offer was waited for that long. That cost 10 s or more in 8 runs of 24, and the test for it
+  played one seed. An offer now holds its place for 0.7 s at most, a far shorter trip resets what was reckoned, and the test plays 16 seeds.
 - *Starting a new feed at its share of the station's rate.* No gain.
 
 **What is left.** The lab's radio queues 64 frames, which is 14 ms at 100 Mbps, against 10 ms of jitter each way. With a queue of 1,000 and 200 more symbols in flight, the bay took 19 s for 24. A sender cannot see how long its queue is.

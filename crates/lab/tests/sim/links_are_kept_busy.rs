@@ -144,6 +144,9 @@ fn a_rollback_does_not_wait_behind_data() {
 fn a_boat_that_was_paused_does_not_blame_its_provider() {
     let pause = "[[event]]\nat = '5s'\ndo = 'pause'\nboats = 'boat1'\n";
     let resume = "[[event]]\nafter = '30s'\ndo = 'resume'\nboats = 'boat1'\n";
-    let took = last(&play(&[[0.5, 0.0]], "", &format!("{PUBLISH}{pause}{resume}"))) - 30.0 / FLOOR_S;
-    assert!(took < 1.5, "{took}");
+    let events = format!("{PUBLISH}{pause}{resume}");
+    let took = Figures::over_seeds(16, |seed| {
+        last(&play_seed(seed, &[[0.5, 0.0]], "", &events, |_| {})) - 30.0 / FLOOR_S
+    });
+    assert!(took.worst() < 1.5, "{took:.3?}");
 }

@@ -36,7 +36,9 @@ pub(super) struct Pipe {
 impl Pipe {
     pub fn time(&mut self, trip: Duration) {
         let trip = trip.min(LONGEST);
-        if !std::mem::replace(&mut self.is_timed, true) {
+        // A far shorter trip shows that all which was reckoned from the last was wrong.
+        if !std::mem::replace(&mut self.is_timed, true) || trip < self.round_trip / 2 {
+            self.spread_until = Time::default();
             self.round_trip = trip;
             self.usual_trip = trip + JITTER;
             self.idle_trip = trip + JITTER;

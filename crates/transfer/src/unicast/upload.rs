@@ -145,7 +145,9 @@ impl Upload {
         let timeout = millis(config.upload_timeout_ms) + 2 * excess(round_trip);
         match (self.jobs.first(), self.offered_at) {
             (Some(job), _) => self.heard_at + to_read(timeout, job.code),
-            (None, Some(at)) => at + round_trip + millis(config.offer_slack_ms),
+            // One late answer, as from a boat that was paused, can make the trip seem very long. An answer that really takes
+            // that long opens the feed again.
+            (None, Some(at)) => at + (round_trip - excess(round_trip)) + millis(config.offer_slack_ms),
             (None, None) => Time::default(),
         }
     }
