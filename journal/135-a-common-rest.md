@@ -17,4 +17,5 @@ We expected an even pace to work, since it leaves every radio idle for a tenth o
 So relays rest together, for 3 airtimes in 32. Each offer carries its provider's clock, and a boat follows the providers that are nearer to shore. A station rests only while it is still fetching and its round trips are
 60 ms over the shortest, so shore, a lone link and fast radios never do. In the final design, with clocks taken from offers, the rests take nine hops from 153 s to 144 and the neck from 201 to 165, and change nothing on the bay or the cove.
 
-The rests go by `rate`. On a link that is slower than that, the queue fills them, and they gain nothing. They have been tried only on the lab's model of links.
+The rests go by `rate`. On a link that is slower than that, the queue fills them, and they gain nothing. They also cost time where a receipt never waits for the link, as on the kernel's shaping: there the cove took 66.4 s for 9 MB with them, and 63.6 without (one run each).
+We kept them, since they gain far more where they are needed. Fewer feeds and shorter queues gained nothing on that network.

@@ -52,6 +52,10 @@ impl Needs {
         let Some(count) = cx.chunks.stream(stream).map(|stream| usize::from(stream.layout.chunks)) else {
             return;
         };
+        // Needs that name a chunk which does not exist could be of any length.
+        if chunks.without(&BitSet::full(count as u16)).next().is_some() {
+            return;
+        }
         let empty = || Crowd { boats: BoatMap::default(), demand: vec![0; count], given: vec![0; count] };
         let crowd = self.crowds.entry(stream).or_insert_with(empty);
         if !crowd.boats.contains(boat) {
