@@ -607,3 +607,58 @@ All of these are open.
   The check looks only at the version that `stop` names, and does not excuse it.
 
 `capped`, `captured-rollouts` and the trials of the air, of boats and of keys were not run in this round. On the last build, 1ca9c822, only 9117 and the 34 cases were run.
+
+## Several shores, tracks and fitting
+
+An independent check listed what the new parts promise, as promises 135 to 176, and added three kinds of run: `shores`, `tracks` and `shores-and-tracks`.
+They have checks of their own, because the older checks assume one shore and one line of versions throughout. Each shore has a network namespace and a real etcd member.
+Loopback addresses would have been simpler, but there every connection leaves from 127.0.0.1, so one shore cannot be cut from the others by its address.
+
+The transfer, the routing of reports and the storage of chunks were being rewritten meanwhile, so the older kinds were played too. Odd seeds are on `links`, and even seeds on `channel`.
+No seed was played twice, and no older check or trial was changed. All builds are of the dev profile.
+
+| Seed | Work | Build | Result |
+|---|---|---|---|
+| 9201 | the trials of G and H | 91db7095 | H's was kept. **Broken:** G again |
+| 9202 | `by-hand` | 91db7095 | Kept |
+| 9203 | `shores-and-tracks`, 120 s | a preview of tracks | **The check failed** at its last step, and its shores could not reach the webhook. The rest of the record showed one stop (M), and a long wait (N) |
+| 9204 | `tracks` | 1ac9d7e4 | Stopped by hand, because the check would have failed in the same way. No record |
+| 9205, 9206 | `shores`, `tracks` | 1ac9d7e4 | Both kept. The check of notifications crashed on a wrong key, so it was mended and the saved records were judged again |
+| 9208 | `shores-and-tracks` | d4bc3ccb | Stopped by hand, because the check gave etcd the options of an older unit. No record. It now reads them from the unit |
+| 9207, 9212 | `rollouts`, `disks` | d4bc3ccb | Both kept |
+| 9210 | `shores-and-tracks` | d4bc3ccb | **Broken:** no shore took a release for 240 s (O). The run ended there, and the rest was not judged |
+| 9211 | `shores-and-tracks` | 3b3201c1 | Kept, with one stop excused (M). This is the sample of the new checks' own tests |
+
+- **M. A boat that is paused in mid-revert may stop a sound detector for 0.1 s.** In 9203 it was frozen for 22 s while its fallback loaded, so it had no confirmation when its time ran out.
+  The older checks excuse and count such a stop. The new one was changed to do the same after that run.
+- **N. Canaries waited 25 to 85 s in a calm sea,** with the model built and staged, after 15 rollbacks on two tracks. The manual allows 20 s for each rollback while a neighbour seems to know more.
+  That allowance was shared by all tracks, so one track's rollbacks could slow another's releases. The cause was read from the code, and not confirmed.
+- **O. A shore that is destroyed during `publish` can block later releases.** The manifest was committed, the command exited with 7, and no other shore had the delta. Every later `publish` on that
+  track then waited 30 s for its base, and was refused. Nothing confirmed was lost, and the error says to name another base, but an unattended pipeline stops.
+  The check's operators now follow that advice so that a run can finish, and `no_lost_delta_blocks_later_releases` counts each such refusal as a broken promise.
+
+### By hand
+
+`fit` got some 40 odd commands, and the commands for tracks, labels and certificates some 45. They included budgets with wrong units, a file that was cut short, a Git LFS pointer, symbolic links, NaN,
+weights at the top of fp16, unknown labels and the wrong track's key. None crashed, and each refusal but one named its cause. No delta that `fit` reported exceeded its budget, and `publish` gave the same size for the one model that was compared.
+Three real boats rebuilt that model bit for bit. These were found, on 91db7095 and d4bc3ccb:
+
+| | Finding | State |
+|---|---|---|
+| P | `fit` turned 5 of 20,000 positive weights negative, with no warning. That would matter in a variance. | Open |
+| Q | One weight that had moved by 1,000 made `fit` drop the tuning of the rest of its tensor, and report an error of 0.04%. | Open |
+| R | A `fit` that failed on an ONNX file without its external data left an empty folder. | Open |
+| S | `publish` warns of the wrong base only if the delta is also over its budget. The manual said that it always warns. | Open |
+| T | If a new track's amendment is imported without its `.track` file, `publish` says that version 1 is lost, and does not name that file. | Open |
+| U | `stage --only` speaks of "100% of the fleet" when it means the labelled boats. | Open |
+
+### Do G and J ask for too much?
+
+**G's trial does.** In its fleet of twelve, every boat runs the release and none is held back. The design rules that, with no other boats to compare with, only falls within the soak count.
+The manual says so too, and its limits name this very case. Promise 94 says only that shore goes on watching, which the alert fulfils. Promise 20 is Kestrel's own sentence, and has no
+limit in time, so it stays as written: a fleet of under 60 boats keeps it only until the last soak. The trial is unchanged, and still fails. A fair replacement would demand the alert in this
+story, and the recall in the same story with a holdback. Someone other than its author should check that change.
+
+**Promise 86 did, and J's check does in part.** The list said that each boat must have soaked, where the design and the manual say "nearly all". The list now says that too.
+Neither gives a number. The product lets two boats be missing if three quarters remain, and the check lets none be missing from fewer than nine. So four of five, and five of six, break no written promise.
+But 13 of 18 is not nearly all by either measure, and an operator who pins a canary would expect it to be waited for. The check is unchanged until the manual gives the number.

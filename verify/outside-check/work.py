@@ -17,6 +17,9 @@ SHORE_FAULTS: Weights = {
     **{"old_disk": 2, "blank_disk": 0.3, "full_disk": 1.5, "read_only_disk": 1.5, "hung_disk": 2},
 }
 AT_A_START: Weights = {"swap_under_the_detector": 8, "start_with_hung": 4, "typo": 4, "spoil_the_fallback": 6}
+# These are methods of `Mishaps`.
+OUTAGES = ("kill_shore", "freeze", "kill_member", "black_out", "cut_backhaul", "lose_majority")
+LOSSES = ("put_shore_back", "destroy", "lose_every_member")
 
 
 @dataclass(frozen=True)
@@ -58,6 +61,9 @@ class Work:
     at_once: int = 4
     # Whether daemons are also killed within 30 ms of what they log.
     aims: bool = False
+    # With either of these, the package `several` plays and judges the run.
+    more_shores: tuple[str, ...] = ()
+    more_tracks: tuple[str, ...] = ()
 
     def without(self, names: list[str]) -> "Work":
         """This work with some faults left out. The name `all` stands for every fault."""
@@ -106,7 +112,31 @@ ROLLOUTS = replace(
     duties=("survey", "pause_often"),
     boat_faults=OLD_DISKS,
 )
+SHORES = Work(
+    more_shores=("shore-west", "shore-east"),
+    jobs=("rollout", "rollout", "sick_rollout", "by_hand"),
+    duties=("pause_and_resume",),
+    troubles=(),
+    boat_faults={"kill": 1, "power_cut": 1},
+    shore_faults=dict.fromkeys([*OUTAGES, *LOSSES], 1),
+    at_once=1,
+    seconds=330,
+)
+TRACKS = Work(
+    more_tracks=("sorter",),
+    jobs=("rollout", "sick_rollout", "by_hand", "by_hand", "by_hand"),
+    duties=("pause_and_resume", "roll_back_every_track"),
+    troubles=("partitions",),
+    boat_faults={"kill": 3, "power_cut": 3, "ambush": 6, "pause": 1},
+    shore_faults={"kill": 1, "power_cut": 1, "ambush": 1},
+    is_rough=True,
+)
 WORK = {
+    "shores": SHORES,
+    "tracks": TRACKS,
+    "shores-and-tracks": replace(
+        TRACKS, more_shores=SHORES.more_shores, shore_faults=SHORES.shore_faults, seconds=SHORES.seconds
+    ),
     "disks": DISKS,
     "starts": STARTS,
     "eager": replace(STARTS, is_eager=True),
