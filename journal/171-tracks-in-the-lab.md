@@ -23,3 +23,12 @@ Seconds until the last of 100 boats holds the small release, in `scenarios/two-t
 |---|---|---|
 | channel | no boat had it after 180 | 32, 31, 45 |
 | links | 133 | 11, 11, 12 |
+
+Those runs were before that day's changes to elections. [The results](../docs/results.md#tracks) have later ones. Runs of 1,000 boats on links did not end in the time that they had.
+
+## The swarm
+
+Of the first 100 seeds with tracks, 99 pass and none breaks a promise. **Seed 1000000089 fails, and is not mended.** Its fleet settles after 3,256 s, where 2,700 are allowed.
+
+It has a capped channel with a captured boat, and two tracks that each have a live release of about 3 MB. With one track and no other fault, one such release takes 1,556 s in that sea.
+So the two take about as long as one after the other, and the cure is a faster transfer under a cap and an attack. Six other seeds needed over half of their time, and were not looked into.

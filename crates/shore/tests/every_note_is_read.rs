@@ -69,12 +69,20 @@ fn a_field_that_a_later_release_added_is_ignored() {
 
 #[test]
 fn a_kind_or_a_format_of_a_later_release_is_shown_whole_and_in_its_place() {
-    for (format, action) in [(2, "held_for_weather"), (3, "paused")] {
+    for (format, action) in [(2, "held_for_weather"), (3, "held_for_weather"), (4, "paused")] {
         let stored = json!({ "format": format, "serial": 9, "unix_s": 5, "version": 2, "action": action });
         let (text, entry) = (stored.to_string(), read(stored));
         assert_eq!((entry.serial, entry.unix_s, entry.version.0), (9, 5, 2));
         assert!(matches!(entry.action, AuditAction::Unreadable { note, .. } if note == text));
     }
+}
+
+#[test]
+fn the_third_format_names_a_track() {
+    let entry = read(
+        json!({ "format": 3, "serial": 9, "unix_s": 5, "version": 2, "action": "paused", "track": "sorter" }),
+    );
+    assert_eq!((&entry.action, entry.track.as_str()), (&AuditAction::Paused, "sorter"));
 }
 
 #[test]
