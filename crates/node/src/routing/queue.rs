@@ -3,7 +3,7 @@
 //! A boat's newer report takes the place of its older one, so shore hears the present first. A relay cannot tell true from
 //! forged, so the older report is only sent to the back, and an alarm keeps its place. None is dropped until the queue is full.
 
-use std::{collections::VecDeque, mem, time::Duration};
+use std::{collections::LinkedList, mem, time::Duration};
 
 use driftnet_base::{Time, seconds};
 use driftnet_release::{BoatId, MAX_REPORT_SIZE, Report, TrackName};
@@ -39,9 +39,10 @@ fn linger(priority: Priority) -> Duration {
     }
 }
 
-/// A queue for each [`Priority`], and one for the stale.
+/// A queue for each [`Priority`], and one for the stale. They are lists because the entries move from one to another, and
+/// a ring buffer for each would keep room for all of them.
 #[derive(Default)]
-pub(super) struct Queue([VecDeque<Entry>; STALE + 1]);
+pub(super) struct Queue([LinkedList<Entry>; STALE + 1]);
 
 struct Entry {
     envelope: Envelope,
@@ -87,7 +88,7 @@ impl Queue {
             queue.push_back(new);
         }
         while self.len() > CAPACITY || self.bytes() > MOST_BYTES {
-            self.0.iter_mut().rev().find_map(VecDeque::pop_front);
+            self.0.iter_mut().rev().find_map(LinkedList::pop_front);
         }
     }
 
@@ -102,13 +103,14 @@ impl Queue {
     pub fn age(&mut self, now: Time) {
         let [fresh @ .., stale] = &mut self.0;
         for queue in fresh {
-            let overdue = queue.partition_point(|entry| is_stale(now, entry.leave_at));
-            stale.extend(queue.drain(..overdue).map(Entry::demoted));
+            while queue.front().is_some_and(|entry| is_stale(now, entry.leave_at)) {
+                stale.extend(queue.pop_front().map(Entry::demoted));
+            }
         }
     }
 
     pub fn len(&self) -> usize {
-        self.0.iter().map(VecDeque::len).sum()
+        self.0.iter().map(LinkedList::len).sum()
     }
 
     pub fn bytes(&self) -> usize {
@@ -116,12 +118,12 @@ impl Queue {
     }
 
     pub fn most_urgent(&self) -> Option<Priority> {
-        self.0.iter().find_map(VecDeque::front).map(|entry| entry.envelope.priority)
+        self.0.iter().find_map(LinkedList::front).map(|entry| entry.envelope.priority)
     }
 
     /// When the first of those with at least this priority should leave.
     pub fn leave_at(&self, least: Priority) -> Time {
-        let firsts = self.0[..=last_queue(least)].iter().filter_map(VecDeque::front);
+        let firsts = self.0[..=last_queue(least)].iter().filter_map(LinkedList::front);
         firsts.map(|entry| entry.leave_at).min().unwrap_or(Time::NEVER)
     }
 

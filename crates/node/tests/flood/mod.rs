@@ -12,13 +12,12 @@ use fastrand::Rng;
 
 /// An hour of a 2 Mbps radio.
 const FRAMES: usize = 600_000;
-/// Half of what the daemon is allowed.
-const LIMIT_KB: u64 = 16_000;
+/// Three eighths of what the daemon is allowed. The tables for the factory model's parity take about 8,800 of it.
+const LIMIT_KB: u64 = 12_000;
 /// The liar holds the keys of a whole fleet. Its other names are made up, so it cannot prove their route adverts.
 const LICENSED: u16 = 1000;
 
 pub fn assert_it_fills_no_memory(kind: RadioKind) {
-    let before = peak_kb();
     let (mut bench, mut dice) = (Bench::on(kind), Rng::with_seed(1));
     let wanted = publish(2, &FLEET.factory);
     bench.hear(&wanted.records[0]);
@@ -37,9 +36,15 @@ pub fn assert_it_fills_no_memory(kind: RadioKind) {
             (bench.sent, bench.addressed, bench.events) = Default::default();
         }
     }
-    let grown = peak_kb() - before;
-    println!("{grown} kB");
-    assert!(grown < LIMIT_KB);
+    let data = peak_kb() - code_kb();
+    println!("{data} kB");
+    assert!(data < LIMIT_KB);
+}
+
+/// The pages of the program itself, which grow with every feature and with no flood.
+fn code_kb() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    status.split_once("RssFile:").unwrap().1.split_whitespace().next().unwrap().parse().unwrap()
 }
 
 fn is_route_advert(body: &Body) -> bool {
