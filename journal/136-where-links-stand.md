@@ -5,7 +5,7 @@ The two races ran the old program beside the new. The other old figures are from
 
 | Seconds, unless it says otherwise | Before | Now | Target | Floor |
 |---|--:|--:|--:|--:|
-| The archipelago | 343 | 320 | 280 | 239 |
+| The archipelago | 343 | 320, 323 | 280 | 239 |
 | Ten shapes of 200 boats, three of each: mean; worst* | 376; 537 | 335; 512 | 320; 380 | 239 |
 | The archipelago at 20 Mbps | 59 | 48 | 35 | 27 |
 | At 100 Mbps* | 34 | 23 | 14 | 9 |
