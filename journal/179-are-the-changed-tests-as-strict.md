@@ -1,10 +1,10 @@
 # 179. Are the changed tests as strict?
 
 A test may be replaced only by one as strict, and someone who did not write the change must check that. This entry is an independent check of
-everything since f5e42a60, and of four tests that changed just before it. [The last such check](107-are-the-tests-as-strict.md) covers earlier changes.
+everything from f5e42a60 to 8b96b899, of the flood test in 26069617, and of four tests that changed just before f5e42a60. [The last such check](107-are-the-tests-as-strict.md) covers earlier changes.
 
 I read the diffs of every existing test, test module, scenario, vector, fuzz target and CI step, and of the lab's checker, director, radio, disk and attackers.
-Where a test asked for less, I put the demand back and ran it. **Six checks had become weaker, and the product passed every demand that was put back.**
+Where a test asked for less, I put the demand back and ran it. **Seven checks had become weaker. Six were mended, and the product passed every demand that was put back.**
 No existing scenario file changed, no seed moved, and no test became an expected failure.
 
 ## What was weaker
@@ -17,12 +17,12 @@ No existing scenario file changed, no seed moved, and no test became an expected
 | `three_hundred_canaries_keep_their_priority_…` | The new story is stricter for a boat that hears shore's list, but the old boat, which hears none, was gone. | That story is back beside it. It ends at 2,000 s, where the timers say it must, and not at 1,500 s. The old test was indeed a coin toss: on seven seeds its report came between 1,380 s and 1,587 s. |
 | `any_one_field_out_of_bounds_…` | A schedule that has expired is now allowed, [by design](122-a-lease-for-any-depth.md), and a new test covers the lease. But the old rule also bounded the clock, and nothing in the crate tested the bound that took its place. | One assertion was added. |
 | `is_recalled_short_of_the_next_stage` | Besides the known change from four minutes to five, it no longer asked for exactly two draws, or that the recall names the cause. | Both are back. The recall takes between 255 s and 300 s, so the four minutes remain an expected failure. |
+| `no_relay_on_a_thin_fleet_…` | The default is still held to two copies on the same 24 seeds. But the test no longer asks that turning `duty_cycle` off breaks that limit. | Nothing, because [it no longer does](114-searching-for-better-bids.md). Only unit tests now cover the mechanism, and no test shows that it pays for itself. |
 
 ## What is as strict
 
 | Check | Why |
 |---|---|
-| `no_relay_on_a_thin_fleet_…` | The default is held to two copies on the same 24 seeds. The comparison of off and on now needs weights that are not the default, so it no longer shows that `duty_cycle` pays for itself as shipped. |
 | `a_boat_hands_on_what_is_behind_it_…` | It is still an exact equality. One number follows a retuned power. |
 | `a_provider_that_lets_a_boat_down_makes_way` | The exact times of 2 s and 10 s stand. Being on order after 25 offers of 30 is a fair successor of being taken up four times. |
 | The cache of signatures | It keeps only signatures that passed, each under its whole key and message. The daemon never turns it on. |
@@ -31,6 +31,10 @@ No existing scenario file changed, no seed moved, and no test became an expected
 | `a_model_that_fails_to_load_is_tried_once_…` | It is stricter. All twelve boats must try while shore is down, no boat may try twice, and the release must be recalled. |
 | The lab's radio, disk and checker | No loss, rate, cost of a sync, limit or excuse changed. The lab groups commits by the daemon's own rule. The excuse for corruption still covers only the chunk that was struck. |
 | The lab's attackers | The schemer's bids follow the higher scores, and it has one more lie. An attacker now starts to sign its talk when it first hears that the fleet is wary. |
+| The flood's measure of memory | It now leaves out the program's code, and allows 12,000 kB of data where f5e42a60 allowed about 12,300 by its author's measurement. On a channel I measured 11,444 kB, and 15,836 of 16,000 by the old measure. So both pass, though on today's larger program the new one leaves 400 kB more room. |
+| `a_boat_that_was_paused_does_not_blame_its_provider`, the swarm's story 311347 | Both are stricter. The first takes the worst of 16 seeds, and the second is no longer excused. |
+| `a_kind_or_a_format_of_a_later_release_…` | Format 3 now exists, so the unknown format is 4. |
+| The outside check | No existing check changed. The wording of promise 86 went from "each" boat to "nearly all", which is what the manual already said. |
 | All the others | Only types, names and the shapes of messages changed. |
 
 ## What was left
@@ -53,6 +57,7 @@ No existing scenario file changed, no seed moved, and no test became an expected
 | A schedule's clock has no bound | The added assertion, and no other of the crate's 147 unit tests |
 | A provider that lets a boat down is not passed over | Three of the four tests of providers |
 | The only provider is refused for being slow | `but_a_slow_provider_is_kept_…` |
+| The process leaks 1.2 MB over the flood | The flood on a channel, at 12,824 kB |
 
 ## Wrong guesses
 
