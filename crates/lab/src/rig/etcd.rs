@@ -14,7 +14,7 @@ use std::{
         atomic::{AtomicBool, Ordering},
     },
     thread,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
@@ -32,6 +32,7 @@ use super::{
 use crate::{history::Life, scenario::Station};
 
 const MEND_EVERY: Duration = Duration::from_millis(500);
+const START_PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Etcd {
     members: BTreeMap<Station, Member>,
@@ -92,6 +93,23 @@ impl Etcd {
             }
         })?;
         Ok(etcd)
+    }
+
+    /// Starts the members and waits until each serves, so that etcd's first start is no part of the scenario.
+    pub fn found(&self) -> Result<()> {
+        self.members.keys().try_for_each(|&shore| self.set_life(shore, Life::Awake))?;
+        let start = Instant::now();
+        for member in self.members.values() {
+            while let Err(error) = member.etcdctl(&["endpoint", "health"]) {
+                ensure!(
+                    start.elapsed() < START_PATIENCE,
+                    "the etcd member of {} does not start: {error:#}",
+                    member.name
+                );
+                thread::sleep(MEND_EVERY);
+            }
+        }
+        Ok(())
     }
 
     /// Where a shore reaches its own member.
