@@ -55,6 +55,26 @@ These are `attack --no-climb --places 10 --delta 4MB --stop-at 20`, before the r
 **The target of 2 is missed.** A liar that holds a 4 MB release just above the threshold, and then stalls it, should cost about 1.9 by our reckoning. A false schedule also outlives the alarm by up to a lease, and hellos under invented names
 still make a crowd seem larger. We did not trace the attack that did 3.1. A tighter threshold would fire on more honest fleets. Capped fleets, two liars and releases of 45 MB were not searched again.
 
+## Proofs overflowed the slots
+
+`a_greedy_boat_gains_nothing_by_coming_late` failed later, and the regression was real: twelve seeds took 159 s on average and 252 at worst, against 136 and 141 at f5e42a60. Flatter weights had slowed that island in peace, from 124 s to 134, and steeper ones for short deltas brought it back to 127.
+The long tail remained. Each slow run that we traced had turned wary near its end. We first blamed the ration of licences, but the crowd was hearing few frames or none from the relay beyond it, for up to a minute.
+`signed_slots` lengthens the slots only where `signed_talk` is set. A fleet that turned wary added 73 bytes to each beacon and kept its short slots, so the crowd filled them and drowned a boat that was hidden from most of it. Such a fleet now sends fewer beacons.
+
+The table has mean seconds for 6 MB. In the last four columns there is no liar, and an alarm was forced after a quarter of the release. The last three fleets have 120 boats. We chose the factor on these seeds.
+
+| | Late greedy boat, 24 seeds | That island, 12 | Outposts, 6 | Convoys, 6 | Harbours, 6 |
+|---|--:|--:|--:|--:|--:|
+| No alarm | | 128 | 137 | 154 | 133 |
+| As many beacons as in peace | 157 | 142 | 191 | 208 | 146 |
+| 1.4 times fewer | 144 | 130 | 182 | 175 | 154 |
+| **1.8 times fewer** | 142 | 133 | 155 | 180 | 159 |
+| 1.8 times fewer, in the first step only | 147 | | | | |
+| No lists of neighbours in delegates' beacons | 157 | | | | |
+| The coordinator announces long steps | 152 | | | | |
+
+The harbours got worse, and we did not find out why. A fleet that is not wary is unchanged. The search for attacks above was not repeated.
+
 ## What failed
 
 - **Believing `Wary` only with a proof.** Boats in peace hold no neighbour's licence, so the alarm took up to 110 s to cross three hops. Any captured boat could sign it anyway.

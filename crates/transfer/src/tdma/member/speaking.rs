@@ -32,6 +32,9 @@ const BLIND_CLAIMS: f64 = 2.0;
 const VOLUNTEER_FOR: u8 = 2;
 /// Bytes that a beacon's frame leaves for its signature.
 const ROOM_TO_SIGN: usize = 200;
+/// A signed beacon takes about as much air as this many plain ones, so a wary boat sends that many times fewer. A crowd
+/// that overflowed its slots would drown the relay beyond it, which most of the crowd cannot hear.
+const SIGNED_BEACON_COST: f64 = 1.8;
 
 impl Member {
     pub(super) fn open_election(&mut self, cx: &mut Context) {
@@ -68,7 +71,9 @@ impl Member {
                 || self.speaks && (self.since.heard > STALLED_AFTER || self.plan.guest.is_some()))
             && (bids_were_heard || cx.speaks(BLIND_CLAIMS / steps as f64));
         self.deliberate(cx, topology, arrivals, may_claim);
-        let (now, beacons) = (self.timing.clock.read(cx.now), self.beacons(cx, topology));
+        // Only a fleet that always signs its talk has slots that are long enough for the proofs.
+        let cost = if cx.is_wary && !self.config.signed_talk { SIGNED_BEACON_COST } else { 1.0 };
+        let (now, beacons) = (self.timing.clock.read(cx.now), self.beacons(cx, topology) / cost);
         self.timer.take_step(cx.rng, &self.timing.round, now, step, beacons);
         if step > 0 {
             self.timing.age_news();
