@@ -73,7 +73,7 @@ The table has mean seconds for 6 MB. In the last four columns there is no liar, 
 | No lists of neighbours in delegates' beacons | 157 | | | | |
 | The coordinator announces long steps | 152 | | | | |
 
-The harbours got worse, and we did not find out why. A fleet that is not wary is unchanged. The search for attacks above was not repeated.
+On twelve fresh seeds (101 to 112) the late greedy boat took 145 s without the change and 141 with it, against 136 at f5e42a60. The harbours got worse, and we did not find out why. A fleet that is not wary is unchanged. The search for attacks above was not repeated.
 
 ## What failed
 
