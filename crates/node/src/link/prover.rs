@@ -162,14 +162,15 @@ impl Prover {
                 _ => {}
             }
         }
-        if self.adds(now, messages).is_none() {
-            return Proven::Nothing;
-        }
+        // A licence is shown seldom, so it is kept even if nothing needs a proof yet.
         if let Some(licence) = proof.licence(trust).filter(|licence| licence.station == from) {
             if self.keys.len() >= MOST_KEYS {
                 self.keys.pop_last();
             }
             self.keys.insert(from, licence.key);
+        }
+        if self.adds(now, messages).is_none() {
+            return Proven::Nothing;
         }
         self.strangers.take(|&boat| boat == from);
         if !self.keys.get(&from).is_some_and(|key| proof.is_by(key, messages, trust.fleet())) {
