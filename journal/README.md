@@ -7,14 +7,20 @@ time, so its figures may be from older code. [The results](../docs/results.md) h
 
 | Subject | Entries |
 |---|---|
-| **The verdict** | [by lots](72-the-verdict-by-lots.md) · [making the comparison fair](73-what-a-boat-reports-for-the-verdict.md) · [the plain rule](74-the-plain-rule.md) · [mending it](75-mending-the-verdict.md) · [shore keeps no state for it](80-shore-keeps-no-verdict-state.md) · [an alert must last](81-an-alert-must-last.md) · [the old stories, retold](82-the-old-stories-on-the-new-verdict.md) · [why a short soak is slow](110-why-a-short-soak-is-slow.md) · [reports beside a download](111-reports-beside-a-download.md) |
+| **Elections on a channel** | [stale lists](112-lists-in-beacons.md) · [delegates that settle sooner](113-delegates-settle-sooner.md) · [better bids](114-searching-for-better-bids.md) · [a phase behind lone relays](115-the-phase.md) · [the header, slots and margin](116-header-slots-and-margin.md) · [the figures](117-the-channels-figures.md) |
+| **Depth, rate and trouble on a channel** | [a lease for any depth](122-a-lease-for-any-depth.md) · [timers for a fast radio](123-timers-for-a-fast-radio.md) · [a fleet that turns wary](124-a-fleet-that-turns-wary.md) · [reboots](125-boats-that-reboot.md) · [a backlog as one queue](126-a-backlog-as-one-queue.md) · [the cap](127-the-cap-is-still-in-many-places.md) |
+| **Links and the disk** | [standing feeds](132-standing-feeds.md) · [who feeds a relay](133-who-feeds-a-relay.md) · [a link's true rate](134-a-links-true-rate.md) · [a common rest](135-a-common-rest.md) · [the figures](136-where-links-stand.md) · [group commit](140-group-commit.md) · [from the socket to the disk](141-from-socket-to-disk.md) · [publishing a large delta](142-publishing-large-deltas.md) |
+| **Fitted models** | [recipes for fitted weights](146-fitted-recipes.md) · [rounding to a budget](147-rounding.md) · [pairing and formats](148-pairing-and-formats.md) |
+| **Large fleets** | [a cheaper simulator](154-a-cheaper-simulator.md) · [a budget for reports](155-a-budget-for-reports.md) · [ten thousand boats](156-ten-thousand-boats.md) · [the dashboard](157-the-dashboard-of-a-large-fleet.md) |
+| **Several shores and tracks** | [who is a shore](162-who-is-a-shore.md) · [the shared log](163-the-shared-log.md) · [the backhaul](164-seeding-and-reports-on-the-backhaul.md) · [tracks and labels](170-tracks-and-labels.md) · [tracks in the lab](171-tracks-in-the-lab.md) |
+| **The verdict** | [by lots](72-the-verdict-by-lots.md) · [making the comparison fair](73-what-a-boat-reports-for-the-verdict.md) · [the plain rule](74-the-plain-rule.md) · [mending it](75-mending-the-verdict.md) · [shore keeps no state for it](80-shore-keeps-no-verdict-state.md) · [an alert must last](81-an-alert-must-last.md) · [the old stories, retold](82-the-old-stories-on-the-new-verdict.md) · [why a short soak is slow](110-why-a-short-soak-is-slow.md) · [reports beside a download](111-reports-beside-a-download.md) · [a sickness of some boats](178-a-sickness-of-some-boats.md) · [groups that were not neighbours](180-groups-that-were-not-neighbours.md) |
 | **A boat's health** | [reporting measurements](76-a-boat-reports-measurements.md) · [stepping back](77-stepping-back.md) · [reading what `health` prints](78-reading-what-health-prints.md) |
 | **Shore's state** | [notes that name their fields](84-notes-that-name-their-fields.md) · [an ordered log](85-state-from-an-ordered-log.md) · [a stage that a pause can overtake](86-a-stage-that-a-pause-can-overtake.md) |
 | **Stored data** | [a track apart from its node](88-a-track-apart-from-its-node.md) · [old data always opens](89-old-data-always-opens.md) · [one type for both places](90-one-type-for-both-places.md) · [a boat starts with what it has](91-a-boat-starts-with-what-it-has.md) |
 | **On the air** | [amendments and lists of any size](92-amendments-and-lists-of-any-size.md) · [one way for rollbacks](93-one-way-for-rollbacks.md) · [witnesses at a start](94-witnesses-at-a-start.md) · [a link slower than its rate](95-a-link-slower-than-its-rate.md) |
 | **What the operator sees** | [a forecast is a range](87-a-forecast-is-a-range.md) · [one overview](97-one-overview.md) · [unreverted boats](98-unreverted-until-it-says-otherwise.md) · [notifications](99-notifications-without-curl.md) · [the manual](106-the-manual.md) |
 | **What the operator gives** | [shares and durations](83-shares-and-durations.md) · [what `publish` signs](100-what-publish-signs.md) · [repeats and varints](101-repeats-and-varints.md) · [hooks and defaults](102-hooks-and-defaults.md) |
-| **Checking** | [bounds on the worst run](96-bounds-on-the-worst-run.md) · [one outside check](103-one-outside-check.md) · [what the user is owed](104-what-the-user-is-owed.md) · [what the redesign costs at scale](109-what-the-redesign-costs-at-scale.md) · [other inputs of each kind](105-other-inputs-of-each-kind.md) · [are the tests as strict?](107-are-the-tests-as-strict.md) · [checks side by side](108-checks-side-by-side.md) |
+| **Checking** | [bounds on the worst run](96-bounds-on-the-worst-run.md) · [one outside check](103-one-outside-check.md) · [what the user is owed](104-what-the-user-is-owed.md) · [what the redesign costs at scale](109-what-the-redesign-costs-at-scale.md) · [other inputs of each kind](105-other-inputs-of-each-kind.md) · [are the tests as strict?](107-are-the-tests-as-strict.md) · [checks side by side](108-checks-side-by-side.md) · [later changes to tests](179-are-the-changed-tests-as-strict.md) · [what the flood test measures](181-what-the-flood-test-measures.md) |
 
 ## Up to release 0.1.0
 
