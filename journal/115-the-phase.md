@@ -30,7 +30,7 @@ The true test is whether removing one boat cuts off others that are two hops bey
 | A relay sees that no other neighbour of its own joins the next relay to the last | 0 | 7 | In `sim` it also fired on a survey fleet and on waterways, probably where one boat hears another across a gap. |
 | A relay has one feeder, and so has each delegate abreast of it | 0 | 7 | It fires on the archipelago. |
 | The relay sees that, and a boat behind it has no other feeder | 0 | 6 | In `sim` it still fired on two waterways of three, at least for their first 80 s. |
-| **The same, for most of the boats behind it** | | | We checked this one only in `sim`, with [the final figures](117-the-channels-figures.md). |
+| **The same, for most of the boats behind it** | | | We tried this one only in `sim`, where it [still fired wrongly once](117-the-channels-figures.md#the-phase-can-still-be-set-wrongly). |
 
 The news goes towards shore in the greetings. The coordinator puts the phase of the first round in the parameters, and carries it across each change of them.
 
