@@ -1,57 +1,94 @@
 # The targets, and where each stands
 
-Times are seconds until the last boat holds the release, in the simulator unless a row says otherwise. "0.1.0" is the figure of that release.
-"Not timed" means that the figure has not been measured again.
+Times are seconds until the last boat holds the release, in the simulator unless a row says otherwise. They are from development builds, on seeds that nothing was tuned on.
+"Before" is 0.1.0's figure, unless the linked entry played f5e42a60 on the same seeds.
 
-## The main job
+## The main job on a channel
 
-| Course | 0.1.0 | Now | Target |
-|---|--:|--:|--:|
-| The archipelago, on a channel, mean of three seeds | 815 | 823 | 780 |
-| Forty drawn fleets on a channel, mean | 899 | Not timed | 820 |
-| `wide-sense`; `swell`; `rough`; `physical`; `sea` | 984; 949; 987; 1,057; 1,500 | Not timed | 880; 880; 920; 980; 1,200 |
-| The archipelago, on links | 343 | 340, 347 and 352, the last on 1ca9c822 | 280 |
-| Ten drawn fleets on links: mean; worst | 388; 455 | Not timed | 320; 380 |
-| Real daemons on loopback | 34 Mbps | Not timed | 400 Mbps |
+| Course | Before | Now | Target | State |
+|---|--:|--:|--:|---|
+| [Thirty drawn fleets](117-the-channels-figures.md), mean | 912 | 844 | 820, on forty | Missed |
+| Those over both 900 s and 1.1 yardsticks | | 3 | 0 | Missed |
+| The archipelago, two seeds | 826 | 804 | 780 | Missed |
+| `wide-sense`; `swell`; `rough`; `physical`; `sea`, two seeds | 984; 949; 987; 1,057; 1,500 | 928; 1,013; 1,004; 1,076; 1,625 | 880; 880; 920; 980; 1,200 | Missed, and **the last four may be worse** |
+| [30 hops; 60 hops](122-a-lease-for-any-depth.md) | 917; 1,360 | 765; 958 | 880; 980 | Met |
+| [20 Mbps; 100 Mbps](123-timers-for-a-fast-radio.md) | 180; 79 | 124.5; 63 | 125; 55 | Just met; missed |
+| [A tenth reboot each minute](125-boats-that-reboot.md), against a calm run | 1.41 | 1.46 | 1.2 | Missed |
+| [The worst attack found](124-a-fleet-that-turns-wary.md), against a calm run | 17 | 3.1 | 2 | Missed |
+| [A backlog of six deltas](126-a-backlog-as-one-queue.md), against its bytes | 1.73 | 1.30 | 1.3 | Just met for deltas, and untouched for whole models |
+| [A crowd of 2,000](155-a-budget-for-reports.md) | Half are never heard | All are heard | Heard | Met |
+| [Files that know of the cap](127-the-cap-is-still-in-many-places.md) | 21 | 24 | 1 | Missed |
+| A fleet of 1,000 real daemons | | Not run | Confirms the mean | Missing |
 
-No work has aimed at these yet. The archipelago was timed again only to see that the new reports cost it nothing, which [at first they did](111-reports-beside-a-download.md).
+## The main job on links
+
+[Entry 136](136-where-links-stand.md) has the runs, most of which are single.
+
+| Course | Before | Now | Target | State |
+|---|--:|--:|--:|---|
+| The archipelago | 343 | 322 | 280 | Missed |
+| Thirty drawn fleets, of only 200 boats: mean; worst | 376; 537 | 335; 512 | 320; 380 | Missed |
+| 20 Mbps; 100 Mbps | 59; 42 | 48; 23 | 35; 14 | Missed |
+| Real daemons on loopback, in Mbps | 35 | 532 to 610 | 400 | Met |
+| Five hops, against libtorrent's speed | 1.35 | 1.39 | 1.6 | Missed |
+| One hop, against uftp | 6% slower | 2% slower | Level | Missed |
+| 600 MB over one hop; nine hops | 3,370 | 3,273; 3,837 | 3,370; 4,044 | Met for a delta. A whole model was not timed |
+| [Memory to publish 450 MB](142-publishing-large-deltas.md), in MB | 916 | 105 | 200 | Met |
+
+## Fitted models
+
+[The results](../docs/results.md#fitted-models) have every case.
+
+| What | Now | Target | State |
+|---|--:|--:|---|
+| The detector | 11.9 MB, same mAP | 12 MB, within 0.003 | Met, also over five releases |
+| Unchanged answers of sst2; ner | 99.55%; 99.89% | 99.5% | Met, narrowly, and both were tuned on. Three heavily tuned models keep 81 to 98% |
+| 601 MB, tuned in every weight | 44.4 MB, in 46 s and 401 MB | 45 MB, in 120 s and 2 GB | Met |
+| A station's memory to build it | 20 MB | 22 MB | Met. The exact delta now takes 25 |
+| Formats | | safetensors and ONNX | Met, except that 16-bit weights which ONNX stores as integers are kept exactly |
+
+## Shores, large fleets and tracks
+
+| What | Now | Target | State |
+|---|--:|--:|---|
+| Orders are taken again after a shore fails, with real etcd | 0.3 to 2.1 | 30 | Met |
+| Losing the shore that took a release, one seed | 3% longer | 10% | Met |
+| [10,000 boats and four shores](156-ten-thousand-boats.md): a channel; links; a rollout | No run has ended | 950; 400; 2,400 | Missing |
+| Reports' share of the air at a shore, with 3,000 boats | 6.7% in the worst minute | 4% | Missed |
+| The simulator's cost for 10,000 boats | Over 23 GB, before a saving of a third | 16 GB, in ten minutes | Missed |
+| The dashboard draws its map of 10,000, from a stand-in for shore | 1.3 to 2.5 | 2 | About met |
+| Enrolling, revoking and rotating at 20,000 boats | Work | Work | Met |
+| 200 kB passes 45 MB among 1,000 boats, on a channel | 57 | 120 | Met |
+| The swarm with shores; with tracks | 500 of 500; 99 of 100 | All | Seed 1000000089 [settles late](171-tracks-in-the-lab.md) |
+
+Upgrading Driftnet or its config at sea, the API, and keys that are not files have not been begun.
 
 ## The verdict
 
-The verdict by lots is the default. The figures are from the lab's model on seed 31, which nothing was tuned on, and [entry 72](72-the-verdict-by-lots.md) has them by kind of story.
-The first four rows were measured again on 1ca9c822, and had not changed. The others are from before the last few fixes.
+The figures are from the lab's model on seed 53, and [entry 178](178-a-sickness-of-some-boats.md) has more. Those of 0.1.0 are from seed 31.
 
 | What | 0.1.0 | Now | Target | State |
 |---|--:|--:|--:|---|
-| Wrong verdicts in 2,000 stories of 900 boats | 107 | 10 | 5 | Missed |
+| Wrong verdicts in 2,000 stories of 900 boats | 107 | 2, and 4 on another seed | 5 | Met |
 | Of those stories, the rollouts that need a person | 84 | 2 | 5 | Met |
-| Wrong verdicts among 3; 6; 12 boats | 501; 288; 260 | 273; 294; 255 | No more than before | Missed for six boats |
-| The same among 30; 100; 300 boats | 266; 149; 116 | 206; 107; 47 | No more than before | Met |
-| Median seconds to recall a gross fall, among 900; 100; 30 boats | 70; 155; 130 | 150; 190; 200 | 180 | Met only for the large fleet |
-| Wrong verdicts that twelve captured boats of 900 cause, in 60 stories of each kind | 3 | 0 | 0 | Met |
-| Recalls that a captured relay causes, in 60 severe storms | Not played | 1 | 0 | Missed |
+| Wrong verdicts among 3; 6; 12 boats | 501; 288; 260 | 254; 307; 277 | No more than before | Missed for six boats. Twelve gave 255 on seed 31 |
+| The same among 30; 100; 300 boats | 266; 149; 116 | 207; 84; 27 | No more than before | Met |
+| Median seconds to recall a gross fall, among 900; 100; 30 boats | 70; 155; 130 | About 150; 190; 200 | 180 | Met only for the large fleet |
+| Wrong verdicts that twelve captured boats of 900 cause, before entry 178 | 3 | 0 | 0 | Met |
+| Good releases recalled in 60 severe storms with a captured relay | Not played | 4, and as many with an honest relay | 0 | Missed |
 | Longest time on a grossly sick model with `--step-back`, in seconds | No limit | 402 | 600 | Met, but on [the seeds that it was tuned on](77-stepping-back.md) |
-| Lines of code | 2,800 | Over 4,000 | Far fewer | Missed, and [rules for single stories have come back](75-mending-the-verdict.md) |
+| Lines of code | 2,800 | About 4,300 | Far fewer | Missed, and [rules for single stories have come back](75-mending-the-verdict.md) |
 
-Among three boats 400 rollouts need a person, where 26 did. [Entry 107](107-are-the-tests-as-strict.md) lists the stories that the old judge got right and this one does not.
+Among three boats 385 rollouts need a person, where 26 did. A sudden storm over half of 120 boats [recalls about one good release in 60](180-groups-that-were-not-neighbours.md).
+[Entry 107](107-are-the-tests-as-strict.md) lists the stories that the old judge got right and this one does not.
 
 ## The ground
 
 | What | Target | State |
 |---|---|---|
-| The known wrong answers | Each is mended, with a test | All 34 reported cases hold. [The independent check](checks.md) has found others that are open: only 4 of its last 12 random runs kept every promise. The failed bound on lag with 1,000 daemons is [unexplained](109-what-the-redesign-costs-at-scale.md). |
+| The known wrong answers | Each is mended, with a test | The 34 reported cases were mended. [The independent check](checks.md) has found others, and some are open. The failed bound on lag with 1,000 daemons is [unexplained](109-what-the-redesign-costs-at-scale.md). |
 | Data that 0.1.0 wrote | Opens whole | Met, on [fixtures from that program](89-old-data-always-opens.md) |
-| Seams | `Track`, an ordered log, and one type for both places | Met. A track's catalogue is still the shared ledger, and `store` still reads the checkpoints that 0.1.0 wrote. |
+| Seams | `Track`, an ordered log, and one type for both places | Met. `store` still reads the checkpoints that 0.1.0 wrote, and `Shore::on_track` [swaps fields in and out](170-tracks-and-labels.md). |
 | `.ci/run` on 32 cores | 15 minutes, for 36 | Met: 607 s on a clean clone of 1ca9c822, with Cargo's downloads and the system's packages already there |
 | Outside checkers | One | [Met](103-one-outside-check.md) |
-| The manual | 700 words in the README, and 25,000 in docs/ | The README has 760 words, and docs/ has 39,000, for 51,000. Missed. |
-
-## Not begun
-
-| What | 0.1.0 | Target |
-|---|---|---|
-| A fine-tune of every weight of 600 MB | 30 to 80 minutes | 15 minutes |
-| A shore is destroyed in mid-release | The release never arrives | Nothing confirmed is lost, and orders are taken again within 30 s |
-| Changing Driftnet or its config at sea | A visit to every boat | A release like any other |
-| 10,000 boats on a channel | 1,123 s with one shore | 950 s with four. `revoke` now works at that size |
-| Tracks, an API, and keys that are not files | None | Each works on real daemons |
+| The manual | 700 words in the README, and 25,000 in docs/ | Missed. The README has about 780 words, and docs/ has 45,000, for 51,000. |
