@@ -19,7 +19,7 @@ and also the budget for reports and the changes to the lease and the floor. We d
 | island | 750; 723 | 819; 796 | 822; 807 |
 | The archipelago, with the same 60 MB model and stage | 826; 803 | 825; 805 | |
 
-The mean of the 30 drawn fleets fell from 912 s to 844 s, and the median gain is 28 s. Now 26 keep the promise of 900 s, where 17 did. 3 runs got slower, by up to 46 s.
+The mean of the 30 drawn fleets fell from 912 s to 844 s, and the median gain is 28 s. Now 26 keep the promise of 900 s, where 17 did. Three runs got slower, by up to 46 s.
 No run broke a safety promise. The busiest link carried 1.55 copies, where it had carried 1.45.
 
 ## Harsh air
