@@ -615,7 +615,8 @@ They have checks of their own, because the older checks assume one shore and one
 Loopback addresses would have been simpler, but there every connection leaves from 127.0.0.1, so one shore cannot be cut from the others by its address.
 
 The transfer, the routing of reports and the storage of chunks were being rewritten meanwhile, so the older kinds were played too. Odd seeds are on `links`, and even seeds on `channel`.
-No seed was played twice, and no older check or trial was changed. All builds are of the dev profile.
+A seed was played twice only to try a fix, and no older check or trial was changed. All builds are of the dev profile.
+The load reached 415 on 32 cores, but in every judged run the median daemon waited 0.06 s of each second for a core or less.
 
 | Seed | Work | Build | Result |
 |---|---|---|---|
@@ -628,14 +629,31 @@ No seed was played twice, and no older check or trial was changed. All builds ar
 | 9207, 9212 | `rollouts`, `disks` | d4bc3ccb | Both kept |
 | 9210 | `shores-and-tracks` | d4bc3ccb | **Broken:** no shore took a release for 240 s (O). The run ended there, and the rest was not judged |
 | 9211 | `shores-and-tracks` | 3b3201c1 | Kept, with one stop excused (M). This is the sample of the new checks' own tests |
+| 9213 | `by-hand` | 3b3201c1 | Kept |
+| 9214 | `shores-and-tracks` | e3aeb2cf | Kept, with one stop excused (M) |
+| 9215 | `starts` | e3aeb2cf | Kept |
+| 9216 | `captured` | e3aeb2cf | **Broken** twice: a boat loaded the factory model just before it rebuilt a newer one (V) |
+| 9217, 9218 | two trials of the transfer; H's trial | e3aeb2cf | All kept |
+| 9223 | O's story, scripted | e3aeb2cf | Showed nothing, since the delta survived. The gateway had been left running |
+| 9225 | O's story, with the gateway off | e3aeb2cf, d5d1c079 | **Broken** on the first build, and kept on the second |
+| 9210 again, 9219 | `shores-and-tracks` | d5d1c079 | Both kept, with one and four stops excused (M) |
+| 9221 | `disks` | d5d1c079 | **Broken:** status left out a boat that had loaded a version 6 s before its rollback, and reverted 0.2 s later (like I). Also a stop that named version 4 while the detector had 5. Both were rolled back, so that stop was right (like L) |
+| 9220, 9222 | `rollouts`, `tracks` | d5d1c079 | Both kept, the second with one stop excused (M) |
 
-- **M. A boat that is paused in mid-revert may stop a sound detector for 0.1 s.** In 9203 it was frozen for 22 s while its fallback loaded, so it had no confirmation when its time ran out.
+- **M. A boat that is paused or killed in mid-revert may stop a sound detector for a moment.** In 9203 it was frozen for 22 s while its fallback loaded, so it had no confirmation when its time ran out.
   The older checks excuse and count such a stop. The new one was changed to do the same after that run.
 - **N. Canaries waited 25 to 85 s in a calm sea,** with the model built and staged, after 15 rollbacks on two tracks. The manual allows 20 s for each rollback while a neighbour seems to know more.
   That allowance was shared by all tracks, so one track's rollbacks could slow another's releases. The cause was read from the code, and not confirmed.
+  In d5d1c079 each track has its own allowance. No check measures this wait.
 - **O. A shore that is destroyed during `publish` can block later releases.** The manifest was committed, the command exited with 7, and no other shore had the delta. Every later `publish` on that
   track then waited 30 s for its base, and was refused. Nothing confirmed was lost, and the error says to name another base, but an unattended pipeline stops.
   The check's operators now follow that advice so that a run can finish, and `no_lost_delta_blocks_later_releases` counts each such refusal as a broken promise.
+  **Fixed** by 798c5b4a. A seed does not fix the timing, so the story was also scripted: publish while the other shores are down, destroy that shore, and publish at another.
+- **V. A boat that had lost every model loaded the factory one first.** The check had wrecked all the fallbacks of two boats, so a rollback stopped their detectors. When version 1 came back by air,
+  each loaded it at once, under half a second before it had rebuilt its last-known-good from the deltas on its disk. No wrong or rolled-back model ran. This is **open**, and the check is unchanged.
+
+F was not seen in either run of `by-hand`, which between them called a boat unhealthy 18 times. H's trial was kept on both radios, having failed on both of its seeds before. Both seem mended.
+`keys`, `forgetting`, `far-behind`, `weather`, `step-back`, `eager`, `captured-rollouts`, the capped kinds and most trials were not run.
 
 ### By hand
 
@@ -645,12 +663,12 @@ Three real boats rebuilt that model bit for bit. These were found, on 91db7095 a
 
 | | Finding | State |
 |---|---|---|
-| P | `fit` turned 5 of 20,000 positive weights negative, with no warning. That would matter in a variance. | Open |
-| Q | One weight that had moved by 1,000 made `fit` drop the tuning of the rest of its tensor, and report an error of 0.04%. | Open |
-| R | A `fit` that failed on an ONNX file without its external data left an empty folder. | Open |
+| P | `fit` turned 5 of 20,000 positive weights negative, with no warning. That would matter in a variance. | Mended in d5d1c079, and tried again |
+| Q | One weight that had moved by 1,000 made `fit` drop the tuning of the rest of its tensor, and report an error of 0.04%. | Mended in d5d1c079, and tried again |
+| R | A `fit` that failed on an ONNX file without its external data left an empty folder. | Mended in d5d1c079, and tried again |
 | S | `publish` warns of the wrong base only if the delta is also over its budget. The manual said that it always warns. | Open |
-| T | If a new track's amendment is imported without its `.track` file, `publish` says that version 1 is lost, and does not name that file. | Open |
-| U | `stage --only` speaks of "100% of the fleet" when it means the labelled boats. | Open |
+| T | If a new track's amendment is imported without its `.track` file, `publish` says that version 1 is lost, and does not name that file. | Mended in d5d1c079, and tried again |
+| U | `stage --only` speaks of "100% of the fleet" when it means the labelled boats. | Mended in d5d1c079, and tried again |
 
 ### Do G and J ask for too much?
 
