@@ -9,7 +9,7 @@ Times are seconds until the last boat holds the release, in the simulator unless
 |---|--:|--:|--:|---|
 | [Thirty drawn fleets](117-the-channels-figures.md), mean | 912 | 844 | 820, on forty | Missed |
 | Those over both 900 s and 1.1 yardsticks | | 3 | 0 | Missed |
-| The archipelago, two seeds | 826 | 804 | 780 | Missed |
+| The archipelago, three seeds | 815 | 800 | 780 | Missed |
 | `wide-sense`; `swell`; `rough`; `physical`; `sea`, two seeds | 984; 949; 987; 1,057; 1,500 | 928; 1,013; 1,004; 1,076; 1,625 | 880; 880; 920; 980; 1,200 | Missed, and **the last four may be worse** |
 | [30 hops; 60 hops](122-a-lease-for-any-depth.md) | 917; 1,360 | 765; 958 | 880; 980 | Met |
 | [20 Mbps; 100 Mbps](123-timers-for-a-fast-radio.md) | 180; 79 | 124.5; 63 | 125; 55 | Just met; missed |
