@@ -24,3 +24,7 @@ The second gave a listener that seems deaf no credit for its backlog. A relay th
 
 **Narrow fleets still miss the 1.3.** A delta of 3 MB has chunks of 190 symbols, whose margin and control slots alone should cost about 1.1 times what those of 18 MB do. Most of the rest looks like chunks that are sent twice:
 a claim does not say which guest's chunk it is for, so neighbours cannot count on it. Naming the chunk in the claim is the next thing to try. Backlogs of whole models were not worked on.
+
+**A probe on busy air.** `found/1003102` settled late on 11 seeds of 53, against 4 of 52 at f5e42a60. In the runs with hundreds of collisions, a schedule had begun while others were sending, so its pings found a latency of 100 to 300 ms where the radio's is 21.
+Beacons then seem early and are refused, and neighbours win the same round. A probe now keeps the cached schedule's latency if its quickest ping is slower than that schedule's delay.
+The story's collisions between neighbours fell from 522 to 7, and its time from 2,027 to 1,542 s. Three of five other late seeds now pass. Seeds 11 and 24 are still late with few collisions, and the weights above may have a part in that.
