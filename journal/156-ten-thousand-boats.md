@@ -34,6 +34,13 @@ A run of the whole fleet passed 23 GB after 420 simulated seconds, and we stoppe
 Sampling its page faults showed that blended symbols were held once by each sender, and again for its listeners. Senders now share them, and the first 150 s of a release to 3,000 boats take 1.9 GB in place of 3.0, with the same history and CPU time.
 The next largest part is the listeners' own lists of symbols.
 
+## The whole fleet was never played to its end
+
+On 32 quiet cores, a release build played the warm-up and 781 s of the delivery in 380 s, using 11 cores on average. Our limit on time then stopped it, as it did a run of the rollback, and its peak memory was lost with it.
+That pace suggests about eight minutes for a whole run. A quarter of the fleet took 4.1 GB, so the whole may be just over 16 GB.
+
+[The quarter's results](../docs/results.md#large-fleets) are within the aims of 950 s, 400 s and 40 minutes. They do not show what happens where two shores' schedules meet. Its reports miss the aim of 4% for two minutes.
+
 ## Keys at 20,000 boats
 
 With a real shore and two real boats on a disk in memory, `enrol` made 20,000 folders in 6 s, `revoke` took 1.5 s, and a rotation of the root key took 0.04 s. Boat 20,000 followed all 22 amendments
