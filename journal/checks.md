@@ -640,7 +640,7 @@ The load reached 415 on 32 cores, but in every judged run the median daemon wait
 | 9221 | `disks` | d5d1c079 | **Broken:** status left out a boat that had loaded a version 6 s before its rollback, and reverted 0.2 s later (like I). Also a stop that named version 4 while the detector had 5. Both were rolled back, so that stop was right (like L) |
 | 9220, 9222 | `rollouts`, `tracks` | d5d1c079 | Both kept, the second with one stop excused (M) |
 | 9226, 9227 | `disks`, `tracks` | 881cda52 | Both kept, the second with one stop excused (M). One later change, to the probes on a channel, was not checked |
-| 9229 | `shores` | 881cda52 | It had not ended when this was written |
+| 9229 | `shores` | 881cda52 | It left no verdict, and we do not know why |
 | 9210 again | `shores-and-tracks` | 881cda52 | Kept |
 
 - **M. A boat that is paused or killed in mid-revert may stop a sound detector for a moment.** In 9203 it was frozen for 22 s while its fallback loaded, so it had no confirmation when its time ran out.
