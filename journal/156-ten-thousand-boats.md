@@ -34,7 +34,12 @@ A run of the whole fleet passed 23 GB after 420 simulated seconds, and we stoppe
 Sampling its page faults showed that blended symbols were held once by each sender, and again for its listeners. Senders now share them, and the first 150 s of a release to 3,000 boats take 1.9 GB in place of 3.0, with the same history and CPU time.
 The next largest part is the listeners' own lists of symbols.
 
-## The whole fleet was never played to its end
+## The whole fleet
+
+On 35ef2620, with seed 1000301, the last of the 10,000 boats held the release after **936 s** on a channel. A dev build on 15 threads took 536 s and 13.4 GB. Reports took up to 6.5% of the air at a shore.
+The same run on links had played under 90 s of the delivery after nine minutes, and we stopped it. We do not know why it is so slow to simulate.
+
+### Earlier attempts
 
 On 32 quiet cores, a release build played the warm-up and 781 s of the delivery in 380 s, using 11 cores on average. Our limit on time then stopped it, as it did a run of the rollback, and its peak memory was lost with it.
 That pace suggests about eight minutes for a whole run. A quarter of the fleet took 4.1 GB, so the whole may be just over 16 GB.

@@ -642,6 +642,7 @@ The load reached 415 on 32 cores, but in every judged run the median daemon wait
 | 9226, 9227 | `disks`, `tracks` | 881cda52 | Both kept, the second with one stop excused (M). One later change, to the probes on a channel, was not checked |
 | 9229 | `shores` | 881cda52 | It left no verdict, and we do not know why |
 | 9210 again | `shores-and-tracks` | 881cda52 | Kept |
+| 9232, 9234 | `by-hand`, `tracks` | 35ef2620 | Both kept, with some stops excused (M). This build has the change to the probes. The product's authors started these two runs |
 
 - **M. A boat that is paused or killed in mid-revert may stop a sound detector for a moment.** In 9203 it was frozen for 22 s while its fallback loaded, so it had no confirmation when its time ran out.
   The older checks excuse and count such a stop. The new one was changed to do the same after that run.

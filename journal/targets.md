@@ -53,9 +53,9 @@ Times are seconds until the last boat holds the release, in the simulator unless
 |---|--:|--:|---|
 | Orders are taken again after a shore fails, with real etcd | 0.3 to 2.1 | 30 | Met |
 | Losing the shore that took a release, one seed | 3% longer | 10% | Met |
-| [10,000 boats and four shores](156-ten-thousand-boats.md): a channel; links; a rollout | 912; 345; 2,140, on a quarter of that fleet | 950; 400; 2,400 | Not shown for the whole fleet |
-| Reports' share of the air at a shore, with 3,000 boats | 6.7% in the worst minute | 4% | Missed |
-| The simulator's cost for 10,000 boats | 4.1 GB for a quarter | 16 GB, in ten minutes | Not shown |
+| [10,000 boats and four shores](156-ten-thousand-boats.md): a channel; links; a rollout | 936; 345; 2,140 | 950; 400; 2,400 | Met on a channel, in one run. The other two are from a quarter of the fleet |
+| Reports' share of the air at a shore, with 10,000 boats | 6.5% in the worst minute | 4% | Missed |
+| The simulator's cost for 10,000 boats | 13.4 GB, in nine minutes | 16 GB, in ten minutes | Met on a channel, and missed by far on links |
 | The dashboard draws its map of 10,000, from a stand-in for shore | 1.3 to 2.5 | 2 | About met |
 | Enrolling, revoking and rotating at 20,000 boats | Work | Work | Met |
 | 200 kB passes 45 MB among 1,000 boats, on a channel | 57 | 120 | Met |
