@@ -88,6 +88,12 @@ impl BitSet {
         members(self.0.iter().enumerate().map(|(at, word)| word & !other.word(at)))
     }
 
+    /// Removes every member of `other`.
+    pub fn subtract(&mut self, other: &Self) {
+        self.0.iter_mut().zip(&other.0).for_each(|(ours, theirs)| *ours &= !theirs);
+        self.trim();
+    }
+
     /// The members that `other` has too.
     #[inline]
     pub fn common<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = u16> + 'a {

@@ -46,10 +46,12 @@ impl Sub for Time {
     }
 }
 
+#[inline]
 pub const fn millis(n: u64) -> Duration {
     Duration::from_millis(n)
 }
 
+#[inline]
 pub const fn seconds(n: u64) -> Duration {
     Duration::from_secs(n)
 }

@@ -67,6 +67,7 @@ enum Command {
 fn main() -> ExitCode {
     match Command::parse() {
         Command::Sim { args, threads, watch } => {
+            sim::math::never_free_codewords();
             args.execute(|scenario| watch.run(scenario, sim::Options { threads, progress: args.progress }))
         }
         Command::Rig { args, options, hosts } => {

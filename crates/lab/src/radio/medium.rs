@@ -2,7 +2,6 @@
 
 use std::{collections::BTreeMap, ops::Range};
 
-use driftnet_release::BitSet;
 use rand::RngExt;
 
 use super::{
@@ -22,8 +21,8 @@ pub struct Medium {
     pub(super) placings: u64,
     /// For each station, in rising order, those in range.
     pub(super) hearers: Vec<Vec<Station>>,
-    /// The same, small enough to stay in the processor's cache.
-    in_range: Vec<BitSet>,
+    /// A copy of `hearers` in a quarter of the space, for searching.
+    short_hearers: Vec<Box<[u16]>>,
     /// For each station, those within carrier-sense distance.
     pub(super) sensers: Vec<Vec<Station>>,
     /// In step with `hearers`.
@@ -60,7 +59,7 @@ impl Medium {
             sea: Sea::new(&scenario.chart, scenario.fleet.drift, dice(scenario.seed, "drift", 0)),
             placings: 0,
             hearers: vec![Vec::new(); stations],
-            in_range: vec![BitSet::default(); stations],
+            short_hearers: vec![Box::default(); stations],
             sensers: Vec::new(),
             links: vec![Vec::new(); stations],
             parted: BTreeMap::new(),
@@ -196,14 +195,14 @@ impl Medium {
         }
     }
 
+    #[inline]
     pub(super) fn in_range(&self, a: Station, b: Station) -> bool {
-        self.in_range[a].contains(b as u16)
+        self.sea.are_within(1.0, a, b)
     }
 
     /// Where `to` is among the hearers of `from`, or an empty range.
     pub(super) fn towards(&self, from: Station, to: Station) -> Range<usize> {
-        let before = self.hearers[from].partition_point(|&hearer| hearer < to);
-        before..before + usize::from(self.in_range(from, to))
+        self.short_hearers[from].binary_search(&(to as u16)).map_or(0..0, |at| at..at + 1)
     }
 
     pub(super) fn airtime(&self, length: usize) -> Micros {
@@ -268,7 +267,7 @@ impl Medium {
     fn relink(&mut self) {
         let hearers = self.sea.within(1.0);
         for (from, now) in hearers.iter().enumerate().filter(|&(from, now)| *now != self.hearers[from]) {
-            self.in_range[from] = now.iter().map(|&to| to as u16).collect();
+            self.short_hearers[from] = now.iter().map(|&to| to as u16).collect();
             let before = self.hearers[from].iter().map(|&to| (from, to));
             self.parted.extend(before.zip(self.links[from].drain(..)));
             self.links[from].extend(now.iter().map(|&to| {

@@ -125,11 +125,13 @@ impl Sea {
     }
 
     /// Whether two different stations are at most `range` apart and not cut off from each other.
-    fn are_within(&self, range: f64, a: Station, b: Station) -> bool {
+    #[inline]
+    pub fn are_within(&self, range: f64, a: Station, b: Station) -> bool {
         self.square_distance(a, b) <= (range + ROUNDING).powi(2) && a != b
     }
 
     /// Infinite across a cut.
+    #[inline]
     pub fn square_distance(&self, a: Station, b: Station) -> f64 {
         let [east, north] = shifted(self.points[a], self.points[b], -1.0);
         if self.sides[a] == self.sides[b] { east * east + north * north } else { f64::INFINITY }
@@ -171,6 +173,7 @@ impl Wanderer {
     }
 }
 
+#[inline]
 fn shifted(point: Point, by: Point, times: f64) -> Point {
     [point[0] + by[0] * times, point[1] + by[1] * times]
 }

@@ -56,6 +56,8 @@ pub(super) struct Boat {
     pub to_backhaul: Vec<(Micros, backhaul::Output)>,
     pub from_backhaul: Vec<backhaul::Input>,
     pub notebook: Option<Box<Notebook>>,
+    /// Whether the lab has changed it since its last turn.
+    pub is_disturbed: bool,
     role: StationRole,
     now: Micros,
     frames_sent: u64,
@@ -99,6 +101,7 @@ impl Boat {
             to_backhaul: Vec::new(),
             from_backhaul: Vec::new(),
             notebook: Notebook::new(station),
+            is_disturbed: true,
             role,
             now: 0,
             frames_sent: 0,
@@ -284,7 +287,9 @@ impl Boat {
 
     fn serve(&mut self, frames: &[Incoming], until: Micros, world: &World) -> Micros {
         let Some(mut daemon) = self.daemon.take() else { return Micros::MAX };
-        self.react(&mut daemon, world);
+        if std::mem::take(&mut self.is_disturbed) || daemon.is_shore() {
+            self.react(&mut daemon, world);
+        }
         for input in std::mem::take(&mut self.from_backhaul) {
             daemon.node.handle_backhaul(self.time(), input);
             self.react(&mut daemon, world);
@@ -301,7 +306,14 @@ impl Boat {
                 Some(Ok(frame)) => daemon.node.handle_frame(self.time(), &frame),
                 Some(Err(_)) => {}
             }
-            self.react(&mut daemon, world);
+            // Nearly all frames are symbols, which reach no part of a boat but its transfer.
+            match packet.frame {
+                Some(Frame { body: Body::Symbol(..), .. }) if !daemon.is_shore() => {
+                    self.take_outputs(&mut daemon, world);
+                    self.set_timer(&daemon);
+                }
+                _ => self.react(&mut daemon, world),
+            }
         }
         let next = self.catch_up(&mut daemon, until, world);
         self.daemon = Some(daemon);
@@ -423,6 +435,19 @@ impl Boat {
     fn react(&mut self, daemon: &mut Daemon, world: &World) {
         self.errands.submit(self.time(), &mut daemon.node);
         self.suspicions.iter_mut().for_each(|it| it.follow(self.now, &mut daemon.node));
+        self.take_outputs(daemon, world);
+        while let Some(output) = daemon.node.poll_backhaul() {
+            self.to_backhaul.push((self.now, output));
+        }
+        daemon.lanes.set_reverting(self.awake(), daemon.node.is_reverting());
+        if !self.corruption_due.is_empty() && !daemon.is_about_to_load() {
+            self.corrupt_what_waited();
+        }
+        self.jot(|notebook, now| notebook.review(now, daemon.node.ledger(), world.releases.keys().copied()));
+        self.set_timer(daemon);
+    }
+
+    fn take_outputs(&mut self, daemon: &mut Daemon, world: &World) {
         while let Some(output) = daemon.node.poll_output() {
             match output {
                 Output::Send { to, datagram } => self.send(to, datagram, daemon, world),
@@ -444,14 +469,9 @@ impl Boat {
                 Output::Event(track, event) => self.witness(track, &event, daemon, world),
             }
         }
-        while let Some(output) = daemon.node.poll_backhaul() {
-            self.to_backhaul.push((self.now, output));
-        }
-        daemon.lanes.set_reverting(self.awake(), daemon.node.is_reverting());
-        if !self.corruption_due.is_empty() && !daemon.is_about_to_load() {
-            self.corrupt_what_waited();
-        }
-        self.jot(|notebook, now| notebook.review(now, daemon.node.ledger(), world.releases.keys().copied()));
+    }
+
+    fn set_timer(&mut self, daemon: &Daemon) {
         let deadline = daemon.node.poll_timeout();
         if self.timer.is_none_or(|(set_for, _)| set_for != deadline) {
             self.timer = Some((deadline, self.clock.fires(self.now, deadline.0)));

@@ -51,6 +51,10 @@ impl Daemon {
         })
     }
 
+    pub fn is_shore(&self) -> bool {
+        matches!(self.node, Station::Shore(_))
+    }
+
     /// Each piece of the detector's work comes with its delay.
     pub fn await_detector(&mut self, awake: Micros, work: Vec<(Micros, Work)>) {
         self.under_way.extend(work.into_iter().map(|(delay, work)| (awake + delay, work)));

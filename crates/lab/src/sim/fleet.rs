@@ -1,6 +1,6 @@
 //! The simulated boats and their radio, moved on one window at a time.
 
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result};
 use driftnet_release::{Part, Version};
@@ -33,6 +33,7 @@ use crate::{
 
 /// The fewest boats that a thread takes at a time, so that a quiet window wakes no other thread.
 const BATCH: usize = 16;
+const UNPOISONED: &str = "nothing panics while it fills an outbox";
 
 pub(super) struct SimFleet {
     now: Micros,
@@ -49,8 +50,28 @@ pub(super) struct SimFleet {
     inboxes: Vec<Vec<Incoming>>,
     /// When each boat next has something to do.
     due: Vec<Micros>,
+    /// One for each thread.
+    outboxes: Vec<Mutex<Outbox>>,
     sent: Vec<Outgoing>,
     goes_backwards: bool,
+}
+
+/// What the boats of one thread leave in a window. Taking it while a boat is in the cache spares the radio's thread a visit.
+#[derive(Default)]
+#[repr(align(64))]
+struct Outbox {
+    sent: Vec<Outgoing>,
+    /// The boats that have something for the history or the backhaul.
+    with_news: Vec<Station>,
+}
+
+impl Outbox {
+    fn collect_from(&mut self, boat: &mut Boat) {
+        self.sent.append(&mut boat.sent);
+        if !boat.lines.is_empty() || !boat.to_backhaul.is_empty() {
+            self.with_news.push(boat.station);
+        }
+    }
 }
 
 impl SimFleet {
@@ -76,6 +97,7 @@ impl SimFleet {
             boats: boats.collect(),
             inboxes: stations.clone().map(|_| Vec::new()).collect(),
             due: vec![0; stations.len()],
+            outboxes: (0..rayon::current_num_threads()).map(|_| Mutex::default()).collect(),
             sent: Vec::new(),
             goes_backwards: false,
             provisioned,
@@ -156,14 +178,25 @@ impl SimFleet {
         let mut busy: Vec<_> = all.filter(|(_, due)| **due < window.end).collect();
         // The fleet does not fit in the processor's cache. Turning back at each end finds some of it still there.
         self.goes_backwards ^= true;
-        let turn = |busy: &mut [_]| self.goes_backwards.then(|| busy.reverse());
-        turn(&mut busy);
+        if self.goes_backwards {
+            busy.reverse();
+        }
+        let outboxes = &self.outboxes;
         busy.par_iter_mut().with_min_len(BATCH).for_each(|((boat, inbox), due)| {
             **due = boat.run(window.clone(), inbox, world);
+            let thread = rayon::current_thread_index().unwrap_or(0);
+            outboxes[thread].lock().expect(UNPOISONED).collect_from(boat);
         });
-        turn(&mut busy);
-        for ((boat, _), _) in busy {
-            self.sent.append(&mut boat.sent);
+        let mut with_news = Vec::new();
+        for outbox in self.outboxes.iter_mut().map(|outbox| outbox.get_mut().expect(UNPOISONED)) {
+            self.sent.append(&mut outbox.sent);
+            with_news.append(&mut outbox.with_news);
+        }
+        // The sorts undo the order in which the threads happened to take the boats.
+        self.sent.par_sort_by_key(|sent| (sent.at, sent.from));
+        with_news.sort_unstable();
+        for station in with_news {
+            let boat = &mut self.boats[station];
             boat.to_backhaul.drain(..).for_each(|(at, output)| self.backhaul.send(at, boat.station, output));
             for (at, event) in boat.lines.drain(..) {
                 if let Happening::HeardRollback { version } = event {
@@ -183,7 +216,6 @@ impl SimFleet {
                 self.due[to] = self.due[to].min(at);
             }
         };
-        self.sent.sort_by_key(|sent| sent.at);
         for Outgoing { at, from, to, length, packet } in self.sent.drain(..) {
             self.radio.run(at, &mut deliver);
             self.radio.send(from, to, length, packet);
@@ -194,6 +226,7 @@ impl SimFleet {
     /// For a change from outside: the boat gets a turn in the next window to act on it.
     fn disturb(&mut self, station: Station) -> (&mut Boat, &World) {
         self.due[station] = self.now;
+        self.boats[station].is_disturbed = true;
         (&mut self.boats[station], &self.world)
     }
 }

@@ -8,7 +8,10 @@ use std::{
     collections::{BTreeMap, HashMap},
     hash,
     ops::Range,
-    sync::{Arc, Mutex, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard},
+    sync::{
+        Arc, Mutex, OnceLock, RwLock, RwLockReadGuard, RwLockWriteGuard,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
 };
 
 use bytes::Bytes;
@@ -23,6 +26,14 @@ const SYMBOLS_IN_A_BUFFER: usize = 32;
 const SUBTRACTIONS_KEPT: usize = 256;
 /// Senders all over a large fleet blend the same chunks, and would otherwise each hold a megabyte of the same symbols.
 const BLENDS_KEPT: usize = 512;
+
+static LEAKS_CODEWORDS: AtomicBool = AtomicBool::new(false);
+
+/// For a process that plays one scenario. Symbols that are never freed need no reference counts, which all threads would
+/// write to several times for each frame. The check of sent symbols holds every codeword until the run ends anyway.
+pub fn never_free_codewords() {
+    LEAKS_CODEWORDS.store(true, Relaxed);
+}
 
 /// An address and a length.
 type Place = (usize, usize);
@@ -98,7 +109,7 @@ impl SharedMath {
 
     fn make_room(&self, code: Code, hash: Hash) -> Codeword {
         let mut memory = self.learn();
-        if memory.codeword_bytes > CODEWORD_BUDGET {
+        if memory.codeword_bytes > CODEWORD_BUDGET && !LEAKS_CODEWORDS.load(Relaxed) {
             memory.codewords.clear();
             memory.codeword_bytes = 0;
         }
@@ -280,7 +291,9 @@ fn table<K: Eq + hash::Hash>(
 }
 
 fn in_one_buffer(symbols: &[Symbol]) -> impl Iterator<Item = Bytes> {
-    let buffer = Bytes::from(Vec::from_iter(symbols.iter().map(|symbol| &symbol.bytes[..])).concat());
+    let buffer = Vec::from_iter(symbols.iter().map(|symbol| &symbol.bytes[..])).concat();
+    let buffer =
+        if LEAKS_CODEWORDS.load(Relaxed) { Bytes::from_static(buffer.leak()) } else { buffer.into() };
     (0..symbols.len()).map(move |at| buffer.slice(at * SYMBOL_SIZE..(at + 1) * SYMBOL_SIZE))
 }
 

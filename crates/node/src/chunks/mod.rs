@@ -92,8 +92,9 @@ impl ChunkTable {
 
     /// The chunks of the release's delta that are not here.
     pub fn lacking(&self, release: &Release) -> BitSet {
-        let all = release.layout(Part::Delta).all();
-        self.held(release, Part::Delta).map_or_else(|| all.clone(), |have| all.without(have).collect())
+        let mut lacking = release.layout(Part::Delta).all();
+        self.held(release, Part::Delta).into_iter().for_each(|have| lacking.subtract(have));
+        lacking
     }
 
     pub fn bytes_lacking(&self, release: &Release, part: Part) -> u64 {
