@@ -120,7 +120,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Message::Search(vec![route_advert]),
         Message::Proof(Proof::new(&[], 1, &boat_key(us), LICENCE.clone(), FLEET.trust.fleet())),
         Message::Installed(vec![MOVING.0.version]),
-        Message::Taken { from: us, number: 0, count: 1 },
+        Message::Taken { from: us, number: 0, count: 1, rest_ms: 0 },
         Message::MissingList(unsigned(&missing_list())),
         Message::Question(unsigned(&question())),
         Message::FloodedReport(FloodedReport { licence: unsigned(&LICENCE), report: unsigned(&report()) }),

@@ -25,7 +25,7 @@ impl Lure {
             // Whoever the batch is for.
             Message::Reports(batch) => {
                 let count = batch.envelopes.len() as u8;
-                let taken = Message::Taken { from: sender, number: batch.number, count };
+                let taken = Message::Taken { from: sender, number: batch.number, count, rest_ms: 0 };
                 self.receipts.push_front((batch.to, sender, taken));
                 self.receipts.truncate(KEPT);
             }

@@ -6,31 +6,26 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftnet_base::{BoatId, RadioKind, Rng, Time, UNREACHABLE, backoff, millis, seconds};
+use driftnet_base::{BoatId, Rng, Time, UNREACHABLE, backoff, seconds};
 use driftnet_release::{
     Diagnosis, Health, Report, Secret, Stage, Stamp, State, SteppedBack, Version, Waiting, role,
     verdict::{Clock, Logbook, Radio, Urgency},
 };
 use driftnet_store::Job;
 
-use super::{Monitor, flood_timer::FloodTimer, progress::Download};
+use super::{Monitor, flood_timer::FloodTimer, progress::Download, rota::next_turn};
 use crate::{
     ledger::{Ledger, Ledgers},
     link::{Class, Link},
     output::Outputs,
-    routing::{Router, after_a_wait, is_busy},
+    routing::{Router, is_busy},
     wire::{Envelope, FloodedReport, Priority},
 };
 
-/// A change is reported after a random wait between these, since it often comes to the whole fleet at once.
-/// The least leaves the air to a rollback.
+/// Routine news waits this long before it looks for a turn, which leaves the air to a rollback.
 const SOONEST: Duration = seconds(5);
-const LATEST: Duration = seconds(20);
-/// Each boat beyond this many to a shore lengthens that wait, up to a limit. A report takes about 1.2 ms of the air around
-/// shore, so news from a whole large fleet then takes 3% of it (journal/156-ten-thousand-boats.md).
-const BOATS_WITHIN_LATEST: u16 = 1000;
-const LATER_FOR_EACH_BOAT: Duration = millis(60);
-const MOST_EXTRA_SPREAD: Duration = seconds(280);
+/// A boat that has just started waits this long for one of shore's lists, and then reports without one.
+const LIST_EXPECTED_WITHIN: Duration = seconds(20);
 /// A report may be lost with a relay, so one that a verdict rests on is repeated, at intervals that double.
 /// A canary's do not, so that the operator sees its scores.
 const FIRST_REPEAT: Duration = seconds(60);
@@ -188,17 +183,16 @@ impl Reporter {
         self.plan_news(link, router, &draft, stage, priority);
         self.plan_measurements(link, router, &draft);
         if !in_a_crowd {
-            self.plan_diagnosis(link);
+            self.plan_diagnosis(link, router);
         }
         if self.download.follow(link, &state) {
             self.due = (link.now, priority.min(Priority::Urgent));
         }
         // Shore cannot count a report that names none of its lists. But a shore without the rollout key signs none.
-        let awaits_a_list = router.flood.list().is_none() && link.now - self.booted_at < LATEST;
+        let awaits_a_list = router.flood.list().is_none() && link.now - self.booted_at < LIST_EXPECTED_WITHIN;
         let can_leave = !awaits_a_list && router.relay.has_way(link, self.due.1);
-        let extra = extra_spread(link, router);
-        if link.now + extra >= self.due.0 && !can_leave && self.due.1 > Priority::Urgent {
-            self.due.0 = after_a_wait(link, extra);
+        if link.now >= self.due.0 && !can_leave && self.due.1 > Priority::Urgent {
+            self.due.0 = next_turn(link, router, link.now, self.last_sent.1);
         }
         if link.now >= self.due.0 && can_leave {
             let has_line = !(in_a_crowd && self.repeat == FIRST_REPEAT);
@@ -262,7 +256,7 @@ impl Reporter {
         let is_missed = self.flood_timer.notice(link.now, missed_by);
         if self.news.replace(news) != Some(news) || is_missed {
             self.due.1 = priority;
-            self.bring_forward(link, priority, extra_spread(link, router));
+            self.bring_forward(link, router, priority);
             let is_in_cohort = stage.is_some_and(|stage| stage.boats.is_some());
             let on_trial = is_in_cohort && state.waiting != Some(Waiting::Downloading);
             let stopped = matches!(state.waiting, Some(Waiting::Stopped | Waiting::StopFailed));
@@ -287,30 +281,27 @@ impl Reporter {
         let (at, priority) = match urgency {
             Urgency::Alarm => (link.between(Duration::ZERO, period), Priority::Alarm),
             Urgency::Watched => (link.between(Duration::ZERO, period), Priority::Urgent),
-            Urgency::News => (link.between(SOONEST, LATEST + extra_spread(link, router)), Priority::Soon),
+            Urgency::News => (self.turn_for_news(link, router), Priority::Soon),
         };
         self.due = (self.due.0.min(at.max(self.last_sent.0 + 2 * period)), self.due.1.min(priority));
     }
 
-    fn plan_diagnosis(&mut self, link: &mut Link) {
+    fn plan_diagnosis(&mut self, link: &Link, router: &Router) {
         let is_news =
             link.now >= self.diagnosed.1 && self.diagnosis.clone().without_line() != self.diagnosed.0;
-        if is_news && self.due.0 > link.now + LATEST {
-            self.bring_forward(link, Priority::Soon, Duration::ZERO);
+        if is_news && self.due.0 > self.turn_for_news(link, router) {
+            self.bring_forward(link, router, Priority::Soon);
             self.diagnosed.1 = link.now + DIAGNOSE_EVERY;
         }
     }
 
-    fn bring_forward(&mut self, link: &mut Link, priority: Priority, extra: Duration) {
-        // A crowd's reports must fit under a cap beside whatever they tell of, such as a rollback's volleys.
-        // On links each station keeps the cap by itself.
-        let period = link.egress.period(link.now, Class::Routine, self.last_sent.1);
-        let shares_a_cap = link.radio.is_capped() && link.radio.kind == RadioKind::Channel;
-        let latest = extra + if shares_a_cap { LATEST.max(period) } else { LATEST };
-        let at = if priority <= Priority::Urgent { link.now } else { link.between(SOONEST, latest) };
-        // News comes in runs, and the earliest of several draws would undo a large fleet's spread.
-        let is_planned = priority > Priority::Urgent && self.due.0 < link.now + extra;
-        self.due = (if is_planned { self.due.0 } else { self.due.0.min(at) }, self.due.1.min(priority));
+    fn bring_forward(&mut self, link: &Link, router: &Router, priority: Priority) {
+        let at = if priority <= Priority::Urgent { link.now } else { self.turn_for_news(link, router) };
+        self.due = (self.due.0.min(at), self.due.1.min(priority));
+    }
+
+    fn turn_for_news(&self, link: &Link, router: &Router) -> Time {
+        next_turn(link, router, link.now + SOONEST, self.last_sent.1)
     }
 
     /// A report that names shore's latest list.
@@ -365,13 +356,6 @@ fn is_of_canaries(stage: &Stage) -> bool {
         .boats
         .as_ref()
         .is_some_and(|boats| boats.len() <= MOST_CANARIES || stage.percent <= MOST_CANARY_PERCENT)
-}
-
-/// How much longer this boat's news may wait because the fleet is large. Shore asks only for what it needs, so an answer is never put off.
-fn extra_spread(link: &Link, router: &Router) -> Duration {
-    let boats =
-        router.flood.list().filter(|list| !list.asks_for(link.id)).map_or(0, |list| list.boats_per_shore);
-    MOST_EXTRA_SPREAD.min(LATER_FOR_EACH_BOAT * boats.saturating_sub(BOATS_WITHIN_LATEST).into())
 }
 
 fn is_polled(link: &Link, router: &Router) -> bool {

@@ -8,10 +8,13 @@
 //!
 //! A slot is over before anyone can overhear that it is full, so a class's pool cannot keep a crowd from overflowing it.
 //! What a whole crowd has to say therefore draws lots for each slot, and a few hundred bytes win on average.
+//!
+//! Every report crosses the air around a shore. So each ack from a shore says how long its receiver must rest from routine
+//! reports, which holds their total to the shore's [`Intake`] however many have piled up.
 
 use std::time::Duration;
 
-use driftnet_base::{MAX_DATAGRAM, Time, crowd, millis, seconds};
+use driftnet_base::{TokenBucket, crowd, millis, seconds};
 
 use crate::link::{Class, Link, Turn, Wait};
 
@@ -26,9 +29,33 @@ const ROOM_WHILE_BUSY: usize = 800;
 const BULK_BYTES_A_SLOT: f64 = 200.0;
 /// A boat that has lost the draw for a slot looks for the next one after this.
 const REDRAW_AFTER: Duration = millis(500);
-/// Reports that have waited together leave over the time of this many full frames for each neighbour, up to a limit.
-const SPREAD_FRAMES: u32 = 4;
-const LONGEST_SPREAD: Duration = seconds(20);
+/// Of the air, for the batches that a shore receives. With the lost ones, the acks and the savings, that is under 4% of any minute.
+const INTAKE_SHARE: f64 = 0.025;
+/// A radio slower than 2 Mbps gives up a larger share, since its fleet has no less to report.
+const SLOWEST_INTAKE_PER_BYTE: Duration = Duration::from_micros(175);
+const INTAKE_SAVINGS: Duration = seconds(3);
+/// Batches and acks are unsigned, so this bounds what a false one can cost.
+pub(super) const LONGEST_REST: Duration = seconds(20);
+
+/// Paces the reports that end at this station.
+pub(super) struct Intake(TokenBucket);
+
+impl Default for Intake {
+    fn default() -> Self {
+        Self(TokenBucket::new(INTAKE_SAVINGS))
+    }
+}
+
+impl Intake {
+    /// Charges for a batch of `len` bytes. Returns how long its sender must rest.
+    pub fn charge(&mut self, link: &Link, len: usize) -> Duration {
+        let cost = link.radio.airtime(len).div_f64(INTAKE_SHARE).min(SLOWEST_INTAKE_PER_BYTE * len as u32);
+        if self.0.ready_at() < link.now + LONGEST_REST {
+            self.0.overdraw(link.now, cost);
+        }
+        self.0.ready_at() - link.now
+    }
+}
 
 /// Whether a release is moving nearby.
 pub(crate) fn is_busy(link: &Link) -> bool {
@@ -43,12 +70,6 @@ pub(crate) fn is_downloading(link: &Link) -> bool {
 /// Whether reports must keep to the control slots. A schedule outlasts the symbols around a boat, by minutes in a deep fleet.
 pub(super) fn keeps_to_slots(link: &Link) -> bool {
     link.egress.has_control_slots() && (is_busy(link) || is_downloading(link))
-}
-
-/// When a routine report that is held up now may next try to leave. The way opens for a whole crowd at once.
-pub(crate) fn after_a_wait(link: &mut Link, extra_spread: Duration) -> Time {
-    let whole_crowd = link.radio.airtime(MAX_DATAGRAM) * SPREAD_FRAMES * link.egress.listeners() as u32;
-    link.between(Duration::ZERO, whole_crowd.min(LONGEST_SPREAD) + extra_spread)
 }
 
 pub(super) fn room(link: &Link) -> usize {

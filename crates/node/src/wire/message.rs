@@ -53,11 +53,12 @@ pub enum Message {
     /// With every `Hello` that is not part of an exchange of records.
     GradientAdvert(GradientAdvert),
     Reports(Batch),
-    /// `from`, I have the first `count` envelopes of your batch.
+    /// `from`, I have the first `count` envelopes of your batch. Send no routine reports for `rest_ms`.
     Taken {
         from: BoatId,
         number: u16,
         count: u8,
+        rest_ms: u16,
     },
     /// My amendments in order, from the one at this place.
     Chain {

@@ -119,7 +119,7 @@ fn messages() -> Vec<(&'static str, Message)> {
         ("backlog", tdma::Message::Backlog { sender: TO, slot: 400, late: 3 }.into()),
         ("bearing", Message::GradientAdvert(GradientAdvert { hops: 4, missing_list: 0x1234 })),
         ("reports", Message::Reports(Batch { to: TO, number: 8, hops: 5, envelopes })),
-        ("taken", Message::Taken { from: TO, number: 8, count: 1 }),
+        ("taken", Message::Taken { from: TO, number: 8, count: 1, rest_ms: 100 }),
         ("chain", Message::Chain { first: 2, tags: vec![TAG] }),
         ("want vouchers", Message::WantVouchers),
         ("voucher", Message::Voucher(vec![driftnet_release::Fingerprint::of(1, 2, &symbol)])),

@@ -60,7 +60,8 @@ impl Boat {
             self.bench.node.handle_sample(self.bench.now, TrackName::DEFAULT, score.as_slice());
             for message in self.bench.take_said() {
                 let Message::Reports(Batch { number, envelopes, .. }) = message else { continue };
-                let taken = Message::Taken { from: BoatId(1), number, count: envelopes.len() as u8 };
+                let taken =
+                    Message::Taken { from: BoatId(1), number, count: envelopes.len() as u8, rest_ms: 0 };
                 self.bench.receive(BoatId::SHORE, Body::Messages(vec![taken]));
                 let read = |it: &Envelope| (it.priority, Report::claimed(&it.report).unwrap());
                 self.reports.extend(envelopes.iter().map(read));

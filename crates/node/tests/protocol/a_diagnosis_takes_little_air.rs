@@ -22,7 +22,7 @@ fn reports(bench: &mut Bench) -> Vec<Report> {
     let mut reports = Vec::new();
     for message in bench.take_said() {
         let Message::Reports(Batch { number, envelopes, .. }) = message else { continue };
-        let taken = Message::Taken { from: BoatId(1), number, count: envelopes.len() as u8 };
+        let taken = Message::Taken { from: BoatId(1), number, count: envelopes.len() as u8, rest_ms: 0 };
         bench.receive(BoatId::SHORE, Body::Messages(vec![taken]));
         reports.extend(envelopes.iter().map(|envelope| Report::claimed(&envelope.report).unwrap()));
     }

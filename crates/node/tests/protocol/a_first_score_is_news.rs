@@ -17,8 +17,12 @@ fn scores_reported(bench: &mut Bench) -> Vec<Option<Score>> {
         for message in bench.take_said() {
             let Message::Reports(batch) = message else { continue };
             scores.extend(batch.envelopes.iter().map(|it| Report::claimed(&it.report).unwrap().health.score));
-            let taken =
-                Message::Taken { from: BoatId(1), number: batch.number, count: batch.envelopes.len() as u8 };
+            let taken = Message::Taken {
+                from: BoatId(1),
+                number: batch.number,
+                count: batch.envelopes.len() as u8,
+                rest_ms: 0,
+            };
             bench.receive(BoatId::SHORE, Body::Messages(vec![taken]));
         }
     }

@@ -113,7 +113,7 @@ fn junk(priority: Priority, count: usize, len: usize) -> Vec<Envelope> {
 }
 
 fn taken(batch: &Batch, count: u8) -> Message {
-    Message::Taken { from: OWN, number: batch.number, count }
+    Message::Taken { from: OWN, number: batch.number, count, rest_ms: 0 }
 }
 
 fn symbol(line: &mut Line, _: &[Batch]) {

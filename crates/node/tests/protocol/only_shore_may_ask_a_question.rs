@@ -29,7 +29,8 @@ fn hearing(questions: impl IntoIterator<Item = Message>) -> (Vec<u32>, Vec<u32>)
             match message {
                 Message::Question(bytes) => sent.push(Question::claimed(&bytes).unwrap().stamp.number),
                 Message::Reports(Batch { number, envelopes, .. }) => {
-                    let taken = Message::Taken { from: BoatId(1), number, count: envelopes.len() as u8 };
+                    let taken =
+                        Message::Taken { from: BoatId(1), number, count: envelopes.len() as u8, rest_ms: 0 };
                     bench.receive(BoatId::SHORE, Body::Messages(vec![taken]));
                     answered.extend(envelopes.iter().map(|it| Report::claimed(&it.report).unwrap()));
                 }
