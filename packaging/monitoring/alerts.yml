@@ -25,12 +25,12 @@ groups:
         annotations:
           summary: A second shore is running. Stop one, and rotate the rollout key if the other is not yours.
       - alert: DriftnetShoreCannotGoOn
-        expr: driftnet_alerts{reason=~"no_rollout_key|cannot_save|stuck"} > 0
+        expr: driftnet_alerts{reason=~"no_rollout_key|signer_fails|cannot_recall|cannot_save|stuck"} > 0
         labels: { severity: page }
         annotations:
           summary: "Shore cannot go on: `{{ $labels.reason }}`. `driftnet status` says what to do."
       - alert: DriftnetOtherAlert
-        expr: driftnet_alerts{reason!~"recalled|second_shore|no_rollout_key|cannot_save|stuck|hears_no_boat"} > 0
+        expr: driftnet_alerts{reason!~"recalled|second_shore|no_rollout_key|signer_fails|cannot_recall|cannot_save|stuck|hears_no_boat"} > 0
         labels: { severity: ticket }
         annotations:
           summary: "Shore has raised the alert `{{ $labels.reason }}`. `driftnet status` says more."

@@ -8,11 +8,14 @@ use std::{
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use driftnet_release::{
-    BoatId, FrameKey, KeyError, Licence, Public, Role, Roster, Secret, Trust, Verified, role,
+    BoatId, FrameKey, Licence, Public, Role, Roster, Secret, SigningKey, Trust, Verified, role,
 };
 use serde::{Deserialize, Serialize};
 
-use crate::files;
+use crate::{
+    files,
+    keys::{Key, Signer},
+};
 
 const FRAME_KEY: &str = "frame.key";
 const LICENCE: &str = "licence";
@@ -64,9 +67,13 @@ fn key_path<R: Role>(folder: &Path) -> PathBuf {
     folder.join(R::NAME).with_extension("key")
 }
 
-/// Reads a key, and checks that it is the one in force.
-pub fn read_key<R: Role>(path: &Path, expected: &Public<R>) -> Result<Secret<R>> {
-    let key = parse_key(path, R::NAME, Secret::from_text)?;
+/// Takes the value of `--key`, and checks that it is the key in force. A signer that is named there shows that when it signs.
+pub fn read_key<R: Role>(path: &Path, expected: &Public<R>) -> Result<Key<R>> {
+    if Signer::is_named_by(path) {
+        let signer = Signer::new(&path.to_string_lossy(), Path::new(""), None).context("cannot use --key")?;
+        return Ok(Key::outside(*expected, Some(signer)));
+    }
+    let key = read_key_file(path)?;
     ensure!(
         key.public() == *expected,
         "{} is not the key in force here, which is {expected:?}. It is retired or another fleet's, or else this station has \
@@ -77,37 +84,45 @@ pub fn read_key<R: Role>(path: &Path, expected: &Public<R>) -> Result<Secret<R>>
 }
 
 /// Every key of this role in the folder: `ROLE.key`, and any `ROLE-FINGERPRINT.key` that has succeeded it.
-pub fn read_keys<R: Role>(folder: &Path) -> Result<Vec<Secret<R>>> {
+pub fn read_keys<R: Role>(folder: &Path) -> Result<Vec<Key<R>>> {
     let mut keys = Vec::new();
     for entry in fs::read_dir(folder).with_context(|| format!("cannot read {}", folder.display()))? {
         let path = entry?.path();
         let name = path.file_name().unwrap_or_default().to_string_lossy();
         if is_key_of::<R>(&name) {
-            keys.push(parse_key(&path, R::NAME, Secret::from_text)?);
+            keys.push(read_key_file(&path)?);
         }
     }
     ensure!(!keys.is_empty(), "this fleet's {}.key is needed in {}", R::NAME, folder.display());
     Ok(keys)
 }
 
-pub fn find_key<R: Role>(folder: &Path, wanted: &Public<R>) -> Result<Secret<R>> {
+fn read_key_file<R: Role>(path: &Path) -> Result<Key<R>> {
+    parse_key(path, R::NAME, |text| Key::from_text(text, path.parent().unwrap_or(path)))
+}
+
+pub fn find_key<R: Role>(folder: &Path, wanted: &Public<R>) -> Result<Key<R>> {
     let found = read_keys(folder)?.into_iter().find(|key| key.public() == *wanted);
     found.with_context(|| format!("{wanted:?} is needed in {}; those there are retired", folder.display()))
 }
 
 pub fn read_station_key(folder: &Path) -> Result<Secret<role::Boat>> {
-    parse_key(&key_path::<role::Boat>(folder), role::Boat::NAME, Secret::from_text)
+    parse_key(&key_path::<role::Boat>(folder), role::Boat::NAME, |text| Ok(Secret::from_text(text)?))
 }
 
-/// Makes a key to succeed another, under a name of its own. Returns it and its file.
-pub fn new_key<R: Role>(folder: &Path) -> Result<(Secret<R>, PathBuf)> {
-    let key = Secret::<R>::from_seed(random_seed());
+/// Saves a key that succeeds another, under a name of its own. Returns its file.
+pub fn add_key<R: Role>(folder: &Path, key: &Key<R>) -> Result<PathBuf> {
     let path = folder.join(format!("{}-{}.key", R::NAME, key.public().fingerprint()));
-    files::create(&path, key.to_text().as_bytes(), files::SECRET)?;
-    Ok((key, path))
+    // A command that failed later on may have left the file of this same outside key.
+    if read_key_file::<R>(&path).is_ok_and(|left| left.is_outside() && left.public() == key.public()) {
+        files::replace_secret(&path, key.to_text().as_bytes())?;
+    } else {
+        files::create(&path, key.to_text().as_bytes(), files::SECRET)?;
+    }
+    Ok(path)
 }
 
-pub fn write_key<R: Role>(folder: &Path, key: &Secret<R>) -> Result<()> {
+pub fn write_key<R: Role>(folder: &Path, key: &Key<R>) -> Result<()> {
     files::create(&key_path::<R>(folder), key.to_text().as_bytes(), files::SECRET)
 }
 
@@ -118,19 +133,9 @@ pub fn read_licence(folder: &Path) -> Result<Bytes> {
 }
 
 /// A station's own key, with the root's word for it.
-pub fn write_station_key(
-    folder: &Path,
-    station: BoatId,
-    key: &Secret<role::Boat>,
-    root: &Secret<role::Root>,
-    trust: &Trust,
-) -> Result<()> {
-    write_key(folder, key)?;
-    files::create(
-        &folder.join(LICENCE),
-        &Licence { station, key: key.public() }.sign(root, trust),
-        files::PUBLIC,
-    )
+pub fn write_station_key(folder: &Path, key: &Secret<role::Boat>, licence: &[u8]) -> Result<()> {
+    write_key(folder, &key.clone().into())?;
+    files::create(&folder.join(LICENCE), licence, files::PUBLIC)
 }
 
 pub fn frame_key_path(folder: &Path) -> PathBuf {
@@ -138,14 +143,14 @@ pub fn frame_key_path(folder: &Path) -> PathBuf {
 }
 
 pub fn read_frame_key(folder: &Path) -> Result<FrameKey> {
-    parse_key(&frame_key_path(folder), "frame", FrameKey::from_text)
+    parse_key(&frame_key_path(folder), "frame", |text| Ok(FrameKey::from_text(text)?))
 }
 
 pub fn write_frame_key(folder: &Path, key: &FrameKey) -> Result<()> {
     files::create(&frame_key_path(folder), key.to_text().as_bytes(), files::SECRET)
 }
 
-fn parse_key<K>(path: &Path, role: &str, parse: fn(&str) -> Result<K, KeyError>) -> Result<K> {
+fn parse_key<K>(path: &Path, role: &str, parse: impl FnOnce(&str) -> Result<K>) -> Result<K> {
     let advice = || format!("cannot use {}; this fleet's {role}.key is needed", path.display());
     parse(&String::from_utf8_lossy(&fs::read(path).with_context(advice)?)).with_context(advice)
 }

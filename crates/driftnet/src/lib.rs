@@ -17,6 +17,7 @@ mod files;
 mod forecast;
 mod health_output;
 mod identity;
+mod keys;
 mod process_group;
 
 mod anchor;
@@ -42,6 +43,7 @@ pub use config::Config;
 pub use control::{Reply, Request, Unanswered, Unfinished};
 pub use daemon::lease::remaining as hold_remaining;
 pub use identity::Nameplate;
+pub use keys::Key;
 pub use probe::{Listener, Probe, ProbeKey};
 pub use process_group::Group;
 pub use web::{Snapshots, Token, picture};

@@ -156,7 +156,8 @@ impl Signer {
 
     pub fn rollback(&mut self, track: TrackName, version: Version, via: BoatId) -> Result<BundlePart> {
         let ledger = self.ledgers.of(track)?;
-        let record = driftnet_shore::rollback(self.shore.key(ledger)?, ledger, version)?;
+        let record =
+            driftnet_shore::rollback(ledger, version)?.sign(self.shore.key(ledger)?, ledger.trust())?;
         Ok(if via.is_shore() { self.for_shore(record) } else { bundle(record) })
     }
 

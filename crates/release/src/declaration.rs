@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     BitSet, BoatId, Content, Delta, Epoch, Hash, Label, Manifest, Model, Public, Record, RecordId, Release,
-    ReleaseId, Roster, Secret, Selection, TrackName, Trust, Verified, VerifyError, Version, role,
+    ReleaseId, Roster, Selection, SigningKey, TrackName, Trust, Verified, VerifyError, Version, role,
     signed::{self, Statement, kind},
 };
 
@@ -83,10 +83,14 @@ impl Statement for Declaration {
 
 impl Subject {
     /// Signs it as the next declaration.
-    pub fn sign(self, key: &Secret<role::Root>, trust: &Trust) -> Result<Verified<Record>, VerifyError> {
+    pub fn sign<K: SigningKey<role::Root>>(
+        self,
+        key: &K,
+        trust: &Trust,
+    ) -> Result<Verified<Record>, K::Error> {
         let serial = trust.declarations_made().saturating_add(1);
         let declaration = Declaration { epoch: trust.epoch(), serial, subject: self };
-        trust.verify(signed::sign(&declaration, key, trust.fleet()))
+        Ok(trust.verify(signed::sign_with(&declaration, key, trust.fleet())?)?)
     }
 }
 

@@ -4,10 +4,10 @@
 
 use std::{fmt, marker::PhantomData};
 
-use ed25519_dalek::{Signature, Signer, SigningKey, VerifyingKey};
+use ed25519_dalek::{Signature, Signer, VerifyingKey};
 use serde::{Deserialize, Serialize};
 
-use crate::signature_cache;
+use crate::{Hash, VerifyError, signature_cache};
 
 pub trait Role: Copy + Eq {
     const NAME: &'static str;
@@ -47,13 +47,36 @@ pub enum KeyError {
     Malformed,
 }
 
+/// Whatever signs for a role: a [`Secret`], or a signer outside this process, which can fail.
+pub trait SigningKey<R: Role> {
+    /// This also carries the refusal of a statement that boats would not believe.
+    type Error: From<VerifyError>;
+
+    fn public(&self) -> Public<R>;
+
+    /// Signs the name of a statement, in plain Ed25519. A signature from outside must be checked before it is returned.
+    fn sign_name(&self, name: Hash) -> Result<crate::Signature, Self::Error>;
+}
+
+impl<R: Role> SigningKey<R> for Secret<R> {
+    type Error = VerifyError;
+
+    fn public(&self) -> Public<R> {
+        self.public()
+    }
+
+    fn sign_name(&self, name: Hash) -> Result<crate::Signature, VerifyError> {
+        Ok(self.sign(&name.0))
+    }
+}
+
 #[derive(Clone)]
-pub struct Secret<R>(SigningKey, PhantomData<R>);
+pub struct Secret<R>(ed25519_dalek::SigningKey, PhantomData<R>);
 
 impl<R: Role> Secret<R> {
     /// `seed` must come from the operating system's random source, outside of tests.
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        Self(SigningKey::from_bytes(&seed), PhantomData)
+        Self(ed25519_dalek::SigningKey::from_bytes(&seed), PhantomData)
     }
 
     pub fn from_text(text: &str) -> Result<Self, KeyError> {
@@ -88,6 +111,11 @@ impl<R: Role> Secret<R> {
 pub struct Public<R>([u8; 32], PhantomData<R>);
 
 impl<R: Role> Public<R> {
+    /// `None` for bytes under which no signature would ever be believed.
+    pub fn from_bytes(bytes: [u8; 32]) -> Option<Self> {
+        VerifyingKey::from_bytes(&bytes).is_ok_and(|key| !key.is_weak()).then_some(Self(bytes, PhantomData))
+    }
+
     pub fn as_bytes(&self) -> &[u8; 32] {
         &self.0
     }
@@ -95,6 +123,10 @@ impl<R: Role> Public<R> {
     /// Enough for people to tell keys apart.
     pub fn fingerprint(&self) -> String {
         hex::encode(&self.0[..4])
+    }
+
+    pub fn has_signed(&self, name: Hash, signature: &crate::Signature) -> bool {
+        self.signed(&name.0, signature)
     }
 
     pub(crate) fn signed(&self, message: &[u8], signature: &[u8; 64]) -> bool {

@@ -10,12 +10,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BitSet, BoatId, Secret, Trust, Verified, VerifyError, Version, role,
+    BitSet, BoatId, ListKey, Trust, Verified, VerifyError, Version, role,
     signed::{self, Statement, kind},
+    warrant,
 };
 
-/// How many boat numbers a page has. Two bitmaps of this length nearly fill a frame.
-pub const PAGE_SIZE: u16 = 5000;
+/// How many boat numbers a page has. Two bitmaps of this length, with a warrant, nearly fill a frame.
+pub const PAGE_SIZE: u16 = 4096;
 
 /// The boats whose numbers, divided by [`PAGE_SIZE`], give this.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -158,7 +159,7 @@ impl MissingList {
         }
     }
 
-    pub fn sign(&self, key: &Secret<role::Rollout>, trust: &Trust) -> Bytes {
+    pub fn sign(&self, key: impl Into<ListKey>, trust: &Trust) -> Bytes {
         let Self { stamp, page, clock, signer, boats_per_shore, .. } = *self;
         let (unhealthy, awaited) = (page.cut(&self.unhealthy), page.cut(&self.awaited));
         let signed = SignedPage {
@@ -171,16 +172,19 @@ impl MissingList {
             signer,
             boats_per_shore,
         };
-        signed::sign(&signed, key, trust.fleet())
+        key.into().sign(&signed, trust)
     }
 
     /// What the bytes say, true or not. It spares checking a signature twice.
     pub fn claimed(bytes: &[u8]) -> Result<Self, VerifyError> {
-        signed::peek::<SignedPage>(bytes).map(Self::from)
+        signed::peek::<SignedPage>(warrant::split(bytes).1).map(Self::from)
     }
 
-    /// Only the key in force will do.
+    /// Only the rollout key in force will do, or a key that it has warranted.
     pub fn verify(bytes: &[u8], trust: &Trust) -> Result<Verified<Self>, VerifyError> {
-        Ok(Verified(signed::verify::<SignedPage>(bytes, &trust.keys().rollout, trust.fleet())?.0.into()))
+        let (warrant, list) = warrant::split(bytes);
+        Ok(Verified(
+            signed::verify::<SignedPage>(list, &warrant::signer(warrant, trust)?, trust.fleet())?.0.into(),
+        ))
     }
 }

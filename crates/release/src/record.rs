@@ -6,8 +6,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Amendment, Change, Declared, Epoch, Hash, Manifest, Release, Secret, Stage, TrackName, Trust, Verified,
-    VerifyError, Version, role,
+    Amendment, Change, Declared, Epoch, Hash, Manifest, Release, SigningKey, Stage, TrackName, Trust,
+    Verified, Version, role,
     signed::{self, Statement, Tracked, kind},
 };
 
@@ -33,17 +33,25 @@ pub struct Rollback {
 
 impl Change {
     /// Signs it as the next amendment.
-    pub fn sign(self, key: &Secret<role::Root>, trust: &Trust) -> Result<Verified<Record>, VerifyError> {
+    pub fn sign<K: SigningKey<role::Root>>(
+        self,
+        key: &K,
+        trust: &Trust,
+    ) -> Result<Verified<Record>, K::Error> {
         let (place, previous) = trust.next_link();
-        trust.verify(signed::sign(&Amendment { place, previous, change: self }, key, trust.fleet()))
+        Ok(trust.verify(signed::sign_with(
+            &Amendment { place, previous, change: self },
+            key,
+            trust.fleet(),
+        )?)?)
     }
 
     /// Signs it as the next amendments, one unless it names too many boats for one record.
-    pub fn sign_in_parts(
+    pub fn sign_in_parts<K: SigningKey<role::Root>>(
         self,
-        key: &Secret<role::Root>,
+        key: &K,
         trust: &Trust,
-    ) -> Result<Vec<Verified<Record>>, VerifyError> {
+    ) -> Result<Vec<Verified<Record>>, K::Error> {
         let mut trust = trust.clone();
         let sign = |part: Self| part.sign(key, &trust).inspect(|record| _ = trust.amend(record));
         self.into_parts().into_iter().map(sign).collect()
@@ -138,23 +146,31 @@ impl Record {
 
 impl Manifest {
     /// Signs it as a release of the default track.
-    pub fn sign(&self, key: &Secret<role::Release>, trust: &Trust) -> Result<Verified<Record>, VerifyError> {
+    pub fn sign<K: SigningKey<role::Release>>(
+        &self,
+        key: &K,
+        trust: &Trust,
+    ) -> Result<Verified<Record>, K::Error> {
         self.sign_for(TrackName::DEFAULT, key, trust)
     }
 
-    pub fn sign_for(
+    pub fn sign_for<K: SigningKey<role::Release>>(
         &self,
         track: TrackName,
-        key: &Secret<role::Release>,
+        key: &K,
         trust: &Trust,
-    ) -> Result<Verified<Record>, VerifyError> {
-        trust.verify(self.clone().sign_on(track, key, trust.fleet()))
+    ) -> Result<Verified<Record>, K::Error> {
+        Ok(trust.verify(self.clone().sign_on(track, key, trust.fleet())?)?)
     }
 }
 
 impl Rollback {
     /// The default track's has the kind that every program knows, and any other track's has a kind that names it.
-    pub fn sign(&self, key: &Secret<role::Rollout>, trust: &Trust) -> Result<Verified<Record>, VerifyError> {
-        trust.verify(self.clone().sign_on(self.track, key, trust.fleet()))
+    pub fn sign<K: SigningKey<role::Rollout>>(
+        &self,
+        key: &K,
+        trust: &Trust,
+    ) -> Result<Verified<Record>, K::Error> {
+        Ok(trust.verify(self.clone().sign_on(self.track, key, trust.fleet())?)?)
     }
 }

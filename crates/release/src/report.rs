@@ -197,7 +197,7 @@ impl Report {
         report
             .diagnosis
             .shorten(size.saturating_sub(MAX_REPORT_SIZE.min(MAX_WITHOUT_MEASUREMENTS + measured)));
-        report.sign_on(self.track, key, trust.fleet())
+        report.sign_on(self.track, key, trust.fleet()).expect("a secret always signs")
     }
 
     /// What the bytes say, true or not. It spares checking a signature twice.

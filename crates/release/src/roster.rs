@@ -4,7 +4,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BoatId, Change, Public, Secret, Trust, Verified, VerifyError, role,
+    BoatId, Change, Public, Secret, SigningKey, Trust, Verified, VerifyError, role,
     signed::{self, Statement, kind},
 };
 
@@ -29,6 +29,10 @@ impl Statement for Roster {
 impl Roster {
     pub fn sign(&self, root: &Secret<role::Root>, trust: &Trust) -> Bytes {
         signed::sign(self, root, trust.fleet())
+    }
+
+    pub fn sign_with<K: SigningKey<role::Root>>(&self, root: &K, trust: &Trust) -> Result<Bytes, K::Error> {
+        signed::sign_with(self, root, trust.fleet())
     }
 
     pub fn verify(bytes: &[u8], trust: &Trust) -> Result<Verified<Self>, VerifyError> {

@@ -11,7 +11,7 @@ use std::ops::Deref;
 use bytes::Bytes;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{FleetId, Hash, Public, Role, Secret, TrackName};
+use crate::{FleetId, Hash, Public, Role, Secret, SigningKey, TrackName};
 
 const LABEL: &[u8] = b"driftnet statement 1";
 pub(crate) const PREFIX_SIZE: usize = LABEL.len() + size_of::<FleetId>();
@@ -74,6 +74,7 @@ pub(crate) mod kind {
     pub const SCOPED_STAGE: u8 = 42;
     pub const TRACK_ROLLBACK: u8 = 43;
     pub const TRACK_REPORT: u8 = 44;
+    pub const WARRANT: u8 = 50;
 }
 
 pub(crate) trait Statement: Serialize + DeserializeOwned {
@@ -86,8 +87,13 @@ pub(crate) trait Statement: Serialize + DeserializeOwned {
 pub(crate) trait Tracked: Statement + Clone {
     const TRACK_KIND: u8;
 
-    fn sign_on(self, track: TrackName, key: &Secret<Self::Signer>, fleet: FleetId) -> Bytes {
-        if track.is_default() { sign(&self, key, fleet) } else { sign(&(track, self), key, fleet) }
+    fn sign_on<K: SigningKey<Self::Signer>>(
+        self,
+        track: TrackName,
+        key: &K,
+        fleet: FleetId,
+    ) -> Result<Bytes, K::Error> {
+        if track.is_default() { sign_with(&self, key, fleet) } else { sign_with(&(track, self), key, fleet) }
     }
 
     /// Reads a statement of either kind without believing it.
@@ -115,9 +121,17 @@ impl<T: Tracked> Statement for (TrackName, T) {
 }
 
 pub(crate) fn sign<T: Statement>(statement: &T, key: &Secret<T::Signer>, fleet: FleetId) -> Bytes {
+    sign_with(statement, key, fleet).expect("a secret always signs")
+}
+
+pub(crate) fn sign_with<T: Statement, K: SigningKey<T::Signer>>(
+    statement: &T,
+    key: &K,
+    fleet: FleetId,
+) -> Result<Bytes, K::Error> {
     let mut bytes = encode(statement);
-    bytes.extend(key.sign(&name(&bytes, fleet).0));
-    bytes.into()
+    bytes.extend(key.sign_name(name(&bytes, fleet))?);
+    Ok(bytes.into())
 }
 
 /// In bytes, once it is signed.

@@ -4,7 +4,7 @@ use driftnet_verdict::{self as verdict, Clock, Metric, Plan};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BitSet, BoatId, Epoch, FleetId, Hash, Public, Record, ReleaseId, Score, Secret, Selection, TrackName,
+    BitSet, BoatId, Epoch, FleetId, Hash, Public, Record, ReleaseId, Score, Selection, SigningKey, TrackName,
     Trust, Verified, VerifyError, Version, role,
     signed::{self, Statement, kind},
 };
@@ -103,15 +103,20 @@ impl Stage {
     }
 
     /// Signing goes back through `verify`, so nothing can be signed that the boats would refuse.
-    pub fn sign(&self, key: &Secret<role::Rollout>, trust: &Trust) -> Result<Verified<Record>, VerifyError> {
-        trust.verify(match self.is_scoped() {
-            true => signed::sign(
+    pub fn sign<K: SigningKey<role::Rollout>>(
+        &self,
+        key: &K,
+        trust: &Trust,
+    ) -> Result<Verified<Record>, K::Error> {
+        let bytes = match self.is_scoped() {
+            true => signed::sign_with(
                 &ScopedStage(self.track, self.audience.clone(), self.clone()),
                 key,
                 trust.fleet(),
             ),
-            false => signed::sign(self, key, trust.fleet()),
-        })
+            false => signed::sign_with(self, key, trust.fleet()),
+        };
+        Ok(trust.verify(bytes?)?)
     }
 
     fn is_scoped(&self) -> bool {

@@ -10,7 +10,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Amendment, BoatId, Change, Content, Declared, FrameKey, Generation, Hash, Keys, Manifest, Model, Public,
-    Record, RecordId, Release, ReleaseId, Rotation, Secret, TrackName, Verified, VerifyError, Version, role,
+    Record, RecordId, Release, ReleaseId, Rotation, Secret, SigningKey, TrackName, Verified, VerifyError,
+    Version, role,
     signed::{self, Statement, kind},
 };
 
@@ -50,8 +51,8 @@ impl Charter {
         FleetId(Hash::of(self.root.as_bytes()))
     }
 
-    pub fn sign(&self, root: &Secret<role::Root>) -> Result<Trust, VerifyError> {
-        Trust::from_bytes(signed::sign(self, root, self.fleet()))
+    pub fn sign<K: SigningKey<role::Root>>(&self, root: &K) -> Result<Trust, K::Error> {
+        Ok(Trust::from_bytes(signed::sign_with(self, root, self.fleet())?)?)
     }
 }
 
@@ -135,6 +136,16 @@ impl Trust {
     /// The keys in force.
     pub fn keys(&self) -> Keys {
         self.keys_of(self.epoch()).expect("every epoch so far has keys")
+    }
+
+    /// The root, release and rollout keys of every epoch and track, in force or retired.
+    pub fn every_key(&self) -> Vec<[u8; 32]> {
+        let of_epoch = |epoch| {
+            let Keys { root, rollout, .. } = self.keys_of(epoch).expect("every epoch so far has keys");
+            let of_tracks = self.tracks().into_iter().flat_map(move |track| self.release_keys(track, epoch));
+            of_tracks.map(|key| *key.as_bytes()).chain([*root.as_bytes(), *rollout.as_bytes()])
+        };
+        (Epoch::FIRST.0..=self.epoch().0).map(Epoch).flat_map(of_epoch).collect()
     }
 
     pub fn is_revoked(&self, boat: BoatId) -> bool {

@@ -5,7 +5,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BoatId, Change, FleetId, Hash, Public, Secret, Symbol, Trust, VerifyError, role,
+    BoatId, Change, FleetId, Hash, Public, Secret, SigningKey, Symbol, Trust, VerifyError, role,
     signed::{self, Statement, kind},
 };
 
@@ -48,6 +48,10 @@ impl Statement for Licence {
 impl Licence {
     pub fn sign(&self, root: &Secret<role::Root>, trust: &Trust) -> Bytes {
         signed::sign(self, root, trust.fleet())
+    }
+
+    pub fn sign_with<K: SigningKey<role::Root>>(&self, root: &K, trust: &Trust) -> Result<Bytes, K::Error> {
+        signed::sign_with(self, root, trust.fleet())
     }
 
     /// A rotation cannot reach the licences at sea, so a retired root's will do for a key that the amendments name.

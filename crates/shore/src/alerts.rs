@@ -38,6 +38,10 @@ pub enum Alert {
     UnrecordedRollback(Version),
     /// One of several shores is out of reach, or cannot do its work.
     Shore { name: String, trouble: Trouble },
+    /// The rollout key is kept outside shore, and its signer keeps failing, for this reason.
+    SignerFails(String),
+    /// This version is sick, and shore has failed to sign its rollback. Shore goes on trying.
+    CannotRecall(Version),
 }
 
 impl Alert {
@@ -46,7 +50,14 @@ impl Alert {
         use Alert::*;
         matches!(
             self,
-            Recalled(_) | Twins(_) | StageVoided(_) | BytesLost(_) | OlderInDoubt(_) | Stuck(_) | HearsNoBoat
+            Recalled(_)
+                | Twins(_)
+                | StageVoided(_)
+                | BytesLost(_)
+                | OlderInDoubt(_)
+                | Stuck(_)
+                | HearsNoBoat
+                | CannotRecall(_)
         )
     }
 }
@@ -61,7 +72,9 @@ impl Shore {
             has_twin(ledger, live).then_some(Alert::Twins(live.version)),
             self.voided_stage(),
             self.hears_no_boat(now).then_some(Alert::HearsNoBoat),
-            self.credentials.key(ledger).err().map(|_| Alert::NoRolloutKey),
+            self.lacks_rollout_key().then_some(Alert::NoRolloutKey),
+            self.signer_failure().map(|why| Alert::SignerFails(why.into())),
+            self.failed_recall().map(Alert::CannotRecall),
             self.node.cannot_save().map(|_| Alert::CannotSave),
             self.state.track(self.track).steering.stuck().map(Alert::Stuck),
             self.second_shore.is_running().then_some(Alert::SecondShore { standing_by }),

@@ -36,8 +36,8 @@ impl Shore {
     }
 
     pub(crate) fn roll_back(&mut self, ticket: Ticket, version: Version, by: Author) -> Result<(), Refusal> {
-        let ledger = self.node.ledger_of(self.track);
-        let record = signing::rollback(self.credentials.key(ledger)?, ledger, version)?;
+        let rollback = signing::rollback(self.node.ledger_of(self.track), version)?;
+        let record = self.sign(|key, trust| rollback.sign(key, trust))?;
         self.issue(record, by, ticket);
         Ok(())
     }

@@ -20,7 +20,7 @@ pub enum Event {
     },
     /// The audit log has a new entry.
     Audit { entry: Box<Entry> },
-    /// Shore could not sign a recall, and needs the operator.
+    /// The rollout key's signer has failed to sign something.
     CannotSign { reason: String },
     #[serde(untagged)]
     Node(node::Event),

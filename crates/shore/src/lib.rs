@@ -5,7 +5,7 @@
 //!
 //! - `shore`, `station`, `event`: the wrapping, and shore's own events.
 //! - `tracks`: how shore attends to each track in turn.
-//! - `signing`: what may be signed.
+//! - `signing`, `outside_key`: what may be signed, and how a key that is kept elsewhere signs it.
 //! - `report_table`, `boots`, `missing_lists`: what the boats have reported, and telling them so.
 //! - `rollout`: drawing stages, judging them, and the steps that follow from a verdict.
 //! - `delivery`: how far the newest release has come, and when it will have arrived.
@@ -27,6 +27,7 @@ mod event;
 mod log;
 mod missing_lists;
 mod orders;
+mod outside_key;
 mod questions;
 mod recovery;
 mod report_table;
@@ -47,6 +48,7 @@ pub use self::{
     event::Event,
     log::{AuditAction, Author, Basis, Ending, Entry, Heading, PastGroup, PastVerdict},
     orders::{Order, Refusal, Shown},
+    outside_key::SigningRequest,
     recovery::notes_of_restore,
     report_table::{Heard, LATELY},
     rollout::{

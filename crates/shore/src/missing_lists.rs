@@ -27,7 +27,7 @@ const USED_UP: u32 = u32::MAX / 2;
 pub(crate) struct MissingLists {
     /// What the lists that were signed since the start have said, under the stamp of the last.
     last: Option<MissingList>,
-    /// The key that signed it.
+    /// The rollout key that was then in force.
     key: Option<Public<role::Rollout>>,
     called_at: Time,
     repeat: Duration,
@@ -71,7 +71,7 @@ impl Shore {
         }
         let clock = read.saturating_add((self.now - *read_at).as_secs() as u32);
         if self.now - self.missing_lists.called_at >= REMIND_EVERY
-            && let (Ok(key), Some(latest)) = (self.credentials.key(ledger), latest)
+            && let (Some(key), Some(latest)) = (self.list_key(), latest)
         {
             let stamp = Stamp { number: at_sea.number.saturating_add(1), ..latest.stamp };
             let list = MissingList { stamp, clock, signer: self.second_shore.signer(), ..latest.clone() };
@@ -83,7 +83,8 @@ impl Shore {
     /// Signs a missing-report list if one is due, or without the rollout key a question.
     pub(crate) fn call_missing_list(&mut self) {
         let (ledger, (_, at_sea)) = (self.node.ledger(), self.node.latest_list());
-        let Ok(key) = self.credentials.key(ledger) else { return self.ask_which_starts_run() };
+        let Some(key) = self.list_key() else { return self.ask_which_starts_run() };
+        let rollout_key = ledger.trust().keys().rollout;
         let mut judgings = self.other_tracks.values().map(|track| &track.judging).chain([&self.judging]);
         let (clock, is_wanted) = (self.verdict_clock().0, judgings.any(|it| it.wanted().next().is_some()));
         let lists = &self.missing_lists;
@@ -116,7 +117,7 @@ impl Shore {
         let own = Some(lists.stamp().number).filter(|&number| number < USED_UP).unwrap_or(0);
         let number = at_sea.number.max(own).saturating_add(1);
         // Nor one that names a list which a thief of the last key made up, with any number.
-        let is_new_key = lists.key.replace(key.public()).is_some_and(|last| last != key.public());
+        let is_new_key = lists.key.replace(rollout_key).is_some_and(|last| last != rollout_key);
         if is_new_key || number < lists.stamp().number {
             self.reports.set_boot(self.node.rng().u32(1..));
         }

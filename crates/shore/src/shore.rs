@@ -15,6 +15,7 @@ use crate::{
     log::{LocalLog, Revision, Volumes},
     missing_lists::MissingLists,
     orders::Desk,
+    outside_key::OutsideKey,
     questions::Questions,
     recovery::Recovery,
     rollout::Judging,
@@ -46,6 +47,7 @@ pub struct Shore {
     pub(crate) backhaul: Backhaul,
     pub(crate) cluster: Option<Cluster>,
     pub(crate) desk: Desk,
+    pub(crate) outside_key: Option<OutsideKey>,
     pub(crate) recovery: Recovery,
     pub(crate) troubles: Troubles,
     pub(crate) tracker: Option<Tracker>,
@@ -109,6 +111,7 @@ impl Shore {
             backhaul: Backhaul::default(),
             cluster,
             desk: Desk::default(),
+            outside_key: None,
             recovery,
             troubles: Troubles::default(),
             tracker: None,
@@ -173,6 +176,7 @@ impl Shore {
             }
             Notice::Reviewed { has_neighbours, in_doubt } => {
                 self.recovery.review(self.now, has_neighbours, in_doubt);
+                self.review_signer();
                 self.review_peers();
                 self.review();
             }

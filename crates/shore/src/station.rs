@@ -3,10 +3,13 @@
 use std::ops::{Deref, DerefMut};
 
 use driftnet_node::{BundlePart, Node, Output, Settings, Ticket, Time};
-use driftnet_release::TrackName;
+use driftnet_release::{Signature, TrackName};
 use driftnet_store::Contents;
 
-use crate::{Credentials, Event, FleetView, Order, Refusal, Shore, backhaul, boat::Boat, shore::WallClock};
+use crate::{
+    Credentials, Event, FleetView, Order, Refusal, Shore, SigningRequest, backhaul, boat::Boat,
+    shore::WallClock,
+};
 
 /// Drive it as [`Node`] describes. Calls go straight to the node, through `Deref`. Shore acts on what came of one
 /// when the outputs are [polled](Self::poll_output), or before the next call.
@@ -79,6 +82,23 @@ impl Station {
         match self {
             Self::Boat(boat) => boat.backhaul.as_mut()?.poll_output(),
             Self::Shore(shore) => shore.poll_backhaul(),
+        }
+    }
+
+    /// The driver of a shore with an outside key empties this whenever [`poll_output`](Self::poll_output) is empty, and
+    /// answers each request once.
+    pub fn poll_signing_request(&mut self) -> Option<SigningRequest> {
+        if let Self::Shore(shore) = self { shore.poll_signing_request() } else { None }
+    }
+
+    pub fn handle_signature(
+        &mut self,
+        now: Time,
+        request: SigningRequest,
+        answer: Result<Signature, String>,
+    ) {
+        if let Self::Shore(shore) = self {
+            shore.handle_signature(now, request, answer);
         }
     }
 

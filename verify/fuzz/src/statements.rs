@@ -26,6 +26,7 @@ pub fn run(input: &[u8]) {
     let _ = Report::verify_licensed(&statement, &LICENCE, ledger.trust());
     let _ = Report::verify_licensed(&REPORT, &statement, ledger.trust());
     let _ = MissingList::verify(&statement, ledger.trust());
+    let _ = MissingList::verify(&[&statement[..], input].concat(), ledger.trust());
     let _ = Question::verify(&statement, ledger.trust());
     let _ = Licence::verify(&statement, ledger.trust());
     let Ok(record) = ledger.trust().verify(statement) else { return };
@@ -50,7 +51,7 @@ pub fn run(input: &[u8]) {
 pub(crate) fn signed(statement: &[u8]) -> Bytes {
     let seed = match statement.first() {
         Some(3 | 41) => 2,
-        Some(4 | 5 | 24 | 20 | 22 | 42 | 43) => 3,
+        Some(4 | 5 | 24 | 20 | 22 | 42 | 43 | 50) => 3,
         Some(19 | 25 | 44) => 101,
         Some(23) => 100,
         _ => 1,

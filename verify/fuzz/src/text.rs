@@ -10,6 +10,8 @@ use crate::FLEET;
 pub fn run(input: &[u8]) {
     let text = String::from_utf8_lossy(input);
     let _ = (Secret::<role::Root>::from_text(&text), FrameKey::from_text(&text));
+    let _ = (driftnet_signer::read_public_key(input), driftnet_signer::read_signature(input));
+    let _ = driftnet::Key::<role::Root>::from_text(&text, ".".as_ref());
     let folder = tempfile::tempdir().unwrap();
     let [file, ..] = ["driftnet.toml", "boat.toml", "hold"].map(|name| {
         fs::write(folder.path().join(name), input).unwrap();
@@ -28,7 +30,10 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
     let hold = serde_json::json!({ "boot": boot, "until": Duration::MAX }).to_string();
     let nameplate = "number = 1\nname = 'auk'".into();
-    [FLEET.root.to_text(), FrameKey([0; 32]).to_text(), config.into(), hold, nameplate]
+    let public = hex::encode(FLEET.root.public().as_bytes());
+    let outside = format!("public = '{public}'\nsigner = 'pkcs11:token=a%20b;id=%01?pin-source=pin'\nlimit = '5s'");
+    let json = serde_json::json!({ "crv": "Ed25519", "x": public }).to_string();
+    [outside, json, FLEET.root.to_text(), FrameKey([0; 32]).to_text(), config.into(), hold, nameplate]
         .map(String::into_bytes)
         .into()
 }

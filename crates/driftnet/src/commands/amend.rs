@@ -11,12 +11,13 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use clap::{Args, ValueEnum};
 use driftnet_node::{Ledger, Withdrawal};
-use driftnet_release::{BoatId, Change, Public, Role, Roster, Subject, TrackName, Version, role};
+use driftnet_release::{BoatId, Change, Public, Role, Roster, SigningKey, Subject, TrackName, Version, role};
 use serde_json::json;
 
 use super::{Format, carry, fleet::Fleet, list, shores::Shores};
 use crate::{
     identity::{self, Nameplate, random_seed},
+    keys::{self, NewKeys, UsedKeys},
     status::words,
 };
 
@@ -45,6 +46,8 @@ pub struct Rotate {
     /// Go ahead even if the records may lack old releases, as a boat's do. Those are withdrawn from the whole fleet
     #[arg(long)]
     withdraw_forgotten: bool,
+    #[command(flatten)]
+    outside: NewKeys,
 }
 
 fn withdrawal(text: &str) -> Result<(Option<TrackName>, Withdrawal)> {
@@ -95,13 +98,15 @@ impl Rotate {
                 Change::roll_call(&fleet.roster()?.amended(fleet.trust()), fleet.shore_key()?.public());
             fleet.sign(roll_call, &root)?;
         }
+        let used = &mut UsedKeys::of(fleet.trust());
         let made = [
-            self.replace(Key::Root, &mut rotation.keys.root)?,
+            self.replace(Key::Root, &mut rotation.keys.root, used)?,
             self.replace(
                 Key::Release,
                 track_key.as_mut().map_or(&mut rotation.keys.release, |(_, key)| key),
+                used,
             )?,
-            self.replace(Key::Rollout, &mut rotation.keys.rollout)?,
+            self.replace(Key::Rollout, &mut rotation.keys.rollout, used)?,
         ];
         let made: BTreeMap<_, _> = made.into_iter().flatten().collect();
         fleet.sign(Change::Rotate(rotation), &root)?;
@@ -152,11 +157,23 @@ impl Rotate {
     }
 
     /// Returns the role and file of the new key, if one was asked for.
-    fn replace<R: Role>(&self, which: Key, key: &mut Public<R>) -> Result<Option<(&'static str, String)>> {
+    fn replace<R: Role>(
+        &self,
+        which: Key,
+        key: &mut Public<R>,
+        used: &mut UsedKeys,
+    ) -> Result<Option<(&'static str, String)>> {
+        let choice = self.outside.of::<R>();
         if !self.keys.contains(&which) {
+            ensure!(
+                !choice.is_outside(),
+                "to take on that {0} key, name `{0}` among the keys to replace",
+                R::NAME
+            );
             return Ok(None);
         }
-        let (new, path) = identity::new_key(&self.fleet)?;
+        let new = choice.key(&self.fleet, used)?;
+        let path = identity::add_key(&self.fleet, &new)?;
         *key = new.public();
         Ok(Some((R::NAME, path.display().to_string())))
     }
@@ -187,7 +204,9 @@ impl Revoke {
         let shore = if shore_named.is_empty() {
             fleet.shore_key()?.public()
         } else {
-            identity::new_key::<role::Boat>(&fleet.folder)?.0.public()
+            let key = keys::Key::<role::Boat>::random();
+            identity::add_key(&fleet.folder, &key)?;
+            key.public()
         };
 
         let remaining = roster.boats.len() - boats.len();

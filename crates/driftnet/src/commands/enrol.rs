@@ -12,6 +12,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use bytes::Bytes;
 use clap::Args;
 use driftnet_release::{BoatId, Change, Envelopes, Label, Licence, Member, Roster, Secret, role};
 use serde_json::json;
@@ -26,6 +27,7 @@ use crate::{
     Unfinished, anchor, config,
     files::{self, DraftFolder},
     identity::{self, Nameplate, random_seed},
+    keys::Key,
     warn,
 };
 
@@ -119,7 +121,9 @@ impl Enrol {
             announce(fleet, boats, &root).with_context(again)?;
         } else {
             has_labels.then(|| fleet.save()).transpose().with_context(again)?;
-            let roster = Roster { boats: [roster.boats.clone(), boats].concat() }.sign(&root, fleet.trust());
+            let roster = Roster { boats: [roster.boats.clone(), boats].concat() }
+                .sign_with(&root, fleet.trust())
+                .with_context(again)?;
             files::replace(&identity::roster_path(&fleet.folder), &roster).with_context(again)?;
         }
         folders.into_iter().try_for_each(DraftFolder::finish).with_context(again)
@@ -183,9 +187,10 @@ impl Enrol {
     fn draft_folders(
         &self,
         fleet: &Fleet,
-        root: &Secret<role::Root>,
+        root: &Key<role::Root>,
         recruits: &[Recruit],
     ) -> Result<Vec<DraftFolder>> {
+        let licences = sign_licences(fleet, root, recruits)?;
         let progress = bar("Enrolling", recruits.len() as u64);
         let draft = |Recruit { plate, key }: &Recruit| {
             fleet.draft_station(
@@ -193,7 +198,7 @@ impl Enrol {
                 DraftFolder::findable(&self.out.join(&plate.name))?,
                 self.fleet.link,
                 |folder| {
-                    identity::write_station_key(folder, plate.number, key, root, fleet.trust())?;
+                    identity::write_station_key(folder, key, &licences[&plate.number])?;
                     anchor::write(folder, fleet.trust(), fleet.ledgers.amendments())?;
                     progress.inc(1);
                     plate.write(folder)
@@ -210,7 +215,22 @@ impl Enrol {
     }
 }
 
-fn announce(fleet: &mut Fleet, boats: Vec<Member>, root: &Secret<role::Root>) -> Result<()> {
+/// One after another, so that a signer which fails is asked only once.
+fn sign_licences(
+    fleet: &Fleet,
+    root: &Key<role::Root>,
+    recruits: &[Recruit],
+) -> Result<BTreeMap<BoatId, Bytes>> {
+    let sign = |Recruit { plate, key }: &Recruit| {
+        Ok((
+            plate.number,
+            Licence { station: plate.number, key: key.public() }.sign_with(root, fleet.trust())?,
+        ))
+    };
+    bar("Signing", recruits.len() as u64).wrap_iter(recruits.iter()).map(sign).collect()
+}
+
+fn announce(fleet: &mut Fleet, boats: Vec<Member>, root: &Key<role::Root>) -> Result<()> {
     let in_use = fleet.trust().frame_key(BoatId::SHORE, &fleet.shore_key()?);
     let stations = boats.iter().map(|boat| (boat.id, boat.key));
     let frame_key = in_use.map(|(_, key)| Envelopes::seal(&key, random_seed(), stations));

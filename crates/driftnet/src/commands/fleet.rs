@@ -8,14 +8,15 @@ use std::{
     io::ErrorKind,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
+    sync::OnceLock,
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use driftnet_node::Ledgers;
 use driftnet_release::{
-    BoatId, Change, Charter, FrameKey, Index, ModelSource, Record, Release, Roster, Secret, Subject,
-    TrackName, Trust, Verified, role,
+    BoatId, Change, Charter, FrameKey, Index, Licence, ModelSource, Record, Release, Roster, Secret,
+    SigningKey, Subject, TrackName, Trust, Verified, role,
 };
 use driftnet_store::{Done, Job, RealDisk, Store};
 use serde_json::json;
@@ -26,6 +27,7 @@ use crate::{
     data::Data,
     files::{self, DraftFolder},
     identity::{self, Nameplate, random_seed},
+    keys::{Key, NewKeys, UsedKeys},
     lock::Lock,
     warn,
 };
@@ -51,6 +53,8 @@ pub struct NewFleet {
     /// Do not ask about a model that looks broken
     #[arg(long)]
     yes: bool,
+    #[command(flatten)]
+    keys: NewKeys,
 }
 
 impl NewFleet {
@@ -58,9 +62,10 @@ impl NewFleet {
         let model = NewModel::open(&self.model)?;
         model.inspect(!self.yes)?;
         let factory = busy("Reading the model", || Index::in_parallel(&model.files))?.model();
-        let [root, release, rollout, frame] = [(); 4].map(|()| random_seed());
-        let (root, release, rollout) =
-            (Secret::from_seed(root), Secret::from_seed(release), Secret::from_seed(rollout));
+        let (folder, used) = (DraftFolder::new(&self.fleet)?, &mut UsedKeys::default());
+        let root = self.keys.of::<role::Root>().key(folder.path(), used)?;
+        let release = self.keys.of::<role::Release>().key(folder.path(), used)?;
+        let rollout = self.keys.of::<role::Rollout>().key(folder.path(), used)?;
         let charter = Charter {
             root: root.public(),
             release: release.public(),
@@ -70,16 +75,15 @@ impl NewFleet {
         };
         let trust = charter.sign(&root)?;
 
-        let folder = DraftFolder::new(&self.fleet)?;
         let disk = RealDisk::new(folder.path().join(FACTORY));
         busy("Copying the model", || Store::provision(&disk, &trust, &model.files))?;
         model.ensure_unchanged(factory)?;
         identity::write_key(folder.path(), &root)?;
         identity::write_key(folder.path(), &release)?;
         identity::write_key(folder.path(), &rollout)?;
-        identity::write_key(folder.path(), &Secret::<role::Boat>::from_seed(random_seed()))?;
-        identity::write_frame_key(folder.path(), &FrameKey(frame))?;
-        files::replace(&identity::roster_path(folder.path()), &Roster::default().sign(&root, &trust))?;
+        identity::write_key(folder.path(), &Key::<role::Boat>::random())?;
+        identity::write_frame_key(folder.path(), &FrameKey(random_seed()))?;
+        files::replace(&identity::roster_path(folder.path()), &Roster::default().sign_with(&root, &trust)?)?;
         folder.finish()?;
         format.tell(
             json!({ "fleet": self.fleet.to_string_lossy() }),
@@ -118,16 +122,13 @@ impl NewShore {
         // Such a shore learns the past from the shared log.
         let joins = plate.number != BoatId::SHORE || has_shore && shores.are_several();
 
+        let own_key = fleet.shore_key()?;
+        let licence = Licence { station: plate.number, key: own_key.public() }
+            .sign_with(&fleet.root_key()?, fleet.trust())?;
         fleet.mend_factory()?;
         let station = fleet.draft_station(plate.number, draft, self.fleet.link, |folder| {
             identity::write_key(folder, &key)?;
-            identity::write_station_key(
-                folder,
-                plate.number,
-                &fleet.shore_key()?,
-                &fleet.root_key()?,
-                fleet.trust(),
-            )?;
+            identity::write_station_key(folder, &own_key, &licence)?;
             joins.then(|| plate.write(folder)).transpose()?;
             files::replace(&identity::roster_path(folder), &roster)
         })?;
@@ -141,6 +142,9 @@ impl NewShore {
             "Made the shore station for {boats} boats. Set its radio in {}, then run `driftnet shore` there.",
             self.out.join(config::FILE_NAME).display()
         );
+        if key.lacks_signer() {
+            text += "\nIts identity/rollout.key has only the public key, so first name the signer there: see docs/keys.md.";
+        }
         if joins {
             text +=
                 "\nIt is one of several, so it first needs `driftnet certify`, and [backhaul] in its config.";
@@ -174,6 +178,8 @@ pub struct Fleet {
     pub ledgers: Ledgers,
     frame_key: FrameKey,
     factory: Data,
+    /// Kept once it is read, so that a token's PIN is asked for once.
+    root_key: OnceLock<Key<role::Root>>,
 }
 
 impl Fleet {
@@ -185,7 +191,7 @@ impl Fleet {
         let ledgers = read_amendments(&folder, &factory.contents.trust).with_context(|| {
             format!("cannot use {}; put the newest copy of it back", folder.join(AMENDMENTS).display())
         })?;
-        Ok(Self { folder, ledgers, frame_key, factory })
+        Ok(Self { folder, ledgers, frame_key, factory, root_key: OnceLock::new() })
     }
 
     pub fn trust(&self) -> &Trust {
@@ -196,8 +202,12 @@ impl Fleet {
         identity::read_roster(&self.folder, self.trust())
     }
 
-    pub fn root_key(&self) -> Result<Secret<role::Root>> {
-        identity::find_key(&self.folder, &self.trust().keys().root)
+    pub fn root_key(&self) -> Result<Key<role::Root>> {
+        let wanted = self.trust().keys().root;
+        if let Some(key) = self.root_key.get().filter(|key| key.public() == wanted) {
+            return Ok(key.clone());
+        }
+        identity::find_key(&self.folder, &wanted).inspect(|key| _ = self.root_key.set(key.clone()))
     }
 
     /// The shore station's own. Through it, this folder opens each new frame key as any station does.
@@ -206,27 +216,28 @@ impl Fleet {
             Change::Revoke { shore, .. } => Some(shore),
             _ => None,
         });
-        named.map_or_else(
-            || identity::read_station_key(&self.folder),
-            |key| identity::find_key(&self.folder, key),
-        )
+        match named.map(|key| identity::find_key(&self.folder, key)).transpose()? {
+            None => identity::read_station_key(&self.folder),
+            Some(Key::Secret(key)) => Ok(*key),
+            Some(Key::Outside(_)) => bail!("a station's own key must be a secret in a file"),
+        }
     }
 
     /// Signs the change, and leaves it for [`save`](Self::save).
-    pub fn sign(&mut self, change: Change, root: &Secret<role::Root>) -> Result<()> {
-        let parts = change.sign_in_parts(root, self.trust()).context("boats would refuse this amendment")?;
+    pub fn sign(&mut self, change: Change, root: &Key<role::Root>) -> Result<()> {
+        let parts = change.sign_in_parts(root, self.trust()).context("the fleet was not amended")?;
         parts.into_iter().for_each(|part| _ = self.ledgers.insert(part));
         Ok(())
     }
 
     /// The same for a declaration.
     pub fn declare(&mut self, subject: Subject) -> Result<Verified<Record>> {
-        let record = subject.sign(&self.root_key()?, self.trust()).context("boats would refuse this")?;
+        let record = subject.sign(&self.root_key()?, self.trust()).context("the fleet was not amended")?;
         self.ledgers.insert(record.clone());
         Ok(record)
     }
 
-    pub fn amend(&mut self, change: Change, root: &Secret<role::Root>) -> Result<()> {
+    pub fn amend(&mut self, change: Change, root: &Key<role::Root>) -> Result<()> {
         self.sign(change, root)?;
         self.save()
     }

@@ -122,6 +122,9 @@ enum Command {
     /// Run one of the detector's commands. Only the daemon calls this
     #[command(hide = true)]
     Supervise(Supervise),
+    /// Use a key on a PKCS#11 token. Only this program calls this
+    #[command(hide = true)]
+    Pkcs11,
 }
 
 impl Command {
@@ -153,6 +156,7 @@ impl Cli {
         let is_limited = command.is_for_all_of().is_some_and(|station| station.track.is_some());
         ensure!(!is_limited, "this command is always about every track; leave out --track");
         if let Some(station) = command.opens() {
+            crate::keys::never_ask_for_pins();
             owner::become_owner(&station.config, matches!(command, Command::Boat(_) | Command::Shore(_)))?;
         }
         let result = match command {
@@ -183,6 +187,7 @@ impl Cli {
             Command::Doctor(command) => command.run(format),
             Command::Completions { shell } => complete(shell),
             Command::Supervise(command) => command.run(),
+            Command::Pkcs11 => crate::keys::serve_token(),
             Command::Guard(station) => guard::run(&station.config()?, format),
             Command::Recover(station) => station::recover(&station, format),
         };

@@ -9,7 +9,8 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use driftnet_node::transfer::USUAL_HOPS;
 use driftnet_release::{
-    BitSet, Founding, Index, MAX_TRACKS, MemoryModel, Release, Selection, Subject, TrackName, role,
+    BitSet, Founding, Index, MAX_TRACKS, MemoryModel, Release, Selection, SigningKey, Subject, TrackName,
+    role,
 };
 use serde_json::json;
 
@@ -21,6 +22,7 @@ use crate::{
     BundleWriter,
     config::{self, Config},
     files, identity,
+    keys::{NewReleaseKey, UsedKeys},
 };
 
 #[derive(Args)]
@@ -44,6 +46,8 @@ pub struct NewTrack {
     /// Do not ask about a model that looks broken
     #[arg(long)]
     yes: bool,
+    #[command(flatten)]
+    outside: NewReleaseKey,
 }
 
 impl NewTrack {
@@ -51,6 +55,9 @@ impl NewTrack {
         let (track, boats, mut fleet) = (self.name, Selection::from(self.boats), Fleet::open(&self.fleet)?);
         check_room(&fleet, track)?;
         check_labels(&mut fleet, &boats)?;
+        let choice = self.outside.choice();
+        let new_key = || choice.key::<role::Release>(&fleet.folder, &mut UsedKeys::of(fleet.trust()));
+        let own_key = (self.own_key || choice.is_outside()).then(new_key).transpose()?;
         let model = NewModel::open(&self.model)?;
         model.inspect(!self.yes)?;
         let factory = busy("Reading the model", || Index::in_parallel(&model.files))?.model();
@@ -60,8 +67,9 @@ impl NewTrack {
             "the model changed while it was being read"
         );
 
-        let own_key = self.own_key.then(|| identity::new_key::<role::Release>(&fleet.folder)).transpose()?;
-        let (key, key_file) = own_key.map(|(key, file)| (key.public(), file.display().to_string())).unzip();
+        let key_file = own_key.as_ref().map(|key| identity::add_key(&fleet.folder, key)).transpose()?;
+        let (key, key_file) =
+            (own_key.map(|key| key.public()), key_file.map(|file| file.display().to_string()));
         let delta = packed.as_ref().map(|packed| packed.delta.clone());
         let record = fleet.declare(Subject::Track(Founding { track, boats, key, factory, delta }))?;
         fleet.keep_factory(track, &model.files)?;

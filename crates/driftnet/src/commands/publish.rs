@@ -22,7 +22,7 @@ use super::{
     review::{self, Listing},
     terminal::busy,
 };
-use crate::{BundleWriter, control::Client, forecast::Forecast, identity, warn};
+use crate::{BundleWriter, control::Client, forecast::Forecast, identity, keys::Signer, warn};
 
 #[derive(Args)]
 #[command(group = ArgGroup::new("unsent").args(["out", "dry_run"]))]
@@ -44,8 +44,8 @@ pub struct Publish {
     /// The version to send the differences from [default: the newest that is not rolled back]
     #[arg(long, value_name = "VERSION")]
     base: Option<u32>,
-    /// The fleet's release.key
-    #[arg(long, value_name = "FILE", required_unless_present = "dry_run")]
+    /// The fleet's release.key, or a signer: a pkcs11: URI, or command: and a line for the shell
+    #[arg(long, value_name = "KEY", required_unless_present = "dry_run")]
     key: Option<PathBuf>,
     /// Show the files, the delta's size and how long it would take to deliver, and sign nothing
     #[arg(long)]
@@ -76,8 +76,9 @@ impl Publish {
         let key = self.key.as_ref().filter(|_| !self.dry_run);
         let public = ledger.trust().release_key(config.track);
         let public = public.context("the track's release key is retired; import the fleet's amendments")?;
-        let last = key.map(|path| LastPublished::beside(path, &public, &ledger));
-        let published = PublishedFiles::open(self.key.as_deref(), self.records.is_none().then_some(&station));
+        let key_file = self.key.as_deref().filter(|key| !Signer::is_named_by(key));
+        let last = key.and(key_file).map(|path| LastPublished::beside(path, &public, &ledger));
+        let published = PublishedFiles::open(key_file, self.records.is_none().then_some(&station));
         let key = key.map(|path| identity::read_key(path, &public)).transpose()?;
         let version = Version(self.version);
         let base = ledger.base_for(version, base)?;
@@ -133,9 +134,8 @@ impl Publish {
             delta: Some(packed.delta.clone()),
             description,
         };
-        let record = manifest
-            .sign_for(config.track, &key, ledger.trust())
-            .context("boats would refuse this release")?;
+        let record =
+            manifest.sign_for(config.track, &key, ledger.trust()).context("nothing was published")?;
         let release = record.content.release().expect("a manifest was signed");
         busy("Trying the delta", || packed.try_out(release, base, &base_model))
             .with_context(|| {

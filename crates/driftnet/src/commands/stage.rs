@@ -87,8 +87,8 @@ impl fmt::Display for Staged {
 #[derive(Args)]
 pub struct Rollback {
     version: u32,
-    /// The fleet's rollout.key, to roll back from a boat [default: the shore station's own]
-    #[arg(long, value_name = "FILE")]
+    /// The fleet's rollout.key, or a signer, to roll back from a boat [default: the shore station's own]
+    #[arg(long, value_name = "KEY")]
     key: Option<PathBuf>,
     #[command(flatten)]
     station: StationArgs,
@@ -108,11 +108,21 @@ impl Rollback {
             None => identity::find_key(&config.identity, &wanted),
         };
         let key = key.context("a rollback needs the rollout key; name it with --key")?;
-        let mut bundle = BundleWriter::new(Vec::new(), &ledger)?;
-        bundle.record(&shore::rollback(&key, &ledger, Version(self.version))?)?;
-        let reverts = Reverts::foresee(Version(self.version), &ledger, &station);
-        let bundle = bundle.finish()?;
-        self.destination.deliver(bundle.len() as u64, &station, |out| Ok(out.write_all(&bundle)?))?;
+        let rollback = shore::rollback(&ledger, Version(self.version))?;
+        let reverts = Reverts::foresee(rollback.version, &ledger, &station);
+        if key.is_outside() && self.key.is_none() {
+            // Only the daemon may have the signer's credentials, and root must not run a command that shore's user can edit.
+            anyhow::ensure!(
+                self.destination.is_station(),
+                "the rollout key is kept outside, so --out needs --key"
+            );
+            station.order(Order::Abort(rollback.version))?;
+        } else {
+            let mut bundle = BundleWriter::new(Vec::new(), &ledger)?;
+            bundle.record(&rollback.sign(&key, ledger.trust())?)?;
+            let bundle = bundle.finish()?;
+            self.destination.deliver(bundle.len() as u64, &station, |out| Ok(out.write_all(&bundle)?))?;
+        }
         if self.destination.is_station() {
             warn_unless_shared(&station);
         }

@@ -8,7 +8,7 @@ use std::{
 };
 
 use driftnet_node::Position;
-use driftnet_release::{Diagnosis, TrackName};
+use driftnet_release::{Diagnosis, Signature, TrackName};
 use driftnet_store::{Done, Remembered};
 use rustix::{
     event::{EventfdFlags, PollFd, PollFlags, Timespec, eventfd, poll},
@@ -28,6 +28,7 @@ pub enum Input {
     Operator(Call),
     Position(Position),
     Remembered(Box<Remembered>),
+    Signature(driftnet_shore::SigningRequest, Result<Signature, String>),
     /// How much of the time until `stop` had gone before this run began to suspect the detector.
     Suspected(TrackName, Duration),
     Stop,

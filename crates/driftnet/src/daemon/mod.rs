@@ -19,6 +19,7 @@ mod memory;
 mod operator;
 mod position;
 mod server;
+mod signers;
 mod spool;
 mod starting;
 mod station;
@@ -42,7 +43,7 @@ use std::{
 
 use anyhow::{Context, Result};
 use driftnet_node::{Retention, Settings};
-use driftnet_release::{TrackName, Trust, role};
+use driftnet_release::{TrackName, Trust};
 use driftnet_shore::Credentials;
 use driftnet_store::Remembered;
 use signal_hook::{
@@ -56,6 +57,7 @@ use self::{
     addresses::Addresses,
     inbox::{Inbox, Input, Post},
     operator::Operator,
+    signers::Signers,
     station::{Clock, Station},
     tracks::Tracks,
     udp::Udp,
@@ -117,7 +119,9 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
     stop_on_signal(post.clone())?;
     let awaits_second = late.is_some();
     late.map(|late| pass_on(late, post.clone())).transpose()?;
-    let (name, settings, credentials) = settings(config, role, &contents.trust)?;
+    let keys = if role == Role::Shore { identity::read_keys(&config.identity)? } else { Vec::new() };
+    let signers = Signers { keys, post: post.clone() };
+    let (name, settings, credentials) = settings(config, role, &contents.trust, &signers)?;
     let (replicas, charter) = (Replicas::of(config), contents.trust.bytes().clone());
     let (id, probes) =
         (settings.id, Listener::new(ProbeKey::new(&settings.frame_key), settings.id, charter.clone()));
@@ -156,6 +160,7 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
         workers: Workers::start(store, &post)?,
         tracks: Tracks::start(config, role, &name, &tracks, post)?,
         operator: Operator::new(name.clone()),
+        signers,
         probes,
         awaits_second,
         note_second: note.map(|note| note.follow(charter.to_vec())).transpose()?,
@@ -165,13 +170,17 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
 }
 
 /// The station's name, and what its node is told, from the config and the identity folder.
-fn settings(config: &Config, role: Role, trust: &Trust) -> Result<(String, Settings, Option<Credentials>)> {
+fn settings(
+    config: &Config,
+    role: Role,
+    trust: &Trust,
+    signers: &Signers,
+) -> Result<(String, Settings, Option<Credentials>)> {
     let folder = &config.identity;
     let (Nameplate { number, name }, credentials, retention) = match role {
         Role::Boat => (Nameplate::read(folder)?, None, Retention::BOAT),
         Role::Shore => {
-            let keys = identity::read_keys::<role::Rollout>(folder)?;
-            let credentials = Credentials::new(keys, identity::read_roster(folder, trust)?);
+            let credentials = signers.credentials(identity::read_roster(folder, trust)?);
             (
                 Nameplate::of_shore(folder)?,
                 Some(backhaul::with_membership(config, credentials)?),

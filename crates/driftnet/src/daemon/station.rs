@@ -18,6 +18,7 @@ use super::{
     inbox::{Inbox, Input},
     log,
     operator::Operator,
+    signers::Signers,
     tracks::Tracks,
     udp::Udp,
     watchdog::Watchdog,
@@ -38,6 +39,7 @@ pub struct Station {
     pub workers: Workers,
     pub tracks: Tracks,
     pub operator: Operator,
+    pub signers: Signers,
     pub probes: Listener,
     /// What the second place held at the start has yet to come.
     pub awaits_second: bool,
@@ -78,6 +80,9 @@ impl Station {
                     Input::Remembered(late) => {
                         self.awaits_second = false;
                         self.node.handle_remembered(self.clock.now(), *late)
+                    }
+                    Input::Signature(request, answer) => {
+                        self.node.handle_signature(self.clock.now(), request, answer)
                     }
                     Input::Suspected(track, spent) => self.node.resume_suspicion(track, spent),
                     Input::Stop => self.node.end(self.clock.now()),
@@ -159,6 +164,11 @@ impl Station {
         }
         if let Some(backhaul) = &self.backhaul {
             std::iter::from_fn(|| self.node.poll_backhaul()).for_each(|output| backhaul.send(output));
+        }
+        while let Some(request) = self.node.poll_signing_request() {
+            if let Err(why) = self.signers.ask(request) {
+                self.node.handle_signature(self.clock.now(), request, Err(why));
+            }
         }
         self.tracks.follow_stop_deadlines(&self.node);
         self.workers.set_reverting(self.node.is_reverting());

@@ -15,6 +15,7 @@ use std::{fmt, fs, os::unix::fs::PermissionsExt, path::Path, thread, time::Durat
 use anyhow::{Context, Result, ensure};
 use driftnet_node::{Ledger, Ledgers, Radio, Retention};
 use driftnet_release::{Direct, Index, TrackName, role};
+use driftnet_shore::Alert;
 use driftnet_store::ModelFiles;
 use serde::Serialize;
 
@@ -73,6 +74,7 @@ pub fn examine(config_file: &Path, track: Option<TrackName>, with_radio: bool) -
     let ledgers = findings.need("disk", records(&config));
     if let Some(ledgers) = &ledgers {
         findings.check("keys", keys(&config, &plate, ledgers.main()));
+        signer(&config, ledgers.main(), &mut findings);
         let retention = config.disk.retention(if is_boat { Retention::BOAT } else { Retention::SHORE });
         let spares = (!is_boat).then_some(config.second.as_path());
         findings.check(
@@ -167,6 +169,21 @@ fn keys(config: &Config, plate: &Nameplate, ledger: &Ledger) -> Result<String> {
         ensure!(!exposed, "every user can reach {0}; run `chmod o= {0}`", path.display());
     }
     Ok(format!("{} has all that it needs", plate.name))
+}
+
+/// Tries the signer of shore's rollout key, if that key is kept outside. `keys` tells of a key file that is missing.
+fn signer(config: &Config, ledger: &Ledger, findings: &mut Findings) {
+    let key = identity::find_key(&config.identity, &ledger.trust().keys().rollout);
+    let Some(key) = key.ok().filter(|key| key.is_outside()) else { return };
+    let began = std::time::Instant::now();
+    let tried =
+        key.try_out().map(|()| format!("the rollout key signed in {} ms", began.elapsed().as_millis()));
+    findings.check("signer", tried);
+    // The daemon may lack a variable or a device that this command has.
+    let alerts = Client::new(config).status().ok().and_then(|it| it.fleet).map(|fleet| fleet.alerts);
+    for alert in alerts.iter().flatten().filter(|alert| matches!(alert, Alert::SignerFails(_))) {
+        findings.add("signer", Grade::Problem, words::alert(alert));
+    }
 }
 
 fn model(current: &Path, ledger: &Ledger) -> Result<String> {

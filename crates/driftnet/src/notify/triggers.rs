@@ -163,7 +163,12 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
         AuditAction::Alerted(Alert::StageVoided(_)) => Kind::StageVoided,
         AuditAction::Alerted(Alert::BytesLost(_)) => Kind::BytesLost,
         AuditAction::Alerted(
-            Alert::NoRolloutKey | Alert::CannotSave | Alert::Stuck(_) | Alert::HearsNoBoat,
+            Alert::NoRolloutKey
+            | Alert::SignerFails(_)
+            | Alert::CannotRecall(_)
+            | Alert::CannotSave
+            | Alert::Stuck(_)
+            | Alert::HearsNoBoat,
         ) => Kind::CannotGoOn,
         AuditAction::Alerted(Alert::UnrecordedRollback(_)) => Kind::Recalled,
         AuditAction::Alerted(Alert::Shore { .. }) => Kind::ShoreInTrouble,

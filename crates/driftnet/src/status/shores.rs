@@ -32,6 +32,7 @@ pub fn trouble(trouble: Trouble) -> &'static str {
         Trouble::Unreachable => "is out of reach on the backhaul",
         Trouble::NoMajority => "reaches no majority, so it takes only rollbacks",
         Trouble::NoRolloutKey => "lacks the rollout key",
+        Trouble::SignerFails => "gets no signature from the rollout key's signer",
         Trouble::CannotSave => "cannot save in its data folder",
     }
 }

@@ -112,6 +112,10 @@ pub fn alert(alert: &Alert) -> String {
         }
         Alert::OlderInDoubt(_) => "The audit log has the verdict. Roll it back, or move its boats on",
         Alert::NoRolloutKey => "Copy the newest rollout key into shore's identity folder, and restart it",
+        Alert::SignerFails(_) => "See to the signer, which `driftnet doctor` tries. Shore goes on trying",
+        Alert::CannotRecall(_) => {
+            "Shore goes on trying. See to the rollout key, or give `driftnet rollback --key` another way to it"
+        }
         Alert::CannotSave => "See to the disk of its data folder",
         Alert::Stuck(_) => "The audit log says why. Resume it, or begin it again with other picks",
         Alert::HearsNoBoat => "See to shore's radio. If that works, find out whether the boats still run",
@@ -137,6 +141,10 @@ fn trouble(alert: &Alert) -> String {
         Alert::BytesLost(version) => format!("shore lacks some of version {version}, and no boat runs it"),
         Alert::OlderInDoubt(version) => format!("version {version}, which boats still run, may be sick"),
         Alert::NoRolloutKey => "shore lacks the rollout key, so it can neither stage nor recall".into(),
+        Alert::SignerFails(why) => format!("shore can neither stage nor recall: {why}"),
+        Alert::CannotRecall(version) => {
+            format!("version {version} is sick, and shore cannot sign its rollback")
+        }
         Alert::CannotSave => "shore cannot save in its data folder".into(),
         Alert::Stuck(version) => {
             format!("shore has paused the rollout of version {version}, since it cannot go on")

@@ -106,6 +106,8 @@ fn alerts(out: &mut Metrics, alerts: &[Alert]) {
         ("bytes_lost", count(|alert| matches!(alert, Alert::BytesLost(_)))),
         ("older_in_doubt", count(|alert| matches!(alert, Alert::OlderInDoubt(_)))),
         ("no_rollout_key", count(|alert| *alert == Alert::NoRolloutKey)),
+        ("signer_fails", count(|alert| matches!(alert, Alert::SignerFails(_)))),
+        ("cannot_recall", count(|alert| matches!(alert, Alert::CannotRecall(_)))),
         ("cannot_save", count(|alert| *alert == Alert::CannotSave)),
         ("stuck", count(|alert| matches!(alert, Alert::Stuck(_)))),
         ("unrecorded_rollback", count(|alert| matches!(alert, Alert::UnrecordedRollback(_)))),

@@ -24,6 +24,8 @@ const GIVE_UP: Duration = Duration::from_secs(120);
 pub struct Harbour {
     /// First, so that the daemons end before their folder goes.
     pub group: Group,
+    /// Given to every command and daemon.
+    pub environment: BTreeMap<&'static str, String>,
     daemons: BTreeMap<String, Child>,
     stations: Vec<String>,
     number: u16,
@@ -47,6 +49,7 @@ impl Harbour {
         static HARBOURS: AtomicU16 = AtomicU16::new(0);
         Self {
             group: Group::new().unwrap(),
+            environment: BTreeMap::new(),
             daemons: BTreeMap::new(),
             stations: ["shore"].iter().chain(boats).map(|&name| name.into()).collect(),
             number: HARBOURS.fetch_add(1, Ordering::Relaxed),
@@ -188,6 +191,7 @@ impl Harbour {
     pub fn run_with(&self, mut driftnet: Command, line: &str) -> Output {
         driftnet
             .env("DRIFTNET_OPERATOR", OPERATOR)
+            .envs(&self.environment)
             .args(line.split_whitespace())
             .current_dir(&self.root)
             .output()
@@ -206,6 +210,7 @@ impl Harbour {
     pub fn start_with(&mut self, station: &str, mut driftnet: Command) {
         driftnet
             .arg(if station.starts_with("shore") { "shore" } else { "boat" })
+            .envs(&self.environment)
             .current_dir(self.path(station));
         driftnet.stdout(Stdio::null()).stderr(File::create(self.path(station).join("log")).unwrap());
         self.daemons.insert(station.into(), self.group.spawn(&mut driftnet).unwrap());

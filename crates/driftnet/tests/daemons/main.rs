@@ -3,6 +3,7 @@
 mod browser;
 mod faulty_disk;
 mod harbour;
+mod signers;
 
 mod a_backup_is_whole;
 mod a_boat_needs_little_to_start;
@@ -29,6 +30,7 @@ mod detector_takes_part;
 mod doctor_finds_what_is_wrong;
 mod keys_are_never_published;
 mod keys_change_at_sea;
+mod keys_need_not_be_files;
 mod labels_choose_the_boats;
 mod last_words_are_kept;
 mod later_formats_are_ignored;

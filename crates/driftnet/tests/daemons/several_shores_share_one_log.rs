@@ -56,9 +56,14 @@ fn at(station: &str, line: &str) -> String {
 
 impl Coast {
     fn running() -> Self {
+        Self::with_keys(|_| String::new())
+    }
+
+    /// `keys` gives further options for `new-fleet`.
+    fn with_keys(keys: impl FnOnce(&Harbour) -> String) -> Self {
         let mut harbour = Harbour::empty(&["auk", "shore-west"]);
         harbour.write_model(1);
-        harbour.ok("new-fleet fleet --model model1");
+        harbour.ok(&format!("new-fleet fleet --model model1 {}", keys(&harbour)));
         harbour.ok("enrol --fleet fleet --out . auk");
         harbour.configure("auk", "");
         SHORES.iter().for_each(|shore| make_shore(&harbour, shore));
@@ -362,4 +367,27 @@ fn a_release_whose_only_copy_went_with_its_shore_is_not_the_next_ones_base() {
     assert!(warnings.contains("so the base is version 2"), "{warnings}");
     harbour.ok(&at("shore-west", "stage 4 --percent 100"));
     harbour.wait_running("auk", 4);
+}
+
+#[test]
+fn a_leader_whose_signer_fails_leaves_the_rollout_to_the_other_shore() {
+    let coast = Coast::with_keys(|it| {
+        format!("--rollout-public kms.pub --rollout-signer {}", it.make_signing_command("kms"))
+    });
+    let harbour = &coast.harbour;
+    harbour.set_fault("kms", "sleep 15");
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+
+    harbour.publish(3);
+    let leads = |shore| coast.fleet(shore)["shores"][0]["leads"] == true;
+    harbour.wait_until("a shore leads", || SHORES.into_iter().any(leads));
+    let [leader, other] = if leads("shore") { SHORES } else { ["shore-west", "shore"] };
+    harbour.set_fault("kms", &format!("case $PWD in */{leader}/identity) exit 9; esac"));
+    harbour.refused(&at(leader, "stage 3 --percent 100"), &["nothing was signed", "exit status: 9"]);
+    harbour.ok(&at(leader, "rollout 3 --stages 100"));
+    harbour.wait_running("auk", 3);
+    assert!(
+        leads(other) && harbour.ok(&at(other, "status")).contains(&format!("{leader} gets no signature"))
+    );
 }

@@ -285,7 +285,8 @@ fn a_recall_alerts_below_a_version_that_was_rolled_back_by_hand() {
     let (mut shore, third) = (ShoreAlone::new(), FLEET.publish(&RELEASE, one_file(&noise(3, 2000))));
     assert_eq!(shore.publish(&third), Some(Ok(())));
     assert_eq!(shore.order(Order::Abort(third.release.version)), Some(Ok(())));
-    let rollback = rollback(&FLEET.rollout_key, shore.node.ledger(), NEW).unwrap();
+    let rollback =
+        rollback(shore.node.ledger(), NEW).unwrap().sign(&FLEET.rollout_key, &FLEET.trust).unwrap();
     hear_record(&mut shore, &rollback);
     shore.wait(2);
     assert_eq!(shore.view().alerts, [Alert::Recalled(NEW)]);

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use driftnet_base::{Radio, Rng, Time};
-use driftnet_release::{BitSet, MissingList, Question, Record, Release, Stamp, Verified};
+use driftnet_release::{BitSet, MissingList, Question, Record, Release, Secret, Stamp, Verified, role};
 use driftnet_store::Noted;
 
 use super::Node;
@@ -37,6 +37,10 @@ impl Node {
     /// The station's only source of randomness, so that one seed replays all that it does.
     pub fn rng(&mut self) -> &mut Rng {
         &mut self.link.rng
+    }
+
+    pub fn station_key(&self) -> &Secret<role::Boat> {
+        &self.key
     }
 
     pub fn radio(&self) -> Radio {

@@ -215,3 +215,35 @@ fn every_kind_that_names_a_track_holds_for_that_track_alone() {
     }
     expect_vectors("tracks.txt", vectors);
 }
+
+#[test]
+fn a_warranted_key_signs_lists_until_the_rollout_key_is_replaced() {
+    let mut fleet = delta::fleet();
+    let warranted_by = |key| ListKey::warranted(Secret::from_seed([8; 32]), key, &fleet.trust).unwrap();
+    let (key, next) = (warranted_by(&fleet.rollout_key), Secret::from_seed([4; 32]));
+    let list = MissingList { stamp: STAMP, ..MissingList::default() };
+    let signed = list.sign(key.clone(), &fleet.trust);
+    expect_vectors("warrant.txt", [("warrant", &signed[..97])]);
+    assert_eq!(*MissingList::verify(&signed, &fleet.trust).unwrap(), list);
+    assert!(MissingList::verify(&signed[97..], &fleet.trust).is_err());
+    assert!(MissingList::verify(&list.sign(warranted_by(&next), &fleet.trust), &fleet.trust).is_err());
+
+    let fullest = MissingList {
+        stamp: Stamp { number: u32::MAX, ..STAMP },
+        clock: u32::MAX,
+        unhealthy: (1..PAGE_SIZE).step_by(2).collect(),
+        awaited: (1..PAGE_SIZE).step_by(2).collect(),
+        polled: vec![BoatId::LAST_BOAT; 20],
+        signer: Signer { staging: Some(Version(u32::MAX)), ..Signer::default() },
+        boats_per_shore: u16::MAX,
+        ..list
+    };
+    assert!(driftnet_node::wire::fits(&[driftnet_node::wire::Message::MissingList(
+        fullest.sign(key, &fleet.trust)
+    )]));
+
+    let keys = Keys { rollout: next.public(), ..fleet.trust.keys() };
+    let rotation = Change::Rotate(Rotation { keys, releases: [].into(), stages: [].into() });
+    assert!(fleet.trust.amend(&rotation.sign(&fleet.root, &fleet.trust).unwrap()));
+    assert!(MissingList::verify(&signed, &fleet.trust).is_err());
+}

@@ -42,7 +42,7 @@ impl Shore {
         self.recovery.has_met_a_boat |= cluster.log.is_complete && cluster.log.is_in_touch(now);
 
         let has_leader = self.leads() || self.backhaul.shores().any(|(_, peer)| peer.leads);
-        let rank = |id, trouble| (trouble == Some(Trouble::NoRolloutKey), id);
+        let rank = |id, trouble| (matches!(trouble, Some(Trouble::NoRolloutKey | Trouble::SignerFails)), id);
         let own_rank = rank(self.node.id(), self.unfitness());
         let is_first = self.backhaul.shores().all(|(id, peer)| own_rank < rank(id, peer.trouble));
         let leads = self.leads();

@@ -60,7 +60,11 @@ impl Shore {
     pub(crate) fn await_majority(&mut self, ticket: Ticket, order: Option<(TrackName, Order)>) {
         let waiting = Waiting { ticket, since: self.now, order, decided_on: None };
         self.cluster().orders.waiting.push_back(waiting);
-        self.cluster().log.read_now();
+        self.read_shared_log_now();
+    }
+
+    pub(crate) fn read_shared_log_now(&mut self) {
+        self.cluster.iter_mut().for_each(|cluster| cluster.log.read_now());
     }
 
     pub(crate) fn propose(&mut self, entries: Vec<(Entry, Option<Verified<Record>>)>) {
@@ -108,7 +112,13 @@ impl Shore {
                 records.map(|records| self.propose_records(records, Author::Operator, Some(ticket)))
             }
         };
-        let cluster = self.cluster();
+        let (now, cluster) = (self.now, self.cluster());
+        if let Err(Refusal::AwaitingSigner(_)) = result {
+            // The order begins its wait again, behind the others, so that a signer which hangs holds up no pause.
+            cluster.orders.waiting[0].since = now;
+            cluster.orders.waiting.rotate_left(1);
+            return None;
+        }
         cluster.orders.is_proposed = cluster.log.has_draft();
         (!cluster.orders.is_proposed).then(|| result.map_err(|why| Unconfirmed::Refused(why.to_string())))
     }

@@ -38,6 +38,7 @@ pub enum Trouble {
     NoMajority,
     NoRolloutKey,
     CannotSave,
+    SignerFails,
 }
 
 impl Cluster {
@@ -112,7 +113,9 @@ impl Shore {
 
     /// Why this shore should leave the lead to another.
     pub(super) fn unfitness(&self) -> Option<Trouble> {
-        let lacks_key = self.credentials.key(self.node.ledger()).is_err();
-        lacks_key.then_some(Trouble::NoRolloutKey).or(self.node.cannot_save().map(|_| Trouble::CannotSave))
+        self.lacks_rollout_key()
+            .then_some(Trouble::NoRolloutKey)
+            .or(self.signer_failure().map(|_| Trouble::SignerFails))
+            .or(self.node.cannot_save().map(|_| Trouble::CannotSave))
     }
 }

@@ -55,6 +55,8 @@ pub(crate) struct Desk {
     /// Who is waiting for the answer to each ticket.
     pub callers: BTreeMap<Ticket, String>,
     queue: VecDeque<Queued>,
+    /// Rollbacks and retries that wait for the signer. A stage waits for it in `queue`.
+    unsigned: Vec<(Ticket, TrackName, Order)>,
     /// The last stage of shore's own that this run has taken from the state to send.
     stage_sent: Option<Bytes>,
     /// How many entries in a row were made while the disk took no writes.
@@ -96,15 +98,32 @@ impl Shore {
     pub(crate) fn order(&mut self, now: Time, track: TrackName, order: Order, who: Option<String>) -> Ticket {
         self.listen();
         self.now = now;
+        self.outside_key.iter_mut().for_each(|key| key.forget_failed_requests());
         let ticket = self.node.ticket();
         self.desk.callers.extend(who.map(|who| (ticket, who)));
         if self.cluster.is_some() && !matches!(order, Order::Abort(_)) {
             self.await_majority(ticket, Some((track, order)));
-        } else if let Err(refusal) = self.on_known_track(track, |shore| shore.obey(ticket, order)) {
-            self.out.answer(ticket, Err(refusal.to_string()));
+        } else {
+            self.obey_or_answer(ticket, track, order);
         }
         self.node.review_now(now);
         ticket
+    }
+
+    fn obey_or_answer(&mut self, ticket: Ticket, track: TrackName, order: Order) {
+        match self.on_known_track(track, |shore| shore.obey(ticket, order.clone())) {
+            Ok(()) => {}
+            Err(Refusal::AwaitingSigner(_)) => self.desk.unsigned.push((ticket, track, order)),
+            Err(refusal) => self.out.answer(ticket, Err(refusal.to_string())),
+        }
+    }
+
+    /// Call when the signer has answered.
+    pub(crate) fn resume_orders(&mut self) {
+        for (ticket, track, order) in std::mem::take(&mut self.desk.unsigned) {
+            self.obey_or_answer(ticket, track, order);
+        }
+        self.read_shared_log_now();
     }
 
     /// Call only while nothing is being saved. Returns whether an order has had its turn.
@@ -116,7 +135,11 @@ impl Shore {
         let order = self.desk.queue.pop_front().expect("one is due");
         let ticket = order.ticket;
         let result =
-            self.on_track(order.track, |shore| shore.stage(ticket, &shore.step(order)?, Author::Operator));
+            self.on_track(order.track, |shore| shore.stage(ticket, &shore.step(&order)?, Author::Operator));
+        if let Err(Refusal::AwaitingSigner(_)) = result {
+            self.desk.queue.push_front(order);
+            return false;
+        }
         result.unwrap_or_else(|refusal| self.out.answer(ticket, Err(refusal.to_string())));
         true
     }
@@ -133,7 +156,7 @@ impl Shore {
     pub(crate) fn obey_now(&mut self, ticket: Ticket, order: Order) -> Result<(), Refusal> {
         self.obey(ticket, order)?;
         let Some(order) = self.desk.queue.pop_front() else { return Ok(()) };
-        self.stage(ticket, &self.step(order)?, Author::Operator)
+        self.stage(ticket, &self.step(&order)?, Author::Operator)
     }
 
     fn obey(&mut self, ticket: Ticket, order: Order) -> Result<(), Refusal> {
@@ -181,9 +204,9 @@ impl Shore {
     }
 
     /// Ask at the moment of signing, since the rollout and the verdict may have changed while the order waited.
-    fn step(&self, Queued { wish, .. }: Queued) -> Result<Step, Refusal> {
-        let (version, percent) = match wish {
-            Wish::Stage(staging) => return Ok(Step::by_hand(staging)),
+    fn step(&self, Queued { wish, .. }: &Queued) -> Result<Step, Refusal> {
+        let (version, percent) = match *wish {
+            Wish::Stage(ref staging) => return Ok(Step::by_hand(staging.clone())),
             Wish::AsShown(shown) if shown.verdict != self.verdict_shown(shown.version) => {
                 return Err(Refusal::NotAsShown);
             }

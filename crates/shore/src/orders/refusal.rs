@@ -1,7 +1,7 @@
 //! Why shore will not sign something, and what the operator should do instead.
 
 use driftnet_node::LedgerError;
-use driftnet_release::{SelectionError, TrackName, VerifyError, Version};
+use driftnet_release::{Hash, SelectionError, TrackName, VerifyError, Version};
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Refusal {
@@ -21,6 +21,11 @@ pub enum Refusal {
         "the rollout key has been rotated; copy rollout-{0}.key into shore's identity folder and restart it"
     )]
     RetiredKey(String),
+    /// No operator is told this. The order waits, and is decided again once the statement of this name is signed.
+    #[error("the rollout key's signer has not answered yet")]
+    AwaitingSigner(Hash),
+    #[error("nothing was signed: {0}")]
+    SignerFailed(String),
     #[error("version {0} is so old that boats have forgotten it; publish its model again")]
     Forgotten(Version),
     #[error(

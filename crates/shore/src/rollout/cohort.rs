@@ -14,6 +14,7 @@ use driftnet_release::{Audience, BitSet, BoatId, Hash, Record, Roster, Stage, Ve
 use super::{Picks, Step, case};
 use crate::{
     AuditAction, Event, Heard, Refusal, Shore,
+    outside_key::Draft,
     signing::{check_percent, stageable},
 };
 
@@ -57,7 +58,20 @@ impl Wishes {
 
 impl Shore {
     /// Draws and signs a stage. It is not yet saved, or sent.
-    pub(crate) fn sign_stage(&self, step: &Step) -> Result<Verified<Record>, Refusal> {
+    pub(crate) fn sign_stage(&mut self, step: &Step) -> Result<Verified<Record>, Refusal> {
+        let digest = self.node.ledger_of(self.track).digest();
+        let is_alike =
+            |draft: &&Draft| (&draft.step, draft.digest, draft.stage.track) == (step, digest, self.track);
+        let draft = self.outside_key.iter().flat_map(|key| key.drafts()).find(is_alike);
+        let stage = draft.map_or_else(|| self.draw_stage(step), |draft| Ok(draft.stage.clone()))?;
+        let signed = self.sign(|key, trust| stage.sign(key, trust));
+        if let (Err(Refusal::AwaitingSigner(name)), Some(key)) = (&signed, &mut self.outside_key) {
+            key.keep_draft(*name, Draft { step: step.clone(), digest, stage });
+        }
+        signed
+    }
+
+    fn draw_stage(&self, step: &Step) -> Result<Stage, Refusal> {
         let (ledger, version, percent) =
             (self.node.ledger_of(self.track), step.staging.version, step.staging.percent);
         let release = stageable(ledger, version)?;
@@ -65,13 +79,16 @@ impl Shore {
         if percent < ledger.staged_percent(release) {
             return Err(Refusal::Narrower { version, percent: ledger.staged_percent(release) });
         }
-        let key = self.credentials.key(ledger)?;
+        let secret = match self.credentials.outside_key(ledger) {
+            // Every shore has the same station key, so they all make the same tour.
+            Some(_) => self.node.station_key().lottery(&release.id().0.0),
+            None => self.credentials.key(ledger)?.lottery(&release.id().0.0),
+        };
         let (selection, roster) = self.audience(version, &step.staging.picks)?;
         let earlier = ledger.stages(release);
         let wishes = Wishes::of(&step.staging.picks, &roster, earlier)?;
         wishes.check_room(&roster, percent)?;
 
-        let secret = key.lottery(&release.id().0.0);
         let fleet = roster.boats.len();
         let size = match &step.style {
             Style::Again(widening) => widening.size,
@@ -88,7 +105,7 @@ impl Shore {
         let signed_at = after_the_last.fold(self.verdict_clock(), Clock::max);
         // A stage below 100% names its boats even if they are the whole fleet, so that it takes in no later enrolments.
         let named = || roster.boats.iter().map(|member| member.id.0).collect();
-        let stage = Stage {
+        Ok(Stage {
             track: self.track,
             audience: (!selection.is_everyone()).then(|| Box::new(Audience { selection, boats: named() })),
             release: release.id(),
@@ -100,8 +117,7 @@ impl Shore {
             excluded: wishes.excluded,
             hold_back_s: step.hold_back_s,
             retry: 0,
-        };
-        Ok(stage.sign(key, ledger.trust())?)
+        })
     }
 
     /// Tells the station's log whom a new stage includes, and the audit log if that ends an exclusion.

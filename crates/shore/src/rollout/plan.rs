@@ -80,7 +80,7 @@ pub struct Staging {
 }
 
 /// One stage, and how its boats are to be drawn.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq)]
 pub(crate) struct Step {
     pub staging: Staging,
     pub style: Style,

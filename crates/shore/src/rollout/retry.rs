@@ -41,7 +41,7 @@ impl Shore {
         let plan = Plan { lots: Lots::default(), ..widest.plan.clone() };
         let stage =
             Stage { epoch, boats: Some(boats), plan, excluded: BitSet::default(), retry, ..widest.clone() };
-        let record = stage.sign(self.credentials.key(ledger)?, ledger.trust())?;
+        let record = self.sign(|key, trust| stage.sign(key, trust))?;
         self.issue(record, Author::Operator, ticket);
         Ok(())
     }

@@ -12,7 +12,7 @@ use driftnet_release::verdict;
 use driftnet_release::{Stage, Version};
 
 use super::{Picks, Rollout, Staging, Step, Watch};
-use crate::{AuditAction, Author, Ending, Event, Refusal, Shore, signing::has_twin};
+use crate::{AuditAction, Author, Ending, Refusal, Shore, signing::has_twin};
 
 /// Reports come in waves, as when shore is back in contact. The first of a wave may leave a doubt that the last settles,
 /// and an extra draw cannot be taken back.
@@ -30,11 +30,22 @@ enum Move {
 impl Shore {
     /// Returns whether any version is sick.
     pub(crate) fn recall_if_sick(&mut self) -> bool {
-        let Some(version) = self.is_in_charge().then(|| self.take_sick()).flatten() else { return false };
+        let is_live = |&version: &Version| self.node.ledger_of(self.track).live_release(version).is_ok();
+        let unsigned = self.judging.recalling.take().filter(is_live);
+        let Some(version) = unsigned.or_else(|| self.sick_version().filter(|_| self.is_in_charge())) else {
+            return false;
+        };
         let ticket = self.node.ticket();
-        self.roll_back(ticket, version, Author::Shore)
-            .unwrap_or_else(|why| self.out.event(Event::CannotSign { reason: why.to_string() }));
+        match self.roll_back(ticket, version, Author::Shore) {
+            Ok(()) => self.judging.end_trial(version),
+            Err(_) => self.judging.recalling = Some(version),
+        }
         true
+    }
+
+    /// The sick version whose rollback shore has tried to sign, and could not.
+    pub(crate) fn failed_recall(&self) -> Option<Version> {
+        self.judging.recalling.filter(|_| self.outside_key.as_ref().is_none_or(|key| key.failed_last_time()))
     }
 
     /// Takes the one step, if any, that the verdicts and the plan call for.
@@ -143,7 +154,11 @@ impl Shore {
             return Ok(false);
         }
         let ticket = self.node.ticket();
-        self.stage(ticket, step, Author::Shore)?;
+        match self.stage(ticket, step, Author::Shore) {
+            // A signer that fails has an alert of its own, and the rollout goes on when the signer does.
+            Err(Refusal::AwaitingSigner(_) | Refusal::SignerFailed(_)) => return Ok(false),
+            result => result?,
+        }
         self.judging.attempt = Some((attempt, self.now));
         Ok(true)
     }

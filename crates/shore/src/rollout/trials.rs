@@ -23,6 +23,8 @@ pub(crate) struct Judging {
     pub scores: Scores,
     /// The version and share of the last stage that shore signed by itself, and when. The disk may have refused it.
     pub(super) attempt: Option<((Version, f64), Time)>,
+    /// A version that was found sick, and whose rollback is not yet signed. No later report takes that finding back.
+    pub(super) recalling: Option<Version>,
 }
 
 /// The latest look at one release.
@@ -56,11 +58,18 @@ impl Judging {
             trials: Vec::new(),
             scores: Scores::default(),
             attempt: None,
+            recalling: None,
         }
     }
 
     pub fn for_another_track(&self) -> Self {
-        Self { clock: self.clock.clone(), trials: Vec::new(), scores: Scores::default(), attempt: None }
+        Self {
+            clock: self.clock.clone(),
+            trials: Vec::new(),
+            scores: Scores::default(),
+            attempt: None,
+            recalling: None,
+        }
     }
 
     /// Boats take one clock from shore's lists, so every track must date its stages by that one.
@@ -78,6 +87,10 @@ impl Judging {
     /// For a shore that leaves the verdict to another.
     pub fn stop(&mut self) {
         self.trials.clear();
+    }
+
+    pub(super) fn end_trial(&mut self, version: Version) {
+        self.trials.retain(|trial| trial.version != version);
     }
 
     /// The trial of which this is the newest stage. There is none in the second after a stage is signed.
@@ -226,15 +239,14 @@ impl Shore {
         twins.flat_map(|twins| twins.iter().copied().take(MOST_TWINS)).collect()
     }
 
-    /// A live version that has been found sick. Its trial ends, so that it is judged afresh should signing fail.
-    pub(super) fn take_sick(&mut self) -> Option<Version> {
+    /// A live version that has been found sick.
+    pub(super) fn sick_version(&self) -> Option<Version> {
         let is_live = |trial: &Trial| {
             self.node.ledger_of(self.track).live().any(|release| release.id() == trial.release)
         };
-        let trials = &mut self.judging.trials;
-        let version = trials.iter().find(|it| it.verdict() == Some(Verdict::Sick) && is_live(it))?.version;
-        trials.retain(|trial| trial.version != version);
-        Some(version)
+        Some(
+            self.judging.trials.iter().find(|it| it.verdict() == Some(Verdict::Sick) && is_live(it))?.version,
+        )
     }
 }
 

@@ -64,10 +64,17 @@ impl Backup {
         let data = busy("Verifying", || verify(draft.path(), remembered)).context(
             "no backup was made; a running shore repairs its models, and `driftnet doctor` checks its keys",
         )?;
+        let key =
+            identity::find_key(&draft.path().join(config::IDENTITY), &data.contents.trust.keys().rollout)?;
+        let held = match key.is_outside() {
+            true => {
+                "It holds shore's own keys, so guard it. It has the name of the signer, and not the rollout key."
+            }
+            false => "It holds the rollout key, so guard it as you do shore.",
+        };
         busy("Listing", || sums::write(draft.path()))?;
         draft.finish()?;
-        let text =
-            format!("Backed up {}. It holds the rollout key, so guard it as you do shore.", summary(&data));
+        let text = format!("Backed up {}. {held}", summary(&data));
         format.tell(json!({ "backup": self.folder.to_string_lossy() }), text)
     }
 }

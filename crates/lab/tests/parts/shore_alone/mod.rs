@@ -74,7 +74,25 @@ pub fn health_of(logbook: &Logbook, now: Time) -> Health {
 /// The name under which every order is given.
 pub const OPERATOR: &str = "ada";
 
+/// The signer of a rollout key that shore does not hold.
+#[derive(Default)]
+pub struct OutsideSigner {
+    pub mood: Mood,
+    pub calls: usize,
+    unanswered: Vec<SigningRequest>,
+}
+
+#[derive(Default, PartialEq)]
+pub enum Mood {
+    #[default]
+    Signs,
+    Hangs,
+    Fails,
+    Lies,
+}
+
 pub struct ShoreAlone {
+    pub signer: OutsideSigner,
     pub node: Station,
     pub disk: Arc<MemoryDisk>,
     /// Every cohort that was ever let out to sea, with its percent.
@@ -113,6 +131,7 @@ impl ShoreAlone {
         let (node, store) = start(&disk, Duration::ZERO, SHORE.clone());
         let (cohorts, missing_list, reports, answers, now, serial) = Default::default();
         let mut station = Self {
+            signer: OutsideSigner::default(),
             node,
             disk,
             cohorts,
@@ -147,6 +166,28 @@ impl ShoreAlone {
 
     pub fn restart_with_the_next_key(&mut self, next: Secret<role::Rollout>) {
         self.restart_as(credentials(vec![FLEET.rollout_key.clone(), next]));
+    }
+
+    pub fn restart_with_an_outside_key(&mut self) {
+        self.restart_as(credentials(Vec::new()).with_outside_keys(vec![FLEET.rollout_key.public()], [9; 32]));
+    }
+
+    /// Returns whether the signer has answered a request.
+    fn serve_signer(&mut self) -> bool {
+        while let Some(request) = self.node.poll_signing_request() {
+            self.signer.calls += 1;
+            self.signer.unanswered.push(request);
+        }
+        let Some(&request) = self.signer.unanswered.last() else { return false };
+        let answer = match self.signer.mood {
+            Mood::Signs => Ok(FLEET.rollout_key.sign_name(request.name).unwrap()),
+            Mood::Hangs => return false,
+            Mood::Fails => Err("it is out of reach".into()),
+            Mood::Lies => Ok([7; 64]),
+        };
+        self.signer.unanswered.pop();
+        self.node.handle_signature(self.time(), request, answer);
+        true
     }
 
     fn restart_as(&mut self, credentials: Credentials) {
@@ -393,6 +434,9 @@ impl ShoreAlone {
                     }
                     _ => {}
                 }
+            }
+            if self.serve_signer() {
+                continue;
             }
             if self.disk_hangs || !self.jobs.pop_front().is_some_and(|job| self.run(job)) {
                 return;

@@ -1,0 +1,96 @@
+//! Shore with a rollout key that it does not hold. The test plays the signer.
+
+use driftnet_release::{MissingList, TrackName};
+use driftnet_shore::*;
+
+use crate::{sea::plan, shore_alone::*};
+
+fn shore() -> ShoreAlone {
+    let mut shore = ShoreAlone::new();
+    shore.restart_with_an_outside_key();
+    shore.wait(2);
+    shore.hear(1..=BOATS, |_| {});
+    shore
+}
+
+fn stage(percent: f64) -> Order {
+    Order::Stage(Staging { version: NEW, percent, watch: Watch::default(), picks: Picks::default() })
+}
+
+#[test]
+fn lists_cost_one_signature_an_hour() {
+    let mut shore = shore();
+    shore.order(stage(10.0)).unwrap().unwrap();
+    shore.wait(3 * 3600);
+    assert!(shore.missing_list.stamp.number > 100);
+    assert!(MissingList::verify(&shore.signed_missing_list, &FLEET.trust).is_ok());
+    assert_eq!(shore.signer.calls, 1 + 1 + 3);
+}
+
+#[test]
+fn a_slow_signer_signs_a_stage_once_though_reports_come_meanwhile() {
+    let mut shore = shore();
+    shore.signer.mood = Mood::Hangs;
+    shore.order(Order::Begin(NEW, plan(&[10.0, 100.0]))).unwrap().unwrap();
+    (0..4).for_each(|_| shore.hear(1..=BOATS, |_| {}));
+    assert_eq!(shore.percent(), 0.0);
+    shore.signer.mood = Mood::Signs;
+    shore.wait(1);
+    assert_eq!((shore.percent(), shore.signer.calls), (10.0, 2));
+}
+
+#[test]
+fn a_pause_overtakes_a_stage_that_is_with_the_signer() {
+    let mut shore = shore();
+    shore.signer.mood = Mood::Hangs;
+    shore.order(Order::Begin(NEW, plan(&[10.0, 100.0]))).unwrap().unwrap();
+    shore.wait(3);
+    shore.order(Order::Pause(NEW)).unwrap().unwrap();
+    shore.signer.mood = Mood::Signs;
+    shore.wait(60);
+    assert_eq!((shore.percent(), shore.signer.calls), (0.0, 2));
+}
+
+#[test]
+fn a_rollback_overtakes_an_order_that_is_with_the_signer() {
+    let mut shore = shore();
+    shore.signer.mood = Mood::Hangs;
+    let ticket = shore.node.order_as(shore.time(), TrackName::DEFAULT, stage(10.0), None);
+    shore.wait(3);
+    shore.submit(&FLEET.rollback(&RELEASE.release)).unwrap().unwrap();
+    shore.signer.mood = Mood::Signs;
+    shore.wait(3);
+    assert!(
+        shore.cohorts.is_empty() && shore.answers.iter().any(|(it, result)| *it == ticket && result.is_err())
+    );
+}
+
+#[test]
+fn a_false_signature_is_refused_and_the_rollout_goes_on_with_the_signer() {
+    let mut shore = shore();
+    shore.signer.mood = Mood::Lies;
+    assert!(shore.order(stage(10.0)).unwrap().unwrap_err().contains("no signature by rollout key"));
+    shore.order(Order::Begin(NEW, plan(&[10.0, 100.0]))).unwrap().unwrap();
+    shore.wait(60);
+    assert!(shore.cohorts.is_empty() && shore.signer.calls < 20);
+    assert!(matches!(shore.view().alerts[..], [Alert::SignerFails(_)]));
+    shore.signer.mood = Mood::Signs;
+    shore.wait(10);
+    assert_eq!((shore.percent(), shore.view().alerts), (10.0, Vec::new()));
+}
+
+#[test]
+fn a_recall_is_owed_until_it_is_signed_whatever_the_boats_say_later() {
+    let mut shore = shore();
+    shore.order(Order::Begin(NEW, plan(&[10.0, 100.0]))).unwrap().unwrap();
+    shore.wait(2);
+    shore.signer.mood = Mood::Fails;
+    shore.hear_a_sickness();
+    assert!(shore.has_logged(|it| *it == AuditAction::Alerted(Alert::CannotRecall(NEW))));
+    (0..100).for_each(|_| shore.hear(1..=BOATS, |_| {}));
+    assert!(!shore.is_rolled_back());
+    shore.signer.mood = Mood::Signs;
+    shore.wait(7);
+    assert_eq!((shore.is_rolled_back(), shore.percent()), (true, 10.0));
+    assert_eq!(shore.view().alerts, [Alert::Recalled(NEW)]);
+}
