@@ -86,6 +86,19 @@ impl OutsideKey {
         self.requests.retain(|_, request| !matches!(request.answer, Some((Err(_), _))));
     }
 
+    fn handle_answer(&mut self, now: Time, name: Hash, answer: Result<Signature, String>) {
+        let before = self.failures.take();
+        if let Err(reason) = &answer {
+            let (count, first) = before.unwrap_or((0, reason.clone()));
+            (self.failures, self.check_at) =
+                (Some((count + 1, first)), now + backoff(REST, count, LONGEST_REST));
+        } else if self.list_key.is_none() {
+            self.check_at = now;
+        }
+        let until = now + if answer.is_ok() { KEPT_FOR } else { REST };
+        self.requests.entry(name).and_modify(|request| request.answer = Some((answer, until)));
+    }
+
     pub fn failed_last_time(&self) -> bool {
         self.failures.is_some()
     }
@@ -116,14 +129,10 @@ impl Shore {
         }
         let secret = Secret::from_seed(Hash::of(&[self.credentials.seed, *key.public.as_bytes()].concat()).0);
         let warranted = self.sign(|key, trust| ListKey::warranted(secret, key, trust));
-        let Some(key) = &mut self.outside_key else { return };
-        let failures = key.failures.as_ref().map_or(0, |(count, _)| *count);
-        match warranted {
-            Err(Refusal::AwaitingSigner(_)) => {}
-            Ok(list_key) if failures == 0 => {
-                (key.list_key, key.check_at) = (Some(list_key), now + CHECK_EVERY)
-            }
-            _ => key.check_at = now + backoff(REST, failures.saturating_sub(1), LONGEST_REST),
+        if let (Ok(list_key), Some(key)) = (warranted, &mut self.outside_key) {
+            key.list_key = Some(list_key);
+            // The signature may be older than the last failure.
+            key.check_at = now + if key.failed_last_time() { KEPT_FOR } else { CHECK_EVERY };
         }
     }
 
@@ -147,13 +156,10 @@ impl Shore {
                 true => Ok(signature),
                 false => Err(format!("the signer's answer is no signature by {:?}", asked.key)),
             });
-            key.failures = answer.as_ref().err().map(|reason| {
+            if let Err(reason) = &answer {
                 self.out.event(Event::CannotSign { reason: reason.clone() });
-                key.check_at = key.check_at.min(now + REST);
-                key.failures.take().map_or((1, reason.clone()), |(count, first)| (count + 1, first))
-            });
-            let until = now + if answer.is_ok() { KEPT_FOR } else { REST };
-            key.requests.entry(asked.name).and_modify(|request| request.answer = Some((answer, until)));
+            }
+            key.handle_answer(now, asked.name, answer);
         }
         self.resume_orders();
         self.node.review_now(now);

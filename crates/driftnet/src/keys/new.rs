@@ -105,8 +105,9 @@ impl<'a> Choice<'a> {
         );
         used.0.push(*public.as_bytes());
         if !key.lacks_signer() {
-            key.try_out()
-                .with_context(|| format!("--{role}-signer does not work from the fleet's folder"))?;
+            key.try_out().with_context(|| {
+                format!("--{role}-signer was tried in the fleet's folder, where any relative path begins")
+            })?;
         }
         Ok(key)
     }

@@ -19,7 +19,7 @@ use crate::Group;
 
 /// Of each of its two outputs, only so many of the last bytes are kept.
 const KEPT: usize = 4096;
-const LONGEST_QUOTATION: usize = 300;
+const LONGEST_QUOTATION: usize = 500;
 
 /// Returns what the process printed, if it succeeds in time. Its whole process group is killed afterwards.
 ///
@@ -39,11 +39,11 @@ pub fn run(command: &mut Command, input: &[u8], limit: Duration) -> Result<Vec<u
         let _ = child.kill();
         thread::Builder::new().spawn(move || child.wait())?;
     }
-    let (status, errors) = (status?, String::from_utf8_lossy(&errors));
-    match errors.lines().map(str::trim).rfind(|line| !line.is_empty()) {
+    let (status, quoted) = (status?, &errors[errors.len().saturating_sub(LONGEST_QUOTATION)..]);
+    match String::from_utf8_lossy(quoted).trim() {
         _ if status.success() => Ok(printed),
-        Some(line) => bail!("{status}, after {:?}", String::from_iter(line.chars().take(LONGEST_QUOTATION))),
-        None => bail!("{status}"),
+        "" => bail!("{status}"),
+        quoted => bail!("{status}, after {quoted:?}"),
     }
 }
 

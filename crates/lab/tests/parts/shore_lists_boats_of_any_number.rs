@@ -8,7 +8,7 @@ use crate::shore_alone::{BOATS, FLEET, ShoreAlone, key};
 
 #[test]
 fn every_boat_that_it_has_not_heard_is_awaited_within_a_minute() {
-    let (mut shore, recruits) = (ShoreAlone::new(), [4999, 5000, 12_345, u16::MAX]);
+    let (mut shore, recruits) = (ShoreAlone::new(), [4095, 4096, 4999, 5000, 12_345, u16::MAX]);
     let member = |id| Member { id: BoatId(id), name: format!("boat{id}"), key: key(id).public() };
     let enrolment = Change::Enrol { boats: recruits.map(member).into(), frame_key: None };
     shore.submit(&enrolment.sign(&FLEET.root, &FLEET.trust).unwrap()).unwrap().unwrap();

@@ -185,7 +185,7 @@ fn report_of(boat: u16, running: Option<Version>) -> Report {
 
 #[test]
 fn a_boat_of_any_number_is_awaited_until_a_later_list_has_its_page() {
-    for boat in [7, 4999, 5000, 12_345, u16::MAX] {
+    for boat in [7, 4095, 4096, 4999, 5000, 12_345, u16::MAX] {
         let (own, other) = (Page::of(BoatId(boat)), Page::of(BoatId(30_000)));
         for (later_page, expected) in [(other, 4), (own, 0)] {
             let mut bench = Bench::new();
