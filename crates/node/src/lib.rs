@@ -42,4 +42,5 @@ pub use reports::HEARTBEAT;
 pub use retention::Retention;
 pub use saves::Urgency;
 pub use submissions::BundlePart;
+pub use track::Activity;
 pub use wire::{Frame, Keyring};

@@ -77,6 +77,8 @@ pub struct MissingList {
     pub signer: Signer,
     /// How many boats report to each shore, on average. The more there are, the longer they spread their news.
     pub boats_per_shore: u16,
+    /// The boats that have [asked](crate::Waiting::Shore) whether shore hears them, each with its report's `boot`.
+    pub answered: Vec<(BoatId, u16)>,
 }
 
 /// The shore that signed a missing-report list. Boats ignore it: it is how two shores that run at once find each other.
@@ -104,11 +106,12 @@ struct SignedPage {
     polled: Vec<BoatId>,
     signer: Signer,
     boats_per_shore: u16,
+    answered: Vec<(BoatId, u16)>,
 }
 
 impl From<SignedPage> for MissingList {
     fn from(
-        SignedPage { stamp, page, clock, unhealthy, awaited, polled, signer, boats_per_shore }: SignedPage,
+        SignedPage { stamp, page, clock, unhealthy, awaited, polled, signer, boats_per_shore, answered }: SignedPage,
     ) -> Self {
         Self {
             stamp,
@@ -119,6 +122,7 @@ impl From<SignedPage> for MissingList {
             polled,
             signer,
             boats_per_shore,
+            answered,
         }
     }
 }
@@ -159,9 +163,17 @@ impl MissingList {
     }
 
     pub fn sign(&self, key: &Secret<role::Rollout>, trust: &Trust) -> Bytes {
+        signed::sign(&self.signed_page(), key, trust.fleet())
+    }
+
+    pub fn signed_size(&self) -> usize {
+        signed::size(&self.signed_page())
+    }
+
+    fn signed_page(&self) -> SignedPage {
         let Self { stamp, page, clock, signer, boats_per_shore, .. } = *self;
         let (unhealthy, awaited) = (page.cut(&self.unhealthy), page.cut(&self.awaited));
-        let signed = SignedPage {
+        SignedPage {
             stamp,
             page,
             clock,
@@ -170,8 +182,8 @@ impl MissingList {
             polled: self.polled.clone(),
             signer,
             boats_per_shore,
-        };
-        signed::sign(&signed, key, trust.fleet())
+            answered: self.answered.clone(),
+        }
     }
 
     /// What the bytes say, true or not. It spares checking a signature twice.

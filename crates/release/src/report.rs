@@ -76,6 +76,8 @@ pub enum Waiting {
     HeldBack,
     /// It has gone back to its previous version, as the stage allows.
     SteppedBack,
+    /// It is changing its program or config, and asks for [an answer](crate::MissingList::answered) from shore.
+    Shore,
 }
 
 /// What a boat has measured. The boat draws no conclusion about the version from it: shore does.

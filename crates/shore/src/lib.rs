@@ -17,6 +17,7 @@
 //! - `alerts`, `troubles`, `second_shore`: what needs the operator, and how two lone shores keep out of each other's way.
 
 mod alerts;
+mod answers;
 mod autopilot;
 pub mod backhaul;
 mod boat;

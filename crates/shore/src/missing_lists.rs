@@ -105,7 +105,9 @@ impl Shore {
         let is_repeat = |last: &MissingList| {
             changed.is_none() && (&last.polled, last.signer) == (&list.polled, list.signer)
         };
-        let is_urgent = self.reports.suspects_a_clone() || is_wanted && waited >= REPEAT_FOR_A_VERDICT;
+        let is_urgent = self.answers.are_owed()
+            || self.reports.suspects_a_clone()
+            || is_wanted && waited >= REPEAT_FOR_A_VERDICT;
         self.missing_lists.repeat = match standing.filter(|_| !is_urgent) {
             Some(last) if is_repeat(last) && waited < lists.repeat => return,
             Some(last) if is_repeat(last) => backoff(lists.repeat, 1, HEARTBEAT),
@@ -121,6 +123,7 @@ impl Shore {
             self.reports.set_boot(self.node.rng().u32(1..));
         }
         list.stamp = Stamp { number, shore_boot: self.reports.boot() };
+        self.answers.add_to(&mut list);
         self.node.flood_list(&list.sign(key, self.node.ledger().trust()));
         self.reports.note_stamp(self.now, list.stamp);
         (lists.last, lists.called_at) = (Some(list.after(lists.last.as_ref())), self.now);

@@ -9,6 +9,7 @@ use driftnet_store::Contents;
 
 use crate::{
     Credentials, Event, ReportTable, State,
+    answers::Answers,
     backhaul::Backhaul,
     cluster::Cluster,
     delivery::Tracker,
@@ -43,6 +44,7 @@ pub struct Shore {
     pub(crate) revision: Revision,
 
     // Each part below is rebuilt after a start.
+    pub(crate) answers: Answers,
     pub(crate) backhaul: Backhaul,
     pub(crate) cluster: Option<Cluster>,
     pub(crate) desk: Desk,
@@ -106,6 +108,7 @@ impl Shore {
             volumes,
             state: State::default(),
             revision: Revision::default(),
+            answers: Answers::default(),
             backhaul: Backhaul::default(),
             cluster,
             desk: Desk::default(),
@@ -162,6 +165,7 @@ impl Shore {
                 let Ok(report) = Report::verify(&bytes, &self.credentials.roster, ledger.trust()) else {
                     return;
                 };
+                self.answers.note(&report);
                 self.on_track(report.track, |shore| shore.reports.enter(shore.now, report));
             }
             Notice::Saving(records, ticket) => self.annotate(records, ticket),

@@ -175,6 +175,7 @@ pub fn state(boat: &BoatView, is_unhealthy: bool) -> String {
         Some(Waiting::Installing) => format!(", installing {newest}"),
         Some(Waiting::Held) => format!(", holding off {newest}"),
         Some(Waiting::Turn) => format!(", waiting for its turn to switch to {newest}"),
+        Some(Waiting::Shore) => ", upgrading, and waiting for shore's answer".into(),
         Some(Waiting::HeldBack) => format!(", held back from {newest} as a comparison"),
         Some(Waiting::SteppedBack) => format!(", stepped back from {newest}"),
         Some(Waiting::LoadFailed) => format!(", could not load {newest}"),

@@ -2,6 +2,7 @@
 
 mod backhaul;
 mod for_shore;
+mod handover;
 mod leftovers;
 mod records;
 mod saving;

@@ -34,6 +34,8 @@ const MOST_EXTRA_SPREAD: Duration = seconds(280);
 /// A report may be lost with a relay, so one that a verdict rests on is repeated, at intervals that double.
 /// A canary's do not, so that the operator sees its scores.
 const FIRST_REPEAT: Duration = seconds(60);
+/// A boat that asks shore for an answer has only a minute or two to get one.
+const FIRST_REPEAT_OF_A_REQUEST: Duration = seconds(15);
 /// The time between reports when there is no news. A round of 1,000 reports holds the air near shore for about two
 /// seconds.
 pub const HEARTBEAT: Duration = seconds(600);
@@ -232,6 +234,7 @@ impl Reporter {
         match () {
             () if draft.health.is_unhealthy(&draft.state) => Priority::Alarm,
             () if stage.is_some_and(is_of_canaries) || is_polled(link, router) => Priority::Urgent,
+            () if draft.state.waiting == Some(Waiting::Shore) => Priority::Urgent,
             () if may_restart && !self.starts.has_named_version => Priority::Urgent,
             () => Priority::Soon,
         }
@@ -266,7 +269,11 @@ impl Reporter {
             let is_in_cohort = stage.is_some_and(|stage| stage.boats.is_some());
             let on_trial = is_in_cohort && state.waiting != Some(Waiting::Downloading);
             let stopped = matches!(state.waiting, Some(Waiting::Stopped | Waiting::StopFailed));
-            self.repeat = if news.unhealthy || on_trial || stopped { FIRST_REPEAT } else { HEARTBEAT };
+            self.repeat = match state.waiting {
+                Some(Waiting::Shore) => FIRST_REPEAT_OF_A_REQUEST,
+                _ if news.unhealthy || on_trial || stopped => FIRST_REPEAT,
+                _ => HEARTBEAT,
+            };
         }
     }
 

@@ -65,6 +65,12 @@ impl Waking {
         self.first_heard.get_or_insert(now);
     }
 
+    /// For a daemon that takes over from another on a running boat, whose disks are therefore not old.
+    pub fn resume(&mut self) {
+        self.is_borne_out = true;
+        self.phase = self.phase.max(Phase::Alone);
+    }
+
     pub fn note_import(&mut self) {
         self.has_imported = true;
     }

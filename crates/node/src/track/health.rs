@@ -1,6 +1,6 @@
 //! The scores of a track's detector, and the reports that tell shore of them.
 
-use driftnet_release::Diagnosis;
+use driftnet_release::{Diagnosis, Waiting};
 
 use super::{Shared, Track};
 use crate::reports::{self, Reporter};
@@ -54,12 +54,14 @@ impl Track {
         let is_on_trial =
             || ledger.on_trial_for(link.id).is_some_and(|(release, _)| last_ran == Some(release));
         let is_due = match activator.may_load() {
+            _ if self.asking_since.is_some() => true,
             _ if reporter.is_restarting() && Reporter::has_way(link, router) => true,
             true => !activator.is_at_first_load(link.now),
             false => gossip.awake() && is_on_trial(),
         };
         if is_due {
-            let state = reports::state(link, ledger, installed, table, activator, monitor);
+            let mut state = reports::state(link, ledger, installed, table, activator, monitor);
+            state.waiting = self.asking_since.map(|_| Waiting::Shore).or(state.waiting);
             let health = monitor.health(link.now, activator, last_ran.map(|release| release.version));
             reporter.report(link, (ledgers, ledger), router, monitor, state, health);
         }

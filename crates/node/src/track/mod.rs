@@ -12,9 +12,10 @@ mod versions;
 use std::time::Duration;
 
 use driftnet_base::{Time, seconds};
-use driftnet_release::{Content, Record, Release, TrackName, Version};
+use driftnet_release::{Content, Record, Release, Stamp, TrackName, Version};
 use driftnet_store::Contents;
 
+pub use self::status::Activity;
 pub(crate) use self::versions::Demand;
 use crate::{
     chunks::ChunkTable,
@@ -60,6 +61,8 @@ pub(crate) struct Track {
     /// Shore has neither.
     monitor: Option<Monitor>,
     reporter: Option<Reporter>,
+    /// While the boat asks shore for an answer: the latest list that it had when it began to.
+    pub asking_since: Option<Stamp>,
 }
 
 impl Track {
@@ -107,6 +110,7 @@ impl Track {
             read_errors: ReadErrors::default(),
             monitor,
             reporter,
+            asking_since: None,
         };
         if contents.is_unsettled {
             track.suspect(now, ledger);

@@ -6,9 +6,31 @@ use driftnet_base::Time;
 use driftnet_release::Version;
 
 use super::Track;
-use crate::install::Stop;
+use crate::{install::Stop, ledger::Ledger};
+
+/// What a track's detector is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Activity {
+    /// The boat only relays the track, or has yet to receive its first version.
+    Absent,
+    Running,
+    /// A version is being verified, checked or loaded.
+    Changing,
+    /// The detector has confirmed no version, or has stopped giving scores.
+    Down,
+}
 
 impl Track {
+    pub fn activity(&self, now: Time, ledger: &Ledger) -> Activity {
+        let has_begun = self.installed.sound_or_damaged().any(|release| release == ledger.factory());
+        match self.running(now) {
+            _ if self.activator.is_changing() => Activity::Changing,
+            Some(_) => Activity::Running,
+            None if self.only_relays || !has_begun => Activity::Absent,
+            None => Activity::Down,
+        }
+    }
+
     /// What the detector has confirmed, unless it has stopped giving scores.
     pub fn running(&self, now: Time) -> Option<Version> {
         self.activator.running().filter(|_| !self.activator.is_silent(now)).map(|release| release.version)

@@ -124,6 +124,7 @@ fn every_kind_of_signed_statement() {
         polled: vec![BoatId(900)],
         signer,
         boats_per_shore: 900,
+        answered: vec![(BoatId(3), 4660)],
     };
     let question = Question { stamp: STAMP, asked: [2, 9].into_iter().collect(), licence: "licence".into() };
     let vectors = [

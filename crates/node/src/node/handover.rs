@@ -1,0 +1,42 @@
+//! What a daemon needs of its node in order to hand the boat over to another daemon, or to take it over from one.
+
+use driftnet_base::UNREACHABLE;
+use driftnet_release::TrackName;
+
+use super::Node;
+use crate::track::Activity;
+
+impl Node {
+    /// Whether some neighbour claims to have one. Only [`has_answer`](Self::has_answer) is proof.
+    pub fn has_way_to_shore(&self) -> bool {
+        self.router.relay.hops(&self.link) < UNREACHABLE
+    }
+
+    /// Sets whether the track's reports ask shore for an answer. To stop asking forgets any answer.
+    pub fn ask_shore(&mut self, track: TrackName, is_asking: bool) {
+        let latest = self.router.flood.list().map(|list| list.stamp).unwrap_or_default();
+        self.with_track(track, |track, _| {
+            track.asking_since = is_asking.then(|| track.asking_since.unwrap_or(latest));
+        });
+    }
+
+    /// Whether a list that has come since the boat began to ask names this very start of the daemon. Shore signed that
+    /// list after it had heard the boat, so no recording and no neighbour can stand in for it.
+    pub fn has_answer(&self, track: TrackName) -> bool {
+        let asked = self.track(track).asking_since.zip(self.router.flood.list());
+        asked.is_some_and(|(since, list)| {
+            list.stamp != since && list.answered.contains(&(self.link.id, self.boot as u16))
+        })
+    }
+
+    pub fn activity(&self, track: TrackName) -> Activity {
+        self.track(track).activity(self.link.now, self.ledger_of(track))
+    }
+
+    /// Skips the wait for missed rollbacks at a start, because the daemon before this one was listening until a moment
+    /// ago. Moving forward still waits.
+    pub fn resume_listening(&mut self) {
+        self.gossip.waking.resume();
+        self.review();
+    }
+}
