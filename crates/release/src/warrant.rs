@@ -13,7 +13,7 @@ use crate::{
 };
 
 /// The kind, the key and the signature.
-const WARRANT_SIZE: usize = 1 + 32 + SIGNATURE_SIZE;
+pub(crate) const WARRANT_SIZE: usize = 1 + 32 + SIGNATURE_SIZE;
 
 #[derive(Serialize, Deserialize)]
 struct Warrant(Public<role::Rollout>);
