@@ -10,12 +10,13 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BitSet, BoatId, Secret, Trust, Verified, VerifyError, Version, role,
+    BitSet, BoatId, ListKey, Trust, Verified, VerifyError, Version, role,
     signed::{self, Statement, kind},
+    warrant,
 };
 
-/// How many boat numbers a page has. Two bitmaps of this length nearly fill a frame.
-pub const PAGE_SIZE: u16 = 5000;
+/// How many boat numbers a page has. Two bitmaps of this length, with a warrant, nearly fill a frame.
+pub const PAGE_SIZE: u16 = 4096;
 
 /// The boats whose numbers, divided by [`PAGE_SIZE`], give this.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -77,6 +78,8 @@ pub struct MissingList {
     pub signer: Signer,
     /// How many boats report to each shore, on average. The more there are, the longer they spread their news.
     pub boats_per_shore: u16,
+    /// The boats that have [asked](crate::Waiting::Shore) whether shore hears them, each with its report's `boot`.
+    pub answered: Vec<(BoatId, u16)>,
 }
 
 /// The shore that signed a missing-report list. Boats ignore it: it is how two shores that run at once find each other.
@@ -104,11 +107,12 @@ struct SignedPage {
     polled: Vec<BoatId>,
     signer: Signer,
     boats_per_shore: u16,
+    answered: Vec<(BoatId, u16)>,
 }
 
 impl From<SignedPage> for MissingList {
     fn from(
-        SignedPage { stamp, page, clock, unhealthy, awaited, polled, signer, boats_per_shore }: SignedPage,
+        SignedPage { stamp, page, clock, unhealthy, awaited, polled, signer, boats_per_shore, answered }: SignedPage,
     ) -> Self {
         Self {
             stamp,
@@ -119,6 +123,7 @@ impl From<SignedPage> for MissingList {
             polled,
             signer,
             boats_per_shore,
+            answered,
         }
     }
 }
@@ -158,10 +163,19 @@ impl MissingList {
         }
     }
 
-    pub fn sign(&self, key: &Secret<role::Rollout>, trust: &Trust) -> Bytes {
+    pub fn sign(&self, key: impl Into<ListKey>, trust: &Trust) -> Bytes {
+        key.into().sign(&self.signed_page(), trust)
+    }
+
+    /// With room for a warrant.
+    pub fn signed_size(&self) -> usize {
+        warrant::WARRANT_SIZE + signed::size(&self.signed_page())
+    }
+
+    fn signed_page(&self) -> SignedPage {
         let Self { stamp, page, clock, signer, boats_per_shore, .. } = *self;
         let (unhealthy, awaited) = (page.cut(&self.unhealthy), page.cut(&self.awaited));
-        let signed = SignedPage {
+        SignedPage {
             stamp,
             page,
             clock,
@@ -170,17 +184,20 @@ impl MissingList {
             polled: self.polled.clone(),
             signer,
             boats_per_shore,
-        };
-        signed::sign(&signed, key, trust.fleet())
+            answered: self.answered.clone(),
+        }
     }
 
     /// What the bytes say, true or not. It spares checking a signature twice.
     pub fn claimed(bytes: &[u8]) -> Result<Self, VerifyError> {
-        signed::peek::<SignedPage>(bytes).map(Self::from)
+        signed::peek::<SignedPage>(warrant::split(bytes).1).map(Self::from)
     }
 
-    /// Only the key in force will do.
+    /// Only the rollout key in force will do, or a key that it has warranted.
     pub fn verify(bytes: &[u8], trust: &Trust) -> Result<Verified<Self>, VerifyError> {
-        Ok(Verified(signed::verify::<SignedPage>(bytes, &trust.keys().rollout, trust.fleet())?.0.into()))
+        let (warrant, list) = warrant::split(bytes);
+        Ok(Verified(
+            signed::verify::<SignedPage>(list, &warrant::signer(warrant, trust)?, trust.fleet())?.0.into(),
+        ))
     }
 }

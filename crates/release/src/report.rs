@@ -76,6 +76,8 @@ pub enum Waiting {
     HeldBack,
     /// It has gone back to its previous version, as the stage allows.
     SteppedBack,
+    /// It is changing its program or config, and asks for [an answer](crate::MissingList::answered) from shore.
+    Shore,
 }
 
 /// What a boat has measured. The boat draws no conclusion about the version from it: shore does.
@@ -197,7 +199,7 @@ impl Report {
         report
             .diagnosis
             .shorten(size.saturating_sub(MAX_REPORT_SIZE.min(MAX_WITHOUT_MEASUREMENTS + measured)));
-        report.sign_on(self.track, key, trust.fleet())
+        report.sign_on(self.track, key, trust.fleet()).expect("a secret always signs")
     }
 
     /// What the bytes say, true or not. It spares checking a signature twice.

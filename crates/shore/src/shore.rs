@@ -9,12 +9,14 @@ use driftnet_store::Contents;
 
 use crate::{
     Credentials, Event, ReportTable, State,
+    answers::Answers,
     backhaul::Backhaul,
     cluster::Cluster,
     delivery::Tracker,
     log::{LocalLog, Revision, Volumes},
     missing_lists::MissingLists,
     orders::Desk,
+    outside_key::OutsideKey,
     questions::Questions,
     recovery::Recovery,
     rollout::Judging,
@@ -43,9 +45,11 @@ pub struct Shore {
     pub(crate) revision: Revision,
 
     // Each part below is rebuilt after a start.
+    pub(crate) answers: Answers,
     pub(crate) backhaul: Backhaul,
     pub(crate) cluster: Option<Cluster>,
     pub(crate) desk: Desk,
+    pub(crate) outside_key: Option<OutsideKey>,
     pub(crate) recovery: Recovery,
     pub(crate) troubles: Troubles,
     pub(crate) tracker: Option<Tracker>,
@@ -106,9 +110,11 @@ impl Shore {
             volumes,
             state: State::default(),
             revision: Revision::default(),
+            answers: Answers::default(),
             backhaul: Backhaul::default(),
             cluster,
             desk: Desk::default(),
+            outside_key: None,
             recovery,
             troubles: Troubles::default(),
             tracker: None,
@@ -162,6 +168,7 @@ impl Shore {
                 let Ok(report) = Report::verify(&bytes, &self.credentials.roster, ledger.trust()) else {
                     return;
                 };
+                self.answers.note(&report);
                 self.on_track(report.track, |shore| shore.reports.enter(shore.now, report));
             }
             Notice::Saving(records, ticket) => self.annotate(records, ticket),
@@ -173,6 +180,7 @@ impl Shore {
             }
             Notice::Reviewed { has_neighbours, in_doubt } => {
                 self.recovery.review(self.now, has_neighbours, in_doubt);
+                self.review_signer();
                 self.review_peers();
                 self.review();
             }
