@@ -27,6 +27,11 @@ impl Page {
         Self((boat.0 / PAGE_SIZE) as u8)
     }
 
+    /// Counted from zero.
+    pub fn number(self) -> u8 {
+        self.0
+    }
+
     fn numbers(self) -> Range<usize> {
         let first = usize::from(self.0) * usize::from(PAGE_SIZE);
         first..first + usize::from(PAGE_SIZE)

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use driftnet_base::{Time, UNREACHABLE, millis, seconds};
-use driftnet_release::{MissingList, Stamp, State, Waiting};
+use driftnet_release::{MissingList, Page, Stamp, State, Waiting};
 
 use crate::{
     link::Link,
@@ -20,6 +20,8 @@ const ROUTINE: [Duration; 2] = [seconds(75), seconds(180)];
 /// those of all the other awaited boats. Flooding them would only jam that relay.
 const FOR_EACH_HOP: Duration = seconds(3);
 const FOR_EACH_AWAITED: Duration = millis(75);
+/// Shore signs the pages of its list in turn, this far apart, so a receipt may wait behind each of the other pages.
+const FOR_EACH_OTHER_PAGE: Duration = seconds(10);
 
 #[derive(Default)]
 pub(super) struct FloodTimer {
@@ -27,6 +29,8 @@ pub(super) struct FloodTimer {
     unheard: Option<(Stamp, Time)>,
     /// How many boats shore awaited when the wait began.
     awaited: u32,
+    /// Whether the boat has had an urgent report to send during this wait.
+    was_urgent: bool,
     flooded_under: Stamp,
 }
 
@@ -36,14 +40,19 @@ impl FloodTimer {
         let since = self.unheard.map(|(_, since)| since);
         self.unheard = missed_by.map(|list| (list.stamp, since.unwrap_or(now)));
         if since.is_none() {
+            self.was_urgent = false;
             self.awaited = missed_by.map_or(0, |list| list.awaited.len() as u32);
         }
         since.is_none() && missed_by.is_some()
     }
 
     /// Whether to flood now. Other boats would pass on only one flooded report for each missing-report list.
-    pub fn runs_out(&mut self, link: &Link, priority: Priority, state: &State) -> bool {
+    pub fn runs_out(&mut self, link: &Link, priority: Priority, state: &State, last_page: Page) -> bool {
         let Some((stamp, since)) = &mut self.unheard else { return false };
+        // Shore polls a boat that it has awaited for a while. The shorter wait is for the answer, which leaves only now.
+        if priority == Priority::Urgent && !std::mem::replace(&mut self.was_urgent, true) {
+            *since = link.now;
+        }
         let patience = match priority {
             Priority::Alarm | Priority::Urgent => URGENT,
             // The air is better spent on the download.
@@ -58,7 +67,8 @@ impl FloodTimer {
             Priority::Urgent => across(link),
             _ => across(link) + FOR_EACH_AWAITED * self.awaited,
         };
-        let patience = patience[usize::from(is_busy(link))].max(on_its_way);
+        let patience = patience[usize::from(is_busy(link))].max(on_its_way)
+            + FOR_EACH_OTHER_PAGE * last_page.number().into();
         let runs_out = link.now - *since >= patience && *stamp != self.flooded_under;
         if runs_out {
             (self.flooded_under, *since) = (*stamp, link.now);

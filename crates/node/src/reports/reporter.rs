@@ -208,7 +208,7 @@ impl Reporter {
             self.due = (link.between(self.repeat * 2 / 3, self.repeat * 4 / 3), priority);
             self.repeat = backoff(self.repeat, (!is_canary).into(), HEARTBEAT);
         }
-        if self.flood_timer.runs_out(link, priority, &state) {
+        if self.flood_timer.runs_out(link, priority, &state, router.flood.last_page) {
             let report = self.write(link, router, &draft, false);
             let flooded = FloodedReport { licence: self.licence.clone(), report };
             router.flood.handle_report(link, ledgers, &flooded);
