@@ -9,6 +9,7 @@
 use std::{
     cmp::Reverse,
     collections::{BinaryHeap, VecDeque},
+    hint::black_box,
 };
 
 use rand::seq::SliceRandom;
@@ -21,6 +22,8 @@ pub(super) struct Links<F> {
     ports: Vec<Port<F>>,
     /// For each station, the sender whose frame it is receiving.
     receiving: Vec<Option<u16>>,
+    /// Whether each port has a frame on the air. Most contenders have, and this spares them a visit to the port.
+    is_sending: Vec<bool>,
     timers: BinaryHeap<Reverse<Timer>>,
     contenders: Vec<u16>,
 }
@@ -118,6 +121,7 @@ impl<F: Clone> Links<F> {
         Self {
             ports: (0..stations).map(|_| Port::new()).collect(),
             receiving: vec![None; stations],
+            is_sending: vec![false; stations],
             timers: BinaryHeap::new(),
             contenders: Vec::new(),
         }
@@ -148,6 +152,17 @@ impl<F: Clone> Links<F> {
         }
     }
 
+    pub fn prefetch(&self, medium: &Medium) {
+        for port in &self.ports {
+            black_box((port.waiting.len(), port.addressees.len()));
+            port.queue.iter().for_each(|(_, frame)| _ = black_box(frame.length));
+        }
+        let in_use = self.ports.iter().enumerate().filter(|(_, port)| !port.addressees.spilled());
+        medium.prefetch(
+            in_use.flat_map(|(from, port)| port.addressees.iter().map(move |it| (from, it.0.into()))),
+        );
+    }
+
     pub fn next_change(&self) -> Option<Micros> {
         self.timers.peek().map(|Reverse(timer)| timer.at())
     }
@@ -158,6 +173,7 @@ impl<F: Clone> Links<F> {
         while self.next_change().is_some_and(|at| at <= medium.now) {
             let from = self.timers.pop().expect("a frame is due").0.sender();
             let (to, frame) = self.ports[from].on_air.take().expect("only a frame on the air ends");
+            self.is_sending[from] = false;
             let reached = self.receiving[to].take_if(|sender| *sender == from as u16).is_some();
             contenders.extend_from_slice(&[from as u16, to as u16]);
             contenders.extend_from_slice(&std::mem::take(&mut self.ports[to].waiting));
@@ -173,10 +189,10 @@ impl<F: Clone> Links<F> {
 
     /// Starts the sender's oldest frame that can go, or has it wait on every station that it has a frame for.
     fn try_again(&mut self, medium: &mut Medium, from: Station) {
-        let port = &self.ports[from];
-        if port.on_air.is_some() {
+        if self.is_sending[from] {
             return;
         }
+        let port = &self.ports[from];
         if port.addressees.iter().any(|&(to, _)| self.can_go(medium, from, to.into())) {
             let mut queue = port.queue.iter().enumerate();
             let oldest = queue.find_map(|(place, (to, _))| Some((self.first_free(medium, from, to)?, place)));
@@ -213,6 +229,7 @@ impl<F: Clone> Links<F> {
             occupancy.note(from, to, Side::In, medium.now, until);
         }
         self.timers.push(Reverse(Timer::new(until, from)));
+        self.is_sending[from] = true;
         port.on_air = Some((to, frame));
     }
 }

@@ -1,6 +1,6 @@
 //! What both kinds of radio share: the time, who hears whom, and what each link does to a frame.
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, hint::black_box, ops::Range};
 
 use rand::RngExt;
 
@@ -21,7 +21,7 @@ pub struct Medium {
     pub(super) placings: u64,
     /// For each station, in rising order, those in range.
     pub(super) hearers: Vec<Vec<Station>>,
-    /// A copy of `hearers` in a quarter of the space, for searching.
+    /// A copy of `hearers` in a quarter of the space, for the work on every frame.
     short_hearers: Vec<Box<[u16]>>,
     /// For each station, those within carrier-sense distance.
     pub(super) sensers: Vec<Vec<Station>>,
@@ -205,6 +205,13 @@ impl Medium {
         self.short_hearers[from].binary_search(&(to as u16)).map_or(0..0, |at| at..at + 1)
     }
 
+    /// Reads these links into the processor's cache.
+    pub(super) fn prefetch(&self, links: impl Iterator<Item = (Station, Station)>) {
+        self.short_hearers.iter().for_each(|it| _ = black_box((it.first().copied(), it.last().copied())));
+        let links = Vec::from_iter(links.flat_map(|(from, to)| &self.links[from][self.towards(from, to)]));
+        links.iter().for_each(|link| _ = black_box((link.bytes, link.excess_loss)));
+    }
+
     pub(super) fn airtime(&self, length: usize) -> Micros {
         self.settings.airtime(length)
     }
@@ -227,7 +234,10 @@ impl Medium {
         }
         intact.clear();
         corrupted.clear();
-        for (&to, link) in self.hearers[from][towards.clone()].iter().zip(&mut self.links[from][towards]) {
+        for (&to, link) in
+            self.short_hearers[from][towards.clone()].iter().zip(&mut self.links[from][towards])
+        {
+            let to = Station::from(to);
             link.bytes += if self.meter.left_out[to] { 0 } else { bytes };
             if !clear(to) {
                 continue;
@@ -246,10 +256,9 @@ impl Medium {
                 intact.push(to);
             }
         }
-        if !intact.is_empty() || !corrupted.is_empty() {
-            let at = self.now + settings.latency.0 + dice.random_range(0..=settings.jitter.0);
-            arrive(Arrival { at, from, frame, intact, corrupted });
-        }
+        let is_lost = intact.is_empty() && corrupted.is_empty();
+        let delay = if is_lost { 0 } else { settings.latency.0 + dice.random_range(0..=settings.jitter.0) };
+        arrive(Arrival { at: self.now + delay, from, frame, intact, corrupted });
     }
 
     pub(super) fn has_interference(&self) -> bool {

@@ -37,6 +37,12 @@ pub struct Arrival<'a, F> {
     pub corrupted: &'a [(Station, Flips)],
 }
 
+impl<F> Arrival<'_, F> {
+    pub fn reaches_nobody(&self) -> bool {
+        self.intact.is_empty() && self.corrupted.is_empty()
+    }
+}
+
 /// Carries frames of any type `F`: it never looks inside one.
 ///
 /// Call [`run`](Self::run) up to a moment, then [`send`](Self::send) what was sent at that moment.
@@ -80,6 +86,15 @@ impl<F: Clone> Radio<F> {
 
     /// Moves the radio's time on to `until`, reporting each frame that leaves the air and reaches someone.
     pub fn run(&mut self, until: Micros, mut arrive: impl FnMut(Arrival<'_, F>)) {
+        self.run_with_losses(until, |arrival| {
+            if !arrival.reaches_nobody() {
+                arrive(arrival);
+            }
+        });
+    }
+
+    /// As [`run`](Self::run), but also reports the frames that reach nobody.
+    pub fn run_with_losses(&mut self, until: Micros, mut arrive: impl FnMut(Arrival<'_, F>)) {
         while let Some(now) = self.next_change().filter(|&now| now <= until) {
             self.medium.advance(now);
             match &mut self.access {
@@ -95,6 +110,14 @@ impl<F: Clone> Radio<F> {
         match &self.access {
             Access::Channel(channel) => channel.next_change(),
             Access::Links(links) => links.next_change(),
+        }
+    }
+
+    /// Reads the radio's state into the processor's cache, and changes nothing. Reads that go in order overlap, whereas
+    /// each read of a frame's waits for the last.
+    pub fn prefetch(&self) {
+        if let Access::Links(links) = &self.access {
+            links.prefetch(&self.medium);
         }
     }
 

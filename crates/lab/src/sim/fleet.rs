@@ -33,6 +33,8 @@ use crate::{
 
 /// The fewest boats that a thread takes at a time, so that a quiet window wakes no other thread.
 const BATCH: usize = 16;
+/// The fewest lost frames that a thread frees at a time.
+const FREED_TOGETHER: usize = 512;
 const UNPOISONED: &str = "nothing panics while it fills an outbox";
 
 pub(super) struct SimFleet {
@@ -53,6 +55,8 @@ pub(super) struct SimFleet {
     /// One for each thread.
     outboxes: Vec<Mutex<Outbox>>,
     sent: Vec<Outgoing>,
+    /// Frames that reached nobody. All threads free them, since the radio has only one.
+    lost: Vec<Arc<Packet>>,
     goes_backwards: bool,
 }
 
@@ -99,6 +103,7 @@ impl SimFleet {
             due: vec![0; stations.len()],
             outboxes: (0..rayon::current_num_threads()).map(|_| Mutex::default()).collect(),
             sent: Vec::new(),
+            lost: Vec::new(),
             goes_backwards: false,
             provisioned,
             world,
@@ -208,7 +213,14 @@ impl SimFleet {
     }
 
     fn run_radio(&mut self) {
-        let mut deliver = |Arrival { at, frame, intact, corrupted, .. }: Arrival<Arc<Packet>>| {
+        if self.sent.len() > self.boats.len() / 2 {
+            self.radio.prefetch();
+        }
+        let mut deliver = |arrival: Arrival<Arc<Packet>>| {
+            if arrival.reaches_nobody() {
+                return self.lost.push(arrival.frame);
+            }
+            let Arrival { at, frame, intact, corrupted, .. } = arrival;
             let corrupted = corrupted.iter().map(|&(to, flips)| (to, Some(flips)));
             let packets = std::iter::repeat_n(frame, intact.len() + corrupted.len());
             for ((to, flips), packet) in intact.iter().map(|&to| (to, None)).chain(corrupted).zip(packets) {
@@ -217,10 +229,11 @@ impl SimFleet {
             }
         };
         for Outgoing { at, from, to, length, packet } in self.sent.drain(..) {
-            self.radio.run(at, &mut deliver);
+            self.radio.run_with_losses(at, &mut deliver);
             self.radio.send(from, to, length, packet);
         }
-        self.radio.run(self.now, &mut deliver);
+        self.radio.run_with_losses(self.now, &mut deliver);
+        self.lost.par_drain(..).with_min_len(FREED_TOGETHER).for_each(drop);
     }
 
     /// For a change from outside: the boat gets a turn in the next window to act on it.
