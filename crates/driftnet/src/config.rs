@@ -117,7 +117,12 @@ impl Config {
     }
 
     fn parse(text: &str) -> Result<Self> {
-        let mut config: Self = toml::from_str(text)?;
+        toml::from_str::<Self>(text)?.checked()
+    }
+
+    /// Checks what one key alone cannot show, in a config that has just been deserialized.
+    pub(crate) fn checked(self) -> Result<Self> {
+        let mut config = self;
         let radio = &config.radio;
         ensure!(
             radio.broadcast().is_some() || !radio.neighbours.is_empty(),
@@ -132,6 +137,10 @@ impl Config {
         let twice = config.tracks.insert(TrackName::DEFAULT, config.detector.clone());
         ensure!(twice.is_none(), "the default track's commands go under [detector]");
         for (&track, detector) in &config.tracks {
+            ensure!(
+                crate::own_tracks::kind_of(track).is_none(),
+                "the track {track} takes no commands; remove [tracks.{track}]"
+            );
             detector.check().with_context(|| format!("under {}", Detector::table(track)))?;
         }
         ensure!(

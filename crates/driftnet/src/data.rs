@@ -27,6 +27,8 @@ use crate::{
 };
 
 const ADVICE: &str = "`data` must name a folder made by `driftnet enrol` or `driftnet new-shore`";
+/// What a slower second place holds is taken in once the station runs.
+pub const SECOND_PLACE: Duration = Duration::from_millis(500);
 /// For all the writes and syncs of opening a station's folder. It leaves a boat half of the time that it has to start.
 const WRITES: Duration = Duration::from_secs(10);
 /// For the second place of a shore that has lost its data folder.
@@ -156,6 +158,13 @@ fn lost_charter(config: &Config, remembered: &Remembered, is_shore: bool) -> Opt
         Kept::Note(_) | Kept::Summary(_) => None,
     });
     anchor::fits(config, &charter, records.collect()).then_some(charter)
+}
+
+/// What both places hold. It changes nothing, and needs no lock.
+pub fn glance(config: &Config) -> Result<Contents> {
+    let remembered = read_second(&config.second, SECOND_PLACE).unwrap_or_default();
+    let disk = Arc::new(RealDisk::only_to_read(&config.data));
+    Ok(Store::open_with(disk, Arc::new(Direct), None, remembered)?.1)
 }
 
 /// Changes nothing there, and needs no lock.

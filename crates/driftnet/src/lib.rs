@@ -25,6 +25,8 @@ mod impatient;
 mod last_config;
 mod lock;
 mod notify;
+mod overlay;
+mod own_tracks;
 mod owner;
 mod probe;
 mod replica;

@@ -9,7 +9,7 @@ use std::{io, path::Path};
 use crate::Disk;
 
 /// The newest format that this program reads. A folder that names none is of this one, or of an earlier one.
-const FORMAT: u32 = 2;
+pub const FORMAT: u32 = 2;
 
 /// Fails with [`io::ErrorKind::Unsupported`] for a folder of a later format. Any trouble in listing the folder is left
 /// for the work that follows to meet.

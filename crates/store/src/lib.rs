@@ -35,7 +35,7 @@ pub use contents::{Checkpoint, Contents, Mark};
 pub use disk::{Disk, Entry, Kind, RealDisk};
 pub use files::ModelFiles;
 pub use forget::Past;
-pub use format::check_format;
+pub use format::{FORMAT, check_format};
 pub use job::{ChunkRef, Done, Fate, Job, JobError, Lacks, Lane, Noted, Repairs, Scrub};
 pub use packs::{StoredDelta, chunks_in};
 pub use paths::{

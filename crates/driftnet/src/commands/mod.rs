@@ -17,6 +17,7 @@ mod new_delta;
 mod new_model;
 mod new_track;
 mod notify;
+mod own_release;
 mod publish;
 pub(crate) mod quantities;
 mod restored;
@@ -26,6 +27,7 @@ mod review;
 mod rollout;
 mod rules;
 mod shores;
+mod slot;
 mod stage;
 mod station;
 mod terminal;
@@ -122,6 +124,9 @@ enum Command {
     /// Run one of the detector's commands. Only the daemon calls this
     #[command(hide = true)]
     Supervise(Supervise),
+    /// Verify a release of the program or the config. Only the launcher calls this
+    #[command(hide = true)]
+    Slot(slot::Slot),
 }
 
 impl Command {
@@ -131,6 +136,7 @@ impl Command {
             Self::Boat(station) | Self::Shore(station) | Self::Recover(station) | Self::Guard(station) => {
                 Some(station)
             }
+            Self::Slot(slot) => Some(&slot.station),
             Self::Doctor(doctor) => Some(&doctor.station),
             _ => None,
         }
@@ -183,6 +189,7 @@ impl Cli {
             Command::Doctor(command) => command.run(format),
             Command::Completions { shell } => complete(shell),
             Command::Supervise(command) => command.run(),
+            Command::Slot(command) => command.run(),
             Command::Guard(station) => guard::run(&station.config()?, format),
             Command::Recover(station) => station::recover(&station, format),
         };

@@ -7,15 +7,15 @@ use std::{
 };
 
 use anyhow::{Context, Result, bail, ensure};
-use driftnet_release::{Index, Model, ModelFile, ModelSource};
+use driftnet_release::{Index, Model, ModelFile, ModelSource, TrackName};
 use driftnet_store::ModelFiles;
 
 use super::{
     clutter::is_clutter,
-    list, open_model, review,
+    list, open_model, own_release, review,
     terminal::{busy, shown},
 };
-use crate::{secrets, warn};
+use crate::{own_tracks, secrets, warn};
 
 pub struct NewModel {
     pub files: ModelFiles,
@@ -70,6 +70,14 @@ impl NewModel {
     pub fn inspect(&self, must_ask: bool) -> Result<()> {
         let defects = busy("Inspecting", || driftnet_tensors::inspect(&self.files));
         review::raise(defects.iter().map(|defect| format!("{defect}.")), must_ask)
+    }
+
+    /// The same for a release on any track, which may be one of Driftnet's own program or config.
+    pub fn inspect_for(&self, track: TrackName, must_ask: bool) -> Result<()> {
+        match own_tracks::kind_of(track) {
+            Some(kind) => review::raise(own_release::concerns(kind, &self.files)?, must_ask),
+            None => self.inspect(must_ask),
+        }
     }
 
     /// Call once the last byte has been read. `read` is what those bytes came to.

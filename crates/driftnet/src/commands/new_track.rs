@@ -3,7 +3,10 @@
 //! Stations that are made afterwards are provisioned with the track's first model. For those that exist already, the model
 //! is packed as a delta from nothing, and spreads over the air as a release does.
 
-use std::path::PathBuf;
+use std::{
+    fs,
+    path::{Path, PathBuf},
+};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -20,19 +23,19 @@ use super::{
 use crate::{
     BundleWriter,
     config::{self, Config},
-    files, identity,
+    files, identity, own_tracks,
 };
 
 #[derive(Args)]
 pub struct NewTrack {
-    /// The track's name, such as classifier
+    /// The track's name, such as classifier. The tracks driftnet and driftnet-config carry Driftnet's own program and config
     name: TrackName,
     /// The folder that `new-fleet` made
     #[arg(long, value_name = "FOLDER")]
     fleet: PathBuf,
     /// The track's version 1, which its boats run at once and keep for good: a file or a folder
     #[arg(long, value_name = "PATH")]
-    model: PathBuf,
+    model: Option<PathBuf>,
     #[command(flatten)]
     boats: SelectionArgs,
     /// Make a release key for this track alone. The fleet's then cannot sign for it
@@ -51,7 +54,8 @@ impl NewTrack {
         let (track, boats, mut fleet) = (self.name, Selection::from(self.boats), Fleet::open(&self.fleet)?);
         check_room(&fleet, track)?;
         check_labels(&mut fleet, &boats)?;
-        let model = NewModel::open(&self.model)?;
+        let (is_own, scratch) = (own_tracks::kind_of(track).is_some(), tempfile::tempdir()?);
+        let model = NewModel::open(&first_version(track, self.model, scratch.path())?)?;
         model.inspect(!self.yes)?;
         let factory = busy("Reading the model", || Index::in_parallel(&model.files))?.model();
         let packed = fleet.has_stations()?.then(|| pack_whole(&model, self.config, &fleet)).transpose()?;
@@ -60,7 +64,10 @@ impl NewTrack {
             "the model changed while it was being read"
         );
 
-        let own_key = self.own_key.then(|| identity::new_key::<role::Release>(&fleet.folder)).transpose()?;
+        // Code needs more trust than a model, so the key that signs models must not be able to sign it.
+        let own_key = (self.own_key || is_own)
+            .then(|| identity::new_key::<role::Release>(&fleet.folder))
+            .transpose()?;
         let (key, key_file) = own_key.map(|(key, file)| (key.public(), file.display().to_string())).unzip();
         let delta = packed.as_ref().map(|packed| packed.delta.clone());
         let record = fleet.declare(Subject::Track(Founding { track, boats, key, factory, delta }))?;
@@ -81,6 +88,16 @@ impl NewTrack {
         let bundle = file.map(|file| file.display().to_string());
         format.tell(json!({ "track": track, "key": key_file, "bundle": bundle }), lines.join("\n"))
     }
+}
+
+/// Version 1 of Driftnet's own tracks stands for what each boat has already, so its one file is only a placeholder.
+fn first_version(track: TrackName, model: Option<PathBuf>, scratch: &Path) -> Result<PathBuf> {
+    if own_tracks::kind_of(track).is_none() {
+        return model.context("name the track's first version with --model");
+    }
+    ensure!(model.is_none(), "version 1 of {track} is what is installed on each boat; leave out --model");
+    fs::write(scratch.join("installed"), "Version 1 is the packaged program, and the boat's own config.\n")?;
+    Ok(scratch.to_owned())
 }
 
 fn check_room(fleet: &Fleet, track: TrackName) -> Result<()> {

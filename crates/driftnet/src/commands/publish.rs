@@ -84,7 +84,7 @@ impl Publish {
         last.iter().try_for_each(|last| last.ensure_below(version))?;
         let model = NewModel::open(&self.model)?;
         let must_ask = key.is_some() && !self.yes;
-        model.inspect(must_ask)?;
+        model.inspect_for(config.track, must_ask)?;
 
         let base_model = match &self.base_model {
             Some(path) => open_copy(path, base.model)?,

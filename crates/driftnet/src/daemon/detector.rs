@@ -3,6 +3,7 @@
 //! - Every call gets exactly one answer, unless it is aborted.
 //! - Nothing that a command starts outlives it, with one exception. What a successful `activate` leaves running
 //!   may be the detector itself, so it lives until the next `activate` or `stop`, or the end of the daemon.
+//!   Under the launcher it lives until the launcher ends, so that it outlasts an upgrade.
 //! - While some process of an earlier command cannot be killed, no `activate` or `stop` counts as a success: that
 //!   process could still load a model.
 //! - A command that the shell cannot find or run says nothing of its version, unless it runs for another version.
@@ -12,6 +13,7 @@ use std::{
     sync::mpsc, thread, time::Duration,
 };
 
+use driftnet_launcher::{protocol::BRIEFING, systemd};
 use driftnet_node::{Answer, DetectorCall, Hook};
 use driftnet_release::{TrackName, Version};
 use driftnet_store::{current_link, version_in};
@@ -115,7 +117,7 @@ impl Detector {
         self.running.take_if(|_| exit.serial == self.serial)?;
         let Err(failure) = &exit.result else { return Some(Answer::Passed) };
         complain(&exit.call, &failure.to_string());
-        Some(if failure.ran { Answer::Failed } else { Answer::DidNotRun })
+        Some(failure.answer())
     }
 }
 
@@ -156,7 +158,6 @@ pub fn try_on_current(
 ) -> Option<Result<String, Failure>> {
     let (line, mut runner) = (config.detector.command(hook)?.0, Runner::new(config, boat));
     runner.is_quiet = true;
-    // Serial number 1 would clear away the commands of an earlier daemon, and that daemon may be running.
     let task = Task::new(runner.call_on_current(hook), 0, line, limit);
     Some(task.map_err(|error| error.to_string().into()).and_then(|(task, _)| runner.run(task)))
 }
@@ -169,6 +170,8 @@ struct Runner {
     data: PathBuf,
     /// Of the last `activate`, if it left something running.
     spared: Option<Supervisor>,
+    /// Whether what earlier daemons left running has been killed. Until a model is loaded or stopped, that may be the detector.
+    has_cleared: bool,
     /// Those that were told to end, and have not.
     unkilled: Vec<Supervisor>,
     /// The last call for which the shell could run its command, of each hook that has had one.
@@ -186,6 +189,7 @@ impl Runner {
             working_folder,
             data,
             spared: None,
+            has_cleared: false,
             unkilled: Vec::new(),
             last_run: Vec::new(),
             is_quiet: false,
@@ -243,12 +247,11 @@ impl Runner {
         let station = format!("{}{} in {}, run ", self.boat, self.track.flag(), self.data.display());
         let this_run = format!("{station}{}, ", process::id());
         let brand = Brand::new(&station, process::id());
-        if serial == 1 && call.hook != Hook::Health {
-            // An earlier daemon may have been killed together with its supervisors.
+        let changes_model = call.hook.loads() || call.hook == Hook::Stop;
+        if changes_model && !std::mem::replace(&mut self.has_cleared, true) {
             kill_tagged(|tag| tag.starts_with(&station) && !tag.starts_with(&this_run));
             brand.kill_earlier_runs();
         }
-        let changes_model = call.hook.loads() || call.hook == Hook::Stop;
         if let Some(spared) = self.spared.take_if(|_| changes_model) {
             self.end(spared);
         }
@@ -263,8 +266,9 @@ impl Runner {
             .env("DRIFTNET_VERSION", call.version.to_string())
             .env("DRIFTNET_MODEL", self.data.join(&call.folder))
             .env("DRIFTNET_CURRENT", self.data.join(current_link(self.track)))
-            // Only the daemon speaks to systemd for its unit.
-            .env_remove("NOTIFY_SOCKET");
+            // Only the daemon speaks to systemd for its unit, or to the launcher.
+            .env_remove(systemd::SOCKET)
+            .env_remove(BRIEFING);
         if self.is_quiet {
             command.stdout(process::Stdio::null()).stderr(process::Stdio::null());
         }

@@ -46,10 +46,11 @@ struct Saved {
 impl Symptoms {
     pub fn start(config: &Config, post: Post) -> io::Result<Self> {
         let ((sender, symptoms), data, track) = (mpsc::sync_channel(64), config.data.clone(), config.track);
+        let takes_commands = crate::own_tracks::kind_of(track).is_none();
         let fixed = Diagnosis {
             daemon: own_version(),
-            no_activate: config.detector.activate.is_none(),
-            no_health: config.detector.health.is_none(),
+            no_activate: takes_commands && config.detector.activate.is_none(),
+            no_health: takes_commands && config.detector.health.is_none(),
             ..Diagnosis::default()
         };
         thread::Builder::new()

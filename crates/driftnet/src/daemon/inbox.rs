@@ -25,6 +25,7 @@ pub enum Input {
     Done(Done),
     Detector(Exit),
     Diagnosis(TrackName, Diagnosis),
+    Launcher(driftnet_launcher::protocol::ToDaemon),
     Operator(Call),
     Position(Position),
     Remembered(Box<Remembered>),

@@ -25,6 +25,7 @@ mod station;
 mod stop_deadline;
 mod tracks;
 pub mod udp;
+mod upgrade;
 mod watchdog;
 mod workers;
 
@@ -41,6 +42,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use driftnet_launcher::protocol::ToLauncher;
 use driftnet_node::{Retention, Settings};
 use driftnet_release::{TrackName, Trust, role};
 use driftnet_shore::Credentials;
@@ -59,6 +61,7 @@ use self::{
     station::{Clock, Station},
     tracks::Tracks,
     udp::Udp,
+    upgrade::{Handover, Launcher, Upgrader},
     workers::Workers,
 };
 use crate::{
@@ -67,7 +70,7 @@ use crate::{
     data::Data,
     identity::{self, Nameplate},
     last_config::{self, NoData},
-    notify,
+    notify, own_tracks,
     probe::{Listener, ProbeKey},
     replica::{Replicas, last_second::Note},
     sockets::Sockets,
@@ -81,14 +84,27 @@ pub enum Role {
 }
 
 pub fn run(config_file: &Path, role: Role) -> Result<()> {
+    let launcher = Launcher::find()?;
+    run_under(launcher.as_ref(), config_file, role).inspect_err(|error| {
+        launcher
+            .iter()
+            .for_each(|launcher| launcher.tell(ToLauncher::Failing(format!("{error:#}").trim().into())));
+    })
+}
+
+fn run_under(launcher: Option<&Launcher>, config_file: &Path, role: Role) -> Result<()> {
     // Shore has someone at hand to read the error, and to mend the file.
-    let (config, spoilt) = &match role {
+    let (config, spoilt) = match role {
         Role::Boat => last_config::load(config_file)?,
         Role::Shore => (last_config::load_as_written(config_file)?, None),
     };
+    let config = &match launcher {
+        Some(launcher) => launcher.prepare(config)?,
+        None => config,
+    };
     memory::give_back_large_buffers();
     let _log = log::start(&config.log)?;
-    if let Some(error) = spoilt {
+    if let Some(error) = &spoilt {
         tracing::error!(
             event = "config_unusable",
             error = format!("{error:#}"),
@@ -97,7 +113,8 @@ pub fn run(config_file: &Path, role: Role) -> Result<()> {
     }
     die_with_any_thread();
     supervisor::adopt_orphans();
-    let (station, inbox) = starting::guard(config, role, |data| start(config, role, data))?;
+    launcher.iter().for_each(|launcher| supervisor::spare_until_end_of(launcher.briefing.pid));
+    let (station, inbox) = starting::guard(config, role, |data| start(config, role, launcher, data))?;
     let no_data = spoilt.as_ref().and_then(|error| error.downcast_ref()).cloned();
     let tracks = station.node.ledgers().trust().tracks();
     no_data.map(|no_data| end_once_mounted(no_data, config.data.clone(), tracks)).transpose()?;
@@ -109,12 +126,13 @@ pub fn run(config_file: &Path, role: Role) -> Result<()> {
     result
 }
 
-fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
-    let Data { lock, store, contents, late } = data;
+fn start(config: &Config, role: Role, launcher: Option<&Launcher>, data: Data) -> Result<(Station, Inbox)> {
+    let Data { lock, store, mut contents, late } = data;
     // A worker may still be writing when the daemon stops, so the lock must last until the process is gone.
     mem::forget(lock);
     let (post, inbox) = inbox::open()?;
     stop_on_signal(post.clone())?;
+    launcher.map(|launcher| launcher.listen(post.clone())).transpose()?;
     let awaits_second = late.is_some();
     late.map(|late| pass_on(late, post.clone())).transpose()?;
     let (name, settings, credentials) = settings(config, role, &contents.trust)?;
@@ -142,11 +160,14 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
 
     let held_for = |&track| (track, lease::remaining(&config.data, Some(&config.second), track));
     let holds = Vec::from_iter(tracks.iter().map(held_for));
+    let upgrader = Upgrader::new(launcher.cloned(), config, &mut contents);
     let clock = Clock::start();
     let unix_s = station::unix_s();
     let mut node = driftnet_shore::Station::new(settings, credentials, contents, clock.now(), unix_s);
     holds.into_iter().for_each(|(track, left)| node.resume_hold(track, left));
     let station = Station {
+        handover: launcher.map(|launcher| Handover::new(launcher.clone(), config, &mut node)),
+        upgrader,
         node,
         id,
         clock,
@@ -194,6 +215,7 @@ fn settings(config: &Config, role: Role, trust: &Trust) -> Result<(String, Setti
             .tracks
             .iter()
             .filter_map(|(&track, it)| it.health.as_ref().and(Some((track, it.health_every))))
+            .chain(own_tracks::KINDS.map(|kind| (own_tracks::track_of(kind), config.detector.health_every)))
             .collect(),
         retention: config.disk.retention(retention),
         seed: getrandom::u64()?,

@@ -6,28 +6,26 @@
 
 use std::{
     io,
-    sync::{Arc, OnceLock, mpsc},
+    sync::{OnceLock, mpsc},
     thread,
     time::Duration,
 };
 
 use anyhow::Result;
-use driftnet_release::{Direct, TrackName};
-use driftnet_store::{Contents, RealDisk, Store};
+use driftnet_release::TrackName;
+use driftnet_store::Contents;
 
 use super::{Role, detector};
 use crate::{
     config::Config,
     control::Client,
-    data::{Data, read_second},
+    data::{Data, SECOND_PLACE, glance},
     identity::{self, Nameplate},
     lock::Taken,
 };
 
 /// Starting reads only names and records, and takes well under a second on any disk that works.
 const LIMIT: Duration = Duration::from_secs(20);
-/// What a slower second place holds is taken in once the station runs.
-const SECOND_PLACE: Duration = Duration::from_millis(500);
 /// Half of what its watchdog allows.
 const OTHER_DAEMON: Duration = Duration::from_secs(5);
 
@@ -93,13 +91,6 @@ fn need_no_stop(config: &Config, data: &Result<Data>) -> Vec<TrackName> {
 
 fn is_clear(contents: &Contents) -> bool {
     !contents.is_unsettled && !contents.detector_may_have.iter().any(|release| contents.must_not_run(release))
-}
-
-/// It changes nothing, and needs no lock.
-fn glance(config: &Config) -> Result<Contents> {
-    let remembered = read_second(&config.second, SECOND_PLACE).unwrap_or_default();
-    let disk = Arc::new(RealDisk::only_to_read(&config.data));
-    Ok(Store::open_with(disk, Arc::new(Direct), None, remembered)?.1)
 }
 
 /// The station's own user can read its key. Anyone else cannot even tell whether a daemon holds the folder.

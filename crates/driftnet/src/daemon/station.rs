@@ -9,7 +9,7 @@ use std::{
 };
 
 use anyhow::Result;
-use driftnet_node::{Event, Frame, Output, Time, wire::MAX_DATAGRAM};
+use driftnet_node::{DetectorCall, Event, Frame, Output, Time, wire::MAX_DATAGRAM};
 use driftnet_release::BoatId;
 use driftnet_shore::{self as shore, AuditAction, Verdict};
 
@@ -20,10 +20,11 @@ use super::{
     operator::Operator,
     tracks::Tracks,
     udp::Udp,
+    upgrade::{self, Handover, Upgrader},
     watchdog::Watchdog,
     workers::Workers,
 };
-use crate::probe::Listener;
+use crate::{own_tracks::kind_of, probe::Listener};
 
 /// One turn of the loop reads at most this many, so that neither slow reviews nor a flood can shut out the other.
 const DATAGRAMS_A_TURN: usize = 64;
@@ -37,6 +38,9 @@ pub struct Station {
     pub addresses: Addresses,
     pub workers: Workers,
     pub tracks: Tracks,
+    pub upgrader: Upgrader,
+    /// Only under the launcher.
+    pub handover: Option<Handover>,
     pub operator: Operator,
     pub probes: Listener,
     /// What the second place held at the start has yet to come.
@@ -68,9 +72,16 @@ impl Station {
                     Input::Backhaul(input) => self.node.handle_backhaul(self.clock.now(), input),
                     Input::Done(done) => self.node.handle_done(self.clock.now(), done),
                     Input::Detector(exit) => {
+                        self.upgrader.note_exit(self.clock.now(), &mut self.node, &exit);
                         self.tracks.of(exit.call.track).finish_command(self.clock.now(), &mut self.node, exit)
                     }
                     Input::Diagnosis(track, diagnosis) => self.node.set_diagnosis(track, diagnosis),
+                    Input::Launcher(message) => self.upgrader.handle_launcher(
+                        self.clock.now(),
+                        &mut self.node,
+                        &mut self.tracks,
+                        message,
+                    ),
                     Input::Operator(call) => {
                         self.operator.serve(call, &mut self.node, self.udp.traffic, self.clock.now())
                     }
@@ -80,7 +91,7 @@ impl Station {
                         self.node.handle_remembered(self.clock.now(), *late)
                     }
                     Input::Suspected(track, spent) => self.node.resume_suspicion(track, spent),
-                    Input::Stop => self.node.end(self.clock.now()),
+                    Input::Stop => self.upgrader.end(self.clock.now(), &mut self.node),
                 }
                 self.carry_out();
             }
@@ -121,8 +132,20 @@ impl Station {
         }
     }
 
+    fn start_command(&mut self, call: DetectorCall) {
+        let (now, node) = (self.clock.now(), &mut self.node);
+        if kind_of(call.track).is_some() {
+            self.upgrader.start_command(now, node, &mut self.tracks, call);
+        } else if self.handover.as_mut().is_some_and(|handover| handover.skips(&call)) {
+            self.tracks.of(call.track).answer(now, node, call, None);
+        } else {
+            self.tracks.of(call.track).start_command(now, node, call);
+        }
+    }
+
     fn carry_out(&mut self) {
         while let Some(output) = self.node.poll_output() {
+            self.handover.iter_mut().for_each(|handover| handover.observe(&output));
             match &output {
                 Output::Event(_, shore::Event::Node(Event::DiskError { error })) => {
                     self.tracks.note_disk_error(error)
@@ -143,11 +166,15 @@ impl Station {
                     }
                 }
                 Output::Job(job) => self.workers.run(job),
-                Output::Detector(call) => {
-                    self.tracks.of(call.track).start_command(self.clock.now(), &mut self.node, call)
+                Output::Detector(call) => self.start_command(call),
+                Output::Sample(call) if kind_of(call.track).is_some() => {
+                    upgrade::sample(self.clock.now(), &mut self.node, call.track)
                 }
                 Output::Sample(call) => {
                     self.tracks.of(call.track).start_sample(self.clock.now(), &mut self.node, call)
+                }
+                Output::AbortDetector(track) if kind_of(track).is_some() => {
+                    self.upgrader.abort(&mut self.node, track)
                 }
                 Output::AbortDetector(track) => self.tracks.of(track).detector.abort(),
                 Output::Submitted { ticket, result } => {

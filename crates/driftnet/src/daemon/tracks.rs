@@ -12,7 +12,7 @@ use super::{
     inbox::Post,
     stop_deadline::StopDeadline,
 };
-use crate::{config::Config, replica::Replicas};
+use crate::{config::Config, replica::Replicas, supervisor::Failure};
 
 pub struct Tracks {
     all: BTreeMap<TrackName, Track>,
@@ -86,6 +86,22 @@ impl Track {
                 .then(|| "it is not set, or could not be started".to_owned().into());
             self.symptoms.note(Symptom::Ended(call, failure));
         }
+    }
+
+    /// Answers a call for which no command was run.
+    pub fn answer(&self, now: Time, node: &mut Node, call: DetectorCall, failure: Option<Failure>) {
+        node.handle_detector(
+            now,
+            call.track,
+            call.hook,
+            failure.as_ref().map_or(Answer::Passed, Failure::answer),
+        );
+        self.note(call, failure);
+    }
+
+    /// Has the boat's reports tell of the failure, or stop telling of an earlier one.
+    pub fn note(&self, call: DetectorCall, failure: Option<Failure>) {
+        self.symptoms.note(Symptom::Ended(call, failure));
     }
 
     pub fn start_sample(&mut self, now: Time, node: &mut Node, call: DetectorCall) {

@@ -2,18 +2,9 @@
 //!
 //! Under any other parent this does nothing.
 
-use std::{
-    env, io,
-    os::{
-        linux::net::SocketAddrExt,
-        unix::{
-            ffi::OsStrExt,
-            net::{SocketAddr, UnixDatagram},
-        },
-    },
-    time::{Duration, Instant},
-};
+use std::time::{Duration, Instant};
 
+use driftnet_launcher::systemd;
 use sd_notify::NotifyState;
 
 /// How many signs of life are sent within systemd's limit, so that a late one does no harm.
@@ -45,18 +36,8 @@ impl Watchdog {
     }
 }
 
-/// The crate's own `notify` takes every name for a path, but one that begins with `@` is an abstract socket's.
-fn send(state: &NotifyState) -> io::Result<()> {
-    let Some(name) = env::var_os("NOTIFY_SOCKET") else { return Ok(()) };
-    let address = match name.as_bytes().strip_prefix(b"@") {
-        Some(name) => SocketAddr::from_abstract_name(name),
-        None => SocketAddr::from_pathname(&name),
-    };
-    UnixDatagram::unbound()?.send_to_addr(format!("{state}\n").as_bytes(), &address?).map(drop)
-}
-
 fn tell(state: NotifyState) {
-    if let Err(error) = send(&state) {
+    if let Err(error) = systemd::notify(&state.to_string()) {
         tracing::warn!(%error, "cannot reach systemd");
     }
 }

@@ -8,6 +8,9 @@
 //! A supervisor can be killed too. The daemon then adopts its processes, and kills them. If both are killed, the next
 //! daemon finds them by a tag in the command's environment, or by their [`Brand`].
 //!
+//! Under the launcher, what a successful `activate` leaves running outlives the daemon, and is killed when the launcher
+//! ends. A later daemon finds it in the same way, when the time comes to load another model.
+//!
 //! This file is the daemon's side, and `serve` is the supervisor's.
 
 mod last_line;
@@ -24,10 +27,13 @@ use std::{
         unix::{net::UnixStream, process::CommandExt},
     },
     process::{Child, Command},
+    sync::OnceLock,
     thread,
     time::{Duration, Instant},
 };
 
+use driftnet_node::Answer;
+use rustix::process::{Pid, Signal, kill_process};
 use serde::{Deserialize, Serialize};
 
 pub use self::{
@@ -40,6 +46,13 @@ use crate::config::CommandLine;
 /// Killing takes milliseconds. A supervisor is waited for this long, and what it leaves for half as long again. That
 /// leaves `stop` time to run.
 const PATIENCE: Duration = Duration::from_millis(1300);
+
+static LAUNCHER: OnceLock<u32> = OnceLock::new();
+
+/// From now on, what is spared lives as long as that process does, and not just as long as the daemon.
+pub fn spare_until_end_of(launcher: u32) {
+    LAUNCHER.get_or_init(|| launcher);
+}
 
 /// The supervisor's one line to the daemon.
 #[derive(Serialize, Deserialize)]
@@ -61,6 +74,10 @@ pub struct Failure {
 }
 
 impl Failure {
+    pub fn answer(&self) -> Answer {
+        if self.ran { Answer::Failed } else { Answer::DidNotRun }
+    }
+
     /// A shell exits with 126 for a program that it may not execute, and with 127 for one that it cannot find.
     pub fn is_shells(&self) -> bool {
         matches!(self.exit_status, Some(126 | 127))
@@ -96,6 +113,7 @@ impl Supervisor {
         let mut command = Command::new("/proc/self/exe");
         command.arg0("driftnet").arg("supervise").args(brand.words());
         command.args(capture.then_some("--capture")).args(spare.then_some("--spare"));
+        command.args(LAUNCHER.get().map(|pid| format!("--launcher={pid}")));
         command.arg("--").arg(&line.program).args(&line.arguments);
         // A signal to the daemon's group must not reach it. Stderr is the daemon's log, which programs read.
         command.process_group(0).stderr(io::stdout());
@@ -134,6 +152,10 @@ impl Supervisor {
     pub fn end(&mut self) -> bool {
         // This fails only if the supervisor has gone already.
         let _ = self.socket.shutdown(Shutdown::Both);
+        if LAUNCHER.get().is_some() && matches!(self.process.try_wait(), Ok(None)) {
+            // A supervisor that outlives the daemon no longer watches its socket.
+            let _ = kill_process(Pid::from_child(&self.process), Signal::TERM);
+        }
         if !wait_until(PATIENCE, || !matches!(self.process.try_wait(), Ok(None))) {
             // It may be paused. The daemon adopts whatever it leaves.
             let _ = self.process.kill();

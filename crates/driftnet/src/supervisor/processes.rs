@@ -42,10 +42,13 @@ impl Brand {
         let _ = setrlimit(Resource::Locks, limit);
     }
 
-    /// Kills what the station's earlier daemons have left.
+    /// Kills what the station's earlier daemons have left. A detector among that must have let go of its port and its
+    /// device before the next one starts, so this waits a moment for them to go.
     pub fn kill_earlier_runs(self) {
         let is_earlier = |pid| brand(pid).is_some_and(|it| it.station == self.station && it.run != self.run);
-        kill_families(|| all().filter(|&pid| pid != process::id() as i32 && is_earlier(pid)).collect());
+        let earlier = || all().filter(|&pid| pid != process::id() as i32 && is_earlier(pid));
+        kill_families(|| earlier().collect());
+        super::wait_until(super::PATIENCE / 2, || earlier().next().is_none());
     }
 }
 

@@ -5,7 +5,7 @@ use std::{
     ffi::OsString,
     io::{self, PipeWriter, Read, Write},
     os::{
-        fd::AsFd,
+        fd::{AsFd, OwnedFd},
         unix::{
             net::UnixStream,
             process::{CommandExt, ExitStatusExt},
@@ -18,7 +18,7 @@ use anyhow::Result;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::{Errno, ioctl_fionbio},
-    process::{Pid, WaitOptions, getpid, set_child_subreaper, wait},
+    process::{Pid, PidfdFlags, WaitOptions, getpid, pidfd_open, set_child_subreaper, wait},
 };
 use signal_hook::{
     consts::{SIGCHLD, SIGHUP, SIGINT, SIGTERM},
@@ -46,6 +46,9 @@ pub struct Supervise {
     /// If it succeeds, let what it started run on until the daemon hangs up
     #[arg(long)]
     spare: bool,
+    /// With --spare, let that run on until this process ends, even if the daemon hangs up
+    #[arg(long, value_name = "PID")]
+    launcher: Option<i32>,
     #[command(flatten)]
     brand: Brand,
     program: OsString,
@@ -94,6 +97,8 @@ impl Supervise {
         let (spares, left_running) = (self.spare && result.is_ok(), has_children());
         let line = serde_json::to_string(&Outcome { result, left_running })? + "\n";
         if watch.daemon.write_all(line.as_bytes()).is_ok() && spares {
+            let launcher = self.launcher.and_then(Pid::from_raw);
+            watch.launcher = launcher.and_then(|pid| pidfd_open(pid, PidfdFlags::empty()).ok());
             watch.until_exit(None)?;
         }
         Ok(())
@@ -112,6 +117,8 @@ impl Supervise {
 /// Everything that a supervisor waits for.
 struct Watch {
     daemon: UnixStream,
+    /// Readable once the launcher has ended. If it is set, it is watched in place of the daemon.
+    launcher: Option<OwnedFd>,
     /// Readable after a signal that asks it to end, and after one that says a child has ended.
     terminated: UnixStream,
     child_ended: UnixStream,
@@ -123,6 +130,7 @@ impl Watch {
     fn new() -> io::Result<Self> {
         Ok(Self {
             daemon: io::stdin().as_fd().try_clone_to_owned()?.into(),
+            launcher: None,
             terminated: readable_on(&[SIGHUP, SIGINT, SIGTERM])?,
             child_ended: readable_on(&[SIGCHLD])?,
             output: None,
@@ -151,7 +159,8 @@ impl Watch {
 
     /// Returns whether to go on.
     fn sleep(&mut self, timeout: Option<&Timespec>) -> io::Result<bool> {
-        let sockets = [&self.daemon, &self.terminated, &self.child_ended].map(AsFd::as_fd);
+        let owner = self.launcher.as_ref().map_or(self.daemon.as_fd(), AsFd::as_fd);
+        let sockets = [owner, self.terminated.as_fd(), self.child_ended.as_fd()];
         let all = sockets.into_iter().chain(self.output.as_ref().map(AsFd::as_fd));
         let mut fds: Vec<_> = all.map(|fd| PollFd::from_borrowed_fd(fd, PollFlags::IN)).collect();
         match poll(&mut fds, timeout) {

@@ -59,4 +59,5 @@ mod the_dashboard_can_be_worked_from;
 mod the_dashboard_tells_the_truth;
 mod the_fleets_folder_loses_nothing;
 mod tracks_go_their_own_ways;
+mod upgrades;
 mod what_is_shipped_is_safe;

@@ -1,0 +1,88 @@
+//! The daemon's end of its socket to the launcher.
+
+use std::{
+    env,
+    io::{self, BufRead, BufReader, Write},
+    os::{fd::AsFd, unix::net::UnixStream},
+    process,
+    sync::Arc,
+    thread,
+};
+
+use anyhow::{Context, Result, bail, ensure};
+use driftnet_launcher::{
+    Kind,
+    protocol::{BRIEFING, Briefing, ToLauncher},
+};
+use driftnet_node::Hook;
+use driftnet_store::FORMAT;
+
+use crate::{
+    config::Config,
+    daemon::inbox::{Input, Post},
+    doctor::why_unrunnable,
+    overlay::Overlay,
+};
+
+#[derive(Clone)]
+pub struct Launcher {
+    pub briefing: Briefing,
+    socket: Arc<UnixStream>,
+}
+
+impl Launcher {
+    /// `None` unless the launcher started this daemon.
+    pub fn find() -> Result<Option<Self>> {
+        let Ok(briefing) = env::var(BRIEFING) else { return Ok(None) };
+        let briefing = serde_json::from_str(&briefing).with_context(|| format!("cannot read ${BRIEFING}"))?;
+        Ok(Some(Self { briefing, socket: Arc::new(io::stdin().as_fd().try_clone_to_owned()?.into()) }))
+    }
+
+    /// Returns the config to run on. Call it before anything is written.
+    pub fn prepare(&self, own: Config) -> Result<Config> {
+        ensure!(
+            self.briefing.format.is_none_or(|readable| FORMAT <= readable),
+            "this program writes format {FORMAT}, which the package cannot read"
+        );
+        let Some(file) = &self.briefing.overlay else { return Ok(own) };
+        let config = Overlay::read(file)?.apply(own)?;
+        if self.briefing.launch.trial.as_ref().is_some_and(|trial| trial.slot.kind == Kind::Config) {
+            check_commands(&config)?;
+        }
+        Ok(config)
+    }
+
+    /// Posts what the launcher says. The daemon dies with its launcher, so that the next launcher finds the boat free.
+    pub fn listen(&self, post: Post) -> io::Result<()> {
+        let socket = self.socket.clone();
+        let listen = move || {
+            let lines = BufReader::new(&*socket).lines().map_while(Result::ok);
+            let messages = lines.filter_map(|line| serde_json::from_str(&line).ok());
+            messages.for_each(|message| post.send(Input::Launcher(message)));
+            process::exit(1)
+        };
+        thread::Builder::new().name("launcher".into()).spawn(listen).map(drop)
+    }
+
+    /// This fails only if the launcher is gone, and the daemon is then about to end.
+    pub fn tell(&self, message: ToLauncher) {
+        let line = serde_json::to_string(&message).expect("plain data") + "\n";
+        let _ = (&*self.socket).write_all(line.as_bytes());
+    }
+}
+
+/// A trial does not run every command, and a slip in `stop` would otherwise show only when it is needed.
+fn check_commands(config: &Config) -> Result<()> {
+    for detector in config.tracks.values() {
+        for (hook, name) in
+            [(Hook::Check, "check"), (Hook::ActivateFolder, "activate_folder"), (Hook::Stop, "stop")]
+        {
+            if let Some(why) =
+                detector.command(hook).and_then(|(line, _)| why_unrunnable(line, &config.folder))
+            {
+                bail!("`{name}`: {why}");
+            }
+        }
+    }
+    Ok(())
+}

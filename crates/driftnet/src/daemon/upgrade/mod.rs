@@ -1,0 +1,221 @@
+//! Upgrades the daemon's own program and config.
+//!
+//! The node treats [those two tracks](crate::own_tracks) as it does any other: it downloads, builds, stages and reports
+//! them, and calls for a detector's commands. This module answers those calls in a detector's place.
+//!
+//! | Call | Meaning here |
+//! |---|---|
+//! | `check` | Wait for an answer from shore, ask the launcher for a trial, and end. It fails once the attempts are used up. |
+//! | `activate` of what runs | Succeeds once the launcher has kept the slot, for which `proof` gathers the evidence. |
+//! | `activate` of an older version | Have the launcher forget the slot that runs, and end. |
+//! | `health` | Gives 1 while the boat's detectors run, and 0 while one is down. |
+
+mod handover;
+mod launcher;
+mod proof;
+
+use std::{collections::BTreeMap, time::Duration};
+
+use driftnet_launcher::{
+    Kind, Slot,
+    protocol::{ToDaemon, ToLauncher, Trial},
+};
+use driftnet_node::{Activity, DetectorCall, Hook, Node, Time};
+use driftnet_release::{Release, TrackName};
+use driftnet_store::{Contents, Mark};
+
+use self::proof::Proof;
+pub use self::{handover::Handover, launcher::Launcher};
+use super::{detector::Exit, tracks::Tracks};
+use crate::{
+    config::Config,
+    own_tracks::{kind_of, slot_of, track_of},
+    supervisor::Failure,
+};
+
+/// A daemon on trial hears no rollback of a model until it has a way to shore. This leaves its fallback half of the
+/// rollback's 30 seconds.
+const CONTACT: Duration = Duration::from_secs(15);
+/// Time to ask shore three times, and for the detector to load and give a score.
+const TRIAL: Duration = Duration::from_secs(90);
+const NO_LAUNCHER: &str = "the daemon was not started by driftnet-launcher";
+
+pub struct Upgrader {
+    launcher: Option<Launcher>,
+    /// The releases in the launcher's slots, whether running or fallbacks.
+    in_slots: Vec<Release>,
+    /// Set until the launcher has kept the slot on trial.
+    proof: Option<Proof>,
+    /// The calls that have yet to be answered.
+    calls: BTreeMap<Kind, DetectorCall>,
+    is_ending: bool,
+}
+
+impl Upgrader {
+    /// Also corrects `contents`, so that the node starts from the versions that really run.
+    pub fn new(launcher: Option<Launcher>, config: &Config, contents: &mut Contents) -> Self {
+        let briefing = launcher.as_ref().map(|launcher| launcher.briefing.clone()).unwrap_or_default();
+        let among =
+            |slots: &[Slot], release: &Release| slot_of(release).is_some_and(|it| slots.contains(&it));
+        let (running, kept) = (&briefing.launch.slots, &briefing.slots.kept);
+        let mut in_slots = Vec::new();
+        for track in contents.tracks.iter_mut().filter(|it| kind_of(it.factory.track()).is_some()) {
+            in_slots.extend(track.built.iter().filter(|it| among(running, it) || among(kept, it)).cloned());
+            let release = track.built.iter().find(|it| among(running, it)).unwrap_or(&track.factory).clone();
+            start_from(track, release);
+        }
+        let proof = briefing.launch.trial.map(|trial| Proof::new(track_of(trial.slot.kind), config));
+        Self { launcher, in_slots, proof, calls: BTreeMap::new(), is_ending: false }
+    }
+
+    /// Takes a call for a command on one of Driftnet's own tracks.
+    pub fn start_command(&mut self, now: Time, node: &mut Node, tracks: &mut Tracks, call: DetectorCall) {
+        let slot = slot_for(&call);
+        let attempts = self.launcher.as_ref().and_then(|it| it.briefing.slots.attempts_on(&slot));
+        if let Some(attempts) = attempts.filter(|_| call.hook == Hook::Check) {
+            let (track, version, reason) = (call.track.as_str(), call.version.0, &attempts.reason);
+            tracing::warn!(event = "went_back", track, version, reason, trials = attempts.trials);
+            let failure = Failure { ran: true, ..format!("went back: {reason}").into() };
+            if attempts.are_used_up() {
+                // The node now remembers the failure. If the operator orders a retry, the count begins again.
+                self.forget(now, node, &slot);
+                return tracks.of(call.track).answer(now, node, call, Some(failure));
+            }
+            tracks.of(call.track).note(call.clone(), Some(failure));
+        }
+        self.calls.insert(slot.kind, call);
+        self.review(now, node, tracks);
+    }
+
+    pub fn abort(&mut self, node: &mut Node, track: TrackName) {
+        self.calls.retain(|_, call| call.track != track);
+        node.ask_shore(track, false);
+    }
+
+    pub fn handle_launcher(&mut self, now: Time, node: &mut Node, tracks: &mut Tracks, message: ToDaemon) {
+        match message {
+            ToDaemon::Ping => self.tell(ToLauncher::Alive),
+            ToDaemon::Kept => self.proof = None,
+        }
+        self.review(now, node, tracks);
+    }
+
+    /// Takes the end of each of the real detectors' commands.
+    pub fn note_exit(&mut self, now: Time, node: &mut Node, exit: &Exit) {
+        if let Some(Err(reason)) = self.proof.as_mut().map(|proof| proof.note(exit)) {
+            self.tell(ToLauncher::Failing(reason));
+            self.end(now, node);
+        }
+    }
+
+    /// The node finishes any revert of a model first.
+    pub fn end(&mut self, now: Time, node: &mut Node) {
+        self.is_ending = true;
+        node.end(now);
+    }
+
+    fn review(&mut self, now: Time, node: &mut Node, tracks: &mut Tracks) {
+        let rolled_back = self.in_slots.extract_if(.., |release| node.ledgers().is_rolled_back(release));
+        for slot in Vec::from_iter(rolled_back.filter_map(|release| slot_of(&release))) {
+            self.forget(now, node, &slot);
+        }
+        if let (Some(proof), Some(launcher), false) = (&mut self.proof, &self.launcher, self.is_ending) {
+            proof.review(node, launcher);
+        }
+        // The program goes before the config, which may have keys that only the new program knows.
+        for (kind, call) in std::mem::take(&mut self.calls) {
+            match self.advance(now, node, &call) {
+                Some(result) => tracks.of(call.track).answer(now, node, call, result.err()),
+                None => _ = self.calls.insert(kind, call),
+            }
+        }
+    }
+
+    /// Returns the call's answer, once it has one.
+    fn advance(&mut self, now: Time, node: &mut Node, call: &DetectorCall) -> Option<Result<(), Failure>> {
+        let wanted = slot_for(call);
+        match (call.hook, self.running(wanted.kind)) {
+            // A slot that is rolled back has been forgotten by now, and the daemon is ending.
+            (Hook::Stop, _) => {}
+            (_, Some(running)) if running == wanted => {
+                return self.proof.as_ref().is_none_or(|proof| proof.track != call.track).then_some(Ok(()));
+            }
+            (Hook::Check, _) if self.launcher.is_none() => return Some(Err(NO_LAUNCHER.to_owned().into())),
+            (Hook::Check, _) => {
+                self.try_when_ready(now, node, call);
+                return None;
+            }
+            (_, running) => running.iter().for_each(|running| self.forget(now, node, running)),
+        }
+        Some(Ok(()))
+    }
+
+    /// Shore's answer to this daemon is the control for the trial: if the next gets none, the slot is the likely cause.
+    fn try_when_ready(&mut self, now: Time, node: &mut Node, call: &DetectorCall) {
+        let is_calm = model_tracks(node).all(|track| node.activity(track) != Activity::Changing);
+        node.ask_shore(
+            call.track,
+            is_calm && node.has_way_to_shore() && self.proof.is_none() && !self.is_ending,
+        );
+        if node.has_answer(call.track) {
+            let [contact_s, limit_s] =
+                [CONTACT, TRIAL].map(|usual| node.radio().patience(usual).as_secs() as u32);
+            tracing::info!(event = "switching", track = call.track.as_str(), version = call.version.0);
+            self.tell(ToLauncher::Try(Trial { slot: slot_for(call), contact_s, limit_s }));
+            self.end(now, node);
+        }
+    }
+
+    /// Ends the daemon if it runs from that slot.
+    fn forget(&mut self, now: Time, node: &mut Node, slot: &Slot) {
+        self.launcher.iter_mut().for_each(|launcher| launcher.briefing.slots.forget(slot));
+        self.tell(ToLauncher::Forget(slot.clone()));
+        if self.running(slot.kind).as_ref() == Some(slot) {
+            self.end(now, node);
+        }
+    }
+
+    fn running(&self, kind: Kind) -> Option<Slot> {
+        self.launcher.as_ref()?.briefing.launch.slots.iter().find(|slot| slot.kind == kind).cloned()
+    }
+
+    fn tell(&self, message: ToLauncher) {
+        if let Some(launcher) = &self.launcher {
+            launcher.tell(message);
+        }
+    }
+}
+
+/// Stands in for the `health` command of one of Driftnet's own tracks.
+pub fn sample(now: Time, node: &mut Node, track: TrackName) {
+    let any_is = |activity| model_tracks(node).any(|track| node.activity(track) == activity);
+    if any_is(Activity::Changing) {
+        return node.handle_no_sample(now, track);
+    }
+    let score = if any_is(Activity::Down) { 0.0 } else { 1.0 };
+    node.handle_sample(now, track, &[("score", score)]);
+}
+
+fn model_tracks(node: &Node) -> impl Iterator<Item = TrackName> {
+    node.ledgers().iter().map(|ledger| ledger.track()).filter(|&track| kind_of(track).is_none())
+}
+
+fn slot_for(call: &DetectorCall) -> Slot {
+    let kind = kind_of(call.track).expect("only calls on Driftnet's own tracks come here");
+    Slot { kind, name: call.folder.file_name().unwrap_or_default().to_string_lossy().into() }
+}
+
+/// The data folder's marks say what an earlier daemon believed, but the launcher has chosen what runs. So that release
+/// counts as the last good one, and any newer one must be tried anew. The launcher counts the attempts.
+fn start_from(track: &mut Contents, running: Release) {
+    track.marks.retain(|(release, mark)| match mark {
+        Mark::Failed | Mark::FailedAfter(_) => *release != running,
+        _ => release.version < running.version,
+    });
+    (track.current_fallback, track.is_unsettled) = (None, false);
+    track.detector_may_have.clear();
+    if track.built.contains(&running) {
+        track.marks.push((running.clone(), Mark::Loaded));
+        track.detector_may_have.push(running);
+    }
+}

@@ -1,0 +1,66 @@
+//! How a daemon on trial proves its slot: by a fresh signed answer from shore, with every detector running.
+
+use std::collections::BTreeSet;
+
+use driftnet_launcher::protocol::ToLauncher;
+use driftnet_node::{Activity, Hook, Node};
+use driftnet_release::TrackName;
+
+use super::{Launcher, model_tracks};
+use crate::{config::Config, daemon::detector::Exit, health_output::HealthOutput};
+
+pub struct Proof {
+    pub track: TrackName,
+    is_in_contact: bool,
+    is_answered: bool,
+    /// The tracks that have a `health` command, and have yet to get a value from it.
+    unscored: BTreeSet<TrackName>,
+    last_said: Option<ToLauncher>,
+}
+
+impl Proof {
+    pub fn new(track: TrackName, config: &Config) -> Self {
+        let scored = config.tracks.iter().filter(|(_, detector)| detector.health.is_some());
+        let unscored = scored.map(|(&track, _)| track).collect();
+        Self { track, is_in_contact: false, is_answered: false, unscored, last_said: None }
+    }
+
+    /// Tells the launcher what is still lacking, or that the slot is to be kept.
+    pub fn review(&mut self, node: &mut Node, launcher: &Launcher) {
+        self.is_answered |= node.has_answer(self.track);
+        node.ask_shore(self.track, !self.is_answered);
+        if !self.is_in_contact && (self.is_answered || node.has_way_to_shore()) {
+            self.is_in_contact = true;
+            launcher.tell(ToLauncher::InContact);
+        }
+        let runs = |track| match node.activity(track) {
+            Activity::Absent => true,
+            activity => activity == Activity::Running && !self.unscored.contains(&track),
+        };
+        let message = match () {
+            () if !self.is_answered => ToLauncher::Lacking("shore did not answer".into()),
+            () if !model_tracks(node).all(runs) => {
+                ToLauncher::Lacking("the detector gave no sign of running".into())
+            }
+            () => ToLauncher::Keep,
+        };
+        if self.last_said.replace(message.clone()).as_ref() != Some(&message) {
+            launcher.tell(message);
+        }
+    }
+
+    /// Takes the end of each of the detectors' commands. A failed load is an error, which ends the trial at once,
+    /// because the detector may be off until the boat has gone back.
+    pub fn note(&mut self, Exit { call, result, .. }: &Exit) -> Result<(), String> {
+        match result {
+            Err(failure) if call.hook.loads() => return Err(format!("`activate` failed: {failure}")),
+            Ok(printed)
+                if call.hook == Hook::Health && !HealthOutput::parse(printed).metrics().is_empty() =>
+            {
+                self.unscored.remove(&call.track);
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+}

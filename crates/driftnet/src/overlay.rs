@@ -1,0 +1,86 @@
+//! A release of the config: keys that are laid over those of each boat's own file.
+//!
+//! Tables are merged key by key. Any other value, a list too, takes the place of the boat's.
+
+use std::{fs, path::Path};
+
+use anyhow::{Context, Error, Result, ensure};
+use toml::{Table, Value};
+
+use crate::config::Config;
+
+/// These say where the boat keeps its slots and its keys, so going back could not undo a change to them.
+const FIXED: [&str; 3] = ["data", "second", "identity"];
+/// Shore does not know the boats' own files, so it tries an overlay on these.
+const TYPICAL: [&str; 2] = [
+    "radio = { kind = 'channel', rate = '2Mbps', interface = 'wlan0' }\ndetector = { activate = ':', stop = ':' }",
+    "radio = { kind = 'links', rate = '2Mbps', interface = 'wlan0' }\ndetector = { activate = ':', stop = ':' }",
+];
+
+pub struct Overlay(Table);
+
+impl Overlay {
+    /// Refuses what is wrong on any boat: bad syntax, an unknown key, a value of the wrong type, or a fixed key.
+    pub fn parse(text: &str) -> Result<Self> {
+        let overlay = Self(text.parse()?);
+        for key in FIXED {
+            ensure!(
+                !overlay.0.contains_key(key),
+                "a release cannot change `{key}`; only the boat's own file can"
+            );
+        }
+        overlay.on(TYPICAL[0])?;
+        Ok(overlay)
+    }
+
+    pub fn read(file: &Path) -> Result<Self> {
+        Self::parse(&fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?)
+    }
+
+    /// Why no typical boat would accept it, if none would.
+    pub fn doubt(&self) -> Option<Error> {
+        let [on_a_channel, on_links] = TYPICAL.map(|own| self.on(own).and_then(Config::checked).err());
+        on_links.and(on_a_channel)
+    }
+
+    /// The result still has the `text` of the boat's own file. That is what the boat keeps as its last good config, and
+    /// the packaged program must be able to read it.
+    pub fn apply(&self, own: Config) -> Result<Config> {
+        let merged = self.on(&own.text)?.checked()?;
+        let Config { folder, file, text, data, second, identity, .. } = own;
+        Ok(Config { folder, file, text, data, second, identity, ..merged })
+    }
+
+    fn on(&self, own: &str) -> Result<Config> {
+        let mut table = own.parse()?;
+        merge(&mut table, &self.0);
+        Ok(table.try_into()?)
+    }
+}
+
+fn merge(under: &mut Table, over: &Table) {
+    for (key, value) in over {
+        match (under.get_mut(key), value) {
+            (Some(Value::Table(under)), Value::Table(over)) => merge(under, over),
+            _ => _ = under.insert(key.clone(), value.clone()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn tables_are_merged_and_other_values_replaced_however_the_file_was_saved() {
+        let own = "data = 'd'\n[radio]\nkind = 'links'\nrate = '2Mbps'\nneighbours = ['192.0.2.1:1', '192.0.2.2:1']";
+        let own = Config::from_text(own.into(), Path::new("/driftnet.toml")).unwrap();
+        let overlay =
+            "\u{feff}[radio]\r\nneighbours = ['192.0.2.3:1']\r\n[tracks.sorter]\r\nhealth = 'true'\r\n";
+        let config = Overlay::parse(overlay).unwrap().apply(own.clone()).unwrap();
+        assert_eq!(config.radio.neighbours, ["192.0.2.3:1".parse().unwrap()]);
+        assert_eq!(config.radio.nominal().bits_per_second, 2_000_000);
+        assert!(config.tracks[&"sorter".parse().unwrap()].health.is_some());
+        assert_eq!((config.data, config.text), (own.data, own.text));
+    }
+}

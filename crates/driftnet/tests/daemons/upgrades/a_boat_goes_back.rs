@@ -1,0 +1,183 @@
+use std::{
+    fs,
+    time::{Duration, Instant},
+};
+
+use rustix::process::Signal;
+
+use super::{CONFIG, DETECTOR, PROGRAM, launcher, program_for};
+use crate::harbour::{DRIFTNET, Harbour};
+
+const BOATS: [&str; 2] = ["auk", "brant"];
+const HANG: &str = "exec sleep 1000";
+/// Freezes the daemon a moment after it has started.
+const FREEZE: &str = "(sleep 0.5; kill -STOP $$) &";
+
+impl Harbour {
+    /// Version 2 is rolled out. Each boat must come back from it, and shore must learn why and recall it.
+    fn assert_recalled(&self, track: &str, why: &str) {
+        self.at_shore(&format!("stage 2 --percent 100 --soak 10s --track {track}"));
+        self.wait_for_shore_to_say(track, "auk", why);
+        for trials in 2..=3 {
+            self.wait_until("a boat has tried again", || {
+                BOATS.iter().any(|it| self.count(it, "went_back", 2) >= trials)
+            });
+        }
+        for boat in BOATS {
+            self.wait_for(boat, "heard_rollback", 2);
+            self.wait_on(boat, track, 1);
+            self.wait_on(boat, "default", 1);
+            self.assert_loads(boat, "1\n");
+        }
+        let audit = self.at_shore("status --audit");
+        assert!(audit.contains(why), "{audit}");
+    }
+
+    /// Lines of shell that give the daemon a radio on which it hears only itself.
+    fn deafen(&self) -> String {
+        let mut address = self.address("auk");
+        address.set_port(address.port() + 500);
+        let edit = format!("s/^bind.*/bind = '{address}'/; s/^neighbours.*/neighbours = ['{address}']/");
+        format!("sed \"{edit}\" driftnet.toml > deaf.toml; exec {DRIFTNET} boat --config deaf.toml")
+    }
+
+    /// Rolls a model back just as the boat starts this program.
+    fn assert_reverts_in_time(&self, boat: &str, lines: &str) {
+        self.release(2);
+        self.wait_running(boat, 2);
+        self.release(3);
+        self.wait_running(boat, 3);
+        self.publish_script(2, lines);
+        self.stage_on(PROGRAM, 2);
+        self.wait_until("the trial begins", || !self.read(&format!("{boat}/starts")).is_empty());
+        let ordered = Instant::now();
+        self.at_shore("rollback 3");
+        self.wait_until("the model is reverted", || self.read(&format!("{boat}/loads")) != "1\n2\n3\n");
+        let took = ordered.elapsed();
+        println!("reverted after {took:?}");
+        assert!(took <= Duration::from_secs(30), "{took:?}");
+        self.wait_on(boat, "default", 2);
+        self.assert_loads(boat, "1\n2\n3\n2\n");
+    }
+}
+
+#[test]
+fn from_a_program_that_crashes_at_once() {
+    let harbour = Harbour::launched(&BOATS);
+    harbour.publish_script(2, "ulimit -c 0; kill -SEGV $$");
+    harbour.assert_recalled(PROGRAM, "SIGSEGV");
+}
+
+#[test]
+fn from_a_program_that_hangs() {
+    let harbour = Harbour::launched(&BOATS);
+    harbour.publish_script(2, HANG);
+    harbour.assert_recalled(PROGRAM, "the daemon hung");
+}
+
+#[test]
+fn from_a_program_for_another_processor() {
+    /// No emulator runs this one.
+    const VAX: u16 = 75;
+    let harbour = Harbour::launched(&BOATS);
+    harbour.publish_program(2, program_for(VAX));
+    harbour.assert_recalled(PROGRAM, "Exec format error");
+}
+
+#[test]
+fn from_a_program_that_cannot_talk_to_its_neighbours() {
+    let harbour = Harbour::launched(&BOATS);
+    harbour.publish_script(2, &harbour.deafen());
+    harbour.assert_recalled(PROGRAM, "no way to shore");
+}
+
+#[test]
+fn from_a_wrong_port_on_which_two_neighbours_still_hear_each_other() {
+    let harbour = Harbour::upgradable(&BOATS);
+    let ([_, a, b, c], port) =
+        (harbour.address("shore").ip().octets(), harbour.address("shore").port() + 600);
+    let on = |port| format!("bind = '239.{a}.{b}.{c}:{port}'\nbroadcast = '239.{a}.{b}.{c}:{port}'");
+    let radio = format!("kind = 'channel'\ninterface = 'lo'\n{}", on(port));
+    harbour.configure_radio("shore", &radio);
+    BOATS.iter().for_each(|boat| harbour.configure_radio(boat, &format!("{radio}{DETECTOR}")));
+    let harbour = harbour.launch(&BOATS);
+    harbour.publish_config(2, &format!("[radio]\n{}", on(port + 1)));
+    harbour.assert_recalled(CONFIG, "no way to shore");
+}
+
+#[test]
+fn from_a_config_with_which_it_hears_shore_but_is_not_heard() {
+    let harbour = Harbour::launched(&["auk"]);
+    harbour.publish_config(2, &format!("radio.neighbours = ['{}']", harbour.address("auk")));
+    harbour.stage_on(CONFIG, 2);
+    harbour.wait_for("auk", "switching", 2);
+    harbour.wait_for("auk", "went_back", 2);
+    harbour.wait_for_shore_to_say(CONFIG, "auk", "went back");
+    harbour.assert_loads("auk", "1\n");
+}
+
+#[test]
+fn from_a_config_that_breaks_one_of_the_detectors_commands() {
+    let cases = [
+        ("activate = 'echo no GPU; false'", "no GPU", "1\n1\n"),
+        ("stop = ['/opt/no-such-program']", "`stop`", "1\n"),
+        ("health = 'false'", "no sign of running", "1\n"),
+    ];
+    std::thread::scope(|scope| {
+        for (command, why, loads) in cases {
+            scope.spawn(move || {
+                let harbour = Harbour::launched(&["auk"]);
+                harbour.publish_config(2, &format!("[detector]\n{command}"));
+                harbour.stage_on(CONFIG, 2);
+                harbour.wait_for("auk", "switching", 2);
+                harbour.wait_for("auk", "went_back", 2);
+                harbour.wait_on("auk", "default", 1);
+                harbour.assert_loads("auk", loads);
+                harbour.wait_for_shore_to_say(CONFIG, "auk", why);
+            });
+        }
+    });
+}
+
+#[test]
+fn from_kept_programs_that_no_longer_start_and_comes_forward_again_on_retry() {
+    let mut harbour = Harbour::launched(&BOATS);
+    for version in [2, 3] {
+        harbour.publish_script(version, "[ ! -e broken ] || exit 9");
+        harbour.stage_on(PROGRAM, version);
+        BOATS.iter().for_each(|boat| harbour.wait_on(boat, PROGRAM, version));
+    }
+    harbour.stop("auk", Signal::TERM);
+    fs::write(harbour.path("auk/broken"), "").unwrap();
+    fs::remove_file(harbour.path("auk/starts")).unwrap();
+    harbour.start_with("auk", launcher());
+    assert_eq!(harbour.read("auk/starts"), "3\n3\n3\n2\n2\n2\n");
+    harbour.wait_for_shore_to_say(PROGRAM, "auk", "could not load 3");
+
+    fs::remove_file(harbour.path("auk/broken")).unwrap();
+    harbour.at_shore("retry 3 auk --track driftnet");
+    harbour.wait_on("auk", PROGRAM, 3);
+}
+
+#[test]
+fn in_time_for_a_models_rollback_from_a_program_that_hangs() {
+    Harbour::launched(&BOATS).assert_reverts_in_time("brant", HANG);
+}
+
+#[test]
+fn in_time_for_a_models_rollback_from_a_program_that_freezes() {
+    Harbour::launched(&BOATS).assert_reverts_in_time("auk", FREEZE);
+}
+
+#[test]
+fn in_time_for_a_models_rollback_from_a_program_that_is_deaf() {
+    let harbour = Harbour::launched(&BOATS);
+    harbour.assert_reverts_in_time("brant", &harbour.deafen());
+}
+
+#[test]
+fn unless_the_program_is_good_and_then_that_reverts_the_model() {
+    let harbour = Harbour::launched(&BOATS);
+    harbour.assert_reverts_in_time("brant", "");
+    harbour.wait_on("brant", PROGRAM, 2);
+}

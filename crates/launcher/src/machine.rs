@@ -1,0 +1,234 @@
+//! Every decision of the launcher, with no I/O and no clock.
+//!
+//! - Only a slot that has just been verified is started.
+//! - A trial is one run of the daemon, and only the daemon before it can ask for it. However it ends, even by a power
+//!   cut, the next run is on slots that are kept.
+//! - Kept slots that keep failing are left one at a time, the most recently kept first.
+//! - When the packaged program fails on the boat's own config, the launcher ends, and systemd starts it afresh.
+
+use crate::{
+    Slot, Slots,
+    protocol::{Launch, ToDaemon, ToLauncher, Trial},
+};
+
+/// A daemon that is silent for this many seconds has hung. That leaves its successor time to hear of a model's rollback
+/// and to revert, within the rollback's 30 seconds.
+pub const SILENCE_S: u32 = 10;
+/// A daemon that is not on trial may take longer to start. It gives a slow disk 20 seconds, and then runs `stop`.
+pub const START_S: u32 = 30;
+/// A daemon that has said that it will end may first spend 35 seconds on a revert.
+pub const LEAVING_S: u32 = 45;
+/// A kept slot is left after this many failed runs in a row, each shorter than [`STEADY_S`].
+pub const MOST_CRASHES: u8 = 3;
+pub const STEADY_S: u32 = 60;
+
+/// Call [`begin`](Self::begin) and start the daemon that it names. Pass each event to [`handle`](Self::handle) while that
+/// daemon runs, and then call [`end`](Self::end).
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Machine {
+    slots: Slots,
+    run: Run,
+    next_trial: Option<Trial>,
+    /// How many short runs in a row have failed.
+    crashes: u8,
+    is_stopping: bool,
+}
+
+/// One run of the daemon. Each time is the number of seconds that are left, or `None` if it does not apply.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Run {
+    slots: Vec<Slot>,
+    /// Cleared once the slot is kept, or forgotten.
+    on_trial: Option<Slot>,
+    to_answer: Option<u32>,
+    to_make_contact: Option<u32>,
+    to_be_kept: Option<u32>,
+    to_leave: Option<u32>,
+    to_be_steady: Option<u32>,
+    lacking: Option<String>,
+    failure: Option<String>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Event {
+    /// This many seconds have passed.
+    Waited(u32),
+    Heard(ToLauncher),
+    /// The end of an [`Action::Commit`] of this run.
+    Committed(Result<(), String>),
+    /// A signal has told the launcher to end.
+    Stop,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Action {
+    Tell(ToDaemon),
+    /// Write [`Machine::slots`] to the disk, after any earlier writes. Nothing waits for it.
+    Save,
+    /// As `Save`, and then give [`Event::Committed`].
+    Commit,
+    Terminate,
+    Kill,
+}
+
+/// What follows a run.
+#[derive(Debug, PartialEq)]
+pub struct Ending {
+    /// Why the run failed, if it did.
+    pub failure: Option<String>,
+    /// Whether an [`Action::Save`] is due.
+    pub must_save: bool,
+    /// Whether to begin another run. If not, the launcher ends as the daemon did.
+    pub goes_on: bool,
+}
+
+impl Machine {
+    pub fn new(slots: Slots) -> Self {
+        Self { slots, ..Self::default() }
+    }
+
+    pub fn slots(&self) -> &Slots {
+        &self.slots
+    }
+
+    /// Chooses the best slot of each kind that passes `verify`. A kept slot that does not pass is only skipped, since
+    /// the daemon may yet repair it.
+    pub fn begin(&mut self, mut verify: impl FnMut(&Slot) -> Result<(), String>) -> Launch {
+        let trial = self.next_trial.take().filter(|trial| {
+            verify(&trial.slot).inspect_err(|reason| self.slots.count_failure(&trial.slot, reason)).is_ok()
+        });
+        let on_trial = trial.as_ref().map(|trial| trial.slot.clone());
+        let mut slots = Vec::from_iter(on_trial.clone());
+        for slot in &self.slots.kept {
+            if slots.iter().all(|chosen| chosen.kind != slot.kind) && verify(slot).is_ok() {
+                slots.push(slot.clone());
+            }
+        }
+        self.run = Run {
+            slots: slots.clone(),
+            on_trial,
+            to_answer: Some(if trial.is_some() { SILENCE_S } else { START_S }),
+            to_make_contact: trial.as_ref().map(|trial| trial.contact_s),
+            to_be_kept: trial.as_ref().map(|trial| trial.limit_s),
+            to_be_steady: Some(STEADY_S),
+            ..Run::default()
+        };
+        Launch { slots, trial }
+    }
+
+    pub fn handle(&mut self, event: Event) -> Vec<Action> {
+        match event {
+            Event::Waited(seconds) => self.wait(seconds),
+            Event::Heard(message) => self.hear(message),
+            Event::Committed(_) if self.run.failure.is_some() => Vec::new(),
+            Event::Committed(Ok(())) => {
+                let Some(slot) = self.run.end_trial() else { return Vec::new() };
+                self.slots.clear_attempts(&slot);
+                vec![Action::Save, Action::Tell(ToDaemon::Kept)]
+            }
+            Event::Committed(Err(error)) => self.run.kill(format!("cannot save the slots: {error}")),
+            Event::Stop => {
+                self.is_stopping = true;
+                self.run.to_leave.get_or_insert(LEAVING_S);
+                vec![Action::Terminate]
+            }
+        }
+    }
+
+    fn wait(&mut self, seconds: u32) -> Vec<Action> {
+        let run = &mut self.run;
+        let runs_out = |left: &mut Option<u32>| {
+            *left = left.map(|left| left.saturating_sub(seconds));
+            left.take_if(|left| *left == 0).is_some()
+        };
+        if runs_out(&mut run.to_be_steady) {
+            self.crashes = 0;
+        }
+        let reason = if runs_out(&mut run.to_answer) {
+            "the daemon hung"
+        } else if runs_out(&mut run.to_make_contact) {
+            "the daemon found no way to shore"
+        } else if runs_out(&mut run.to_be_kept) {
+            run.lacking.as_deref().unwrap_or("the trial ran out of time")
+        } else if runs_out(&mut run.to_leave) {
+            "the daemon would not end"
+        } else {
+            return vec![Action::Tell(ToDaemon::Ping)];
+        };
+        run.kill(reason.to_owned())
+    }
+
+    fn hear(&mut self, message: ToLauncher) -> Vec<Action> {
+        let Self { slots, run, .. } = self;
+        let is_staying = run.to_leave.is_none() && run.failure.is_none();
+        match message {
+            ToLauncher::Alive => run.to_answer = Some(SILENCE_S),
+            ToLauncher::InContact => run.to_make_contact = None,
+            ToLauncher::Lacking(what) => run.lacking = Some(what),
+            ToLauncher::Failing(error) => _ = run.failure.get_or_insert(error),
+            ToLauncher::Try(trial) if is_staying && run.on_trial.is_none() => {
+                run.to_leave = Some(LEAVING_S);
+                if !slots.attempts_on(&trial.slot).is_some_and(|it| it.are_used_up()) {
+                    slots.count_trial(&trial.slot);
+                    self.next_trial = Some(trial);
+                    return vec![Action::Save];
+                }
+            }
+            ToLauncher::Keep => {
+                if let Some(slot) = run.on_trial.as_ref().filter(|_| is_staying) {
+                    slots.keep(slot);
+                    run.lacking = Some("cannot save the slots: the disk does not answer".into());
+                    return vec![Action::Commit];
+                }
+            }
+            ToLauncher::Forget(slot) => {
+                slots.forget(&slot);
+                self.next_trial.take_if(|trial| trial.slot == slot);
+                run.leave(&slot);
+                return vec![Action::Save];
+            }
+            ToLauncher::Try(_) | ToLauncher::Handover(_) => {}
+        }
+        Vec::new()
+    }
+
+    /// The daemon has ended, or could not be started. `how` is the reason to give if no better one is known.
+    pub fn end(&mut self, how: &str) -> Ending {
+        let Run { slots, on_trial, to_leave, failure, .. } = std::mem::take(&mut self.run);
+        if to_leave.is_some() {
+            self.crashes = 0;
+            return Ending { failure, must_save: false, goes_on: !self.is_stopping };
+        }
+        let reason = failure.unwrap_or_else(|| how.to_owned());
+        if let Some(slot) = &on_trial {
+            self.slots.count_failure(slot, &reason);
+        } else if let Some(least_proven) = slots.first() {
+            self.crashes = (self.crashes + 1) % MOST_CRASHES;
+            if self.crashes == 0 {
+                // This is not saved until some daemon works, because the fault may be the boat's, and pass.
+                self.slots.count_failure(least_proven, &reason);
+            }
+        }
+        Ending { failure: Some(reason), must_save: on_trial.is_some(), goes_on: !slots.is_empty() }
+    }
+}
+
+impl Run {
+    fn kill(&mut self, reason: String) -> Vec<Action> {
+        self.failure.get_or_insert(reason);
+        vec![Action::Kill]
+    }
+
+    fn end_trial(&mut self) -> Option<Slot> {
+        (self.to_make_contact, self.to_be_kept, self.lacking) = (None, None, None);
+        self.on_trial.take()
+    }
+
+    /// Has the run end soon, if it uses this slot.
+    fn leave(&mut self, slot: &Slot) {
+        if self.slots.contains(slot) {
+            self.to_leave.get_or_insert(LEAVING_S);
+            self.end_trial();
+        }
+    }
+}

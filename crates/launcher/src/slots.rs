@@ -1,0 +1,88 @@
+//! The slots that have proved good, and the count of attempts on those that have not.
+
+use serde::{Deserialize, Serialize};
+
+/// A good release fails one trial if the boat drifts out of range just then. It seldom fails three.
+const MOST_FAILURES: u8 = 3;
+/// A trial that a power cut ends says less against a release than one that is seen to fail.
+const MOST_TRIALS: u8 = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Kind {
+    Program,
+    Config,
+}
+
+/// A built release of the program or the config. The launcher copies nothing: the files stay in the data folder.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Slot {
+    pub kind: Kind,
+    /// The name of the release's folder, such as `driftnet@2-080efad4c1b97e53`.
+    pub name: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Slots {
+    /// At most two of each kind, the most recently kept first. Behind them are the packaged program and the boat's own
+    /// config file.
+    pub kept: Vec<Slot>,
+    /// For each kind, the slot that was last tried, unless it was then kept.
+    pub attempts: Vec<Attempts>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Attempts {
+    pub slot: Slot,
+    pub trials: u8,
+    pub failures: u8,
+    /// Why the boat last went back from the slot.
+    pub reason: String,
+}
+
+impl Attempts {
+    pub fn are_used_up(&self) -> bool {
+        self.failures >= MOST_FAILURES || self.trials >= MOST_TRIALS
+    }
+}
+
+impl Slots {
+    pub fn attempts_on(&self, slot: &Slot) -> Option<&Attempts> {
+        self.attempts.iter().find(|it| it.slot == *slot)
+    }
+
+    /// The reason is written beforehand, because a power cut leaves no time to write it.
+    pub(crate) fn count_trial(&mut self, slot: &Slot) {
+        let attempts = self.note(slot, "the boat restarted during the trial");
+        attempts.trials = attempts.trials.saturating_add(1);
+    }
+
+    pub(crate) fn count_failure(&mut self, slot: &Slot, reason: &str) {
+        self.kept.retain(|other| other != slot);
+        let attempts = self.note(slot, reason);
+        attempts.failures = MOST_FAILURES.min(attempts.failures.saturating_add(1));
+    }
+
+    fn note(&mut self, slot: &Slot, reason: &str) -> &mut Attempts {
+        let (trials, failures) = self.attempts_on(slot).map_or((0, 0), |it| (it.trials, it.failures));
+        self.attempts.retain(|it| it.slot.kind != slot.kind);
+        self.attempts.insert(0, Attempts { slot: slot.clone(), trials, failures, reason: reason.into() });
+        &mut self.attempts[0]
+    }
+
+    /// The slot that ran before it stays as its fallback, and any older one of its kind goes.
+    pub(crate) fn keep(&mut self, slot: &Slot) {
+        let fallback = self.kept.iter().find(|other| other.kind == slot.kind && *other != slot).cloned();
+        self.kept.retain(|other| other.kind != slot.kind || Some(other) == fallback.as_ref());
+        self.kept.insert(0, slot.clone());
+    }
+
+    pub(crate) fn clear_attempts(&mut self, slot: &Slot) {
+        self.attempts.retain(|it| it.slot != *slot);
+    }
+
+    pub fn forget(&mut self, slot: &Slot) {
+        self.kept.retain(|other| other != slot);
+        self.clear_attempts(slot);
+    }
+}
