@@ -5,9 +5,10 @@
 use std::{fs, path::Path};
 
 use anyhow::{Context, Error, Result, ensure};
+use driftnet_launcher::Kind;
 use toml::{Table, Value};
 
-use crate::config::Config;
+use crate::{config::Config, own_tracks};
 
 /// These say where the boat keeps its slots and its keys, so going back could not undo a change to them.
 const FIXED: [&str; 3] = ["data", "second", "identity"];
@@ -49,6 +50,17 @@ impl Overlay {
         let merged = self.on(&own.text)?.checked()?;
         let Config { folder, file, text, data, second, identity, .. } = own;
         Ok(Config { folder, file, text, data, second, identity, ..merged })
+    }
+
+    /// Applies the release that the boat's daemon last ran on, if there is one.
+    pub fn apply_current(own: Config) -> Result<Config> {
+        let folder = own.on_track(own_tracks::track_of(Kind::Config)).current();
+        let mut files = fs::read_dir(folder).into_iter().flatten().flatten();
+        let Some(file) = files.find(|file| file.file_name() != own_tracks::PLACEHOLDER) else {
+            return Ok(own);
+        };
+        let file = file.path();
+        Self::read(&file)?.apply(own).with_context(|| format!("with {} laid over it", file.display()))
     }
 
     fn on(&self, own: &str) -> Result<Config> {

@@ -7,6 +7,8 @@ use driftnet_release::{Release, TrackName};
 use driftnet_store::version_folder;
 
 pub const KINDS: [Kind; 2] = [Kind::Program, Kind::Config];
+/// The one file of version 1, on either track.
+pub const PLACEHOLDER: &str = "as-installed";
 
 fn name(kind: Kind) -> &'static str {
     match kind {

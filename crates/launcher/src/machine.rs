@@ -91,6 +91,10 @@ impl Machine {
         &self.slots
     }
 
+    pub fn crashes(&self) -> u8 {
+        self.crashes
+    }
+
     /// Chooses the best slot of each kind that passes `verify`. A kept slot that does not pass is only skipped, since
     /// the daemon may yet repair it.
     pub fn begin(&mut self, mut verify: impl FnMut(&Slot) -> Result<(), String>) -> Launch {

@@ -2,10 +2,9 @@
 
 use serde::{Deserialize, Serialize};
 
-/// A good release fails one trial if the boat drifts out of range just then. It seldom fails three.
-const MOST_FAILURES: u8 = 3;
-/// A trial that a power cut ends says less against a release than one that is seen to fail.
-const MOST_TRIALS: u8 = 10;
+/// Enough for three trials that fail, or six that a power cut ends. Even a good release fails one trial if the boat
+/// drifts out of range just then.
+const CREDIT: u8 = 6;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -34,15 +33,15 @@ pub struct Slots {
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Attempts {
     pub slot: Slot,
-    pub trials: u8,
-    pub failures: u8,
+    /// Falls by one when a trial begins, and by one more when the slot is seen to fail.
+    pub credit: u8,
     /// Why the boat last went back from the slot.
     pub reason: String,
 }
 
 impl Attempts {
     pub fn are_used_up(&self) -> bool {
-        self.failures >= MOST_FAILURES || self.trials >= MOST_TRIALS
+        self.credit == 0
     }
 }
 
@@ -53,21 +52,18 @@ impl Slots {
 
     /// The reason is written beforehand, because a power cut leaves no time to write it.
     pub(crate) fn count_trial(&mut self, slot: &Slot) {
-        let attempts = self.note(slot, "the boat restarted during the trial");
-        attempts.trials = attempts.trials.saturating_add(1);
+        self.charge(slot, "the boat restarted during the trial");
     }
 
     pub(crate) fn count_failure(&mut self, slot: &Slot, reason: &str) {
         self.kept.retain(|other| other != slot);
-        let attempts = self.note(slot, reason);
-        attempts.failures = MOST_FAILURES.min(attempts.failures.saturating_add(1));
+        self.charge(slot, reason);
     }
 
-    fn note(&mut self, slot: &Slot, reason: &str) -> &mut Attempts {
-        let (trials, failures) = self.attempts_on(slot).map_or((0, 0), |it| (it.trials, it.failures));
+    fn charge(&mut self, slot: &Slot, reason: &str) {
+        let credit = self.attempts_on(slot).map_or(CREDIT, |it| it.credit).saturating_sub(1);
         self.attempts.retain(|it| it.slot.kind != slot.kind);
-        self.attempts.insert(0, Attempts { slot: slot.clone(), trials, failures, reason: reason.into() });
-        &mut self.attempts[0]
+        self.attempts.push(Attempts { slot: slot.clone(), credit, reason: reason.into() });
     }
 
     /// The slot that ran before it stays as its fallback, and any older one of its kind goes.

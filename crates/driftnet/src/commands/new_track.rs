@@ -96,7 +96,10 @@ fn first_version(track: TrackName, model: Option<PathBuf>, scratch: &Path) -> Re
         return model.context("name the track's first version with --model");
     }
     ensure!(model.is_none(), "version 1 of {track} is what is installed on each boat; leave out --model");
-    fs::write(scratch.join("installed"), "Version 1 is the packaged program, and the boat's own config.\n")?;
+    fs::write(
+        scratch.join(own_tracks::PLACEHOLDER),
+        "Version 1 is the packaged program, and the boat's own config.\n",
+    )?;
     Ok(scratch.to_owned())
 }
 

@@ -101,7 +101,9 @@ pub fn concerns(ledger: &Ledger, version: Version, model: Model, listing: &Listi
     });
     let missing =
         listing.0.iter().filter(|line| line.change == Change::Missing).map(|line| shown(&line.path));
-    let missing = missing.clone().next().map(|_| {
+    // A release of Driftnet's own program or config has had its files checked by name already.
+    let is_model = crate::own_tracks::kind_of(ledger.track()).is_none();
+    let missing = missing.clone().next().filter(|_| is_model).map(|_| {
         format!(
             "Files of the base version are missing, and boats will not have them: {}.",
             super::list(missing)

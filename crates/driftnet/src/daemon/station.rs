@@ -153,6 +153,9 @@ impl Station {
                 Output::Event(track, shore::Event::Node(Event::Activated { .. })) => {
                     self.tracks.of(*track).stop_deadline.end()
                 }
+                Output::Event(_, shore::Event::Node(Event::HeardRollback { .. })) => {
+                    self.upgrader.note_rollback(self.clock.now())
+                }
                 _ => {}
             }
             match output {

@@ -26,6 +26,8 @@ use crate::{
     data::Data,
     identity::{self, Nameplate},
     last_config,
+    overlay::Overlay,
+    own_tracks,
     status::words,
 };
 
@@ -61,6 +63,7 @@ pub fn examine(config_file: &Path, track: Option<TrackName>, with_radio: bool) -
         return findings;
     };
     findings.add("config", Grade::Ok, format!("{} is valid", config_file.display()));
+    let Some(config) = findings.need("config", Overlay::apply_current(config)) else { return findings };
     cap(config.radio.nominal(), &mut findings);
     bind(&config, &mut findings);
     let plate = if identity::roster_path(&config.identity).exists() {
@@ -113,9 +116,11 @@ pub fn examine(config_file: &Path, track: Option<TrackName>, with_radio: bool) -
 fn examine_track(config: &Config, ledger: &Ledger, boat: &str, findings: &mut Findings) {
     let first = findings.checks.len();
     findings.check("model", model(&config.current(), ledger));
-    disk::access_to_model(&config.data, config.current(), findings);
-    speed::examine(config, ledger, findings);
-    hooks::examine(config, boat, findings);
+    if own_tracks::kind_of(config.track).is_none() {
+        disk::access_to_model(&config.data, config.current(), findings);
+        speed::examine(config, ledger, findings);
+        hooks::examine(config, boat, findings);
+    }
     findings.checks[first..].iter_mut().for_each(|it| it.detail = words::on_track(config.track, &it.detail));
 }
 

@@ -38,13 +38,13 @@ impl Namespace {
     }
 }
 
-struct Air {
+pub struct Air {
     bridge: Namespace,
     hosts: Vec<Namespace>,
 }
 
 impl Air {
-    fn new(harbour: &Harbour) -> Option<Self> {
+    pub fn new(harbour: &Harbour) -> Option<Self> {
         let unshare = || {
             let mut unshare = Command::new("unshare");
             unshare.args(["--map-root-user", "--net"]);
@@ -68,6 +68,11 @@ impl Air {
         let air = Self { bridge, hosts: hosts.into() };
         (0..STATIONS.len()).for_each(|host| air.plug_in(host));
         Some(air)
+    }
+
+    /// Runs a program at shore, on the near boat or on the far one: hosts 0, 1 and 2.
+    pub fn command(&self, host: usize, program: &str) -> Command {
+        self.hosts[host].command(program)
     }
 
     fn plug_in(&self, host: usize) {

@@ -38,6 +38,9 @@ use crate::{
 const CONTACT: Duration = Duration::from_secs(15);
 /// Time to ask shore three times, and for the detector to load and give a score.
 const TRIAL: Duration = Duration::from_secs(90);
+/// No trial begins for this long after a start or a rollback. A boat on a bad trial relays nothing, and the boats behind
+/// it must have their chance to hear what it has heard.
+const REST: Duration = Duration::from_secs(20);
 const NO_LAUNCHER: &str = "the daemon was not started by driftnet-launcher";
 
 pub struct Upgrader {
@@ -48,6 +51,7 @@ pub struct Upgrader {
     proof: Option<Proof>,
     /// The calls that have yet to be answered.
     calls: BTreeMap<Kind, DetectorCall>,
+    rests_until: Time,
     is_ending: bool,
 }
 
@@ -65,7 +69,14 @@ impl Upgrader {
             start_from(track, release);
         }
         let proof = briefing.launch.trial.map(|trial| Proof::new(track_of(trial.slot.kind), config));
-        Self { launcher, in_slots, proof, calls: BTreeMap::new(), is_ending: false }
+        Self {
+            launcher,
+            in_slots,
+            proof,
+            calls: BTreeMap::new(),
+            rests_until: Time(0) + REST,
+            is_ending: false,
+        }
     }
 
     /// Takes a call for a command on one of Driftnet's own tracks.
@@ -74,7 +85,7 @@ impl Upgrader {
         let attempts = self.launcher.as_ref().and_then(|it| it.briefing.slots.attempts_on(&slot));
         if let Some(attempts) = attempts.filter(|_| call.hook == Hook::Check) {
             let (track, version, reason) = (call.track.as_str(), call.version.0, &attempts.reason);
-            tracing::warn!(event = "went_back", track, version, reason, trials = attempts.trials);
+            tracing::warn!(event = "went_back", track, version, reason, gave_up = attempts.are_used_up());
             let failure = Failure { ran: true, ..format!("went back: {reason}").into() };
             if attempts.are_used_up() {
                 // The node now remembers the failure. If the operator orders a retry, the count begins again.
@@ -106,6 +117,10 @@ impl Upgrader {
             self.tell(ToLauncher::Failing(reason));
             self.end(now, node);
         }
+    }
+
+    pub fn note_rollback(&mut self, now: Time) {
+        self.rests_until = now + REST;
     }
 
     /// The node finishes any revert of a model first.
@@ -152,7 +167,8 @@ impl Upgrader {
 
     /// Shore's answer to this daemon is the control for the trial: if the next gets none, the slot is the likely cause.
     fn try_when_ready(&mut self, now: Time, node: &mut Node, call: &DetectorCall) {
-        let is_calm = model_tracks(node).all(|track| node.activity(track) != Activity::Changing);
+        let is_calm = now >= self.rests_until
+            && model_tracks(node).all(|track| node.activity(track) != Activity::Changing);
         node.ask_shore(
             call.track,
             is_calm && node.has_way_to_shore() && self.proof.is_none() && !self.is_ending,

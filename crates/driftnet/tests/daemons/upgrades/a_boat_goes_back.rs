@@ -5,13 +5,16 @@ use std::{
 
 use rustix::process::Signal;
 
-use super::{CONFIG, DETECTOR, PROGRAM, launcher, program_for};
-use crate::harbour::{DRIFTNET, Harbour};
+use super::{CONFIG, DETECTOR, LAUNCHER, PROGRAM, launcher, program_for};
+use crate::{
+    harbour::{DRIFTNET, Harbour},
+    real_broadcast_crosses_hops::Air,
+};
 
 const BOATS: [&str; 2] = ["auk", "brant"];
-const HANG: &str = "exec sleep 1000";
+const HANG: &str = "touch ready; exec sleep 1000";
 /// Freezes the daemon a moment after it has started.
-const FREEZE: &str = "(sleep 0.5; kill -STOP $$) &";
+const FREEZE: &str = "(sleep 0.5; kill -STOP $$; touch ready) &";
 
 impl Harbour {
     /// Version 2 is rolled out. Each boat must come back from it, and shore must learn why and recall it.
@@ -38,10 +41,12 @@ impl Harbour {
         let mut address = self.address("auk");
         address.set_port(address.port() + 500);
         let edit = format!("s/^bind.*/bind = '{address}'/; s/^neighbours.*/neighbours = ['{address}']/");
-        format!("sed \"{edit}\" driftnet.toml > deaf.toml; exec {DRIFTNET} boat --config deaf.toml")
+        format!(
+            "sed \"{edit}\" driftnet.toml > deaf.toml; touch ready; exec {DRIFTNET} boat --config deaf.toml"
+        )
     }
 
-    /// Rolls a model back just as the boat starts this program.
+    /// Rolls a model back as soon as this program, on trial, has made the file `ready`.
     fn assert_reverts_in_time(&self, boat: &str, lines: &str) {
         self.release(2);
         self.wait_running(boat, 2);
@@ -49,7 +54,7 @@ impl Harbour {
         self.wait_running(boat, 3);
         self.publish_script(2, lines);
         self.stage_on(PROGRAM, 2);
-        self.wait_until("the trial begins", || !self.read(&format!("{boat}/starts")).is_empty());
+        self.wait_until("the trial begins", || self.path(boat).join("ready").exists());
         let ordered = Instant::now();
         self.at_shore("rollback 3");
         self.wait_until("the model is reverted", || self.read(&format!("{boat}/loads")) != "1\n2\n3\n");
@@ -93,15 +98,19 @@ fn from_a_program_that_cannot_talk_to_its_neighbours() {
 
 #[test]
 fn from_a_wrong_port_on_which_two_neighbours_still_hear_each_other() {
-    let harbour = Harbour::upgradable(&BOATS);
-    let ([_, a, b, c], port) =
-        (harbour.address("shore").ip().octets(), harbour.address("shore").port() + 600);
-    let on = |port| format!("bind = '239.{a}.{b}.{c}:{port}'\nbroadcast = '239.{a}.{b}.{c}:{port}'");
-    let radio = format!("kind = 'channel'\ninterface = 'lo'\n{}", on(port));
-    harbour.configure_radio("shore", &radio);
-    BOATS.iter().for_each(|boat| harbour.configure_radio(boat, &format!("{radio}{DETECTOR}")));
-    let harbour = harbour.launch(&BOATS);
-    harbour.publish_config(2, &format!("[radio]\n{}", on(port + 1)));
+    const RADIO: &str = "kind = 'channel'\ninterface = 'radio'";
+    let mut harbour = Harbour::upgradable(&BOATS);
+    let Some(air) = Air::new(&harbour) else { return };
+    harbour.configure_radio("shore", RADIO);
+    harbour.start_with("shore", air.command(0, DRIFTNET));
+    for (boat, host) in BOATS.into_iter().zip(1..) {
+        let mut launcher = air.command(host, LAUNCHER);
+        launcher.arg(DRIFTNET);
+        harbour.configure_radio(boat, &format!("{RADIO}{DETECTOR}"));
+        harbour.start_with(boat, launcher);
+        harbour.wait_running(boat, 1);
+    }
+    harbour.publish_config(2, "radio.bind = '0.0.0.0:7475'");
     harbour.assert_recalled(CONFIG, "no way to shore");
 }
 
@@ -178,6 +187,6 @@ fn in_time_for_a_models_rollback_from_a_program_that_is_deaf() {
 #[test]
 fn unless_the_program_is_good_and_then_that_reverts_the_model() {
     let harbour = Harbour::launched(&BOATS);
-    harbour.assert_reverts_in_time("brant", "");
+    harbour.assert_reverts_in_time("brant", "touch ready");
     harbour.wait_on("brant", PROGRAM, 2);
 }

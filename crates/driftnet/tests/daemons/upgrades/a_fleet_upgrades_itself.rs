@@ -97,7 +97,7 @@ fn a_boat_switches_only_while_shore_answers_and_only_under_the_launcher() {
     BOATS[..2].iter().for_each(|boat| harbour.configure(boat, DETECTOR));
     harbour.start("auk");
     let mut harbour = harbour.launch(&["brant"]);
-    harbour.ok("new-track driftnet --fleet fleet");
+    harbour.add_own_track(PROGRAM);
     harbour.at_shore("import fleet/driftnet.track");
     harbour.wait_on("brant", PROGRAM, 1);
     harbour.ok("hold 1h --track driftnet --config brant/driftnet.toml");
@@ -108,7 +108,7 @@ fn a_boat_switches_only_while_shore_answers_and_only_under_the_launcher() {
 
     harbour.stop("shore", Signal::KILL);
     harbour.ok("hold 0s --track driftnet --config brant/driftnet.toml");
-    std::thread::sleep(std::time::Duration::from_secs(30));
+    std::thread::sleep(std::time::Duration::from_secs(50));
     assert_eq!(harbour.read("brant/starts"), "");
     harbour.start("shore");
     harbour.wait_on("brant", PROGRAM, 2);

@@ -4,7 +4,7 @@ use std::thread;
 
 use rustix::process::Signal;
 
-use super::{PROGRAM, launcher};
+use super::{CONFIG, PROGRAM, launcher};
 use crate::{
     faulty_disk::{Calls, Effect, FaultyDisk},
     harbour::Harbour,
@@ -19,7 +19,7 @@ fn launch_on(disk: &FaultyDisk) -> Harbour {
     launcher.envs(disk.driftnet().get_envs().map(|(name, value)| (name, value.unwrap())));
     harbour.start("shore");
     harbour.start_with("auk", launcher);
-    harbour.wait_on("auk", PROGRAM, 1);
+    [PROGRAM, CONFIG, "default"].into_iter().for_each(|track| harbour.wait_on("auk", track, 1));
     harbour.publish_script(2, "");
     harbour
 }
@@ -38,7 +38,7 @@ fn at_any_step_of_an_upgrade() {
     let building = (1..=6).map(|nth| ("versions/driftnet@2", nth));
     // The launcher saves when the trial is asked for, when the slot is kept, and when it clears the attempts.
     let switching = (1..=3 * CALLS_A_SAVE).map(|nth| ("slots.json", nth));
-    let on_trial = (1..=2).map(|nth| ("current@driftnet.", nth));
+    let on_trial = (1..=2).map(|nth| ("current@driftnet", nth));
     thread::scope(|scope| {
         for step in building.chain(switching).chain(on_trial) {
             scope.spawn(move || {

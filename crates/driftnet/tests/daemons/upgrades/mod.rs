@@ -55,16 +55,18 @@ impl Harbour {
         let harbour = Self::empty(boats);
         harbour.write_model(1);
         harbour.ok("new-fleet fleet --model model1");
-        for track in [PROGRAM, CONFIG] {
-            let made = harbour.ok(&format!("new-track {track} --fleet fleet --json"));
-            let made: Value = serde_json::from_str(&made).unwrap();
-            harbour.copy(made["key"].as_str().unwrap(), &key_of(track));
-        }
+        [PROGRAM, CONFIG].into_iter().for_each(|track| harbour.add_own_track(track));
         harbour.ok(&format!("enrol --fleet fleet --out . {}", boats.join(" ")));
         harbour.ok("new-shore --fleet fleet --out shore");
         harbour.configure("shore", "");
         boats.iter().for_each(|boat| harbour.configure(boat, DETECTOR));
         harbour
+    }
+
+    fn add_own_track(&self, track: &str) {
+        let made = self.ok(&format!("new-track {track} --fleet fleet --json"));
+        let made: Value = serde_json::from_str(&made).unwrap();
+        self.copy(made["key"].as_str().unwrap(), &key_of(track));
     }
 
     fn launched(boats: &[&str]) -> Self {

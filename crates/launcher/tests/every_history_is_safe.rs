@@ -1,0 +1,133 @@
+//! Visits every state that the launcher can reach between runs, with three releases of the program and two of the config.
+//!
+//! From each state it plays every way in which a run can go, under every outcome of verification. It cuts the power after
+//! each event, and then tries each content that the disk could have, since any write that was not awaited may be lost.
+
+use std::collections::HashSet;
+
+use driftnet_launcher::{
+    Kind, Slot, Slots,
+    machine::{Action, Event, MOST_CRASHES, Machine, STEADY_S},
+    protocol::{Launch, ToDaemon, ToLauncher, Trial},
+};
+
+fn releases() -> Vec<Slot> {
+    let of = |kind| move |name: &str| Slot { kind, name: name.into() };
+    ["p2", "p3", "p4"].map(of(Kind::Program)).into_iter().chain(["c2", "c3"].map(of(Kind::Config))).collect()
+}
+
+/// The machine between two runs, and the trial that the last run asked for.
+type State = (Machine, Option<Slot>);
+
+/// What can happen in a run before its daemon ends. A crash is any of these, cut short.
+fn stories() -> Vec<Vec<Event>> {
+    let keep = |result| vec![Event::Heard(ToLauncher::Keep), Event::Committed(result)];
+    let steady = (0..STEADY_S / 5).flat_map(|_| [Event::Heard(ToLauncher::Alive), Event::Waited(5)]);
+    let mut stories = vec![keep(Ok(())), keep(Err(String::new())), steady.collect()];
+    for slot in releases() {
+        stories.push(vec![Event::Heard(ToLauncher::Forget(slot.clone()))]);
+        stories.push(vec![Event::Heard(ToLauncher::Try(Trial { slot, contact_s: 15, limit_s: 90 }))]);
+    }
+    stories
+}
+
+/// Every way in which the next run can begin. Bit N of `answers` says whether the Nth verification fails.
+fn beginnings((machine, asked): &State) -> HashSet<(Machine, Launch)> {
+    let begin = |answers: u32| {
+        let (mut begun, mut passed, mut bit) = (machine.clone(), Vec::new(), 0);
+        let launch = begun.begin(|slot| {
+            bit += 1;
+            (answers >> (bit - 1) & 1 == 0).then(|| passed.push(slot.clone())).ok_or(String::new())
+        });
+        assert_eq!(launch.slots, passed, "exactly what was verified is started");
+        assert!(
+            matches!(&launch.slots[..], [] | [_]) || matches!(&launch.slots[..], [a, b] if a.kind != b.kind)
+        );
+        let on_trial = launch.trial.as_ref().map(|trial| &trial.slot);
+        assert!(on_trial.is_none() || on_trial == asked.as_ref(), "only the last run can ask for a trial");
+        assert!(launch.slots.iter().all(|it| Some(it) == on_trial || machine.slots().kept.contains(it)));
+        (begun, launch)
+    };
+    (0..2 << machine.slots().kept.len()).map(begin).collect()
+}
+
+/// Plays a story, and gives each state that a crash or a power cut can then lead to.
+fn play(mut machine: Machine, launch: &Launch, story: &[Event], reach: &mut impl FnMut(State)) {
+    let (before, on_trial) = (machine.slots().kept.clone(), launch.trial.as_ref().map(|trial| &trial.slot));
+    let (mut asked, mut is_proven, mut is_kept) = (None, false, false);
+    for event in story {
+        let actions = machine.handle(event.clone());
+        is_proven |= matches!(event, Event::Heard(ToLauncher::Keep));
+        is_kept |= actions.contains(&Action::Tell(ToDaemon::Kept));
+        let Slots { kept, .. } = machine.slots();
+        assert!(kept.iter().all(|it| before.contains(it) || is_proven && Some(it) == on_trial));
+        assert!(
+            [Kind::Program, Kind::Config].iter().all(|&kind| kept
+                .iter()
+                .filter(|it| it.kind == kind)
+                .count()
+                <= 2)
+        );
+        match event {
+            Event::Heard(ToLauncher::Try(trial)) if !actions.is_empty() => asked = Some(trial.slot.clone()),
+            Event::Heard(ToLauncher::Forget(slot)) => assert!(!kept.contains(slot)),
+            Event::Committed(result) => assert_eq!(is_kept, result.is_ok() && on_trial.is_some()),
+            _ => {}
+        }
+        if let Some(slot) = on_trial.filter(|_| is_proven) {
+            let fallback = before.iter().find(|it| it.kind == slot.kind && *it != slot);
+            assert!(kept[0] == *slot && fallback.is_none_or(|it| kept.contains(it)));
+        }
+        if actions.contains(&Action::Save) || actions.contains(&Action::Commit) {
+            reach((Machine::new(machine.slots().clone()), None));
+        }
+
+        let mut ended = machine.clone();
+        let ending = ended.end("");
+        assert!(
+            ending.goes_on || launch.slots.is_empty(),
+            "the launcher ends only with the packaged program"
+        );
+        if let Some(slot) = on_trial.filter(|_| ending.failure.is_some()) {
+            assert_eq!(ended.slots().kept.contains(slot), is_kept);
+        }
+        if ending.goes_on {
+            reach((ended, asked.clone()));
+        }
+    }
+}
+
+fn assert_falls_back_to_the_package(mut machine: Machine) {
+    let most_runs = 2 + machine.slots().kept.len() * usize::from(MOST_CRASHES);
+    let is_packaged = |_| {
+        let launch = machine.begin(|_| Ok(()));
+        machine.end("");
+        launch.slots.is_empty()
+    };
+    assert!((0..most_runs).any(is_packaged));
+}
+
+#[test]
+fn every_history_is_safe() {
+    let (stories, mut seen, mut queue) = (stories(), HashSet::new(), vec![State::default()]);
+    while let Some(state) = queue.pop() {
+        assert_falls_back_to_the_package(state.0.clone());
+        let mut reach = |state: State| queue.extend(seen.insert(identity(&state)).then_some(state));
+        for (machine, launch) in beginnings(&state) {
+            stories.iter().for_each(|story| play(machine.clone(), &launch, story, &mut reach));
+        }
+    }
+    println!("{} states", seen.len());
+    assert!(
+        seen.iter()
+            .any(|(slots, ..)| slots.kept.len() == 4 && slots.attempts.iter().any(|it| it.are_used_up()))
+    );
+}
+
+/// States that differ only in the wording of reasons, or in the order of the attempts, count as one.
+fn identity((machine, asked): &State) -> (Slots, u8, Option<Slot>) {
+    let mut slots = machine.slots().clone();
+    slots.attempts.iter_mut().for_each(|attempts| attempts.reason.clear());
+    slots.attempts.sort_by_key(|attempts| attempts.slot.kind);
+    (slots, machine.crashes(), asked.clone())
+}
