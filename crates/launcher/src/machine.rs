@@ -143,7 +143,7 @@ impl Machine {
         let run = &mut self.run;
         let runs_out = |left: &mut Option<u32>| {
             *left = left.map(|left| left.saturating_sub(seconds));
-            left.take_if(|left| *left == 0).is_some()
+            *left == Some(0)
         };
         if runs_out(&mut run.to_be_steady) {
             self.crashes = 0;

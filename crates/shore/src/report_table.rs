@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_base::Recent;
 use driftnet_base::seconds;
-use driftnet_release::{BoatId, Report, Stamp, State, Verified};
+use driftnet_release::{BoatId, HookFailure, Report, Stamp, State, Verified};
 
 use crate::boots::{Boots, Span};
 use driftnet_node::{HEARTBEAT, Time};
@@ -58,6 +58,8 @@ struct Row {
     unconfirmed_since: Option<Time>,
     /// That time has been set back once in this run.
     was_away: bool,
+    /// The failure that the boat reports, with the last line of text that it sent for it. Alarms leave the line out.
+    failure: Option<HookFailure>,
 }
 
 impl Row {
@@ -67,6 +69,13 @@ impl Row {
 
     fn is_unconfirmed_until(&self, time: Time) -> bool {
         self.unconfirmed_since.is_some_and(|since| time - since >= UNCONFIRMED_FOR)
+    }
+
+    fn note_failure(&mut self, report: &Report) {
+        let known = self.failure.clone().map(|failure| HookFailure { line: Default::default(), ..failure });
+        if known != report.diagnosis.failure {
+            self.failure.clone_from(&report.diagnosis.failure);
+        }
     }
 
     /// A boat that was away may have run a model meanwhile, and be loading the next. So its time begins again, but
@@ -136,6 +145,7 @@ impl ReportTable {
             last_ran: None,
             unconfirmed_since: None,
             was_away: false,
+            failure: None,
         };
         let row = self.rows.entry(report.boat).or_insert_with(new);
         // Only this shore's own lists or questions date a report. A higher number is from before a rotation.
@@ -157,6 +167,7 @@ impl ReportTable {
             return;
         }
         row.note_model(now, &report);
+        row.note_failure(&report);
         // A report that may be a replay does not outlast the next one.
         let earlier = row.last_ran.filter(|_| row.is_current);
         row.last_ran = report.state.running.map(|_| (report.state, now)).or(earlier);
@@ -176,6 +187,10 @@ impl ReportTable {
     pub(crate) fn since_start(&self, boat: BoatId) -> Option<&Report> {
         let row = self.rows.get(&boat).filter(|row| row.boots.ran_until(row.report.boot) > 0);
         self.current(boat).or(row.map(|row| &*row.report))
+    }
+
+    pub(crate) fn failure(&self, boat: BoatId) -> Option<&HookFailure> {
+        self.rows.get(&boat)?.failure.as_ref()
     }
 
     /// The state in which it last ran a model, and when shore heard of that. A boat that is loading one names none.

@@ -53,6 +53,7 @@ impl Station {
     /// Returns when a signal has asked it to, and the node has nothing left that it must finish.
     pub fn run(mut self, inbox: &Inbox) -> Result<()> {
         let mut watchdog = Watchdog::ready();
+        self.upgrader.tell_of_returns(&self.node, &mut self.tracks);
         self.carry_out();
         while !self.node.may_end() {
             watchdog.feed();

@@ -91,7 +91,7 @@ impl Shore {
         roster.boats.iter().find_map(|member| {
             let report =
                 self.reports.current(member.id).filter(|it| it.runs(release.version) != Runs::Older)?;
-            match report.diagnosis.failure.as_ref().filter(|failure| failure.version == release.version) {
+            match self.reports.failure(member.id).filter(|failure| failure.version == release.version) {
                 Some(failure) => Some(format!("On {}, {failure}.", member.name)),
                 None => {
                     report.diagnosis.no_health.then(|| format!("{} has no `health` command.", member.name))

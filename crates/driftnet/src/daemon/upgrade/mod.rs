@@ -17,12 +17,12 @@ mod proof;
 use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_launcher::{
-    Kind, Slot,
+    Attempts, Kind, Slot,
     protocol::{ToDaemon, ToLauncher, Trial},
 };
 use driftnet_node::{Activity, DetectorCall, Hook, Node, Time};
 use driftnet_release::{Release, TrackName};
-use driftnet_store::{Contents, Mark};
+use driftnet_store::{Contents, Mark, version_folder};
 
 use self::proof::Proof;
 pub use self::{handover::Handover, launcher::Launcher};
@@ -79,20 +79,35 @@ impl Upgrader {
         }
     }
 
+    /// Logs each live release that the boat has gone back from, and has the boat's reports say why.
+    pub fn tell_of_returns(&self, node: &Node, tracks: &mut Tracks) {
+        let Some(Launcher { briefing, .. }) = &self.launcher else { return };
+        for release in node.ledgers().iter().flat_map(|ledger| ledger.live()) {
+            let left = slot_of(release).filter(|slot| !briefing.launch.slots.contains(slot));
+            let Some(attempts) = left.and_then(|slot| briefing.slots.attempts_on(&slot)) else { continue };
+            let (track, version, gave_up) = (release.track(), release.version, attempts.are_used_up());
+            tracing::warn!(
+                event = "went_back",
+                track = track.as_str(),
+                version = version.0,
+                reason = attempts.reason,
+                gave_up
+            );
+            let call = DetectorCall { track, hook: Hook::Check, version, folder: version_folder(release) };
+            tracks.of(track).note(call, Some(failure_of(attempts)));
+        }
+    }
+
     /// Takes a call for a command on one of Driftnet's own tracks.
     pub fn start_command(&mut self, now: Time, node: &mut Node, tracks: &mut Tracks, call: DetectorCall) {
         let slot = slot_for(&call);
         let attempts = self.launcher.as_ref().and_then(|it| it.briefing.slots.attempts_on(&slot));
-        if let Some(attempts) = attempts.filter(|_| call.hook == Hook::Check) {
-            let (track, version, reason) = (call.track.as_str(), call.version.0, &attempts.reason);
-            tracing::warn!(event = "went_back", track, version, reason, gave_up = attempts.are_used_up());
-            let failure = Failure { ran: true, ..format!("went back: {reason}").into() };
-            if attempts.are_used_up() {
-                // The node now remembers the failure. If the operator orders a retry, the count begins again.
-                self.forget(now, node, &slot);
-                return tracks.of(call.track).answer(now, node, call, Some(failure));
-            }
-            tracks.of(call.track).note(call.clone(), Some(failure));
+        if let Some(failure) =
+            attempts.filter(|it| it.are_used_up() && call.hook == Hook::Check).map(failure_of)
+        {
+            // The node now remembers the failure. If the operator orders a retry, the count begins again.
+            self.forget(now, node, &slot);
+            return tracks.of(call.track).answer(now, node, call, Some(failure));
         }
         self.calls.insert(slot.kind, call);
         self.review(now, node, tracks);
@@ -214,6 +229,10 @@ pub fn sample(now: Time, node: &mut Node, track: TrackName) {
 
 fn model_tracks(node: &Node) -> impl Iterator<Item = TrackName> {
     node.ledgers().iter().map(|ledger| ledger.track()).filter(|&track| kind_of(track).is_none())
+}
+
+fn failure_of(attempts: &Attempts) -> Failure {
+    Failure { ran: true, ..format!("went back: {}", attempts.reason).into() }
 }
 
 fn slot_for(call: &DetectorCall) -> Slot {

@@ -138,8 +138,9 @@ fn from_a_config_that_breaks_one_of_the_detectors_commands() {
                 let harbour = Harbour::launched(&["auk"]);
                 harbour.publish_config(2, &format!("[detector]\n{command}"));
                 harbour.stage_on(CONFIG, 2);
-                harbour.wait_for("auk", "switching", 2);
-                harbour.wait_for("auk", "went_back", 2);
+                for event in ["switching", "went_back"] {
+                    harbour.wait_until(event, || harbour.read("auk/log").contains(event));
+                }
                 harbour.wait_on("auk", "default", 1);
                 harbour.assert_loads("auk", loads);
                 harbour.wait_for_shore_to_say(CONFIG, "auk", why);
