@@ -52,7 +52,9 @@ class UpgradeHeat(Heat):
             return float(self.timed(order, lambda boat: events(boat, event)[-1:] == [version]))
 
         figures = {
-            "delivered_s": time_until("delivered", 2, f"publish {self.release} --version 2 --key {key} --yes"),
+            "delivered_s": time_until(
+                "delivered", 2, f"publish {self.release} --version 2 --key {key} --yes"
+            ),
             "upgraded_s": time_until("activated", 2, self.order),
             "failed_trials": sum(len(events(boat, "went_back")) for boat in self.boats),
             "rolled_back_s": time_until("activated", 1, "rollback 2"),

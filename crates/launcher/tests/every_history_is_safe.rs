@@ -32,7 +32,7 @@ fn stories() -> Vec<Vec<Event>> {
 }
 
 /// Every way in which the next run can begin. Bit N of `answers` says whether the Nth verification fails.
-fn beginnings((machine, asked): &State) -> HashSet<(Machine, Launch)> {
+fn beginnings((machine, asked): &State) -> Vec<(Machine, Launch)> {
     let begin = |answers: u32| {
         let (mut begun, mut passed, mut bit) = (machine.clone(), Vec::new(), 0);
         let launch = begun.begin(|slot| {
@@ -48,7 +48,8 @@ fn beginnings((machine, asked): &State) -> HashSet<(Machine, Launch)> {
         assert!(launch.slots.iter().all(|it| Some(it) == on_trial || machine.slots().kept.contains(it)));
         (begun, launch)
     };
-    (0..2 << machine.slots().kept.len()).map(begin).collect()
+    let mut seen = HashSet::new();
+    (0..2 << machine.slots().kept.len()).map(begin).filter(|it| seen.insert(it.clone())).collect()
 }
 
 /// Plays a story, and gives each state that a crash or a power cut can then lead to.

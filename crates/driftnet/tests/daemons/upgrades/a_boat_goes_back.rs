@@ -115,13 +115,17 @@ fn from_a_wrong_port_on_which_two_neighbours_still_hear_each_other() {
 }
 
 #[test]
-fn from_a_config_with_which_it_hears_shore_but_is_not_heard() {
-    let harbour = Harbour::launched(&["auk"]);
-    harbour.publish_config(2, &format!("radio.neighbours = ['{}']", harbour.address("auk")));
-    harbour.stage_on(CONFIG, 2);
+fn from_a_program_that_hears_shore_but_whose_reports_shore_cannot_verify() {
+    let harbour = Harbour::upgradable(&BOATS).launch(&["auk"]);
+    harbour.copy("auk/identity", "auk/wrong");
+    harbour.copy("brant/identity/boat.key", "auk/wrong");
+    let config = format!("identity = 'wrong'\n{}", harbour.read("auk/driftnet.toml"));
+    fs::write(harbour.path("auk/mute.toml"), config).unwrap();
+    harbour.publish_script(2, "set -- boat --config mute.toml");
+    harbour.stage_on(PROGRAM, 2);
     harbour.wait_for("auk", "switching", 2);
     harbour.wait_for("auk", "went_back", 2);
-    harbour.wait_for_shore_to_say(CONFIG, "auk", "went back");
+    harbour.wait_for_shore_to_say(PROGRAM, "auk", "shore did not answer");
     harbour.assert_loads("auk", "1\n");
 }
 
