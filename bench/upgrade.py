@@ -12,8 +12,8 @@ from pathlib import Path
 import figures
 import fleets
 import programs
+from launched import Launched, UpgradeHeat
 from peers.shaped import Shaped
-from peers.upgrade import Launched, UpgradeHeat
 
 LIMIT_S = 3600
 

@@ -5,8 +5,8 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
-from .contestants import Driftnet, start
-from .heat import WARM_UP_S, Heat, wait
+from peers.contestants import Driftnet, start
+from peers.heat import WARM_UP_S, Heat, wait
 
 DETECTOR = """
 [detector]
