@@ -13,7 +13,7 @@ use driftnet_release::{
 };
 use driftnet_store::Job;
 
-use super::{Monitor, flood_timer::FloodTimer, progress::Download, rota::next_turn};
+use super::{Monitor, flood_timer::FloodTimer, progress::Download, rota};
 use crate::{
     ledger::{Ledger, Ledgers},
     link::{Class, Link},
@@ -22,8 +22,6 @@ use crate::{
     wire::{Envelope, FloodedReport, Priority},
 };
 
-/// Routine news waits this long before it looks for a turn, which leaves the air to a rollback.
-const SOONEST: Duration = seconds(5);
 /// A boat that has just started waits this long for one of shore's lists, and then reports without one.
 const LIST_EXPECTED_WITHIN: Duration = seconds(20);
 /// A report may be lost with a relay, so one that a verdict rests on is repeated, at intervals that double.
@@ -194,7 +192,7 @@ impl Reporter {
         let awaits_a_list = router.flood.list().is_none() && link.now - self.booted_at < LIST_EXPECTED_WITHIN;
         let can_leave = !awaits_a_list && router.relay.has_way(link, self.due.1);
         if link.now >= self.due.0 && !can_leave && self.due.1 > Priority::Urgent {
-            self.due.0 = next_turn(link, router, link.now, self.last_sent.1);
+            self.due.0 = rota::turn_to_retry(link, router, self.last_sent.1);
         }
         if link.now >= self.due.0 && can_leave {
             let has_line = !(in_a_crowd && self.repeat == FIRST_REPEAT);
@@ -308,7 +306,7 @@ impl Reporter {
     }
 
     fn turn_for_news(&self, link: &Link, router: &Router) -> Time {
-        next_turn(link, router, link.now + SOONEST, self.last_sent.1)
+        rota::turn_for_news(link, router, self.last_sent.1)
     }
 
     /// A report that names shore's latest list.

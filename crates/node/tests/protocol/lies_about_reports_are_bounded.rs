@@ -246,3 +246,23 @@ fn symbols_hold_routine_reports_only_while_the_boat_gains_by_the_release() {
     line.pass(40, symbol);
     assert!(line.carries(Priority::Soon, symbol));
 }
+
+#[test]
+fn a_rest_holds_back_only_routine_reports_and_not_for_long() {
+    let mut line = Line::new(USUAL);
+    let ask_for_a_rest = |line: &mut Line, sent: &[Batch]| {
+        for batch in sent {
+            let count = batch.envelopes.len() as u8;
+            line.say(PARENT, Message::Taken { from: OWN, number: batch.number, count, rest_ms: u16::MAX });
+        }
+    };
+    assert!(line.carries(Priority::Urgent, ask_for_a_rest));
+    let routine = junk(Priority::Soon, 1, 64);
+    line.say(CHILD, batch(100, routine.clone()));
+    let urgent = junk(Priority::Urgent, 1, 65);
+    line.say(CHILD, batch(101, urgent.clone()));
+    line.pass(8, ask_for_a_rest);
+    assert!(line.home.contains(&urgent[0].report) && !line.home.contains(&routine[0].report));
+    line.pass(4, ask_for_a_rest);
+    assert!(line.home.contains(&routine[0].report));
+}
