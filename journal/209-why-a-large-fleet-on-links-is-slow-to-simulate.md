@@ -34,3 +34,8 @@ They were timed together, in turn with 6c45c0b3 on a quiet machine of 32 cores. 
 **For 1,000 boats the gain is 2 to 8% in the mean, which is within the noise.** The profile is as flat as [the](57-what-a-run-costs.md) [earlier](154-a-cheaper-simulator.md) passes left it.
 We had guessed at 15 to 25%, by adding up shares. A cache miss that is removed from one function often turns up in the next that reads the same memory.
 We had also guessed that a release build would be far quicker than a dev build, and it is only a fifth quicker.
+
+## The second pass
+
+The serial thread was still about a fifth of all the time in a run of 10,000. It now reads its state in order before each window, so that the cache misses overlap. It also keeps a small array of who is sending, and leaves the freeing of lost frames to all threads.
+Side by side on 1,000 boats, the radio's seven costliest functions fell from 7.5 to 5.8% of the samples, with the same history. The three changes were not timed apart.
