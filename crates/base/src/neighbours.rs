@@ -8,7 +8,7 @@
 
 use std::time::Duration;
 
-use crate::{BoatId, BoatMap, Time, seconds};
+use crate::{BoatId, BoatMap, Rng, Time, crowd, seconds};
 
 /// As a count of hops: no way to shore is known.
 pub const UNREACHABLE: u8 = 64;
@@ -23,6 +23,8 @@ const MAX_WITHOUT_KEY: usize = 8;
 const FORGET_AFTER: Duration = seconds(60);
 /// With the slowest hellos, a third of a crowd speaks in that time. If under one in this many do, it has gone or was made up.
 const HEARD_OF_A_CROWD: usize = 8;
+/// If all the boats that are equally far from shore draw a source twice, about this many seek out a nearer one.
+const SEEKERS: f64 = 8.0;
 
 pub struct Neighbours {
     own: BoatId,
@@ -94,6 +96,14 @@ impl Neighbours {
     /// How many neighbours are as far from shore as this station is. A crowd's only relay has few.
     pub fn abreast(&self) -> usize {
         self.iter().filter(|(_, neighbour)| neighbour.hops == self.hops).count()
+    }
+
+    /// A random neighbour to ask for data. Those nearer to shore are favoured, since one of them may be a crowd's only relay.
+    pub fn draw_source(&self, rng: &mut Rng) -> Option<BoatId> {
+        if rng.bool() && crowd::speaks(rng, SEEKERS, self.abreast()) {
+            return rng.choice(Vec::from_iter(self.nearer()));
+        }
+        self.iter().nth(rng.choice(0..self.count())?).map(|(boat, _)| boat)
     }
 
     /// How many have said that they are nearer to shore or further out. Of the rest, any may be abreast.

@@ -13,8 +13,8 @@ use blake3::{
 use bytes::Bytes;
 
 use crate::{
-    FleetId, Hash, MAX_RECORD_SIZE, Record, RecordId, Signature,
-    signed::{self, PREFIX_SIZE, SIGNATURE_SIZE},
+    FleetId, Hash, MAX_RECORD_SIZE, Record, RecordId, Signature, TrackName, Trust, Version,
+    signed::{self, PREFIX_SIZE, SIGNATURE_SIZE, kind},
 };
 
 /// Every field but the signature is proven to belong to the record that has this name.
@@ -81,6 +81,18 @@ impl Slice {
             chunk: Bytes::copy_from_slice(chunk),
             signature: *signature,
         })
+    }
+
+    /// The track and the version, if this is the first slice of a manifest that the track's present release key has signed.
+    pub fn announces(&self, trust: &Trust) -> Option<(TrackName, Version)> {
+        let (track, version) =
+            match self.chunk.get(PREFIX_SIZE..).filter(|_| self.number == 0)?.split_first()? {
+                (&kind::MANIFEST, body) => (TrackName::DEFAULT, postcard::from_bytes(body).ok()?),
+                (&kind::TRACK_MANIFEST, body) => postcard::from_bytes(body).ok()?,
+                _ => return None,
+            };
+        let mut keys = trust.release_keys(track, trust.epoch());
+        keys.any(|key| key.signed(&self.record.0.0, &self.signature)).then_some((track, version))
     }
 
     /// A record's bytes, from all of its chunks in order.

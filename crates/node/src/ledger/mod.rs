@@ -205,6 +205,10 @@ impl Ledger {
         self.by_version.values().rev().filter(|release| !self.is_rolled_back(release))
     }
 
+    pub(crate) fn newest(&self) -> &Release {
+        self.by_version.values().next_back().unwrap_or(self.factory())
+    }
+
     pub fn newest_live(&self) -> &Release {
         self.live().next().expect("the factory version is always live")
     }

@@ -2,7 +2,7 @@
 //!
 //! Every boat says `Hello` with a digest of its records every few seconds. A mismatch sets off inventories,
 //! under Trickle, and each side fetches what it lacks. A small record that is news is also pushed unasked. Rollbacks
-//! cannot wait for any of that, so [`rollbacks`] sends them as well.
+//! cannot wait for any of that, so [`rollbacks`] sends them as well. On links a new manifest spreads in a [`swarm`].
 //!
 //! Only a piece can be verified. Every other message is a mere claim, under any name, so what it can make a boat spend
 //! or wait is bounded, and no claim is the only way for a record to get through. docs/wire.md goes through the fields.
@@ -13,6 +13,7 @@ mod partials;
 mod reminders;
 mod replies;
 mod rollbacks;
+mod swarm;
 mod waking;
 mod witnesses;
 
@@ -31,6 +32,7 @@ use self::{
     reminders::Reminders,
     replies::Replies,
     rollbacks::{Burst, InHellos},
+    swarm::Swarm,
     waking::Waking,
 };
 use crate::{
@@ -88,6 +90,7 @@ pub(crate) struct Gossip {
     partials: Partials,
     reminders: Reminders,
     replies: Replies,
+    swarm: Option<Swarm>,
     trickle: Trickle,
     /// `Some` while an inventory waits for its turn.
     listing: Option<Turn>,
@@ -120,6 +123,7 @@ impl Gossip {
             partials: Partials::default(),
             reminders: Reminders::new(),
             replies: Replies::default(),
+            swarm: None,
             trickle,
             listing: None,
             urgent_until: link.now,
@@ -182,6 +186,10 @@ impl Gossip {
             self.burst.begin(link, replies::piece(ledgers, record, 0));
         } else if record.bytes.len() <= PIECE_SIZE {
             self.news.push((record.id.into(), link.now + NEWS_FOR));
+        } else if ledgers.iter().any(|ledger| record.content.release() == Some(ledger.newest()))
+            && self.swarm.as_ref().is_none_or(|swarm| !swarm.is_active(link.now))
+        {
+            self.swarm = Swarm::join(link, Piece::of(record, ledgers.trust().fleet(), 0));
         }
         // A capped channel has no room for a crowd's inventories beside a burst. Hellos bring out any other difference.
         if !(is_rollback(record) && link.radio.kind == RadioKind::Channel && link.radio.is_capped()) {
@@ -233,18 +241,9 @@ impl Gossip {
                 Some(tag) => _ = self.amendments.offered(link, sender, tag),
                 None => {}
             },
-            Message::WantRecord { from, record, have } => match ledgers.record(*record) {
-                Some(record) if *from == link.id => {
-                    self.replies.add(link, sender, record, have, link.now < self.urgent_until)
-                }
-                Some(record) if *from == sender => self.replies.volunteer(link, sender, record, have),
-                Some(_) => {}
-                None => {
-                    self.fetches.overheard_want(link, *record);
-                    self.amendments.overheard_want(link, *record);
-                    self.begun.overheard_want(link, *record);
-                }
-            },
+            Message::WantRecord { from, record, have } => {
+                self.hear_want(link, ledgers, sender, *from, *record, have)
+            }
             Message::Piece(piece) => match ledgers.record(piece.record) {
                 Some(record) => {
                     self.burst.overhear(message);
@@ -255,6 +254,34 @@ impl Gossip {
             _ => {}
         }
         None
+    }
+
+    fn hear_want(
+        &mut self,
+        link: &mut Link,
+        ledgers: &Ledgers,
+        asker: BoatId,
+        provider: BoatId,
+        tag: RecordTag,
+        have: &BitSet,
+    ) {
+        let record = ledgers.record(tag);
+        if let Some(swarm) = self.swarm.as_mut().filter(|it| it.record() == tag && it.is_active(link.now)) {
+            let held = record.map_or_else(|| self.partials.held(tag), |it| BitSet::full(Piece::count(it)));
+            return self.replies.add_handful(link, asker, swarm, &held, have);
+        }
+        match record {
+            Some(record) if provider == link.id => {
+                self.replies.add(link, asker, record, have, link.now < self.urgent_until)
+            }
+            Some(record) if provider == asker => self.replies.volunteer(link, asker, record, have),
+            Some(_) => {}
+            None => {
+                self.fetches.overheard_want(link, tag);
+                self.amendments.overheard_want(link, tag);
+                self.begun.overheard_want(link, tag);
+            }
+        }
     }
 
     /// Sends the rollbacks of the versions that a neighbour has named: at once if there is air, and with the next hellos.
@@ -306,7 +333,13 @@ impl Gossip {
             Gain::Record(record) if ledgers.is_worth_having(&record) => return Some(record),
             Gain::Record(record) => self.abandon(record.id.into()),
             Gain::Refused(tag) => self.abandon(tag),
-            Gain::Piece(tag) => {
+            Gain::Piece(slice) => {
+                let tag = piece.record;
+                if let Some(swarm) = self.swarm.as_mut().filter(|swarm| swarm.record() == tag) {
+                    swarm.note_new_piece(link.now);
+                } else if swarm::starts_with(&slice, ledgers) {
+                    self.swarm = Swarm::join(link, piece.clone());
+                }
                 self.fetches.abandon(tag);
                 self.amendments.abandon(tag);
                 self.begun.progressed(link, sender, tag);
@@ -342,6 +375,7 @@ impl Gossip {
             .min(self.fetches.deadline())
             .min(self.amendments.deadline())
             .min(self.replies.deadline())
+            .min(self.swarm.as_ref().map_or(Time::NEVER, Swarm::deadline))
     }
 
     /// `greetings` share the regular hello's frame.
@@ -386,7 +420,10 @@ impl Gossip {
         self.begun.poll(link, Class::WantRest, &self.partials);
         self.amendments.poll(link, Class::Want, &self.partials);
         self.fetches.poll(link, Class::Want, &self.partials);
-        self.replies.poll(link, ledgers, wait);
+        if let Some(swarm) = &mut self.swarm {
+            swarm.poll(link, &self.partials);
+        }
+        self.replies.poll(link, ledgers, &self.partials, wait);
     }
 
     fn say_hello(

@@ -3,7 +3,7 @@
 //! Invariant: every piece here is proven to be of a record that one of the fleet's keys signed. So nothing that a
 //! neighbour sends, under any name, can spoil one.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, VecDeque, btree_map::Entry};
 
 use bytes::Bytes;
 use driftnet_release::{BitSet, Record, RecordId, Signature, Slice, Trust, Verified};
@@ -19,7 +19,8 @@ pub(super) struct Partials(VecDeque<Partial>);
 
 struct Partial {
     record: RecordId,
-    chunks: BTreeMap<u16, Bytes>,
+    /// Each piece as it came, so that it can be passed on, and the part of it that is the record's.
+    pieces: BTreeMap<u16, (Piece, Bytes)>,
     /// Known once the last piece is here.
     count: Option<usize>,
     /// By signer. A thief of one key can sign the name of another key's record, so each is tried.
@@ -28,7 +29,7 @@ struct Partial {
 
 #[expect(clippy::large_enum_variant, reason = "it is only ever returned, never stored")]
 pub(super) enum Gain {
-    Piece(RecordTag),
+    Piece(Slice),
     Record(Verified<Record>),
     /// Every piece is here, and they make no record that stands.
     Refused(RecordTag),
@@ -40,7 +41,11 @@ impl Partials {
     }
 
     pub fn held(&self, record: RecordTag) -> BitSet {
-        self.find(record).into_iter().flat_map(|partial| partial.chunks.keys().copied()).collect()
+        self.find(record).into_iter().flat_map(|partial| partial.pieces.keys().copied()).collect()
+    }
+
+    pub fn piece(&self, record: RecordTag, number: u16) -> Option<&Piece> {
+        Some(&self.find(record)?.pieces.get(&number)?.0)
     }
 
     pub fn forget(&mut self, record: RecordId) {
@@ -54,22 +59,21 @@ impl Partials {
             (slice.record, Some(RecordTag::from(slice.record)).filter(|&tag| tag == piece.record)?);
         let at = self.place_for(trust, &slice)?;
         let partial = &mut self.0[at];
-        if partial.chunks.insert(slice.number, slice.chunk).is_some() {
-            return None;
-        }
+        let Entry::Vacant(place) = partial.pieces.entry(slice.number) else { return None };
+        place.insert((piece.clone(), piece.bytes.slice(piece.bytes.len() - slice.chunk.len()..)));
         partial.count = partial.count.or(slice.is_last.then_some(usize::from(slice.number) + 1));
-        if partial.count == Some(partial.chunks.len()) {
-            let mut joined =
-                partial.signatures.values().map(|signature| Slice::join(partial.chunks.values(), signature));
+        if partial.count == Some(partial.pieces.len()) {
+            let chunks = || partial.pieces.values().map(|(_, chunk)| chunk);
+            let mut joined = partial.signatures.values().map(|signature| Slice::join(chunks(), signature));
             let verified = joined.find_map(|bytes| trust.verify(bytes).ok());
             self.forget(record);
             return Some(verified.map_or(Gain::Refused(tag), Gain::Record));
         }
         self.0.make_contiguous()[..=at].rotate_right(1);
-        while self.0.iter().map(|partial| partial.chunks.len()).sum::<usize>() > MOST_PIECES {
+        while self.0.iter().map(|partial| partial.pieces.len()).sum::<usize>() > MOST_PIECES {
             self.0.pop_back();
         }
-        Some(Gain::Piece(tag))
+        Some(Gain::Piece(slice))
     }
 
     /// Checks the signature, unless that has been done for another piece.
@@ -80,8 +84,8 @@ impl Partials {
         }
         let signer = trust.signer_of(slice.record, &slice.signature)?;
         let at = known.unwrap_or_else(|| {
-            let (chunks, signatures) = Default::default();
-            self.0.push_front(Partial { record: slice.record, chunks, count: None, signatures });
+            let (pieces, signatures) = Default::default();
+            self.0.push_front(Partial { record: slice.record, pieces, count: None, signatures });
             0
         });
         self.0[at].signatures.insert(signer, slice.signature);

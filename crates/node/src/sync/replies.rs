@@ -8,7 +8,11 @@ use std::collections::VecDeque;
 use driftnet_base::Time;
 use driftnet_release::{BitSet, BoatId, Content, Record, Verified};
 
-use super::is_rollback;
+use super::{
+    is_rollback,
+    partials::Partials,
+    swarm::{Swarm, handful},
+};
 use crate::{
     ledger::Ledgers,
     link::{Class, Link, Turn, Wait},
@@ -83,6 +87,25 @@ impl Replies {
         }
     }
 
+    /// Answers a want for the swarm's record, unless the answer would be stale by its turn. The asker then tries elsewhere.
+    pub fn add_handful(
+        &mut self,
+        link: &Link,
+        asker: BoatId,
+        swarm: &mut Swarm,
+        held: &BitSet,
+        have: &BitSet,
+    ) {
+        if self.queue.len() <= handful(link) && self.queue.iter().all(|reply| reply.to != Some(asker)) {
+            for number in swarm.hand_out(link, held, have) {
+                self.enqueue(
+                    Reply { to: Some(asker), record: swarm.record(), number, is_rollback: false },
+                    false,
+                );
+            }
+        }
+    }
+
     /// A rollback goes first, and a lone piece must not wait behind a manifest.
     fn enqueue(&mut self, reply: Reply, is_lone: bool) {
         let place = match is_lone {
@@ -115,17 +138,16 @@ impl Replies {
     }
 
     /// A rollback never waits for a control slot, whatever `wait` says.
-    pub fn poll(&mut self, link: &mut Link, ledgers: &Ledgers, wait: Wait) {
+    pub fn poll(&mut self, link: &mut Link, ledgers: &Ledgers, partials: &Partials, wait: Wait) {
         let wait = if self.queue.front().is_some_and(|reply| reply.is_rollback) { Wait::No } else { wait };
         if link.now >= self.deadline()
             && self.turn.has_come(link, Class::Reply, wait)
             && let Some(reply) = self.queue.pop_front()
-            && let Some(record) = ledgers.record(reply.record)
+            && let Some(piece) = reply.piece(ledgers, partials)
         {
-            let messages = [piece(ledgers, record, reply.number), Message::Hello(ledgers.digest())];
-            link.send(Class::Reply, reply.to, &messages);
-            let airtime = link.radio.airtime(record.bytes.len().min(MAX_DATAGRAM));
-            let frames = if reply.to.is_none() && Piece::count(record) > LONG { SPACING } else { 1 };
+            let airtime = link.radio.airtime(if piece.count == 1 { piece.bytes.len() } else { MAX_DATAGRAM });
+            let frames = if reply.to.is_none() && piece.count > LONG { SPACING } else { 1 };
+            link.send(Class::Reply, reply.to, &[Message::Piece(piece), Message::Hello(ledgers.digest())]);
             self.next_at = link.between(airtime, airtime * frames);
         }
     }
@@ -135,6 +157,13 @@ impl Reply {
     fn new(link: &Link, asker: BoatId, record: &Verified<Record>, number: u16) -> Self {
         let to = (link.egress.listeners() == 1).then_some(asker);
         Self { to, record: record.id.into(), number, is_rollback: is_rollback(record) }
+    }
+
+    fn piece(&self, ledgers: &Ledgers, partials: &Partials) -> Option<Piece> {
+        match ledgers.record(self.record) {
+            Some(record) => Some(Piece::of(record, ledgers.trust().fleet(), self.number)),
+            None => partials.piece(self.record, self.number).cloned(),
+        }
     }
 }
 

@@ -1,16 +1,13 @@
 //! A call goes to every neighbour, so in a crowd calls are far apart. A boat therefore also tells its needs to one
 //! neighbour at a time, which costs the same in any crowd.
 
-use driftnet_base::{BoatId, Time, crowd, millis};
+use driftnet_base::{BoatId, Time, millis};
 
 use super::Config;
 use crate::{Class, Context};
 
 /// In bytes, for a boat that wants two streams.
 const USUAL_SIZE: usize = 128;
-/// Of the boats that are equally far from shore, about this many prompt a nearer one in two periods. It may be their
-/// only relay.
-const PROMPTERS: f64 = 8.0;
 
 #[derive(Default)]
 pub(super) struct Prompts {
@@ -37,16 +34,9 @@ impl Prompts {
             let period = millis(self.config.prompt_ms).max(cx.air.period(Class::Advert, USUAL_SIZE));
             let was_due = self.next_at.replace(cx.between(period * 3 / 4, period * 5 / 4)).is_some();
             if was_due && !(is_fed && cx.radio.is_capped()) {
-                return draw(cx);
+                return cx.neighbours.draw_source(cx.rng);
             }
         }
         None
     }
-}
-
-fn draw(cx: &mut Context) -> Option<BoatId> {
-    if cx.rng.bool() && crowd::speaks(cx.rng, PROMPTERS, cx.neighbours.abreast()) {
-        return cx.rng.choice(Vec::from_iter(cx.neighbours.nearer()));
-    }
-    cx.neighbours.iter().nth(cx.rng.choice(0..cx.neighbours.count())?).map(|(boat, _)| boat)
 }
