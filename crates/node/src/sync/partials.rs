@@ -27,7 +27,6 @@ struct Partial {
     signatures: BTreeMap<[u8; 32], Signature>,
 }
 
-#[expect(clippy::large_enum_variant, reason = "it is only ever returned, never stored")]
 pub(super) enum Gain {
     Piece(Slice),
     Record(Verified<Record>),
