@@ -150,3 +150,15 @@ fn a_boat_that_was_paused_does_not_blame_its_provider() {
     });
     assert!(took.worst() < 1.5, "{took:.3?}");
 }
+
+#[test]
+fn a_manifest_crosses_nine_hops_without_waiting_at_each_to_be_whole() {
+    let line: Vec<Point> = (1..=9).map(|hop| [0.8 * f64::from(hop), 0.0]).collect();
+    let took = Figures::over_seeds(8, |seed| {
+        let mut manifests = Vec::new();
+        let watch = |note: &Note| manifests.extend((note.event == Note::MANIFEST).then_some(note.at));
+        play_seed(seed, &line, "", PUBLISH, watch);
+        (manifests[9] - manifests[0]) as f64 / 1e6
+    });
+    assert!(took.worst() < 2.5, "{took:.3?}");
+}

@@ -276,6 +276,12 @@ impl Gossip {
             }
             Some(record) if provider == asker => self.replies.volunteer(link, asker, record, have),
             Some(_) => {}
+            // Nobody overhears an answer on links, but the asker may be in a swarm whose invitations missed this boat.
+            None if link.radio.kind == RadioKind::Links => {
+                if have.contains(0) && !self.partials.has_begun(tag) {
+                    self.fetches.offered(link, asker, tag);
+                }
+            }
             None => {
                 self.fetches.overheard_want(link, tag);
                 self.amendments.overheard_want(link, tag);

@@ -346,7 +346,7 @@ fn enrolment() -> Verified<Record> {
     Change::Enrol { boats, frame_key: None }.sign(&FLEET.root, &FLEET.trust).unwrap()
 }
 
-fn long_manifest(version: u32, chunks: usize) -> Verified<Record> {
+pub fn long_manifest(version: u32, chunks: usize) -> Verified<Record> {
     let delta = Delta {
         base: FLEET.factory.release.id(),
         len: chunks as u64 * 1000,
