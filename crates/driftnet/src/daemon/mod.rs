@@ -19,12 +19,14 @@ mod memory;
 mod operator;
 mod position;
 mod server;
+mod signers;
 mod spool;
 mod starting;
 mod station;
 mod stop_deadline;
 mod tracks;
 pub mod udp;
+mod upgrade;
 mod watchdog;
 mod workers;
 
@@ -41,8 +43,9 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use driftnet_launcher::protocol::ToLauncher;
 use driftnet_node::{Retention, Settings};
-use driftnet_release::{TrackName, Trust, role};
+use driftnet_release::{TrackName, Trust};
 use driftnet_shore::Credentials;
 use driftnet_store::Remembered;
 use signal_hook::{
@@ -56,9 +59,11 @@ use self::{
     addresses::Addresses,
     inbox::{Inbox, Input, Post},
     operator::Operator,
+    signers::Signers,
     station::{Clock, Station},
     tracks::Tracks,
     udp::Udp,
+    upgrade::{Handover, Launcher, Upgrader},
     workers::Workers,
 };
 use crate::{
@@ -67,7 +72,7 @@ use crate::{
     data::Data,
     identity::{self, Nameplate},
     last_config::{self, NoData},
-    notify,
+    notify, own_tracks,
     probe::{Listener, ProbeKey},
     replica::{Replicas, last_second::Note},
     sockets::Sockets,
@@ -81,14 +86,27 @@ pub enum Role {
 }
 
 pub fn run(config_file: &Path, role: Role) -> Result<()> {
+    let launcher = Launcher::find()?;
+    run_under(launcher.as_ref(), config_file, role).inspect_err(|error| {
+        launcher
+            .iter()
+            .for_each(|launcher| launcher.tell(ToLauncher::Failing(format!("{error:#}").trim().into())));
+    })
+}
+
+fn run_under(launcher: Option<&Launcher>, config_file: &Path, role: Role) -> Result<()> {
     // Shore has someone at hand to read the error, and to mend the file.
-    let (config, spoilt) = &match role {
+    let (config, spoilt) = match role {
         Role::Boat => last_config::load(config_file)?,
         Role::Shore => (last_config::load_as_written(config_file)?, None),
     };
+    let config = &match launcher {
+        Some(launcher) => launcher.prepare(config)?,
+        None => config,
+    };
     memory::give_back_large_buffers();
     let _log = log::start(&config.log)?;
-    if let Some(error) = spoilt {
+    if let Some(error) = &spoilt {
         tracing::error!(
             event = "config_unusable",
             error = format!("{error:#}"),
@@ -97,7 +115,8 @@ pub fn run(config_file: &Path, role: Role) -> Result<()> {
     }
     die_with_any_thread();
     supervisor::adopt_orphans();
-    let (station, inbox) = starting::guard(config, role, |data| start(config, role, data))?;
+    launcher.iter().for_each(|launcher| supervisor::spare_until_end_of(launcher.briefing.pid));
+    let (station, inbox) = starting::guard(config, role, |data| start(config, role, launcher, data))?;
     let no_data = spoilt.as_ref().and_then(|error| error.downcast_ref()).cloned();
     let tracks = station.node.ledgers().trust().tracks();
     no_data.map(|no_data| end_once_mounted(no_data, config.data.clone(), tracks)).transpose()?;
@@ -109,15 +128,18 @@ pub fn run(config_file: &Path, role: Role) -> Result<()> {
     result
 }
 
-fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
-    let Data { lock, store, contents, late } = data;
+fn start(config: &Config, role: Role, launcher: Option<&Launcher>, data: Data) -> Result<(Station, Inbox)> {
+    let Data { lock, store, mut contents, late } = data;
     // A worker may still be writing when the daemon stops, so the lock must last until the process is gone.
     mem::forget(lock);
     let (post, inbox) = inbox::open()?;
     stop_on_signal(post.clone())?;
+    launcher.map(|launcher| launcher.listen(post.clone())).transpose()?;
     let awaits_second = late.is_some();
     late.map(|late| pass_on(late, post.clone())).transpose()?;
-    let (name, settings, credentials) = settings(config, role, &contents.trust)?;
+    let keys = if role == Role::Shore { identity::read_keys(&config.identity)? } else { Vec::new() };
+    let signers = Signers { keys, post: post.clone() };
+    let (name, settings, credentials) = settings(config, role, &contents.trust, &signers)?;
     let (replicas, charter) = (Replicas::of(config), contents.trust.bytes().clone());
     let (id, probes) =
         (settings.id, Listener::new(ProbeKey::new(&settings.frame_key), settings.id, charter.clone()));
@@ -142,11 +164,14 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
 
     let held_for = |&track| (track, lease::remaining(&config.data, Some(&config.second), track));
     let holds = Vec::from_iter(tracks.iter().map(held_for));
+    let upgrader = Upgrader::new(launcher.cloned(), config, &mut contents);
     let clock = Clock::start();
     let unix_s = station::unix_s();
     let mut node = driftnet_shore::Station::new(settings, credentials, contents, clock.now(), unix_s);
     holds.into_iter().for_each(|(track, left)| node.resume_hold(track, left));
     let station = Station {
+        handover: launcher.map(|launcher| Handover::new(launcher.clone(), config, &mut node)),
+        upgrader,
         node,
         id,
         clock,
@@ -156,6 +181,7 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
         workers: Workers::start(store, &post)?,
         tracks: Tracks::start(config, role, &name, &tracks, post)?,
         operator: Operator::new(name.clone()),
+        signers,
         probes,
         awaits_second,
         note_second: note.map(|note| note.follow(charter.to_vec())).transpose()?,
@@ -165,13 +191,17 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
 }
 
 /// The station's name, and what its node is told, from the config and the identity folder.
-fn settings(config: &Config, role: Role, trust: &Trust) -> Result<(String, Settings, Option<Credentials>)> {
+fn settings(
+    config: &Config,
+    role: Role,
+    trust: &Trust,
+    signers: &Signers,
+) -> Result<(String, Settings, Option<Credentials>)> {
     let folder = &config.identity;
     let (Nameplate { number, name }, credentials, retention) = match role {
         Role::Boat => (Nameplate::read(folder)?, None, Retention::BOAT),
         Role::Shore => {
-            let keys = identity::read_keys::<role::Rollout>(folder)?;
-            let credentials = Credentials::new(keys, identity::read_roster(folder, trust)?);
+            let credentials = signers.credentials(identity::read_roster(folder, trust)?);
             (
                 Nameplate::of_shore(folder)?,
                 Some(backhaul::with_membership(config, credentials)?),
@@ -194,6 +224,7 @@ fn settings(config: &Config, role: Role, trust: &Trust) -> Result<(String, Setti
             .tracks
             .iter()
             .filter_map(|(&track, it)| it.health.as_ref().and(Some((track, it.health_every))))
+            .chain(own_tracks::KINDS.map(|kind| (own_tracks::track_of(kind), config.detector.health_every)))
             .collect(),
         retention: config.disk.retention(retention),
         seed: getrandom::u64()?,
