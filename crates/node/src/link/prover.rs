@@ -15,7 +15,9 @@ use driftnet_release::{BoatId, FleetId, Public, Secret, Trust, role};
 
 use crate::wire::{self, Message, Proof};
 
-/// As long as a large release takes.
+/// In fades some honest boat nearly always starves as a release begins, so a first alarm soon ends.
+const FIRST_ALARM: Duration = seconds(120);
+/// An alarm that comes back once the signing has stopped lasts as long as a large release takes.
 const WARY_FOR: Duration = seconds(900);
 /// About the bytes of a proof, with and without a licence.
 const LONG_PROOF: usize = 190;
@@ -91,7 +93,10 @@ impl Prover {
     }
 
     pub fn turn_wary(&mut self, now: Time) {
-        self.wary_until = now + self.wary_for;
+        let has_come_back =
+            self.wary_until > Time::default() && (self.wary_until..self.wary_until + WARY_FOR).contains(&now);
+        let lasts = if has_come_back { self.wary_for } else { self.wary_for.min(FIRST_ALARM) };
+        self.wary_until = self.wary_until.max(now + lasts);
     }
 
     /// Call after an amendment, which may have ended any neighbour's licence.

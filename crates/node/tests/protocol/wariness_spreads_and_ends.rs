@@ -39,3 +39,15 @@ fn a_frame_in_its_own_name_makes_a_boat_wary() {
     hear(&mut boat, 1, None);
     assert!(passes_on(&mut boat).is_some());
 }
+
+#[test]
+fn a_first_alarm_ends_in_two_minutes_and_one_that_comes_back_lasts_fifteen() {
+    let mut boat = Bench::on(RadioKind::Channel);
+    let minutes = [0, 100, 1800].map(|quiet_seconds| {
+        boat.pass(quiet_seconds);
+        assert_eq!(passes_on(&mut boat), None);
+        hear(&mut boat, 1, None);
+        passes_on(&mut boat).unwrap().div_ceil(60)
+    });
+    assert_eq!(minutes, [2, 15, 2]);
+}
