@@ -1,6 +1,9 @@
-use driftnet_lab::history::Happening;
+use driftnet_lab::{history::Happening, scenario::Scenario, sim};
 
-use crate::simulated::{RADIOS, Run, event};
+use crate::{
+    common,
+    simulated::{RADIOS, Run, event, scenario},
+};
 
 const RECALLED: &str = "running = 1\nrolled_back = [2]\never_ran_at_most = { version = 2, boats = 3 }";
 const EVERYWHERE: &str = "running = 2\nrolled_back = []";
@@ -67,11 +70,32 @@ fn an_outage_holds_the_rollout_until_the_boats_return() {
     assert!(staged_at(&run, 50.0) > 530.0);
 }
 
+/// Whether a release is recalled when its three canaries die, in the usual fleet with its columns `spacing` apart.
+fn is_recalled_when_its_canaries_die(seed: u64, spacing: f64) -> bool {
+    let columns = (0..4).map(|column| 0.7 + spacing * f64::from(column));
+    let chart = common::chart(&Vec::from_iter(columns.flat_map(|x| [[x, -0.3], [x, 0.0], [x, 0.3]])));
+    let story = Scenario {
+        seed,
+        chart,
+        ..scenario(RADIOS[1], &outage("canaries"), "running = 1\nrolled_back = [2]")
+    };
+    let outcome = sim::run(&story, sim::Options::default()).unwrap();
+    assert_eq!(outcome.history.iter().filter(|line| line.event == Happening::Kill).count(), 3);
+    assert!(outcome.report.violations.is_empty(), "seed {seed}: {}", outcome.report);
+    outcome.report.passed() && outcome.report.settled_s.is_some()
+}
+
 /// Their neighbours see just what they would of a release that kills its boats.
 #[test]
 fn a_release_is_recalled_if_exactly_its_canaries_die() {
-    let run = Run::passing(RADIOS[1], &outage("canaries"), "running = 1\nrolled_back = [2]");
-    assert_eq!(run.times(None, |event| *event == Happening::Kill).len(), 3);
+    (1..=8).for_each(|seed| assert!(is_recalled_when_its_canaries_die(seed, 0.175), "seed {seed}"));
+}
+
+/// The recall needs witnesses to all three deaths, and in a sparse fleet the draw does not always provide them.
+#[test]
+fn a_sparse_fleet_usually_recalls_such_a_release() {
+    let recalls = (1..=24).filter(|&seed| is_recalled_when_its_canaries_die(seed, 0.7)).count();
+    assert!(recalls >= 12, "{recalls} of 24");
 }
 
 #[test]

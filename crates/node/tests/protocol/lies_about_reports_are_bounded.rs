@@ -182,7 +182,9 @@ fn a_newer_report_overtakes_an_older_one_and_a_forged_one_displaces_none() {
         let reports = [report(1, 5), report(2, 5), report(9, 6)];
         line.say(CHILD, batch(1, reports.map(|report| Envelope { priority, report }).into()));
         line.pass(10, |_, _| {});
-        let serials: Vec<_> = line.home.iter().map(|it| Report::claimed(it).unwrap().serial).collect();
+        // The relay's own first report can leave at any moment of these ten seconds.
+        let home = line.home.iter().map(|it| Report::claimed(it).unwrap());
+        let serials: Vec<_> = home.filter(|it| it.boat != OWN).map(|it| it.serial).collect();
         assert_eq!(serials, expected);
     }
 }
