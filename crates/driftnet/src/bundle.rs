@@ -56,8 +56,13 @@ impl<W: Write> BundleWriter<W> {
         manifest: &Verified<Record>,
         chunks: impl IntoIterator<Item = Result<Verified<Chunk>>>,
     ) -> Result<()> {
-        self.entry(DELTA, &manifest.bytes)?;
-        chunks.into_iter().try_for_each(|chunk| Ok(self.0.write_all(&chunk?.bytes)?))
+        let out = self.begin_delta(manifest)?;
+        chunks.into_iter().try_for_each(|chunk| Ok(out.write_all(&chunk?.bytes)?))
+    }
+
+    /// Returns the writer to which the caller must write all of the delta, before anything else is added.
+    pub fn begin_delta(&mut self, manifest: &Verified<Record>) -> io::Result<&mut W> {
+        self.entry(DELTA, &manifest.bytes).map(|()| &mut self.0)
     }
 
     pub fn finish(mut self) -> io::Result<W> {

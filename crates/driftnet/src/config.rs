@@ -63,6 +63,8 @@ pub struct Config {
     pub log: Log,
     #[serde(default)]
     pub web: Web,
+    /// Only shore uses it.
+    pub api: Option<crate::api::Settings>,
     /// Only gateways, and shores that have gateways or other shores, need it.
     pub backhaul: Option<driftnet_backhaul::Settings>,
     /// Only shore uses it.

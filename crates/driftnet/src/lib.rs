@@ -20,6 +20,8 @@ mod identity;
 mod process_group;
 
 mod anchor;
+mod api;
+mod archive;
 mod bundle;
 mod impatient;
 mod last_config;
@@ -34,15 +36,14 @@ mod status;
 mod supervisor;
 mod timed;
 mod web;
-mod who;
 
+pub use api::Access;
 pub use bundle::{BundleReader, BundleWriter};
 pub use commands::{Cli, warn};
 pub use config::Config;
-pub use control::{Reply, Request, Unanswered, Unfinished};
+pub use control::{Call, Reply, Request, Unanswered, Unfinished, Who, wire};
 pub use daemon::lease::remaining as hold_remaining;
 pub use identity::Nameplate;
 pub use probe::{Listener, Probe, ProbeKey};
 pub use process_group::Group;
-pub use web::{Snapshots, Token, picture};
-pub use who::Who;
+pub use web::{Session, Snapshots, picture};

@@ -46,7 +46,7 @@ pub use self::{
     delivery::{Delivery, Point, Timing, forecast},
     event::Event,
     log::{AuditAction, Author, Basis, Ending, Entry, Heading, PastGroup, PastVerdict},
-    orders::{Order, Refusal, Shown},
+    orders::{Caller, Order, Refusal, Shown},
     recovery::notes_of_restore,
     report_table::{Heard, LATELY},
     rollout::{
@@ -54,7 +54,7 @@ pub use self::{
     },
     shore::Shore,
     signing::{Credentials, rollback},
-    state::{History, PastRollback},
+    state::{History, PastRollback, Role, Token, TokenHash},
     station::Station,
     troubles::WithoutFallback,
     view::{BoatView, FleetView, TrialView},

@@ -1,12 +1,18 @@
 //! The one type that the daemon and the lab drive, whether it is a boat or shore.
 
-use std::ops::{Deref, DerefMut};
+use std::{
+    collections::BTreeMap,
+    ops::{Deref, DerefMut},
+};
 
 use driftnet_node::{BundlePart, Node, Output, Settings, Ticket, Time};
 use driftnet_release::TrackName;
 use driftnet_store::Contents;
 
-use crate::{Credentials, Event, FleetView, Order, Refusal, Shore, backhaul, boat::Boat, shore::WallClock};
+use crate::{
+    Caller, Credentials, Event, FleetView, Order, Refusal, Shore, Token, TokenHash, backhaul, boat::Boat,
+    shore::WallClock,
+};
 
 /// Drive it as [`Node`] describes. Calls go straight to the node, through `Deref`. Shore acts on what came of one
 /// when the outputs are [polled](Self::poll_output), or before the next call.
@@ -38,7 +44,7 @@ impl Station {
     }
 
     /// As [`Node::submit`]. Shore's audit log will say who handed it in.
-    pub fn submit_as(&mut self, now: Time, bundle: BundlePart, who: String) -> Ticket {
+    pub fn submit_as(&mut self, now: Time, bundle: BundlePart, who: Caller) -> Ticket {
         let ticket = self.submit(now, bundle);
         if let Self::Shore(shore) = self {
             shore.desk.callers.insert(ticket, who);
@@ -52,7 +58,7 @@ impl Station {
     }
 
     /// As [`order`](Self::order), for any track, with the name that the audit log is to give.
-    pub fn order_as(&mut self, now: Time, track: TrackName, order: Order, who: Option<String>) -> Ticket {
+    pub fn order_as(&mut self, now: Time, track: TrackName, order: Order, who: Option<Caller>) -> Ticket {
         match self {
             Self::Boat(boat) => boat.node.refuse(Refusal::NotShore.to_string()),
             Self::Shore(shore) => shore.order(now, track, order, who),
@@ -80,6 +86,16 @@ impl Station {
             Self::Boat(boat) => boat.backhaul.as_mut()?.poll_output(),
             Self::Shore(shore) => shore.poll_backhaul(),
         }
+    }
+
+    /// The API's tokens that are valid. Only shore has them.
+    pub fn tokens(&self) -> Option<&BTreeMap<TokenHash, Token>> {
+        if let Self::Shore(shore) = self { Some(&shore.state.tokens.valid) } else { None }
+    }
+
+    /// False on a boat, and at one of several shores that lacks a majority, its key or its disk.
+    pub fn is_fit_for_orders(&self, now: Time) -> bool {
+        matches!(self, Self::Shore(shore) if shore.is_fit_for_orders(now))
     }
 
     /// All that shore knows of the default track. A boat has no such view.

@@ -160,8 +160,16 @@ pub fn seeds() -> Vec<Vec<u8>> {
         floor::Message::Offer { to: us }.into(),
         unicast::Message::Needs { stream, chunks: all, feeds: 0 }.into(),
         unicast::Message::Receipt(receipt.clone()).into(),
-        unicast::Message::Receipt(unicast::Receipt { serial: 1, latest: Some((held.number, 3)), ..receipt }).into(),
-        unicast::Message::Offer(unicast::Offer { stream, stamp: 0, beat: 0, symbols: 99, chunks: vec![4, 5] }).into(),
+        unicast::Message::Receipt(unicast::Receipt { serial: 1, latest: Some((held.number, 3)), ..receipt })
+            .into(),
+        unicast::Message::Offer(unicast::Offer {
+            stream,
+            stamp: 0,
+            beat: 0,
+            symbols: 99,
+            chunks: vec![4, 5],
+        })
+        .into(),
         Message::Piece(Piece {
             record: rollback.id.into(),
             number: 0,

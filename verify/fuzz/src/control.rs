@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use driftnet::{Request, Who};
+use driftnet::{Request, wire};
 use driftnet_node::RadioKind;
 use driftnet_release::{BoatId, TrackName, Version};
 use driftnet_shore::{Order, Picks, Plan, Shown, Staging, Watch};
@@ -11,11 +11,11 @@ use crate::{joined, parts, station::Station};
 
 pub fn run(input: &[u8]) {
     let mut shore = Station::new(BoatId::SHORE, RadioKind::Links);
-    for request in parts(input).filter_map(|part| postcard::from_bytes(part).ok()) {
+    for request in parts(input).filter_map(|mut part| wire::receive(&mut part, wire::LARGEST_CALL).ok()) {
         shore.meet_a_boat();
         match request {
-            Request::Order(order, who) => {
-                _ = shore.node.order_as(shore.now, TrackName::DEFAULT, order, Some(who.name()))
+            Request::Order(order) => {
+                _ = shore.node.order_as(shore.now, TrackName::DEFAULT, order, Some("ana".into()))
             }
             Request::Hold(lease) => _ = shore.node.hold(shore.now, TrackName::DEFAULT, lease),
             Request::Outline => _ = shore.node.ledger().outline().count(),
@@ -41,14 +41,13 @@ pub(crate) fn orders() -> [Order; 8] {
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    let requests =
-        orders().into_iter().map(|order| Request::Order(order, Who::on_the_dashboard("ana"))).chain([
-            Request::Status,
-            Request::Records,
-            Request::Outline,
-            Request::Submit(Who::on_the_dashboard("ana")),
-            Request::Hold(Duration::MAX),
-        ]);
-    let requests: Vec<_> = requests.map(|request| postcard::to_stdvec(&request).unwrap()).collect();
+    let requests = orders().into_iter().map(Request::Order).chain([
+        Request::Status,
+        Request::Records,
+        Request::Outline,
+        Request::Submit,
+        Request::Hold(Duration::MAX),
+    ]);
+    let requests: Vec<_> = requests.map(|request| wire::encode(&request)).collect();
     (0..requests.len()).map(|first| joined(requests[first..].to_vec())).collect()
 }

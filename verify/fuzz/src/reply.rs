@@ -10,7 +10,7 @@ use std::{
 };
 
 use clap::Parser;
-use driftnet::{Cli, Config, Reply, Snapshots};
+use driftnet::{Cli, Config, Reply, Snapshots, wire};
 use driftnet_node::RadioKind;
 use driftnet_release::BoatId;
 use driftnet_shore::Order;
@@ -81,7 +81,11 @@ fn shore() -> Station {
 pub(crate) fn shore_status() -> Vec<u8> {
     let Station { node, now } = shore();
     let (name, status, fleet) = ("shore".into(), node.status(), node.fleet(now));
-    postcard::to_stdvec(&Reply::Status { name, status, traffic: Default::default(), fleet }).unwrap()
+    without_length(&Reply::Status { name, status, traffic: Default::default(), fleet })
+}
+
+fn without_length(reply: &Reply) -> Vec<u8> {
+    wire::encode(reply).split_off(4)
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
@@ -91,6 +95,6 @@ pub fn seeds() -> Vec<Vec<u8>> {
         records: vec![SECOND.records[0].bytes.clone()],
     };
     let others = [records, Reply::Obeyed(node.fleet(now).unwrap()), Reply::Done, Reply::Refused("no".into())];
-    let replies = others.iter().map(|reply| postcard::to_stdvec(reply).unwrap()).chain([shore_status()]);
+    let replies = others.iter().map(without_length).chain([shore_status()]);
     replies.flat_map(|reply| (0..8).map(move |asker| [&[asker], &reply[..]].concat())).collect()
 }

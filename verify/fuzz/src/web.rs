@@ -3,19 +3,20 @@
 use std::sync::LazyLock;
 
 use axum::Router;
-use driftnet::{Snapshots, Token};
+use driftnet::{Access, Session, Snapshots};
 use hyper::server::conn::http1;
 use hyper_util::{rt::TokioIo, service::TowerToHyperService};
 use tokio::runtime::{Builder, Runtime};
 
 use crate::reply::{CONFIG, answer_with, shore_status};
 
-static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| Builder::new_current_thread().build().unwrap());
+static RUNTIME: LazyLock<Runtime> =
+    LazyLock::new(|| Builder::new_current_thread().enable_all().build().unwrap());
 static SITE: LazyLock<(Router, String)> = LazyLock::new(|| {
-    let (mut snapshots, token) = (Snapshots::new(&CONFIG), Token::random());
+    let (mut snapshots, token) = (Snapshots::new(&CONFIG), Session::random());
     answer_with(shore_status());
     snapshots.refresh();
-    (snapshots.routes(Some(token)), token.to_string())
+    (snapshots.plain_routes(Some(token), &Access::default()), token.to_string())
 });
 
 pub fn run(input: &[u8]) {
@@ -31,11 +32,18 @@ pub fn run(input: &[u8]) {
 
 pub fn seeds() -> Vec<Vec<u8>> {
     let host = "HTTP/1.1\r\nHost: 127.0.0.1:7474\r\nOrigin: http://127.0.0.1:7474\r\n";
-    let post = |order: String| {
+    let post = |path: &str, order: String| {
         let headers = "Authorization: Bearer TOKEN\r\nContent-Type: application/json\r\nContent-Length:";
-        format!("POST /order {host}{headers} {}\r\n\r\n{order}", order.len())
+        format!("POST /v1/{path} {host}{headers} {}\r\n\r\n{order}", order.len())
     };
-    let orders = crate::control::orders().map(|order| post(serde_json::to_string(&order).unwrap()));
-    let pages = ["/", "/fleet", "/metrics", "/main.js"].map(|path| format!("GET {path} {host}\r\n"));
-    pages.into_iter().chain(orders).map(String::into_bytes).collect()
+    let orders = crate::control::orders().map(|order| post("order", serde_json::to_string(&order).unwrap()));
+    let pages = ["/", "/v1/fleet", "/metrics", "/main.js"].map(|path| format!("GET {path} {host}\r\n"));
+    let others = [
+        ("releases/2/rollout", r#"{"stages":[3,"25%"],"soak":"5m","metric":["latency:lower:20"]}"#),
+        ("releases/2/stage?track=sonar", r#"{"percent":3,"only":["gpu"]}"#),
+        ("tokens", r#"{"name":"ci","role":"view"}"#),
+        ("control", ""),
+    ];
+    let others = others.map(|(path, body)| post(path, body.into()));
+    pages.into_iter().chain(orders).chain(others).map(String::into_bytes).collect()
 }

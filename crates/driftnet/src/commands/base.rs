@@ -1,18 +1,24 @@
-//! Waiting for shore to build a release's base, for only as long as it may.
+//! Getting a release's base from shore, which may first have to build it.
 
 use std::{
+    path::Path,
     thread,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
-use driftnet_node::{Ledger, LedgerError, ReleaseStatus, Retention};
+use driftnet_node::{Ledger, LedgerError, ReleaseStatus};
 use driftnet_release::{Release, Version};
 use driftnet_shore::FleetView;
 use driftnet_store::{ModelFiles, version_folder};
+use tempfile::TempDir;
 
-use super::open_model;
-use crate::{config::Config, control::Client, warn};
+use super::{open_model, terminal::busy};
+use crate::{
+    archive,
+    control::{Client, Request},
+    warn,
+};
 
 /// Shore builds each release that it is handed. That takes seconds, or minutes on a slow disk.
 const BUILD_PATIENCE: Duration = Duration::from_secs(600);
@@ -38,15 +44,36 @@ pub fn instead_of_a_lost_one(ledger: &Ledger, fleet: &FleetView) -> Option<Versi
     Some(instead)
 }
 
-pub fn wait_for_build(shore: &Client, config: &Config, base: &Release) -> Result<ModelFiles> {
-    let (folder, version, start) = (config.data.join(version_folder(base)), base.version, Instant::now());
-    let track = base.track();
-    let (kept, mut fed) = (config.disk.retention(Retention::SHORE).versions, None);
-    while !folder.try_exists().with_context(|| format!("cannot look for {}", folder.display()))? {
+/// Returns the base's files. If they had to be downloaded, they last only as long as the folder that is returned too.
+pub fn from_shore(shore: &Client, base: &Release) -> Result<(ModelFiles, Option<TempDir>)> {
+    let folder = shore.data_folder().map(|data| data.join(version_folder(base)));
+    wait_for_build(shore, folder.as_deref(), base)?;
+    let open = || {
+        if let Some(folder) = &folder {
+            return Ok((open_model(folder)?, None));
+        }
+        let copy =
+            tempfile::tempdir().context("cannot make a temporary folder; set TMPDIR to one with room")?;
+        busy("Fetching the base", || archive::fetch(shore, Request::Model(base.id()), copy.path()))?;
+        Ok((open_model(copy.path())?, Some(copy)))
+    };
+    let (files, copy) = open().map_err(|error| explain(shore, base.version, error))?;
+    Ok((files.expecting(base.model), copy))
+}
+
+/// `folder` is where the base will appear, if shore is on this computer.
+fn wait_for_build(shore: &Client, folder: Option<&Path>, base: &Release) -> Result<()> {
+    let (version, track, start) = (base.version, base.track(), Instant::now());
+    let (kept, mut fed) = (shore.about()?.versions_kept, None);
+    let exists = |it: &Path| it.try_exists().with_context(|| format!("cannot look for {}", it.display()));
+    while !folder.map_or(Ok(false), exists)? {
         let releases = shore.status()?.status.releases;
         let live = || releases.iter().filter(|release| !release.rolled_back);
         let found = live().enumerate().find(|(_, release)| release.version == version);
         let (place, base) = found.ok_or_else(|| rolled_back(version))?;
+        if base.built && folder.is_none() {
+            break;
+        }
         let held: u64 = releases.iter().map(|release| release.held_bytes).sum();
         if fed.is_none() && place < kept {
             warn(format_args!("Waiting for the station to build version {version}..."));
@@ -69,9 +96,7 @@ pub fn wait_for_build(shore: &Client, config: &Config, base: &Release) -> Result
         );
         thread::sleep(LOOK_EVERY);
     }
-    open_model(&folder)
-        .map(|files| files.expecting(base.model))
-        .map_err(|error| explain(shore, version, error))
+    Ok(())
 }
 
 /// For a base that could not be read. Shore removes the folder of a version that is rolled back.

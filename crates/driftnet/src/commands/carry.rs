@@ -1,4 +1,4 @@
-//! Carrying records and releases by hand: out of one station, or from a signer, and into any other.
+//! Carrying records and releases by hand, from a signer or an export, into any station.
 
 use std::{
     fs::File,
@@ -11,20 +11,18 @@ use std::{
 
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
-use driftnet_node::{Ledger, Ledgers, ReleaseStatus, Retention, Status};
-use driftnet_release::{Direct, Part, Release, Version, join};
+use driftnet_node::{Ledger, Ledgers, ReleaseStatus, Status};
+use driftnet_release::{RecordId, Release, Version, join};
 use driftnet_shore::FleetView;
-use driftnet_store::{JobError, RealDisk, StoredDelta};
 use serde_json::json;
 
 use super::{
-    Format, StationArgs, list,
+    ClientArgs, Format, list,
     restored::caught_up,
     terminal::{bar, busy},
 };
 use crate::{
-    BundleReader, BundleWriter,
-    config::Config,
+    BundleReader,
     control::Client,
     files,
     status::{StationStatus, words},
@@ -36,89 +34,13 @@ const SPARING_TIME: Duration = Duration::from_secs(15);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 #[derive(Args)]
-pub struct Export {
-    /// The file to make
-    file: PathBuf,
-    /// Leave out every delta. That is enough for `publish --records` and `rotate`
-    #[arg(long)]
-    records_only: bool,
-    /// Leave out the deltas of this version and older ones, on the default track or that of --track
-    #[arg(
-        long,
-        value_name = "VERSION",
-        default_value_t = 0,
-        hide_default_value = true,
-        conflicts_with = "records_only"
-    )]
-    after: u32,
-    #[command(flatten)]
-    station: StationArgs,
-}
-
-impl Export {
-    pub fn run(self, format: Format) -> Result<()> {
-        let config = self.station.config()?;
-        let station = Client::new(&config);
-        caught_up(&station)?;
-        let (ledgers, kept) = (station.ledgers()?, config.disk.retention(Retention::BOAT).deltas);
-        let tracks =
-            ledgers.iter().filter(|ledger| !self.records_only && self.station.is_about(ledger.track()));
-        let wanted = |release: &&Release| release.track() != config.track || release.version.0 > self.after;
-        let releases = tracks.flat_map(|ledger| ledger.in_demand(kept).into_iter().rev()).filter(wanted);
-        let (held, lacking): (Vec<_>, Vec<_>) = releases.partition(|release| holds(&config.data, release));
-        files::create_with(&self.file, files::SECRET, |file| {
-            busy("Exporting", || write_export(file, &ledgers, &held, &config.data))
-        })
-        .map_err(files::in_last_step)?;
-
-        if !lacking.is_empty() {
-            warn(format_args!(
-                "Left out, because this station lacks some of the delta: {}.",
-                versions(&lacking)
-            ));
-        }
-        let records = ledgers.records().count();
-        format.tell(
-            json!({ "records": records, "deltas": numbers(&held), "lacking": numbers(&lacking) }),
-            format_args!("Exported {records} records. Deltas: {}.", versions(&held)),
-        )
-    }
-}
-
-/// The records of every track go in, or a rotation that was made from the export would withdraw the other tracks' releases.
-fn write_export(out: impl Write, ledgers: &Ledgers, releases: &[&Release], data: &Path) -> Result<()> {
-    let mut bundle = BundleWriter::export(out, ledgers.main())?;
-    let mut of_others = ledgers.records().filter(|it| it.content.track().is_some_and(|it| !it.is_default()));
-    of_others.try_for_each(|record| bundle.record(record))?;
-    let disk = RealDisk::only_to_read(data);
-    for &release in releases {
-        let manifest = ledgers.records().find(|record| record.content.release() == Some(release));
-        let delta = StoredDelta::open(&disk, release)?;
-        let chunks = delta.chunks(&Direct).map(|chunk| match chunk {
-            Err(JobError::Damaged) => {
-                bail!("the delta of version {} is corrupt here; export from another station", release.version)
-            }
-            other => Ok(other?),
-        });
-        bundle.delta(manifest.expect("a release comes from its manifest"), chunks)?;
-    }
-    Ok(bundle.finish().map(drop)?)
-}
-
-fn holds(data: &Path, release: &Release) -> bool {
-    // If the disk does not say, the reading will.
-    StoredDelta::open(&RealDisk::only_to_read(data), release)
-        .map_or(true, |delta| delta.held == release.layout(Part::Delta).all())
-}
-
-#[derive(Args)]
 pub struct Import {
     file: PathBuf,
     /// Go ahead even if a rotation in the file withdraws a live release from the whole fleet, or a stage that shore signed
     #[arg(long)]
     withdraw: bool,
     #[command(flatten)]
-    pub(super) station: StationArgs,
+    pub(super) station: ClientArgs,
 }
 
 impl Import {
@@ -131,10 +53,9 @@ impl Import {
     }
 
     fn import(&self) -> Result<()> {
-        let config = self.station.config()?;
-        let station = Client::new(&config);
+        let station = self.station.client()?;
         let before = station.outlines()?;
-        let epoch = before.trust().epoch();
+        let (epoch, from_the_root) = (before.trust().epoch(), roots_records(&before));
         let live: Vec<_> = before.iter().flat_map(Ledger::live).cloned().collect();
         let file = rereadable(&self.file)?;
         // This also reads all of the file, so that a damaged one has no effect at all.
@@ -144,7 +65,7 @@ impl Import {
         if let Some(release) = &published {
             // Its number may have been used since the export that it was signed by.
             caught_up(&station)?;
-            ensure_kept(release, after.of(release.track())?, &config, &station.on_track(release.track()))?;
+            ensure_kept(release, after.of(release.track())?, &station.on_track(release.track()))?;
         }
         let withdrawn: Vec<_> =
             live.iter().filter(|release| !after.trust().upholds_release(release)).collect();
@@ -159,7 +80,8 @@ impl Import {
         for fleet in staged.iter().filter_map(|it| it.fleet.as_ref()).filter(|_| !self.withdraw) {
             Self::ensure_stages_stand(&file, &station, fleet)?;
         }
-        station.submit(bar("Saving", file.metadata()?.len()).wrap_read(rewound(&file)?))?;
+        let bundle = bar("Saving", file.metadata()?.len()).wrap_read(rewound(&file)?);
+        if roots_records(&after) == from_the_root { station.submit(bundle) } else { station.amend(bundle) }?;
         if let Some(release) =
             published.filter(|release| !live.contains(release) && !after.is_rolled_back(release))
         {
@@ -198,12 +120,14 @@ impl Import {
     }
 }
 
+fn roots_records(ledgers: &Ledgers) -> Vec<RecordId> {
+    ledgers.main().roots_records().into_iter().map(|record| record.id).collect()
+}
+
 /// A station keeps the deltas of the newest releases, and of any that it is to build.
-fn ensure_kept(release: &Release, outline: &Ledger, config: &Config, station: &Client) -> Result<()> {
+fn ensure_kept(release: &Release, outline: &Ledger, station: &Client) -> Result<()> {
+    let is_recent = outline.in_demand(station.about()?.deltas_kept).contains(&release);
     let station = station.status()?;
-    let retention =
-        config.disk.retention(if station.fleet.is_some() { Retention::SHORE } else { Retention::BOAT });
-    let is_recent = outline.in_demand(retention.deltas_on_disk()).contains(&release);
     let is_staged = |it: &ReleaseStatus| it.version == release.version && it.staged_percent > 0.0;
     ensure!(
         is_recent || outline.is_rolled_back(release) || station.status.releases.iter().any(is_staged),

@@ -16,7 +16,7 @@ use driftnet_release::{BLOCK_SIZE, Model, ModelSource, Release, places};
 
 use super::terminal::shown;
 use crate::{
-    control::Client,
+    control::{Client, Denied},
     file_list::{self, Lines},
     warn,
 };
@@ -48,21 +48,25 @@ pub struct PublishedFiles<'a> {
 }
 
 impl<'a> PublishedFiles<'a> {
-    pub fn open(key: Option<&Path>, shore: Option<&'a Client>) -> Self {
+    /// Fails only if the caller's token may not publish, which is better learnt now than after packing and signing.
+    pub fn open(key: Option<&Path>, shore: Option<&'a Client>) -> Result<Self> {
         let own = key.map(|key| key.with_file_name(file_list::NAME));
         let mut list = Self { own, shore, lines: Lines::new() };
-        list.lines = list.merge(Lines::new(), "Files of rolled-back versions may go unnoticed");
-        list
+        list.lines = list.merge(Lines::new(), "Files of rolled-back versions may go unnoticed")?;
+        Ok(list)
     }
 
     /// Returns the lines of both copies. The list only prompts a question, so a failure is a warning.
-    fn merge(&self, lines: Lines, consequence: &str) -> Lines {
+    fn merge(&self, lines: Lines, consequence: &str) -> Result<Lines> {
         let own = self.own.as_ref().map(|path| file_list::merge(path, lines.clone()));
-        let at_shore = self.shore.map(|shore| shore.merge_file_list(lines));
+        let at_shore = match self.shore.map(|shore| shore.merge_file_list(lines)) {
+            Some(Err(error)) if error.is::<Denied>() => return Err(error),
+            other => other,
+        };
         let or_warn = |merged: Result<Lines>| {
             merged.inspect_err(|error| warn(format_args!("Warning: {error:#}. {consequence}."))).ok()
         };
-        own.into_iter().chain(at_shore).filter_map(or_warn).flatten().collect()
+        Ok(own.into_iter().chain(at_shore).filter_map(or_warn).flatten().collect())
     }
 
     /// A sentence for each file that a rolled-back release brought in, and no live one did.
@@ -80,7 +84,8 @@ impl<'a> PublishedFiles<'a> {
 
     pub fn note(&self, model: Model, introduced: &Introduced) {
         let lines = introduced.0.iter().map(|(_, hash)| line(model, hash)).collect();
-        self.merge(lines, "If this version is rolled back, `publish` may not know its files");
+        // The release is out, even if the token has been revoked since.
+        let _ = self.merge(lines, "If this version is rolled back, `publish` may not know its files");
     }
 }
 

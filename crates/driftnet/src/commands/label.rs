@@ -104,13 +104,17 @@ impl Fleet {
     }
 }
 
-#[derive(Args)]
+#[derive(Args, serde::Deserialize, utoipa::ToSchema)]
 pub struct SelectionArgs {
     /// Only the boats that have one of these labels
     #[arg(long, value_name = "LABELS", value_delimiter = ',', value_parser = label)]
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
     only: Vec<Label>,
     /// No boat that has one of these labels
     #[arg(long, value_name = "LABELS", value_delimiter = ',', value_parser = label)]
+    #[serde(default)]
+    #[schema(value_type = Vec<String>)]
     never: Vec<Label>,
 }
 

@@ -5,8 +5,10 @@ mod backup;
 mod base;
 mod carry;
 mod certify;
+mod client_args;
 mod clutter;
 mod enrol;
+pub(crate) mod export;
 mod fit;
 mod fleet;
 mod guard;
@@ -23,13 +25,15 @@ mod restored;
 mod retry;
 mod reverts;
 mod review;
-mod rollout;
+pub(crate) mod rollout;
 mod rules;
 mod shores;
-mod stage;
+pub(crate) mod stage;
 mod station;
-mod terminal;
-mod wait;
+pub(crate) mod status;
+pub(crate) mod terminal;
+pub(crate) mod token;
+pub(crate) mod wait;
 
 use std::{
     fmt::Display,
@@ -43,7 +47,10 @@ use driftnet_release::TrackName;
 use driftnet_store::ModelFiles;
 
 pub use self::terminal::warn;
-use self::terminal::{Format, say};
+use self::{
+    client_args::ClientArgs,
+    terminal::{Format, say},
+};
 use crate::{
     config::{self, Config},
     daemon::{self, Role},
@@ -96,7 +103,7 @@ enum Command {
     /// Order boats to try once more a version that they could not load
     Retry(retry::Retry),
     /// Write a station's records and releases to a file, to carry by hand
-    Export(carry::Export),
+    Export(export::Export),
     /// Hand a station an export, the fleet's amendments, or what `--out` wrote. It spreads from there
     Import(carry::Import),
     /// Copy all of shore to a folder, whether or not it is running
@@ -106,11 +113,14 @@ enum Command {
     /// Keep this boat on the model that it runs, for a while. A rollback overrides it
     Hold(station::Hold),
     /// Show what a running station knows, holds and runs; at shore, the whole fleet too
-    Status(station::Status),
+    Status(status::Status),
     /// Print the address of shore's dashboard, with the token that lets it act
-    Dashboard(StationArgs),
+    Dashboard(ClientArgs),
     /// Send a test through the command and the webhook by which shore wakes someone
-    TestNotify(StationArgs),
+    TestNotify(ClientArgs),
+    /// Make, list and revoke the tokens for shore's API
+    #[command(subcommand)]
+    Token(token::Token),
     /// Point `current` at the right model, with no radio. Run it before the detector starts
     Recover(StationArgs),
     /// Fail if `current` is rolled back or corrupt. Run it each time that the detector starts
@@ -139,8 +149,10 @@ impl Command {
     /// The station, if the command cannot be limited to one of its tracks.
     fn is_for_all_of(&self) -> Option<&StationArgs> {
         match self {
-            Self::Boat(station) | Self::Shore(station) | Self::TestNotify(station) => Some(station),
-            Self::Import(import) => Some(&import.station),
+            Self::Boat(station) | Self::Shore(station) => Some(station),
+            Self::TestNotify(station) => Some(&station.local),
+            Self::Token(token) => Some(&token.station().local),
+            Self::Import(import) => Some(&import.station.local),
             Self::Backup(backup) => Some(&backup.station),
             _ => None,
         }
@@ -178,8 +190,9 @@ impl Cli {
             Command::Hold(command) => command.run(format),
             Command::Import(command) => command.run(format),
             Command::Status(command) => command.run(format),
-            Command::Dashboard(station) => station::dashboard(&station.config()?, format),
-            Command::TestNotify(station) => notify::test(&station.config_as_written()?, format),
+            Command::Dashboard(station) => status::dashboard(&station.client()?, format),
+            Command::TestNotify(station) => notify::test(&station, format),
+            Command::Token(command) => command.run(format),
             Command::Doctor(command) => command.run(format),
             Command::Completions { shell } => complete(shell),
             Command::Supervise(command) => command.run(),

@@ -72,6 +72,11 @@ impl NewModel {
         review::raise(defects.iter().map(|defect| format!("{defect}.")), must_ask)
     }
 
+    /// Whether this is that very model.
+    pub fn is(&self, model: Model) -> Result<bool> {
+        Ok(self.files.resembles(model) && Index::in_parallel(&self.files)?.model() == model)
+    }
+
     /// Call once the last byte has been read. `read` is what those bytes came to.
     pub fn ensure_unchanged(&self, read: Model) -> Result<()> {
         // A write through a memory map may leave no stamp, and a bad reading leaves none.

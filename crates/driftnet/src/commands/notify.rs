@@ -3,24 +3,23 @@
 use anyhow::Result;
 use serde_json::json;
 
-use super::{Format, list};
+use super::{ClientArgs, Format, list};
 use crate::{
-    config::Config,
-    control::Client,
     notify::{self, Route},
     warn,
 };
 
 /// A shore that runs sends the test itself: its user, sandbox and environment are not this command's.
-pub fn test(config: &Config, format: Format) -> Result<()> {
-    let shore = Client::new(config);
-    let names = if shore.reach().is_ok() {
-        shore.test_notify()?
-    } else {
+pub fn test(station: &ClientArgs, format: Format) -> Result<()> {
+    let config = (!station.is_remote()).then(|| station.local.config_as_written()).transpose()?;
+    let shore = station.client()?;
+    let names = if let Some(config) = config.filter(|_| shore.reach().is_err()) {
         warn(
             "Warning: shore is not running, so this does not show that shore can use the routes. Try again once it is.",
         );
-        notify::test(&Route::all(config))?
+        notify::test(&Route::all(&config))?
+    } else {
+        shore.test_notify()?
     };
     format.tell(json!({ "sent_by": names }), format_args!("Sent a test by: {}.", list(&names)))
 }

@@ -3,16 +3,20 @@
 
 use std::{fmt, path::PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Error, Result, ensure};
 use clap::{ArgGroup, Args};
-use driftnet_node::{Ledger, Unconfirmed, transfer::USUAL_HOPS};
-use driftnet_release::{Description, Manifest, TrackName, Version, join};
+use driftnet_node::{Ledger, Radio, ReleaseStatus, Unconfirmed, transfer::USUAL_HOPS};
+use driftnet_release::{
+    Cut, Delta, Description, Manifest, Record, Release, TrackName, Verified, Version, join,
+};
 use driftnet_shore::FleetView;
+use driftnet_store::ModelFiles;
 use serde::Serialize;
+use tempfile::TempDir;
 
 use super::{
-    Format, StationArgs,
-    base::{explain, instead_of_a_lost_one, wait_for_build},
+    ClientArgs, Format,
+    base::{explain, from_shore, instead_of_a_lost_one},
     carry::{self, Destination},
     introduced::{Introduced, PublishedFiles},
     last_published::LastPublished,
@@ -29,9 +33,9 @@ use crate::{BundleWriter, control::Client, forecast::Forecast, identity, warn};
 pub struct Publish {
     /// The model: a file or a folder
     model: PathBuf,
-    /// Higher than every version so far
+    /// Higher than every version so far [default: the next, unless the newest is this very model]
     #[arg(long)]
-    version: u32,
+    version: Option<u32>,
     /// A short name, such as that of the training run. It is signed, and shown with the version
     #[arg(long, value_name = "TEXT")]
     label: Option<String>,
@@ -57,9 +61,29 @@ pub struct Publish {
     #[arg(long, value_name = "PATH")]
     base_model: Option<PathBuf>,
     #[command(flatten)]
-    station: StationArgs,
+    station: ClientArgs,
     #[command(flatten)]
     destination: Destination,
+}
+
+/// What `publish` knows before it looks at the model.
+struct Past {
+    station: Client,
+    ledger: Ledger,
+    radio: Radio,
+    /// These two are known only if shore is there to ask.
+    fleet: Option<FleetView>,
+    releases: Vec<ReleaseStatus>,
+}
+
+/// A model's delta, and how the model differs from its base.
+struct Packed<'a> {
+    base: &'a Release,
+    base_model: ModelFiles,
+    new: NewDelta,
+    files: Listing,
+    introduced: Introduced,
+    _download: Option<TempDir>,
 }
 
 impl Publish {
@@ -67,90 +91,78 @@ impl Publish {
         let (label, note) = (self.label.clone().unwrap_or_default(), self.note.clone().unwrap_or_default());
         let description = Description { label, note };
         description.validate().context("boats would refuse this release")?;
-        let config = self.station.config()?;
-        let station = Client::new(&config);
-        let (ledger, fleet) = self.past(&station)?;
-        let hops = fleet.as_ref().map_or(USUAL_HOPS, FleetView::depth);
-        let base = self.base.map(Version).or_else(|| instead_of_a_lost_one(&ledger, fleet.as_ref()?));
-        let deliveries = fleet.map(|fleet| fleet.history.deliveries).unwrap_or_default();
+        let past = self.past()?;
+        let model = NewModel::open(&self.model)?;
+        let preview = match self.earlier_release_of(&model, &past.ledger)? {
+            Some(earlier) => self.repeat(earlier, model, &description, &past)?,
+            None => self.make(model, description, &past)?,
+        };
+        if self.dry_run {
+            format.print(&preview)
+        } else {
+            format.print(&Published(preview, past.ledger.track()))
+        }
+    }
+
+    fn past(&self) -> Result<Past> {
+        let station = self.station.client()?;
+        if let Some(path) = &self.records {
+            let ledgers =
+                carry::read_records(path, None).with_context(|| format!("cannot use {}", path.display()))?;
+            let (ledger, radio) = (ledgers.into_ledger(station.track())?, self.station.radio()?);
+            return Ok(Past { station, ledger, radio, fleet: None, releases: Vec::new() });
+        }
+        let shore = caught_up(&station)?;
+        ensure!(shore.fleet.is_some(), "only shore can publish; name its config with --config");
+        let (ledger, radio) = (station.outline()?, self.station.radio()?);
+        Ok(Past { station, ledger, radio, fleet: shore.fleet, releases: shore.status.releases })
+    }
+
+    /// The release that an earlier run of the same command made: one with this model and this number, or the newest number.
+    fn earlier_release_of<'a>(&self, model: &NewModel, ledger: &'a Ledger) -> Result<Option<&'a Release>> {
+        let version = self.version.map_or(ledger.releases()[0].version, Version);
+        let is_sent = !self.dry_run && self.destination.is_station();
+        Ok(match ledger.live_release(version) {
+            Ok(release) if is_sent && !release.is_factory() && model.is(release.model)? => Some(release),
+            _ => None,
+        })
+    }
+
+    fn make(&self, model: NewModel, description: Description, past: &Past) -> Result<Preview> {
+        let Past { station, ledger, .. } = past;
         let key = self.key.as_ref().filter(|_| !self.dry_run);
-        let public = ledger.trust().release_key(config.track);
+        let public = ledger.trust().release_key(ledger.track());
         let public = public.context("the track's release key is retired; import the fleet's amendments")?;
-        let last = key.map(|path| LastPublished::beside(path, &public, &ledger));
-        let published = PublishedFiles::open(self.key.as_deref(), self.records.is_none().then_some(&station));
+        let last = key.map(|path| LastPublished::beside(path, &public, ledger));
+        let published = PublishedFiles::open(self.key.as_deref(), self.records.is_none().then_some(station))?;
         let key = key.map(|path| identity::read_key(path, &public)).transpose()?;
-        let version = Version(self.version);
+        let version = Version(self.version.unwrap_or(ledger.releases()[0].version.0.saturating_add(1)));
+        let base = self.base.map(Version).or_else(|| instead_of_a_lost_one(ledger, past.fleet.as_ref()?));
         let base = ledger.base_for(version, base)?;
         last.iter().try_for_each(|last| last.ensure_below(version))?;
-        let model = NewModel::open(&self.model)?;
         let must_ask = key.is_some() && !self.yes;
         model.inspect(must_ask)?;
 
-        let base_model = match &self.base_model {
-            Some(path) => open_copy(path, base.model)?,
-            None => wait_for_build(&station, &config, base)?,
-        };
-        let unread = |error| match self.base_model {
-            Some(_) => error,
-            None => explain(&station, base.version, error),
-        };
-        let (hints, unparsed) = driftnet_tensors::hints(&base_model, &model.files);
-        unparsed.iter().for_each(|file| warn(format_args!("Warning: {file}.")));
-        let radio = config.radio.nominal();
-        let cut = |len| driftnet_node::cut(&radio, hops, len);
-        let (packed, compared) = join(
-            || NewDelta::pack(base, &base_model, &model.files, &hints, cut),
-            || {
-                anyhow::Ok((
-                    Listing::new(&base_model, &model.files)?,
-                    Introduced::find(&base_model, &model.files)?,
-                ))
-            },
-        );
-        let packed = packed
-            .inspect_err(|_| _ = self.base_model.is_none().then(|| station.doubt(base.version)))
-            .with_context(|| format!("cannot make a delta from version {}", base.version))
-            .map_err(unread)?;
-        let forecast = Forecast::new(version, base.version, &packed.delta, radio, &deliveries);
-        forecast.warn_if_slow();
-        super::fit::warn_if_unfitted(&model.files, packed.delta.len, base, &base_model, &ledger);
-        let (files, introduced) =
-            compared.context("cannot compare the model with its base").map_err(unread)?;
-        let mut concerns = review::concerns(&ledger, version, packed.outline.model, &files);
-        concerns.extend(published.concerns(&ledger, &introduced));
-        model.ensure_unchanged(packed.outline.model)?;
-        let preview = Preview { forecast, description: description.clone(), files, left_out: model.left_out };
+        let hops = past.fleet.as_ref().map_or(USUAL_HOPS, FleetView::depth);
+        let packed = self.pack(&model, base, station, |len| driftnet_node::cut(&past.radio, hops, len))?;
+        let (digest, delta) = (packed.new.outline.model, &packed.new.delta);
+        let epoch = ledger.trust().epoch();
+        let manifest = Manifest { version, epoch, model: digest, delta: Some(delta.clone()), description };
+        let preview = Preview::new(&manifest, past.forecast(version, base, delta), &packed.files, &model);
+        preview.forecast.warn_if_slow();
+        super::fit::warn_if_unfitted(&model.files, delta.len, base, &packed.base_model, ledger);
+        let mut concerns = review::concerns(ledger, version, digest, &packed.files);
+        concerns.extend(published.concerns(ledger, &packed.introduced));
         if key.is_some() {
             warn(&preview);
         }
         review::raise(concerns, must_ask)?;
-        let Some(key) = key else { return format.print(&preview) };
+        let Some(key) = key else { return Ok(preview) };
 
-        let manifest = Manifest {
-            version,
-            epoch: ledger.trust().epoch(),
-            model: packed.outline.model,
-            delta: Some(packed.delta.clone()),
-            description,
-        };
         let record = manifest
-            .sign_for(config.track, &key, ledger.trust())
+            .sign_for(ledger.track(), &key, ledger.trust())
             .context("boats would refuse this release")?;
-        let release = record.content.release().expect("a manifest was signed");
-        busy("Trying the delta", || packed.try_out(release, base, &base_model))
-            .with_context(|| {
-                format!(
-                    "version {} changed while it was being read, so nothing was published; try again",
-                    base.version
-                )
-            })
-            .map_err(unread)?;
-
-        let delivered = self.destination.deliver(packed.delta.len, &station, |out| {
-            let mut bundle = BundleWriter::new(out, &ledger)?;
-            bundle.delta(&record, packed.chunks(release))?;
-            Ok(bundle.finish().map(drop)?)
-        });
+        let delivered = self.deliver(&record, &packed, past);
         // One that is synced nowhere is at sea too, and is just what a restart makes shore forget.
         let is_out = delivered
             .as_ref()
@@ -158,25 +170,112 @@ impl Publish {
             .is_none_or(|error| error.is::<Unconfirmed>() || error.is::<crate::Unfinished>());
         last.iter().filter(|_| is_out && self.destination.is_station()).for_each(|last| last.note(version));
         if is_out {
-            published.note(release.model, &introduced);
+            published.note(digest, &packed.introduced);
         }
         delivered?;
         if self.destination.is_station() {
-            carry::tell_of_copies(&station, release);
+            carry::tell_of_copies(station, record.content.release().expect("a manifest was signed"));
         }
-        format.print(&Published(preview, config.track))
+        Ok(preview)
     }
 
-    /// The records, and what shore knows of the fleet if shore is there to ask.
-    fn past(&self, station: &Client) -> Result<(Ledger, Option<FleetView>)> {
-        if let Some(path) = &self.records {
-            let ledgers =
-                carry::read_records(path, None).with_context(|| format!("cannot use {}", path.display()))?;
-            return Ok((ledgers.into_ledger(station.track())?, None));
+    /// Signs nothing. The earlier run may have ended badly, so this hands shore the manifest again to have it synced, and
+    /// the delta too if shore lacks that.
+    fn repeat(
+        &self,
+        release: &Release,
+        model: NewModel,
+        description: &Description,
+        past: &Past,
+    ) -> Result<Preview> {
+        let (Past { station, ledger, .. }, version) = (past, release.version);
+        let lost = || {
+            format!(
+                "shore lacks version {version}, which cannot be made again; publish with a higher --version"
+            )
+        };
+        let record = ledger.records().find(|record| record.content.release() == Some(release));
+        let record = record.expect("a release comes from its manifest");
+        let (delta, base) = release.delta.as_ref().zip(ledger.base_of(release)).with_context(lost)?;
+        if past.releases.iter().any(|it| it.version == version && it.held_bytes == it.delta_bytes) {
+            let mut bundle = BundleWriter::new(Vec::new(), ledger)?;
+            bundle.record(record)?;
+            station.submit(&bundle.finish()?[..])?;
+        } else {
+            let packed = self.pack(&model, base, station, |_| delta.cut).with_context(lost)?;
+            ensure!(packed.new.delta == *delta, lost());
+            self.deliver(record, &packed, past)?;
         }
-        let fleet =
-            caught_up(station)?.fleet.context("only shore can publish; name its config with --config")?;
-        Ok((station.outline()?, Some(fleet)))
+        if *description != release.description {
+            warn(format_args!(
+                "Warning: version {version} keeps the label and the note that it was signed with."
+            ));
+        }
+        carry::tell_of_copies(station, release);
+        let preview = Preview::new(release, past.forecast(version, base, delta), &Listing::default(), &model);
+        Ok(Preview { already_published: true, ..preview })
+    }
+
+    /// `cut` is told the delta's length.
+    fn pack<'a>(
+        &self,
+        model: &NewModel,
+        base: &'a Release,
+        station: &Client,
+        cut: impl FnOnce(u64) -> Cut,
+    ) -> Result<Packed<'a>> {
+        let (base_model, _download) = match &self.base_model {
+            Some(path) => (open_copy(path, base.model)?, None),
+            None => from_shore(station, base)?,
+        };
+        let (hints, unparsed) = driftnet_tensors::hints(&base_model, &model.files);
+        unparsed.iter().for_each(|file| warn(format_args!("Warning: {file}.")));
+        let compare = || {
+            anyhow::Ok((
+                Listing::new(&base_model, &model.files)?,
+                Introduced::find(&base_model, &model.files)?,
+            ))
+        };
+        let (new, compared) = join(|| NewDelta::pack(base, &base_model, &model.files, &hints, cut), compare);
+        let unread = |error| self.explain_unread(base, station, error);
+        let new = new
+            .inspect_err(|_| _ = self.base_model.is_none().then(|| station.doubt(base.version)))
+            .with_context(|| format!("cannot make a delta from version {}", base.version))
+            .map_err(unread)?;
+        let (files, introduced) =
+            compared.context("cannot compare the model with its base").map_err(unread)?;
+        model.ensure_unchanged(new.outline.model)?;
+        Ok(Packed { base, base_model, new, files, introduced, _download })
+    }
+
+    /// Builds the release as a boat will, and then sends it.
+    fn deliver(&self, record: &Verified<Record>, packed: &Packed, past: &Past) -> Result<()> {
+        let Packed { base, base_model, new, .. } = packed;
+        let release = record.content.release().expect("a manifest was signed");
+        busy("Trying the delta", || new.try_out(release, base, base_model))
+            .with_context(|| {
+                format!(
+                    "version {} changed while it was being read, so nothing was published; try again",
+                    base.version
+                )
+            })
+            .map_err(|error| self.explain_unread(base, &past.station, error))?;
+        self.destination.deliver(new.delta.len, &past.station, |out| {
+            let mut bundle = BundleWriter::new(out, &past.ledger)?;
+            bundle.delta(record, new.chunks(release))?;
+            Ok(bundle.finish().map(drop)?)
+        })
+    }
+
+    fn explain_unread(&self, base: &Release, station: &Client, error: Error) -> Error {
+        if self.base_model.is_some() { error } else { explain(station, base.version, error) }
+    }
+}
+
+impl Past {
+    fn forecast(&self, version: Version, base: &Release, delta: &Delta) -> Forecast {
+        let deliveries = self.fleet.as_ref().map_or(&[][..], |fleet| &fleet.history.deliveries);
+        Forecast::new(version, base.version, delta, self.radio, deliveries)
     }
 }
 
@@ -187,6 +286,23 @@ struct Preview {
     description: Description,
     files: Listing,
     left_out: Vec<String>,
+    /// The hash of the model's index, which covers every file's path, mode and bytes.
+    digest: String,
+    /// An earlier run had published this model, so nothing was signed and `files` is empty.
+    already_published: bool,
+}
+
+impl Preview {
+    fn new(manifest: &Manifest, forecast: Forecast, files: &Listing, model: &NewModel) -> Self {
+        Self {
+            forecast,
+            description: manifest.description.clone(),
+            files: files.clone(),
+            left_out: model.left_out.clone(),
+            digest: manifest.model.index.to_string(),
+            already_published: false,
+        }
+    }
 }
 
 impl fmt::Display for Preview {
@@ -205,6 +321,9 @@ struct Published(Preview, #[serde(skip)] TrackName);
 impl fmt::Display for Published {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let (version, flag) = (self.0.forecast.version, self.1.flag());
+        if self.0.already_published {
+            return write!(f, "This model is already published, as version {version}.");
+        }
         write!(f, "Signed version {version}. No boat runs it until `driftnet rollout {version}{flag}`.")
     }
 }

@@ -3,9 +3,11 @@
 use std::{str::FromStr, time::Duration};
 
 use anyhow::{Context, Error, Result, bail, ensure};
+use serde::{Deserialize, Deserializer, de};
 
 /// A share of the fleet, in percent.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
+#[serde(try_from = "serde_json::Value")]
 pub struct Share {
     pub percent: f64,
     has_sign: bool,
@@ -19,6 +21,15 @@ impl FromStr for Share {
         let percent = signed.unwrap_or(text).trim().parse().ok();
         let percent = percent.context("a share is a number of percent, such as 25 or 2.5%")?;
         Ok(Self { percent, has_sign: signed.is_some() })
+    }
+}
+
+/// In JSON a share is a number, or text as on the command line.
+impl TryFrom<serde_json::Value> for Share {
+    type Error = Error;
+
+    fn try_from(json: serde_json::Value) -> Result<Self> {
+        json.as_str().map_or_else(|| json.to_string().parse(), str::parse)
     }
 }
 
@@ -49,6 +60,11 @@ pub fn duration(text: &str) -> Result<Duration> {
         text.trim().replace('M', "m")
     );
     Ok(parsed)
+}
+
+/// For a duration in JSON, where it is text as on the command line.
+pub fn optional_duration<'de, D: Deserializer<'de>>(json: D) -> Result<Option<Duration>, D::Error> {
+    Option::<String>::deserialize(json)?.map(|text| duration(&text)).transpose().map_err(de::Error::custom)
 }
 
 /// A duration in the form that a stage carries it.

@@ -6,8 +6,7 @@ use driftnet_release::Version;
 use driftnet_shore::Order;
 use serde_json::json;
 
-use super::{Format, StationArgs, list, quantities::name};
-use crate::control::Client;
+use super::{ClientArgs, Format, list, quantities::name};
 
 #[derive(Args)]
 pub struct Retry {
@@ -16,13 +15,13 @@ pub struct Retry {
     #[arg(required = true, value_delimiter = ',', value_parser = name)]
     boats: Vec<String>,
     #[command(flatten)]
-    station: StationArgs,
+    station: ClientArgs,
 }
 
 impl Retry {
     pub fn run(self, format: Format) -> Result<()> {
         let Self { version, boats, station } = self;
-        Client::new(&station.config()?).order(Order::Retry(Version(version), boats.clone()))?;
+        station.client()?.order(Order::Retry(Version(version), boats.clone()))?;
         format.tell(
             json!({ "version": version, "retry": boats }),
             format_args!("Signed the order for one more try of version {version} on: {}.", list(&boats)),

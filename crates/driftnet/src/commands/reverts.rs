@@ -5,6 +5,7 @@
 use std::{
     fmt::{self, Display},
     iter,
+    time::Duration,
 };
 
 use driftnet_node::Ledger;
@@ -13,6 +14,8 @@ use driftnet_shore::{BoatView, FleetView};
 use serde::Serialize;
 
 use crate::control::Client;
+
+const TIME_TO_COUNT: Duration = Duration::from_secs(3);
 
 #[derive(Serialize)]
 pub struct Reverts {
@@ -44,8 +47,8 @@ struct Descendant {
 impl Reverts {
     /// Call before the rollback, since boats near shore revert at once.
     pub fn foresee(version: Version, ledger: &Ledger, station: &Client) -> Self {
-        // A rollback must not fail for want of these counts.
-        let fleet = station.status().ok().and_then(|status| status.fleet);
+        // A rollback must not fail or wait for want of these counts.
+        let fleet = station.with_patience(TIME_TO_COUNT).status().ok().and_then(|status| status.fleet);
         let fleet = fleet.as_ref();
         let model = ledger.release(version).map(|release| release.model);
         let is_built_on_it = |release: &&Release| {

@@ -21,10 +21,10 @@ const LONGEST_STEP: u32 = 100;
 const FILES_SHOWN: usize = 20;
 
 /// Each file of the model and of its base, the changed ones first.
-#[derive(Serialize)]
+#[derive(Clone, Default, Serialize)]
 pub struct Listing(Vec<Line>);
 
-#[derive(Serialize)]
+#[derive(Clone, Serialize)]
 struct Line {
     path: String,
     bytes: u64,

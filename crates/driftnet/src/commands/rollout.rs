@@ -7,13 +7,15 @@ use clap::{Args, ValueEnum};
 use driftnet_release::{Version, verdict::cohort_size};
 use driftnet_shore::{BoatView, FleetView, HoldBack, Order, Plan, Watch};
 use humantime::format_duration;
+use serde::Deserialize;
 use serde_json::json;
+use utoipa::ToSchema;
 
 use super::{
-    Format, StationArgs,
+    ClientArgs, Format,
     label::SelectionArgs,
     list,
-    quantities::{Share, duration, percents, whole_seconds},
+    quantities::{Share, duration, optional_duration, percents, whole_seconds},
     reverts::Reverts,
     rules::{Rules, taken_in, warn_of_weak_evidence},
     stage::warn_unless_shared,
@@ -30,12 +32,6 @@ pub struct Rollout {
     /// What to do with the rollout that is under way [default: begin one]
     #[arg(conflicts_with_all = ["stages", "gate", "Rules", "SelectionArgs", "HoldBackArgs"])]
     action: Option<Action>,
-    /// Shares of the fleet, in percent, as in 3,25,100 or 3%,25%
-    #[arg(long, value_delimiter = ',', default_value = "3,25,100")]
-    stages: Vec<Share>,
-    /// After each stage, wait for `promote`
-    #[arg(long)]
-    gate: bool,
     /// Show progress until it ends. Exits 0 if it is complete, 3 if recalled, 4 on --timeout and 5 if replaced
     #[arg(long)]
     wait: bool,
@@ -43,13 +39,41 @@ pub struct Rollout {
     #[arg(long, value_name = "TIME", value_parser = duration)]
     timeout: Option<Duration>,
     #[command(flatten)]
+    plan: PlanArgs,
+    #[command(flatten)]
+    station: ClientArgs,
+}
+
+/// The options of a new rollout.
+#[derive(Args, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PlanArgs {
+    /// Shares of the fleet, in percent, as in 3%,25% [default: 3,25,100]
+    #[arg(long, value_delimiter = ',')]
+    #[schema(value_type = Option<Vec<f64>>)]
+    stages: Option<Vec<Share>>,
+    /// After each stage, wait for `promote`
+    #[arg(long)]
+    #[serde(default)]
+    gate: bool,
+    #[command(flatten)]
+    #[serde(flatten)]
     rules: Rules,
     #[command(flatten)]
+    #[serde(flatten)]
     labels: SelectionArgs,
     #[command(flatten)]
+    #[serde(flatten)]
     hold_back: HoldBackArgs,
-    #[command(flatten)]
-    station: StationArgs,
+}
+
+impl PlanArgs {
+    pub fn parse(self, shore: &Client) -> Result<Plan> {
+        let stages = self.stages.map_or_else(|| Ok(Plan::default().stages), |stages| percents(&stages))?;
+        let hold_back = self.hold_back.parse()?;
+        let (watch, picks) = self.rules.parse(self.labels, shore)?;
+        Ok(Plan { stages, watch, gate: self.gate, picks, hold_back })
+    }
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -66,14 +90,17 @@ enum Action {
 }
 
 /// How many boats stay behind after the last stage, and for how long.
-#[derive(Args)]
+#[derive(Args, Deserialize, ToSchema)]
 struct HoldBackArgs {
     /// The share that stays on the old version after the stage of 100%, so that a late fall can be told from weather.
     /// 0 holds none back [default: 2%, from 6 to 32 boats, in fleets of 60 or more]
     #[arg(long, value_name = "SHARE")]
+    #[schema(value_type = Option<f64>)]
     hold_back: Option<Share>,
     /// How long those boats stay [default: 24h]
     #[arg(long, value_name = "TIME", value_parser = duration)]
+    #[serde(default, deserialize_with = "optional_duration")]
+    #[schema(value_type = Option<String>)]
     hold_back_for: Option<Duration>,
 }
 
@@ -88,21 +115,16 @@ impl HoldBackArgs {
 
 impl Rollout {
     pub fn run(self, format: Format) -> Result<ExitCode> {
-        let (version, config, timeout) = (Version(self.version), self.station.config()?, self.timeout);
+        let (version, shore, timeout) = (Version(self.version), self.station.client()?, self.timeout);
         let waits = self.wait || matches!(self.action, Some(Action::Wait));
         ensure!(waits || timeout.is_none(), "--timeout goes with --wait");
-        let shore = Client::new(&config);
         if matches!(self.action, Some(Action::Wait)) {
             shore.reach()?;
             return wait(&shore, version, timeout, format);
         }
         let aborts = matches!(self.action, Some(Action::Abort));
         let shore = timeout.map_or(shore.clone(), |it| shore.with_patience(it.max(TIME_TO_CONFIRM)));
-        let begins = self.action.is_none();
         let (fleet, text) = self.order(&shore, version)?;
-        if begins && let Err(no_route) = config.notify.check() {
-            warn(format_args!("Warning: {no_route}."));
-        }
         if aborts {
             warn_unless_shared(&shore);
         }
@@ -135,9 +157,7 @@ impl Rollout {
     }
 
     fn begin(self, shore: &Client, version: Version) -> Result<(FleetView, String)> {
-        let (stages, hold_back) = (percents(&self.stages)?, self.hold_back.parse()?);
-        let (watch, picks) = self.rules.parse(self.labels, shore)?;
-        let plan = Plan { stages, watch, gate: self.gate, picks, hold_back };
+        let plan = self.plan.parse(shore)?;
         let before = if plan.picks.labels.is_everyone() { None } else { shore.status()?.fleet };
         let fleet = shore.order(Order::Begin(version, plan.clone()))?;
         if let Some(ended) = before.and_then(|fleet| fleet.rollout).filter(|it| it.version != version) {
@@ -149,6 +169,10 @@ impl Rollout {
         warn_of_weak_evidence(&fleet, version, plan.stages[0], &plan.watch);
         warn_of_odd_stages(&fleet, version, &plan.stages);
         warn_of_other_rules(&fleet, version, &plan.watch);
+        // The order has taken effect, whatever becomes of this question.
+        if let Some(no_route) = shore.with_patience(TIME_TO_CONFIRM).about().ok().and_then(|it| it.no_route) {
+            warn(format_args!("Warning: {no_route}."));
+        }
         let text = format!(
             "The rollout of version {version} has begun.{} `driftnet status --watch{}` shows how it goes.",
             about_the_last_stage(&fleet, version, &plan),

@@ -9,21 +9,25 @@ use driftnet_release::{
     verdict::{Better, Metric, cohort_size},
 };
 use driftnet_shore::{FleetView, Picks, TrialView, Watch};
+use serde::{Deserialize, Deserializer, de};
+use utoipa::ToSchema;
 
 use super::{
     label::SelectionArgs,
     list,
-    quantities::{duration, name, whole_seconds},
+    quantities::{duration, name, optional_duration, whole_seconds},
 };
 use crate::{control::Client, warn};
 
 /// With fewer canaries than this, the verdict has little margin for faulty or captured ones.
 const FEWEST_CANARIES: usize = 9;
 
-#[derive(Args)]
+#[derive(Args, Deserialize, ToSchema)]
 pub struct Rules {
     /// How long the boats of each stage must run the version [default: 5m]
     #[arg(long, value_name = "TIME", value_parser = duration)]
+    #[serde(default, deserialize_with = "optional_duration")]
+    #[schema(value_type = Option<String>)]
     soak: Option<Duration>,
     /// The smallest fall in a boat's health score that matters [default: 0.03]
     #[arg(long, value_name = "SCORE")]
@@ -31,15 +35,20 @@ pub struct Rules {
     /// Also watch a metric that `health` prints, as in latency_ms:lower:20. Say whether higher or lower is better, and
     /// the smallest change for the worse that matters
     #[arg(long, value_name = "NAME:BETTER:DROP", value_delimiter = ',', value_parser = metric)]
+    #[serde(default, deserialize_with = "metrics")]
+    #[schema(value_type = Vec<String>)]
     metric: Vec<Metric>,
     /// Let a boat whose own metrics have fallen try its previous version, even with no shore in reach
     #[arg(long)]
+    #[serde(default)]
     step_back: bool,
     /// Boats that must be among the canaries
     #[arg(long, value_name = "NAMES", value_delimiter = ',', value_parser = name)]
+    #[serde(default)]
     pin: Vec<String>,
     /// Boats that get the version only at 100%. Later stages remember them
     #[arg(long, value_name = "NAMES", value_delimiter = ',', value_parser = name)]
+    #[serde(default)]
     exclude: Vec<String>,
 }
 
@@ -56,6 +65,10 @@ fn metric(text: &str) -> Result<Metric> {
     let metric = Metric { name: name.to_owned(), better, drop };
     metric.check().map_err(anyhow::Error::msg)?;
     Ok(metric)
+}
+
+fn metrics<'de, D: Deserializer<'de>>(json: D) -> Result<Vec<Metric>, D::Error> {
+    Vec::<String>::deserialize(json)?.iter().map(|text| metric(text).map_err(de::Error::custom)).collect()
 }
 
 impl Rules {

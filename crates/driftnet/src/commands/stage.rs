@@ -2,14 +2,16 @@
 
 use std::{fmt, path::PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, bail};
 use clap::Args;
+use driftnet_node::Ledger;
 use driftnet_release::Version;
 use driftnet_shore::{self as shore, Order, Staging};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use super::{
-    Format, StationArgs,
+    ClientArgs, Format,
     carry::Destination,
     label::SelectionArgs,
     quantities::Share,
@@ -30,24 +32,41 @@ const NAMES_SHOWN: usize = 30;
 #[derive(Args)]
 pub struct Stage {
     version: u32,
+    #[command(flatten)]
+    staging: StagingArgs,
+    #[command(flatten)]
+    station: ClientArgs,
+}
+
+/// The options of one stage.
+#[derive(Args, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StagingArgs {
     /// The share of the fleet, rounded up to whole boats. It includes the boats of smaller stages
     #[arg(long)]
+    #[schema(value_type = f64)]
     percent: Share,
     #[command(flatten)]
+    #[serde(flatten)]
     rules: Rules,
     #[command(flatten)]
+    #[serde(flatten)]
     labels: SelectionArgs,
-    #[command(flatten)]
-    station: StationArgs,
+}
+
+impl StagingArgs {
+    pub fn parse(self, version: Version, shore: &Client) -> Result<Staging> {
+        let (watch, picks) = self.rules.parse(self.labels, shore)?;
+        Ok(Staging { version, percent: self.percent.percent, watch, picks })
+    }
 }
 
 impl Stage {
     pub fn run(self, format: Format) -> Result<()> {
-        let (version, percent) = (Version(self.version), self.percent.percent);
-        let config = self.station.config()?;
-        let shore = Client::new(&config);
-        let (watch, picks) = self.rules.parse(self.labels, &shore)?;
-        let fleet = shore.order(Order::Stage(Staging { version, percent, watch: watch.clone(), picks }))?;
+        let shore = self.station.client()?;
+        let staging = self.staging.parse(Version(self.version), &shore)?;
+        let fleet = shore.order(Order::Stage(staging.clone()))?;
+        let Staging { version, percent, watch, .. } = staging;
         warn_of_weak_evidence(&fleet, version, percent, &watch);
         let taken_in = taken_in(&fleet, version);
         let ledger = shore.ledger().context(Unanswered)?;
@@ -91,39 +110,41 @@ pub struct Rollback {
     #[arg(long, value_name = "FILE")]
     key: Option<PathBuf>,
     #[command(flatten)]
-    station: StationArgs,
+    station: ClientArgs,
     #[command(flatten)]
     destination: Destination,
 }
 
 impl Rollback {
-    /// Signed here and not by the station, so that it works the same at shore and on an island.
     pub fn run(self, format: Format) -> Result<()> {
-        let config = self.station.config()?;
-        let station = Client::new(&config);
+        let (station, version) = (self.station.client()?, Version(self.version));
         let ledger = station.outline()?;
-        let wanted = ledger.trust().keys().rollout;
-        let key = match &self.key {
-            Some(path) => identity::read_key(path, &wanted),
-            None => identity::find_key(&config.identity, &wanted),
-        };
-        let key = key.context("a rollback needs the rollout key; name it with --key")?;
-        let mut bundle = BundleWriter::new(Vec::new(), &ledger)?;
-        bundle.record(&shore::rollback(&key, &ledger, Version(self.version))?)?;
-        let reverts = Reverts::foresee(Version(self.version), &ledger, &station);
-        let bundle = bundle.finish()?;
-        self.destination.deliver(bundle.len() as u64, &station, |out| Ok(out.write_all(&bundle)?))?;
+        let reverts = Reverts::foresee(version, &ledger, &station);
+        if self.station.is_remote() && self.key.is_none() && self.destination.is_station() {
+            station.order(Order::Abort(version))?;
+        } else {
+            self.sign_here(version, &ledger, &station)?;
+        }
         if self.destination.is_station() {
             warn_unless_shared(&station);
         }
-        format.tell(
-            &reverts,
-            format_args!(
-                "Signed the rollback of version {}{}. {reverts}",
-                self.version,
-                words::of_track(config.track)
-            ),
-        )
+        let track = words::of_track(station.track());
+        format.tell(&reverts, format_args!("Signed the rollback of version {version}{track}. {reverts}"))
+    }
+
+    /// Signing in the command works the same at shore and on an island.
+    fn sign_here(&self, version: Version, ledger: &Ledger, station: &Client) -> Result<()> {
+        const NO_KEY: &str = "a rollback needs the rollout key; name it with --key";
+        let wanted = ledger.trust().keys().rollout;
+        let key = match &self.key {
+            Some(path) => identity::read_key(path, &wanted),
+            None if self.station.is_remote() => bail!(NO_KEY),
+            None => identity::find_key(&self.station.config()?.identity, &wanted),
+        };
+        let mut bundle = BundleWriter::new(Vec::new(), ledger)?;
+        bundle.record(&shore::rollback(&key.context(NO_KEY)?, ledger, version)?)?;
+        let bundle = bundle.finish()?;
+        self.destination.deliver(bundle.len() as u64, station, |out| Ok(out.write_all(&bundle)?))
     }
 }
 

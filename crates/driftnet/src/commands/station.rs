@@ -1,10 +1,6 @@
 //! Commands that work on any station.
 
-use std::{
-    io::{self, IsTerminal, Write},
-    thread,
-    time::Duration,
-};
+use std::{thread, time::Duration};
 
 use anyhow::{Context, Result, ensure};
 use clap::Args;
@@ -14,18 +10,14 @@ use serde_json::json;
 
 use super::{
     Format, StationArgs,
-    terminal::{busy, say, warn},
+    terminal::{busy, warn},
 };
 use crate::{
-    config::Config,
     control::Client,
     data::{Data, of_track},
     doctor,
-    status::{AuditLog, Boats, Counters, WithTracks},
 };
 
-const WATCH_EVERY: Duration = Duration::from_secs(2);
-const CLEAR_SCREEN: &str = "\x1b[H\x1b[J";
 pub const NOT_SHORE: &str = "only shore knows the fleet; name its config with --config";
 
 #[derive(Args)]
@@ -55,68 +47,6 @@ impl Hold {
 }
 
 #[derive(Args)]
-pub struct Status {
-    /// At shore: list every boat
-    #[arg(long, conflicts_with = "audit")]
-    boats: bool,
-    /// At shore: list its orders, verdicts and signatures
-    #[arg(long)]
-    audit: bool,
-    /// Count what the transfer has done since the station started: rounds, collisions, chunks not sent and why
-    #[arg(long, conflicts_with_all = ["boats", "audit"])]
-    transfer: bool,
-    /// Look again every two seconds, until interrupted
-    #[arg(long)]
-    watch: bool,
-    #[command(flatten)]
-    station: StationArgs,
-}
-
-impl Status {
-    pub fn run(self, format: Format) -> Result<()> {
-        let config = self.station.config()?;
-        let mut look = self.look(&config, format)?;
-        if !self.watch {
-            return say(look);
-        }
-        let mut out = io::stdout();
-        let clear = if out.is_terminal() && !format.json { CLEAR_SCREEN } else { "" };
-        while writeln!(out, "{clear}{look}").is_ok() {
-            thread::sleep(WATCH_EVERY);
-            // A watch outlasts a restart of the station.
-            look = self.look(&config, format).unwrap_or_else(|error| {
-                let error = format!("{error:#}");
-                format.render(json!({ "error": error }), error)
-            });
-        }
-        Ok(())
-    }
-
-    fn look(&self, config: &Config, format: Format) -> Result<String> {
-        let station = Client::new(config);
-        let tracks =
-            if self.station.track.is_some() { vec![station.status()?] } else { station.every_status()? };
-        let report = &tracks[0];
-        let fleet = || report.fleet.as_ref().context(NOT_SHORE);
-        Ok(match self {
-            Self { boats: true, .. } => format
-                .render(json!({ "boats": fleet()?.boats }), Boats(report.overview().context(NOT_SHORE)?)),
-            Self { audit: true, .. } => {
-                let log = fleet().map(|_| AuditLog::of(tracks.iter().filter_map(|it| it.fleet.as_ref())))?;
-                format.render(json!({ "audit": log.0 }), log)
-            }
-            Self { transfer: true, .. } => {
-                format.render(json!({ "transfer": report.status.transfer }), Counters(&report.status))
-            }
-            _ => {
-                let all = WithTracks { first: report, others: &tracks[1..] };
-                format.render(all.json(), &all)
-            }
-        })
-    }
-}
-
-#[derive(Args)]
 pub struct Doctor {
     /// Send nothing. The radio's test takes up to a minute, and about a second of air
     #[arg(long)]
@@ -133,16 +63,6 @@ impl Doctor {
         ensure!(findings.problems() == 0, "this station is not fit for sea; fix each problem above");
         Ok(())
     }
-}
-
-pub fn dashboard(config: &Config, format: Format) -> Result<()> {
-    let shore = Client::new(config);
-    shore.status()?.fleet.context(NOT_SHORE)?;
-    let mut link = shore.dashboard()?;
-    if !config.track.is_default() {
-        link = link.replacen('#', &format!("?track={}#", config.track), 1);
-    }
-    format.tell(json!({ "url": link }), &link)
 }
 
 /// One track that cannot be recovered keeps no other from it. Only that of `--track`, or the default one, fails the command.

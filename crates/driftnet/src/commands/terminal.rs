@@ -23,6 +23,8 @@ pub struct Format {
 }
 
 impl Format {
+    pub const JSON: Self = Self { json: true };
+
     pub fn print(self, result: &(impl Serialize + Display)) -> Result<()> {
         self.tell(result, result)
     }

@@ -1,6 +1,7 @@
 //! `rollout --wait`: follows a rollout to its end, and tells a pipeline by the exit code how it ended.
 //!
-//! It only looks. Shore goes on if it is interrupted or times out, and it goes on if shore restarts.
+//! It only looks. Shore goes on if it is interrupted or times out, and it goes on if shore restarts. With `--shore`
+//! it also moves to another shore when its own is lost.
 
 use std::{
     process::ExitCode,
@@ -13,7 +14,7 @@ use driftnet_release::Version;
 use driftnet_shore::{Alert, AuditAction, Ending, FleetView};
 use indicatif::ProgressBar;
 use serde::Serialize;
-use serde_json::json;
+use utoipa::ToSchema;
 
 use super::{
     Format,
@@ -22,7 +23,7 @@ use super::{
     terminal::{live_line, shown},
 };
 use crate::{
-    control::{Client, Refused},
+    control::{Client, Denied, Refused},
     status::{Recall, StationStatus, words},
     warn,
 };
@@ -33,8 +34,9 @@ const REPEAT_AFTER: Duration = Duration::from_secs(10);
 /// Some pipelines end a job that prints nothing for a while.
 const REPEAT_UNCHANGED_AFTER: Duration = Duration::from_secs(60);
 
-/// Each number is an exit code. 1 is any error, and 2 a wrong command line.
-#[derive(Clone, Copy, Serialize)]
+/// How a rollout ended.
+// Each number is an exit code. 1 is any error, and 2 a wrong command line.
+#[derive(Clone, Copy, Serialize, ToSchema)]
 #[serde(rename_all = "snake_case")]
 enum Outcome {
     Done = 0,
@@ -42,6 +44,23 @@ enum Outcome {
     TimedOut = 4,
     /// A newer version, or another release with this number, has taken its place.
     Replaced = 5,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Standing {
+    version: u32,
+    /// Null while the rollout is under way, or while this shore cannot know how it ended.
+    outcome: Option<Outcome>,
+    text: String,
+}
+
+/// One look, for a caller that does its own waiting.
+pub fn look(shore: &Client, version: Version) -> Result<Standing> {
+    let station = shore.status()?;
+    let fleet = station.fleet.as_ref().context(super::station::NOT_SHORE)?;
+    let (outcome, text) = known_ending(&station, fleet, version, true)?.unzip();
+    let progress = || format!("{}; {}.", standing(fleet, version), counts(fleet, version));
+    Ok(Standing { version: version.0, outcome, text: text.unwrap_or_else(progress) })
 }
 
 pub fn wait(shore: &Client, version: Version, timeout: Option<Duration>, format: Format) -> Result<ExitCode> {
@@ -52,15 +71,14 @@ pub fn wait(shore: &Client, version: Version, timeout: Option<Duration>, format:
         match left.map_or_else(|| shore.clone(), |left| shore.with_patience(left)).status() {
             Ok(station) => {
                 let fleet = station.fleet.as_ref().context(super::station::NOT_SHORE)?;
-                if !progress.live.suspend(|| behind.still(fleet))?
-                    && let Some(end) = ending(&station, fleet, version).transpose()
-                    && (knows_all_orders(fleet, start) || matches!(end, Ok((Outcome::Recalled, _))))
+                progress.live.suspend(|| behind.still(fleet))?;
+                if let Some(end) = known_ending(&station, fleet, version, start.elapsed() >= 2 * LOOK_EVERY)?
                 {
-                    break end?;
+                    break end;
                 }
                 progress.show(start.elapsed(), standing(fleet, version), counts(fleet, version));
             }
-            Err(error) if error.is::<Refused>() => return Err(error),
+            Err(error) if error.is::<Refused>() || error.is::<Denied>() => return Err(error),
             Err(error) => {
                 progress.show(start.elapsed(), "Shore does not answer".into(), format!("{error:#}"))
             }
@@ -73,7 +91,7 @@ pub fn wait(shore: &Client, version: Version, timeout: Option<Duration>, format:
         thread::sleep(LOOK_EVERY);
     };
     drop(progress);
-    format.tell(json!({ "version": version, "outcome": outcome, "text": text }), &text)?;
+    format.tell(Standing { version: version.0, outcome: Some(outcome), text: text.clone() }, text)?;
     Ok(ExitCode::from(outcome as u8))
 }
 
@@ -133,9 +151,18 @@ fn ending(station: &StationStatus, fleet: &FleetView, version: Version) -> Resul
     }))
 }
 
-/// One of several shores lacks the latest orders while it reaches no majority, and for a moment after another takes one.
-fn knows_all_orders(fleet: &FleetView, start: Instant) -> bool {
-    fleet.shores.first().is_none_or(|here| here.log_error.is_none() && start.elapsed() >= 2 * LOOK_EVERY)
+/// The ending, if this shore can know it. One of several shores lacks the latest orders while it reaches no majority, and
+/// until it `has_had_time` to read one that another shore has just taken.
+fn known_ending(
+    station: &StationStatus,
+    fleet: &FleetView,
+    version: Version,
+    has_had_time: bool,
+) -> Result<Option<(Outcome, String)>> {
+    let knows_all_orders = fleet.shores.first().is_none_or(|here| here.log_error.is_none() && has_had_time);
+    let end = ending(station, fleet, version);
+    let is_known = !fleet.restored && (knows_all_orders || matches!(end, Ok(Some((Outcome::Recalled, _)))));
+    if is_known { end } else { Ok(None) }
 }
 
 fn is_under_way(fleet: &FleetView, version: Version) -> bool {

@@ -63,7 +63,9 @@ use self::{
 };
 use crate::{
     anchor,
-    config::{self, Config},
+    api::Access,
+    config::Config,
+    control::About,
     data::Data,
     identity::{self, Nameplate},
     last_config::{self, NoData},
@@ -126,11 +128,13 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
         Role::Shore => Udp::open(&config.radio)?,
     };
     let backhaul = backhaul::start(config, id, &charter, post.clone())?;
-    let dashboard = serve_web(config, role);
+    let (about, access) = (About::of(config, role == Role::Shore)?, Access::default());
+    let dashboard = web::start(config, role == Role::Shore, &access);
     let note = (role == Role::Shore).then(|| Note::read(&replicas));
     let tracks = Vec::from_iter(contents.trust.tracks());
     let leases = lease::Keeper::start(&replicas, &tracks)?;
-    server::open(config, leases, dashboard, note.clone(), &post).context("cannot make the control socket")?;
+    server::open(config, about, access.clone(), leases, dashboard, note.clone(), &post)
+        .context("cannot make the control socket")?;
     config.position.map(|source| position::start(source, post.clone())).transpose()?;
     if role == Role::Shore {
         notify::start(config, &charter, contents.second_is_blank)?;
@@ -155,7 +159,7 @@ fn start(config: &Config, role: Role, data: Data) -> Result<(Station, Inbox)> {
         addresses: Addresses::new(config.radio.neighbours.clone()),
         workers: Workers::start(store, &post)?,
         tracks: Tracks::start(config, role, &name, &tracks, post)?,
-        operator: Operator::new(name.clone()),
+        operator: Operator::new(name.clone(), access),
         probes,
         awaits_second,
         note_second: note.map(|note| note.follow(charter.to_vec())).transpose()?,
@@ -199,16 +203,6 @@ fn settings(config: &Config, role: Role, trust: &Trust) -> Result<(String, Setti
         seed: getrandom::u64()?,
     };
     Ok((name, settings, credentials))
-}
-
-/// Returns the dashboard's address. A station that cannot be looked at must still do its work.
-fn serve_web(config: &Config, role: Role) -> Option<String> {
-    let at_shore = role == Role::Shore;
-    let address = config.web.listen.or(at_shore.then_some(config::DASHBOARD))?;
-    web::start(config, address, at_shore).unwrap_or_else(|error| {
-        tracing::warn!(error = format!("{error:#}"), "running without metrics or a dashboard");
-        None
-    })
 }
 
 /// A daemon that had lost a worker would look alive and never finish a job.

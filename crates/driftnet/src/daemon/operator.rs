@@ -7,56 +7,69 @@ use driftnet_node::{Ledgers, Ticket, Time, Unconfirmed};
 use driftnet_release::{Record, TrackName, Verified};
 use driftnet_shore::Station;
 
-use super::server::{Call, Caller, VerifiedRequest};
-use crate::control::{Reply, Traffic};
+use super::server::{Answer, Call, VerifiedRequest};
+use crate::{
+    api::Access,
+    control::{About, Reply, Traffic},
+};
 
 pub struct Operator {
     name: String,
+    access: Access,
     /// At most one for each of the server's threads, with the track to show in the reply, if it is to an order.
-    waiting: BTreeMap<Ticket, (Caller, Option<TrackName>)>,
+    waiting: BTreeMap<Ticket, (Answer, Option<TrackName>)>,
 }
 
 impl Operator {
-    pub fn new(name: String) -> Self {
-        Self { name, waiting: BTreeMap::new() }
+    pub fn new(name: String, access: Access) -> Self {
+        Self { name, access, waiting: BTreeMap::new() }
+    }
+
+    /// Call at each turn of the loop, since another shore may have made or revoked a token.
+    pub fn share_tokens(&self, node: &Station) {
+        node.tokens().into_iter().for_each(|valid| self.access.update(valid));
     }
 
     pub fn serve(
         &mut self,
-        Call { track, request, caller }: Call,
+        Call { track, request, answer }: Call,
         node: &mut Station,
         traffic: Traffic,
         now: Time,
     ) {
         let ledgers = node.ledgers();
         if let Err(unknown) = ledgers.of(track) {
-            return caller.reply(Reply::Refused(unknown.to_string()));
+            return answer.send(Reply::Refused(unknown.to_string()));
         }
         let (ticket, to_show) = match request {
+            VerifiedRequest::About(about) => {
+                return answer
+                    .send(Reply::About(About { is_fit_for_orders: node.is_fit_for_orders(now), ..about }));
+            }
             VerifiedRequest::Status => {
                 let (name, status, fleet) =
                     (self.name.clone(), node.status_of(track), node.fleet_on(now, track));
-                return caller.reply(Reply::Status { name, status, traffic, fleet });
+                return answer.send(Reply::Status { name, status, traffic, fleet });
             }
-            VerifiedRequest::Records => return caller.reply(records(ledgers, ledgers.records())),
-            VerifiedRequest::Outline => return caller.reply(records(ledgers, ledgers.outline())),
+            VerifiedRequest::Records => return answer.send(records(ledgers, ledgers.records())),
+            VerifiedRequest::Outline => return answer.send(records(ledgers, ledgers.outline())),
             VerifiedRequest::RootsRecords => {
-                return caller.reply(records(ledgers, ledgers.main().roots_records()));
+                return answer.send(records(ledgers, ledgers.main().roots_records()));
             }
-            VerifiedRequest::Hold(lease) => return caller.reply(hold(node, now, track, lease)),
+            VerifiedRequest::Hold(lease) => return answer.send(hold(node, now, track, lease)),
             VerifiedRequest::Doubt(version) => {
                 node.doubt(track, version);
-                return caller.reply(Reply::Done);
+                return answer.send(Reply::Done);
             }
             VerifiedRequest::IsSaved => {
-                return caller.reply(node.unsaved().map_or(Reply::Done, |why| Reply::Unsynced(why.into())));
+                return answer.send(node.unsaved().map_or(Reply::Done, |why| Reply::Unsynced(why.into())));
             }
-            VerifiedRequest::Order(order, who) => {
-                (node.order_as(now, track, order, Some(who.name())), Some(track))
+            VerifiedRequest::Order(order, caller) => {
+                (node.order_as(now, track, order, Some(caller)), Some(track))
             }
-            VerifiedRequest::Submit(bundle, who) => (node.submit_as(now, bundle, who.name()), None),
+            VerifiedRequest::Submit(bundle, caller) => (node.submit_as(now, bundle, caller), None),
         };
-        self.waiting.insert(ticket, (caller, to_show));
+        self.waiting.insert(ticket, (answer, to_show));
     }
 
     pub fn confirm(
@@ -66,8 +79,9 @@ impl Operator {
         node: &mut Station,
         now: Time,
     ) {
-        if let Some((caller, to_show)) = self.waiting.remove(&ticket) {
-            caller.reply(result.map_or_else(Reply::from, |()| {
+        if let Some((answer, to_show)) = self.waiting.remove(&ticket) {
+            self.share_tokens(node);
+            answer.send(result.map_or_else(Reply::from, |()| {
                 to_show.map_or(Reply::Done, |track| obeyed(node, now, track))
             }));
         }

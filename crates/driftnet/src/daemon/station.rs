@@ -52,6 +52,7 @@ impl Station {
         self.carry_out();
         while !self.node.may_end() {
             watchdog.feed();
+            self.operator.share_tokens(&self.node);
             if let Some(begin) =
                 self.note_second.take_if(|_| !self.awaits_second && self.node.has_saved_all())
             {

@@ -102,6 +102,9 @@ pub fn examine(config_file: &Path, track: Option<TrackName>, with_radio: bool) -
         }
     } else {
         findings.check("notify", config.notify.check());
+        if let Some(api) = &config.api {
+            findings.check("api", crate::api::certificate::check(&config, api));
+        }
     }
     if with_radio {
         let examined = radio::examine(&config, plate.number, &mut findings);

@@ -19,7 +19,8 @@ struct Kind {
     confirm: fn(&[u8]) -> bool,
 }
 
-const KINDS: [Kind; 6] = [
+const KINDS: [Kind; 7] = [
+    Kind { name: "a token for shore's API", mark: crate::api::TokenSecret::PREFIX, confirm: is_hex_secret },
     Kind { name: "a Driftnet key", mark: "driftnet-", confirm: is_driftnet_key },
     Kind { name: "a dashboard's token", mark: "http://", confirm: is_dashboard_link },
     Kind { name: "a private key", mark: "PRIVATE KEY-----", confirm: is_pem_body },

@@ -57,6 +57,8 @@ pub fn action(action: &AuditAction) -> String {
             boats.stopped.len(),
             boats.stop_failed.len()
         ),
+        AuditAction::TokenMade { name, role, .. } => format!("{role} token {name} made"),
+        AuditAction::TokenRevoked { name, .. } => format!("token {name} revoked"),
         AuditAction::Paused => "rollout paused".into(),
         AuditAction::Resumed => "rollout resumed".into(),
         AuditAction::Judged { percent, finding } => {

@@ -1,37 +1,126 @@
 //! Anyone may connect, and each connection takes a descriptor that a revert may need. So there are only so many.
-//! A new one closes the oldest, so that holding them all does not shut the operator out either.
+//!
+//! A connection belongs to the token that it has shown, and until then to its address. When all are taken, a new one closes
+//! the oldest of whoever has most. So neither a stranger nor one token's holder can shut another out, or break their upload.
 
-use std::{collections::VecDeque, time::Duration};
+use std::{
+    collections::BTreeMap,
+    net::IpAddr,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use axum::Router;
-use hyper::server::conn::http1;
-use hyper_util::{rt::TokioIo, service::TowerToHyperService};
-use tokio::{net::TcpListener, task::JoinHandle, time};
+use driftnet_shore::TokenHash;
+use hyper::{
+    Request,
+    body::Incoming,
+    server::conn::http1,
+    service::{Service, service_fn},
+};
+use hyper_util::{
+    rt::{TokioIo, TokioTimer},
+    service::TowerToHyperService,
+};
+use tokio::{
+    io::{self, AsyncRead, AsyncWrite},
+    net::{TcpListener, TcpStream},
+    task::JoinHandle,
+    time::{self, timeout},
+};
+use tokio_rustls::TlsAcceptor;
 
-/// A browser opens six. A daemon usually has 1,024 descriptors.
+/// For each port. A browser opens six. A daemon usually has 1,024 descriptors.
 const MOST: usize = 64;
-/// For a request's head, and so about what a connection can take of memory.
+/// The most that a connection reads ahead, and so the limit on a request's head.
 const BUFFER_SIZE: usize = 32 << 10;
+/// The time for a handshake, and for each request's head.
+const HEAD_TIME: Duration = Duration::from_secs(10);
+/// Closing a socket that has unread bytes resets it, and the client could then miss why its upload was refused.
+const LINGER: Duration = Duration::from_secs(2);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 
-pub async fn serve(listener: TcpListener, routes: Router) {
-    let mut open = VecDeque::<JoinHandle<_>>::new();
+#[derive(Clone)]
+pub enum Port {
+    /// Plain HTTP, with the routes for loopback and those for any other address.
+    Plain {
+        on_loopback: Router,
+        elsewhere: Router,
+    },
+    Tls(TlsAcceptor, Router),
+}
+
+/// The first valid token that a connection has shown. Each request carries this as an extension.
+#[derive(Clone, Default)]
+pub struct ShownToken(pub Arc<OnceLock<TokenHash>>);
+
+struct Connection {
+    peer: IpAddr,
+    token: ShownToken,
+    task: JoinHandle<()>,
+}
+
+impl Connection {
+    fn owner(&self) -> Result<&TokenHash, IpAddr> {
+        self.token.0.get().ok_or(self.peer)
+    }
+}
+
+pub async fn serve(listener: TcpListener, port: Port) {
+    let mut open = Vec::<Connection>::new();
     loop {
-        let Ok((stream, _)) = listener.accept().await else {
+        let Ok((stream, peer)) = listener.accept().await else {
             time::sleep(PAUSE_AFTER_ERROR).await;
             continue;
         };
-        open.retain(|connection| !connection.is_finished());
-        if open.len() == MOST
-            && let Some(oldest) = open.pop_front()
-        {
-            oldest.abort();
+        open.retain(|connection| !connection.task.is_finished());
+        if open.len() == MOST {
+            let closed = open.remove(to_close(&open)).task;
+            closed.abort();
             // Only now is its descriptor closed.
-            let _ = oldest.await;
+            let _ = closed.await;
         }
-        let service = TowerToHyperService::new(routes.clone());
-        let connection =
-            http1::Builder::new().max_buf_size(BUFFER_SIZE).serve_connection(TokioIo::new(stream), service);
-        open.push_back(tokio::spawn(connection));
+        let token = ShownToken::default();
+        let task = tokio::spawn(port.clone().admit(stream, token.clone()));
+        open.push(Connection { peer: peer.ip(), token, task });
+    }
+}
+
+/// The place of the oldest connection of the owner that has most. On a tie, a stranger's goes first.
+fn to_close(open: &[Connection]) -> usize {
+    let mut counts = BTreeMap::<_, usize>::new();
+    open.iter().for_each(|connection| *counts.entry(connection.owner()).or_default() += 1);
+    let claim = |&at: &usize| (counts[&open[at].owner()], open[at].owner().is_err());
+    (0..open.len()).rev().max_by_key(claim).expect("some are open")
+}
+
+impl Port {
+    async fn admit(self, stream: TcpStream, token: ShownToken) {
+        // Without this option a reply is only slower.
+        let _ = stream.set_nodelay(true);
+        match self {
+            Self::Plain { on_loopback, elsewhere } => {
+                let is_loopback = stream.local_addr().is_ok_and(|own| own.ip().to_canonical().is_loopback());
+                converse(stream, if is_loopback { on_loopback } else { elsewhere }, token).await;
+            }
+            Self::Tls(tls, routes) => {
+                if let Ok(Ok(stream)) = timeout(HEAD_TIME, tls.accept(stream)).await {
+                    converse(stream, routes, token).await;
+                }
+            }
+        }
+    }
+}
+
+async fn converse(mut stream: impl AsyncRead + AsyncWrite + Unpin, routes: Router, token: ShownToken) {
+    let routes = TowerToHyperService::new(routes);
+    let service = service_fn(move |mut request: Request<Incoming>| {
+        request.extensions_mut().insert(token.clone());
+        routes.call(request)
+    });
+    let mut http = http1::Builder::new();
+    http.max_buf_size(BUFFER_SIZE).timer(TokioTimer::new()).header_read_timeout(HEAD_TIME);
+    if http.serve_connection(TokioIo::new(&mut stream), service).await.is_ok() {
+        let _ = timeout(LINGER, io::copy(&mut stream, &mut io::sink())).await;
     }
 }

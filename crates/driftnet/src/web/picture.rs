@@ -39,6 +39,7 @@ struct Line {
 }
 
 /// A picture as JSON, with and without its row for each boat.
+#[derive(Clone)]
 pub struct Rendered {
     pub whole: Bytes,
     pub without_boats: Bytes,

@@ -7,7 +7,7 @@ use std::{
     os::unix::net::UnixStream,
 };
 
-use driftnet::{Reply, Request, Who};
+use driftnet::{Call, Reply, Request, Who, wire};
 use rustix::process::Signal;
 
 use crate::{
@@ -38,12 +38,11 @@ fn hand_in_half(harbour: &Harbour) {
 
 /// Also returns the rest of the bundle.
 fn begin_to_hand_in(harbour: &Harbour, quarters: usize) -> (UnixStream, Vec<u8>) {
-    let request = postcard::to_stdvec(&Request::Submit(Who::of_this_process())).unwrap();
+    let call = Call { track: Default::default(), who: Who::of_this_process(), request: Request::Submit };
     let bundle = fs::read(harbour.path("bundle")).unwrap();
     let (begun, rest) = bundle.split_at(bundle.len() * quarters / 4);
     let mut stream = UnixStream::connect(harbour.path("shore/data/control.sock")).unwrap();
-    let len = (request.len() as u32).to_le_bytes();
-    stream.write_all(&[&len[..], &request, begun].concat()).unwrap();
+    stream.write_all(&[&wire::encode(&call), begun].concat()).unwrap();
     harbour.wait_until("shore has saved some", || chunks(harbour) > 0);
     (stream, rest.to_vec())
 }
@@ -109,5 +108,5 @@ fn and_another_that_has_lost_its_start_to_that_is_not_confirmed() {
     let _ = slow.write_all(rest).and_then(|()| slow.shutdown(Shutdown::Write));
     let mut reply = Vec::new();
     let _ = slow.read_to_end(&mut reply);
-    assert!(matches!(postcard::from_bytes(&reply[4..]).unwrap(), Reply::Refused(_)));
+    assert!(matches!(wire::receive(&mut &reply[..], u32::MAX).unwrap(), Reply::Refused(_)));
 }

@@ -4,18 +4,19 @@ use std::{
     cell::RefCell,
     env,
     io::{self, BufRead, BufReader, Write},
+    path::PathBuf,
     process::{ChildStdin, ChildStdout, Command, Stdio},
 };
 
 use driftnet_shore::FleetView;
 use serde_json::{Value, json};
 
-use crate::harbour::Harbour;
+use crate::{api::HOST_NAME, harbour::Harbour};
 
 /// Chromium takes its orders on descriptor 3, and answers on 4.
 const START: &str = r#"exec chromium --headless --no-sandbox --no-proxy-server --no-first-run --disable-gpu \
     --disable-background-networking --disable-component-update --disable-sync --disable-quic \
-    --remote-debugging-pipe --user-data-dir="$0" 3<&0 4>&1 </dev/null >/dev/null 2>&1"#;
+    --remote-debugging-pipe --user-data-dir="$0" --host-resolver-rules="$1" 3<&0 4>&1 </dev/null >/dev/null 2>&1"#;
 
 pub struct Browser<'a> {
     harbour: &'a Harbour,
@@ -23,10 +24,25 @@ pub struct Browser<'a> {
     tab: Option<Value>,
 }
 
+/// A home folder into which shore's certificate authority has been imported, as an operator would do it.
+fn home_that_trusts_shore(harbour: &Harbour) -> PathBuf {
+    let import = "mkdir -p home/.pki/nssdb && certutil -d sql:home/.pki/nssdb -N --empty-password && \
+                  certutil -d sql:home/.pki/nssdb -A -n shore -t C -i shore/data/api-ca.pem";
+    let imported = Command::new("sh").args(["-c", import]).current_dir(harbour.path("")).status().unwrap();
+    assert!(imported.success(), "this test needs Debian's libnss3-tools");
+    harbour.path("home")
+}
+
 impl<'a> Browser<'a> {
+    /// Opens the address that `driftnet dashboard` prints.
+    pub fn open(harbour: &'a Harbour) -> Option<Self> {
+        Self::open_at(harbour, harbour.at_shore("dashboard").trim())
+            .inspect(|page| page.wait_for("#link", "Live"))
+    }
+
     /// `None` if there is no Chromium, which CI must have.
     #[expect(clippy::zombie_processes, reason = "it ends with the harbour")]
-    pub fn open(harbour: &'a Harbour) -> Option<Self> {
+    pub fn open_at(harbour: &'a Harbour, url: &str) -> Option<Self> {
         if Command::new("chromium").arg("--version").output().is_err() {
             assert!(env::var_os("CI").is_none(), "the dashboard's page needs chromium");
             // Not `eprintln!`, which the test runner hides when a test passes.
@@ -34,22 +50,24 @@ impl<'a> Browser<'a> {
             return None;
         }
         let mut chromium = Command::new("sh");
+        if url.starts_with("https") {
+            chromium.env("HOME", home_that_trusts_shore(harbour));
+        }
         chromium
             .args(["-c", START])
             .arg(harbour.path("browser"))
+            .arg(format!("MAP {HOST_NAME} {}", harbour.api_address("shore")))
             .stdin(Stdio::piped())
             .stdout(Stdio::piped());
         let mut chromium = harbour.group.spawn(&mut chromium).unwrap();
         let pipe = (chromium.stdin.take().unwrap(), BufReader::new(chromium.stdout.take().unwrap()));
         let mut browser = Self { harbour, pipe: pipe.into(), tab: None };
-        let page =
-            browser.call("Target.createTarget", json!({ "url": harbour.at_shore("dashboard").trim() }));
+        let page = browser.call("Target.createTarget", json!({ "url": url }));
         let tab =
             browser.call("Target.attachToTarget", json!({ "targetId": page["targetId"], "flatten": true }));
         browser.tab = Some(tab["sessionId"].clone());
         let laptop = json!({ "width": 1280, "height": 800, "deviceScaleFactor": 1, "mobile": false });
         browser.call("Emulation.setDeviceMetricsOverride", laptop);
-        browser.wait_for("#link", "Live");
         Some(browser)
     }
 
@@ -78,6 +96,12 @@ impl<'a> Browser<'a> {
         self.harbour.wait_until(&format!("there is a button {name}"), || self.run(&press) == true);
     }
 
+    /// Clicks a link, and waits for the page that it leads to.
+    pub fn follow(&self, link: &str) {
+        self.run(&format!("window.isLeft = true; document.querySelector({link:?}).click()"));
+        self.harbour.wait_until("the next page has come", || self.run("!window.isLeft") == true);
+    }
+
     /// Types into the field, in place of what it held.
     pub fn type_into(&self, selector: &str, text: &str) {
         self.run(&format!("{{ const it = document.querySelector({selector:?}); it.focus(); it.select(); }}"));
@@ -101,7 +125,7 @@ impl<'a> Browser<'a> {
         let headers = "{ headers: { 'Driftnet-May-Order': 'true' } }";
         self.run(&format!(
             "window.ask ??= fetch; window.looks = 0; \
-             window.fetch = async (to, how) => to === 'order' ? ask(to, how) : (looks++, Response.json({picture}, {headers}))"
+             window.fetch = async (to, how) => to === 'v1/order' ? ask(to, how) : (looks++, Response.json({picture}, {headers}))"
         ));
         self.harbour.wait_until("the page has drawn it", || self.run("looks > 1") == true);
     }

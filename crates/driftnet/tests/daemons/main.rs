@@ -1,5 +1,6 @@
 //! Small fleets of real daemons, run through the shipped binary alone. One test program, so that it is linked once.
 
+mod api;
 mod browser;
 mod faulty_disk;
 mod harbour;
@@ -7,6 +8,7 @@ mod harbour;
 mod a_backup_is_whole;
 mod a_boat_needs_little_to_start;
 mod a_boat_steps_back;
+mod a_client_finds_a_shore;
 mod a_clone_starves_nobody;
 mod a_copied_folder_is_repaired;
 mod a_failed_publish_leaves_nothing;
@@ -57,6 +59,8 @@ mod systemd_is_told;
 mod the_audit_log_follows_the_clock;
 mod the_dashboard_can_be_worked_from;
 mod the_dashboard_tells_the_truth;
+mod the_dashboard_works_over_https;
 mod the_fleets_folder_loses_nothing;
+mod tokens_open_the_api;
 mod tracks_go_their_own_ways;
 mod what_is_shipped_is_safe;

@@ -13,10 +13,10 @@ use serde_json::{Value, json};
 
 use crate::{browser::Browser, harbour::Harbour, stations_can_be_watched::http};
 
-const SHORES: [&str; 2] = ["shore", "shore-west"];
+pub const SHORES: [&str; 2] = ["shore", "shore-west"];
 
-struct Coast {
-    harbour: Harbour,
+pub struct Coast {
+    pub harbour: Harbour,
     etcd: Child,
 }
 
@@ -48,6 +48,7 @@ fn make_shore(harbour: &Harbour, name: &str) {
         name,
         &format!("[backhaul]\nlisten = '{own}'\nshores = {shores:?}\netcd = ['https://{etcd}']"),
     );
+    harbour.open_api(name, "");
 }
 
 fn at(station: &str, line: &str) -> String {
@@ -55,7 +56,7 @@ fn at(station: &str, line: &str) -> String {
 }
 
 impl Coast {
-    fn running() -> Self {
+    pub fn running() -> Self {
         let mut harbour = Harbour::empty(&["auk", "shore-west"]);
         harbour.write_model(1);
         harbour.ok("new-fleet fleet --model model1");
@@ -93,7 +94,11 @@ impl Coast {
         logs[0].as_array().unwrap().clone()
     }
 
-    fn stop_etcd(&mut self) {
+    pub fn restart_etcd(&mut self) {
+        self.etcd = start_etcd(&self.harbour);
+    }
+
+    pub fn stop_etcd(&mut self) {
         self.etcd.kill().unwrap();
         self.etcd.wait().unwrap();
     }

@@ -22,8 +22,7 @@ fn put_in_doubt(fleet: &mut FleetView) {
 }
 
 /// The page goes on showing what it has, as if its next look were still to come.
-const FREEZE: &str =
-    "window.ask = fetch; window.fetch = (to, how) => to === 'order' ? ask(to, how) : new Promise(() => {})";
+const FREEZE: &str = "window.ask = fetch; window.fetch = (to, how) => to === 'v1/order' ? ask(to, how) : new Promise(() => {})";
 
 fn staged_percent(harbour: &Harbour, version: u32) -> f64 {
     let status = harbour.status("shore");
@@ -145,7 +144,7 @@ fn a_large_fleets_totals_are_fetched_more_often_than_its_rows() {
         }",
     );
     harbour.wait_until("it has asked twice", || page.run("asked.length > 1") == true);
-    assert_eq!(page.run("asked.slice(0, 2).join()"), "fleet,true,overview,false");
+    assert_eq!(page.run("asked.slice(0, 2).join()"), "v1/fleet,true,v1/overview,false");
     page.type_into("#boats input", "boat19999");
     page.wait_for("#matches", "1 of 20,000");
     harbour.publish(3);

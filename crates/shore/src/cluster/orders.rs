@@ -49,7 +49,7 @@ impl Proposal {
     /// Whether the entry may take effect only once a majority has it. Any other entry tells of what has already happened.
     pub(crate) fn needs_majority(&self) -> bool {
         match self.entry.action {
-            AuditAction::RolledBack { .. } => false,
+            AuditAction::RolledBack { .. } | AuditAction::TokenRevoked { .. } => false,
             AuditAction::Ended(_) | AuditAction::Heading(_) => true,
             _ => self.ticket.is_some(),
         }
@@ -98,8 +98,8 @@ impl Shore {
         let track = first.order.as_ref().map(|(track, _)| *track).unwrap_or_default();
         let digest = self.node.ledgers().of(track).unwrap_or(self.node.ledger()).digest();
         let is_overtaken = *first.decided_on.get_or_insert(digest) != digest;
-        let ticket = first.ticket;
-        let result = match first.order.clone() {
+        let (ticket, order) = (first.ticket, first.order.clone());
+        let result = self.check_caller(ticket).and_then(|()| match order {
             // The leader may just have signed the very stage that was meant, and this would then sign the one after.
             Some((_, Order::Promote(_))) if is_overtaken => Err(Refusal::NotAsShown),
             Some((_, order)) => self.on_known_track(track, |shore| shore.obey_now(ticket, order)),
@@ -107,7 +107,7 @@ impl Shore {
                 let records = self.node.held_records(ticket).map_err(Refusal::from);
                 records.map(|records| self.propose_records(records, Author::Operator, Some(ticket)))
             }
-        };
+        });
         let cluster = self.cluster();
         cluster.orders.is_proposed = cluster.log.has_draft();
         (!cluster.orders.is_proposed).then(|| result.map_err(|why| Unconfirmed::Refused(why.to_string())))

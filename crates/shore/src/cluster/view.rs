@@ -41,6 +41,10 @@ pub enum Trouble {
 }
 
 impl Cluster {
+    fn has_majority(&self, now: Time) -> bool {
+        self.log.is_in_touch(now) && self.log.is_complete
+    }
+
     pub(super) fn why_no_majority(&self) -> String {
         match &self.log.failure {
             Some((_, why)) => why.clone(),
@@ -61,14 +65,13 @@ impl Shore {
         let whole = |release: &Release, held| {
             (held >= usize::from(release.layout(Part::Delta).chunks())).then_some(release.version)
         };
-        let takes_orders = cluster.log.is_in_touch(now) && cluster.log.is_complete;
         let here = ShoreView {
             name: cluster.name.clone(),
             is_here: true,
             leads: self.leads(),
             unreachable_s: None,
             trouble: self.own_trouble(),
-            log_error: (!takes_orders).then(|| cluster.why_no_majority()),
+            log_error: (!cluster.has_majority(now)).then(|| cluster.why_no_majority()),
             has_shared_all: cluster.shared_up_to == Some(self.mark(cluster)),
             holds: deltas.iter().filter_map(|(release, held)| whole(release, held.len())).collect(),
         };
@@ -90,6 +93,11 @@ impl Shore {
             ..ShoreView::default()
         });
         [here].into_iter().chain(connected).chain(unreachable).collect()
+    }
+
+    /// Whether a client that can choose among several shores should be content with this one.
+    pub(crate) fn is_fit_for_orders(&self, now: Time) -> bool {
+        self.cluster.as_ref().is_none_or(|cluster| cluster.has_majority(now) && self.unfitness().is_none())
     }
 
     /// The names of the boats that are connected to this shore by the backhaul.

@@ -7,7 +7,9 @@ use driftnet_release::{TrackName, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Position, Term};
-use crate::{Alert, Finding, PastVerdict, Plan, Rollout, Sample, State, Timing, WithoutFallback};
+use crate::{
+    Alert, Finding, PastVerdict, Plan, Role, Rollout, Sample, State, Timing, TokenHash, WithoutFallback,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Entry {
@@ -21,7 +23,7 @@ pub struct Entry {
     /// The newest that was known, if the action is about no version.
     pub version: Version,
     pub action: AuditAction,
-    /// The person or pipeline that asked for it, by their own word.
+    /// The person or pipeline that asked for it: `token NAME` over the API, and otherwise their own word.
     pub who: Option<String>,
     /// With a rollback: the scores that led up to it.
     #[serde(default)]
@@ -112,6 +114,15 @@ pub enum AuditAction {
     },
     /// Entries have come together from two runs of shore that knew nothing of each other. This pauses the rollout.
     Rejoined,
+    TokenMade {
+        name: String,
+        role: Role,
+        hash: TokenHash,
+    },
+    TokenRevoked {
+        name: String,
+        hashes: Vec<TokenHash>,
+    },
     PastVerdict(Box<PastVerdict>),
     /// A stored entry that this program cannot read. A later release may have written it.
     Unreadable {

@@ -48,7 +48,9 @@ impl OrderLog for LocalLog {
         let urgency = match (&entry.action, ticket) {
             _ if expected.is_some() => Urgency::Guarded,
             (_, None) => Urgency::Routine,
-            (AuditAction::RolledBack { .. } | AuditAction::Paused, _) => Urgency::Urgent,
+            (AuditAction::RolledBack { .. } | AuditAction::Paused | AuditAction::TokenRevoked { .. }, _) => {
+                Urgency::Urgent
+            }
             _ => Urgency::Refusable,
         };
         entry.basis.is_conditional = expected.is_some();

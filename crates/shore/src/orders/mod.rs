@@ -1,6 +1,7 @@
 //! What the operator can ask of shore, and what shore does about it.
 
 mod refusal;
+mod tokens;
 mod writing;
 
 use std::{
@@ -16,7 +17,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::refusal::Refusal;
 pub(crate) use self::writing::REST;
-use crate::{AuditAction, Author, Plan, Shore, Staging, Verdict, rollout::Step, signing::published};
+use crate::{
+    AuditAction, Author, Plan, Role, Shore, Staging, TokenHash, Verdict, rollout::Step, signing::published,
+};
 
 /// How long an order to stage waits for shore to compare records with a boat.
 const ORDER_TIMEOUT: Duration = seconds(30);
@@ -37,6 +40,28 @@ pub enum Order {
     Retry(Version, Vec<String>),
     /// Promote, if all is still as the operator was shown it.
     PromoteAsShown(Shown),
+    MakeToken {
+        name: String,
+        role: Role,
+        hash: TokenHash,
+    },
+    /// Revoke the token of this name.
+    RevokeToken(String),
+}
+
+/// Who has given an order.
+#[derive(Clone)]
+pub struct Caller {
+    /// The name for the audit log.
+    pub name: String,
+    /// The token that the order came with, which must still be valid when the order has its turn.
+    pub token: Option<TokenHash>,
+}
+
+impl From<&str> for Caller {
+    fn from(name: &str) -> Self {
+        Self { name: name.into(), token: None }
+    }
 }
 
 /// What the operator was asked to confirm.
@@ -53,7 +78,7 @@ pub struct Shown {
 #[derive(Default)]
 pub(crate) struct Desk {
     /// Who is waiting for the answer to each ticket.
-    pub callers: BTreeMap<Ticket, String>,
+    pub callers: BTreeMap<Ticket, Caller>,
     queue: VecDeque<Queued>,
     /// The last stage of shore's own that this run has taken from the state to send.
     stage_sent: Option<Bytes>,
@@ -77,8 +102,8 @@ enum Wish {
 }
 
 impl Order {
-    /// The version whose stages it is about. A rollback is about none, and any shore can sign it.
-    fn steers(&self) -> Option<Version> {
+    /// The version that the order is about, if any.
+    pub fn version(&self) -> Option<Version> {
         match *self {
             Self::Stage(Staging { version, .. })
             | Self::Begin(version, _)
@@ -86,19 +111,25 @@ impl Order {
             | Self::Resume(version)
             | Self::Promote(version)
             | Self::PromoteAsShown(Shown { version, .. })
+            | Self::Abort(version)
             | Self::Retry(version, _) => Some(version),
-            Self::Abort(_) => None,
+            Self::MakeToken { .. } | Self::RevokeToken(_) => None,
         }
+    }
+
+    /// Whether the order can only make the fleet safer, so that even a shore with no majority obeys it.
+    pub fn is_urgent(&self) -> bool {
+        matches!(self, Self::Abort(_) | Self::RevokeToken(_))
     }
 }
 
 impl Shore {
-    pub(crate) fn order(&mut self, now: Time, track: TrackName, order: Order, who: Option<String>) -> Ticket {
+    pub(crate) fn order(&mut self, now: Time, track: TrackName, order: Order, who: Option<Caller>) -> Ticket {
         self.listen();
         self.now = now;
         let ticket = self.node.ticket();
         self.desk.callers.extend(who.map(|who| (ticket, who)));
-        if self.cluster.is_some() && !matches!(order, Order::Abort(_)) {
+        if self.cluster.is_some() && !order.is_urgent() {
             self.await_majority(ticket, Some((track, order)));
         } else if let Err(refusal) = self.on_known_track(track, |shore| shore.obey(ticket, order)) {
             self.out.answer(ticket, Err(refusal.to_string()));
@@ -137,7 +168,8 @@ impl Shore {
     }
 
     fn obey(&mut self, ticket: Ticket, order: Order) -> Result<(), Refusal> {
-        if order.steers().is_some_and(|version| self.second_shore.is_in_charge_of(self.track, version)) {
+        let steered = order.version().filter(|_| !order.is_urgent());
+        if steered.is_some_and(|version| self.second_shore.is_in_charge_of(self.track, version)) {
             return Err(Refusal::StandingBy);
         }
         if let Order::Stage(Staging { version, .. }) | Order::Begin(version, _) = order {
@@ -167,6 +199,8 @@ impl Shore {
             Order::PromoteAsShown(shown) => self.queue(ticket, Wish::AsShown(shown)),
             Order::Abort(version) => self.roll_back(ticket, version, Author::Operator)?,
             Order::Retry(version, boats) => self.retry(ticket, version, &boats)?,
+            Order::MakeToken { name, role, hash } => self.make_token(ticket, name, role, hash)?,
+            Order::RevokeToken(name) => self.revoke_token(ticket, name)?,
         }
         Ok(())
     }
@@ -181,7 +215,8 @@ impl Shore {
     }
 
     /// Ask at the moment of signing, since the rollout and the verdict may have changed while the order waited.
-    fn step(&self, Queued { wish, .. }: Queued) -> Result<Step, Refusal> {
+    fn step(&self, Queued { wish, ticket, .. }: Queued) -> Result<Step, Refusal> {
+        self.check_caller(ticket)?;
         let (version, percent) = match wish {
             Wish::Stage(staging) => return Ok(Step::by_hand(staging)),
             Wish::AsShown(shown) if shown.verdict != self.verdict_shown(shown.version) => {

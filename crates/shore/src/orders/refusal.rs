@@ -91,6 +91,18 @@ pub enum Refusal {
         "this shore reaches no majority, so it takes only rollbacks; give the order at another shore, or see to etcd: {0}"
     )]
     NoMajority(String),
+    #[error(
+        "a token's name has up to {longest} letters, digits, -, _, . and @, and begins with a letter or a digit"
+    )]
+    BadTokenName { longest: usize },
+    #[error("there is already a token named {0}; revoke it first, or choose another name")]
+    TokenExists(String),
+    #[error("there are already {0} tokens, which is the limit; revoke one first")]
+    TooManyTokens(usize),
+    #[error("no token is named {0:?}; `driftnet token list` shows them")]
+    NoSuchToken(String),
+    #[error("the token has been revoked")]
+    TokenRevoked,
     #[error("only shore can do that; name its config with --config")]
     NotShore,
     #[error("the record would be refused by the boats: {0}")]

@@ -134,7 +134,7 @@ impl Shore {
     }
 
     fn entry(&self, version: Version, action: AuditAction, ticket: Option<Ticket>) -> Entry {
-        let who = ticket.and_then(|ticket| self.desk.callers.get(&ticket).cloned());
+        let who = ticket.and_then(|ticket| Some(self.desk.callers.get(&ticket)?.name.clone()));
         Entry { who, track: self.track, ..Entry::new(self.clock.unix_s(self.now), version, action) }
     }
 

@@ -9,6 +9,7 @@ mod releases;
 mod steering;
 #[cfg(test)]
 mod tests;
+mod tokens;
 
 use std::{collections::BTreeMap, sync::LazyLock};
 
@@ -16,8 +17,11 @@ use bytes::Bytes;
 use driftnet_release::{TrackName, Version};
 use serde::{Deserialize, Serialize};
 
-pub use self::releases::PastRollback;
-use self::{branches::Branches, releases::Releases, steering::Steering};
+use self::{branches::Branches, releases::Releases, steering::Steering, tokens::Tokens};
+pub use self::{
+    releases::PastRollback,
+    tokens::{Role, Token, TokenHash},
+};
 use crate::{
     AuditAction, Author, Entry, Rollout, WithoutFallback,
     forecast::{PastDelivery, REMEMBERED},
@@ -42,6 +46,9 @@ pub(crate) struct State {
     /// `branches`, which are about the whole log.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     tracks: BTreeMap<TrackName, Self>,
+    /// Tokens hold for every track.
+    #[serde(skip_serializing_if = "Tokens::is_unused")]
+    pub tokens: Tokens,
 }
 
 /// What the operator's tools need of the state. Unlike the audit log that they are shown, it outlasts archiving.
@@ -78,6 +85,7 @@ impl State {
         }
         self.applied += 1;
         self.branches.apply(entry);
+        self.tokens.apply(entry);
         if !entry.track.is_default() {
             self.tracks.entry(entry.track).or_default();
         }
@@ -145,6 +153,7 @@ impl State {
     /// some came too late for it, and this state is the better one. The latest order counts, whichever of the two has it.
     fn take_in(&mut self, snapshot: &Self) {
         let steering = self.steering.merged_with(&snapshot.steering);
+        let tokens = self.tokens.merged_with(&snapshot.tokens);
         let merged = |&track: &TrackName| {
             (track, self.track(track).steering.merged_with(&snapshot.track(track).steering))
         };
@@ -153,6 +162,7 @@ impl State {
             *self = Self { branches: self.branches.updated_by(&snapshot.branches), ..snapshot.clone() };
         }
         self.steering = steering;
+        self.tokens = tokens;
         for (track, steering) in of_tracks {
             self.tracks.entry(track).or_default().steering = steering;
         }

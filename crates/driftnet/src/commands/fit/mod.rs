@@ -21,13 +21,13 @@ use driftnet_tensors::{Note, hash_of_weights};
 
 use self::{budget::Budget, output::Output, summary::Summary};
 use super::{
-    Format, StationArgs,
-    base::wait_for_build,
+    ClientArgs, Format,
+    base::from_shore,
     new_model::{NewModel, open_without_clutter},
     restored::caught_up,
     terminal::{bar, busy},
 };
-use crate::{control::Client, warn};
+use crate::warn;
 
 #[derive(Args)]
 pub struct Fit {
@@ -46,7 +46,7 @@ pub struct Fit {
     #[arg(long, value_name = "PATH")]
     base_model: Option<PathBuf>,
     #[command(flatten)]
-    station: StationArgs,
+    station: ClientArgs,
 }
 
 /// The model that the fleet has.
@@ -56,6 +56,7 @@ struct Base {
     /// `None` for the user's own copy.
     version: Option<Version>,
     deliveries: Vec<PastDelivery>,
+    _download: Option<tempfile::TempDir>,
 }
 
 impl Fit {
@@ -80,12 +81,11 @@ impl Fit {
     fn fleets_base(&self) -> Result<Base> {
         const ELSEWHERE: &str =
             "cannot get the fleet's model from shore; to fit with no station, add --base-model";
-        let config = self.station.config().context(ELSEWHERE)?;
-        let shore = Client::new(&config);
+        let shore = self.station.client().context(ELSEWHERE)?;
         let fleet = caught_up(&shore).context(ELSEWHERE)?.fleet.context(super::station::NOT_SHORE)?;
         let ledger = shore.outline()?;
         let base = self.base.map_or(Ok(ledger.newest_live()), |base| ledger.live_release(Version(base)))?;
-        let files = wait_for_build(&shore, &config, base)?;
+        let (files, _download) = from_shore(&shore, base)?;
         if identify(&files)? != base.model {
             _ = shore.doubt(base.version);
             bail!("shore's copy of version {} is damaged; try again once it has been repaired", base.version);
@@ -95,21 +95,22 @@ impl Fit {
             model: base.model,
             version: Some(base.version),
             deliveries: fleet.history.deliveries,
+            _download,
         })
     }
 
     fn bytes_in(&self, time: Duration, deliveries: &[PastDelivery]) -> Result<u64> {
-        let config = self.station.config().context(
+        let radio = self.station.radio().context(
             "a budget of time depends on the radio; name a station's config with --config, or give a size such as 45MB",
         )?;
-        Ok(budget::bytes_in(time, config.radio.nominal(), deliveries))
+        Ok(budget::bytes_in(time, radio, deliveries))
     }
 }
 
 fn own_base(path: &Path) -> Result<Base> {
     let (files, _) = open_without_clutter(path)?;
     let model = identify(&files).with_context(|| format!("cannot use {}", path.display()))?;
-    Ok(Base { files, model, version: None, deliveries: Vec::new() })
+    Ok(Base { files, model, version: None, deliveries: Vec::new(), _download: None })
 }
 
 fn identify(files: &ModelFiles) -> Result<Model> {

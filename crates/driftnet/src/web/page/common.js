@@ -2,6 +2,10 @@
 
 export const $ = (selector) => document.querySelector(selector);
 
+const track = new URLSearchParams(location.search).get("track");
+/** The query that names this page's track in a request. */
+export const TRACK_QUERY = track ? `?${new URLSearchParams({ track })}` : "";
+
 const present = (children) => children.flat().filter((child) => child || child === 0);
 
 /** `el("p.faint", "text", child)`. Children that are null or false are left out. */

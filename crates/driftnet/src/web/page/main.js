@@ -2,12 +2,13 @@
 // one says, and which orders are on offer.
 
 import { showBoats } from "./boats.js";
-import { $, TIME, count, dot, el, fill, sentence, span } from "./common.js";
+import { $, TIME, TRACK_QUERY, count, dot, el, fill, sentence, span } from "./common.js";
 import { showDelivery } from "./delivery.js";
 import { showMap } from "./map.js";
-import { credentials, showOffers, withdrawOffers } from "./orders.js";
+import { showOffers, withdrawOffers } from "./orders.js";
 import { showRecall } from "./recall.js";
 import { showHealth, showRollout } from "./rollout.js";
+import { askForToken, credentials, isNamed, noteRefusal, wasRefused } from "./token.js";
 
 const REFRESH_MS = 1000;
 const PATIENCE_MS = 5000;
@@ -50,8 +51,15 @@ function showLink(tone, text) {
 async function ask() {
   try {
     const path = performance.now() < rows.dueAt ? "overview" : "fleet";
-    const reply = await fetch(`${path}${location.search}`, { headers: credentials(), signal: AbortSignal.timeout(PATIENCE_MS) });
-    if ([400, 404].includes(reply.status)) return { refusal: await reply.text() };
+    const headers = credentials();
+    const reply = await fetch(`v1/${path}${TRACK_QUERY}`, { headers, signal: AbortSignal.timeout(PATIENCE_MS) });
+    if (reply.status === 401) {
+      if (!headers.Authorization) return { needsToken: true, refusal: "not signed in" };
+      noteRefusal(headers);
+      return ask();
+    }
+    if ([400, 404].includes(reply.status)) return { refusal: (await reply.json()).error };
+    if (!reply.ok) return {};
     return { fleet: await reply.json(), mayOrder: reply.headers.get("Driftnet-May-Order") === "true" };
   } catch {
     return {};
@@ -59,8 +67,9 @@ async function ask() {
 }
 
 async function refresh() {
-  const { fleet, mayOrder, refusal } = await ask();
+  const { fleet, mayOrder, refusal, needsToken } = await ask();
   setTimeout(refresh, REFRESH_MS);
+  if (fleet || refusal) askForToken(Boolean(needsToken));
   document.body.classList.toggle("stale", !fleet);
   if (!fleet) {
     const age = shownAt ? `. This picture is ${span((Date.now() - shownAt) / 1000)} old` : "";
@@ -73,7 +82,8 @@ async function refresh() {
   if (fleet.boats) [showBoats, showMap].forEach((show) => show(fleet));
   showLink(mayOrder ? "newest" : "warning", mayOrder ? "Live" : "View only");
   if (mayOrder) return showOffers(fleet.offers);
-  const restarted = credentials().Authorization ? "Shore has restarted since this address was printed. " : "";
+  if (isNamed()) return withdrawOffers("To give orders, open the page with a valid token of the role release.");
+  const restarted = wasRefused() ? "Shore has restarted since this address was printed. " : "";
   withdrawOffers(`${restarted}To give orders, open the address from: driftnet dashboard`);
 }
 

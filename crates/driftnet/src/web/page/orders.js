@@ -1,25 +1,16 @@
 // The orders that shore offers. Each is confirmed first, and what is sent is exactly what was confirmed.
 // A question is taken back as soon as shore no longer offers it.
 
-import { $, el, fill, sentence } from "./common.js";
+import { $, TRACK_QUERY, el, fill, sentence } from "./common.js";
+import { credentials, isNamed } from "./token.js";
 
 const OUTCOMES_SHOWN = 3;
 /** With these statuses an order is, or may be, in force. Any other failure is a refusal. */
-const UNCERTAIN = [504, 507];
+const UNCERTAIN = [500, 502, 504, 507];
 
 let offered = [];
 /** The question that is open, until its order is sent. */
 let asked = null;
-
-/** The token comes after the address's `#`, which a browser never sends. It is then taken out of sight. */
-export function credentials() {
-  if (location.hash) {
-    sessionStorage.setItem("token", location.hash.slice(1));
-    history.replaceState(null, "", location.pathname + location.search);
-  }
-  const token = sessionStorage.getItem("token");
-  return token ? { Authorization: `Bearer ${token}` } : {};
-}
 
 /** Returns what came of it, as a tone and a text. */
 async function send(order) {
@@ -29,10 +20,10 @@ async function send(order) {
   const operator = String.fromCharCode(...new TextEncoder().encode(name));
   const headers = { ...credentials(), "Content-Type": "application/json", "Driftnet-Operator": operator };
   try {
-    const reply = await fetch(`order${location.search}`, { method: "POST", headers, body: JSON.stringify(order) });
+    const reply = await fetch(`v1/order${TRACK_QUERY}`, { method: "POST", headers, body: JSON.stringify(order) });
     const warning = reply.headers.get("Driftnet-Warning");
     if (reply.ok) return warning ? ["warning", warning] : ["newest", "Done."];
-    const reason = await reply.text();
+    const { error: reason } = await reply.json();
     return UNCERTAIN.includes(reply.status) ? ["warning", `${sentence(reason)}.`] : ["trouble", `Refused, and nothing has changed: ${reason}.`];
   } catch {
     return ["warning", "Shore did not answer. See in the audit log whether it took effect."];
@@ -52,6 +43,7 @@ function confirmFirst(offer) {
   fill($("dialog h2"), question);
   fill($("#consequence"), consequence);
   Object.assign($("#confirm"), { textContent: label, className: tone ?? "newest" });
+  $("#operator").hidden = isNamed();
   $("dialog").showModal();
 }
 

@@ -3,11 +3,13 @@
 //! Each command has a thread for as long as it stays connected, and no longer. So however many wait for a disk that
 //! hangs, or have given up on it, a rollback is read at once.
 
+mod downloads;
+
 use std::{
     collections::BTreeSet,
-    io,
+    io::{self, Write},
     os::unix::net::{UnixListener, UnixStream},
-    path::PathBuf,
+    path::Path,
     sync::{
         Arc, Mutex,
         mpsc::{self, Receiver, RecvTimeoutError},
@@ -18,8 +20,8 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftnet_node::BundlePart;
-use driftnet_release::{ReleaseId, TrackName, Version};
-use driftnet_shore::Order;
+use driftnet_release::{Release, ReleaseId, TrackName, Version};
+use driftnet_shore::{Caller, Order, Refusal};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::{
@@ -27,9 +29,10 @@ use super::{
     lease,
 };
 use crate::{
-    BundleReader, Who,
+    BundleReader,
+    api::Access,
     config::Config,
-    control::{self, Reply, Request, Unanswered},
+    control::{self, About, Reply, Request, Unanswered, wire},
     file_list,
     notify::{self, Route},
     replica::last_second::Note,
@@ -37,12 +40,12 @@ use crate::{
     timed,
 };
 
-/// The largest is an order that names every boat.
-const MAX_REQUEST: u32 = 4 << 20;
 /// How often a thread that waits for an answer looks whether its command is still there.
 const LOOK_EVERY: Duration = Duration::from_millis(500);
-/// A command that stalls for this long is dropped, and a hold that does is said to be unsynced.
+/// A command whose request stalls for this long is dropped, and a hold that does is said to be unsynced.
 const PATIENCE: Duration = Duration::from_secs(10);
+/// An upload or a download may stall for longer, since it crosses a network or goes to a slow disk.
+const PATIENCE_IN_TRANSFER: Duration = Duration::from_secs(40);
 /// Accepting fails when descriptors run out, which takes time to pass.
 const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(1);
 
@@ -50,19 +53,23 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(1);
 const NOTED_WITHIN: Duration = Duration::from_secs(8);
 
 const UNNOTED: &str = "the second place does not count until the data folder has noted that it is in use";
+const NOT_AMENDING: &str =
+    "the bundle changes the fleet's keys, boats, tracks or labels; hand it in with `driftnet import`";
 const PARTLY_DONE: &str =
     "the records at the start of the file have taken effect, and the rest of it is refused; import it again";
 
 /// A request that the protocol loop can believe.
 pub enum VerifiedRequest {
+    /// The loop completes this.
+    About(About),
     Status,
     Records,
     /// Of the records, only these.
     Outline,
     /// The amendments and the declarations.
     RootsRecords,
-    Order(Order, Who),
-    Submit(BundlePart, Who),
+    Order(Order, Caller),
+    Submit(BundlePart, Caller),
     Hold(Duration),
     Doubt(Version),
     /// Answered with `Done` if the data folder has synced all that it was given, and else with `Unsynced`.
@@ -72,13 +79,14 @@ pub enum VerifiedRequest {
 pub struct Call {
     pub track: TrackName,
     pub request: VerifiedRequest,
-    pub caller: Caller,
+    pub answer: Answer,
 }
 
-pub struct Caller(mpsc::SyncSender<Reply>);
+/// Where the one reply to a call goes.
+pub struct Answer(mpsc::SyncSender<Reply>);
 
-impl Caller {
-    pub fn reply(self, reply: Reply) {
+impl Answer {
+    pub fn send(self, reply: Reply) {
         // Never blocks, since there is room for the one reply.
         let _ = self.0.send(reply);
     }
@@ -87,16 +95,19 @@ impl Caller {
 /// The caller holds the lock on the data folder. `dashboard` is its address, if it is served.
 pub fn open(
     config: &Config,
+    about: About,
+    access: Access,
     leases: lease::Keeper,
     dashboard: Option<String>,
     note: Option<Note>,
     post: &Post,
 ) -> io::Result<()> {
     let sockets = Sockets::of(config);
-    let file_list = config.data.join(file_list::NAME);
     let server = Arc::new(Server {
         leases: Mutex::new(leases),
-        file_list,
+        config: config.clone(),
+        about,
+        access,
         dashboard,
         note,
         routes: Route::all(config),
@@ -112,7 +123,9 @@ pub fn open(
 struct Server {
     /// Locked, so that holds are noted in the order that they took effect.
     leases: Mutex<lease::Keeper>,
-    file_list: PathBuf,
+    config: Config,
+    about: About,
+    access: Access,
     dashboard: Option<String>,
     /// Only shore has one.
     note: Option<Note>,
@@ -140,9 +153,12 @@ impl Server {
         let answer = move || {
             let reply = match self.serve(&stream) {
                 Err(error) if error.is::<Unanswered>() => return,
-                reply => reply.unwrap_or_else(|error| Reply::Refused(format!("{error:#}"))),
+                Err(error) => {
+                    error.downcast().map_or_else(|error| Reply::Refused(format!("{error:#}")), Reply::Denied)
+                }
+                Ok(reply) => reply,
             };
-            if let Err(error) = control::send(&stream, &reply) {
+            if let Err(error) = wire::send(&mut &*stream, &reply) {
                 tracing::debug!(%error, "a command left before its reply");
             }
         };
@@ -153,26 +169,27 @@ impl Server {
         Ok(())
     }
 
-    fn serve(&self, stream: &UnixStream) -> Result<Reply> {
+    fn serve(&self, mut stream: &UnixStream) -> Result<Reply> {
         stream.set_read_timeout(Some(PATIENCE))?;
-        stream.set_write_timeout(Some(PATIENCE))?;
-        let (track, request) = match control::receive(stream, MAX_REQUEST)? {
-            Request::OnTrack(track) => (track, control::receive(stream, MAX_REQUEST)?),
-            request => (TrackName::DEFAULT, request),
-        };
+        stream.set_write_timeout(Some(PATIENCE_IN_TRANSFER))?;
+        let call: control::Call = wire::receive(&mut stream, wire::LARGEST_CALL)?;
+        let (caller, track) = (self.access.permit(&call.who, call.request.role())?, call.track);
         let ask = |request| self.ask_about(track, stream, request);
-        match request {
-            Request::OnTrack(_) => bail!("a request is about one track"),
+        match call.request {
+            Request::About => ask(VerifiedRequest::About(self.about.clone())),
             Request::Status => ask(VerifiedRequest::Status),
             Request::Records => ask(VerifiedRequest::Records),
             Request::Outline => ask(VerifiedRequest::Outline),
-            Request::Order(order, who) => self.confirm(stream, ask(VerifiedRequest::Order(order, who))?),
-            Request::Submit(who) => self.confirm(stream, self.submit(stream, &who)?),
+            Request::Order(order) => self.confirm(stream, ask(VerifiedRequest::Order(order, caller))?),
+            Request::Submit | Request::Amend => self.confirm(stream, self.submit(stream, &call)?),
+            Request::Delta(release) => self.download(stream, release, downloads::delta),
+            Request::Model(release) => self.download(stream, release, downloads::model),
+            Request::Tokens => self.access.tokens().map(Reply::Tokens).context(Refusal::NotShore),
             Request::Hold(length) => self.hold(stream, track, length),
             Request::Doubt(version) => ask(VerifiedRequest::Doubt(version)),
             Request::TestNotify => notify::test(&self.routes).map(Reply::Notified),
             Request::FileList(lines) => {
-                let path = self.file_list.clone();
+                let path = self.config.data.join(file_list::NAME);
                 timed::briefly(move || file_list::merge(&path, lines)).map(Reply::FileList)
             }
             Request::Dashboard => {
@@ -199,9 +216,22 @@ impl Server {
         Ok(reply)
     }
 
-    fn submit(&self, stream: &UnixStream, who: &Who) -> Result<Reply> {
+    fn download(
+        &self,
+        mut stream: &UnixStream,
+        id: ReleaseId,
+        write: fn(&Path, &Release, &mut dyn Write) -> Result<()>,
+    ) -> Result<Reply> {
+        let ledgers = control::ledgers_from(self.ask(stream, VerifiedRequest::Outline)?)?;
+        let release =
+            ledgers.releases().find(|it| it.id() == id).context("this station knows no such release")?;
+        wire::in_pieces(&mut stream, |out| write(&self.config.data, release, out)).map(|()| Reply::Done)
+    }
+
+    fn submit(&self, stream: &UnixStream, call: &control::Call) -> Result<Reply> {
+        stream.set_read_timeout(Some(PATIENCE_IN_TRANSFER))?;
         let mut has_begun = false;
-        match self.submit_parts(stream, who, &mut has_begun) {
+        match self.submit_parts(stream, call, &mut has_begun) {
             Err(error) if has_begun && !error.is::<Unanswered>() => {
                 Ok(Reply::Unfinished(format!("{PARTLY_DONE}: {error:#}")))
             }
@@ -210,18 +240,25 @@ impl Server {
     }
 
     /// Each part of the bundle has taken effect before the next is read.
-    fn submit_parts(&self, stream: &UnixStream, who: &Who, has_begun: &mut bool) -> Result<Reply> {
+    fn submit_parts(&self, stream: &UnixStream, call: &control::Call, has_begun: &mut bool) -> Result<Reply> {
         let known = control::ledgers_from(self.ask(stream, VerifiedRequest::RootsRecords)?)?;
         let mut bundle = BundleReader::new(stream, Some(known.trust().clone()))?;
         let (mut reply, mut releases) = (Reply::Done, BTreeSet::new());
         while let Some(part) = bundle.next_part()? {
             let is_records = part.chunks.is_empty();
             // Every bundle begins with the amendments, which are seldom news.
-            let is_news = is_records && part.records.iter().any(|it| known.record(it.id.into()).is_none());
+            let mut news = part.records.iter().filter(|it| known.record(it.id.into()).is_none()).peekable();
+            let is_news = is_records && news.peek().is_some();
+            ensure!(
+                matches!(call.request, Request::Amend) || !news.any(|it| it.content.is_roots()),
+                NOT_AMENDING
+            );
+            // The token may be revoked during a long upload.
+            let caller = self.access.permit(&call.who, call.request.role())?;
             releases.extend(
                 part.records.first().filter(|_| !is_records).and_then(|it| Some(it.content.release()?.id())),
             );
-            match self.ask(stream, VerifiedRequest::Submit(part, who.clone()))? {
+            match self.ask(stream, VerifiedRequest::Submit(part, caller))? {
                 unsynced @ Reply::Unsynced(_) => reply = unsynced,
                 last @ (Reply::Unknown(_) | Reply::Unfinished(_)) => return Ok(last),
                 _ => {}
@@ -257,8 +294,8 @@ impl Server {
     }
 
     fn ask_about(&self, track: TrackName, stream: &UnixStream, request: VerifiedRequest) -> Result<Reply> {
-        let (caller, reply) = mpsc::sync_channel(1);
-        self.post.send(Input::Operator(Call { track, request, caller: Caller(caller) }));
+        let (answer, reply) = mpsc::sync_channel(1);
+        self.post.send(Input::Operator(Call { track, request, answer: Answer(answer) }));
         match wait(stream, &reply)? {
             Reply::Refused(reason) => Err(anyhow!(reason)),
             reply => Ok(reply),

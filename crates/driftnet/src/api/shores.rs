@@ -1,0 +1,271 @@
+//! The client's end of the API. It finds a shore that answers, and carries one call to it.
+//!
+//! Every call begins with a harmless question, [`Request::About`], on the connection that the call will use. So an order is
+//! never sent to a shore that was already down, and only a failure in that very moment leaves its outcome unknown.
+
+use std::{
+    fmt,
+    io::{self, Read, Write},
+    str::FromStr,
+    sync::{Arc, Mutex},
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, Error, Result, anyhow, bail, ensure};
+use axum::{
+    body::{self, Body},
+    http::{self, HeaderValue, Response, StatusCode, Uri, header, uri::Authority},
+};
+use driftnet_release::TrackName;
+use hyper::client::conn::http1::{self, SendRequest};
+use hyper_util::rt::TokioIo;
+use rustls::pki_types::ServerName;
+use socket2::{SockRef, TcpKeepalive};
+use tokio::{
+    net::TcpStream,
+    runtime::{self, Handle},
+    task::JoinSet,
+    time::{Instant, timeout, timeout_at},
+};
+use tokio_rustls::TlsConnector;
+
+use super::{
+    CONTROL_PATH, Problem, TokenSecret,
+    bodies::{BodyReader, BodyWriter, wait},
+    trust,
+};
+use crate::control::{Call, Denied, Reply, Request, Who, wire};
+
+/// The time that a shore has to connect and say how it is.
+const GREETING_TIME: Duration = Duration::from_secs(10);
+/// The next shore is tried as well once this one has been silent for so long.
+const HEAD_START: Duration = Duration::from_millis(300);
+/// Once a shore has answered that can only roll back, a better one has this long to answer.
+const TIME_FOR_A_BETTER: Duration = Duration::from_secs(1);
+/// The kernel gives a connection up when the other computer has acknowledged nothing for this long.
+const DEAD_AFTER: Duration = Duration::from_secs(30);
+const KEEP_ALIVE: Duration = Duration::from_secs(5);
+/// The limit on a greeting, and on the text of an error.
+const SMALL_BODY: usize = 64 << 10;
+
+/// `https://HOST:PORT`.
+#[derive(Clone)]
+pub struct ShoreUrl(Authority);
+
+pub struct Shores {
+    urls: Vec<ShoreUrl>,
+    token: TokenSecret,
+    tls: TlsConnector,
+    runtime: Handle,
+    /// The connection of the last call that was answered. The next call tries its shore first.
+    last: Mutex<Option<Link>>,
+}
+
+/// A connection to one shore.
+pub struct Link {
+    url: ShoreUrl,
+    authorization: HeaderValue,
+    sender: SendRequest<Body>,
+}
+
+impl Shores {
+    pub fn new(urls: Vec<ShoreUrl>, token: TokenSecret) -> Result<Self> {
+        let tls = Arc::new(trust::client_config(token.pin)?).into();
+        let driver = runtime::Builder::new_current_thread().enable_all().build()?;
+        let runtime = driver.handle().clone();
+        thread::Builder::new().spawn(move || driver.block_on(std::future::pending::<()>()))?;
+        Ok(Self { urls, token, tls, runtime, last: Mutex::default() })
+    }
+
+    pub fn are_several(&self) -> bool {
+        self.urls.len() > 1
+    }
+
+    pub fn dashboard(&self, link: &Link) -> String {
+        format!("{}/#{}", link.url, self.token)
+    }
+
+    /// Connects to the first shore that is fit for orders, or failing that to any that answers.
+    pub fn connect(&self, patience: Duration) -> Result<Link> {
+        let last = self.last.lock().expect("nothing panics with the lock").take();
+        self.runtime.block_on(self.choose(last, patience.min(GREETING_TIME)))
+    }
+
+    async fn choose(&self, mut last: Option<Link>, patience: Duration) -> Result<Link> {
+        let mut urls = self.urls.clone();
+        urls.sort_by_key(|url| last.as_ref().is_none_or(|last| last.url.0 != url.0));
+        let (mut untried, mut greetings, mut failures) = (urls.into_iter(), JoinSet::new(), Vec::new());
+        let (mut unfit, mut until) = (None, Instant::now() + patience);
+        loop {
+            if let Some(url) = untried.next() {
+                greetings.spawn(self.greet(url, last.take(), patience));
+            }
+            let next_at =
+                if untried.len() > 0 || unfit.is_none() { Instant::now() + HEAD_START } else { until };
+            match timeout_at(next_at, greetings.join_next()).await {
+                Ok(Some(greeting)) => match greeting? {
+                    Ok((link, true)) => return Ok(link),
+                    Ok((link, false)) if unfit.is_none() => {
+                        unfit = Some(link);
+                        until = Instant::now() + TIME_FOR_A_BETTER;
+                    }
+                    Ok(_) => {}
+                    Err(error) => failures.push(error),
+                },
+                Ok(None) => break,
+                Err(_) if next_at == until => break,
+                Err(_) => {}
+            }
+        }
+        unfit.ok_or_else(|| none_answers(failures))
+    }
+
+    /// Returns a connection to the shore, and whether the shore is fit for orders.
+    fn greet(
+        &self,
+        url: ShoreUrl,
+        open: Option<Link>,
+        patience: Duration,
+    ) -> impl Future<Output = Result<(Link, bool)>> + use<> {
+        let (tls, bearer, advice) =
+            (self.tls.clone(), format!("Bearer {}", self.token), format!("cannot use {url}"));
+        let greeting = async move {
+            // Shore closes a connection that has been idle, which is no reason to leave that shore.
+            if let Some(link) = open
+                && let Ok(greeted) = link.greet().await
+            {
+                return Ok(greeted);
+            }
+            Link::open(url, tls, bearer.parse()?).await?.greet().await
+        };
+        async move {
+            timeout(patience, greeting).await.unwrap_or_else(|_| bail!("it does not answer")).context(advice)
+        }
+    }
+
+    /// An error means that the answer was lost.
+    pub fn exchange(
+        &self,
+        mut link: Link,
+        call: &Call,
+        upload: &mut dyn Read,
+        download: &mut dyn Write,
+        patience: Duration,
+    ) -> Result<Reply> {
+        let (mut writer, body) = BodyWriter::new(self.runtime.clone(), patience);
+        let posting = self.runtime.spawn(async move { (link.post(body).await, link) });
+        // A shore that refuses a bundle stops reading it, and one that gets only a part says so. Its reply tells more than
+        // an error here would.
+        let _ = wire::send(&mut writer, call).and_then(|()| io::copy(upload, &mut writer));
+        drop(writer);
+        let (answer, link) = wait(&self.runtime, patience, posting)??;
+        let mut replies = match answer.with_context(|| link.url.to_string())? {
+            Ok(body) => BodyReader::new(self.runtime.clone(), body, patience),
+            Err(refusal) => return Ok(refusal),
+        };
+        let reply = wire::receive_reply(&mut replies, download)?;
+        // The connection can be used again only once the body has ended.
+        if replies.read(&mut [0]).is_ok() {
+            *self.last.lock().expect("nothing panics with the lock") = Some(link);
+        }
+        Ok(reply)
+    }
+}
+
+/// A refused token says more than any number of shores that are down.
+fn none_answers(mut failures: Vec<Error>) -> Error {
+    match failures.iter().position(|error| error.is::<Denied>()) {
+        Some(at) => failures.swap_remove(at),
+        None => anyhow!(Vec::from_iter(failures.iter().map(|error| format!("{error:#}"))).join("; and ")),
+    }
+}
+
+impl Link {
+    async fn open(url: ShoreUrl, tls: TlsConnector, authorization: HeaderValue) -> Result<Self> {
+        let host = url.0.host().trim_matches(['[', ']']).to_owned();
+        let socket = TcpStream::connect((host.as_str(), url.0.port_u16().unwrap_or(443))).await?;
+        socket.set_nodelay(true)?;
+        let options = SockRef::from(&socket);
+        options.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEP_ALIVE).with_interval(KEEP_ALIVE))?;
+        options.set_tcp_user_timeout(Some(DEAD_AFTER))?;
+        let stream = tls.connect(ServerName::try_from(host)?, socket).await.map_err(explain_handshake)?;
+        let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
+        tokio::spawn(connection);
+        Ok(Self { url, authorization, sender })
+    }
+
+    async fn greet(mut self) -> Result<(Self, bool)> {
+        let call = Call { track: TrackName::DEFAULT, who: Who::User(String::new()), request: Request::About };
+        let reply = match self.post(wire::encode(&call).into()).await? {
+            Ok(replies) => wire::receive(&mut &body::to_bytes(replies, SMALL_BODY).await?[..], u32::MAX)?,
+            Err(refusal) => refusal,
+        };
+        match reply {
+            Reply::About(about) => Ok((self, about.is_fit_for_orders)),
+            Reply::Denied(denied) => Err(denied.into()),
+            Reply::Refused(why) => bail!(why),
+            _ => bail!("it does not answer as shore does"),
+        }
+    }
+
+    /// Returns the body that holds the station's replies, or else the web server's own refusal.
+    async fn post(&mut self, body: Body) -> Result<Result<Body, Reply>> {
+        let request = http::Request::post(CONTROL_PATH)
+            .header(header::HOST, self.url.0.as_str())
+            .header(header::AUTHORIZATION, &self.authorization)
+            .body(body)?;
+        self.sender.ready().await?;
+        let response = self.sender.send_request(request).await?.map(Body::new);
+        if response.status().is_success() {
+            Ok(Ok(response.into_body()))
+        } else {
+            refusal(response).await.map(Err)
+        }
+    }
+}
+
+/// Only shore's own word shows that a call had no effect. An error page from a proxy leaves that unknown.
+async fn refusal(response: Response<Body>) -> Result<Reply> {
+    let status = response.status();
+    let problem = serde_json::from_slice(&body::to_bytes(response.into_body(), SMALL_BODY).await?);
+    match (status, problem) {
+        (StatusCode::UNAUTHORIZED, Ok(Problem { .. })) => Ok(Reply::Denied(Denied::UnknownToken)),
+        (_, Ok(Problem { error })) if status.is_client_error() => Ok(Reply::Refused(error)),
+        _ => bail!("the answer was HTTP status {status}"),
+    }
+}
+
+fn explain_handshake(error: io::Error) -> Error {
+    let advice = match error.get_ref().and_then(|inner| inner.downcast_ref()) {
+        Some(rustls::Error::InvalidCertificate(_) | rustls::Error::General(_)) => {
+            "its certificate is not from the shore that made this token, and this computer does not trust it either; check \
+             the address and the token, or name your own certificate authority in SSL_CERT_FILE"
+        }
+        Some(rustls::Error::InvalidMessage(_)) => {
+            "it does not speak HTTPS; use the port of `listen` under [api]"
+        }
+        _ => "the TLS handshake failed",
+    };
+    Error::from(error).context(advice)
+}
+
+impl FromStr for ShoreUrl {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        const FORM: &str = "write shore's address as https://HOST:PORT";
+        let uri: Uri = text.trim().parse().ok().context(FORM)?;
+        let is_bare = uri.path() == "/" && !text.contains(['?', '#', '@']);
+        ensure!(uri.scheme_str() == Some("https") && is_bare, FORM);
+        let authority = uri.authority().context(FORM)?;
+        ensure!(authority.port().is_some() || authority.host() == authority.as_str(), FORM);
+        Ok(Self(authority.clone()))
+    }
+}
+
+impl fmt::Display for ShoreUrl {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "https://{}", self.0)
+    }
+}

@@ -1,0 +1,105 @@
+//! Writing a station's records and releases to a bundle, which can be carried to any other station.
+
+use std::{collections::BTreeSet, io::Write, path::PathBuf};
+
+use anyhow::Result;
+use clap::Args;
+use driftnet_node::Ledgers;
+use driftnet_release::Release;
+use serde_json::json;
+
+use super::{
+    ClientArgs, Format,
+    carry::{numbers, versions},
+    restored::caught_up,
+    terminal::busy,
+};
+use crate::{
+    BundleWriter,
+    control::{Client, Request},
+    files, warn,
+};
+
+#[derive(Args)]
+pub struct Export {
+    /// The file to make
+    file: PathBuf,
+    /// Leave out every delta. That is enough for `publish --records` and `rotate`
+    #[arg(long)]
+    records_only: bool,
+    /// Leave out the deltas of this version and older ones, on the default track or that of --track
+    #[arg(
+        long,
+        value_name = "VERSION",
+        default_value_t = 0,
+        hide_default_value = true,
+        conflicts_with = "records_only"
+    )]
+    after: u32,
+    #[command(flatten)]
+    station: ClientArgs,
+}
+
+impl Export {
+    pub fn run(self, format: Format) -> Result<()> {
+        let station = self.station.client()?;
+        caught_up(&station)?;
+        let contents = Contents::choose(&station, |release| {
+            let is_too_old = release.track() == station.track() && release.version.0 <= self.after;
+            !self.records_only && self.station.local.is_about(release.track()) && !is_too_old
+        })?;
+        files::create_with(&self.file, files::SECRET, |mut file| {
+            busy("Exporting", || contents.write(&station, &mut file))
+        })
+        .map_err(files::in_last_step)?;
+
+        let [held, lacking] = [&contents.held, &contents.lacking].map(Vec::from_iter);
+        if !lacking.is_empty() {
+            warn(format_args!(
+                "Left out, because this station lacks some of the delta: {}.",
+                versions(&lacking)
+            ));
+        }
+        let records = contents.ledgers.records().count();
+        format.tell(
+            json!({ "records": records, "deltas": numbers(&held), "lacking": numbers(&lacking) }),
+            format_args!("Exported {records} records. Deltas: {}.", versions(&held)),
+        )
+    }
+}
+
+/// What goes into an export.
+pub struct Contents {
+    ledgers: Ledgers,
+    /// Of the releases that are wanted: those whose whole delta the station holds, and the others.
+    held: Vec<Release>,
+    lacking: Vec<Release>,
+}
+
+impl Contents {
+    pub fn choose(station: &Client, wants_delta: impl Fn(&Release) -> bool) -> Result<Self> {
+        let (ledgers, in_demand) = (station.ledgers()?, station.about()?.deltas_in_demand);
+        let listed = station.every_status()?.into_iter().flat_map(|track| track.status.releases);
+        let whole: BTreeSet<_> =
+            listed.filter(|it| it.held_bytes == it.delta_bytes).map(|it| it.id).collect();
+        let releases = ledgers.iter().flat_map(|ledger| ledger.in_demand(in_demand).into_iter().rev());
+        let wanted = releases.filter(|release| wants_delta(release)).cloned();
+        let (held, lacking) = wanted.partition(|release| whole.contains(&release.id().0.to_string()));
+        Ok(Self { ledgers, held, lacking })
+    }
+
+    /// The records of every track go in, or a rotation that was made from the export would withdraw the other tracks' releases.
+    pub fn write(&self, station: &Client, out: &mut dyn Write) -> Result<()> {
+        let Self { ledgers, held, .. } = self;
+        let mut bundle = BundleWriter::export(out, ledgers.main())?;
+        let mut of_others =
+            ledgers.records().filter(|it| it.content.track().is_some_and(|it| !it.is_default()));
+        of_others.try_for_each(|record| bundle.record(record))?;
+        for release in held {
+            let manifest = ledgers.records().find(|record| record.content.release() == Some(release));
+            let out = bundle.begin_delta(manifest.expect("a release comes from its manifest"))?;
+            station.download(Request::Delta(release.id()), out)?;
+        }
+        Ok(bundle.finish().map(drop)?)
+    }
+}

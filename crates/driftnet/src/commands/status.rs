@@ -1,0 +1,108 @@
+//! Looking at a running station.
+
+use std::{
+    io::{self, IsTerminal, Write},
+    thread,
+    time::Duration,
+};
+
+use anyhow::{Context, Result};
+use clap::Args;
+use serde_json::json;
+
+use super::{ClientArgs, Format, station::NOT_SHORE, terminal::say};
+use crate::{
+    control::Client,
+    status::{AuditLog, Boats, Counters, WithTracks},
+};
+
+const WATCH_EVERY: Duration = Duration::from_secs(2);
+const CLEAR_SCREEN: &str = "\x1b[H\x1b[J";
+
+#[derive(Args)]
+pub struct Status {
+    /// At shore: list every boat
+    #[arg(long, conflicts_with = "audit")]
+    boats: bool,
+    /// At shore: list its orders, verdicts and signatures
+    #[arg(long)]
+    audit: bool,
+    /// Count what the transfer has done since the station started: rounds, collisions, chunks not sent and why
+    #[arg(long, conflicts_with_all = ["boats", "audit"])]
+    transfer: bool,
+    /// Look again every two seconds, until interrupted
+    #[arg(long)]
+    watch: bool,
+    #[command(flatten)]
+    station: ClientArgs,
+}
+
+impl Status {
+    pub fn run(self, format: Format) -> Result<()> {
+        let station = self.station.client()?;
+        let look_again = || look(&station, self.station.track().is_none(), self.part(), format);
+        let mut look = look_again()?;
+        if !self.watch {
+            return say(look);
+        }
+        let mut out = io::stdout();
+        let clear = if out.is_terminal() && !format.json { CLEAR_SCREEN } else { "" };
+        while writeln!(out, "{clear}{look}").is_ok() {
+            thread::sleep(WATCH_EVERY);
+            // A watch outlasts a restart of the station.
+            look = look_again().unwrap_or_else(|error| {
+                let error = format!("{error:#}");
+                format.render(json!({ "error": error }), error)
+            });
+        }
+        Ok(())
+    }
+
+    fn part(&self) -> Part {
+        match self {
+            Self { boats: true, .. } => Part::Boats,
+            Self { audit: true, .. } => Part::Audit,
+            Self { transfer: true, .. } => Part::Transfer,
+            _ => Part::All,
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum Part {
+    All,
+    Boats,
+    Audit,
+    Transfer,
+}
+
+pub fn look(station: &Client, of_every_track: bool, part: Part, format: Format) -> Result<String> {
+    let tracks = if of_every_track { station.every_status()? } else { vec![station.status()?] };
+    let report = &tracks[0];
+    let fleet = || report.fleet.as_ref().context(NOT_SHORE);
+    Ok(match part {
+        Part::Boats => {
+            format.render(json!({ "boats": fleet()?.boats }), Boats(report.overview().context(NOT_SHORE)?))
+        }
+        Part::Audit => {
+            let log = fleet().map(|_| AuditLog::of(tracks.iter().filter_map(|it| it.fleet.as_ref())))?;
+            format.render(json!({ "audit": log.0 }), log)
+        }
+        Part::Transfer => {
+            format.render(json!({ "transfer": report.status.transfer }), Counters(&report.status))
+        }
+        Part::All => {
+            let all = WithTracks { first: report, others: &tracks[1..] };
+            format.render(all.json(), &all)
+        }
+    })
+}
+
+pub fn dashboard(shore: &Client, format: Format) -> Result<()> {
+    shore.status()?.fleet.context(NOT_SHORE)?;
+    let mut link = shore.dashboard()?;
+    if !shore.track().is_default() {
+        link = link.replacen('#', &format!("?track={}#", shore.track()), 1);
+    }
+    format.tell(json!({ "url": link }), &link)
+}

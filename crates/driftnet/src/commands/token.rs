@@ -1,0 +1,158 @@
+//! The tokens by which people and pipelines use shore's API.
+
+use std::{
+    fmt,
+    time::{Duration, UNIX_EPOCH},
+};
+
+use anyhow::{Context, Result};
+use clap::{Args, Subcommand};
+use driftnet_release::TrackName;
+use driftnet_shore::{Order, Role, ShoreView};
+use serde::{Deserialize, Serialize};
+use utoipa::{
+    ToSchema,
+    openapi::{ObjectBuilder, Type},
+};
+
+use super::{ClientArgs, Format, terminal::shown, warn};
+use crate::{api::TokenSecret, control::Client};
+
+#[derive(Subcommand)]
+pub enum Token {
+    /// Make a token, and print it. Shore keeps only its hash
+    Create {
+        #[command(flatten)]
+        new: NewToken,
+        #[command(flatten)]
+        station: ClientArgs,
+    },
+    /// List the valid tokens
+    List(ClientArgs),
+    /// Make a token worthless, at once
+    Revoke {
+        name: String,
+        #[command(flatten)]
+        station: ClientArgs,
+    },
+}
+
+#[derive(Args, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewToken {
+    /// The name that the audit log will give, such as nightly-ci or ana
+    name: String,
+    /// `view` looks, `release` also publishes, stages and rolls back, and `admin` also manages tokens and keys
+    #[arg(long, value_name = "view|release|admin")]
+    #[schema(schema_with = role_schema)]
+    role: Role,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Created {
+    name: String,
+    #[schema(schema_with = role_schema)]
+    role: Role,
+    /// The secret.
+    token: String,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Tokens {
+    tokens: Vec<Listed>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Listed {
+    name: String,
+    #[schema(schema_with = role_schema)]
+    role: Role,
+    made_unix_s: u64,
+    made_by: Option<String>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Revoked {
+    revoked: String,
+    /// The shores that may not have heard of it. They honour the token until they do.
+    out_of_touch: Vec<String>,
+}
+
+fn role_schema() -> ObjectBuilder {
+    let roles = [Role::View, Role::Release, Role::Admin].map(|role| role.to_string());
+    ObjectBuilder::new().schema_type(Type::String).enum_values(Some(roles))
+}
+
+impl Token {
+    pub fn station(&self) -> &ClientArgs {
+        let (Self::Create { station, .. } | Self::List(station) | Self::Revoke { station, .. }) = self;
+        station
+    }
+
+    pub fn run(self, format: Format) -> Result<()> {
+        let shore = self.station().client()?;
+        match self {
+            Self::Create { new, .. } => {
+                let created = new.create(&shore)?;
+                let Created { name, role, token } = &created;
+                warn(format_args!("Made the {role} token {name}. Keep it secret: it cannot be shown again."));
+                format.tell(&created, token)
+            }
+            Self::List(_) => format.print(&list(&shore)?),
+            Self::Revoke { name, .. } => {
+                let revoked = revoke(&shore, name)?;
+                if !revoked.out_of_touch.is_empty() {
+                    warn(format_args!(
+                        "Warning: the token can still look and roll back at shores that are out of touch with this one: {}. \
+                         Revoke it there too.",
+                        super::list(&revoked.out_of_touch)
+                    ));
+                }
+                format.tell(&revoked, format_args!("Revoked the token {}.", revoked.revoked))
+            }
+        }
+    }
+}
+
+impl NewToken {
+    /// The secret is drawn here, and only its hash goes into the order.
+    pub fn create(self, shore: &Client) -> Result<Created> {
+        let (Self { name, role }, shore) = (self, shore.on_track(TrackName::DEFAULT));
+        let token = TokenSecret::random(shore.about()?.pin.context(driftnet_shore::Refusal::NotShore)?);
+        shore.order(Order::MakeToken { name: name.clone(), role, hash: token.hash() })?;
+        Ok(Created { name, role, token: token.to_string() })
+    }
+}
+
+pub fn list(shore: &Client) -> Result<Tokens> {
+    let listed = |driftnet_shore::Token { name, role, made_unix_s, made_by }| Listed {
+        name,
+        role,
+        made_unix_s,
+        made_by,
+    };
+    Ok(Tokens { tokens: shore.tokens()?.into_iter().map(listed).collect() })
+}
+
+pub fn revoke(shore: &Client, name: String) -> Result<Revoked> {
+    let shores = shore.on_track(TrackName::DEFAULT).order(Order::RevokeToken(name.clone()))?.shores;
+    let is_shared = shores.first().is_none_or(|here| here.has_shared_all);
+    let may_not_know = |it: &ShoreView| !is_shared || it.unreachable_s.is_some() || it.trouble.is_some();
+    Ok(Revoked {
+        revoked: name,
+        out_of_touch: shores.into_iter().skip(1).filter(may_not_know).map(|it| it.name).collect(),
+    })
+}
+
+impl fmt::Display for Tokens {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let Some(width) = self.tokens.iter().map(|token| token.name.chars().count().max(4)).max() else {
+            return write!(f, "There are no tokens. `driftnet token create` makes one.");
+        };
+        write!(f, "{:width$}  ROLE     MADE                  BY", "NAME")?;
+        self.tokens.iter().try_for_each(|Listed { name, role, made_unix_s, made_by }| {
+            let made = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(*made_unix_s));
+            write!(f, "\n{name:width$}  {role:7}  {made}  {}", shown(made_by.as_deref().unwrap_or_default()))
+        })
+    }
+}

@@ -1,0 +1,287 @@
+//! A command's way to a station: by the control socket, or by the API of one of the fleet's shores.
+
+use std::{
+    io::{self, BufReader, Read, Write},
+    net::Shutdown,
+    os::unix::net::UnixStream,
+    path::Path,
+    sync::Arc,
+    thread,
+    time::{Duration, Instant},
+};
+
+use anyhow::{Context, Result, anyhow, bail};
+use driftnet_node::{Ledger, Ledgers, Unconfirmed};
+use driftnet_release::{TrackName, Version};
+use driftnet_shore::{FleetView, Order, Token};
+
+use super::{
+    About, Call, MISMATCH, Refused, Reply, Request, Silent, Unanswered, Unfinished, Who, ledgers_from, wire,
+};
+use crate::{
+    api::{Link, Shores},
+    config::Config,
+    file_list::Lines,
+    sockets::Sockets,
+    status::StationStatus,
+};
+
+/// Time to sync the largest delta on a slow disk.
+const PATIENCE: Duration = Duration::from_secs(300);
+/// A shore that has not answered a question or a rollback by then is left for another.
+const PATIENCE_WITH_ONE_OF_SEVERAL: Duration = Duration::from_secs(15);
+/// A neighbour says within a second that it has a rollback. If that is lost, its next hello comes within five.
+const SHARING_TIME: Duration = Duration::from_secs(6);
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const UPLOAD_BUFFER: usize = 64 << 10;
+
+fn is_in_shared_log(station: &StationStatus) -> bool {
+    station.fleet.iter().flat_map(|fleet| &fleet.shores).any(|shore| shore.has_shared_all)
+}
+
+/// A client asks about one track, in one caller's name.
+#[derive(Clone)]
+pub struct Client {
+    way: Way,
+    who: Who,
+    patience: Duration,
+    track: TrackName,
+    /// The tracks that have an `activate`.
+    with_activate: Vec<TrackName>,
+}
+
+#[derive(Clone)]
+enum Way {
+    Socket(Sockets),
+    Api(Arc<Shores>),
+}
+
+/// A connection on which nothing has been asked yet.
+enum Connection<'a> {
+    Socket(UnixStream),
+    Api(&'a Shores, Link),
+}
+
+impl Client {
+    pub fn new(config: &Config) -> Self {
+        let with_activate = config.tracks.iter().filter(|(_, it)| it.activate.is_some());
+        Self {
+            with_activate: with_activate.map(|(&track, _)| track).collect(),
+            ..Self::by(Way::Socket(Sockets::of(config)), config.track)
+        }
+    }
+
+    pub fn remote(shores: Shores, track: TrackName) -> Self {
+        Self::by(Way::Api(Arc::new(shores)), track)
+    }
+
+    fn by(way: Way, track: TrackName) -> Self {
+        Self { way, who: Who::of_this_process(), patience: PATIENCE, track, with_activate: Vec::new() }
+    }
+
+    /// For the web server, which asks with no more rights than its caller has.
+    pub fn on_behalf_of(&self, who: Who) -> Self {
+        Self { who, ..self.clone() }
+    }
+
+    /// The station's data folder, if the station is on this computer.
+    pub fn data_folder(&self) -> Option<&Path> {
+        if let Way::Socket(sockets) = &self.way { Some(&sockets.data) } else { None }
+    }
+
+    /// One that gives up on a silent station after this long.
+    pub fn with_patience(&self, patience: Duration) -> Self {
+        Self { patience, ..self.clone() }
+    }
+
+    pub fn track(&self) -> TrackName {
+        self.track
+    }
+
+    pub fn on_track(&self, track: TrackName) -> Self {
+        Self { track, ..self.clone() }
+    }
+
+    /// The status of each track, the default one first.
+    pub fn every_status(&self) -> Result<Vec<StationStatus>> {
+        let first = self.on_track(TrackName::DEFAULT).status()?;
+        let others = first.status.track_names.clone().into_iter().skip(1);
+        [Ok(first)].into_iter().chain(others.map(|track| self.on_track(track).status())).collect()
+    }
+
+    pub fn status(&self) -> Result<StationStatus> {
+        let Reply::Status { name, status, traffic, fleet } = self.ask(Request::Status)? else {
+            bail!(MISMATCH)
+        };
+        let unconfirmed = status.running.is_some() && !self.with_activate.contains(&self.track);
+        Ok(StationStatus { name, status, traffic, unconfirmed, fleet })
+    }
+
+    /// Whether a neighbour says in time that it has the same records. One that only this computer has would be lost with it.
+    pub fn is_soon_in_step(&self) -> bool {
+        let (start, station) = (Instant::now(), self.with_patience(SHARING_TIME));
+        while !station.status().is_ok_and(|it| it.status.neighbours_in_step > 0 || is_in_shared_log(&it)) {
+            if start.elapsed() >= SHARING_TIME {
+                return false;
+            }
+            thread::sleep(LOOK_EVERY);
+        }
+        true
+    }
+
+    pub fn ledger(&self) -> Result<Ledger> {
+        Ok(self.ledgers()?.into_ledger(self.track)?)
+    }
+
+    pub fn ledgers(&self) -> Result<Ledgers> {
+        ledgers_from(self.ask(Request::Records)?)
+    }
+
+    /// Has no stages, and so comes quickly however many there are.
+    pub fn outline(&self) -> Result<Ledger> {
+        Ok(self.outlines()?.into_ledger(self.track)?)
+    }
+
+    pub fn outlines(&self) -> Result<Ledgers> {
+        ledgers_from(self.on_track(TrackName::DEFAULT).ask(Request::Outline)?)
+    }
+
+    pub fn about(&self) -> Result<About> {
+        let Reply::About(about) = self.ask(Request::About)? else { bail!(MISMATCH) };
+        Ok(about)
+    }
+
+    pub fn order(&self, order: Order) -> Result<FleetView> {
+        let Reply::Obeyed(fleet) = self.ask(Request::Order(order))? else { bail!(MISMATCH) };
+        Ok(fleet)
+    }
+
+    pub fn tokens(&self) -> Result<Vec<Token>> {
+        let Reply::Tokens(tokens) = self.ask(Request::Tokens)? else { bail!(MISMATCH) };
+        Ok(tokens)
+    }
+
+    /// The dashboard's address, with a token.
+    pub fn dashboard(&self) -> Result<String> {
+        if let Way::Api(shores) = &self.way {
+            return Ok(shores.dashboard(&shores.connect(self.patience)?));
+        }
+        let Reply::Dashboard(link) = self.ask(Request::Dashboard)? else { bail!(MISMATCH) };
+        Ok(link)
+    }
+
+    pub fn test_notify(&self) -> Result<Vec<String>> {
+        let Reply::Notified(routes) = self.ask(Request::TestNotify)? else { bail!(MISMATCH) };
+        Ok(routes)
+    }
+
+    pub fn merge_file_list(&self, lines: Lines) -> Result<Lines> {
+        let Reply::FileList(lines) = self.ask(Request::FileList(lines))? else { bail!(MISMATCH) };
+        Ok(lines)
+    }
+
+    /// Fails if the station is not running, and waits for no answer.
+    pub fn reach(&self) -> Result<()> {
+        self.connect().map(drop)
+    }
+
+    pub fn doubt(&self, version: Version) -> Result<()> {
+        self.ask(Request::Doubt(version)).map(drop)
+    }
+
+    pub fn hold(&self, lease: Duration) -> Result<()> {
+        let Reply::Done = self.ask(Request::Hold(lease))? else { bail!(MISMATCH) };
+        Ok(())
+    }
+
+    pub fn submit(&self, mut bundle: impl Read) -> Result<()> {
+        self.transfer(Request::Submit, &mut bundle, &mut io::sink())
+    }
+
+    pub fn amend(&self, mut bundle: impl Read) -> Result<()> {
+        self.transfer(Request::Amend, &mut bundle, &mut io::sink())
+    }
+
+    pub fn download(&self, request: Request, out: &mut dyn Write) -> Result<()> {
+        self.transfer(request, &mut io::empty(), out)
+    }
+
+    /// Returns the station's last reply as it came, even if that is a refusal.
+    pub fn relay(&self, request: Request, upload: &mut dyn Read, download: &mut dyn Write) -> Result<Reply> {
+        let call = Call { track: self.track, who: self.who.clone(), request };
+        let may_repeat =
+            call.request.may_be_repeated() && matches!(&self.way, Way::Api(shores) if shores.are_several());
+        let patience =
+            if may_repeat { self.patience.min(PATIENCE_WITH_ONE_OF_SEVERAL) } else { self.patience };
+        let mut reply = self.connect()?.exchange(&call, upload, download, patience);
+        if reply.is_err() && may_repeat {
+            let again =
+                self.connect().and_then(|other| other.exchange(&call, upload, download, self.patience));
+            // A refusal at the second shore says nothing of what the first one did.
+            if again.as_ref().is_ok_and(|it| !matches!(it, Reply::Refused(_) | Reply::Denied(_))) {
+                reply = again;
+            }
+        }
+        if call.request.is_order() { reply.context(Unanswered) } else { reply.context(Silent) }
+    }
+
+    fn ask(&self, request: Request) -> Result<Reply> {
+        self.ask_with(request, &mut io::empty(), &mut io::sink())
+    }
+
+    fn transfer(&self, request: Request, upload: &mut dyn Read, download: &mut dyn Write) -> Result<()> {
+        let Reply::Done = self.ask_with(request, upload, download)? else { bail!(MISMATCH) };
+        Ok(())
+    }
+
+    fn ask_with(&self, request: Request, upload: &mut dyn Read, download: &mut dyn Write) -> Result<Reply> {
+        match self.relay(request, upload, download)? {
+            Reply::Refused(reason) => Err(Refused(reason).into()),
+            Reply::Denied(denied) => Err(denied.into()),
+            Reply::Unsynced(reason) => Err(Unconfirmed::Unsynced(reason).into()),
+            Reply::Unknown(reason) => Err(anyhow!("{}", Unconfirmed::Unknown(reason)).context(Unanswered)),
+            Reply::Unfinished(reason) => Err(Unfinished(reason).into()),
+            reply => Ok(reply),
+        }
+    }
+
+    fn connect(&self) -> Result<Connection<'_>> {
+        match &self.way {
+            Way::Socket(sockets) => connect_to(sockets).map(Connection::Socket),
+            Way::Api(shores) => Ok(Connection::Api(shores, shores.connect(self.patience)?)),
+        }
+    }
+}
+
+fn connect_to(sockets: &Sockets) -> Result<UnixStream> {
+    let data = sockets.data.display();
+    sockets.connect().map_err(|error| match error.kind() {
+        io::ErrorKind::NotFound | io::ErrorKind::ConnectionRefused => anyhow!(
+            "the station in {data} is not running, or is still starting; `driftnet shore` or `driftnet boat` starts it"
+        ),
+        _ => anyhow!(error).context(format!("cannot reach the station in {data}; run this as its user")),
+    })
+}
+
+impl Connection<'_> {
+    /// An error means that the answer was lost, so the station may have acted.
+    fn exchange(
+        self,
+        call: &Call,
+        upload: &mut dyn Read,
+        download: &mut dyn Write,
+        patience: Duration,
+    ) -> Result<Reply> {
+        let upload = &mut BufReader::with_capacity(UPLOAD_BUFFER, upload);
+        let mut stream = match self {
+            Self::Api(shores, link) => return shores.exchange(link, call, upload, download, patience),
+            Self::Socket(stream) => stream,
+        };
+        stream.set_read_timeout(Some(patience))?;
+        stream.set_write_timeout(Some(patience))?;
+        let sent = wire::send(&mut stream, call).and_then(|()| io::copy(upload, &mut stream));
+        // A station that refuses a bundle stops reading it, and its reply says more than the broken pipe.
+        let _ = stream.shutdown(Shutdown::Write);
+        wire::receive_reply(&mut stream, download).map_err(|error| sent.err().map_or(error, Into::into))
+    }
+}

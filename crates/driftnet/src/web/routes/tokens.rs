@@ -1,0 +1,38 @@
+//! Making, listing and revoking tokens.
+
+use axum::{Json, extract::Path, http::StatusCode};
+
+use crate::{
+    commands::token::{self, Created, NewToken, Revoked, Tokens},
+    control::{Client, Refused},
+    web::site::{Holder, Input, Lane, Refusal, Status},
+};
+
+/// The valid tokens. Role: admin.
+#[utoipa::path(get, path = "/v1/tokens", tag = "tokens", responses((status = 200, description = "The tokens, without their secrets.", body = Tokens)))]
+pub async fn list_tokens(holder: Holder) -> Result<Json<Tokens>, Refusal> {
+    holder.ask(Lane::Question, token::list).await.map(Json)
+}
+
+/// Make a token. Role: admin.
+#[utoipa::path(post, path = "/v1/tokens", tag = "tokens", request_body = NewToken, responses((status = 201, description = "The token, which is never shown again.", body = Created)))]
+pub async fn create_token(
+    holder: Holder,
+    Input(new): Input<NewToken>,
+) -> Result<(StatusCode, Json<Created>), Refusal> {
+    Ok((StatusCode::CREATED, Json(holder.ask(Lane::Order, |shore| new.create(shore)).await?)))
+}
+
+/// Revoke a token. Any shore takes this. Role: admin.
+#[utoipa::path(delete, path = "/v1/tokens/{name}", tag = "tokens", params(("name" = String, Path, description = "The token's name.")), responses((status = 200, description = "The token is revoked.", body = Revoked)))]
+pub async fn revoke_token(holder: Holder, Path(name): Path<String>) -> Result<Json<Revoked>, Refusal> {
+    // Shore refuses a revocation only if it knows no such token.
+    let not_found = |error: anyhow::Error| match error.is::<Refused>() {
+        true => Status(StatusCode::NOT_FOUND, error.to_string()).into(),
+        false => error,
+    };
+    holder
+        .ask(Lane::Urgent, move |shore: &Client| token::revoke(shore, name).map_err(not_found))
+        .await
+        .map(Json)
+}

@@ -1,0 +1,68 @@
+//! Bundles and models, which stream through shore and are never held in its memory whole.
+
+use std::io::Read;
+
+use axum::{
+    body::Body,
+    extract::Path,
+    http::{StatusCode, header::CONTENT_TYPE},
+    response::{IntoResponse, Response},
+};
+use driftnet_release::{Release, Version};
+use driftnet_shore::Role;
+use tokio::runtime::Handle;
+
+use super::orders::OfVersion;
+use crate::{
+    api::bodies::BodyReader,
+    commands::export::Contents,
+    control::Request,
+    web::site::{Holder, Lane, OnTrack, Refusal, STALL_TIME},
+};
+
+/// More than an export of a dozen deltas of the largest model.
+const LARGEST_UPLOAD: u64 = 64 << 30;
+
+pub fn upload(body: Body) -> impl Read {
+    BodyReader::new(Handle::current(), body, STALL_TIME).take(LARGEST_UPLOAD)
+}
+
+/// Hand shore a signed bundle, as `publish --out` writes it. This is safe to repeat. Role: release.
+#[utoipa::path(post, path = "/v1/releases", tag = "releases", request_body(content_type = "application/octet-stream"), responses((status = 204, description = "Shore has saved the bundle, and is passing it on.")))]
+pub async fn publish(holder: Holder, body: Body) -> Result<StatusCode, Refusal> {
+    let bundle = upload(body);
+    holder.ask(Lane::Transfer, |shore| shore.submit(bundle)).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+/// A version's model, for `publish --base-model`. Role: release.
+#[utoipa::path(get, path = "/v1/releases/{version}/model", tag = "releases", params(OfVersion, OnTrack), responses((status = 200, description = "The model's files.", content_type = "application/x-tar")))]
+pub async fn model(holder: Holder, Path(of): Path<OfVersion>) -> impl IntoResponse {
+    let archive = holder.stream(Lane::Transfer, move |shore, out| {
+        shore.download(Request::Model(shore.outline()?.live_release(Version(of.version))?.id()), out)
+    });
+    archive.await.map(|body| ([(CONTENT_TYPE, "application/x-tar")], body))
+}
+
+/// Every record and the recent deltas, as `driftnet export` writes them. Role: release.
+#[utoipa::path(get, path = "/v1/export", tag = "releases", params(OnTrack), responses((status = 200, description = "The bundle.", content_type = "application/octet-stream")))]
+pub async fn export(holder: Holder) -> impl IntoResponse {
+    let track = holder.track;
+    // The station would refuse only the first delta, when the records have gone and it is too late for a status.
+    holder.require(Role::Release)?;
+    bundle(&holder, move |release| track.is_none_or(|track| track == release.track())).await
+}
+
+/// Every record, as `driftnet export --records-only` writes them. Role: view.
+#[utoipa::path(get, path = "/v1/records", tag = "releases", responses((status = 200, description = "The bundle.", content_type = "application/octet-stream")))]
+pub async fn records(holder: Holder) -> impl IntoResponse {
+    bundle(&holder, |_| false).await
+}
+
+async fn bundle(
+    holder: &Holder,
+    wants_delta: impl Fn(&Release) -> bool + Send + 'static,
+) -> Result<Response, Refusal> {
+    let body =
+        holder.stream(Lane::Transfer, |shore, out| Contents::choose(shore, wants_delta)?.write(shore, out));
+    Ok(([(CONTENT_TYPE, "application/octet-stream")], body.await?).into_response())
+}

@@ -1,0 +1,96 @@
+//! With several shores, `--shore` uses one that answers, and its exit codes stay true when shores and answers are lost.
+
+use std::{
+    fs,
+    io::{BufRead, BufReader},
+    process::Stdio,
+};
+
+use rustix::process::Signal;
+
+use crate::{
+    api::{Holder, lossy_relay},
+    harbour::Harbour,
+    several_shores_share_one_log::{Coast, SHORES},
+};
+
+/// Made at the first shore, and known to both.
+fn holder(harbour: &Harbour, name: &str, role: &str) -> Holder {
+    let holder = harbour.holder(name, role);
+    let west = holder.at(&harbour.api_url("shore-west"));
+    harbour.wait_until("the other shore knows the token", || west.run("status").status.success());
+    holder.at(&SHORES.map(|shore| harbour.api_url(shore)).join(","))
+}
+
+/// The first shore's answers are lost from the moment that it has saved one more order of the token `ci`.
+fn losing_an_answer(harbour: &Harbour, ci: &Holder) -> Holder {
+    let log = harbour.path("shore/log");
+    let orders = move || fs::read_to_string(&log).unwrap().matches(r#""who":"token ci""#).count();
+    let before = orders();
+    let relay = lossy_relay(harbour.api_address("shore"), move || orders() > before);
+    ci.at(&format!("{relay},{}", harbour.api_url("shore-west")))
+}
+
+#[test]
+fn a_lost_answer_repeats_a_rollback_and_no_other_order() {
+    let coast = Coast::running();
+    let (harbour, ci) = (&coast.harbour, holder(&coast.harbour, "ci", "release"));
+    let staged = || harbour.status("shore-west")["releases"][0]["staged_percent"].take();
+    harbour.publish(2);
+    harbour.at_shore("rollout 2 --stages 10,50,100 --gate");
+    harbour.wait_until("the first stage is signed", || staged() == 10.0);
+
+    assert_eq!(losing_an_answer(harbour, &ci).run("rollout 2 promote").status.code(), Some(7));
+    // This order follows any that is still on its way.
+    harbour.ok("rollout 2 pause --config shore-west/driftnet.toml");
+    assert_eq!(staged(), 50.0);
+
+    losing_an_answer(harbour, &ci).ok("rollback 2");
+    harbour.wait_for("auk", "heard_rollback", 2);
+}
+
+#[test]
+fn waiting_carries_on_at_another_shore_when_its_own_hangs_and_is_destroyed() {
+    let mut coast = Coast::running();
+    let ci = holder(&coast.harbour, "ci", "release");
+    let harbour = &mut coast.harbour;
+    (2..=3).for_each(|version| harbour.write_model(version));
+    ci.ok("publish model2 --key fleet/release.key");
+    let mut wait = ci.command("rollout 2 --stages 100 --soak 1h --wait --timeout 2m");
+    let mut wait = harbour.group.spawn(wait.stderr(Stdio::piped()).stdout(Stdio::null())).unwrap();
+    let mut progress = BufReader::new(wait.stderr.take().unwrap()).lines();
+    assert!(progress.any(|line| line.unwrap().contains("At 100%")));
+
+    harbour.signal("shore", Signal::STOP);
+    assert_eq!(ci.json("status")["name"], "shore-west");
+    harbour.stop("shore", Signal::KILL);
+    fs::remove_dir_all(harbour.path("shore")).unwrap();
+    ci.ok("rollback 2");
+    assert_eq!(wait.wait().unwrap().code(), Some(3));
+    assert_eq!(ci.json("publish model3 --key fleet/release.key")["version"], 3);
+
+    harbour.stop("shore-west", Signal::KILL);
+    ci.refused("rollout 3", "Connection refused");
+}
+
+#[test]
+fn a_shore_without_etcd_honours_and_revokes_its_tokens_and_makes_none() {
+    let mut coast = Coast::running();
+    let (ana, ci) = (holder(&coast.harbour, "ana", "admin"), holder(&coast.harbour, "ci", "release"));
+    let [east, west] = SHORES.map(|shore| coast.harbour.api_url(shore));
+    coast.harbour.release(2);
+    coast.harbour.wait_running("auk", 2);
+    coast.stop_etcd();
+
+    ana.refused("token create new --role view", "reaches no majority");
+    ci.ok("rollback 2");
+    coast.harbour.wait_running("auk", 1);
+    assert_eq!(ana.at(&west).json("token revoke ci")["out_of_touch"][0], "shore");
+    ci.at(&west).refused("status", "revoked");
+
+    coast.restart_etcd();
+    coast
+        .harbour
+        .wait_until("the revocation has spread", || ci.at(&east).run("status").status.code() == Some(1));
+    ci.refused("rollback 2", "revoked");
+}
