@@ -216,7 +216,7 @@ fn tokens_and_revocations_outlast_a_crash_and_a_restore_and_no_file_holds_a_secr
     assert_eq!(found.unwrap().code(), Some(1));
 
     harbour.write_model(2);
-    fs::write(harbour.path("model2/.env"), format!("DRIFTNET_TOKEN={}\n", kept.token)).unwrap();
+    fs::write(harbour.path("model2/settings"), format!("DRIFTNET_TOKEN={}\n", kept.token)).unwrap();
     harbour.refused(&format!("publish model2 {KEY} --config shore/driftnet.toml"), &["holds a token"]);
 }
 
