@@ -1,7 +1,7 @@
 //! The command line. A command that exits 0 has had its effect synced to disk.
 
 mod amend;
-mod backup;
+pub(crate) mod backup;
 mod base;
 mod carry;
 mod certify;
@@ -153,7 +153,7 @@ impl Command {
             Self::TestNotify(station) => Some(&station.local),
             Self::Token(token) => Some(&token.station().local),
             Self::Import(import) => Some(&import.station.local),
-            Self::Backup(backup) => Some(&backup.station),
+            Self::Backup(backup) => Some(&backup.station.local),
             _ => None,
         }
     }

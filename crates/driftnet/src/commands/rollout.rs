@@ -158,6 +158,10 @@ impl Rollout {
 
     fn begin(self, shore: &Client, version: Version) -> Result<(FleetView, String)> {
         let plan = self.plan.parse(shore)?;
+        let no_route = match self.station.is_remote() {
+            true => shore.about()?.no_route,
+            false => self.station.config()?.notify.check().err().map(|error| error.to_string()),
+        };
         let before = if plan.picks.labels.is_everyone() { None } else { shore.status()?.fleet };
         let fleet = shore.order(Order::Begin(version, plan.clone()))?;
         if let Some(ended) = before.and_then(|fleet| fleet.rollout).filter(|it| it.version != version) {
@@ -169,8 +173,7 @@ impl Rollout {
         warn_of_weak_evidence(&fleet, version, plan.stages[0], &plan.watch);
         warn_of_odd_stages(&fleet, version, &plan.stages);
         warn_of_other_rules(&fleet, version, &plan.watch);
-        // The order has taken effect, whatever becomes of this question.
-        if let Some(no_route) = shore.with_patience(TIME_TO_CONFIRM).about().ok().and_then(|it| it.no_route) {
+        if let Some(no_route) = no_route {
             warn(format_args!("Warning: {no_route}."));
         }
         let text = format!(

@@ -52,6 +52,8 @@ pub enum Request {
     Delta(ReleaseId),
     /// The release's model, as a tar archive.
     Model(ReleaseId),
+    /// A backup of shore without its keys, as a tar archive.
+    Backup,
     Hold(Duration),
     Dashboard,
     TestNotify,
@@ -81,7 +83,7 @@ impl Request {
                 | Order::Retry(..),
             ) => Some(Role::Release),
             Self::Order(Order::MakeToken { .. } | Order::RevokeToken(_)) => Some(Role::Admin),
-            Self::Amend | Self::Tokens | Self::TestNotify => Some(Role::Admin),
+            Self::Amend | Self::Backup | Self::Tokens | Self::TestNotify => Some(Role::Admin),
             // The dashboard's address holds a secret under which orders have no verified name.
             Self::Hold(_) | Self::Dashboard => None,
         }

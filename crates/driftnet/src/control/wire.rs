@@ -44,8 +44,8 @@ pub fn receive<T: DeserializeOwned>(input: &mut dyn Read, most: u32) -> Result<T
     let (mut len, mut bytes) = ([0; 4], Vec::new());
     input.read_exact(&mut len).context("the connection was closed")?;
     let len = u32::from_le_bytes(len);
+    input.take(len.min(most).into()).read_to_end(&mut bytes)?;
     ensure!(len <= most, "the message is larger than {most} bytes");
-    input.take(len.into()).read_to_end(&mut bytes)?;
     ensure!(bytes.len() == len as usize, "the message was cut short");
     decode(&bytes).map(|message| message.body).map_err(|error| match decode::<serde::de::IgnoredAny>(&bytes) {
         Ok(Message { driftnet, .. }) => anyhow!(

@@ -173,6 +173,8 @@ fn and_its_shore_vouches_for_nothing_until_it_has_met_a_boat() {
     });
     harbour.start("auk");
     assert_eq!(harbour.run(&format!("rollout 2 wait {SHORE}")).status.code(), Some(3));
+    assert!(harbour.at_shore(publish).contains("already published"));
+    harbour.write_model_with_head(3, 1000);
     harbour.refused(&format!("{publish} {SHORE}"), &["does not rise"]);
 
     harbour.wait_until("that is logged", || harbour.at_shore("status --audit").contains("since the restore"));

@@ -92,6 +92,7 @@ fn a_role_forbids_the_same_by_command_and_by_curl() {
         ("token revoke viewer", "DELETE /v1/tokens/viewer", ""),
         ("token revoke ci", "POST /v1/order", r#"{"RevokeToken":"viewer"}"#),
         ("token list", "GET /v1/tokens", ""),
+        ("backup copy", "GET /v1/backup", ""),
         ("test-notify", "POST /v1/test-notify", ""),
     ] {
         ci.refused(line, "needs a token with the role admin");
@@ -218,6 +219,25 @@ fn tokens_and_revocations_outlast_a_crash_and_a_restore_and_no_file_holds_a_secr
     harbour.write_model(2);
     fs::write(harbour.path("model2/settings"), format!("DRIFTNET_TOKEN={}\n", kept.token)).unwrap();
     harbour.refused(&format!("publish model2 {KEY} --config shore/driftnet.toml"), &["holds a token"]);
+}
+
+#[test]
+fn a_backup_from_elsewhere_has_no_key_and_restores_once_the_keys_are_added() {
+    let mut harbour = Harbour::with_api(&["auk"]);
+    harbour.release(2);
+    let ana = harbour.holder("ana", "admin");
+    ana.ok("backup copy");
+    let keys = Command::new("grep").args(["-rqE", "driftnet-[a-z]+-key"]).arg(harbour.path("copy")).status();
+    assert_eq!(keys.unwrap().code(), Some(1));
+
+    harbour.stop("shore", Signal::KILL);
+    fs::remove_dir_all(harbour.path("shore")).unwrap();
+    harbour.refused("restore copy --out shore", &["has no keys"]);
+    harbour.ok("new-shore --fleet fleet --out spare");
+    harbour.copy("spare/identity", "copy");
+    harbour.ok("restore copy --out shore");
+    harbour.start("shore");
+    assert!(ana.ok("status --audit").contains("staged to 100% by the operator (tester)"));
 }
 
 #[test]

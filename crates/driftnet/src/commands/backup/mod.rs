@@ -7,6 +7,7 @@
 //! Both commands judge the copy that they have made, and never the original, before they give it its name.
 
 mod copy;
+pub mod remote;
 mod sums;
 
 use std::{
@@ -25,7 +26,7 @@ use driftnet_store::{Contents, Done, Job, RECORDS, RealDisk, Remembered, Scrub};
 use serde_json::json;
 
 use super::{
-    Format, StationArgs, restored,
+    ClientArgs, Format, restored,
     terminal::{busy, warn},
 };
 use crate::{
@@ -41,35 +42,42 @@ const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
 pub struct Backup {
-    /// The folder to make. It will hold shore's keys
+    /// The folder to make. It will hold shore's keys, unless it is fetched with --shore
     folder: PathBuf,
     #[command(flatten)]
-    pub(super) station: StationArgs,
+    pub(super) station: ClientArgs,
 }
 
 impl Backup {
     pub fn run(self, format: Format) -> Result<()> {
-        let config = self.station.config_as_written()?;
-        identity::read_keys::<role::Rollout>(&config.identity)
-            .context("only shore is backed up; name its config with --config")?;
         let draft = DraftFolder::new(&self.folder)?;
-        let remembered = data::read_second(&config.second, PATIENCE).unwrap_or_else(|error| {
-            warn(format_args!(
-                "Warning: the backup lacks whatever only {} holds: {error:#}.",
-                config.second.display()
-            ));
-            Remembered::default()
-        });
-        busy("Copying", || copy_station(&self.station.config, &config.identity, &config.data, draft.path()))?;
-        let data = busy("Verifying", || verify(draft.path(), remembered)).context(
-            "no backup was made; a running shore repairs its models, and `driftnet doctor` checks its keys",
-        )?;
-        busy("Listing", || sums::write(draft.path()))?;
+        let text = if self.station.is_remote() {
+            remote::fetch(&self.station.client()?, draft.path())?;
+            "Backed up shore, without its keys.".into()
+        } else {
+            let (summary, warning) = make(&self.station.local.config_as_written()?, draft.path())?;
+            warning.into_iter().for_each(warn);
+            busy("Listing", || sums::write(draft.path()))?;
+            format!("Backed up {summary}. It holds the rollout key, so guard it as you do shore.")
+        };
         draft.finish()?;
-        let text =
-            format!("Backed up {}. It holds the rollout key, so guard it as you do shore.", summary(&data));
         format.tell(json!({ "backup": self.folder.to_string_lossy() }), text)
     }
+}
+
+/// Copies shore into an empty folder, and verifies the copy. Returns a summary of it, and any warning.
+fn make(config: &Config, folder: &Path) -> Result<(String, Option<String>)> {
+    identity::read_keys::<role::Rollout>(&config.identity)
+        .context("only shore is backed up; name its config with --config")?;
+    let remembered = data::read_second(&config.second, PATIENCE);
+    let warning = remembered.as_ref().err().map(|error| {
+        format!("Warning: the backup lacks whatever only {} holds: {error:#}.", config.second.display())
+    });
+    busy("Copying", || copy_station(&config.file, &config.identity, &config.data, folder))?;
+    let data = busy("Verifying", || verify(folder, remembered.unwrap_or_default())).context(
+        "no backup was made; a running shore repairs its models, and `driftnet doctor` checks its keys",
+    )?;
+    Ok((summary(&data), warning))
 }
 
 #[derive(Args)]
@@ -86,6 +94,12 @@ impl Restore {
         let [file, identity, data] =
             [config::FILE_NAME, config::IDENTITY, config::DATA].map(|name| self.backup.join(name));
         Config::load(&file).context("name a folder that `driftnet backup` made")?;
+        ensure!(
+            identity.exists(),
+            "nothing was restored, because {} is missing; a backup that was taken with --shore has no keys, so copy shore's \
+             identity folder there",
+            identity.display()
+        );
         let draft = DraftFolder::beside(&self.out, config::SECOND)?;
         let second = self.out.join(config::SECOND);
         let remembered = data::read_second(&second, PATIENCE)

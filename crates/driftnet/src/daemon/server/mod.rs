@@ -4,12 +4,11 @@
 //! hangs, or have given up on it, a rollback is read at once.
 
 mod downloads;
+mod uploads;
 
 use std::{
-    collections::BTreeSet,
-    io::{self, Write},
+    io,
     os::unix::net::{UnixListener, UnixStream},
-    path::Path,
     sync::{
         Arc, Mutex,
         mpsc::{self, Receiver, RecvTimeoutError},
@@ -20,7 +19,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftnet_node::BundlePart;
-use driftnet_release::{Release, ReleaseId, TrackName, Version};
+use driftnet_release::{TrackName, Version};
 use driftnet_shore::{Caller, Order, Refusal};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
@@ -29,8 +28,8 @@ use super::{
     lease,
 };
 use crate::{
-    BundleReader,
     api::Access,
+    commands::backup,
     config::Config,
     control::{self, About, Reply, Request, Unanswered, wire},
     file_list,
@@ -53,10 +52,6 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(1);
 const NOTED_WITHIN: Duration = Duration::from_secs(8);
 
 const UNNOTED: &str = "the second place does not count until the data folder has noted that it is in use";
-const NOT_AMENDING: &str =
-    "the bundle changes the fleet's keys, boats, tracks or labels; hand it in with `driftnet import`";
-const PARTLY_DONE: &str =
-    "the records at the start of the file have taken effect, and the rest of it is refused; import it again";
 
 /// A request that the protocol loop can believe.
 pub enum VerifiedRequest {
@@ -182,8 +177,9 @@ impl Server {
             Request::Outline => ask(VerifiedRequest::Outline),
             Request::Order(order) => self.confirm(stream, ask(VerifiedRequest::Order(order, caller))?),
             Request::Submit | Request::Amend => self.confirm(stream, self.submit(stream, &call)?),
-            Request::Delta(release) => self.download(stream, release, downloads::delta),
-            Request::Model(release) => self.download(stream, release, downloads::model),
+            Request::Delta(id) => self.download(stream, &call, |out| self.write_delta(stream, id, out)),
+            Request::Model(id) => self.download(stream, &call, |out| self.write_model(stream, id, out)),
+            Request::Backup => self.download(stream, &call, |out| backup::remote::send(&self.config, out)),
             Request::Tokens => self.access.tokens().map(Reply::Tokens).context(Refusal::NotShore),
             Request::Hold(length) => self.hold(stream, track, length),
             Request::Doubt(version) => ask(VerifiedRequest::Doubt(version)),
@@ -214,70 +210,6 @@ impl Server {
             thread::sleep(LOOK_EVERY);
         }
         Ok(reply)
-    }
-
-    fn download(
-        &self,
-        mut stream: &UnixStream,
-        id: ReleaseId,
-        write: fn(&Path, &Release, &mut dyn Write) -> Result<()>,
-    ) -> Result<Reply> {
-        let ledgers = control::ledgers_from(self.ask(stream, VerifiedRequest::Outline)?)?;
-        let release =
-            ledgers.releases().find(|it| it.id() == id).context("this station knows no such release")?;
-        wire::in_pieces(&mut stream, |out| write(&self.config.data, release, out)).map(|()| Reply::Done)
-    }
-
-    fn submit(&self, stream: &UnixStream, call: &control::Call) -> Result<Reply> {
-        stream.set_read_timeout(Some(PATIENCE_IN_TRANSFER))?;
-        let mut has_begun = false;
-        match self.submit_parts(stream, call, &mut has_begun) {
-            Err(error) if has_begun && !error.is::<Unanswered>() => {
-                Ok(Reply::Unfinished(format!("{PARTLY_DONE}: {error:#}")))
-            }
-            reply => reply,
-        }
-    }
-
-    /// Each part of the bundle has taken effect before the next is read.
-    fn submit_parts(&self, stream: &UnixStream, call: &control::Call, has_begun: &mut bool) -> Result<Reply> {
-        let known = control::ledgers_from(self.ask(stream, VerifiedRequest::RootsRecords)?)?;
-        let mut bundle = BundleReader::new(stream, Some(known.trust().clone()))?;
-        let (mut reply, mut releases) = (Reply::Done, BTreeSet::new());
-        while let Some(part) = bundle.next_part()? {
-            let is_records = part.chunks.is_empty();
-            // Every bundle begins with the amendments, which are seldom news.
-            let mut news = part.records.iter().filter(|it| known.record(it.id.into()).is_none()).peekable();
-            let is_news = is_records && news.peek().is_some();
-            ensure!(
-                matches!(call.request, Request::Amend) || !news.any(|it| it.content.is_roots()),
-                NOT_AMENDING
-            );
-            // The token may be revoked during a long upload.
-            let caller = self.access.permit(&call.who, call.request.role())?;
-            releases.extend(
-                part.records.first().filter(|_| !is_records).and_then(|it| Some(it.content.release()?.id())),
-            );
-            match self.ask(stream, VerifiedRequest::Submit(part, caller))? {
-                unsynced @ Reply::Unsynced(_) => reply = unsynced,
-                last @ (Reply::Unknown(_) | Reply::Unfinished(_)) => return Ok(last),
-                _ => {}
-            }
-            *has_begun |= is_news;
-        }
-        if !bundle.is_export() && !releases.is_empty() {
-            self.ensure_taken(stream, &releases)?;
-        }
-        Ok(reply)
-    }
-
-    /// A part that leaves its delta unfinished is confirmed too. So is the last, if another command's failure has had the
-    /// first ones cleared away.
-    fn ensure_taken(&self, stream: &UnixStream, releases: &BTreeSet<ReleaseId>) -> Result<()> {
-        let ledgers = control::ledgers_from(self.ask(stream, VerifiedRequest::Outline)?)?;
-        let known = ledgers.releases().map(|release| release.id()).collect();
-        ensure!(releases.is_subset(&known), "some of its delta has been cleared away meanwhile; try again");
-        Ok(())
     }
 
     fn hold(&self, stream: &UnixStream, track: TrackName, length: Duration) -> Result<Reply> {

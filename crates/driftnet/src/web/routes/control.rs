@@ -30,7 +30,9 @@ fn lane(request: &Request) -> Lane {
         // Every call begins with this one, a rollback too.
         Request::About => Lane::Urgent,
         Request::Order(order) => super::orders::lane(order),
-        Request::Submit | Request::Delta(_) | Request::Model(_) => Lane::Transfer,
+        Request::Submit | Request::Amend | Request::Delta(_) | Request::Model(_) | Request::Backup => {
+            Lane::Transfer
+        }
         _ => Lane::Question,
     }
 }

@@ -72,6 +72,7 @@ pub fn all() -> Router<Site> {
         .routes(routes!(transfers::export))
         .routes(routes!(transfers::records))
         .routes(routes!(transfers::model))
+        .routes(routes!(transfers::backup))
         .routes(routes!(tokens::list_tokens, tokens::create_token))
         .routes(routes!(tokens::revoke_token))
         .routes(routes!(dashboard::fleet))

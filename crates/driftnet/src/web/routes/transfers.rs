@@ -43,6 +43,13 @@ pub async fn model(holder: Holder, Path(of): Path<OfVersion>) -> impl IntoRespon
     archive.await.map(|body| ([(CONTENT_TYPE, "application/x-tar")], body))
 }
 
+/// A backup of shore, without its keys. Role: admin.
+#[utoipa::path(get, path = "/v1/backup", tag = "shore", responses((status = 200, description = "The backup's files.", content_type = "application/x-tar")))]
+pub async fn backup(holder: Holder) -> impl IntoResponse {
+    let archive = holder.stream(Lane::Transfer, |shore, out| shore.download(Request::Backup, out));
+    archive.await.map(|body| ([(CONTENT_TYPE, "application/x-tar")], body))
+}
+
 /// Every record and the recent deltas, as `driftnet export` writes them. Role: release.
 #[utoipa::path(get, path = "/v1/export", tag = "releases", params(OnTrack), responses((status = 200, description = "The bundle.", content_type = "application/octet-stream")))]
 pub async fn export(holder: Holder) -> impl IntoResponse {

@@ -1,0 +1,71 @@
+//! A bundle on its way into the station, a part at a time.
+
+use std::{collections::BTreeSet, os::unix::net::UnixStream};
+
+use anyhow::{Result, ensure};
+use driftnet_release::ReleaseId;
+
+use super::{PATIENCE_IN_TRANSFER, Server, VerifiedRequest};
+use crate::{
+    BundleReader,
+    control::{self, Reply, Request, Unanswered},
+};
+
+const NOT_AMENDING: &str =
+    "the bundle changes the fleet's keys, boats, tracks or labels; hand it in with `driftnet import`";
+const PARTLY_DONE: &str =
+    "the records at the start of the file have taken effect, and the rest of it is refused; import it again";
+
+impl Server {
+    pub(super) fn submit(&self, stream: &UnixStream, call: &control::Call) -> Result<Reply> {
+        stream.set_read_timeout(Some(PATIENCE_IN_TRANSFER))?;
+        let mut has_begun = false;
+        match self.submit_parts(stream, call, &mut has_begun) {
+            Err(error) if has_begun && !error.is::<Unanswered>() => {
+                Ok(Reply::Unfinished(format!("{PARTLY_DONE}: {error:#}")))
+            }
+            reply => reply,
+        }
+    }
+
+    /// Each part of the bundle has taken effect before the next is read.
+    fn submit_parts(&self, stream: &UnixStream, call: &control::Call, has_begun: &mut bool) -> Result<Reply> {
+        let known = control::ledgers_from(self.ask(stream, VerifiedRequest::RootsRecords)?)?;
+        let mut bundle = BundleReader::new(stream, Some(known.trust().clone()))?;
+        let (mut reply, mut releases) = (Reply::Done, BTreeSet::new());
+        while let Some(part) = bundle.next_part()? {
+            let is_records = part.chunks.is_empty();
+            // Every bundle begins with the amendments, which are seldom news.
+            let mut news = part.records.iter().filter(|it| known.record(it.id.into()).is_none()).peekable();
+            let is_news = is_records && news.peek().is_some();
+            ensure!(
+                matches!(call.request, Request::Amend) || !news.any(|it| it.content.is_roots()),
+                NOT_AMENDING
+            );
+            // The token may be revoked during a long upload.
+            let caller = self.access.permit(&call.who, call.request.role())?;
+            releases.extend(
+                part.records.first().filter(|_| !is_records).and_then(|it| Some(it.content.release()?.id())),
+            );
+            match self.ask(stream, VerifiedRequest::Submit(part, caller))? {
+                unsynced @ Reply::Unsynced(_) => reply = unsynced,
+                last @ (Reply::Unknown(_) | Reply::Unfinished(_)) => return Ok(last),
+                _ => {}
+            }
+            *has_begun |= is_news;
+        }
+        if !bundle.is_export() && !releases.is_empty() {
+            self.ensure_taken(stream, &releases)?;
+        }
+        Ok(reply)
+    }
+
+    /// A part that leaves its delta unfinished is confirmed too. So is the last, if another command's failure has had the
+    /// first ones cleared away.
+    fn ensure_taken(&self, stream: &UnixStream, releases: &BTreeSet<ReleaseId>) -> Result<()> {
+        let ledgers = control::ledgers_from(self.ask(stream, VerifiedRequest::Outline)?)?;
+        let known = ledgers.releases().map(|release| release.id()).collect();
+        ensure!(releases.is_subset(&known), "some of its delta has been cleared away meanwhile; try again");
+        Ok(())
+    }
+}
