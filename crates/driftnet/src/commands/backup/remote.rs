@@ -33,8 +33,8 @@ pub fn send(config: &Config, out: &mut dyn Write) -> Result<()> {
         "This backup of {summary}, has no keys. Before you restore it, copy shore's identity folder into it.\n{}",
         warning.unwrap_or_default()
     );
-    fs::write(copy.path().join(NOTE), note)?;
     sums::write(copy.path())?;
+    fs::write(copy.path().join(NOTE), note)?;
     Ok(archive::pack(copy.path(), out)?)
 }
 
