@@ -6,12 +6,12 @@ use std::{
 };
 
 use driftnet_node::{BundlePart, Node, Output, Settings, Ticket, Time};
-use driftnet_release::TrackName;
+use driftnet_release::{Signature, TrackName};
 use driftnet_store::Contents;
 
 use crate::{
-    Caller, Credentials, Event, FleetView, Order, Refusal, Shore, Token, TokenHash, backhaul, boat::Boat,
-    shore::WallClock,
+    Caller, Credentials, Event, FleetView, Order, Refusal, Shore, SigningRequest, Token, TokenHash, backhaul,
+    boat::Boat, shore::WallClock,
 };
 
 /// Drive it as [`Node`] describes. Calls go straight to the node, through `Deref`. Shore acts on what came of one
@@ -96,6 +96,23 @@ impl Station {
     /// False on a boat, and at one of several shores that lacks a majority, its key or its disk.
     pub fn is_fit_for_orders(&self, now: Time) -> bool {
         matches!(self, Self::Shore(shore) if shore.is_fit_for_orders(now))
+    }
+
+    /// The driver of a shore with an outside key empties this whenever [`poll_output`](Self::poll_output) is empty, and
+    /// answers each request once.
+    pub fn poll_signing_request(&mut self) -> Option<SigningRequest> {
+        if let Self::Shore(shore) = self { shore.poll_signing_request() } else { None }
+    }
+
+    pub fn handle_signature(
+        &mut self,
+        now: Time,
+        request: SigningRequest,
+        answer: Result<Signature, String>,
+    ) {
+        if let Self::Shore(shore) = self {
+            shore.handle_signature(now, request, answer);
+        }
     }
 
     /// All that shore knows of the default track. A boat has no such view.

@@ -26,7 +26,7 @@ use super::{
     review::{self, Listing},
     terminal::busy,
 };
-use crate::{BundleWriter, control::Client, forecast::Forecast, identity, warn};
+use crate::{BundleWriter, control::Client, forecast::Forecast, identity, keys::Signer, warn};
 
 #[derive(Args)]
 #[command(group = ArgGroup::new("unsent").args(["out", "dry_run"]))]
@@ -48,8 +48,8 @@ pub struct Publish {
     /// The version to send the differences from [default: the newest that is not rolled back]
     #[arg(long, value_name = "VERSION")]
     base: Option<u32>,
-    /// The fleet's release.key
-    #[arg(long, value_name = "FILE", required_unless_present = "dry_run")]
+    /// The fleet's release.key, or a signer: a pkcs11: URI, or command: and a line for the shell
+    #[arg(long, value_name = "KEY", required_unless_present = "dry_run")]
     key: Option<PathBuf>,
     /// Show the files, the delta's size and how long it would take to deliver, and sign nothing
     #[arg(long)]
@@ -133,8 +133,9 @@ impl Publish {
         let key = self.key.as_ref().filter(|_| !self.dry_run);
         let public = ledger.trust().release_key(ledger.track());
         let public = public.context("the track's release key is retired; import the fleet's amendments")?;
-        let last = key.map(|path| LastPublished::beside(path, &public, ledger));
-        let published = PublishedFiles::open(self.key.as_deref(), self.records.is_none().then_some(station))?;
+        let key_file = self.key.as_deref().filter(|key| !Signer::is_named_by(key));
+        let last = key.and(key_file).map(|path| LastPublished::beside(path, &public, ledger));
+        let published = PublishedFiles::open(key_file, self.records.is_none().then_some(station))?;
         let key = key.map(|path| identity::read_key(path, &public)).transpose()?;
         let version = Version(self.version.unwrap_or(ledger.releases()[0].version.0.saturating_add(1)));
         let base = self.base.map(Version).or_else(|| instead_of_a_lost_one(ledger, past.fleet.as_ref()?));
@@ -159,9 +160,8 @@ impl Publish {
         review::raise(concerns, must_ask)?;
         let Some(key) = key else { return Ok(preview) };
 
-        let record = manifest
-            .sign_for(ledger.track(), &key, ledger.trust())
-            .context("boats would refuse this release")?;
+        let record =
+            manifest.sign_for(ledger.track(), &key, ledger.trust()).context("nothing was published")?;
         let delivered = self.deliver(&record, &packed, past);
         // One that is synced nowhere is at sea too, and is just what a restart makes shore forget.
         let is_out = delivered

@@ -2,10 +2,10 @@
 
 use std::{fmt, path::PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
 use driftnet_node::Ledger;
-use driftnet_release::Version;
+use driftnet_release::{Version, role};
 use driftnet_shore::{self as shore, Order, Staging};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -23,6 +23,7 @@ use crate::{
     BundleWriter,
     control::{Client, NOT_SHARED, Unanswered},
     identity,
+    keys::Key,
     status::words,
 };
 
@@ -106,8 +107,8 @@ impl fmt::Display for Staged {
 #[derive(Args)]
 pub struct Rollback {
     version: u32,
-    /// The fleet's rollout.key, to roll back from a boat [default: the shore station's own]
-    #[arg(long, value_name = "FILE")]
+    /// The fleet's rollout.key, or a signer, to roll back from a boat [default: the shore station's own]
+    #[arg(long, value_name = "KEY")]
     key: Option<PathBuf>,
     #[command(flatten)]
     station: ClientArgs,
@@ -119,11 +120,19 @@ impl Rollback {
     pub fn run(self, format: Format) -> Result<()> {
         let (station, version) = (self.station.client()?, Version(self.version));
         let ledger = station.outline()?;
+        let (key, rollback) = (self.key_here(&ledger)?, shore::rollback(&ledger, version)?);
         let reverts = Reverts::foresee(version, &ledger, &station);
-        if self.station.is_remote() && self.key.is_none() && self.destination.is_station() {
-            station.order(Order::Abort(version))?;
+        if let Some(key) = key {
+            let mut bundle = BundleWriter::new(Vec::new(), &ledger)?;
+            bundle.record(&rollback.sign(&key, ledger.trust())?)?;
+            let bundle = bundle.finish()?;
+            self.destination.deliver(bundle.len() as u64, &station, |out| Ok(out.write_all(&bundle)?))?;
         } else {
-            self.sign_here(version, &ledger, &station)?;
+            ensure!(
+                self.destination.is_station(),
+                "only shore can use its rollout key, so --out needs --key"
+            );
+            station.order(Order::Abort(version))?;
         }
         if self.destination.is_station() {
             warn_unless_shared(&station);
@@ -132,19 +141,17 @@ impl Rollback {
         format.tell(&reverts, format_args!("Signed the rollback of version {version}{track}. {reverts}"))
     }
 
-    /// Signing in the command works the same at shore and on an island.
-    fn sign_here(&self, version: Version, ledger: &Ledger, station: &Client) -> Result<()> {
-        const NO_KEY: &str = "a rollback needs the rollout key; name it with --key";
+    /// The key to sign with in this command, which works the same at shore and on an island. With `None`, shore must sign.
+    fn key_here(&self, ledger: &Ledger) -> Result<Option<Key<role::Rollout>>> {
         let wanted = ledger.trust().keys().rollout;
         let key = match &self.key {
-            Some(path) => identity::read_key(path, &wanted),
-            None if self.station.is_remote() => bail!(NO_KEY),
-            None => identity::find_key(&self.station.config()?.identity, &wanted),
+            Some(path) => identity::read_key(path, &wanted).map(Some),
+            None if self.station.is_remote() => Ok(None),
+            // Only the daemon may have a signer's credentials, and root must not run a command that shore's user can edit.
+            None => identity::find_key(&self.station.config()?.identity, &wanted)
+                .map(|key| Some(key).filter(|key| !key.is_outside())),
         };
-        let mut bundle = BundleWriter::new(Vec::new(), ledger)?;
-        bundle.record(&shore::rollback(&key.context(NO_KEY)?, ledger, version)?)?;
-        let bundle = bundle.finish()?;
-        self.destination.deliver(bundle.len() as u64, station, |out| Ok(out.write_all(&bundle)?))
+        key.context("a rollback needs the rollout key; name it with --key")
     }
 }
 

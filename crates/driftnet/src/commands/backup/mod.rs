@@ -55,18 +55,28 @@ impl Backup {
             remote::fetch(&self.station.client()?, draft.path())?;
             "Backed up shore, without its keys.".into()
         } else {
-            let (summary, warning) = make(&self.station.local.config_as_written()?, draft.path())?;
+            let (data, warning) = make(&self.station.local.config_as_written()?, draft.path())?;
             warning.into_iter().for_each(warn);
             busy("Listing", || sums::write(draft.path()))?;
-            format!("Backed up {summary}. It holds the rollout key, so guard it as you do shore.")
+            let key = identity::find_key(
+                &draft.path().join(config::IDENTITY),
+                &data.contents.trust.keys().rollout,
+            )?;
+            let held = match key.is_outside() {
+                true => {
+                    "It holds shore's own keys, so guard it. It has the name of the signer, and not the rollout key."
+                }
+                false => "It holds the rollout key, so guard it as you do shore.",
+            };
+            format!("Backed up {}. {held}", summary(&data))
         };
         draft.finish()?;
         format.tell(json!({ "backup": self.folder.to_string_lossy() }), text)
     }
 }
 
-/// Copies shore into an empty folder, and verifies the copy. Returns a summary of it, and any warning.
-fn make(config: &Config, folder: &Path) -> Result<(String, Option<String>)> {
+/// Copies shore into an empty folder, and verifies the copy. Returns it opened, and any warning.
+fn make(config: &Config, folder: &Path) -> Result<(Data, Option<String>)> {
     identity::read_keys::<role::Rollout>(&config.identity)
         .context("only shore is backed up; name its config with --config")?;
     let remembered = data::read_second(&config.second, PATIENCE);
@@ -77,7 +87,7 @@ fn make(config: &Config, folder: &Path) -> Result<(String, Option<String>)> {
     let data = busy("Verifying", || verify(folder, remembered.unwrap_or_default())).context(
         "no backup was made; a running shore repairs its models, and `driftnet doctor` checks its keys",
     )?;
-    Ok((summary(&data), warning))
+    Ok((data, warning))
 }
 
 #[derive(Args)]

@@ -27,7 +27,8 @@ const NOTE: &str = "README";
 /// Shore's end.
 pub fn send(config: &Config, out: &mut dyn Write) -> Result<()> {
     let copy = tempfile::tempdir().context("shore cannot make a temporary folder")?;
-    let (summary, warning) = make(config, copy.path())?;
+    let (data, warning) = make(config, copy.path())?;
+    let summary = super::summary(&data);
     fs::remove_dir_all(copy.path().join(config::IDENTITY))?;
     let note = format!(
         "This backup of {summary}, has no keys. Before you restore it, copy shore's identity folder into it.\n{}",
