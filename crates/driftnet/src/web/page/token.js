@@ -26,6 +26,7 @@ export function noteRefusal({ Authorization }) {
 /** Shows the form for a token in place of the fleet, or the other way round. */
 export function askForToken(isNeeded) {
   document.body.classList.toggle("locked", isNeeded);
+  $("#sign-in").hidden = !isNeeded;
   fill($("#sign-in .trouble"), wasRefused() && "That token is wrong, or has been revoked.");
 }
 
