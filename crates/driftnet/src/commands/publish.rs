@@ -142,7 +142,7 @@ impl Publish {
         let base = ledger.base_for(version, base)?;
         last.iter().try_for_each(|last| last.ensure_below(version))?;
         let must_ask = key.is_some() && !self.yes;
-        model.inspect(must_ask)?;
+        model.inspect_for(ledger.track(), must_ask)?;
 
         let hops = past.fleet.as_ref().map_or(USUAL_HOPS, FleetView::depth);
         let packed = self.pack(&model, base, station, |len| driftnet_node::cut(&past.radio, hops, len))?;

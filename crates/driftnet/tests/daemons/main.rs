@@ -65,4 +65,5 @@ mod the_dashboard_works_over_https;
 mod the_fleets_folder_loses_nothing;
 mod tokens_open_the_api;
 mod tracks_go_their_own_ways;
+mod upgrades;
 mod what_is_shipped_is_safe;
