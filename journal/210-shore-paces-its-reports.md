@@ -33,9 +33,11 @@ Both runs are on the seed that we studied. The three changes were not timed apar
 | Before | 7.5, 4.8, 4.2, 3.5 | 2,462 | 1,357 s |
 | After | 3.9, 3.8, 3.8, 3.7 | 2,331 | 1,351 s |
 
+A sick release on the archipelago of 1,000 boats was recalled after 64 s on each of four fresh seeds before, and after 64 to 65 s with the changes.
+
 **The cost** is that status is later. The backlog drains in four minutes in place of two. Among 900 boats, news leaves within 50 s in place of 20 s. Fleets of up to 300 keep their 20 s.
 
-**What failed.** At first a report that could not leave waited for the boat's next whole turn. A lone boat's first report could then be 15 s late. The retry now waits only as long as the fleet or the crowd requires.
+**What failed.** At first a report that could not leave waited for the boat's next whole turn. A lone boat's first report could then be 15 s late, and a story of four silent boats among seven missed its recall on 13 of 16 seeds. The retry now waits only as long as the fleet or the crowd requires, and that story passes on all 16.
 
 ## Two tests that passed by luck
 
