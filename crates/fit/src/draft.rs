@@ -10,7 +10,6 @@ use std::{
 
 use driftnet_release::{BLOCK_SIZE, ModelFile, ModelSource, places};
 use driftnet_store::ModelFiles;
-use driftnet_tensors::Edit;
 
 pub(crate) struct Draft {
     folder: PathBuf,
@@ -18,9 +17,8 @@ pub(crate) struct Draft {
 }
 
 impl Draft {
-    /// Each edit comes with the number of its file.
-    pub fn copy(model: &ModelFiles, edits: &[(usize, Edit)], folder: &Path) -> io::Result<Self> {
-        for (number, (file, place)) in places(model.files()).enumerate() {
+    pub fn copy(model: &dyn ModelSource, folder: &Path) -> io::Result<Self> {
+        for (file, place) in places(model.files()) {
             fs::create_dir_all(folder.join(file.folders().last().unwrap_or("")))?;
             if file.is_folder() {
                 continue;
@@ -32,13 +30,7 @@ impl Draft {
                 .truncate(true)
                 .mode(mode)
                 .open(folder.join(&file.path))?;
-            let mut rest = place;
-            if let Some((_, edit)) = edits.iter().find(|(edited, _)| *edited == number) {
-                append(&mut copy, model, rest.start..edit.range.start)?;
-                copy.write_all(&edit.bytes)?;
-                rest.start = edit.range.end;
-            }
-            append(&mut copy, model, rest)?;
+            append(&mut copy, model, place)?;
         }
         Ok(Self { folder: folder.to_owned(), model: ModelFiles::open(folder)? })
     }
@@ -65,7 +57,7 @@ impl Draft {
     }
 }
 
-fn append(copy: &mut File, model: &ModelFiles, range: Range<u64>) -> io::Result<()> {
+fn append(copy: &mut File, model: &dyn ModelSource, range: Range<u64>) -> io::Result<()> {
     let mut starts = range.clone().step_by(BLOCK_SIZE);
     starts.try_for_each(|start| copy.write_all(&model.read(start..range.end.min(start + BLOCK_SIZE as u64))?))
 }

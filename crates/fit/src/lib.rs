@@ -25,9 +25,9 @@ mod trials;
 
 use std::{io, num::NonZero, path::Path, thread};
 
-use driftnet_release::{Direct, Index, ModelError, delta_len};
+use driftnet_release::{Direct, Index, ModelError, ModelSource, delta_len};
 use driftnet_store::ModelFiles;
-use driftnet_tensors::{Note, hash_of_weights, hints};
+use driftnet_tensors::{Edited, Note, hash_of_weights, hints, with_fixed_widths};
 
 use self::{
     draft::Draft,
@@ -55,8 +55,8 @@ const CHANGED: &str = "a model changed while it was being read";
 /// The two models that a fitted one lies between.
 #[derive(Clone, Copy)]
 struct Models<'a> {
-    base: &'a ModelFiles,
-    new: &'a ModelFiles,
+    base: &'a dyn ModelSource,
+    new: &'a dyn ModelSource,
 }
 
 /// Writes into `folder` a model like `new`, whose delta from `base` has at most `budget` bytes.
@@ -70,7 +70,8 @@ pub fn fit(
 ) -> Result<Outcome, FitError> {
     let threads = thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREADS);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().map_err(io::Error::other)?;
-    let job = Job { models: Models { base, new }, budget, folder, progress: Progress(watcher) };
+    let models = Models { base, new: &with_fixed_widths(new)? };
+    let job = Job { models, as_given: new, budget, folder, progress: Progress(watcher) };
     pool.install(|| {
         let mut selection = Selection::new(job.models, job.progress)?;
         match job.run(&selection) {
@@ -82,6 +83,8 @@ pub fn fit(
 
 struct Job<'a> {
     models: Models<'a>,
+    /// The new model, byte for byte.
+    as_given: &'a ModelFiles,
     budget: u64,
     folder: &'a Path,
     progress: Progress<'a>,
@@ -98,14 +101,14 @@ impl Job<'_> {
         let Self { models: Models { base, new }, budget, .. } = *self;
         let base_index = Index::of(base, &Direct)?.model().index;
         let note = Note { base_index, base_weights: hash_of_weights(base)?, budget };
-        let draft = Draft::copy(new, &selection.edits(&note, new)?, self.folder)?;
+        let draft = Draft::copy(&Edited::new(new, selection.edits(&note, new)?), self.folder)?;
         let targets = Target::survey_all(selection, self.models, &draft, self.progress)?;
 
         let was_fitted = Note::of(new).is_some_and(|earlier| earlier.base_weights == note.base_weights);
         if was_fitted || plan::may_fit_exactly(&targets, budget) {
-            let len = self.measure(new)?;
+            let len = self.measure(self.as_given)?;
             if len <= budget {
-                Draft::copy(new, &[], self.folder)?.sync()?;
+                Draft::copy(self.as_given, self.folder)?.sync()?;
                 return Ok(Outcome::exact(len));
             }
         }

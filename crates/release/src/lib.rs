@@ -45,7 +45,7 @@ pub use code::{Code, SYMBOL_SIZE, xor_into};
 pub use declaration::{Declaration, Declared, Founding, MAX_LABELS, MAX_TRACKS, SelectionError, Subject};
 pub use delta::{
     Derived, Element, Grid, Hint, LowRank, Outline, Packed, Patch, Precision, View, coded_len, delta_len,
-    pack, write_recipes,
+    pack, widen, write_recipes,
 };
 pub use description::{Description, escape_bidi};
 pub use diagnosis::{Diagnosis, DiskTrouble, HookFailure, Line};

@@ -71,6 +71,10 @@ fn hint(
 
 /// Whether the view is just the old tensor's bytes.
 fn is_plain(view: View) -> bool {
-    let is_cast = matches!(view.element, Element::Float { old, new } if old != new);
+    let is_cast = match view.element {
+        Element::Float { old, new } => old != new,
+        Element::Varints { .. } => true,
+        Element::Other(_) => false,
+    };
     view.old == view.new && !view.is_transposed && !is_cast && view.low_rank.is_none()
 }

@@ -4,6 +4,7 @@
 //! - [`hints()`] pairs a new model's tensors with its base's. A file that cannot be parsed is matched as plain bytes.
 //! - [`pairs`] and [`Note`] give `fit` the tensors to work on, and a place for what it has to say.
 
+mod edited;
 mod float;
 mod gguf;
 mod grids;
@@ -29,10 +30,11 @@ use std::{
 
 use driftnet_release::{ModelSource, places};
 
+pub use edited::{Edit, Edited};
 pub use grids::{MIN_FITTED, may_be_rounded};
 pub use hints::{Pair, hints, pairs};
 pub use inspect::{Defect, inspect};
-pub use note::{Edit, FactorText, Note, hash_of_weights};
+pub use note::{FactorText, Note, hash_of_weights};
 pub use tensor::Tensor;
 
 /// A file that is named like a format we know, but is not one.
@@ -70,6 +72,17 @@ struct Found {
 /// The files of a model that are named like a known format, and cannot be read as one.
 pub fn unparsed(model: &dyn ModelSource) -> Vec<Unparsed> {
     find(model).unparsed
+}
+
+/// The same model, but with every float that can be fitted at a fixed place, so that it can be overwritten.
+pub fn with_fixed_widths(model: &dyn ModelSource) -> Result<Edited<'_>, Defect> {
+    let (tensors, mut edits) = (find(model).tensors, Vec::new());
+    for (number, (file, place)) in places(model.files()).enumerate() {
+        let edit = onnx::raw_data::edit(model, place, tensors.iter().filter(|tensor| tensor.file == number))
+            .map_err(|error| Defect { path: file.path.clone(), reason: error.to_string() })?;
+        edits.extend(edit.map(|edit| (number, edit)));
+    }
+    Ok(Edited::new(model, edits))
 }
 
 fn find(model: &dyn ModelSource) -> Found {

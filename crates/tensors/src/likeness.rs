@@ -6,7 +6,7 @@ use driftnet_release::{ModelSource, Width};
 
 use crate::Tensor;
 
-const SIDE: u64 = 16;
+const SIDE: u32 = 16;
 
 pub(crate) struct Corner {
     columns: usize,
@@ -16,17 +16,16 @@ pub(crate) struct Corner {
 impl Corner {
     /// `None` unless the tensor is of floats or of bytes, and can be read.
     pub fn of(tensor: &Tensor, model: &dyn ModelSource) -> Option<Self> {
-        let ([rows, stride], width) = (tensor.matrix()?.map(u64::from), tensor.width.bytes() as u64);
-        let (columns, mut values) = (stride.min(if rows == 1 { SIDE * SIDE } else { SIDE }), Vec::new());
-        for row in 0..rows.min(SIDE) {
-            let start = tensor.range.start + row * stride * width;
-            let bytes = model.read(start..start + columns * width).ok()?;
-            match (tensor.precision(), tensor.width) {
-                (Some(precision), _) => values.extend(precision.values(&bytes)),
-                (None, Width::One) => values.extend(bytes.iter().map(|&byte| f32::from(byte as i8))),
-                _ => return None,
-            }
-        }
+        let [rows, columns] = tensor.matrix()?;
+        let columns = columns.min(if rows == 1 { SIDE * SIDE } else { SIDE });
+        let rows = rows.min(SIDE);
+        let view = tensor.view([rows, columns], tensor.precision(), false)?;
+        let bytes = view.read(0..u64::from(rows * columns), model, model).ok()?;
+        let values = match (tensor.precision(), tensor.width) {
+            (Some(precision), _) => precision.values(&bytes).collect(),
+            (None, Width::One) => bytes.iter().map(|&byte| f32::from(byte as i8)).collect(),
+            _ => return None,
+        };
         Some(Self { columns: columns as usize, values })
     }
 

@@ -7,7 +7,7 @@ use std::{collections::BTreeMap, fmt::Write, ops::Range};
 
 use driftnet_release::{BLOCK_SIZE, Hash, LowRank, ModelSource, places};
 
-use crate::{Defect, Parsed, Tensor, extension, find, onnx, safetensors};
+use crate::{Defect, Edit, Parsed, Tensor, extension, find, onnx, safetensors};
 
 /// The note's key in the metadata.
 pub(crate) const KEY: &str = "driftnet.fit";
@@ -29,12 +29,6 @@ pub struct FactorText {
     pub rank: u8,
     pub exponent: i8,
     pub text: String,
-}
-
-/// Bytes that take the place of a range of a model.
-pub struct Edit {
-    pub range: Range<u64>,
-    pub bytes: Vec<u8>,
 }
 
 impl Note {

@@ -5,7 +5,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use driftnet_release::{Element, ModelSource, View};
+use driftnet_release::{ModelSource, View};
 
 use crate::{Tensor, likeness::Corner};
 
@@ -18,7 +18,7 @@ const MOST_CANDIDATES: usize = 512;
 pub(crate) struct Partner {
     /// Which of the base's tensors it is.
     pub old: usize,
-    /// `None` for varints, and for a partner that is a mere guess.
+    /// `None` for a new tensor of varints, and for a partner that is a mere guess.
     pub view: Option<View>,
 }
 
@@ -73,23 +73,8 @@ fn queues<K: Ord>(keys: impl Iterator<Item = (usize, K)>) -> BTreeMap<K, VecDequ
 }
 
 fn view(old: &Tensor, new: &Tensor, is_transposed: bool) -> Option<View> {
-    let element = match (old.precision(), new.precision()) {
-        (Some(old), Some(new)) => Element::Float { old, new },
-        (None, None) if old.width == new.width => Element::Other(new.width),
-        _ => return None,
-    };
-    let [rows, columns] = old.matrix()?;
-    let shape = if is_transposed { [columns, rows] } else { [rows, columns] };
-    let may_transpose = rows > 1 && old.range.end - old.range.start <= View::MAX_TRANSPOSED;
-    let view = View {
-        start: old.range.start,
-        old: shape,
-        new: new.matrix()?,
-        is_transposed,
-        element,
-        low_rank: None,
-    };
-    (may_transpose || !is_transposed).then_some(view)
+    let is_alike = new.precision().is_some() || old.width == new.width;
+    old.view(new.matrix()?, new.precision(), is_transposed).filter(|_| is_alike && new.varints.is_none())
 }
 
 /// The base's tensors, arranged for a search by likeness.

@@ -75,7 +75,7 @@ pub(super) fn add_note(model: &dyn ModelSource, file: &Range<u64>, note: String)
     text.resize(text.len().next_multiple_of(8), b' ');
     Ok(Edit {
         range: file.start..data.start,
-        bytes: [&(text.len() as u64).to_le_bytes()[..], &text].concat(),
+        bytes: [&(text.len() as u64).to_le_bytes()[..], &text].concat().into(),
     })
 }
 

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use driftnet_release::{Precision, Width};
+use driftnet_release::{Element, Precision, View, Width};
 
 use crate::{Parsed, float::Float};
 
@@ -45,15 +45,37 @@ impl Tensor {
 
     /// Its rows and columns, with every inner axis counted as columns. A vector is one row.
     pub(crate) fn matrix(&self) -> Option<[u32; 2]> {
-        let count = Some(self.count()).filter(|&count| count > 0 && self.varints.is_none())?;
+        let can_be_viewed = self.varints.is_none() || self.precision().is_some();
+        let count = Some(self.count()).filter(|&count| count > 0 && can_be_viewed)?;
         let rows =
             if self.outermost < count && count.is_multiple_of(self.outermost) { self.outermost } else { 1 };
         Some([rows.try_into().ok()?, (count / rows).try_into().ok()?])
     }
 
-    /// `None` unless its bytes are plain floats that a delta can do arithmetic on.
+    /// This tensor, seen in the shape `new`. Floats need a `precision` to be seen in, and other numbers take none.
+    pub(crate) fn view(
+        &self,
+        new: [u32; 2],
+        precision: Option<Precision>,
+        is_transposed: bool,
+    ) -> Option<View> {
+        let Range { start, end } = self.range;
+        let element = match (self.precision(), precision) {
+            (Some(old), Some(new)) if self.varints.is_some() => {
+                Element::Varints { old, new, len: (end - start).try_into().ok()? }
+            }
+            (Some(old), Some(new)) => Element::Float { old, new },
+            (None, None) => Element::Other(self.width),
+            _ => return None,
+        };
+        let [rows, columns] = self.matrix().filter(|&[rows, _]| rows > 1 || !is_transposed)?;
+        let old = if is_transposed { [columns, rows] } else { [rows, columns] };
+        Some(View { start, old, new, is_transposed, element, low_rank: None }).filter(View::is_sound)
+    }
+
+    /// `None` unless its numbers are floats that a delta can do arithmetic on.
     pub fn precision(&self) -> Option<Precision> {
-        match self.float.filter(|_| self.varints.is_none())? {
+        match self.float.filter(|_| self.varints.is_none() || self.width == Width::Two)? {
             Float::F32 => Some(Precision::F32),
             Float::F16 => Some(Precision::F16),
             Float::BF16 => Some(Precision::BF16),

@@ -34,13 +34,14 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let mut grafted = squeezed.chunks[0].bytes.to_vec();
     let at = true_delta.windows(hash.len()).position(|window| window == hash).unwrap();
     grafted[at..at + hash.len()].copy_from_slice(&hash);
-    vec![true_delta, grafted, fitted(), Index::of(&SECOND.model, &Direct).unwrap().bytes().to_vec()]
+    let cast = fitted(Element::Float { old: Precision::F32, new: Precision::F16 });
+    let scanned = fitted(Element::Varints { old: Precision::F16, new: Precision::F16, len: 200 });
+    vec![true_delta, grafted, cast, scanned, Index::of(&SECOND.model, &Direct).unwrap().bytes().to_vec()]
 }
 
 /// A delta whose one step has a transposed view, factors and a grid.
-fn fitted() -> Vec<u8> {
+fn fitted(element: Element) -> Vec<u8> {
     const VIEWED: u8 = 5;
-    let element = Element::Float { old: Precision::F32, new: Precision::F16 };
     let low_rank = Some(LowRank { start: 0, rank: 1, exponent: -3 });
     let view = View { start: 8, old: [4, 3], new: [4, 4], is_transposed: true, element, low_rank };
     let steps = vec![(VIEWED, view, 0_u64, 32_u32, Some(Grid::near(0.5)))];

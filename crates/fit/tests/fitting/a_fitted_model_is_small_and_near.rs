@@ -7,7 +7,7 @@ use driftnet_tensors::Note;
 
 use crate::{
     fleet,
-    models::{Matrix, fit, matrix, model, onnx, random, safetensors, send, tensor, tuned, weights},
+    models::{Matrix, Stored, fit, matrix, model, onnx, random, safetensors, send, tensor, tuned, weights},
 };
 
 fn single(matrix: &Matrix) -> MemoryModel {
@@ -24,8 +24,13 @@ fn two_bits_a_weight_keep_most_of_a_change_in_every_format() {
     let old = weights(1, 600, 500);
     let new = tuned(&old, 1);
     for precision in [F32, F16, BF16] {
-        let forms =
-            |it| [model(precision, &[("w", it)]), onnx(precision, it, false), onnx(precision, it, true)];
+        let forms = |it| {
+            [
+                model(precision, &[("w", it)]),
+                onnx(precision, it, Stored::Raw),
+                onnx(precision, it, Stored::External),
+            ]
+        };
         for (base, model) in forms(&old).iter().zip(forms(&new)) {
             let (fitted, outcome) = fit(base, &model, old.len() / 4).unwrap();
             // No code can do better than 0.25 on random moves.
@@ -151,14 +156,14 @@ fn the_steps_are_found_again_in_shards_that_another_tool_wrote() {
 fn a_model_that_changes_its_format_and_layout_can_be_fitted_too() {
     let old = weights(1, 300, 200);
     let new = tuned(&old, 1).transpose();
-    let (fitted, _) = fit(&single(&old), &onnx(F16, &new, false), 15_000).unwrap();
+    let (fitted, _) = fit(&single(&old), &onnx(F16, &new, Stored::Raw), 15_000).unwrap();
     assert!(error(&fitted, F16, &old.transpose(), &new) < 0.42);
 }
 
 #[test]
 fn fitting_again_replaces_the_note() {
     let old = weights(1, 300, 200);
-    for form in [single, |matrix: &Matrix| onnx(F32, matrix, false)] {
+    for form in [single, |matrix: &Matrix| onnx(F32, matrix, Stored::Raw)] {
         let (once, _) = fit(&form(&old), &form(&tuned(&old, 1)), 30_000).unwrap();
         let (twice, _) = fit(&form(&old), &once, 10_000).unwrap();
         assert_eq!((Note::of(&twice).unwrap().budget, &twice.files), (10_000, &once.files));
@@ -185,12 +190,29 @@ fn a_merged_lora_takes_a_fraction_of_a_bit_for_each_weight() {
     let old = weights(1, 800, 700);
     let new = &old + random(2, 800, 8, 0.03) * random(3, 8, 700, 0.03);
     let twice: fn(&Matrix) -> _ = |matrix| model(F32, &[("w", matrix), ("tied", matrix)]);
-    let forms = [(F32, twice), (F16, |it| onnx(F16, it, true)), (BF16, |it| onnx(BF16, it, false))];
+    let forms =
+        [(F32, twice), (F16, |it| onnx(F16, it, Stored::External)), (BF16, |it| onnx(BF16, it, Stored::Raw))];
     for (precision, form) in forms {
         let (fitted, outcome) = fit(&form(&old), &form(&new), old.len() / 25).unwrap();
         assert_eq!(outcome.tensors[0].rank, Some(8));
         assert!(error(&fitted, precision, &old, &new) < 0.08);
         // A budget that is too small for the factors is still met.
         assert_eq!(fit(&form(&old), &form(&new), 5_000).unwrap().1.tensors[0].rank, None);
+    }
+}
+
+#[test]
+fn floats_that_onnx_stores_as_varints_are_fitted_just_as_raw_ones_are() {
+    // The tensor spans several blocks.
+    let old = weights(1, 1100, 1000);
+    let grown = tuned(&old, 2).resize(1110, 1010, 0.0);
+    for (precision, new) in [(F16, tuned(&old, 1)), (BF16, tuned(&old, 1).transpose()), (F16, grown)] {
+        let errors = [Stored::Raw, Stored::Varints].map(|stored| {
+            let [base, model] = [&old, &new].map(|matrix| onnx(precision, matrix, stored));
+            let (fitted, outcome) = fit(&base, &model, new.len() / 4).unwrap();
+            assert_eq!(outcome.fitted_weights, new.len() as u64);
+            (matrix(&fitted, precision, &new) - &new).norm()
+        });
+        assert!((errors[1] / errors[0] - 1.0).abs() < 0.01, "{precision:?}: {errors:?}");
     }
 }

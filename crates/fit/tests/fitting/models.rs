@@ -56,8 +56,15 @@ pub fn model(precision: Precision, tensors: &[(&str, &Matrix)]) -> MemoryModel {
     fleet::model(&[("model.safetensors", &safetensors(precision, tensors))])
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub enum Stored {
+    Raw,
+    External,
+    Varints,
+}
+
 /// An ONNX model of one matrix.
-pub fn onnx(precision: Precision, matrix: &Matrix, is_external: bool) -> MemoryModel {
+pub fn onnx(precision: Precision, matrix: &Matrix, stored: Stored) -> MemoryModel {
     let varint = |value: usize| postcard::to_stdvec(&value).unwrap();
     let number = |tag: usize, value| [varint(tag << 3), varint(value)].concat();
     let field =
@@ -68,16 +75,19 @@ pub fn onnx(precision: Precision, matrix: &Matrix, is_external: bool) -> MemoryM
         Precision::BF16 => 16,
     };
     let data = bytes(matrix, precision);
-    let place = if is_external {
-        field(13, &[field(1, b"location"), field(2, b"weights")].concat())
-    } else {
-        field(9, &data)
+    let as_varint = |&float| varint(u16::from_le_bytes(float).into());
+    let place = match stored {
+        Stored::Raw => field(9, &data),
+        Stored::External => field(13, &[field(1, b"location"), field(2, b"weights")].concat()),
+        Stored::Varints => field(5, &data.as_chunks().0.iter().flat_map(as_varint).collect::<Vec<_>>()),
     };
     let tensor =
         [number(1, matrix.nrows()), number(1, matrix.ncols()), number(2, kind), field(8, b"w"), place]
             .concat();
     let file = [number(1, 8), field(7, &field(5, &tensor)), field(8, &number(2, 17))].concat();
-    fleet::model(&[("1/model.onnx", &file[..]), ("1/weights", &data)][..1 + usize::from(is_external)])
+    fleet::model(
+        &[("1/model.onnx", &file[..]), ("1/weights", &data)][..1 + usize::from(stored == Stored::External)],
+    )
 }
 
 pub fn tensor(model: &MemoryModel, name: &str) -> Vec<u8> {

@@ -27,6 +27,7 @@ pub use numbers::{Derived, Hint};
 pub use pack::{Outline, Packed, delta_len, pack, write_recipes};
 pub use patch::Patch;
 pub use precision::Precision;
+pub use varints::widen;
 pub use view::{Element, View};
 
 use crate::{Hash, bounded::AtMost, index::FileList, manifest::MAX_CHUNKS};

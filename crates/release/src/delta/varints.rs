@@ -5,7 +5,9 @@
 
 use std::{io, ops::Range};
 
-use super::{Hint, recipe::Step};
+use bytes::Bytes;
+
+use super::{Hint, recipe::Step, view::Reader};
 use crate::{BLOCK_SIZE, ModelSource, Width};
 
 /// The bytes of the longest varint.
@@ -68,6 +70,46 @@ fn take(model: &dyn ModelSource, rest: &mut Range<u64>, count: usize) -> io::Res
     Ok(start..rest.start)
 }
 
+/// Reads a list of varints by their numbers, from the front to the back.
+pub(super) struct Scan {
+    /// The place of the numbers that have not been passed.
+    rest: Range<u64>,
+    passed: u64,
+    width: Width,
+}
+
+impl Scan {
+    const READ_SIZE: u64 = 64 << 10;
+
+    pub fn new(list: Range<u64>, width: Width) -> Self {
+        Self { rest: list, passed: 0, width }
+    }
+
+    /// These numbers, widened. They must lie behind those of the last call.
+    pub fn read(&mut self, numbers: Range<u64>, model: Reader) -> io::Result<Bytes> {
+        let (mut wide, width) = (Vec::new(), self.width);
+        self.pass(numbers.start, model, |_| {})?;
+        self.pass(numbers.end, model, |varints| wide.extend(low_bytes(varints, width)))?;
+        Ok(wide.into())
+    }
+
+    fn pass(&mut self, until: u64, model: Reader, mut see: impl FnMut(&[u8])) -> io::Result<()> {
+        while self.passed < until {
+            let wanted = until - self.passed;
+            let len = (wanted * LONGEST).min(Self::READ_SIZE).min(self.rest.end - self.rest.start);
+            let bytes = model(self.rest.start..self.rest.start + len)?;
+            let mut ends = (0..bytes.len()).filter(|&at| ends_a_number(bytes[at]));
+            let count = ends.clone().count() as u64;
+            let last = if count > wanted { ends.nth(wanted as usize - 1) } else { ends.next_back() };
+            let last = last.ok_or(io::ErrorKind::InvalidData)?;
+            see(&bytes[..=last]);
+            self.rest.start += last as u64 + 1;
+            self.passed += count.min(wanted);
+        }
+        Ok(())
+    }
+}
+
 /// The steps that make exactly `bytes`, which are those of `run`: with its origin, and without.
 pub(super) fn ways(run: &Hint, bytes: &[u8]) -> Vec<Step> {
     let (width, len, numbers) = (run.width, bytes.len() as u32, widen(bytes, run.width));
@@ -82,7 +124,7 @@ pub(super) fn ways(run: &Hint, bytes: &[u8]) -> Vec<Step> {
 }
 
 /// Each varint's low bytes, least significant first.
-pub(super) fn widen(varints: &[u8], width: Width) -> Vec<u8> {
+pub fn widen(varints: &[u8], width: Width) -> Vec<u8> {
     low_bytes(varints, width).collect()
 }
 

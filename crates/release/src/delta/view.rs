@@ -6,7 +6,7 @@ use std::{io, ops::Range};
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use super::{LowRank, Precision};
+use super::{LowRank, Precision, varints::Scan};
 use crate::{ModelSource, Width};
 
 /// Gives exactly these bytes of a model.
@@ -38,27 +38,38 @@ pub enum Element {
     },
     /// Any other number, which both tensors write alike.
     Other(Width),
+    /// As `Float`, but the old tensor is `len` bytes of varints, each with the bits of one float.
+    Varints {
+        old: Precision,
+        new: Precision,
+        len: u32,
+    },
 }
 
 impl Element {
     fn old_width(self) -> Width {
         match self {
-            Self::Float { old, .. } => old.width(),
+            Self::Float { old, .. } | Self::Varints { old, .. } => old.width(),
             Self::Other(width) => width,
+        }
+    }
+
+    /// The precisions of the old tensor and of the new one, if they are of floats.
+    fn precisions(self) -> Option<(Precision, Precision)> {
+        match self {
+            Self::Float { old, new } | Self::Varints { old, new, .. } => Some((old, new)),
+            Self::Other(_) => None,
         }
     }
 }
 
 impl View {
-    /// Each block of a transposed tensor draws on all of the old one, so the reading grows as the square of its bytes.
-    pub const MAX_TRANSPOSED: u64 = 128 << 20;
+    /// An old tensor that is transposed or of varints is read again for each block, so the reading grows as the square of its bytes.
+    pub const MAX_REREAD: u64 = 128 << 20;
 
     /// The precision of the new tensor, if it is of floats.
     pub fn precision(&self) -> Option<Precision> {
-        match self.element {
-            Element::Float { new, .. } => Some(new),
-            Element::Other(_) => None,
-        }
+        self.element.precisions().map(|(_, new)| new)
     }
 
     /// The width of the new tensor's numbers.
@@ -81,13 +92,22 @@ impl View {
             return Err(io::ErrorKind::InvalidData.into());
         }
         let mut bytes = vec![0; (numbers.end - numbers.start) as usize * self.element.old_width().bytes()];
-        let read = &mut |range: Range<u64>| base(self.offset(range.start)..self.offset(range.end));
+        let mut scan = match self.element {
+            Element::Varints { old, len, .. } => {
+                Some(Scan::new(self.start..self.start.saturating_add(len.into()), old.width()))
+            }
+            Element::Float { .. } | Element::Other(_) => None,
+        };
+        let read = &mut |range: Range<u64>| match &mut scan {
+            Some(scan) => scan.read(range, base),
+            None => base(self.offset(range.start)..self.offset(range.end)),
+        };
         if self.is_transposed {
             self.gather_columns(&numbers, &mut bytes, read)?;
         } else {
             self.gather_rows(&numbers, &mut bytes, read)?;
         }
-        let Element::Float { old, new: precision } = self.element else { return Ok(bytes) };
+        let Some((old, precision)) = self.element.precisions() else { return Ok(bytes) };
         if old != precision {
             bytes = cast(&bytes, old, precision);
         }
@@ -97,8 +117,10 @@ impl View {
         Ok(bytes)
     }
 
-    fn is_sound(&self) -> bool {
-        let most = if self.is_transposed { Self::MAX_TRANSPOSED } else { u64::MAX };
+    /// Whether a boat would read this view.
+    pub fn is_sound(&self) -> bool {
+        let is_reread = self.is_transposed || matches!(self.element, Element::Varints { .. });
+        let most = if is_reread { Self::MAX_REREAD } else { u64::MAX };
         let len = area(self.old).checked_mul(self.element.old_width().bytes() as u64);
         len.is_some_and(|len| len > 0 && len <= most && self.start.checked_add(len).is_some())
     }

@@ -1,6 +1,7 @@
 //! An ONNX file is a protocol buffer. Its tensors lie inside it, or in other files that it names.
 
 mod proto;
+pub(super) mod raw_data;
 
 use std::ops::Range;
 
@@ -55,7 +56,7 @@ pub(super) fn add_note(model: &dyn ModelSource, file: &Range<u64>, note: String)
         end - field(entry).encoded_len() as u64..end
     });
     let entry = proto::Property { key: note::KEY.into(), value: note.into() }.encode_to_vec();
-    Ok(Edit { range, bytes: field(entry.into()).encode_to_vec() })
+    Ok(Edit { range, bytes: field(entry.into()).encode_to_vec().into() })
 }
 
 impl proto::Tensor {

@@ -147,7 +147,7 @@ fn fit(base: &ModelFiles, model: &ModelFiles, budget: u64, draft: &Path) -> Resu
     }
 }
 
-/// For `publish`: says why a model that was fitted has a delta of over its budget.
+/// For `publish`: warns if a fitted model has another base than it was fitted to, or has outgrown its budget.
 pub fn warn_if_unfitted(
     model: &ModelFiles,
     delta_len: u64,
@@ -155,11 +155,13 @@ pub fn warn_if_unfitted(
     base_model: &ModelFiles,
     ledger: &Ledger,
 ) {
-    let Some(note) = Note::of(model).filter(|note| delta_len > note.budget + note.budget / 50) else {
-        return;
-    };
+    let Some(note) = Note::of(model) else { return };
     let [len, budget] = [delta_len, note.budget].map(|bytes| ByteSize(bytes).display().si());
-    let is_same_base = hash_of_weights(base_model).is_ok_and(|hash| hash == note.base_weights);
+    let is_same_base = base.model.index == note.base_index
+        || hash_of_weights(base_model).is_ok_and(|hash| hash == note.base_weights);
+    if is_same_base && delta_len <= note.budget + note.budget / 50 {
+        return;
+    }
     let fitted_to = ledger.releases().into_iter().find(|release| release.model.index == note.base_index);
     let (version, again) = (base.version, "Run `driftnet fit` again.");
     let cause = match fitted_to {
@@ -172,5 +174,5 @@ pub fn warn_if_unfitted(
         }
         _ => format!("was fitted to another base than version {version}. {again}"),
     };
-    warn(format_args!("Warning: the delta is {len} in place of {budget}, because this model {cause}"));
+    warn(format_args!("Warning: the delta is {len}, for a budget of {budget}. This model {cause}"));
 }
