@@ -26,4 +26,4 @@ The pickle reader follows the stack, but imports and calls nothing. A pickle tha
 
 ## Left out
 
-`fit` does not change PyTorch or GGUF files. It also leaves ONNX's 16-bit floats in `int32_data`, whose varints would change the length of every message around them. Its error names both causes.
+`fit` does not change PyTorch or GGUF files. ONNX's 16-bit floats in `int32_data` were left alone too, until [entry 226](226-fitting-varints.md).
