@@ -2,7 +2,6 @@
 
 mod activator;
 mod builder;
-mod deadline;
 mod detector;
 mod goals;
 mod holdings;
@@ -14,7 +13,9 @@ mod retries;
 mod scrubber;
 mod search;
 mod streak;
+mod timers;
 mod upgrade;
+mod watchdog;
 
 pub(crate) use self::{
     activator::{Activator, Outlook, SUSPICIOUS_TRIES},
@@ -28,4 +29,4 @@ pub(crate) use self::{
     search::Search,
     upgrade::is_at_hand,
 };
-pub use self::{deadline::LOADED_BY, detector::Stop};
+pub use self::{timers::LOADED_BY, watchdog::Stop};

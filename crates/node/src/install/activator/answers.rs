@@ -1,28 +1,23 @@
 //! What follows from each answer of the detector's.
 //!
 //! - A command that did not run, or failed as the daemon was ending, says nothing of its version.
-//! - A failed `check` is the version's fault. Whose a failed `activate` is, [`Retries`](crate::install::Retries) decides.
+//! - A failed `check` is the version's fault. [`Retries`](crate::install::Retries) decides whose fault a failed `activate` is.
 //! - Only in a revert from a newer version does the boat fall past one that no longer loads. At any other time that would
 //!   be an unsigned step back, so it keeps trying.
 
-use std::time::Duration;
-
-use driftnet_base::{Time, seconds};
+use driftnet_base::Time;
 use driftnet_release::Version;
 use driftnet_store::Job;
 
 use super::{Activator, Change, Installed, Standing, Step};
 use crate::{
-    install::installed::Passed,
+    install::{
+        installed::Passed,
+        timers::{ACTIVATE_RETRY, RELOAD_PERIOD},
+    },
     ledger::Ledger,
     output::{Answer, Event, Hook, Outputs},
 };
-
-/// While `current` leads to a forbidden model, the fallback is loaded this often. Its next load then begins before
-/// `stop` is due, on any disk that verifies it in time.
-const RELOAD_EVERY: Duration = seconds(15);
-/// How long a revert waits after its `activate` did not run.
-const CALL_AGAIN: Duration = seconds(1);
 
 impl Activator {
     pub fn handle_detector(
@@ -42,12 +37,12 @@ impl Activator {
         self.detector.handle_ended();
         match change.step {
             // The swap may only be slow.
-            Step::Activate { swapped: false } if answer == Answer::DidNotRun && self.overdue > 0 => {
+            Step::Activate { swapped: false } if answer == Answer::DidNotRun && self.hung.swaps > 0 => {
                 self.go_on(now, out, Change { is_patient: true, ..change }, Step::Swap)
             }
             _ if answer == Answer::DidNotRun => self.put_off(now, out, installed, change),
             _ if !ok && self.ending.is_some() => {
-                self.detector.stop_now(now);
+                self.detector.watchdog.stop_now(now);
                 self.put_off(now, out, installed, change);
             }
             Step::Activate { .. } if ok => self.accept(now, out, ledger, installed, change),
@@ -67,23 +62,24 @@ impl Activator {
         self.owes_a_try = self.detector.is_reverting() || self.owes_a_try && !change.forward;
         self.detector.handle_loaded(now, &change.release);
         self.silence.note_loaded();
-        if let Some(seconds) = self.waits.note_load(now - change.step_began) {
+        if let Some(seconds) = self.speeds.note_load(now - change.step_began) {
             out.job(Job::SaveSlowestLoad(out.track, seconds));
         }
-        (self.refuses, self.waits.failures) = (None, 0);
+        self.refuses = None;
+        self.waits.failures = 0;
         if change.forward {
             self.waits.unanswered = 0;
         } else {
-            self.waits.verifying_takes = change.verified_at - change.began;
-            self.waits.loading_takes = now - change.verified_at;
+            self.speeds.fallback_verification = change.verified_at - change.began;
+            self.speeds.fallback_load = now - change.verified_at;
             installed.pass_over_newer(out, ledger, &change.release);
         }
         if change.step == (Step::Activate { swapped: true }) {
             return self.go_on(now, out, change, Step::Mark);
         }
         self.finish(now, out, change.release, Standing::Unswapped);
-        if self.detector.may_relapse() {
-            self.waits.fall_back_at = change.began + RELOAD_EVERY;
+        if self.detector.watchdog.is_repeating() {
+            self.waits.fall_back_at = change.began + RELOAD_PERIOD;
         }
     }
 
@@ -95,9 +91,10 @@ impl Activator {
         self.finish(now, out, change.release, Standing::Unloaded);
         if change.step == (Step::Activate { swapped: false }) {
             // Most likely there is no such command.
-            self.detector.stop_now(now);
-        } else if self.detector.time_gone(now).is_some() && self.ending.is_none() {
-            (self.waits.fall_back_at, self.waits.failures) = (now + CALL_AGAIN, 0);
+            self.detector.watchdog.stop_now(now);
+        } else if self.detector.watchdog.elapsed(now).is_some() && self.ending.is_none() {
+            self.waits.fall_back_at = now + ACTIVATE_RETRY;
+            self.waits.failures = 0;
         }
     }
 
@@ -131,7 +128,7 @@ impl Activator {
             installed.pass_over(out, &release, Passed::Refused);
         } else {
             self.refuses = Some(release.version);
-            self.detector.stop_now(now);
+            self.detector.watchdog.stop_now(now);
             self.finish(now, out, release, Standing::Unloaded);
         }
     }

@@ -9,28 +9,19 @@
 //!   minutes, so a version is verified again after it, and only then is the answer believed.
 //! - A version counts as loaded once its mark is synced. Until then a restart undoes the change.
 //!
-//! `stop` is no step of a change. [`Detector`](super::Detector) runs it when a revert is late, whatever step the change
+//! `stop` is no step of a change. The watchdog runs it when a revert is late, whatever step the change
 //! has reached.
 
-use std::time::Duration;
-
-use driftnet_base::{Time, seconds};
+use driftnet_base::Time;
 use driftnet_release::{Release, Version};
 use driftnet_store::{Job, JobError, Mark};
 
 use super::{Activator, Installed, Standing};
 use crate::{
+    install::timers::{VERIFICATION_EXPIRES, VERIFY_RETRY},
     ledger::Ledger,
     output::{Event, Hook, Outputs},
 };
-
-/// A boat with honest neighbours wakes within this.
-pub(super) const USUAL_AGREEMENT: Duration = seconds(3);
-/// How long to wait after the disk fails a verification.
-const VERIFY_AGAIN: Duration = seconds(1);
-/// A swap that took this long has hung, and the version is verified again before it loads. No revert that is still in
-/// time can have waited so long.
-const STALE: Duration = seconds(30);
 
 pub(super) struct Change {
     pub release: Release,
@@ -38,7 +29,7 @@ pub(super) struct Change {
     pub step: Step,
     pub began: Time,
     pub step_began: Time,
-    /// It waits for its swap however long that takes, since the detector can load only `current`.
+    /// The change waits for its swap however long that takes, since the detector can load only `current`.
     pub is_patient: bool,
     pub verified_at: Time,
     /// Whether its swap succeeded, once that has ended.
@@ -64,14 +55,14 @@ pub(super) fn verification(release: &Release) -> Job {
     if release.is_factory() { Job::VerifyFactory(release.clone()) } else { Job::Verify(release.clone()) }
 }
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Step {
     Verify,
     Check,
     VerifyAgain {
         passed: bool,
     },
-    /// The swap would do this too, but then a log that hangs would keep a revert's swap waiting behind it.
+    /// Saves that the detector may get this version. The swap could do that too, but then a log that hangs would keep a revert's swap waiting behind it.
     Offer,
     Swap,
     /// A fallback goes on even if the disk would not move `current`.
@@ -104,17 +95,6 @@ impl Step {
 }
 
 impl Activator {
-    pub(super) fn begin(
-        &mut self,
-        now: Time,
-        out: &mut Outputs,
-        release: &Release,
-        forward: bool,
-        step: Step,
-    ) {
-        self.go_on(now, out, Change::new(now, release, forward, step), step);
-    }
-
     /// Queues the step's job. A step that is a command waits for [`command`](Self::command).
     pub(super) fn go_on(&mut self, now: Time, out: &mut Outputs, change: Change, step: Step) {
         let release = change.release.clone();
@@ -130,19 +110,20 @@ impl Activator {
                 out.job(verification(&release));
             }
             Step::Offer => out.job(Job::Offer(release)),
-            Step::Swap if self.overdue > 0 && !change.is_patient => {
+            Step::Swap if self.hung.swaps > 0 && !change.is_patient => {
                 return self.go_on(now, out, change, Step::Activate { swapped: false });
             }
             Step::Swap => {
                 if self.chosen.as_ref() != Some(&release) {
                     // Should this change be abandoned, `current` must go back at once, before its folder is cleared out.
-                    (self.standing, self.waits.fall_back_at) = (self.standing.min(Standing::Unswapped), now);
+                    self.standing = self.standing.min(Standing::Unswapped);
+                    self.waits.fall_back_at = now;
                 }
                 self.detector.offer(&release);
                 out.job(Job::Swap(release));
             }
             Step::Mark => out.job(Job::Mark(release, Mark::Loaded)),
-            Step::Activate { .. } if now - change.verified_at >= STALE => {
+            Step::Activate { .. } if now - change.verified_at >= VERIFICATION_EXPIRES => {
                 let step = if change.forward { Step::VerifyAgain { passed: true } } else { Step::Verify };
                 return self.go_on(now, out, change, step);
             }
@@ -151,14 +132,14 @@ impl Activator {
         self.change = Some(Change { step, step_began: now, ..change });
     }
 
-    /// Starts and aborts the detector's commands. It needs nothing of the disk, so call it whatever that is doing.
+    /// Starts and aborts the detector's commands. Call this even while the disk hangs, since it needs nothing of the disk.
     pub fn command(&mut self, now: Time, out: &mut Outputs, ledger: &Ledger, installed: &mut Installed) {
         if self.detector.notice(now, ledger, installed) {
             self.waits.fall_back_at = now;
         }
-        if self.detector.is_owed_a_stop() {
+        if self.detector.watchdog.is_owed_a_stop() {
             self.owed_at = now;
-            self.waits.is_resumed |= !self.waits.has_company;
+            self.startup.note_owed_stop();
         }
         self.leave_overdue_write(now, out, installed);
         let unwanted = |change: &Change| {
@@ -224,7 +205,8 @@ impl Activator {
         self.verifying.pop_front();
         if self.verifying.is_empty() {
             out.disk_error(error);
-            (self.verify_again_at, self.standby) = (now + VERIFY_AGAIN, None);
+            self.verify_again_at = now + VERIFY_RETRY;
+            self.standby = None;
         }
     }
 
@@ -246,7 +228,7 @@ impl Activator {
         else {
             return;
         };
-        self.waits.last_verification = now - change.step_began;
+        self.speeds.last_verification = now - change.step_began;
         if !installed.has(release) {
             return self.handle_damaged(now, out, installed, change);
         }
@@ -259,7 +241,7 @@ impl Activator {
             _ if self.gives_way(now, ledger, installed, &change) => {
                 self.take_back_try(out, installed, &change)
             }
-            // It is verified once more when the wait has ended.
+            // The version is verified once more when the wait has ended.
             Step::VerifyAgain { .. } if !self.waits.may_swap(now) => self.change = Some(change),
             Step::Verify if change.forward => self.go_on(now, out, change, Step::Check),
             _ => {
@@ -278,22 +260,22 @@ impl Activator {
         installed: &'a Installed,
         change: &Change,
     ) -> Option<&'a Release> {
-        let is_first = self.chosen.is_none() && (!self.may_load() || self.waits.has_just_woken(now));
+        let is_first = self.chosen.is_none() && (!self.may_load() || self.startup.has_just_woken(now));
         let good = installed.last_known_good(ledger).filter(|good| good.version > change.release.version);
         good.filter(|_| is_first && !change.forward && !self.detector.is_reverting())
     }
 
     fn may_be_rolled_back_too(&self, now: Time, change: &Change) -> bool {
-        let reverting_for = self.detector.time_gone(now).unwrap_or(now - change.began);
+        let reverting_for = self.detector.watchdog.elapsed(now).unwrap_or(now - change.began);
         change.release.version != Version::FACTORY
             && self.ending.is_none()
-            && self.waits.is_catching_up(now, reverting_for)
+            && self.startup.is_catching_up(now, reverting_for, &self.speeds)
     }
 
     /// The wait ends in time to load the fallback before `stop` is due, so the detector is left alone meanwhile.
     fn await_records(&mut self, now: Time, change: Change) {
-        (self.change, self.verify_again_at) =
-            (Some(Change { step: Step::Verify, ..change }), now + VERIFY_AGAIN);
+        self.change = Some(Change { step: Step::Verify, ..change });
+        self.verify_again_at = now + VERIFY_RETRY;
     }
 
     fn handle_damaged(&mut self, now: Time, out: &mut Outputs, installed: &mut Installed, change: Change) {
@@ -301,8 +283,9 @@ impl Activator {
             if self.relapses.note_damaged_after_check(&change.release) {
                 return self.refuse(now, out, installed, change, Hook::Check);
             }
-        } else if change.release.version == Version::FACTORY && self.detector.time_gone(now).is_some() {
-            self.detector.stop_now(now);
+        } else if change.release.version == Version::FACTORY && self.detector.watchdog.elapsed(now).is_some()
+        {
+            self.detector.watchdog.stop_now(now);
             self.waits.fall_back_at = self.waits.after_failure(now);
         }
         self.take_back_try(out, installed, &change);
@@ -378,6 +361,8 @@ impl Activator {
         } else {
             self.waits.fall_back_at = self.waits.after_failure(now);
         }
-        (self.chosen, self.standing, self.waits.ready_since) = (Some(release), standing, None);
+        self.chosen = Some(release);
+        self.standing = standing;
+        self.waits.ready_since = None;
     }
 }

@@ -1,15 +1,9 @@
 //! A daemon that is told to end leaves no forbidden model running, and no version blamed for its going.
 
-use std::time::Duration;
-
-use driftnet_base::{Time, seconds};
+use driftnet_base::Time;
 
 use super::Activator;
-
-/// The longest that a daemon stays for a revert. By then `stop` has failed three times.
-const STAY_FOR_A_REVERT: Duration = seconds(35);
-/// The longest that it stays for the disk.
-const STAY_FOR_THE_DISK: Duration = seconds(2);
+use crate::install::timers::{STAY_FOR_A_REVERT, STAY_FOR_THE_DISK};
 
 impl Activator {
     /// From now on the only changes are those that replace a forbidden model.
@@ -17,15 +11,16 @@ impl Activator {
         if self.ending.is_some() {
             return;
         }
-        (self.ending, self.waits.fall_back_at) = (Some(now), now);
-        self.detector.prepare_to_end(now);
+        self.ending = Some(now);
+        self.waits.fall_back_at = now;
+        self.detector.watchdog.prepare_to_end(now);
     }
 
     /// `is_writing` says whether the disk has something to save that the next start should know.
     pub fn may_end(&self, now: Time, is_writing: bool) -> bool {
         let Some(since) = self.ending else { return false };
         let is_writing = is_writing || self.change.as_ref().is_some_and(|it| !it.step.can_be_abandoned());
-        if self.detector.is_owed_a_stop() {
+        if self.detector.watchdog.is_owed_a_stop() {
             now >= since + STAY_FOR_A_REVERT
         } else {
             !is_writing || now >= since.max(self.owed_at) + STAY_FOR_THE_DISK

@@ -1,42 +1,48 @@
-//! Decides what the detector runs, one change at a time.
+//! Decides what the detector runs, one change at a time. There are three parts:
 //!
-//! - It moves forward only to a version that a stage allows, and back only to the last-known-good.
-//! - A damaged version is left for an older one only once this disk has failed to repair it.
-//! - A hold stops it moving forward, and nothing else.
+//! - [`choice`] is a pure function that picks the next version.
+//! - [`change`] takes that version through its steps, and [`answers`] says what follows from each of the detector's commands.
+//! - The [watchdog](super::watchdog) runs `stop` if a forbidden model is not replaced in time, whatever the other two are doing.
 //!
-//! This file chooses the next change, `waits` and `relapses` say when that may begin, `change` carries it through,
-//! and `answers` says what follows from each of the detector's commands.
+//! The other files gather the facts for the choice, and [`timers`](super::timers) has every duration.
 
 mod answers;
 mod change;
+mod choice;
 mod ending;
-mod overdue;
+mod hung_writes;
 mod relapses;
 mod silence;
+mod speeds;
 mod standby;
+mod startup;
+mod status;
 mod waits;
 
-use std::{collections::VecDeque, mem, time::Duration};
+use std::{collections::VecDeque, time::Duration};
 
-use driftnet_base::{Time, seconds};
+use driftnet_base::Time;
 use driftnet_release::{BoatId, Release, ReleaseId, Version};
 use driftnet_store::{Job, JobError};
 
 pub(crate) use self::waits::SUSPICIOUS_TRIES;
 use self::{
-    change::{Change, Step, USUAL_AGREEMENT},
+    change::{Change, Step},
+    choice::{Choice, Facts, choose},
+    hung_writes::HungWrites,
     relapses::Relapses,
     silence::Silence,
+    speeds::Speeds,
     standby::Standby,
+    startup::Startup,
     waits::Waits,
 };
-use super::{Installed, Stop, detector::Detector};
+use super::{
+    Installed, Stop,
+    detector::Detector,
+    timers::{BUILD_IS_FRESH, UNLINK_RETRY},
+};
 use crate::{ledger::Ledger, output::Outputs};
-
-/// How long to wait after the disk would not remove `current`.
-const UNLINK_AGAIN: Duration = seconds(20);
-/// A build verifies every block, so a version that has not had to wait since goes straight to `check`.
-const FRESH: Duration = seconds(1);
 
 pub(crate) struct Activator {
     boat: BoatId,
@@ -51,15 +57,11 @@ pub(crate) struct Activator {
     verifying: VecDeque<ReleaseId>,
     verify_again_at: Time,
     standby: Option<Standby>,
-    /// Swaps that are queued, and that no change waits for any more. And the same for marks.
-    overdue: u32,
-    overdue_marks: u32,
-    /// The last of those has just been answered, so a fallback need not wait to try its swap.
-    has_caught_up: bool,
+    hung: HungWrites,
     /// A version that had loaded before, if the detector has refused it and loaded nothing since. Such a detector is
     /// broken, so its refusal of a new version does not count against that version.
     refuses: Option<Version>,
-    /// A revert has fallen past some version. It is not over until that has had its one more try.
+    /// A revert has fallen past some version, and is not over until that version has had one more try.
     owes_a_try: bool,
     /// The first load may go back up to this version, which an earlier run left for damage.
     returns_to: Option<Version>,
@@ -71,28 +73,30 @@ pub(crate) struct Activator {
     owed_at: Time,
     relapses: Relapses,
     silence: Silence,
+    startup: Startup,
+    speeds: Speeds,
     waits: Waits,
 }
 
 /// What the rest of the node sees ahead.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Outlook<'a> {
-    /// It is built, and a stage allows it.
+    /// The newest version that is built, and that a stage allows.
     pub next: Option<&'a Release>,
     /// A neighbour may hold a record that this boat lacks, such as the rollback of `next`.
     pub in_doubt: bool,
-    /// That has just proved true of other rollbacks.
+    /// New rollbacks have just arrived, so more may be missing.
     pub is_behind: bool,
 }
 
 /// How far `chosen` has taken hold, from the least to the most.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Standing {
     /// The detector must load it.
     Unloaded,
     /// The detector has it, but `current` may point at another.
     Unswapped,
-    /// It lacks only its mark.
+    /// Only its mark has yet to be saved.
     Unmarked,
     Settled,
 }
@@ -116,9 +120,7 @@ impl Activator {
             verifying: VecDeque::new(),
             verify_again_at: now,
             standby: None,
-            overdue: 0,
-            overdue_marks: 0,
-            has_caught_up: false,
+            hung: HungWrites::default(),
             refuses: None,
             owes_a_try: false,
             returns_to: None,
@@ -127,140 +129,13 @@ impl Activator {
             owed_at: now,
             relapses: Relapses::default(),
             silence: Silence::default(),
-            waits: Waits::new(now),
+            startup: Startup::new(now),
+            speeds: Speeds::default(),
+            waits: Waits::default(),
         }
     }
 
-    /// The disk may be old. So until the station is awake, and sure, the detector is left alone unless it may have a forbidden model.
-    pub fn wake(&mut self, now: Time, is_sure: bool) {
-        self.waits.woke_at = self.waits.woke_at.or(is_sure.then_some(now));
-    }
-
-    pub fn may_load(&self) -> bool {
-        self.waits.woke_at.is_some()
-    }
-
-    /// For each record that the data folder did not have at the start, and that may forbid more than it knew. Also at a
-    /// start, if an earlier run had such a record and loaded nothing after it.
-    pub fn suspect(&mut self, now: Time, ledger: &Ledger) {
-        if !self.boat.is_shore() && self.detector.suspect(now, ledger) {
-            self.waits.fall_back_at = now;
-        }
-    }
-
-    pub fn suspicion(&self, now: Time) -> Option<Duration> {
-        self.detector.suspicion(now)
-    }
-
-    pub fn resume_suspicion(&mut self, spent: Duration) {
-        self.detector.resume_suspicion(spent);
-        self.waits.is_resumed |= !spent.is_zero();
-    }
-
-    /// For the short runs that came before this one.
-    pub fn resume_starts(&mut self, short: u32) {
-        self.waits.keeps_restarting = short >= SUSPICIOUS_TRIES.into() && self.detector.is_reverting();
-    }
-
-    pub fn resume_slowest_load(&mut self, took: Duration) {
-        self.waits.slowest_load = took;
-    }
-
-    pub fn note_fade(&mut self, is_possible: bool) {
-        self.waits.may_be_in_a_fade = is_possible;
-    }
-
-    pub fn note_company(&mut self) {
-        self.waits.has_company = true;
-    }
-
-    /// Whether the first load is under way, and young. A report would only say that nothing is known to run.
-    pub fn is_at_first_load(&self, now: Time) -> bool {
-        self.chosen.is_none() && self.is_changing() && self.stop().is_none() && self.waits.has_just_woken(now)
-    }
-
-    /// What the detector has confirmed, from the end of the change that brought it.
-    pub fn running(&self) -> Option<&Release> {
-        self.chosen.as_ref().filter(|&chosen| self.detector.confirmed() == Some(chosen))
-    }
-
-    /// Whether `health` has given no score for a while, so that the detector may well be off.
-    pub fn is_silent(&self, now: Time) -> bool {
-        self.silence.casts_doubt(now)
-    }
-
-    /// What `current` leads to, if this run of the daemon verified it and put it there, and it is not forbidden.
-    pub fn current(&self) -> Option<&Release> {
-        let current = self.detector.current();
-        self.swapped.as_ref().filter(|&it| current.all().eq([it]) && current.forbidden().next().is_none())
-    }
-
-    pub fn stop(&self) -> Option<Stop> {
-        self.detector.stop()
-    }
-
-    /// Whether the detector has refused a version that it once ran, and loaded nothing since.
-    pub fn refuses_any(&self) -> bool {
-        self.refuses.is_some()
-    }
-
-    pub fn refuses(&self, release: &Release) -> bool {
-        self.refuses == Some(release.version)
-    }
-
-    /// The versions that must stay installed. A rolled-back one stays until the detector is rid of it, which is
-    /// how the next run of the daemon would know that it is not.
-    pub fn in_use<'a>(&'a self, ledger: &'a Ledger) -> impl Iterator<Item = &'a Release> {
-        let chosen = self.chosen.iter().filter(|chosen| !ledger.is_rolled_back(chosen));
-        chosen.chain(self.detector.may_have().rolled_back())
-    }
-
-    /// The versions that the detector may have, though they never loaded. They should stay installed while there is
-    /// room, in case one is rolled back after a restart.
-    pub fn unconfirmed<'a>(&'a self, installed: &'a Installed) -> impl Iterator<Item = Release> {
-        self.detector.may_have().all().rev().filter(|release| !installed.has_loaded(release)).cloned()
-    }
-
-    /// Whether a fallback is on its way to replace a version that is rolled back.
-    pub fn is_reverting(&self) -> bool {
-        self.detector.is_reverting()
-            && (self.standby.is_some() || self.change.as_ref().is_some_and(|change| !change.forward))
-    }
-
-    pub fn is_changing(&self) -> bool {
-        self.change.is_some()
-    }
-
-    /// While a version is being verified, no other job may be put before its offer. The job could run between the last read
-    /// and the load, and so leave more time for corruption that nothing can see.
-    pub fn is_verifying(&self) -> bool {
-        self.change.as_ref().is_some_and(|change| change.step.verifies())
-    }
-
-    /// In mid-change, `current` may point at a version that is about to go. A move that is pending has not touched it.
-    pub fn lets_versions_go(&self) -> bool {
-        !self.has_overdue_write() && (self.change.is_none() || self.pending().is_some())
-    }
-
-    /// The version whose `check` is running, or whose swap then waits for the neighbours' records. Either may take minutes.
-    pub fn pending(&self) -> Option<&Release> {
-        let change = self.change.as_ref()?;
-        let is_waiting = change.step == Step::VerifyAgain { passed: true }
-            && change.swapped.is_none()
-            && self.verifying.is_empty();
-        (change.step == Step::Check || is_waiting).then_some(&change.release)
-    }
-
-    pub fn held_for(&self, now: Time) -> Duration {
-        self.waits.held_until - now
-    }
-
-    /// When [`command`](Self::command) must next be called, to the moment.
-    pub fn wake_at(&self, now: Time) -> Time {
-        self.detector.wake_at(now)
-    }
-
-    /// For a sample that no change of version broke into.
+    /// Call this for each sample of health that no change of version interrupted.
     pub fn handle_sample(&mut self, now: Time, is_scored: bool) {
         if self.silence.note_sample(now, is_scored) {
             self.detector.doubt();
@@ -314,15 +189,39 @@ impl Activator {
         installed: &mut Installed,
         Outlook { next, in_doubt, is_behind }: Outlook,
     ) {
-        // A boat with no model waits no longer than for a claim.
-        (self.waits.in_doubt, self.waits.is_behind) = (in_doubt, is_behind && self.stop().is_none());
+        self.waits.in_doubt = in_doubt;
+        // A boat with no model waits for missing rollbacks no longer than for a mere claim of some.
+        self.waits.is_behind = is_behind && self.stop().is_none();
         self.verify_again_if_due(now, out);
-        if self.change.is_some() || self.ending.is_some() && !self.detector.is_owed_a_stop() {
+        let is_done = self.ending.is_some() && !self.detector.watchdog.is_owed_a_stop();
+        if self.change.is_some() || is_done || !self.may_load() && !self.must_load_early(now) {
             return;
         }
-        if self.waits.woke_at.is_none() && !self.is_pressed(now) {
-            return;
+        self.take_stock(now, ledger, installed);
+        let facts = self.facts(now, ledger, installed, next);
+        let is_revert_open = facts.passed_over.is_some() || self.detector.is_reverting();
+        let awaits_repair = facts.awaits_repair;
+        match choose(&facts) {
+            Choice::Fallback(release, step) => {
+                self.go_on(now, out, Change::new(now, release, false, step), step)
+            }
+            Choice::Forward(release) => {
+                self.advance(now, out, installed, &release.clone());
+                self.owes_a_try &= is_revert_open;
+            }
+            Choice::Stay => {
+                self.waits.ready_since = None;
+                self.owes_a_try &= is_revert_open;
+            }
+            Choice::Blocked => {}
         }
+        self.hung.has_just_ended &= awaits_repair;
+        self.unlink_if_due(now, out);
+        self.command(now, out, ledger, installed);
+    }
+
+    /// Takes note of damage and repairs since the last choice.
+    fn take_stock(&mut self, now: Time, ledger: &Ledger, installed: &mut Installed) {
         // A start begins with the last-known-good, which may have been repaired.
         if self.chosen.is_none() && now >= self.waits.held_until {
             self.returns_to = self.returns_to.or(installed.take_back_damaged());
@@ -335,98 +234,66 @@ impl Activator {
         }
         let awaited = installed.awaited_repair(ledger);
         self.waits.repair_since = awaited.map(|_| self.waits.repair_since.unwrap_or(now));
-        if !awaited.is_some_and(|it| self.may_await_repair(now, it)) {
-            self.fall_back(now, out, ledger, installed);
-        }
-        // While a fallback waits to be tried again, the detector may as well be offered the new version.
-        if self.change.is_none() && self.may_move_forward(now, ledger, installed) {
-            let target = self.target(now, ledger, installed, next);
-            self.advance(now, out, installed, target);
-        }
-        self.unlink_if_due(now, out);
-        self.command(now, out, ledger, installed);
     }
 
-    /// Whether the first load cannot wait until the boat is sure of its records: the detector may have a forbidden model,
-    /// or has been stopped for one. If that model is only suspected, the neighbours are asked for a moment first.
-    fn is_pressed(&self, now: Time) -> bool {
-        let detector = &self.detector;
-        match detector.suspected_for(now) {
-            Some(gone) => gone >= USUAL_AGREEMENT,
-            None if detector.is_reverting() || detector.is_owed_a_stop() || detector.may_relapse() => true,
-            None => self.stop().is_some() && self.waits.has_run_for(now, USUAL_AGREEMENT),
+    fn facts<'a>(
+        &'a self,
+        now: Time,
+        ledger: &'a Ledger,
+        installed: &'a Installed,
+        staged: Option<&'a Release>,
+    ) -> Facts<&'a Release> {
+        Facts {
+            chosen: self.chosen.as_ref(),
+            standing: self.standing,
+            last_known_good: installed.last_known_good(ledger),
+            factory: ledger.factory(),
+            awaits_repair: installed.awaited_repair(ledger).is_some_and(|it| self.may_await_repair(now, it)),
+            may_retry_fallback: self.hung.has_just_ended || now >= self.waits.fall_back_at,
+            is_counting_down: self.detector.watchdog.elapsed(now).is_some(),
+            may_move_forward: self.may_move_forward(now, ledger, installed),
+            staged,
+            is_relapsing: staged.is_some_and(|release| self.relapses.must_wait(now, release)),
+            is_held: now < self.waits.held_until,
+            passed_over: installed.passed_over(ledger, self.boat),
+            owes_a_try: self.owes_a_try,
+            is_stopped: self.stop().is_some(),
         }
     }
 
     /// A revert waits for a repair only as long as an older fallback can spare, and not for the factory version, which is
     /// repaired as it is verified. Nothing waits once `stop` has failed, or for a repair that hangs.
     fn may_await_repair(&self, now: Time, release: &Release) -> bool {
-        let has_time = self.detector.time_gone(now).is_some_and(|gone| gone < self.waits.grace());
+        let has_time = self.detector.watchdog.elapsed(now).is_some_and(|gone| gone < self.speeds.slack());
         let is_futile = self.stop() == Some(Stop::Failed) || self.waits.is_repair_overdue(now);
         let suits_a_revert = release.version != Version::FACTORY && has_time;
         !is_futile && (!self.detector.is_reverting() || suits_a_revert)
     }
 
-    fn fall_back(&mut self, now: Time, out: &mut Outputs, ledger: &Ledger, installed: &Installed) {
-        let is_due = mem::take(&mut self.has_caught_up) || now >= self.waits.fall_back_at;
-        match installed.last_known_good(ledger) {
-            Some(good) if self.chosen.as_ref() != Some(good) => {
-                self.begin(now, out, good, false, Step::Verify)
-            }
-            Some(good) if self.standing != Standing::Settled && is_due => {
-                let step = if self.standing == Standing::Unmarked { Step::Mark } else { Step::Verify };
-                self.begin(now, out, good, false, step);
-            }
-            // Verifying the factory version may repair it, long before a build would have its turn.
-            None if self.detector.time_gone(now).is_some() && is_due => {
-                self.begin(now, out, ledger.factory(), false, Step::Verify);
-            }
-            _ => {}
-        }
-    }
-
-    /// Not while there is a quicker way to get a forbidden model off, since a `check` may take minutes.
+    /// A boat does not move forward while there is a quicker way to get a forbidden model off, since a `check` may take minutes.
     fn may_move_forward(&self, now: Time, ledger: &Ledger, installed: &Installed) -> bool {
-        let is_fallback_due = self.detector.is_owed_a_stop()
+        let is_fallback_due = self.detector.watchdog.is_owed_a_stop()
             && now >= self.waits.fall_back_at
             && installed.last_known_good(ledger).is_some();
-        let is_urgent = self.detector.time_gone(now).is_some() || self.detector.is_stop_due(now);
+        let is_urgent =
+            self.detector.watchdog.elapsed(now).is_some() || self.detector.watchdog.is_stop_due(now);
         self.ending.is_none() && !self.has_overdue_write() && !is_urgent && !is_fallback_due
     }
 
-    /// A hold does not keep a boat from a version that it ran before, if that ends a revert or it has no model at all.
-    fn target<'a>(
-        &mut self,
-        now: Time,
-        ledger: &'a Ledger,
-        installed: &Installed,
-        next: Option<&'a Release>,
-    ) -> Option<&'a Release> {
-        let passed_over = installed.passed_over(ledger, self.boat);
-        self.owes_a_try &= passed_over.is_some() || self.detector.is_reverting();
-        let has_no_model = self.stop().is_some();
-        let next = next.filter(|next| has_no_model || !self.relapses.must_wait(now, next));
-        next.filter(|_| now >= self.waits.held_until)
-            .or(passed_over.filter(|_| self.owes_a_try || has_no_model))
-    }
-
-    fn advance(&mut self, now: Time, out: &mut Outputs, installed: &mut Installed, target: Option<&Release>) {
-        let Some(target) = target else {
-            self.waits.ready_since = None;
-            return;
-        };
-        if self.waits.may_advance(now, installed.times_tried(target)) {
+    fn advance(&mut self, now: Time, out: &mut Outputs, installed: &mut Installed, target: &Release) {
+        if self.waits.may_advance(now, self.startup.began, installed.times_tried(target)) {
             installed.save_tries(out, target, true);
-            let fresh = installed.made_at(target).is_some_and(|at| now - at < FRESH);
-            self.begin(now, out, target, true, if fresh { Step::Check } else { Step::Verify });
+            let fresh = installed.made_at(target).is_some_and(|at| now - at < BUILD_IS_FRESH);
+            let step = if fresh { Step::Check } else { Step::Verify };
+            self.go_on(now, out, Change::new(now, target, true, step), step);
         }
     }
 
     /// With no model to point `current` at, it is better gone than left for a detector that restarts.
     fn unlink_if_due(&mut self, now: Time, out: &mut Outputs) {
         if self.change.is_none()
-            && self.overdue == 0
-            && self.detector.may_relapse()
+            && self.hung.swaps == 0
+            && self.detector.watchdog.is_repeating()
             && now >= self.unlink_at
             && let Some(release) = self.detector.current().forbidden().next()
         {
@@ -449,7 +316,7 @@ impl Activator {
             Ok(()) => self.detector.handle_unlinked(release),
             Err(error) => {
                 out.disk_error(&error);
-                self.unlink_at = now + UNLINK_AGAIN;
+                self.unlink_at = now + UNLINK_RETRY;
             }
         }
     }

@@ -1,23 +1,21 @@
 //! A version that is found damaged again and again may be damaged by the detector's own commands.
 //!
-//! - If that is after its `check`, the version has failed.
-//! - If it is soon after it loads, and only neighbours can repair it, the boat would fall back, fetch blocks and return
+//! - If the damage follows its `check`, the version has failed.
+//! - If the damage comes soon after a load, and only neighbours can repair it, the boat would fall back, fetch blocks and return
 //!   once in every round of the scrub. So the return is put off. The version is never given up: the cause may as well be a bad disk.
 
 use std::time::Duration;
 
-use driftnet_base::{Time, backoff, seconds};
+use driftnet_base::Time;
 use driftnet_release::Release;
 
-use crate::install::streak::Streak;
+use crate::install::{
+    streak::Streak,
+    timers::{RELAPSE_DELAY, RELAPSE_WINDOW},
+};
 
 /// Once or twice may be chance.
 const SUSPICIOUS: u32 = 3;
-/// The first pause before a return. It doubles each time.
-const PAUSE: Duration = seconds(30);
-const LONGEST_PAUSE: Duration = seconds(24 * 3600);
-/// A version that ran for this long begins the count afresh. The scrub reads the largest model in half of it.
-const SOON: Duration = seconds(3600);
 
 #[derive(Default)]
 pub(super) struct Relapses {
@@ -38,15 +36,14 @@ impl Relapses {
         self.loaded_at = Some(now);
     }
 
-    /// It counts once for each time that the version loaded.
+    /// Damage counts once for each time that the version loaded.
     pub fn note_damaged_while_running(&mut self, now: Time, release: &Release) {
         let Some(loaded_at) = self.loaded_at.take() else { return };
-        if now - loaded_at >= SOON {
+        if now - loaded_at >= RELAPSE_WINDOW {
             self.while_running = Streak::default();
         }
         let beyond_chance = self.while_running.add(release).checked_sub(SUSPICIOUS);
-        self.return_at =
-            now + beyond_chance.map_or(Duration::ZERO, |more| backoff(PAUSE, more, LONGEST_PAUSE));
+        self.return_at = now + beyond_chance.map_or(Duration::ZERO, |more| RELAPSE_DELAY.after(more));
     }
 
     pub fn must_wait(&self, now: Time, release: &Release) -> bool {

@@ -1,15 +1,8 @@
-//! A detector that gives no score for long may have been stopped by someone else, or have died. It is loaded again.
+//! A detector that gives no score for long may have been stopped by someone else, or have died, so its model is loaded again.
 
-use std::time::Duration;
+use driftnet_base::Time;
 
-use driftnet_base::{Time, backoff, seconds};
-
-/// Long enough for shore to have judged a model that silences its detector, since a reload could hide that. It doubles
-/// with each reload that brings no score.
-const PATIENCE: Duration = seconds(180);
-const LONGEST_PATIENCE: Duration = seconds(3600);
-/// One `health` that fails may be chance.
-const DOUBT_AFTER: Duration = seconds(15);
+use crate::install::timers::{SILENCE_IS_REPORTED, SILENCE_RELOAD};
 
 #[derive(Default)]
 pub(super) struct Silence {
@@ -19,7 +12,7 @@ pub(super) struct Silence {
 
 impl Silence {
     pub fn casts_doubt(&self, now: Time) -> bool {
-        self.since.is_some_and(|since| now - since >= DOUBT_AFTER)
+        self.since.is_some_and(|since| now - since >= SILENCE_IS_REPORTED)
     }
 
     pub fn note_loaded(&mut self) {
@@ -32,8 +25,7 @@ impl Silence {
             *self = Self::default();
             return false;
         }
-        let is_due =
-            now - *self.since.get_or_insert(now) >= backoff(PATIENCE, self.reloads, LONGEST_PATIENCE);
+        let is_due = now - *self.since.get_or_insert(now) >= SILENCE_RELOAD.after(self.reloads);
         if is_due {
             (self.since, self.reloads) = (None, self.reloads + 1);
         }

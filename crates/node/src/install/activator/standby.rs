@@ -5,7 +5,7 @@ use driftnet_base::Time;
 use driftnet_release::Release;
 
 use super::{Activator, Change, Installed, Step, change::verification};
-use crate::{install::deadline::STOP_AFTER, ledger::Ledger, output::Outputs};
+use crate::{install::timers::STOP_AFTER, ledger::Ledger, output::Outputs};
 
 /// A verification that belongs to no change yet.
 pub(super) struct Standby {
@@ -29,8 +29,8 @@ impl Activator {
 
     /// Whether the load must end without waiting for that.
     pub(super) fn is_out_of_time(&self, now: Time, ledger: &Ledger, installed: &Installed) -> bool {
-        self.detector.time_gone(now).is_some_and(|gone| {
-            gone >= STOP_AFTER || gone >= self.waits.grace() && ready_fallback(ledger, installed).is_none()
+        self.detector.watchdog.elapsed(now).is_some_and(|gone| {
+            gone >= STOP_AFTER || gone >= self.speeds.slack() && ready_fallback(ledger, installed).is_none()
         })
     }
 
@@ -48,7 +48,7 @@ impl Activator {
             return;
         }
         // A disk that is quicker than it was leaves more to spare.
-        self.waits.verifying_takes = now - began;
+        self.speeds.fallback_verification = now - began;
         if self.is_loading_late(now) {
             self.abandon(out, installed);
             self.change = Some(Change::new(began, release, false, Step::Verify));
@@ -57,7 +57,7 @@ impl Activator {
 
     fn is_loading_late(&self, now: Time) -> bool {
         self.change.as_ref().is_some_and(|it| it.forward && matches!(it.step, Step::Activate { .. }))
-            && self.detector.time_gone(now).is_some_and(|gone| gone >= self.waits.grace())
+            && self.detector.watchdog.elapsed(now).is_some_and(|gone| gone >= self.speeds.slack())
     }
 }
 

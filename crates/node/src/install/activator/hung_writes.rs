@@ -2,51 +2,56 @@
 //!
 //! The write is still queued, and is answered one day. Until then every later one of its kind would only wait behind it.
 
-use std::time::Duration;
-
-use driftnet_base::{Time, seconds};
+use driftnet_base::Time;
 use driftnet_release::Release;
 use driftnet_store::{JobError, Mark};
 
 use super::{Activator, Change, Installed, Standing, Step};
-use crate::output::Outputs;
+use crate::{install::timers::WRITE_TIMEOUT, output::Outputs};
 
-/// A swap is a rename and a sync.
-const PATIENCE: Duration = seconds(3);
+/// The writes that are still queued, and that no change waits for any more.
+#[derive(Default)]
+pub(super) struct HungWrites {
+    pub swaps: u32,
+    marks: u32,
+    /// The last of one kind has just been answered, so a fallback need not wait to try its swap again.
+    pub has_just_ended: bool,
+}
 
 impl Activator {
     pub(super) fn leave_overdue_write(&mut self, now: Time, out: &mut Outputs, installed: &mut Installed) {
-        let is_pressed = self.detector.is_owed_a_stop() || self.detector.may_relapse();
+        let is_pressed = !self.detector.watchdog.is_idle();
         let is_overdue = |change: &mut Change| {
             is_pressed
                 && !change.step.can_be_abandoned()
                 && !change.is_patient
-                && now - change.step_began >= PATIENCE
+                && now - change.step_began >= WRITE_TIMEOUT
         };
         let Some(change) = self.change.take_if(is_overdue) else { return };
         if change.step == Step::Mark {
-            self.overdue_marks += 1;
+            self.hung.marks += 1;
             installed.mark(&change.release, Mark::Loaded);
             self.finish(now, out, change.release, Standing::Unmarked);
             self.waits.fall_back_at = now;
             return;
         }
-        self.overdue += 1;
+        self.hung.swaps += 1;
         if !change.forward {
             self.go_on(now, out, change, Step::Activate { swapped: false });
         }
     }
 
-    /// For the answer to any swap or `Loaded` mark. Returns whether no change is waiting for it. Each kind comes in order.
+    /// Takes the answer to any swap or `Loaded` mark. Returns whether no change is waiting for it. Each kind comes in order.
     pub fn is_answered_late(
         &mut self,
         out: &mut Outputs,
         swapped: Option<&Release>,
         result: &Result<(), JobError>,
     ) -> bool {
-        let overdue = if swapped.is_some() { &mut self.overdue } else { &mut self.overdue_marks };
+        let overdue = if swapped.is_some() { &mut self.hung.swaps } else { &mut self.hung.marks };
         let Some(left) = overdue.checked_sub(1) else { return false };
-        (*overdue, self.has_caught_up) = (left, left == 0);
+        *overdue = left;
+        self.hung.has_just_ended = left == 0;
         match (result, swapped) {
             (Err(error), _) => out.disk_error(error),
             (Ok(()), Some(release)) if !self.has_swap_queued() => self.detector.handle_swapped(release),
@@ -56,10 +61,10 @@ impl Activator {
     }
 
     pub(super) fn has_overdue_write(&self) -> bool {
-        self.overdue + self.overdue_marks > 0
+        self.hung.swaps + self.hung.marks > 0
     }
 
     pub(super) fn has_swap_queued(&self) -> bool {
-        self.overdue > 0 || self.change.as_ref().is_some_and(|change| change.step == Step::Swap)
+        self.hung.swaps > 0 || self.change.as_ref().is_some_and(|change| change.step == Step::Swap)
     }
 }
