@@ -134,7 +134,7 @@ impl Monitor {
         }
         self.log_stepping_back(out);
         self.listen_for_mates(link);
-        self.sampler.poll(now, out, activator);
+        self.sampler.poll(now, out, activator, &self.logbook);
         self.save(now, out);
     }
 

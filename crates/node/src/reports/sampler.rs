@@ -3,7 +3,10 @@
 use std::time::Duration;
 
 use driftnet_base::{Recent, Time, seconds};
-use driftnet_release::{Score, Version, verdict::Metric};
+use driftnet_release::{
+    Score, Version,
+    verdict::{Logbook, Metric},
+};
 use driftnet_store::version_folder;
 
 use crate::{
@@ -33,14 +36,13 @@ impl Sampler {
     }
 
     /// Runs the command if it is due, and the detector is settled on a version.
-    pub fn poll(&mut self, now: Time, out: &mut Outputs, activator: &Activator) {
+    pub fn poll(&mut self, now: Time, out: &mut Outputs, activator: &Activator, logbook: &Logbook) {
         if let (Some(period), Some(release)) = (self.every, activator.running())
             && now >= self.next_at
             && self.asked.is_none()
             && !activator.is_changing()
         {
-            // This keeps to the period on average, but never makes up for a pause.
-            self.next_at = (self.next_at + period).max(now + period / 2);
+            self.next_at = logbook.next_sample_at(now, period);
             self.asked = Some(release.version);
             let folder = version_folder(release);
             out.push(Output::Sample(DetectorCall {

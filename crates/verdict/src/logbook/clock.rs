@@ -1,6 +1,6 @@
 //! A boat's estimate of shore's clock.
 
-use std::collections::VecDeque;
+use std::{collections::VecDeque, time::Duration};
 
 use driftnet_base::Time;
 
@@ -49,8 +49,33 @@ impl ShoreClock {
         let since_beat = (seconds + self.offset - i64::from(phase)).rem_euclid(period.into());
         Time((seconds - since_beat + i64::from(period)) as u64 * 1_000_000)
     }
+
+    /// The first moment after `time` at which shore's clock is halfway between two multiples of `period`.
+    pub fn next_offbeat(&self, time: Time, period: Duration) -> Time {
+        let period = period.as_micros().max(1) as i64;
+        let since = (time.0 as i64 + self.offset * 1_000_000 - period / 2).rem_euclid(period);
+        Time(time.0 + (period - since) as u64)
+    }
 }
 
 fn whole_seconds(time: Time) -> i64 {
     (time.0 / 1_000_000) as i64
+}
+
+#[cfg(test)]
+mod tests {
+    use driftnet_base::seconds;
+
+    use super::*;
+
+    #[test]
+    fn boats_that_started_at_different_times_share_the_offbeat() {
+        for uptime in [0, 3, 17, 5000] {
+            let (mut clock, now) = (ShoreClock::default(), Time::default() + seconds(uptime));
+            clock.set(now, Clock(1002));
+            let first = clock.next_offbeat(now, seconds(10));
+            let second = clock.next_offbeat(first, seconds(10));
+            assert_eq!([first, second].map(|time| clock.at(time)), [Clock(1005), Clock(1015)]);
+        }
+    }
 }

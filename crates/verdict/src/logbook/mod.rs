@@ -160,6 +160,11 @@ impl Logbook {
         self.loaded_at = self.loaded_at.map(|_| now);
     }
 
+    /// When `health` should run again, if it runs now. All boats keep to shore's clock, so neighbours sample the same weather.
+    pub fn next_sample_at(&self, now: Time, period: Duration) -> Time {
+        self.clock.next_offbeat(now + period / 2, period)
+    }
+
     /// One run of `health`, with every metric that it printed.
     pub fn note_sample(&mut self, now: Time, values: &[(&str, f64)]) {
         self.has_succeeded = true;
