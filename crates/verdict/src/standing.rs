@@ -142,15 +142,16 @@ impl<'a> Standings<'a> {
         self.staged.iter().filter(has_lasted).filter(move |it| !is_bad_luck(it)).map(|it| it.boat)
     }
 
-    /// How often in a second a boat crashes without the release. The highest rate counts as the second, since one boat
-    /// may be captured.
+    /// How often in a second a boat may crash without the release. A few other boats can all have been lucky, so their count
+    /// is raised by two standard errors. The highest boat's rate counts as the second's, since one boat may be captured.
     fn others_crash_rate(&self) -> f64 {
         let longest = |boat: &&Boat| self.scene.stages.iter().find_map(|stage| crashes_since(boat, stage));
-        let counts = self.others.iter().filter_map(longest);
-        let mut rates: Vec<_> = counts.map(|(crashes, span_s)| crashes / span_s).collect();
+        let counts: Vec<_> = self.others.iter().filter_map(longest).collect();
+        let mut rates: Vec<_> = counts.iter().map(|(crashes, span_s)| crashes / span_s).collect();
         rates.sort_unstable_by(|one, other| other.total_cmp(one));
         let most = rates.get(WITNESSES - 1).copied().unwrap_or(0.0);
-        rates.iter().map(|rate| rate.min(most)).sum::<f64>() / rates.len().max(1) as f64
+        let crashes: f64 = counts.iter().map(|(crashes, span_s)| crashes.min(most * span_s)).sum();
+        (crashes + 2.0 * crashes.sqrt()) / counts.iter().map(|(_, span_s)| span_s).sum::<f64>().max(1.0)
     }
 }
 
