@@ -59,7 +59,10 @@ impl<'a> Standings<'a> {
                 |subjects| Fall::of(boat.measurements?, scene.stages[stage].plan.signed_at, subjects);
             let fall = match boat.runs {
                 Runs::Rejected => grave(Fault::Rejection),
-                Runs::This if scene.witnesses(boat, &witnesses) >= WITNESSES => grave(Fault::Silence),
+                // A release can kill a boat as it loads, before the boat has said that it runs it.
+                Runs::This | Runs::Older if scene.witnesses(boat, &witnesses) >= WITNESSES => {
+                    grave(Fault::Silence)
+                }
                 Runs::This => measured(&standings.subjects),
                 Runs::Older | Runs::Testing | Runs::Excused => None,
             };

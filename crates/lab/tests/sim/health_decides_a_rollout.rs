@@ -88,14 +88,10 @@ fn is_recalled_when_its_canaries_die(seed: u64, spacing: f64) -> bool {
 /// Their neighbours see just what they would of a release that kills its boats.
 #[test]
 fn a_release_is_recalled_if_exactly_its_canaries_die() {
-    (1..=8).for_each(|seed| assert!(is_recalled_when_its_canaries_die(seed, 0.175), "seed {seed}"));
-}
-
-/// The recall needs witnesses to all three deaths, and in a sparse fleet the draw does not always provide them.
-#[test]
-fn a_sparse_fleet_usually_recalls_such_a_release() {
-    let recalls = (1..=24).filter(|&seed| is_recalled_when_its_canaries_die(seed, 0.7)).count();
-    assert!(recalls >= 12, "{recalls} of 24");
+    let cases = (1..=24).map(|seed| (seed, 0.7)).chain((1..=8).map(|seed| (seed, 0.175)));
+    let missed: Vec<_> =
+        cases.filter(|&(seed, spacing)| !is_recalled_when_its_canaries_die(seed, spacing)).collect();
+    assert_eq!(missed, []);
 }
 
 #[test]

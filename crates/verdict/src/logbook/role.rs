@@ -7,7 +7,7 @@ use driftnet_base::BoatId;
 use crate::{
     Clock, MOST_METRICS, Metric, Stage,
     constants::WATCHED_STAGE,
-    measurements::{MOST_BASELINES, Tag},
+    measurements::{MOST_BASELINES, MOST_LOST, Tag},
     plan::{in_order, newest_planned},
 };
 
@@ -30,6 +30,7 @@ pub(super) struct Role {
     pub signed_at: Clock,
     /// The newest stage for which the boat reports unasked, and a number that its whole group shares.
     pub watched: Option<(Tag, u32)>,
+    /// The boats whose silence this boat reports.
     pub mates: Vec<BoatId>,
 }
 
@@ -80,6 +81,9 @@ impl Role {
                     self.mates.extend(toss.members().filter(|&member| member != boat));
                     needed.push(stage.plan.signed_at);
                 }
+                // Each boat of a tiny stage counts, and its own group may be out of its range, so every boat listens for it.
+                let tiny = stage.boats.filter(|boats| boats.len() <= MOST_LOST).into_iter();
+                self.mates.extend(tiny.flat_map(|boats| boats.iter()).map(BoatId).filter(|&it| it != boat));
                 spare.push(stage.plan.signed_at);
             }
         }
