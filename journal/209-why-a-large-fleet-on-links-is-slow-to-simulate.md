@@ -39,3 +39,10 @@ We had also guessed that a release build would be far quicker than a dev build, 
 
 The serial thread was still about a fifth of all the time in a run of 10,000. It now reads its state in order before each window, so that the cache misses overlap. It also keeps a small array of who is sending, and leaves the freeing of lost frames to all threads.
 Side by side on 1,000 boats, the radio's seven costliest functions fell from 7.5 to 5.8% of the samples, with the same history. The three changes were not timed apart.
+
+## What is left
+
+**No run of 10,000 boats on links has finished.** After the first pass, a dev build on a busy machine used 2,400 core seconds and 7.8 GB to reach a little over 120 s of the delivery, and we stopped it.
+On the quiet machine, the second 30 s of the delivery took over 36 s. So the aim of ten minutes is probably still missed. The second pass was not timed at that size.
+
+The serial thread can go only if each link or region has its own stream of random numbers. That changes every history, so we did not try it.

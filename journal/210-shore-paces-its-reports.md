@@ -46,3 +46,8 @@ A test of the order in which a relay sends three reports assumed that the relay 
 The new timing also broke a test in which the three canaries of twelve boats die, and the release must be recalled. It played one seed. Over 24 seeds, the old code recalls in 15 and the new code in 14, at the same second.
 The seed decides which boats are drawn, and in the failing run only two of the deaths counted, which gives odds of 13 to 1. With the boats all in range of each other, both programs recall on all of 12 seeds.
 The test now demands a recall on every seed of that close fleet, and on half of the 24 seeds of the sparse one. We chose that half after seeing these figures. The verdict's weakness in a sparse fleet remains.
+
+## On a fresh seed
+
+With seed 1000421, the minutes after the delivery took 8.3, 5.3 and 2.2% of the air before the changes, and 3.8, 3.9 and 3.8% with them.
+On all 10,000 boats, the `rollback` story (seed 1000402) took 2.9% at most, which includes the cold start. No rollout to all 10,000 had finished when we wrote this.

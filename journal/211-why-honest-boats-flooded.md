@@ -18,3 +18,8 @@ There were two smaller causes.
 - A boat whose alarm had ended waited up to two minutes to say so, but flooded after 75 s. A boat that the list shows as unhealthy now has the shortest period.
 - Shore signs one page of its list every 10 s, so among 10,000 boats a receipt can take longer than the 20 s that an alarm waits for it. The wait now grows by 10 s for each further page.
   We read this one from the code. It delays an alarm that a captured relay has dropped by 20 s in such a fleet, and not at all in a fleet of one page.
+
+**Pacing added a cause of its own.** A crowd of 600 behind one relay hears shore's first list at once, but can take 40 s to find its way to shore. Its reports then queued for 23 s at shore's new pace, and the last boats flooded at 75 s.
+The allowance for that queue, 75 ms for each awaited boat, used to count only where it exceeded the usual wait. It is now added to that wait. Alarms and urgent reports do not queue, and their waits are unchanged.
+
+**Measured** on 2,500 boats, with the studied seed and a fresh one, up to the start of the last stage. Before, floods took 214 and 182 s of the fleet's air in the minute that ended the second stage. With the changes, neither run had any flood.

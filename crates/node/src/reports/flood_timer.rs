@@ -16,8 +16,8 @@ use crate::{
 const URGENT: [Duration; 2] = [seconds(20), seconds(45)];
 /// Routine reports wait for the release to pass. But a greedy neighbour can keep one moving for ever.
 const ROUTINE: [Duration; 2] = [seconds(75), seconds(180)];
-/// A deep or large fleet needs longer than those. A routine report lingers at each hop, and may queue at one relay behind
-/// those of all the other awaited boats. Flooding them would only jam that relay.
+/// A deep or large fleet needs longer than those. A routine report lingers at each hop, and may queue for shore's intake
+/// behind those of all the other awaited boats. Flooding them would only jam the air there.
 const FOR_EACH_HOP: Duration = seconds(3);
 const FOR_EACH_AWAITED: Duration = millis(75);
 /// Shore signs the pages of its list in turn, this far apart, so a receipt may wait behind each of the other pages.
@@ -62,12 +62,13 @@ impl FloodTimer {
             }
             _ => ROUTINE,
         };
-        let on_its_way = match priority {
-            Priority::Alarm => Duration::ZERO,
-            Priority::Urgent => across(link),
-            _ => across(link) + FOR_EACH_AWAITED * self.awaited,
+        let (on_its_way, in_a_queue) = match priority {
+            Priority::Alarm => (Duration::ZERO, Duration::ZERO),
+            Priority::Urgent => (across(link), Duration::ZERO),
+            _ => (across(link), FOR_EACH_AWAITED * self.awaited),
         };
         let patience = patience[usize::from(is_busy(link))].max(on_its_way)
+            + in_a_queue
             + FOR_EACH_OTHER_PAGE * last_page.number().into();
         let runs_out = link.now - *since >= patience && *stamp != self.flooded_under;
         if runs_out {
