@@ -11,7 +11,7 @@ use rustix::process::Signal;
 use crate::{
     api::{Holder, lossy_relay},
     harbour::Harbour,
-    several_shores_share_one_log::{Coast, SHORES},
+    several_shores_share_one_log::{Coast, SHORES, etcd_address},
 };
 
 /// Made at the first shore, and known to both.
@@ -71,6 +71,23 @@ fn waiting_carries_on_at_another_shore_when_its_own_hangs_and_is_destroyed() {
 
     harbour.stop("shore-west", Signal::KILL);
     ci.refused("rollout 3", "Connection refused");
+}
+
+#[test]
+fn an_order_passes_over_a_shore_that_answers_but_has_no_majority() {
+    let mut coast = Coast::running();
+    let ci = holder(&coast.harbour, "ci", "release");
+    let harbour = &mut coast.harbour;
+    harbour.publish(2);
+    harbour.stop("shore", Signal::TERM);
+    let [etcd, nothing] = [0, 50].map(|place| etcd_address(harbour, place).to_string());
+    let config = harbour.read("shore/driftnet.toml").replace(&etcd, &nothing);
+    fs::write(harbour.path("shore/driftnet.toml"), config).unwrap();
+    harbour.start("shore");
+
+    assert!(ci.at(&harbour.api_url("shore")).json("status")["fleet"]["shores"][0]["log_error"].is_string());
+    ci.ok("stage 2 --percent 100");
+    harbour.wait_running("auk", 2);
 }
 
 #[test]

@@ -49,6 +49,17 @@ fn a_boat_runs_the_very_bytes_that_fit_wrote() {
 }
 
 #[test]
+fn fit_fetches_its_base_through_the_api() {
+    let harbour = Harbour::with_api(&["auk"]);
+    (2..=3).for_each(|version| train(&harbour, version));
+    harbour.at_shore("publish model2 --key fleet/release.key");
+    harbour.at_shore("fit model3 --budget 80kB --out here");
+    harbour.holder("ci", "release").ok("fit model3 --budget 80kB --out there");
+    let [here, there] = ["here", "there"].map(|it| fs::read(harbour.path(it).join("w.safetensors")).unwrap());
+    assert!(here == there);
+}
+
+#[test]
 fn publish_suggests_fit_and_says_when_its_base_is_another() {
     let mut harbour = Harbour::new(&["auk"]);
     harbour.start("shore");

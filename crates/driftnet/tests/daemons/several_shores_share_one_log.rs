@@ -20,7 +20,7 @@ pub struct Coast {
     etcd: Child,
 }
 
-fn etcd_address(harbour: &Harbour, place: u16) -> SocketAddrV4 {
+pub fn etcd_address(harbour: &Harbour, place: u16) -> SocketAddrV4 {
     let shore = harbour.address("shore");
     SocketAddrV4::new(*shore.ip(), shore.port() + 100 + place)
 }

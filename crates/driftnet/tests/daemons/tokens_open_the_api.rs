@@ -290,6 +290,23 @@ fn publish_picks_the_next_version_and_can_be_repeated() {
 }
 
 #[test]
+fn a_repeated_publish_brings_the_delta_that_shore_lacks() {
+    let mut harbour = Harbour::with_api(&["auk"]);
+    harbour.write_model(2);
+    harbour.at_shore(&format!("publish model2 {KEY} --out bundle"));
+    harbour.stop("shore", Signal::TERM);
+    harbour.ok("import bundle --config auk/driftnet.toml");
+    harbour.ok("export records --records-only --config auk/driftnet.toml");
+    harbour.stop("auk", Signal::TERM);
+    harbour.start("shore");
+    harbour.at_shore("import records");
+
+    let again = harbour.holder("ci", "release").json(&format!("publish model2 {KEY}"));
+    assert_eq!(json!([again["version"], again["already_published"]]), json!([2, true]));
+    harbour.wait_for("shore", "built", 2);
+}
+
+#[test]
 fn a_refusal_in_the_middle_of_an_upload_is_told_as_a_refusal() {
     let harbour = Harbour::with_api(&["auk"]);
     harbour.write_model_with_head(3, 40_000_000);
