@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Times `publish`, `status` and `rollback` by the control socket and by the API, with a real shore on loopback."""
+"""Times `publish`, `status` and `rollback` by the control socket and by the API, at a real shore."""
 
 import argparse
 import http.client

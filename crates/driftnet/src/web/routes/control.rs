@@ -10,7 +10,11 @@ use crate::{
 };
 
 /// The requests of `driftnet --shore`, in its own binary form. Other programs should use the other routes.
-#[utoipa::path(post, path = "/v1/control", tag = "internal", request_body(content_type = "application/octet-stream"), responses((status = 200, description = "The station's replies.", content_type = "application/octet-stream")))]
+#[utoipa::path(
+    post, path = "/v1/control", tag = "internal",
+    request_body(content_type = "application/octet-stream"),
+    responses((status = 200, description = "The station's replies.", content_type = "application/octet-stream"))
+)]
 pub async fn control(holder: Holder, body: Body) -> Result<Body, Refusal> {
     let mut input = upload(body);
     let read_call = move || wire::receive(&mut input, LARGEST_JSON as u32).map(|call| (call, input));

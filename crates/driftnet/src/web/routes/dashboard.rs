@@ -42,25 +42,41 @@ pub fn short_paths() -> Router<Site> {
 }
 
 /// What the dashboard draws, up to a second old. Role: view.
-#[utoipa::path(get, path = "/v1/fleet", tag = "dashboard", params(OnTrack), responses((status = 200, description = "The overview, with a row for each boat.", body = Object)))]
+#[utoipa::path(
+    get, path = "/v1/fleet", tag = "dashboard",
+    params(OnTrack),
+    responses((status = 200, description = "The overview, with a row for each boat.", body = Object))
+)]
 pub async fn fleet(_: Viewer, State(site): State<Site>, Query(on): Query<OnTrack>) -> impl IntoResponse {
     site.latest.picture(on.track.unwrap_or_default()).map(|it| ([(CONTENT_TYPE, JSON)], it.whole))
 }
 
 /// What the dashboard draws, without the rows of boats. Role: view.
-#[utoipa::path(get, path = "/v1/overview", tag = "dashboard", params(OnTrack), responses((status = 200, description = "The overview.", body = Object)))]
+#[utoipa::path(
+    get, path = "/v1/overview", tag = "dashboard",
+    params(OnTrack),
+    responses((status = 200, description = "The overview.", body = Object))
+)]
 pub async fn overview(_: Viewer, State(site): State<Site>, Query(on): Query<OnTrack>) -> impl IntoResponse {
     site.latest.picture(on.track.unwrap_or_default()).map(|it| ([(CONTENT_TYPE, JSON)], it.without_boats))
 }
 
 /// Give the `order` of one of the overview's `offers`. Role: release.
-#[utoipa::path(post, path = "/v1/order", tag = "dashboard", params(OnTrack), request_body = Object, responses(Obeyed))]
+#[utoipa::path(
+    post, path = "/v1/order", tag = "dashboard",
+    params(OnTrack),
+    request_body = Object,
+    responses(Obeyed)
+)]
 pub async fn order(holder: Holder, Input(order): Input<Order>) -> Result<Obeyed, Refusal> {
     obey(&holder, order).await
 }
 
 /// Metrics for Prometheus. Role: view.
-#[utoipa::path(get, path = "/metrics", tag = "dashboard", responses((status = 200, description = "OpenMetrics text.", body = String)))]
+#[utoipa::path(
+    get, path = "/metrics", tag = "dashboard",
+    responses((status = 200, description = "OpenMetrics text.", body = String))
+)]
 pub async fn metrics(_: Viewer, State(site): State<Site>) -> impl IntoResponse {
     site.latest.metrics().map(|text| ([(CONTENT_TYPE, OPEN_METRICS)], text))
 }

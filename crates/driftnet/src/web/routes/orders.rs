@@ -47,7 +47,12 @@ pub struct Notified {
 }
 
 /// Begin a rollout, as `driftnet rollout` does. Role: release.
-#[utoipa::path(post, path = "/v1/releases/{version}/rollout", tag = "rollouts", params(OfVersion, OnTrack), request_body = PlanArgs, responses(Obeyed))]
+#[utoipa::path(
+    post, path = "/v1/releases/{version}/rollout", tag = "rollouts",
+    params(OfVersion, OnTrack),
+    request_body = PlanArgs,
+    responses(Obeyed)
+)]
 pub async fn begin(holder: Holder, Path(of): Path<OfVersion>, Input(options): Input<PlanArgs>) -> Answer {
     let plan = holder.ask(Lane::Order, |shore| options.parse(shore).map_err(as_bad_request)).await?;
     obey(&holder, Order::Begin(Version(of.version), plan)).await
@@ -90,7 +95,12 @@ pub async fn promote(holder: Holder, Path(of): Path<OfVersion>, _: Input<Nothing
 }
 
 /// Let a share of the fleet run a version, as `driftnet stage` does. Role: release.
-#[utoipa::path(post, path = "/v1/releases/{version}/stage", tag = "rollouts", params(OfVersion, OnTrack), request_body = StagingArgs, responses(Obeyed))]
+#[utoipa::path(
+    post, path = "/v1/releases/{version}/stage", tag = "rollouts",
+    params(OfVersion, OnTrack),
+    request_body = StagingArgs,
+    responses(Obeyed)
+)]
 pub async fn stage(holder: Holder, Path(of): Path<OfVersion>, Input(options): Input<StagingArgs>) -> Answer {
     let parse = move |shore: &_| options.parse(Version(of.version), shore).map_err(as_bad_request);
     obey(&holder, Order::Stage(holder.ask(Lane::Order, parse).await?)).await
@@ -109,13 +119,21 @@ pub async fn roll_back(holder: Holder, Path(of): Path<OfVersion>, _: Input<Nothi
 }
 
 /// Order boats to try once more a version that they could not load. Role: release.
-#[utoipa::path(post, path = "/v1/releases/{version}/retry", tag = "rollouts", params(OfVersion, OnTrack), request_body = Retry, responses(Obeyed))]
+#[utoipa::path(
+    post, path = "/v1/releases/{version}/retry", tag = "rollouts",
+    params(OfVersion, OnTrack),
+    request_body = Retry,
+    responses(Obeyed)
+)]
 pub async fn retry(holder: Holder, Path(of): Path<OfVersion>, Input(retry): Input<Retry>) -> Answer {
     obey(&holder, Order::Retry(Version(of.version), retry.boats)).await
 }
 
 /// Send a test notification by each of shore's routes. Role: admin.
-#[utoipa::path(post, path = "/v1/test-notify", tag = "shore", responses((status = 200, description = "Every route took the test.", body = Notified)))]
+#[utoipa::path(
+    post, path = "/v1/test-notify", tag = "shore",
+    responses((status = 200, description = "Every route took the test.", body = Notified))
+)]
 pub async fn test_notify(holder: Holder) -> Result<Json<Notified>, Refusal> {
     Ok(Json(Notified { sent_by: holder.ask(Lane::Order, Client::test_notify).await? }))
 }

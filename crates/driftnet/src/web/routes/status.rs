@@ -43,19 +43,31 @@ pub struct Releases {
 }
 
 /// Shore's status. Role: view.
-#[utoipa::path(get, path = "/v1/status", tag = "status", params(OnTrack), responses((status = 200, description = "What `status --json` prints.", body = Object)))]
+#[utoipa::path(
+    get, path = "/v1/status", tag = "status",
+    params(OnTrack),
+    responses((status = 200, description = "What `status --json` prints.", body = Object))
+)]
 pub async fn status(holder: Holder) -> Result<Response, Refusal> {
     look(holder, Part::All).await
 }
 
 /// Every boat, with its last report. Role: view.
-#[utoipa::path(get, path = "/v1/boats", tag = "status", params(OnTrack), responses((status = 200, description = "What `status --boats --json` prints.", body = Object)))]
+#[utoipa::path(
+    get, path = "/v1/boats", tag = "status",
+    params(OnTrack),
+    responses((status = 200, description = "What `status --boats --json` prints.", body = Object))
+)]
 pub async fn boats(holder: Holder) -> Result<Response, Refusal> {
     look(holder, Part::Boats).await
 }
 
 /// The recent audit log. Role: view.
-#[utoipa::path(get, path = "/v1/audit", tag = "status", params(OnTrack), responses((status = 200, description = "What `status --audit --json` prints.", body = Object)))]
+#[utoipa::path(
+    get, path = "/v1/audit", tag = "status",
+    params(OnTrack),
+    responses((status = 200, description = "What `status --audit --json` prints.", body = Object))
+)]
 pub async fn audit(holder: Holder) -> Result<Response, Refusal> {
     look(holder, Part::Audit).await
 }
@@ -69,7 +81,11 @@ async fn look(holder: Holder, part: Part) -> Result<Response, Refusal> {
 }
 
 /// The published versions. Role: view.
-#[utoipa::path(get, path = "/v1/releases", tag = "releases", params(OnTrack), responses((status = 200, description = "The releases.", body = Releases)))]
+#[utoipa::path(
+    get, path = "/v1/releases", tag = "releases",
+    params(OnTrack),
+    responses((status = 200, description = "The releases.", body = Releases))
+)]
 pub async fn releases(holder: Holder) -> Result<Json<Releases>, Refusal> {
     let (shore, ledger) = holder.ask(Lane::Question, |shore| Ok((shore.status()?, shore.outline()?))).await?;
     let describe = |it: ReleaseStatus| Release {
@@ -87,7 +103,11 @@ pub async fn releases(holder: Holder) -> Result<Json<Releases>, Refusal> {
 }
 
 /// How a version's rollout stands, or how it ended. Role: view.
-#[utoipa::path(get, path = "/v1/releases/{version}/rollout", tag = "rollouts", params(OfVersion, OnTrack), responses((status = 200, description = "The rollout's standing.", body = Standing)))]
+#[utoipa::path(
+    get, path = "/v1/releases/{version}/rollout", tag = "rollouts",
+    params(OfVersion, OnTrack),
+    responses((status = 200, description = "The rollout's standing.", body = Standing))
+)]
 pub async fn rollout(holder: Holder, Path(of): Path<OfVersion>) -> Result<Json<Standing>, Refusal> {
     let version = Version(of.version);
     let standing = move |shore: &_| or_not_found(shore, Some(version), wait::look(shore, version));

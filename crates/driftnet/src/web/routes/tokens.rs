@@ -9,13 +9,20 @@ use crate::{
 };
 
 /// The valid tokens. Role: admin.
-#[utoipa::path(get, path = "/v1/tokens", tag = "tokens", responses((status = 200, description = "The tokens, without their secrets.", body = Tokens)))]
+#[utoipa::path(
+    get, path = "/v1/tokens", tag = "tokens",
+    responses((status = 200, description = "The tokens, without their secrets.", body = Tokens))
+)]
 pub async fn list_tokens(holder: Holder) -> Result<Json<Tokens>, Refusal> {
     holder.ask(Lane::Question, token::list).await.map(Json)
 }
 
 /// Make a token. Role: admin.
-#[utoipa::path(post, path = "/v1/tokens", tag = "tokens", request_body = NewToken, responses((status = 201, description = "The token, which is never shown again.", body = Created)))]
+#[utoipa::path(
+    post, path = "/v1/tokens", tag = "tokens",
+    request_body = NewToken,
+    responses((status = 201, description = "The token, which is never shown again.", body = Created))
+)]
 pub async fn create_token(
     holder: Holder,
     Input(new): Input<NewToken>,
@@ -24,7 +31,11 @@ pub async fn create_token(
 }
 
 /// Revoke a token. Any shore takes this. Role: admin.
-#[utoipa::path(delete, path = "/v1/tokens/{name}", tag = "tokens", params(("name" = String, Path, description = "The token's name.")), responses((status = 200, description = "The token is revoked.", body = Revoked)))]
+#[utoipa::path(
+    delete, path = "/v1/tokens/{name}", tag = "tokens",
+    params(("name" = String, Path, description = "The token's name.")),
+    responses((status = 200, description = "The token is revoked.", body = Revoked))
+)]
 pub async fn revoke_token(holder: Holder, Path(name): Path<String>) -> Result<Json<Revoked>, Refusal> {
     // Shore refuses a revocation only if it knows no such token.
     let not_found = |error: anyhow::Error| match error.is::<Refused>() {

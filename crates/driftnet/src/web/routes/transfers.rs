@@ -28,14 +28,22 @@ pub fn upload(body: Body) -> impl Read {
 }
 
 /// Hand shore a signed bundle, as `publish --out` writes it. This is safe to repeat. Role: release.
-#[utoipa::path(post, path = "/v1/releases", tag = "releases", request_body(content_type = "application/octet-stream"), responses((status = 204, description = "Shore has saved the bundle, and is passing it on.")))]
+#[utoipa::path(
+    post, path = "/v1/releases", tag = "releases",
+    request_body(content_type = "application/octet-stream"),
+    responses((status = 204, description = "Shore has saved the bundle, and is passing it on."))
+)]
 pub async fn publish(holder: Holder, body: Body) -> Result<StatusCode, Refusal> {
     let bundle = upload(body);
     holder.ask(Lane::Transfer, |shore| shore.submit(bundle)).await.map(|()| StatusCode::NO_CONTENT)
 }
 
 /// A version's model, for `publish --base-model`. Role: release.
-#[utoipa::path(get, path = "/v1/releases/{version}/model", tag = "releases", params(OfVersion, OnTrack), responses((status = 200, description = "The model's files.", content_type = "application/x-tar")))]
+#[utoipa::path(
+    get, path = "/v1/releases/{version}/model", tag = "releases",
+    params(OfVersion, OnTrack),
+    responses((status = 200, description = "The model's files.", content_type = "application/x-tar"))
+)]
 pub async fn model(holder: Holder, Path(of): Path<OfVersion>) -> impl IntoResponse {
     let archive = holder.stream(Lane::Transfer, move |shore, out| {
         shore.download(Request::Model(shore.outline()?.live_release(Version(of.version))?.id()), out)
@@ -44,14 +52,21 @@ pub async fn model(holder: Holder, Path(of): Path<OfVersion>) -> impl IntoRespon
 }
 
 /// A backup of shore, without its keys. Role: admin.
-#[utoipa::path(get, path = "/v1/backup", tag = "shore", responses((status = 200, description = "The backup's files.", content_type = "application/x-tar")))]
+#[utoipa::path(
+    get, path = "/v1/backup", tag = "shore",
+    responses((status = 200, description = "The backup's files.", content_type = "application/x-tar"))
+)]
 pub async fn backup(holder: Holder) -> impl IntoResponse {
     let archive = holder.stream(Lane::Transfer, |shore, out| shore.download(Request::Backup, out));
     archive.await.map(|body| ([(CONTENT_TYPE, "application/x-tar")], body))
 }
 
 /// Every record and the recent deltas, as `driftnet export` writes them. Role: release.
-#[utoipa::path(get, path = "/v1/export", tag = "releases", params(OnTrack), responses((status = 200, description = "The bundle.", content_type = "application/octet-stream")))]
+#[utoipa::path(
+    get, path = "/v1/export", tag = "releases",
+    params(OnTrack),
+    responses((status = 200, description = "The bundle.", content_type = "application/octet-stream"))
+)]
 pub async fn export(holder: Holder) -> impl IntoResponse {
     let track = holder.track;
     // The station would refuse only the first delta, when the records have gone and it is too late for a status.
@@ -60,7 +75,10 @@ pub async fn export(holder: Holder) -> impl IntoResponse {
 }
 
 /// Every record, as `driftnet export --records-only` writes them. Role: view.
-#[utoipa::path(get, path = "/v1/records", tag = "releases", responses((status = 200, description = "The bundle.", content_type = "application/octet-stream")))]
+#[utoipa::path(
+    get, path = "/v1/records", tag = "releases",
+    responses((status = 200, description = "The bundle.", content_type = "application/octet-stream"))
+)]
 pub async fn records(holder: Holder) -> impl IntoResponse {
     bundle(&holder, |_| false).await
 }
