@@ -143,6 +143,9 @@ pub trait Air {
 
     /// Tells the rest of the node when it can be heard. `None` means at any time.
     fn set_control_slots(&mut self, slots: Option<ControlSlots>);
+
+    /// Holds back hellos and all reports but alarms, until then or until there are control slots.
+    fn hush(&mut self, until: Time);
 }
 
 /// How urgent a strategy's message is.

@@ -168,6 +168,10 @@ impl Air for Sender<'_> {
     fn set_control_slots(&mut self, slots: Option<ControlSlots>) {
         self.egress.set_control_slots(slots);
     }
+
+    fn hush(&mut self, until: Time) {
+        self.egress.hushed_until = until;
+    }
 }
 
 fn egress_class(class: transfer::Class) -> Class {

@@ -64,6 +64,8 @@ pub(crate) struct Egress {
     paced: Paced,
     /// No symbol is sent before this.
     quiet_until: Time,
+    /// Before this, talk that [can wait](Class::can_wait) is sent only if there are control slots.
+    pub hushed_until: Time,
 }
 
 impl Egress {
@@ -84,6 +86,7 @@ impl Egress {
             piggybacked: Vec::new(),
             paced: Paced::new(),
             quiet_until: Time::default(),
+            hushed_until: Time::default(),
         }
     }
 
@@ -210,7 +213,9 @@ impl Egress {
     /// Whether the class has air for one more frame.
     pub fn is_ready(&self, now: Time, class: Class) -> bool {
         let pool = self.budgets[class as usize].pool_ready_at();
-        self.share(now, class) > 0.0
+        let is_hushed = now < self.hushed_until && self.slots.is_none() && class.can_wait();
+        !is_hushed
+            && self.share(now, class) > 0.0
             && now >= self.equal_part_at(now, class).min(pool).max(self.spaced_at(now, class))
     }
 

@@ -98,6 +98,11 @@ impl Class {
         matches!(self, Self::Hello | Self::Advert | Self::Background) || self == Self::Search && !is_capped
     }
 
+    /// These are held back for the few seconds in which a release's first chunk has no control slots to protect it.
+    pub(super) fn can_wait(self) -> bool {
+        matches!(self, Self::Urgent | Self::Flood | Self::Routine | Self::Hello)
+    }
+
     /// These do not wait for a cap.
     pub(super) fn is_urgent(self) -> bool {
         self <= Self::Alarm

@@ -52,6 +52,8 @@ const ENOUGH: u32 = 2;
 /// One inventory serves all who hear it. So of the boats that hear a digest unlike their own, only about this many
 /// reset Trickle.
 const ANSWERERS: f64 = 8.0;
+/// Among more boats than this at one distance from shore, none takes itself for the only relay.
+const MOST_ABREAST: usize = 32;
 
 /// Anyone can provoke inventories and replies, and each spoils a symbol or two for every boat under a hidden sender.
 /// So they wait for a control slot, except for this long after a new record.
@@ -102,6 +104,18 @@ pub(crate) struct Gossip {
     in_hellos: InHellos,
     witnesses: Witnesses,
     pub waking: Waking,
+}
+
+/// Whether this boat must list a new release's records, however many neighbours have done so. It may be the only boat that
+/// those further out can hear, and once the first chunk is on the air it will not hear them ask.
+fn must_pass_on_a_release(link: &Link, ledgers: &Ledgers) -> bool {
+    let Link { now, neighbours, egress, .. } = link;
+    *now < egress.hushed_until
+        && !egress.is_busy(*now)
+        && neighbours.abreast() <= MOST_ABREAST
+        && neighbours
+            .iter()
+            .any(|(_, it)| it.hops > neighbours.hops() && Digest(it.digest) != ledgers.digest())
 }
 
 impl Gossip {
@@ -204,7 +218,9 @@ impl Gossip {
             Message::Hello(digest) => self.greeted(link, ledgers, *digest),
             Message::GradientAdvert(_) => self.burst.hear_hello(link, sender),
             Message::Inventory(tags) => {
-                if link.neighbours.get(sender).is_some_and(|it| Digest(it.digest) == ledgers.digest()) {
+                if link.neighbours.get(sender).is_some_and(|it| Digest(it.digest) == ledgers.digest())
+                    && !must_pass_on_a_release(link, ledgers)
+                {
                     self.trickle.agree();
                 }
                 let mut has_room = true;

@@ -77,6 +77,10 @@ impl Air for Sparing<'_> {
         self.air.period(class, len)
     }
 
+    fn hush(&mut self, until: Time) {
+        self.air.hush(until);
+    }
+
     fn set_control_slots(&mut self, slots: Option<ControlSlots>) {
         self.air.set_control_slots(slots);
     }

@@ -147,8 +147,11 @@ impl Round {
     /// The number of the symbol that a slot carries. It counts on from round to round, so no listener is sent the same
     /// symbol twice, and a symbol's number tells when it should have been sent.
     pub fn symbol(&self, slot: u32, code_length: u16) -> u16 {
-        ((self.air.start / u64::from(self.params.frame_time) + u64::from(slot)) % u64::from(code_length))
-            as u16
+        // A small change of pace must not move the count. The last round's late symbols would pass for a rival's in this
+        // round, and the relay that heard them would give up its turn.
+        let coarse_bits = self.params.frame_time.ilog2().saturating_sub(4);
+        let pace = self.params.frame_time >> coarse_bits << coarse_bits;
+        ((self.air.start / u64::from(pace) + u64::from(slot)) % u64::from(code_length)) as u16
     }
 
     pub fn slot_of(&self, symbol: u16, code_length: u16) -> u32 {
@@ -210,6 +213,16 @@ mod tests {
         let skipped = second.symbol(0, 2400) - first.symbol(first.slots - 1, 2400);
         assert!((1..50).contains(&skipped), "{skipped}");
         assert!((0..second.slots).all(|slot| second.symbol(slot, 500) < 500));
+    }
+
+    #[test]
+    fn a_small_change_of_pace_does_not_renumber_the_last_rounds_symbols_into_this_one() {
+        let last = round(500_000_000);
+        for frame_time in PARAMS.frame_time - 20..PARAMS.frame_time + 20 {
+            let next = Some(Params { from: last.span.end, frame_time, ..PARAMS });
+            let this = Round::at(&Config::default(), &Schedule { next, ..SCHEDULE }, last.span.end).unwrap();
+            assert!(this.slot_of(last.symbol(last.slots - 1, 2400), 2400) > this.slots, "{frame_time}");
+        }
     }
 
     #[test]

@@ -172,5 +172,7 @@ impl Air for Sent {
         seconds(1)
     }
 
+    fn hush(&mut self, _: Time) {}
+
     fn set_control_slots(&mut self, _: Option<ControlSlots>) {}
 }

@@ -30,6 +30,8 @@ const ROOM: usize = 64;
 const BLIND_CLAIMS: f64 = 2.0;
 /// A volunteer goes on for this many elections, and so does a delegate that steps down, so that the rest know.
 const VOLUNTEER_FOR: u8 = 2;
+/// The phase favours a plan only if this share of its utility is for boats further from shore.
+const LEAST_OUTWARD: f64 = 0.25;
 /// Bytes that a beacon's frame leaves for its signature.
 const ROOM_TO_SIGN: usize = 200;
 /// A signed beacon takes about as much air as this many plain ones, so a wary boat sends that many times fewer. A crowd
@@ -136,7 +138,7 @@ impl Member {
             .filter(|_| self.since.heard.min(self.since.won) <= DUTY_WAITS);
         let had_claimed = self.election.own.state.is_claimed;
         let offered = if is_reading || self.timing.is_out_of_step(1) { &Plan::default() } else { plan };
-        let bonus = self.bonus(cx);
+        let bonus = self.bonus(cx, topology);
         self.election.decide(Situation { topology, plan: offered, utility, most_jammed, may_claim, bonus });
         match (had_claimed, self.election.obstacle) {
             (false, None) => {
@@ -157,8 +159,12 @@ impl Member {
     }
 
     /// The points that keep relays in step: for passing a chunk on at once, and for being in phase.
-    fn bonus(&self, cx: &Context) -> u16 {
-        let is_in_phase = self.timing.round.phase_after(1) == Some(cx.neighbours.hops() % PHASES);
+    fn bonus(&self, cx: &Context, topology: &Topology) -> u16 {
+        let hops = cx.neighbours.hops();
+        let outward = topology.peers.iter().zip(&self.plan.gains).filter(|(peer, _)| peer.hops > hops);
+        // A boat that would only mend a hole at the relay beside it must not take that relay's round.
+        let is_in_phase = self.timing.round.phase_after(1) == Some(hops % PHASES)
+            && outward.map(|(_, gain)| gain).sum::<f64>() >= LEAST_OUTWARD * self.plan.total();
         let for_relaying = if self.since.fed == 0 { self.config.relay_points } else { 0 };
         for_relaying.saturating_add(if is_in_phase { self.config.phase_points } else { 0 })
     }

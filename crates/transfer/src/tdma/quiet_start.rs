@@ -1,0 +1,43 @@
+//! Keeps a boat quiet between hearing of a large delta and joining its schedule.
+//!
+//! The first chunk goes out in the [probe](super::probe), before there are control slots. Each small frame that a boat
+//! at the second hop sends then destroys a symbol at the very relay that is to feed it, and a crowd's hellos and reports
+//! destroy a quarter of them. A relay that falls short passes the chunk on three rounds late, and never catches up.
+
+use std::time::Duration;
+
+use driftnet_base::{StreamId, Time, seconds};
+
+use super::{Config, limits::Limits};
+use crate::Context;
+
+/// A schedule should arrive within the time of this many chunks' source symbols, and this much more for the manifest.
+const CHUNKS_AWAITED: u32 = 3;
+const MANIFEST_SPREADS: Duration = seconds(4);
+/// Neighbours forget a boat that is silent for much longer.
+const LONGEST: Duration = seconds(20);
+
+#[derive(Default)]
+pub(super) struct QuietStart {
+    /// The delta for which the boat last kept quiet. It does so only once, in case no schedule comes.
+    delta: Option<StreamId>,
+    until: Time,
+}
+
+impl QuietStart {
+    /// Call while the boat keeps no schedule, whenever what it wants may have changed.
+    pub fn review(&mut self, cx: &mut Context, config: &Config) {
+        let Some(&id) = cx.chunks.wanted().first().filter(|&&id| self.delta != Some(id)) else { return };
+        if cx.chunks.stream(id).is_some_and(|delta| delta.is_large_delta() && delta.have.is_empty())
+            && let Some(limits) = Limits::of_stream(cx, config, id)
+        {
+            let lasts = (limits.chunk_airtime() * CHUNKS_AWAITED + MANIFEST_SPREADS).min(LONGEST);
+            *self = Self { delta: Some(id), until: cx.now + lasts };
+            cx.air.hush(self.until);
+        }
+    }
+
+    pub fn is_quiet(&self, now: Time) -> bool {
+        now < self.until
+    }
+}
