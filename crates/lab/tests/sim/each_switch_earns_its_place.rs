@@ -3,6 +3,7 @@
 //! Where a fleet's noise hides the difference, the pair of runs is a unit test in `driftnet-transfer`.
 
 use driftnet_lab::{
+    fleets::{self, Kind},
     report::Report,
     scenario::{Point, Scenario},
     sim,
@@ -118,6 +119,23 @@ fn no_relay_on_a_thin_fleet_sends_every_chunk_twice() {
     let run = |seed| sim::run(&Scenario { seed, ..scenario.clone() }, sim::Options::default()).unwrap();
     let copies = (1..=24).map(|seed| run(seed).report.air.busiest_link).fold(0.0, f64::max);
     assert!(copies <= 2.0, "{copies}");
+}
+
+#[test]
+fn the_duty_cycle_keeps_a_jammed_relay_under_two_copies() {
+    // In these waterways the relay at the first hop is often jammed by a boat at the third.
+    let chart = fleets::draw(Kind::Waterways, 40, 6).unwrap();
+    let copies = |is_on: bool| {
+        let publish = event("at = '0s'", "publish", "version = 2\ndelta = '20MB'");
+        let text = format!(
+            "limit = '20m'\ntransfer.tdma.duty_cycle = {is_on}\nradio.kind = 'channel'\n\
+             [fleet]\npositions = ''\nmodel = '24MB'\n{publish}"
+        );
+        let scenario = Scenario::parse(&text, chart.clone()).unwrap();
+        sim::run(&scenario, sim::Options::default()).unwrap().report.air.busiest_link
+    };
+    let (with, without) = (copies(true), copies(false));
+    assert!(with <= 2.0 && without > 2.0, "{with} copies with it, and {without} without");
 }
 
 #[test]

@@ -19,11 +19,13 @@ impl Subtree {
 
     /// The subtree of a boat that is so many `hops` from shore. Each peer's share counts at the distance for which the
     /// peer worked it out. Distances from hellos are older, and by those two boats can each count the other without end.
-    pub(super) fn count(hops: u8, peers: &[&Peer]) -> Self {
+    /// A boat that `is_new` has yet to hear its crowd, and must not take itself for a lone relay.
+    pub(super) fn count(hops: u8, peers: &[&Peer], is_new: bool) -> Self {
         let further_out = peers.iter().filter(|peer| peer.hops > hops);
         let boats = 1.0 + further_out.map(|peer| f64::from(peer.subtree.share)).sum::<f64>() / SIXTEENTHS;
         let share = boats / peers.iter().filter(|peer| peer.hops < hops).count().max(1) as f64;
-        let importance = boats.sqrt() * (USUAL_CROWD / peers.len().max(1) as f64).powf(CROWD_POWER);
+        let crowd = (peers.len() as f64).max(if is_new { USUAL_CROWD } else { 1.0 });
+        let importance = boats.sqrt() * (USUAL_CROWD / crowd).powf(CROWD_POWER);
         Self {
             share: (share * SIXTEENTHS).round() as u16,
             importance: (importance * SIXTEENTHS).round() as u8,
@@ -53,7 +55,13 @@ mod tests {
             (peer.hops, peer.subtree.share) = (hops, 39 * 16);
             peer
         });
-        let subtree = Subtree::count(2, &peers.iter().collect::<Vec<_>>());
+        let subtree = Subtree::count(2, &peers.iter().collect::<Vec<_>>(), false);
         assert_eq!((subtree.share, subtree.importance()), (20 * 16, 13.75));
+    }
+
+    #[test]
+    fn a_boat_that_has_just_started_does_not_take_itself_for_a_lone_relay() {
+        assert_eq!(Subtree::count(2, &[], true).importance(), 1.0);
+        assert!(Subtree::count(2, &[], false).importance() > 7.0);
     }
 }

@@ -16,6 +16,8 @@ const MOST_PEERS: usize = 400;
 /// A boat that is no delegate is remembered for this many rounds, with whatever it has wasted.
 const FORGET_AFTER: u8 = 8;
 const REVIEW: Duration = seconds(1);
+/// After this many reviews, a boat that has started has heard most of the delegates around it.
+const NEW_FOR: u8 = 12;
 /// Once one part in this many of a list has changed, it is told a few times.
 const CHANGE: usize = 20;
 const REPEATS: u8 = 4;
@@ -51,6 +53,8 @@ pub(super) struct Topology {
     /// too rare for that: each boat would miss some, and then spend rounds on delegates that do not exist.
     resignations: u8,
     review_at: Time,
+    /// How many reviews there have been since the boat started.
+    reviews: u8,
 }
 
 impl Topology {
@@ -108,6 +112,11 @@ impl Topology {
         Message::Greeting { reach, delegate }
     }
 
+    /// Whether this boat has only just started, and may know few of its neighbours.
+    pub fn is_new(&self) -> bool {
+        self.reviews < NEW_FOR
+    }
+
     /// Whether two boats are known to hear each other.
     pub fn are_adjacent(&self, a: BoatId, b: BoatId) -> bool {
         let hears = |one, other| self.get(one).is_some_and(|one| one.hears(other));
@@ -153,6 +162,7 @@ impl Topology {
             return;
         }
         self.review_at = cx.now + REVIEW;
+        self.reviews = self.reviews.saturating_add(1);
         self.peers.retain_mut(|peer| {
             peer.silent = if in_schedule { peer.silent } else { 0 };
             cx.neighbours.contains(peer.id) && peer.is_delegate || in_schedule && peer.silent < FORGET_AFTER
@@ -189,7 +199,8 @@ impl Topology {
         let delegates: Vec<_> = self.delegates().collect();
         let has_lone_relay = delegates.iter().any(|peer| peer.hops > hops && peer.has_lone_relay)
             || self.role.is_delegate && phase::is_lone_relay(hops, &delegates);
-        (self.subtree, self.has_lone_relay) = (Subtree::count(hops, &delegates), has_lone_relay);
+        (self.subtree, self.has_lone_relay) =
+            (Subtree::count(hops, &delegates, self.is_new()), has_lone_relay);
     }
 
     /// This boat's greeting and its list, which together are all that a neighbour needs in order to plan for it.
