@@ -22,3 +22,10 @@ Eight is more than the one or two in 60 that the earlier entry found. Those runs
 
 Samples fall halfway between the multiples of their period. A slot ends on such a multiple, and a sample there would land in different slots on different boats.
 The lab's model of the verdict does not use the node's sampler, so its figures do not change.
+
+**A mistake.** The first version waited for the first such moment that was at least half a period away, and the table above is from that version. A boat looks at its timers once a second, so with a period of one or two seconds
+it could skip every other sample. It now takes the very next moment.
+
+**An older fault that this exposed.** The ONNX example then promoted a release whose two pinned canaries scored 0.000, where they had scored 1.000. The plain rule calls a boat fallen if it is low in each of its last two slots,
+and called every other boat well, even one with an empty slot. A release that makes `health` slow would have passed in the same way. Such a boat is now judged by the scores that it does have, and holds the stage.
+We first did that for every boat, with gaps or without. In the model that stopped nine more sick releases in 2,000, but left 54 more good rollouts incomplete, so it applies only where there is a gap.

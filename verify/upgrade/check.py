@@ -10,6 +10,7 @@ With neither name, both run side by side. The old manual comes from this reposit
 import subprocess
 import sys
 import tempfile
+from functools import partial
 from pathlib import Path
 
 from stations import Fleet, enter_own_network, wait_until
@@ -35,9 +36,17 @@ BOATS = [station for station in LINE if station != "shore"]
 LEFT_OLD = ["auk", "cormorant"]
 
 
+def is_rid_of_rollbacks(fleet: Fleet, station: str) -> bool:
+    """A daemon that starts beside a rolled-back model must take its revert for cut short, and rightly runs `stop`."""
+    rolled_back = [it["version"] for it in fleet.status(station)["releases"] if it["rolled_back"]]
+    versions = fleet.home / station / "data/versions"
+    return station == "shore" or not any(any(versions.glob(f"{version}-*")) for version in rolled_back)
+
+
 def upgrade(fleet: Fleet, new: Path, *stations: str) -> None:
     """Each boat must give its detector the version that it had, without ever stopping it."""
     for station in stations:
+        wait_until(f"{station} has finished any revert", partial(is_rid_of_rollbacks, fleet, station))
         had, stopped = fleet.loaded(station), fleet.home / station / "stopped"
         fleet.stop(station)
         for file in [stopped, fleet.home / station / "loaded"]:

@@ -16,7 +16,7 @@ use crate::{
     measurements::Tag,
     odds::{chance_of, median},
     probe::Subject,
-    standing::{Fall, Staged, Standings, fall_in, stay},
+    standing::{Fall, Staged, Standings, fall_in, halves, stay},
 };
 
 /// What the rule makes of the falls, if they are enough to matter.
@@ -289,11 +289,23 @@ impl<'a> Standings<'a> {
         Ok(())
     }
 
-    /// Whether nearly all the staged boats that shore has heard on the release are well.
+    /// Whether nearly all the staged boats that shore has heard on the release are well. A fall takes an unbroken run of low
+    /// scores, so a boat with gaps in its scores can be far from well and yet have no fall.
     pub fn are_well(&self) -> bool {
         let heard = self.staged.iter().filter(|it| it.has_soaked || it.fall.is_some()).count();
-        let fallen = self.staged.iter().filter(|it| it.fall.is_some()).count();
+        let is_down = |it: &&Staged| it.fall.is_some() || it.has_soaked && self.is_low_between_gaps(it);
+        let fallen = self.staged.iter().filter(is_down).count();
         (heard - fallen) as f64 >= NEARLY_ALL * heard as f64 || fallen == 1 && heard >= ONE_MAY_FALL_AMONG
+    }
+
+    /// Whether some metric lacks a value that a fall would need, and its other values on the release average a whole drop low.
+    fn is_low_between_gaps(&self, staged: &Staged) -> bool {
+        let Some(heard) = staged.boat.measurements else { return false };
+        Subject::metrics(self.scene.plan).any(|metric| {
+            let change = |span| metric.change(heard, self.scene.tag(staged.stage), span);
+            halves(stay(metric, heard.end(), heard.slot_s())).into_iter().any(|half| change(half).is_none())
+                && change(heard.current(SLOTS as u32)).is_some_and(|change| metric.gain(change) <= -1.0)
+        })
     }
 
     /// The staged boats that should have soaked by now, and whose word a promotion needs.

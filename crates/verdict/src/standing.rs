@@ -214,12 +214,16 @@ pub fn stay(subject: Subject, end: i64, slot_s: i64) -> Range<i64> {
     end - 2 * i64::from(half) * slot_s..end
 }
 
+pub fn halves(span: Range<i64>) -> [Range<i64>; 2] {
+    let middle = span.start.midpoint(span.end);
+    [span.start..middle, middle..span.end]
+}
+
 /// The boat's change since the stage, if it was down in both halves of the span. A burst of faults is no fall.
 pub fn fall_in(subject: Subject, boat: &Measurements, stage: Tag, span: Range<i64>) -> Option<Change> {
     let change = |span| subject.change(boat, stage, span);
     let whole = change(span.clone())?;
-    let middle = span.start.midpoint(span.end);
-    let [earlier, later] = [span.start..middle, middle..span.end];
+    let [earlier, later] = halves(span.clone());
     let is_down = match subject {
         Subject::Metric(..) => {
             let is_low = |half| change(half).is_some_and(|it| subject.gain(it) <= -1.0);

@@ -162,7 +162,7 @@ impl Logbook {
 
     /// When `health` should run again, if it runs now. All boats keep to shore's clock, so neighbours sample the same weather.
     pub fn next_sample_at(&self, now: Time, period: Duration) -> Time {
-        self.clock.next_offbeat(now + period / 2, period)
+        self.clock.next_offbeat(now, period)
     }
 
     /// One run of `health`, with every metric that it printed.

@@ -24,6 +24,8 @@ pub struct Member {
     pub logbook: Logbook,
     /// Whether shore gets its reports.
     pub is_heard: bool,
+    /// Whether its last `health` is still running, so that it takes no sample.
+    pub health_is_busy: bool,
     report: Option<(Runs, Measurements)>,
 }
 
@@ -59,7 +61,7 @@ impl Fleet {
                 Logbook::new(time(START), id, Some(seconds(sample_every_s.into())), Saved::default());
             logbook.set_clock(time(START), Clock(START));
             logbook.note_load(time(START), 1);
-            Member { id, runs: Runs::Older, logbook, is_heard: true, report: None }
+            Member { id, runs: Runs::Older, logbook, is_heard: true, health_is_busy: false, report: None }
         };
         let boats = tour(size).into_iter().map(member).collect();
         let metrics = vec![Metric::score(0.03)];
@@ -111,7 +113,9 @@ impl Fleet {
             self.now += self.sample_every_s;
             for boat in &mut self.boats {
                 let values = health(boat);
-                boat.logbook.note_sample(time(self.now), &values);
+                if !boat.health_is_busy {
+                    boat.logbook.note_sample(time(self.now), &values);
+                }
                 if boat.is_heard {
                     boat.report = Some((
                         boat.runs,

@@ -361,3 +361,20 @@ fn shore_asks_the_boats_whose_last_word_of_a_storm_holds_up_the_last_stage() {
     let finding = fleet.finding();
     assert_eq!((finding.verdict, finding.wanted), (Verdict::Wait(Reason::Inconclusive), fleet.staged()));
 }
+
+#[test]
+fn a_release_that_makes_health_slow_does_not_pass_through_the_gaps() {
+    for (boats, size) in [(3, 1), (8, 2), (12, 3), (900, 27)] {
+        for (gap, pins) in (2..12).flat_map(|gap| [(gap, 0), (gap, size as u16)]) {
+            let mut fleet = Fleet::new(boats);
+            fleet.stage(size, &Vec::from_iter((1..=pins).map(BoatId)), Style::Rollout { hold_back: 0 });
+            for sample in 0..60 {
+                for boat in &mut fleet.boats {
+                    boat.health_is_busy = boat.runs == Runs::This && (sample + boat.id.0) % gap != 0;
+                }
+                fleet.sail(10, sick(0.0));
+                assert_ne!(fleet.finding().verdict, Verdict::Promote, "{boats} boats, one sample in {gap}");
+            }
+        }
+    }
+}
