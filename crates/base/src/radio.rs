@@ -1,4 +1,7 @@
 //! All that a boat is told about its radio.
+//!
+//! A cap on airtime becomes durations here: a longer [`airtime`](Radio::airtime), a [`rest`](Radio::rest) and more
+//! [`patience`](Radio::patience). Senders pace themselves by those, and need not ask whether there is a cap.
 
 use std::time::Duration;
 
@@ -85,6 +88,11 @@ impl Radio {
             RadioKind::Links => (bare + LONGEST_GAP - FRAME_GAP).mul_f64(self.slowdown()),
             RadioKind::Channel => bare.mul_f64(self.slowdown()),
         }
+    }
+
+    /// The part of that airtime which is rest. It is zero with no cap.
+    pub fn rest(&self, len: usize) -> Duration {
+        self.airtime(len) - self.bare_airtime(len)
     }
 
     /// How much longer a datagram holds the air than it would on the usual radio.

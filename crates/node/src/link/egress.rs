@@ -1,4 +1,4 @@
-//! The one way onto the air. It alone knows what kind the radio is, and whether it is capped.
+//! The one way onto the air. It keeps all talk within its share of the air, and within any cap.
 //!
 //! A sender waits until its [`Class`] [is ready](Egress::is_ready), usually with a [`Turn`](super::Turn), and then
 //! calls [`send`](Egress::send), which charges the frame to that class.
@@ -98,7 +98,7 @@ impl Egress {
         let is_in_step = class == Class::Hello && budget.last.is_none() && self.census.is_some();
         let jitter = if is_in_step { self.rng.f64() } else { 0.75 + self.rng.f64() / 2.0 };
         budget.last = Some(Sent { at: now, len, jitter });
-        if class.is_piggybacked(self.radio.is_capped()) && self.slots.is_some() {
+        if class.is_piggybacked() && self.slots.is_some() {
             self.piggybacked.retain(|old| messages.iter().all(|new| !old.is_same_kind(new)));
             return self.piggybacked.extend_from_slice(messages);
         }

@@ -92,10 +92,9 @@ impl Class {
         Share { idle, busy, capped, savings: savings_s.map(seconds) }
     }
 
-    /// While there are control slots, these wait for the next beacon, where they jam nobody. Under a cap that is too
-    /// seldom for a search, and there are rests to speak in.
-    pub(super) fn is_piggybacked(self, is_capped: bool) -> bool {
-        matches!(self, Self::Hello | Self::Advert | Self::Background) || self == Self::Search && !is_capped
+    /// While there are control slots, these wait for the next beacon, where they jam nobody.
+    pub(super) fn is_piggybacked(self) -> bool {
+        matches!(self, Self::Hello | Self::Advert | Self::Background)
     }
 
     /// These do not wait for a cap.

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftnet_base::{BoatId, RadioKind, Rng, Time, UNREACHABLE, backoff, millis, seconds};
+use driftnet_base::{BoatId, Rng, Time, UNREACHABLE, backoff, millis, seconds};
 use driftnet_release::{
     Diagnosis, Health, Report, Secret, Stage, Stamp, State, SteppedBack, Version, Waiting, role,
     verdict::{Clock, Logbook, Radio, Urgency},
@@ -309,12 +309,7 @@ impl Reporter {
     }
 
     fn bring_forward(&mut self, link: &mut Link, priority: Priority, extra: Duration) {
-        // A crowd's reports must fit under a cap beside whatever they tell of, such as a rollback's volleys.
-        // On links each station keeps the cap by itself.
-        let period = link.egress.period(link.now, Class::Routine, self.last_sent.1);
-        let shares_a_cap = link.radio.is_capped() && link.radio.kind == RadioKind::Channel;
-        let latest = extra + if shares_a_cap { LATEST.max(period) } else { LATEST };
-        let at = if priority <= Priority::Urgent { link.now } else { link.between(SOONEST, latest) };
+        let at = if priority <= Priority::Urgent { link.now } else { link.between(SOONEST, LATEST + extra) };
         // News comes in runs, and the earliest of several draws would undo a large fleet's spread.
         let is_planned = priority > Priority::Urgent && self.due.0 < link.now + extra;
         self.due = (if is_planned { self.due.0 } else { self.due.0.min(at) }, self.due.1.min(priority));

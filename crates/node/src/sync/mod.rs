@@ -135,11 +135,9 @@ impl Gossip {
         }
     }
 
-    /// Brings the next hello forward, except under a cap, which has no room for a crowd of them.
+    /// Brings the next hello forward. It still waits for its share of the air.
     pub fn greet_soon(&mut self, link: &mut Link) {
-        if !link.radio.is_capped() {
-            self.hello_at = self.hello_at.min(link.between(Duration::ZERO, SHORTEST));
-        }
+        self.hello_at = self.hello_at.min(link.between(Duration::ZERO, SHORTEST));
     }
 
     /// A boat cannot tell that its disk is old, so until this holds it serves nothing, and loads a model only in a revert.
@@ -183,8 +181,8 @@ impl Gossip {
         } else if record.bytes.len() <= PIECE_SIZE {
             self.news.push((record.id.into(), link.now + NEWS_FOR));
         }
-        // A capped channel has no room for a crowd's inventories beside a burst. Hellos bring out any other difference.
-        if !(is_rollback(record) && link.radio.kind == RadioKind::Channel && link.radio.is_capped()) {
+        // A channel has little room for a crowd's inventories beside a burst. Hellos bring out any other difference.
+        if !(is_rollback(record) && link.radio.kind == RadioKind::Channel) {
             self.trickle.disagree(link.now, &mut link.rng);
         }
     }

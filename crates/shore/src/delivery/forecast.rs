@@ -12,8 +12,8 @@ pub(crate) const REMEMBERED: usize = 16;
 const USED: usize = 3;
 /// A delivery that was this many times smaller was nearly all delay, and tells nothing of the rate.
 const FAR_SMALLER: f64 = 25.0;
-/// Under a cap, a TDMA schedule takes about this many times as long as its share of the air suggests, as measured in `sim`.
-const CAPPED_SCHEDULE: f64 = 1.13;
+/// A TDMA schedule's speed goes as this power of its share of the air, as measured in `sim`.
+const SHARE_POWER: f64 = 1.12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PastDelivery {
@@ -51,13 +51,11 @@ pub(super) fn by_history(deliveries: &[PastDelivery], delta_bytes: u64) -> Optio
 /// The time is the airtime of some copies of the delta, and of some more chunks at each hop. The counts are fitted to
 /// scenarios/kestrel-*.toml. On a channel, three hops in a row must take turns.
 pub(super) fn by_airtime(radio: Radio, hops: f64, delta_bytes: u64) -> f64 {
-    let (copies, chunks_a_hop) = match radio.kind {
-        RadioKind::Channel => (1.2 * hops.min(3.0), 4.6),
-        RadioKind::Links => (1.7, 16.7),
+    let (copies, chunks_a_hop, slowdown) = match radio.kind {
+        RadioKind::Channel => (1.2 * hops.min(3.0), 4.6, radio.share.powf(-SHARE_POWER)),
+        RadioKind::Links => (1.7, 16.7, radio.slowdown()),
     };
     let chunk = f64::from(driftnet_node::cut(&radio, hops as u8, delta_bytes).chunk_size);
-    let is_scheduled = radio.is_capped() && radio.kind == RadioKind::Channel;
-    let slowdown = if is_scheduled { CAPPED_SCHEDULE / radio.share } else { radio.slowdown() };
     let bytes = copies * delta_bytes as f64 + chunks_a_hop * hops * chunk;
     slowdown * 8.0 * bytes / radio.bits_per_second as f64
 }

@@ -61,9 +61,9 @@ impl Pleaders {
             && plea.held(cx.chunks).any(|chunk| may_serve(chunk.stream))
         {
             pleader.next_lot_at = cx.now + cx.radio.patience(PLEA_EVERY) / 2;
-            // Made-up names lengthen the odds, and under a cap lots are slow. But there is only one shore.
+            // Made-up names lengthen the odds, but there is only one shore.
             if crowd::speaks(cx.rng, f64::from(pleader.unanswered).exp2(), cx.neighbours.crowd())
-                || cx.id.is_shore() && cx.radio.is_capped()
+                || cx.id.is_shore()
             {
                 let at = cx.between(Duration::ZERO, OFFER_SPREAD).max(cx.air.next_slot());
                 pleader.offer_at = pleader.offer_at.min(at);

@@ -15,10 +15,11 @@ const MARGIN: f64 = 1.4;
 const SPARE: u32 = 8;
 /// The floor has one part in this many of a neighbourhood's air.
 const PARTS: u32 = 4;
-/// Under a cap it has one part in this many of what the cap's own margin leaves, which is room for seven neighbourhoods. A
-/// turn is then spread out to that, and makes up for a rest of up to the second figure.
-const PARTS_UNDER_A_CAP: u32 = 3;
-const LONGEST_REST: Duration = seconds(1);
+/// Turns keep no common time. So each symbol is followed by this many of a cap's rests, which leaves room for six neighbourhoods.
+const RESTS: u32 = 3;
+/// A turn that was held up may skip this many such pauses, up to the second figure in all.
+const PAUSES_MADE_UP: u32 = 20;
+const MOST_MADE_UP: Duration = seconds(1);
 /// On a slow radio no spell is long enough for a symbol and its margins. One that has waited this long goes as the next begins.
 const LONGEST_HELD: Duration = seconds(2);
 /// Timers fire late, so a frame is queued just before the one ahead of it ends.
@@ -148,12 +149,11 @@ impl Turns {
             if frames == 0 {
                 return;
             }
-            // Under a cap at random, or two hidden senders that collided would go on colliding.
-            let jitter = if cx.radio.is_capped() { 0.5 + cx.rng.f64() } else { 1.0 };
-            turn.pace.overdraw(cx.now, (gap(&cx.radio) * frames).mul_f64(jitter));
+            let airtime = cx.radio.bare_airtime(MAX_DATAGRAM) * frames;
+            // The pause is random, or two hidden senders that collided would go on colliding.
+            turn.pace.overdraw(cx.now, airtime + (pause(&cx.radio) * frames).mul_f64(0.5 + cx.rng.f64()));
             turn.held_until = turn.pace.ready_at().max(cx.now) + LONGEST_HELD;
             (turn.next, turn.sent) = ((turn.next + 1) % code.length, sent + 1);
-            let airtime = cx.radio.bare_airtime(MAX_DATAGRAM) * frames;
             self.holds_the_radio_until = self.holds_the_radio_until.max(cx.now + LEAD) + airtime;
         }
     }
@@ -169,7 +169,7 @@ impl Turns {
 impl Turn {
     fn new(cx: &mut Context, chunk: ChunkId, may_give_way: bool) -> Option<Self> {
         note!(cx, "floor", "", stream = chunk.stream.0, chunk = chunk.number);
-        let pace = TokenBucket::new(if cx.radio.is_capped() { LONGEST_REST } else { LEAD });
+        let pace = TokenBucket::new((pause(&cx.radio) * PAUSES_MADE_UP).clamp(LEAD, MOST_MADE_UP));
         let next = cx.rng.u16(..cx.chunks.code(chunk)?.length);
         Some(Self {
             chunk,
@@ -200,10 +200,15 @@ fn symbols(cx: &Context, chunk: ChunkId) -> u32 {
 
 /// The time in which the floor earns one symbol.
 fn cost(radio: &Radio) -> Duration {
-    radio.airtime(MAX_DATAGRAM) * if radio.is_capped() { PARTS_UNDER_A_CAP } else { PARTS }
+    radio.bare_airtime(MAX_DATAGRAM) * PARTS + pause(radio)
 }
 
 /// Between the symbols of a turn.
 fn gap(radio: &Radio) -> Duration {
-    if radio.is_capped() { cost(radio) } else { radio.airtime(MAX_DATAGRAM) }
+    radio.bare_airtime(MAX_DATAGRAM) + pause(radio)
+}
+
+/// The mean silence after each symbol of a turn.
+fn pause(radio: &Radio) -> Duration {
+    radio.rest(MAX_DATAGRAM) * RESTS
 }

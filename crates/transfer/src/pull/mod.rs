@@ -73,10 +73,9 @@ struct Answer {
 /// What pull must know when it shares the air with another strategy. By default it has the air to itself.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Shared {
-    /// A stream that the other is moving. Pull neither advertises it nor asks for it.
+    /// A stream that the other is moving, along with all that [can be its guests](Stream::can_be_a_guest). Pull neither
+    /// advertises those nor asks for them.
     pub stream: Option<StreamId>,
-    /// Whether it moves all that [can be its guests](Stream::can_be_a_guest) too.
-    pub has_guests: bool,
     /// Whether the other needs silence, so that the same holds for every stream.
     pub is_paused: bool,
     /// Whether the other takes most of the air here.
@@ -88,8 +87,8 @@ pub(crate) struct Shared {
 impl Shared {
     /// A stream that this boat does not know is most likely a model that others are passing on.
     pub fn is_moving(&self, cx: &Context, stream: StreamId) -> bool {
-        self.stream == Some(stream)
-            || self.has_guests && cx.chunks.stream(stream).is_none_or(Stream::can_be_a_guest)
+        self.stream
+            .is_some_and(|host| host == stream || cx.chunks.stream(stream).is_none_or(Stream::can_be_a_guest))
     }
 
     fn rests(&self, cx: &Context, stream: StreamId) -> bool {
@@ -194,10 +193,6 @@ impl Pull {
         (self.request, self.answer) = (None, None);
     }
 
-    pub fn stop_answering(&mut self, stream: StreamId) {
-        self.answer.take_if(|answer| answer.chunk.stream == stream);
-    }
-
     pub fn is_answering(&self) -> bool {
         self.answer.is_some()
     }
@@ -261,12 +256,6 @@ impl Pull {
 
     fn hear_symbol(&mut self, cx: &mut Context, symbol: SymbolId, of: Option<ChunkId>, shared: Shared) {
         let is_pulled = !shared.rests(cx, symbol.chunk.stream);
-        if let Some(answer) =
-            self.answer.as_mut().filter(|it| it.chunk == symbol.chunk && cx.radio.is_capped())
-        {
-            // Two neighbours who were asked for one chunk share its listeners, and so its symbols.
-            answer.left = answer.left.saturating_sub(1);
-        }
         let Some(chunk) = of else { return };
         if is_pulled {
             self.count_symbol(cx);
@@ -338,13 +327,11 @@ impl Pull {
             }
             (answer.next, answer.left) = ((answer.next + 1) % code.length, answer.left - 1);
             self.count_symbol(cx);
-            if cx.radio.is_capped() {
-                let Config { slowdown_under_a_cap, slowdown_beside_schedule, .. } = self.config;
-                let slowdown = if shared.is_busy { slowdown_beside_schedule } else { slowdown_under_a_cap };
-                // At random, or two hidden senders that collided would go on colliding.
-                let rest = cx.radio.airtime(MAX_DATAGRAM).mul_f64(slowdown);
-                self.rests_until = self.rests_until.max(cx.between(rest / 2, rest * 3 / 2));
-            }
+            let Config { slowdown_under_a_cap, slowdown_beside_schedule, .. } = self.config;
+            let slowdown = if shared.is_busy { slowdown_beside_schedule } else { slowdown_under_a_cap };
+            // At random, or two hidden senders that collided would go on colliding.
+            let rest = cx.radio.rest(MAX_DATAGRAM).mul_f64(slowdown);
+            self.rests_until = self.rests_until.max(cx.between(rest / 2, rest * 3 / 2));
         }
     }
 }

@@ -12,8 +12,6 @@
 
 use std::ops::Range;
 
-use driftnet_base::Fraction;
-
 use super::{Config, Params, Schedule, phase::PHASES, rests::Rests};
 
 /// Beacons in one frame time. Each pays a frame's overhead, so where that is large, control slots must grow far more
@@ -63,7 +61,7 @@ impl Round {
         let steps = steps_that_fit.max(FEWEST_STEPS).min(usual_steps);
         let body = u32::from(params.frames).saturating_sub(few * steps).max(few + 1);
         let runs = (f64::from(body) * frame as f64 / (config.open_slot_every_ms as f64 * 1000.0)).ceil();
-        let parts = if params.duty < Fraction::ONE { 1 } else { body.min(runs as u32) };
+        let parts = if params.has_rests() { 1 } else { body.min(runs as u32) };
         let open = (1..parts).map(|part| (body * part / parts, config.open_slot_frames));
         // Where latency leaves fewer steps, each has more to say.
         let are_long = params.has_long_steps || steps < usual_steps;

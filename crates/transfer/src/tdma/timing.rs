@@ -6,7 +6,7 @@
 
 use std::ops::Range;
 
-use driftnet_base::{BoatId, Fraction, Time};
+use driftnet_base::{BoatId, Time};
 
 use super::{
     Beacon, Config, Params, Schedule, clock::Clock, coordinator::Coordinator, intrusion::Intrusion,
@@ -169,14 +169,14 @@ impl Timing {
 
     /// A boat that is behind rests at the wrong time. So it waits for no vote, nor for the end of a round.
     fn leap_under_a_cap(&mut self, now: Time, witness: Option<BoatId>, arrival: u64) -> Heard {
-        let (Params { duty, .. }, delay) = (self.schedule.params, self.schedule.params.delay.into());
+        let delay = self.schedule.params.delay.into();
         let one_will_do = self.new_for > 0 && witness.is_none();
         let lead = if one_will_do {
             arrival.checked_sub(self.clock.read(now))
         } else {
             self.clock.agreed_lead(delay)
         };
-        let Some(leap) = lead.filter(|_| duty < Fraction::ONE) else { return Heard::Foreign };
+        let Some(leap) = lead.filter(|_| self.schedule.params.has_rests()) else { return Heard::Foreign };
         self.clock.leap(leap, delay);
         self.news = NEWS_FOR;
         self.leapt = self.leapt.saturating_add(leap);

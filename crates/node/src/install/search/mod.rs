@@ -176,9 +176,7 @@ impl Search {
 
     /// Sends the adverts, if their turn has come.
     pub fn poll(&mut self, link: &mut Link) {
-        // With no cap they are piggybacked instead.
-        let wait = if link.radio.is_capped() { Wait::ForSlot } else { Wait::No };
-        if self.turn.take_if(|turn| turn.has_come(link, Class::Search, wait)).is_some()
+        if self.turn.take_if(|turn| turn.has_come(link, Class::Search, Wait::ForSlot)).is_some()
             && !self.routes.is_empty()
         {
             let adverts = self.routes.values().rev().take(MAX_ADVERTS).map(|route| route.advert(link.now));
@@ -191,7 +189,7 @@ impl Search {
             route.ends_at = route.ends_at.max(link.now + lasts);
         } else if !lasts.is_zero() {
             // A crowd hears of a search in one frame, so its first adverts must be as far apart as its later ones.
-            if self.routes.is_empty() && link.radio.is_capped() {
+            if self.routes.is_empty() {
                 let spread = link.egress.period(link.now, Class::Search, USUAL_FRAME).min(LONGEST_SPREAD);
                 self.turn = Some(Turn::after(link.between(Duration::ZERO, spread)));
             }

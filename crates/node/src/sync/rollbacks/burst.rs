@@ -28,27 +28,24 @@ const ROOM_FOR_EACH: usize = 3;
 /// A volley takes as long as so many frames at most: one for each slot of the backoff, and as many again for the boats that
 /// learnt later. So made-up names can put volleys no further apart than that.
 const LONGEST_VOLLEY: usize = 48;
-/// With no cap, symbols fill all but the control slots. A liar can say where those are, so a volley waits no longer for one.
+/// Volleys take one part in so many of the air at most, and less with a cap's rests.
+const PARTS: u32 = 4;
+/// Symbols may fill all but the control slots. A liar can say where those are, so a volley waits no longer for one.
 const SLOT_WITHIN: Duration = millis(1600);
 
 struct Timetable {
     volleys: u8,
     /// No whole number of seconds, or all could fall in a hidden sender's spells.
     least_apart: Duration,
-    /// Volleys take one part in so many of the air at most.
-    parts: u32,
 }
 
 impl Timetable {
     fn of(link: &Link) -> Self {
-        let (volleys, least_apart_ms, parts) = match (link.radio.kind, link.radio.is_capped()) {
+        match link.radio.kind {
             // Nothing collides, so at 20% loss all are lost once in 600.
-            (RadioKind::Links, _) => (4, 300, 4),
-            // A frame's airtime allows for the cap already.
-            (RadioKind::Channel, true) => (6, 1200, 1),
-            (RadioKind::Channel, false) => (8, 700, 4),
-        };
-        Self { volleys, least_apart: millis(least_apart_ms), parts }
+            RadioKind::Links => Self { volleys: 4, least_apart: millis(300) },
+            RadioKind::Channel => Self { volleys: 8, least_apart: millis(700) },
+        }
     }
 }
 
@@ -106,11 +103,11 @@ impl Burst {
     fn plan_next_volley(&mut self, link: &Link, frame_len: usize) {
         self.owed.iter_mut().for_each(|(_, left)| *left -= 1);
         self.owed.retain(|&(_, left)| left > 0);
-        let Timetable { least_apart, parts, .. } = Timetable::of(link);
+        let each = link.radio.bare_airtime(frame_len) * PARTS + link.radio.rest(frame_len);
         let frames = (link.neighbours.crowd().max(1) * ROOM_FOR_EACH).min(LONGEST_VOLLEY) as u32;
-        let soonest = link.now + least_apart.max(link.radio.airtime(frame_len) * frames * parts);
+        let soonest = link.now + Timetable::of(link).least_apart.max(each * frames);
         // Any earlier in a slot than its end, a true crowd would drown the repeats.
-        let is_soon = |&end: &Time| !link.radio.is_capped() && end < soonest + SLOT_WITHIN;
+        let is_soon = |&end: &Time| end < soonest + SLOT_WITHIN;
         let next = link.egress.end_of_open_slot(soonest).filter(is_soon).unwrap_or(soonest);
         self.volley_at = (!self.owed.is_empty()).then_some(next);
         let may_be_the_relay = self.outliers.is_any_in_range(link.now);

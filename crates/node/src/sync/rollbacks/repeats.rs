@@ -20,7 +20,7 @@ const SPEAKERS: f64 = 5.0;
 const PERIOD: Duration = millis(50);
 /// On a slow radio the period is longer, so that its repeats take no more of the air than this.
 const MOST_AIR: f64 = 0.5;
-/// Boats that are nearer to shore or further out draw lots of their own. Under a cap, up to so many hops share that air.
+/// Boats that are nearer to shore or further out draw lots of their own. Up to so many hops share that air.
 const HOPS_HEARD: f64 = 3.0;
 /// After so many periods, a crowd that has not been heard to repeat it once for each may be made up. A boat then believes
 /// in only a few rivals, and speaks in every control slot.
@@ -40,7 +40,7 @@ impl Repeats {
     pub fn new(link: &mut Link, rollback: Message) -> Self {
         let (now, radio) = (link.now, link.radio);
         let hops_heard = (link.neighbours.crowd() + 1) as f64 / (rivals(link) + 1) as f64;
-        let hops = hops_heard.min(if radio.is_capped() { HOPS_HEARD } else { 1.0 });
+        let hops = hops_heard.min(HOPS_HEARD);
         let airtime = radio.airtime(wire::size(std::slice::from_ref(&rollback)));
         Self {
             rollback,
