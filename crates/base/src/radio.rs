@@ -1,11 +1,13 @@
 //! All that a boat is told about its radio.
 //!
-//! A cap on airtime becomes durations here: a longer [`airtime`](Radio::airtime), a [`rest`](Radio::rest) and more
+//! A cap on airtime becomes figures here: a [`rest`](Radio::rest) after each frame, a schedule's [`duty`](Radio::duty), and more
 //! [`patience`](Radio::patience). Senders pace themselves by those, and need not ask whether there is a cap.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+
+use crate::Fraction;
 
 /// The longest UDP payload that a radio carries in one frame.
 pub const MAX_DATAGRAM: usize = 1472;
@@ -31,6 +33,14 @@ const CHANNEL_HEADROOM: f64 = 2.4;
 /// seconds hold too few symbols to even out.
 const SCANT: f64 = 400e3;
 const SCANT_HEADROOM: f64 = 1.2;
+/// A cap holds over any span this long.
+pub const CAP_WINDOW: Duration = Duration::from_secs(10);
+/// Of what a cap allows in that span, a schedule leaves this long or so many frames unused, whichever is more. The spare air
+/// is for talk in the rests, for clocks that differ, and for senders that defer to each other until one stops.
+const SPARE: Duration = Duration::from_millis(500);
+const SPARE_FRAMES: u32 = 80;
+/// However slow the radio is, a schedule may use this much of the cap.
+const LEAST_FILL: f64 = 0.35;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -65,6 +75,15 @@ impl Radio {
             RadioKind::Links => more * LINKS_HEADROOM / self.share,
             RadioKind::Channel => more * CHANNEL_HEADROOM / self.share,
         }
+    }
+
+    /// The share of the time in which stations may send, if they all rest together.
+    pub fn duty(&self) -> Fraction {
+        if !self.is_capped() {
+            return Fraction::ONE;
+        }
+        let spare = SPARE.max(self.bare_airtime(MAX_DATAGRAM) * SPARE_FRAMES).div_duration_f64(CAP_WINDOW);
+        Fraction::floor((self.share - spare).max(self.share * LEAST_FILL))
     }
 
     /// A wait for chunks that suits the usual radio, made as much longer as a cap makes this one slower.

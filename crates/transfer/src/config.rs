@@ -20,7 +20,7 @@ macro_rules! tuning {
         #[serde(default, deny_unknown_fields)]
         pub struct Config {
             $($(#[$doc])* pub $field: $type,)*
-            $($(#[serde(skip_serializing)] $retired: Option<f64>,)+)?
+            $($(#[serde(skip_serializing)] pub(crate) $retired: Option<f64>,)+)?
         }
 
         impl Default for Config {

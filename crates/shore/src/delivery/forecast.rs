@@ -12,8 +12,6 @@ pub(crate) const REMEMBERED: usize = 16;
 const USED: usize = 3;
 /// A delivery that was this many times smaller was nearly all delay, and tells nothing of the rate.
 const FAR_SMALLER: f64 = 25.0;
-/// A TDMA schedule's speed goes as this power of its share of the air, as measured in `sim`.
-const SHARE_POWER: f64 = 1.12;
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct PastDelivery {
@@ -52,7 +50,7 @@ pub(super) fn by_history(deliveries: &[PastDelivery], delta_bytes: u64) -> Optio
 /// scenarios/kestrel-*.toml. On a channel, three hops in a row must take turns.
 pub(super) fn by_airtime(radio: Radio, hops: f64, delta_bytes: u64) -> f64 {
     let (copies, chunks_a_hop, slowdown) = match radio.kind {
-        RadioKind::Channel => (1.2 * hops.min(3.0), 4.6, radio.share.powf(-SHARE_POWER)),
+        RadioKind::Channel => (1.2 * hops.min(3.0), 4.6, 1.0 / radio.duty().get()),
         RadioKind::Links => (1.7, 16.7, radio.slowdown()),
     };
     let chunk = f64::from(driftnet_node::cut(&radio, hops as u8, delta_bytes).chunk_size);
