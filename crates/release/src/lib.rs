@@ -38,6 +38,7 @@ mod track;
 mod trust;
 mod verify;
 mod voucher;
+mod warrant;
 
 pub use amendment::{Amendment, Change, Keys};
 pub use chunk::{BadChunk, Chunk, Symbol};
@@ -45,7 +46,7 @@ pub use code::{Code, SYMBOL_SIZE, xor_into};
 pub use declaration::{Declaration, Declared, Founding, MAX_LABELS, MAX_TRACKS, SelectionError, Subject};
 pub use delta::{
     Derived, Element, Grid, Hint, LowRank, Outline, Packed, Patch, Precision, View, coded_len, delta_len,
-    pack, write_recipes,
+    pack, widen, write_recipes,
 };
 pub use description::{Description, escape_bidi};
 pub use diagnosis::{Diagnosis, DiskTrouble, HookFailure, Line};
@@ -55,7 +56,7 @@ pub use envelopes::Envelopes;
 pub use hash::Hash;
 pub use hook::Hook;
 pub use index::Index;
-pub use keys::{FrameKey, Generation, KeyError, Public, Role, Secret, role};
+pub use keys::{FrameKey, Generation, KeyError, Public, Role, Secret, SigningKey, role};
 pub use manifest::{BLOCK_SIZE, Cut, Delta, Layout, Manifest, Model, Part, Release, ReleaseId, Version};
 pub use math::{Direct, Math};
 pub use missing_list::{MissingList, PAGE_SIZE, Page, Signer, Stamp};
@@ -75,3 +76,4 @@ pub use testimony::Testimony;
 pub use track::{BadName, Label, Selection, TrackName};
 pub use trust::{Charter, Epoch, FleetId, Trust};
 pub use voucher::{Fingerprint, Licence, Talk};
+pub use warrant::ListKey;

@@ -1,12 +1,18 @@
 //! The one type that the daemon and the lab drive, whether it is a boat or shore.
 
-use std::ops::{Deref, DerefMut};
+use std::{
+    collections::BTreeMap,
+    ops::{Deref, DerefMut},
+};
 
 use driftnet_node::{BundlePart, Node, Output, Settings, Ticket, Time};
-use driftnet_release::TrackName;
+use driftnet_release::{Signature, TrackName};
 use driftnet_store::Contents;
 
-use crate::{Credentials, Event, FleetView, Order, Refusal, Shore, backhaul, boat::Boat, shore::WallClock};
+use crate::{
+    Caller, Credentials, Event, FleetView, Order, Refusal, Shore, SigningRequest, Token, TokenHash, backhaul,
+    boat::Boat, shore::WallClock,
+};
 
 /// Drive it as [`Node`] describes. Calls go straight to the node, through `Deref`. Shore acts on what came of one
 /// when the outputs are [polled](Self::poll_output), or before the next call.
@@ -38,7 +44,7 @@ impl Station {
     }
 
     /// As [`Node::submit`]. Shore's audit log will say who handed it in.
-    pub fn submit_as(&mut self, now: Time, bundle: BundlePart, who: String) -> Ticket {
+    pub fn submit_as(&mut self, now: Time, bundle: BundlePart, who: Caller) -> Ticket {
         let ticket = self.submit(now, bundle);
         if let Self::Shore(shore) = self {
             shore.desk.callers.insert(ticket, who);
@@ -52,7 +58,7 @@ impl Station {
     }
 
     /// As [`order`](Self::order), for any track, with the name that the audit log is to give.
-    pub fn order_as(&mut self, now: Time, track: TrackName, order: Order, who: Option<String>) -> Ticket {
+    pub fn order_as(&mut self, now: Time, track: TrackName, order: Order, who: Option<Caller>) -> Ticket {
         match self {
             Self::Boat(boat) => boat.node.refuse(Refusal::NotShore.to_string()),
             Self::Shore(shore) => shore.order(now, track, order, who),
@@ -79,6 +85,33 @@ impl Station {
         match self {
             Self::Boat(boat) => boat.backhaul.as_mut()?.poll_output(),
             Self::Shore(shore) => shore.poll_backhaul(),
+        }
+    }
+
+    /// The API's tokens that are valid. Only shore has them.
+    pub fn tokens(&self) -> Option<&BTreeMap<TokenHash, Token>> {
+        if let Self::Shore(shore) = self { Some(&shore.state.tokens.valid) } else { None }
+    }
+
+    /// False on a boat, and at one of several shores that lacks a majority, its key or its disk.
+    pub fn is_fit_for_orders(&self, now: Time) -> bool {
+        matches!(self, Self::Shore(shore) if shore.is_fit_for_orders(now))
+    }
+
+    /// The driver of a shore with an outside key empties this whenever [`poll_output`](Self::poll_output) is empty, and
+    /// answers each request once.
+    pub fn poll_signing_request(&mut self) -> Option<SigningRequest> {
+        if let Self::Shore(shore) = self { shore.poll_signing_request() } else { None }
+    }
+
+    pub fn handle_signature(
+        &mut self,
+        now: Time,
+        request: SigningRequest,
+        answer: Result<Signature, String>,
+    ) {
+        if let Self::Shore(shore) = self {
+            shore.handle_signature(now, request, answer);
         }
     }
 

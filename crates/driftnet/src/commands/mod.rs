@@ -1,12 +1,14 @@
 //! The command line. A command that exits 0 has had its effect synced to disk.
 
 mod amend;
-mod backup;
+pub(crate) mod backup;
 mod base;
 mod carry;
 mod certify;
+mod client_args;
 mod clutter;
 mod enrol;
+pub(crate) mod export;
 mod fit;
 mod fleet;
 mod guard;
@@ -17,19 +19,23 @@ mod new_delta;
 mod new_model;
 mod new_track;
 mod notify;
+mod own_release;
 mod publish;
 pub(crate) mod quantities;
 mod restored;
 mod retry;
 mod reverts;
 mod review;
-mod rollout;
+pub(crate) mod rollout;
 mod rules;
 mod shores;
-mod stage;
+mod slot;
+pub(crate) mod stage;
 mod station;
-mod terminal;
-mod wait;
+pub(crate) mod status;
+pub(crate) mod terminal;
+pub(crate) mod token;
+pub(crate) mod wait;
 
 use std::{
     fmt::Display,
@@ -43,7 +49,10 @@ use driftnet_release::TrackName;
 use driftnet_store::ModelFiles;
 
 pub use self::terminal::warn;
-use self::terminal::{Format, say};
+use self::{
+    client_args::ClientArgs,
+    terminal::{Format, say},
+};
 use crate::{
     config::{self, Config},
     daemon::{self, Role},
@@ -96,7 +105,7 @@ enum Command {
     /// Order boats to try once more a version that they could not load
     Retry(retry::Retry),
     /// Write a station's records and releases to a file, to carry by hand
-    Export(carry::Export),
+    Export(export::Export),
     /// Hand a station an export, the fleet's amendments, or what `--out` wrote. It spreads from there
     Import(carry::Import),
     /// Copy all of shore to a folder, whether or not it is running
@@ -106,11 +115,14 @@ enum Command {
     /// Keep this boat on the model that it runs, for a while. A rollback overrides it
     Hold(station::Hold),
     /// Show what a running station knows, holds and runs; at shore, the whole fleet too
-    Status(station::Status),
+    Status(status::Status),
     /// Print the address of shore's dashboard, with the token that lets it act
-    Dashboard(StationArgs),
+    Dashboard(ClientArgs),
     /// Send a test through the command and the webhook by which shore wakes someone
-    TestNotify(StationArgs),
+    TestNotify(ClientArgs),
+    /// Make, list and revoke the tokens for shore's API
+    #[command(subcommand)]
+    Token(token::Token),
     /// Point `current` at the right model, with no radio. Run it before the detector starts
     Recover(StationArgs),
     /// Fail if `current` is rolled back or corrupt. Run it each time that the detector starts
@@ -122,6 +134,12 @@ enum Command {
     /// Run one of the detector's commands. Only the daemon calls this
     #[command(hide = true)]
     Supervise(Supervise),
+    /// Verify a release of the program or the config. Only the launcher calls this
+    #[command(hide = true)]
+    Slot(slot::Slot),
+    /// Use a key on a PKCS#11 token. Only this program calls this
+    #[command(hide = true)]
+    Pkcs11,
 }
 
 impl Command {
@@ -131,6 +149,7 @@ impl Command {
             Self::Boat(station) | Self::Shore(station) | Self::Recover(station) | Self::Guard(station) => {
                 Some(station)
             }
+            Self::Slot(slot) => Some(&slot.station),
             Self::Doctor(doctor) => Some(&doctor.station),
             _ => None,
         }
@@ -139,9 +158,11 @@ impl Command {
     /// The station, if the command cannot be limited to one of its tracks.
     fn is_for_all_of(&self) -> Option<&StationArgs> {
         match self {
-            Self::Boat(station) | Self::Shore(station) | Self::TestNotify(station) => Some(station),
-            Self::Import(import) => Some(&import.station),
-            Self::Backup(backup) => Some(&backup.station),
+            Self::Boat(station) | Self::Shore(station) => Some(station),
+            Self::TestNotify(station) => Some(&station.local),
+            Self::Token(token) => Some(&token.station().local),
+            Self::Import(import) => Some(&import.station.local),
+            Self::Backup(backup) => Some(&backup.station.local),
             _ => None,
         }
     }
@@ -153,6 +174,7 @@ impl Cli {
         let is_limited = command.is_for_all_of().is_some_and(|station| station.track.is_some());
         ensure!(!is_limited, "this command is always about every track; leave out --track");
         if let Some(station) = command.opens() {
+            crate::keys::never_ask_for_pins();
             owner::become_owner(&station.config, matches!(command, Command::Boat(_) | Command::Shore(_)))?;
         }
         let result = match command {
@@ -178,11 +200,14 @@ impl Cli {
             Command::Hold(command) => command.run(format),
             Command::Import(command) => command.run(format),
             Command::Status(command) => command.run(format),
-            Command::Dashboard(station) => station::dashboard(&station.config()?, format),
-            Command::TestNotify(station) => notify::test(&station.config_as_written()?, format),
+            Command::Dashboard(station) => status::dashboard(&station.client()?, format),
+            Command::TestNotify(station) => notify::test(&station, format),
+            Command::Token(command) => command.run(format),
             Command::Doctor(command) => command.run(format),
             Command::Completions { shell } => complete(shell),
             Command::Supervise(command) => command.run(),
+            Command::Slot(command) => command.run(),
+            Command::Pkcs11 => crate::keys::serve_token(),
             Command::Guard(station) => guard::run(&station.config()?, format),
             Command::Recover(station) => station::recover(&station, format),
         };

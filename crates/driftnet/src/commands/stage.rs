@@ -2,14 +2,16 @@
 
 use std::{fmt, path::PathBuf};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
-use driftnet_release::Version;
+use driftnet_node::Ledger;
+use driftnet_release::{Version, role};
 use driftnet_shore::{self as shore, Order, Staging};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
 
 use super::{
-    Format, StationArgs,
+    ClientArgs, Format,
     carry::Destination,
     label::SelectionArgs,
     quantities::Share,
@@ -21,6 +23,7 @@ use crate::{
     BundleWriter,
     control::{Client, NOT_SHARED, Unanswered},
     identity,
+    keys::Key,
     status::words,
 };
 
@@ -30,24 +33,41 @@ const NAMES_SHOWN: usize = 30;
 #[derive(Args)]
 pub struct Stage {
     version: u32,
+    #[command(flatten)]
+    staging: StagingArgs,
+    #[command(flatten)]
+    station: ClientArgs,
+}
+
+/// The options of one stage.
+#[derive(Args, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct StagingArgs {
     /// The share of the fleet, rounded up to whole boats. It includes the boats of smaller stages
     #[arg(long)]
+    #[schema(value_type = f64)]
     percent: Share,
     #[command(flatten)]
+    #[serde(flatten)]
     rules: Rules,
     #[command(flatten)]
+    #[serde(flatten)]
     labels: SelectionArgs,
-    #[command(flatten)]
-    station: StationArgs,
+}
+
+impl StagingArgs {
+    pub fn parse(self, version: Version, shore: &Client) -> Result<Staging> {
+        let (watch, picks) = self.rules.parse(self.labels, shore)?;
+        Ok(Staging { version, percent: self.percent.percent, watch, picks })
+    }
 }
 
 impl Stage {
     pub fn run(self, format: Format) -> Result<()> {
-        let (version, percent) = (Version(self.version), self.percent.percent);
-        let config = self.station.config()?;
-        let shore = Client::new(&config);
-        let (watch, picks) = self.rules.parse(self.labels, &shore)?;
-        let fleet = shore.order(Order::Stage(Staging { version, percent, watch: watch.clone(), picks }))?;
+        let shore = self.station.client()?;
+        let staging = self.staging.parse(Version(self.version), &shore)?;
+        let fleet = shore.order(Order::Stage(staging.clone()))?;
+        let Staging { version, percent, watch, .. } = staging;
         warn_of_weak_evidence(&fleet, version, percent, &watch);
         let taken_in = taken_in(&fleet, version);
         let ledger = shore.ledger().context(Unanswered)?;
@@ -87,43 +107,51 @@ impl fmt::Display for Staged {
 #[derive(Args)]
 pub struct Rollback {
     version: u32,
-    /// The fleet's rollout.key, to roll back from a boat [default: the shore station's own]
-    #[arg(long, value_name = "FILE")]
+    /// The fleet's rollout.key, or a signer, to roll back from a boat [default: the shore station's own]
+    #[arg(long, value_name = "KEY")]
     key: Option<PathBuf>,
     #[command(flatten)]
-    station: StationArgs,
+    station: ClientArgs,
     #[command(flatten)]
     destination: Destination,
 }
 
 impl Rollback {
-    /// Signed here and not by the station, so that it works the same at shore and on an island.
     pub fn run(self, format: Format) -> Result<()> {
-        let config = self.station.config()?;
-        let station = Client::new(&config);
+        let (station, version) = (self.station.client()?, Version(self.version));
         let ledger = station.outline()?;
-        let wanted = ledger.trust().keys().rollout;
-        let key = match &self.key {
-            Some(path) => identity::read_key(path, &wanted),
-            None => identity::find_key(&config.identity, &wanted),
-        };
-        let key = key.context("a rollback needs the rollout key; name it with --key")?;
-        let mut bundle = BundleWriter::new(Vec::new(), &ledger)?;
-        bundle.record(&shore::rollback(&key, &ledger, Version(self.version))?)?;
-        let reverts = Reverts::foresee(Version(self.version), &ledger, &station);
-        let bundle = bundle.finish()?;
-        self.destination.deliver(bundle.len() as u64, &station, |out| Ok(out.write_all(&bundle)?))?;
+        let (key, rollback) = (self.key_here(&ledger)?, shore::rollback(&ledger, version)?);
+        let reverts = Reverts::foresee(version, &ledger, &station);
+        if let Some(key) = key {
+            let mut bundle = BundleWriter::new(Vec::new(), &ledger)?;
+            bundle.record(&rollback.sign(&key, ledger.trust())?)?;
+            let bundle = bundle.finish()?;
+            self.destination.deliver(bundle.len() as u64, &station, |out| Ok(out.write_all(&bundle)?))?;
+        } else {
+            ensure!(
+                self.destination.is_station(),
+                "only shore can use its rollout key, so --out needs --key"
+            );
+            station.order(Order::Abort(version))?;
+        }
         if self.destination.is_station() {
             warn_unless_shared(&station);
         }
-        format.tell(
-            &reverts,
-            format_args!(
-                "Signed the rollback of version {}{}. {reverts}",
-                self.version,
-                words::of_track(config.track)
-            ),
-        )
+        let track = words::of_track(station.track());
+        format.tell(&reverts, format_args!("Signed the rollback of version {version}{track}. {reverts}"))
+    }
+
+    /// The key to sign with in this command, which works the same at shore and on an island. With `None`, shore must sign.
+    fn key_here(&self, ledger: &Ledger) -> Result<Option<Key<role::Rollout>>> {
+        let wanted = ledger.trust().keys().rollout;
+        let key = match &self.key {
+            Some(path) => identity::read_key(path, &wanted).map(Some),
+            None if self.station.is_remote() => Ok(None),
+            // Only the daemon may have a signer's credentials, and root must not run a command that shore's user can edit.
+            None => identity::find_key(&self.station.config()?.identity, &wanted)
+                .map(|key| Some(key).filter(|key| !key.is_outside())),
+        };
+        key.context("a rollback needs the rollout key; name it with --key")
     }
 }
 

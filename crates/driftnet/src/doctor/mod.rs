@@ -15,6 +15,7 @@ use std::{fmt, fs, os::unix::fs::PermissionsExt, path::Path, thread, time::Durat
 use anyhow::{Context, Result, ensure};
 use driftnet_node::{Ledger, Ledgers, Radio, Retention};
 use driftnet_release::{Direct, Index, TrackName, role};
+use driftnet_shore::Alert;
 use driftnet_store::ModelFiles;
 use serde::Serialize;
 
@@ -26,6 +27,8 @@ use crate::{
     data::Data,
     identity::{self, Nameplate},
     last_config,
+    overlay::Overlay,
+    own_tracks,
     status::words,
 };
 
@@ -61,6 +64,7 @@ pub fn examine(config_file: &Path, track: Option<TrackName>, with_radio: bool) -
         return findings;
     };
     findings.add("config", Grade::Ok, format!("{} is valid", config_file.display()));
+    let Some(config) = findings.need("config", Overlay::apply_current(config)) else { return findings };
     cap(config.radio.nominal(), &mut findings);
     bind(&config, &mut findings);
     let plate = if identity::roster_path(&config.identity).exists() {
@@ -73,6 +77,7 @@ pub fn examine(config_file: &Path, track: Option<TrackName>, with_radio: bool) -
     let ledgers = findings.need("disk", records(&config));
     if let Some(ledgers) = &ledgers {
         findings.check("keys", keys(&config, &plate, ledgers.main()));
+        signer(&config, ledgers.main(), &mut findings);
         let retention = config.disk.retention(if is_boat { Retention::BOAT } else { Retention::SHORE });
         let spares = (!is_boat).then_some(config.second.as_path());
         findings.check(
@@ -102,6 +107,9 @@ pub fn examine(config_file: &Path, track: Option<TrackName>, with_radio: bool) -
         }
     } else {
         findings.check("notify", config.notify.check());
+        if let Some(api) = &config.api {
+            findings.check("api", crate::api::certificate::check(&config, api));
+        }
     }
     if with_radio {
         let examined = radio::examine(&config, plate.number, &mut findings);
@@ -113,9 +121,11 @@ pub fn examine(config_file: &Path, track: Option<TrackName>, with_radio: bool) -
 fn examine_track(config: &Config, ledger: &Ledger, boat: &str, findings: &mut Findings) {
     let first = findings.checks.len();
     findings.check("model", model(&config.current(), ledger));
-    disk::access_to_model(&config.data, config.current(), findings);
-    speed::examine(config, ledger, findings);
-    hooks::examine(config, boat, findings);
+    if own_tracks::kind_of(config.track).is_none() {
+        disk::access_to_model(&config.data, config.current(), findings);
+        speed::examine(config, ledger, findings);
+        hooks::examine(config, boat, findings);
+    }
     findings.checks[first..].iter_mut().for_each(|it| it.detail = words::on_track(config.track, &it.detail));
 }
 
@@ -167,6 +177,21 @@ fn keys(config: &Config, plate: &Nameplate, ledger: &Ledger) -> Result<String> {
         ensure!(!exposed, "every user can reach {0}; run `chmod o= {0}`", path.display());
     }
     Ok(format!("{} has all that it needs", plate.name))
+}
+
+/// Tries the signer of shore's rollout key, if that key is kept outside. `keys` tells of a key file that is missing.
+fn signer(config: &Config, ledger: &Ledger, findings: &mut Findings) {
+    let key = identity::find_key(&config.identity, &ledger.trust().keys().rollout);
+    let Some(key) = key.ok().filter(|key| key.is_outside()) else { return };
+    let began = std::time::Instant::now();
+    let tried =
+        key.try_out().map(|()| format!("the rollout key signed in {} ms", began.elapsed().as_millis()));
+    findings.check("signer", tried);
+    // The daemon may lack a variable or a device that this command has.
+    let alerts = Client::new(config).status().ok().and_then(|it| it.fleet).map(|fleet| fleet.alerts);
+    for alert in alerts.iter().flatten().filter(|alert| matches!(alert, Alert::SignerFails(_))) {
+        findings.add("signer", Grade::Problem, words::alert(alert));
+    }
 }
 
 fn model(current: &Path, ledger: &Ledger) -> Result<String> {

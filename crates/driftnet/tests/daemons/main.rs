@@ -1,12 +1,15 @@
 //! Small fleets of real daemons, run through the shipped binary alone. One test program, so that it is linked once.
 
+mod api;
 mod browser;
 mod faulty_disk;
 mod harbour;
+mod signers;
 
 mod a_backup_is_whole;
 mod a_boat_needs_little_to_start;
 mod a_boat_steps_back;
+mod a_client_finds_a_shore;
 mod a_clone_starves_nobody;
 mod a_copied_folder_is_repaired;
 mod a_failed_publish_leaves_nothing;
@@ -29,6 +32,7 @@ mod detector_takes_part;
 mod doctor_finds_what_is_wrong;
 mod keys_are_never_published;
 mod keys_change_at_sea;
+mod keys_need_not_be_files;
 mod labels_choose_the_boats;
 mod last_words_are_kept;
 mod later_formats_are_ignored;
@@ -57,6 +61,9 @@ mod systemd_is_told;
 mod the_audit_log_follows_the_clock;
 mod the_dashboard_can_be_worked_from;
 mod the_dashboard_tells_the_truth;
+mod the_dashboard_works_over_https;
 mod the_fleets_folder_loses_nothing;
+mod tokens_open_the_api;
 mod tracks_go_their_own_ways;
+mod upgrades;
 mod what_is_shipped_is_safe;

@@ -1,7 +1,7 @@
 //! Why shore will not sign something, and what the operator should do instead.
 
 use driftnet_node::LedgerError;
-use driftnet_release::{SelectionError, TrackName, VerifyError, Version};
+use driftnet_release::{Hash, SelectionError, TrackName, VerifyError, Version};
 
 #[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Refusal {
@@ -21,6 +21,11 @@ pub enum Refusal {
         "the rollout key has been rotated; copy rollout-{0}.key into shore's identity folder and restart it"
     )]
     RetiredKey(String),
+    /// No operator is told this. The order waits, and is decided again once the statement of this name is signed.
+    #[error("the rollout key's signer has not answered yet")]
+    AwaitingSigner(Hash),
+    #[error("nothing was signed: {0}")]
+    SignerFailed(String),
     #[error("version {0} is so old that boats have forgotten it; publish its model again")]
     Forgotten(Version),
     #[error(
@@ -91,6 +96,18 @@ pub enum Refusal {
         "this shore reaches no majority, so it takes only rollbacks; give the order at another shore, or see to etcd: {0}"
     )]
     NoMajority(String),
+    #[error(
+        "a token's name has up to {longest} letters, digits, -, _, . and @, and begins with a letter or a digit"
+    )]
+    BadTokenName { longest: usize },
+    #[error("there is already a token named {0}; revoke it first, or choose another name")]
+    TokenExists(String),
+    #[error("there are already {0} tokens, which is the limit; revoke one first")]
+    TooManyTokens(usize),
+    #[error("no token is named {0:?}; `driftnet token list` shows them")]
+    NoSuchToken(String),
+    #[error("the token has been revoked")]
+    TokenRevoked,
     #[error("only shore can do that; name its config with --config")]
     NotShore,
     #[error("the record would be refused by the boats: {0}")]
