@@ -192,7 +192,7 @@ impl Reporter {
         let awaits_a_list = router.flood.list().is_none() && link.now - self.booted_at < LIST_EXPECTED_WITHIN;
         let can_leave = !awaits_a_list && router.relay.has_way(link, self.due.1);
         if link.now >= self.due.0 && !can_leave && self.due.1 > Priority::Urgent {
-            self.due.0 = rota::turn_to_retry(link, router, self.last_sent.1);
+            self.due.0 = rota::turn_to_retry(link, router);
         }
         if link.now >= self.due.0 && can_leave {
             let has_line = !(in_a_crowd && self.repeat == FIRST_REPEAT);
@@ -306,7 +306,7 @@ impl Reporter {
     }
 
     fn turn_for_news(&self, link: &Link, router: &Router) -> Time {
-        rota::turn_for_news(link, router, self.last_sent.1)
+        rota::turn_for_news(link, router)
     }
 
     /// A report that names shore's latest list.

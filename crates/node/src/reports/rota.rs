@@ -5,13 +5,10 @@
 
 use std::time::Duration;
 
-use driftnet_base::{RadioKind, Rng, Time, millis, seconds};
+use driftnet_base::{Rng, Time, millis, seconds};
 use driftnet_release::MissingList;
 
-use crate::{
-    link::{Class, Link},
-    routing::Router,
-};
+use crate::{link::Link, routing::Router};
 
 /// News waits at least this long, which leaves the air to a rollback.
 const SOONEST: Duration = seconds(5);
@@ -20,15 +17,15 @@ const FOR_EACH_BOAT: Duration = millis(50);
 const SHORTEST_PERIOD: Duration = seconds(15);
 const LONGEST_PERIOD: Duration = seconds(300);
 
-/// When news of this moment is to leave. `len` is the size of this boat's reports.
-pub(super) fn turn_for_news(link: &Link, router: &Router, len: usize) -> Time {
-    first_turn(link, link.now + SOONEST, period(link, router, len).max(SHORTEST_PERIOD))
+/// When news of this moment is to leave.
+pub(super) fn turn_for_news(link: &Link, router: &Router) -> Time {
+    first_turn(link, link.now + SOONEST, period(link, router).max(SHORTEST_PERIOD))
 }
 
 /// When a report that could not leave is to try again. The way opens for a whole crowd at once.
-pub(super) fn turn_to_retry(link: &Link, router: &Router, len: usize) -> Time {
+pub(super) fn turn_to_retry(link: &Link, router: &Router) -> Time {
     let for_the_listeners = SHORTEST_PERIOD.min(FOR_EACH_BOAT * link.egress.listeners() as u32);
-    first_turn(link, link.now, period(link, router, len).max(for_the_listeners))
+    first_turn(link, link.now, period(link, router).max(for_the_listeners))
 }
 
 fn first_turn(link: &Link, after: Time, period: Duration) -> Time {
@@ -37,14 +34,10 @@ fn first_turn(link: &Link, after: Time, period: Duration) -> Time {
     Time(after.0 + period - (after.0 + offset) % period)
 }
 
-fn period(link: &Link, router: &Router, len: usize) -> Duration {
+fn period(link: &Link, router: &Router) -> Duration {
     // A boat that is named in the list floods its report if that comes late, so it has the shortest period.
     let names_it = |list: &&MissingList| list.asks_for(link.id) || list.unhealthy.contains(link.id.0);
     let list = router.flood.list().filter(|list| !names_it(list));
     let for_the_fleet = FOR_EACH_BOAT * list.map_or(0, |list| list.boats_per_shore).into();
-    // A crowd's reports must fit under a cap beside whatever they tell of, such as a rollback's burst.
-    // On links each station keeps the cap by itself.
-    let shares_a_cap = link.radio.is_capped() && link.radio.kind == RadioKind::Channel;
-    let for_the_crowd = shares_a_cap.then(|| link.egress.period(link.now, Class::Routine, len));
-    for_the_fleet.min(LONGEST_PERIOD).max(for_the_crowd.unwrap_or_default())
+    for_the_fleet.min(LONGEST_PERIOD)
 }
