@@ -1,4 +1,6 @@
-# L7: a cap of 0.3 is exceeded by a little at a sense of 2 (open)
+# L7: a cap of 0.3 is exceeded by a little at a sense of 2
+
+**Mended** by [a wider margin](../198-one-margin-for-every-cap.md). The rest of this page is from before that.
 
 **Seen.** 30.5% in the first twelve minutes of 45 MB to `own/isles`, in one run of eight on that fleet and `own/sparse`. The other seven reached 28.0 to 30.0%. [69](../69-spells-and-guests.md#on-fresh-seeds) had seen 30.4%. Later, `own/sparse` was over on 7 seeds of 40, to 31.1%, and `own/isles` on none of 17. Under 0.28, twelve of those seeds, the worst among them, reached 28.3%.
 
