@@ -7,9 +7,14 @@ use super::Node;
 use crate::track::Activity;
 
 impl Node {
-    /// Whether some neighbour claims to have one. Only [`has_answer`](Self::has_answer) is proof.
-    pub fn has_way_to_shore(&self) -> bool {
-        self.router.relay.hops(&self.link) < UNREACHABLE
+    /// `None` if no neighbour claims to have a way. Only [`has_answer`](Self::has_answer) is proof of one.
+    pub fn hops_to_shore(&self) -> Option<u8> {
+        Some(self.router.relay.hops(&self.link)).filter(|&hops| hops < UNREACHABLE)
+    }
+
+    /// Brings forward the next hello, which tells the neighbours of this boat's way to shore.
+    pub fn greet_soon(&mut self) {
+        self.gossip.greet_soon(&mut self.link);
     }
 
     /// Sets whether the track's reports ask shore for an answer. To stop asking forgets any answer.

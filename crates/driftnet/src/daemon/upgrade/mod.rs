@@ -186,7 +186,7 @@ impl Upgrader {
             && model_tracks(node).all(|track| node.activity(track) != Activity::Changing);
         node.ask_shore(
             call.track,
-            is_calm && node.has_way_to_shore() && self.proof.is_none() && !self.is_ending,
+            is_calm && node.hops_to_shore().is_some() && self.proof.is_none() && !self.is_ending,
         );
         if node.has_answer(call.track) {
             let [contact_s, limit_s] =

@@ -12,6 +12,7 @@ use crate::{config::Config, daemon::detector::Exit, health_output::HealthOutput}
 pub struct Proof {
     pub track: TrackName,
     is_in_contact: bool,
+    hops: Option<u8>,
     is_answered: bool,
     /// The tracks that have a `health` command, and have yet to get a value from it.
     unscored: BTreeSet<TrackName>,
@@ -22,14 +23,18 @@ impl Proof {
     pub fn new(track: TrackName, config: &Config) -> Self {
         let scored = config.tracks.iter().filter(|(_, detector)| detector.health.is_some());
         let unscored = scored.map(|(&track, _)| track).collect();
-        Self { track, is_in_contact: false, is_answered: false, unscored, last_said: None }
+        Self { track, is_in_contact: false, hops: None, is_answered: false, unscored, last_said: None }
     }
 
     /// Tells the launcher what is still lacking, or that the slot is to be kept.
     pub fn review(&mut self, node: &mut Node, launcher: &Launcher) {
         self.is_answered |= node.has_answer(self.track);
         node.ask_shore(self.track, !self.is_answered);
-        if !self.is_in_contact && (self.is_answered || node.has_way_to_shore()) {
+        if std::mem::replace(&mut self.hops, node.hops_to_shore()) != self.hops {
+            // The boats behind this one may be on trial too, and have lost their way to shore with its restart.
+            node.greet_soon();
+        }
+        if !self.is_in_contact && (self.is_answered || self.hops.is_some()) {
             self.is_in_contact = true;
             launcher.tell(ToLauncher::InContact);
         }
