@@ -29,7 +29,7 @@ class Driftnet:
         self.program = program
         Path("factory").mkdir()
         Path("factory", DATA.name).write_bytes(self.FACTORY_MODEL)
-        self.found_fleet()
+        self.run("new-fleet fleet --model factory")
         self.run(f"enrol --fleet fleet --out . {' '.join(map(str, range(1, len(neighbours))))}")
         self.run("new-shore --fleet fleet --out 0")
         for station, near in enumerate(neighbours):
@@ -38,13 +38,7 @@ class Driftnet:
             reach = f"neighbours = {addresses}" if lists_neighbours else "interface = 'radio'"
             config = Path(f"{station}/driftnet.toml")
             config.write_text(f"[radio]\nkind = '{radio}'\nrate = '2Mbps'\n{reach}\n[log]\nformat = 'json'\n")
-            self.start_daemon(station, config)
-
-    def found_fleet(self) -> None:
-        self.run("new-fleet fleet --model factory")
-
-    def start_daemon(self, station: int, config: Path) -> None:
-        start(station, [self.program, "boat" if station else "shore", "--config", config])
+            start(station, [program, "boat" if station else "shore", "--config", config])
 
     def run(self, command):
         done = subprocess.run([self.program, *command.split()], capture_output=True, text=True)

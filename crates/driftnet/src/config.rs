@@ -60,6 +60,8 @@ pub struct Config {
     #[serde(default)]
     pub disk: Disk,
     #[serde(default)]
+    pub upgrade: Upgrade,
+    #[serde(default)]
     pub log: Log,
     #[serde(default)]
     pub web: Web,
@@ -134,6 +136,7 @@ impl Config {
         );
         ensure!((LEAST_SHARE..=1.0).contains(&radio.share), "`share` must be from {LEAST_SHARE} to 1");
         config.strategy()?;
+        ensure!(config.upgrade.look_back_after.as_secs() >= 60, "`look_back_after` must be a minute or more");
         let twice = config.tracks.insert(TrackName::DEFAULT, config.detector.clone());
         ensure!(twice.is_none(), "the default track's commands go under [detector]");
         for (&track, detector) in &config.tracks {
@@ -377,6 +380,21 @@ impl Disk {
 pub struct Web {
     /// Unless it is set, a boat serves nothing and shore uses [`DASHBOARD`].
     pub listen: Option<SocketAddr>,
+}
+
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct Upgrade {
+    /// How long a boat goes without a word from shore before it suspects its own program or config.
+    #[serde(deserialize_with = "duration")]
+    pub look_back_after: Duration,
+}
+
+impl Default for Upgrade {
+    fn default() -> Self {
+        // A boat that is merely out of range then spends under 1% of its time on an older release.
+        Self { look_back_after: Duration::from_secs(4 * 3600) }
+    }
 }
 
 #[derive(Clone, Debug, Default, Deserialize)]

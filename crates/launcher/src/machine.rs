@@ -4,11 +4,12 @@
 //! - A trial is one run of the daemon, and only the daemon before it can ask for it. However it ends, even by a power
 //!   cut, the next run is on slots that are kept.
 //! - Kept slots that keep failing are left one at a time, the most recently kept first.
+//! - A look back is one run too. It changes nothing, unless its daemon reaches shore and so asks for a trial.
 //! - When the packaged program fails on the boat's own config, the launcher ends, and systemd starts it afresh.
 
 use crate::{
     Slot, Slots,
-    protocol::{Launch, ToDaemon, ToLauncher, Trial},
+    protocol::{Launch, LookBack, ToDaemon, ToLauncher, Trial},
 };
 
 /// A daemon that is silent for this many seconds has hung. That leaves its successor time to hear of a model's rollback
@@ -29,6 +30,7 @@ pub struct Machine {
     slots: Slots,
     run: Run,
     next_trial: Option<Trial>,
+    next_look_back: Option<LookBack>,
     /// How many short runs in a row have failed.
     crashes: u8,
     is_stopping: bool,
@@ -40,6 +42,9 @@ struct Run {
     slots: Vec<Slot>,
     /// Cleared once the slot is kept, or forgotten.
     on_trial: Option<Slot>,
+    /// The kept slots that a look back leaves out.
+    left_out: Vec<Slot>,
+    to_look_back: Option<u32>,
     to_answer: Option<u32>,
     to_make_contact: Option<u32>,
     to_be_kept: Option<u32>,
@@ -103,7 +108,9 @@ impl Machine {
         });
         let on_trial = trial.as_ref().map(|trial| trial.slot.clone());
         let mut slots = Vec::from_iter(on_trial.clone());
-        for slot in &self.slots.kept {
+        let look_back = self.next_look_back.take();
+        let left_out = look_back.clone().map(|it| it.without).unwrap_or_default();
+        for slot in self.slots.kept.iter().filter(|slot| !left_out.contains(slot)) {
             if slots.iter().all(|chosen| chosen.kind != slot.kind) && verify(slot).is_ok() {
                 slots.push(slot.clone());
             }
@@ -111,13 +118,15 @@ impl Machine {
         self.run = Run {
             slots: slots.clone(),
             on_trial,
+            left_out,
+            to_look_back: look_back.as_ref().map(|it| it.limit_s),
             to_answer: Some(if trial.is_some() { SILENCE_S } else { START_S }),
             to_make_contact: trial.as_ref().map(|trial| trial.contact_s),
             to_be_kept: trial.as_ref().map(|trial| trial.limit_s),
             to_be_steady: Some(STEADY_S),
             ..Run::default()
         };
-        Launch { slots, trial }
+        Launch { slots, trial, look_back }
     }
 
     pub fn handle(&mut self, event: Event) -> Vec<Action> {
@@ -156,6 +165,9 @@ impl Machine {
             run.lacking.as_deref().unwrap_or("the trial ran out of time")
         } else if runs_out(&mut run.to_leave) {
             "the daemon would not end"
+        } else if runs_out(&mut run.to_look_back) && run.to_leave.is_none() {
+            run.to_leave = Some(LEAVING_S);
+            return vec![Action::Terminate];
         } else {
             return vec![Action::Tell(ToDaemon::Ping)];
         };
@@ -172,11 +184,17 @@ impl Machine {
             ToLauncher::Failing(error) => _ = run.failure.get_or_insert(error),
             ToLauncher::Try(trial) if is_staying && run.on_trial.is_none() => {
                 run.to_leave = Some(LEAVING_S);
+                // Shore has answered this daemon, so whatever a look back left out must prove itself again.
+                slots.kept.retain(|slot| !run.left_out.contains(slot));
                 if !slots.attempts_on(&trial.slot).is_some_and(|it| it.are_used_up()) {
                     slots.count_trial(&trial.slot);
                     self.next_trial = Some(trial);
                     return vec![Action::Save];
                 }
+            }
+            ToLauncher::LookBack(look_back) if is_staying && run.on_trial.is_none() => {
+                run.to_leave = Some(LEAVING_S);
+                self.next_look_back = Some(look_back);
             }
             ToLauncher::Keep => {
                 if let Some(slot) = run.on_trial.as_ref().filter(|_| is_staying) {
@@ -191,15 +209,15 @@ impl Machine {
                 run.leave(&slot);
                 return vec![Action::Save];
             }
-            ToLauncher::Try(_) | ToLauncher::Handover(_) => {}
+            ToLauncher::Try(_) | ToLauncher::LookBack(_) | ToLauncher::Handover(_) => {}
         }
         Vec::new()
     }
 
     /// The daemon has ended, or could not be started. `how` is the reason to give if no better one is known.
     pub fn end(&mut self, how: &str) -> Ending {
-        let Run { slots, on_trial, to_leave, failure, .. } = std::mem::take(&mut self.run);
-        if to_leave.is_some() {
+        let Run { slots, on_trial, left_out, to_leave, failure, .. } = std::mem::take(&mut self.run);
+        if to_leave.is_some() || !left_out.is_empty() {
             self.crashes = 0;
             return Ending { failure, must_save: false, goes_on: !self.is_stopping };
         }

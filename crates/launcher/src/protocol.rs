@@ -33,6 +33,14 @@ pub struct Launch {
     /// At most one of each kind, the least proven first. With none, the packaged program runs on the boat's own config.
     pub slots: Vec<Slot>,
     pub trial: Option<Trial>,
+    pub look_back: Option<LookBack>,
+}
+
+/// One short run without some kept slots, by which a boat that has long heard nothing finds out whether they are the cause.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct LookBack {
+    pub without: Vec<Slot>,
+    pub limit_s: u32,
 }
 
 /// The daemon that asks for a trial sets its limits, because they depend on the radio.
@@ -52,6 +60,8 @@ pub enum ToLauncher {
     Alive,
     /// The daemon is about to end, so that this trial can begin.
     Try(Trial),
+    /// The daemon is about to end, so that this look back can begin.
+    LookBack(LookBack),
     /// The daemon on trial has a way to shore, so it would hear a rollback.
     InContact,
     /// The slot on trial has proved itself.

@@ -67,7 +67,7 @@ impl Slots {
     }
 
     /// The slot that ran before it stays as its fallback, and any older one of its kind goes.
-    pub(crate) fn keep(&mut self, slot: &Slot) {
+    pub fn keep(&mut self, slot: &Slot) {
         let fallback = self.kept.iter().find(|other| other.kind == slot.kind && *other != slot).cloned();
         self.kept.retain(|other| other.kind != slot.kind || Some(other) == fallback.as_ref());
         self.kept.insert(0, slot.clone());

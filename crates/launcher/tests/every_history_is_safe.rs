@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use driftnet_launcher::{
     Kind, Slot, Slots,
     machine::{Action, Event, MOST_CRASHES, Machine, STEADY_S},
-    protocol::{Launch, ToDaemon, ToLauncher, Trial},
+    protocol::{Launch, LookBack, ToDaemon, ToLauncher, Trial},
 };
 
 fn releases() -> Vec<Slot> {
@@ -24,7 +24,11 @@ fn stories() -> Vec<Vec<Event>> {
     let keep = |result| vec![Event::Heard(ToLauncher::Keep), Event::Committed(result)];
     let steady = (0..STEADY_S / 5).flat_map(|_| [Event::Heard(ToLauncher::Alive), Event::Waited(5)]);
     let mut stories = vec![keep(Ok(())), keep(Err(String::new())), steady.collect()];
+    let look_back =
+        |without| vec![Event::Heard(ToLauncher::LookBack(LookBack { without, limit_s: STEADY_S }))];
+    stories.push(look_back(releases()));
     for slot in releases() {
+        stories.push(look_back(vec![slot.clone()]));
         stories.push(vec![Event::Heard(ToLauncher::Forget(slot.clone()))]);
         stories.push(vec![Event::Heard(ToLauncher::Try(Trial { slot, contact_s: 15, limit_s: 90 }))]);
     }
@@ -92,6 +96,11 @@ fn play(mut machine: Machine, launch: &Launch, story: &[Event], reach: &mut impl
         if let Some(slot) = on_trial.filter(|_| ending.failure.is_some()) {
             assert_eq!(ended.slots().kept.contains(slot), is_kept);
         }
+        if launch.look_back.is_some()
+            && !matches!(event, Event::Heard(ToLauncher::Try(_) | ToLauncher::Forget(_)))
+        {
+            assert!(ending.goes_on && ended.slots().kept == before, "a look back alone changes nothing");
+        }
         if ending.goes_on {
             reach((ended, asked.clone()));
         }
@@ -126,9 +135,9 @@ fn every_history_is_safe() {
 }
 
 /// States that differ only in the wording of reasons, or in the order of the attempts, count as one.
-fn identity((machine, asked): &State) -> (Slots, u8, Option<Slot>) {
+fn identity((machine, _): &State) -> (Slots, u8, Launch) {
     let mut slots = machine.slots().clone();
     slots.attempts.iter_mut().for_each(|attempts| attempts.reason.clear());
     slots.attempts.sort_by_key(|attempts| attempts.slot.kind);
-    (slots, machine.crashes(), asked.clone())
+    (slots, machine.crashes(), machine.clone().begin(|_| Ok(())))
 }

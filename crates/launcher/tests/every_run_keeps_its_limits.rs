@@ -5,7 +5,7 @@ use std::collections::HashSet;
 use driftnet_launcher::{
     Kind, Slot, Slots,
     machine::{Action, Event, LEAVING_S, Machine, SILENCE_S, START_S},
-    protocol::{ToDaemon, ToLauncher, Trial},
+    protocol::{LookBack, ToDaemon, ToLauncher, Trial},
 };
 
 const STEP_S: u32 = 5;
@@ -39,6 +39,8 @@ struct Stopwatch {
     contact: Option<(u32, u32)>,
     proof: Option<(u32, u32)>,
     exit: Option<(u32, u32)>,
+    /// The seconds that are left of a look back.
+    look_back_s: Option<u32>,
     is_committing: bool,
     is_stopping: bool,
 }
@@ -51,6 +53,16 @@ impl Stopwatch {
             Event::Heard(ToLauncher::Forget(slot)) => slot == running,
             event => matches!(event, Event::Stop),
         };
+        if let (Event::Waited(_), [Action::Terminate]) = (event, actions) {
+            assert_eq!(
+                (self.look_back_s.take(), self.exit),
+                (Some(STEP_S), None),
+                "a look back ends on time"
+            );
+            let is_late = self.follow(event, &[], running);
+            self.exit = Some((0, LEAVING_S));
+            return is_late;
+        }
         self.exit = self.exit.or(is_leaving.then_some((0, LEAVING_S)));
         self.is_committing |= actions.contains(&Action::Commit);
         if actions.contains(&Action::Tell(ToDaemon::Kept)) {
@@ -66,6 +78,8 @@ impl Stopwatch {
             }
             Event::Stop => self.is_stopping = true,
             Event::Waited(seconds) => {
+                self.look_back_s =
+                    self.look_back_s.filter(|_| self.exit.is_none()).map(|left| left - seconds);
                 let owed = [&mut self.answer, &mut self.contact, &mut self.proof, &mut self.exit];
                 return owed.into_iter().flatten().any(|(gone, limit)| {
                     *gone += seconds;
@@ -118,6 +132,19 @@ fn on_a_slot_that_is_kept() {
     let mut machine = on_a_kept_slot();
     machine.begin(|_| Ok(()));
     explore(machine, Stopwatch { answer: Some((0, START_S)), ..Stopwatch::default() }, program("old"));
+}
+
+#[test]
+fn in_a_look_back() {
+    let mut machine =
+        Machine::new(Slots { kept: vec![program("new"), program("old")], attempts: Vec::new() });
+    machine.begin(|_| Ok(()));
+    let look_back = LookBack { without: vec![program("new")], limit_s: LIMIT_S };
+    machine.handle(Event::Heard(ToLauncher::LookBack(look_back)));
+    machine.end("");
+    assert_eq!(machine.begin(|_| Ok(())).slots, [program("old")]);
+    let watch = Stopwatch { answer: Some((0, START_S)), look_back_s: Some(LIMIT_S), ..Stopwatch::default() };
+    explore(machine, watch, program("old"));
 }
 
 #[test]

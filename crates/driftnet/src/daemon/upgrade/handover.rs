@@ -51,7 +51,11 @@ impl Handover {
         }
         let activate = self.config.tracks.get(&call.track).and_then(|detector| detector.activate.as_ref());
         let words = activate.map(|line| [line.program.as_str(), &line.arguments.join("\0")].join("\0"));
-        let command = blake3::hash(words.unwrap_or_default().as_bytes()).to_string();
+        // A look back lasts two minutes, which is no reason to reload a detector with an older config's command.
+        let inherited =
+            self.loaded.get(&call.track).filter(|_| self.launcher.briefing.launch.look_back.is_some());
+        let own = || blake3::hash(words.unwrap_or_default().as_bytes()).to_string();
+        let command = inherited.map_or_else(own, |loaded| loaded.command.clone());
         let wanted = Loaded { version: call.version, folder: call.folder.clone(), command };
         let is_loaded = call.hook == Hook::Activate && self.loaded.get(&call.track) == Some(&wanted);
         // A second `activate` of one version means that the node doubts the detector.

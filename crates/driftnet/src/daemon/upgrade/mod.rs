@@ -13,6 +13,7 @@
 mod handover;
 mod launcher;
 mod proof;
+mod silence;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -24,8 +25,8 @@ use driftnet_node::{Activity, DetectorCall, Hook, Node, Time};
 use driftnet_release::{Release, TrackName};
 use driftnet_store::{Contents, Mark, version_folder};
 
-use self::proof::Proof;
 pub use self::{handover::Handover, launcher::Launcher};
+use self::{proof::Proof, silence::Silence};
 use super::{detector::Exit, tracks::Tracks};
 use crate::{
     config::Config,
@@ -51,6 +52,7 @@ pub struct Upgrader {
     proof: Option<Proof>,
     /// The calls that have yet to be answered.
     calls: BTreeMap<Kind, DetectorCall>,
+    silence: Silence,
     rests_until: Time,
     is_ending: bool,
 }
@@ -66,7 +68,7 @@ impl Upgrader {
         for track in contents.tracks.iter_mut().filter(|it| kind_of(it.factory.track()).is_some()) {
             in_slots.extend(track.built.iter().filter(|it| among(running, it) || among(kept, it)).cloned());
             let release = track.built.iter().find(|it| among(running, it)).unwrap_or(&track.factory).clone();
-            start_from(track, release);
+            start_from(track, release, |release| among(kept, release));
         }
         let proof = briefing.launch.trial.map(|trial| Proof::new(track_of(trial.slot.kind), config));
         Self {
@@ -74,6 +76,7 @@ impl Upgrader {
             in_slots,
             proof,
             calls: BTreeMap::new(),
+            silence: Silence::new(config.upgrade.look_back_after),
             rests_until: Time(0) + REST,
             is_ending: false,
         }
@@ -121,7 +124,12 @@ impl Upgrader {
     pub fn handle_launcher(&mut self, now: Time, node: &mut Node, tracks: &mut Tracks, message: ToDaemon) {
         match message {
             ToDaemon::Ping => self.tell(ToLauncher::Alive),
-            ToDaemon::Kept => self.proof = None,
+            ToDaemon::Kept => {
+                self.proof = None;
+                if let Some(Launcher { briefing, .. }) = &mut self.launcher {
+                    briefing.launch.trial.iter().for_each(|trial| briefing.slots.keep(&trial.slot));
+                }
+            }
         }
         self.review(now, node, tracks);
     }
@@ -151,6 +159,16 @@ impl Upgrader {
         }
         if let (Some(proof), Some(launcher), false) = (&mut self.proof, &self.launcher, self.is_ending) {
             proof.review(node, launcher);
+        }
+        let briefing = self.launcher.as_ref().map(|launcher| &launcher.briefing);
+        let kept = briefing.filter(|it| it.launch.look_back.is_none()).map_or(&[][..], |it| &it.slots.kept);
+        if let Some(look_back) = self.silence.review(now, node, kept).filter(|_| self.may_switch(now, node)) {
+            tracing::warn!(
+                event = "looking_back",
+                "shore has long been silent; trying older releases for a moment"
+            );
+            self.tell(ToLauncher::LookBack(look_back));
+            self.end(now, node);
         }
         // The program goes before the config, which may have keys that only the new program knows.
         for (kind, call) in std::mem::take(&mut self.calls) {
@@ -182,12 +200,7 @@ impl Upgrader {
 
     /// Shore's answer to this daemon is the control for the trial: if the next gets none, the slot is the likely cause.
     fn try_when_ready(&mut self, now: Time, node: &mut Node, call: &DetectorCall) {
-        let is_calm = now >= self.rests_until
-            && model_tracks(node).all(|track| node.activity(track) != Activity::Changing);
-        node.ask_shore(
-            call.track,
-            is_calm && node.hops_to_shore().is_some() && self.proof.is_none() && !self.is_ending,
-        );
+        node.ask_shore(call.track, self.may_switch(now, node) && node.hops_to_shore().is_some());
         if node.has_answer(call.track) {
             let [contact_s, limit_s] =
                 [CONTACT, TRIAL].map(|usual| node.radio().patience(usual).as_secs() as u32);
@@ -195,6 +208,11 @@ impl Upgrader {
             self.tell(ToLauncher::Try(Trial { slot: slot_for(call), contact_s, limit_s }));
             self.end(now, node);
         }
+    }
+
+    fn may_switch(&self, now: Time, node: &Node) -> bool {
+        let is_calm = model_tracks(node).all(|track| node.activity(track) != Activity::Changing);
+        is_calm && now >= self.rests_until && self.proof.is_none() && !self.is_ending
     }
 
     /// Ends the daemon if it runs from that slot.
@@ -242,7 +260,7 @@ fn slot_for(call: &DetectorCall) -> Slot {
 
 /// The data folder's marks say what an earlier daemon believed, but the launcher has chosen what runs. So that release
 /// counts as the last good one, and any newer one must be tried anew. The launcher counts the attempts.
-fn start_from(track: &mut Contents, running: Release) {
+fn start_from(track: &mut Contents, running: Release, is_kept: impl Fn(&Release) -> bool) {
     track.marks.retain(|(release, mark)| match mark {
         Mark::Failed | Mark::FailedAfter(_) => *release != running,
         _ => release.version < running.version,
@@ -251,6 +269,9 @@ fn start_from(track: &mut Contents, running: Release) {
     track.detector_may_have.clear();
     if track.built.contains(&running) {
         track.marks.push((running.clone(), Mark::Loaded));
+        // The launcher may yet return to a newer slot that it has kept, so the node must not clear that away.
+        let newer = track.built.iter().filter(|it| it.version > running.version && is_kept(it));
+        track.marks.extend(newer.map(|release| (release.clone(), Mark::PassedOver(0))));
         track.detector_may_have.push(running);
     }
 }

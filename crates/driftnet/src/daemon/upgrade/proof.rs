@@ -34,7 +34,8 @@ impl Proof {
             // The boats behind this one may be on trial too, and have lost their way to shore with its restart.
             node.greet_soon();
         }
-        if !self.is_in_contact && (self.is_answered || self.hops.is_some()) {
+        // No restart keeps shore's list, so one can come only from a boat whose radio is still right.
+        if !self.is_in_contact && (node.latest_list().0.is_some() || self.hops.is_some()) {
             self.is_in_contact = true;
             launcher.tell(ToLauncher::InContact);
         }

@@ -46,6 +46,22 @@ impl Harbour {
         )
     }
 
+    /// The boat has kept version 2, which is deaf from its next start on if it finds the file `deaf`. It then starts again,
+    /// and hears nothing from shore for long enough to look back.
+    fn looking_back(silence_shore: impl FnOnce(&mut Self)) -> Self {
+        let mut harbour = Self::launched(&["auk"]);
+        harbour.publish_script(2, &format!("if [ -e deaf ]; then {}; fi", harbour.deafen()));
+        harbour.stage_on(PROGRAM, 2);
+        harbour.wait_on("auk", PROGRAM, 2);
+        harbour.stop("auk", Signal::TERM);
+        silence_shore(&mut harbour);
+        harbour.configure("auk", &format!("{DETECTOR}[upgrade]\nlook_back_after = '1m'"));
+        harbour.start_with("auk", launcher());
+        harbour.wait_for("auk", "activated", 2);
+        harbour.wait_on("auk", PROGRAM, 1);
+        harbour
+    }
+
     /// Rolls a model back as soon as this program, on trial, has made the file `ready`.
     fn assert_reverts_in_time(&self, boat: &str, lines: &str) {
         self.release(2);
@@ -171,6 +187,24 @@ fn from_kept_programs_that_no_longer_start_and_comes_forward_again_on_retry() {
     fs::remove_file(harbour.path("auk/broken")).unwrap();
     harbour.at_shore("retry 3 auk --track driftnet");
     harbour.wait_on("auk", PROGRAM, 3);
+}
+
+#[test]
+fn from_a_program_that_goes_deaf_only_after_it_was_kept() {
+    let harbour = Harbour::looking_back(|harbour| fs::write(harbour.path("auk/deaf"), "").unwrap());
+    harbour.wait_for_shore_to_say(PROGRAM, "auk", "no way to shore");
+    harbour.wait_until("the boat has tried again", || harbour.count("auk", "went_back", 2) > 1);
+    harbour.wait_for("auk", "load_failed", 2);
+    harbour.assert_loads("auk", "1\n1\n");
+}
+
+#[test]
+fn but_not_for_long_if_it_is_only_out_of_range() {
+    let harbour = Harbour::looking_back(|harbour| _ = harbour.stop("shore", Signal::TERM));
+    std::thread::sleep(Duration::from_secs(90));
+    harbour.wait_on("auk", PROGRAM, 2);
+    assert_eq!(harbour.count("auk", "went_back", 2), 0);
+    harbour.assert_loads("auk", "1\n1\n");
 }
 
 #[test]
