@@ -17,6 +17,8 @@ pub(crate) struct Answers(BTreeMap<BoatId, Owed>);
 
 struct Owed {
     boot: u16,
+    /// The boat has already switched, and goes back unless it is answered soon.
+    is_on_trial: bool,
     times_listed: u8,
 }
 
@@ -24,7 +26,10 @@ impl Answers {
     /// Takes every verified report.
     pub fn note(&mut self, report: &Report) {
         if report.state.waiting == Some(Waiting::Shore) {
-            self.0.insert(report.boat, Owed { boot: report.boot, times_listed: 0 });
+            self.0.insert(
+                report.boat,
+                Owed { boot: report.boot, is_on_trial: report.state.running.is_none(), times_listed: 0 },
+            );
         }
     }
 
@@ -32,15 +37,48 @@ impl Answers {
         !self.0.is_empty()
     }
 
-    /// Adds as many answers as the list's frame has room for. Those that no list has carried yet go first.
+    /// Adds as many answers as the list's frame has room for. Boats on trial go first, so no more boats are let
+    /// switch than the lists can then answer in time.
     pub fn add_to(&mut self, list: &mut MissingList) {
         let taken = wire::size(&[Message::MissingList(vec![0; list.signed_size() + ANSWER_SIZE].into())]);
         let mut owed: Vec<_> = self.0.iter_mut().collect();
-        owed.sort_by_key(|(_, owed)| owed.times_listed);
+        owed.sort_by_key(|(_, owed)| (!owed.is_on_trial, owed.times_listed));
         for (&boat, owed) in owed.into_iter().take(MAX_DATAGRAM.saturating_sub(taken) / ANSWER_SIZE) {
             list.answered.push((boat, owed.boot));
             owed.times_listed += 1;
         }
         self.0.retain(|_, owed| owed.times_listed < LISTS);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use driftnet_release::{State, Version};
+
+    use super::*;
+
+    fn asking(boat: BoatId, boot: u16, running: Option<Version>) -> Report {
+        let waiting = Some(Waiting::Shore);
+        let state = State { running, newest: Version(2), held_percent: 100, waiting, refused: None };
+        Report { boot, ..Report::new(boat, state) }
+    }
+
+    #[test]
+    fn when_a_whole_fleet_asks_at_once_each_boat_on_trial_is_in_the_very_next_list() {
+        const BEFORE: u16 = 60_000;
+        const ON_TRIAL: u16 = 60_001;
+        let (mut answers, boats) = (Answers::default(), 1..5000);
+        let mut waiting: Vec<_> = boats.clone().map(BoatId).collect();
+        let mut on_trial = Vec::new();
+        waiting.iter().for_each(|&boat| answers.note(&asking(boat, BEFORE, Some(Version::FACTORY))));
+        for _ in 0..200 {
+            let mut list = MissingList { awaited: boats.clone().collect(), ..MissingList::default() };
+            answers.add_to(&mut list);
+            assert!(wire::fits(&[Message::MissingList(vec![0; list.signed_size()].into())]));
+            assert!(on_trial.iter().all(|&boat| list.answered.contains(&(boat, ON_TRIAL))));
+            on_trial = waiting.extract_if(.., |boat| list.answered.contains(&(*boat, BEFORE))).collect();
+            on_trial.iter().for_each(|&boat| answers.note(&asking(boat, ON_TRIAL, None)));
+        }
+        assert!(waiting.is_empty() && !answers.are_owed());
     }
 }
