@@ -204,7 +204,9 @@ impl Reporter {
             self.diagnosed.0 = self.diagnosis.clone().without_line();
             let priority = if self.repeat < HEARTBEAT { priority } else { Priority::Whenever };
             self.due = (link.between(self.repeat * 2 / 3, self.repeat * 4 / 3), priority);
-            self.repeat = backoff(self.repeat, (!is_canary).into(), HEARTBEAT);
+            // A relay that restarts loses the reports that it holds, and a boat on trial cannot wait for long.
+            let is_on_trial = state.waiting == Some(Waiting::Shore) && state.running.is_none();
+            self.repeat = backoff(self.repeat, (!is_canary && !is_on_trial).into(), HEARTBEAT);
         }
         if self.flood_timer.runs_out(link, priority, &state, router.flood.last_page) {
             let report = self.write(link, router, &draft, false);

@@ -37,7 +37,7 @@ use crate::{
 /// A daemon on trial hears no rollback of a model until it has a way to shore. This leaves its fallback half of the
 /// rollback's 30 seconds.
 const CONTACT: Duration = Duration::from_secs(15);
-/// Time to ask shore three times, and for the detector to load and give a score.
+/// Time to ask shore six times, and for the detector to load and give a score.
 const TRIAL: Duration = Duration::from_secs(90);
 /// No trial begins for this long after a start or a rollback. A boat on a bad trial relays nothing, and the boats behind
 /// it must have their chance to hear what it has heard.
