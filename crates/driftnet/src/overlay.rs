@@ -10,8 +10,9 @@ use toml::{Table, Value};
 
 use crate::{config::Config, own_tracks};
 
-/// These say where the boat keeps its slots and its keys, so going back could not undo a change to them.
-const FIXED: [&str; 3] = ["data", "second", "identity"];
+/// The first three say where the boat keeps its slots and its keys, so going back could not undo a change to them. The
+/// others must be the same on every station: a boat that changed one would pass its trial, and then download nothing.
+const FIXED: [&str; 5] = ["data", "second", "identity", "radio.kind", "transfer.strategy"];
 /// Shore does not know the boats' own files, so it tries an overlay on these.
 const TYPICAL: [&str; 2] = [
     "radio = { kind = 'channel', rate = '2Mbps', interface = 'wlan0' }\ndetector = { activate = ':', stop = ':' }",
@@ -24,9 +25,10 @@ impl Overlay {
     /// Refuses what is wrong on any boat: bad syntax, an unknown key, a value of the wrong type, or a fixed key.
     pub fn parse(text: &str) -> Result<Self> {
         let overlay = Self(text.parse()?);
+        let whole = Value::Table(overlay.0.clone());
         for key in FIXED {
             ensure!(
-                !overlay.0.contains_key(key),
+                key.split('.').try_fold(&whole, |table, name| table.get(name)).is_none(),
                 "a release cannot change `{key}`; only the boat's own file can"
             );
         }

@@ -71,12 +71,14 @@ impl Launcher {
     }
 
     fn run(mut self) -> io::Result<ExitCode> {
+        let mut is_planned = false;
         loop {
-            let status = self.start().map(|daemon| self.watch(daemon));
+            let status = self.start(is_planned).map(|daemon| self.watch(daemon));
             let ending = self.machine.end(&match &status {
                 Ok(status) => format!("the daemon ended with {status}"),
                 Err(error) => format!("the program cannot be run: {error}"),
             });
+            is_planned = ending.is_planned;
             ending.failure.iter().for_each(say);
             if ending.must_save {
                 self.save();
@@ -88,7 +90,7 @@ impl Launcher {
         }
     }
 
-    fn start(&mut self) -> io::Result<Daemon> {
+    fn start(&mut self, is_planned: bool) -> io::Result<Daemon> {
         let mut files = BTreeMap::new();
         let launch = self.machine.begin(|slot| {
             let file = self.packaged.verify(slot);
@@ -100,6 +102,7 @@ impl Launcher {
         let briefing = Briefing {
             pid: std::process::id(),
             launch,
+            is_planned,
             slots: self.machine.slots().clone(),
             overlay: files.remove(&Kind::Config),
             format: self.format,

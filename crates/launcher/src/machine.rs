@@ -81,6 +81,8 @@ pub enum Action {
 pub struct Ending {
     /// Why the run failed, if it did.
     pub failure: Option<String>,
+    /// Whether the run was meant to end, or at least not to be relied on.
+    pub is_planned: bool,
     /// Whether an [`Action::Save`] is due.
     pub must_save: bool,
     /// Whether to begin another run. If not, the launcher ends as the daemon did.
@@ -219,7 +221,7 @@ impl Machine {
         let Run { slots, on_trial, left_out, to_leave, failure, .. } = std::mem::take(&mut self.run);
         if to_leave.is_some() || !left_out.is_empty() {
             self.crashes = 0;
-            return Ending { failure, must_save: false, goes_on: !self.is_stopping };
+            return Ending { failure, is_planned: true, must_save: false, goes_on: !self.is_stopping };
         }
         let reason = failure.unwrap_or_else(|| how.to_owned());
         if let Some(slot) = &on_trial {
@@ -231,7 +233,12 @@ impl Machine {
                 self.slots.count_failure(least_proven, &reason);
             }
         }
-        Ending { failure: Some(reason), must_save: on_trial.is_some(), goes_on: !slots.is_empty() }
+        Ending {
+            failure: Some(reason),
+            is_planned: on_trial.is_some(),
+            must_save: on_trial.is_some(),
+            goes_on: !slots.is_empty(),
+        }
     }
 }
 

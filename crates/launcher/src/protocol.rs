@@ -23,6 +23,8 @@ pub struct Briefing {
     pub overlay: Option<PathBuf>,
     /// The newest format of the data folder that the packaged program reads. The daemon must write no later one.
     pub format: Option<u32>,
+    /// The run before this one ended on request, or was a trial or a look back. So this start follows no crash.
+    pub is_planned: bool,
     /// The last [`ToLauncher::Handover`] of an earlier daemon.
     pub handover: String,
 }

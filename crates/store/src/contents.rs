@@ -48,6 +48,8 @@ pub struct Contents {
     pub summaries: Vec<Verified<Summary>>,
     /// How many starts in a row ended before the boat had reported what it ran, or had switched. Zero if that cannot be read.
     pub short_starts: u32,
+    /// The last run was ended to make way for this one, and so did not crash. Only the daemon can know that, and sets it.
+    pub is_planned_start: bool,
     /// The most seconds that the detector has taken to load a model. Zero if it has never been slow, or that cannot be read.
     pub slowest_load_s: u32,
     /// Every note that was saved and not archived, in no particular order.
@@ -80,6 +82,7 @@ impl Contents {
             measurements: None,
             summaries: Vec::new(),
             short_starts: 0,
+            is_planned_start: false,
             slowest_load_s: 0,
             notes: Vec::new(),
             from_second: None,

@@ -53,6 +53,7 @@ impl Listing {
             };
             lines.push(line(file, change));
         }
+        earlier.retain(|path, _| *path != crate::own_tracks::PLACEHOLDER);
         lines.extend(earlier.into_values().map(|(file, _)| line(file, Change::Missing)));
         lines.sort_by_key(|line| line.change);
         Ok(Self(lines))

@@ -170,7 +170,7 @@ impl Rollout {
                 ended.version
             ));
         }
-        warn_of_weak_evidence(&fleet, version, plan.stages[0], &plan.watch);
+        warn_of_weak_evidence(&fleet, shore.track(), version, plan.stages[0], &plan.watch);
         warn_of_odd_stages(&fleet, version, &plan.stages);
         warn_of_other_rules(&fleet, version, &plan.watch);
         if let Some(no_route) = no_route {

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use driftnet_release::{
-    BoatId, Score, Version,
+    BoatId, Score, TrackName, Version,
     verdict::{Better, Metric, cohort_size},
 };
 use driftnet_shore::{FleetView, Picks, TrialView, Watch};
@@ -107,7 +107,13 @@ fn gives_no_score(fleet: &FleetView) -> bool {
     reports.peek().is_some() && reports.all(|report| report.health.score.is_none())
 }
 
-pub fn warn_of_weak_evidence(fleet: &FleetView, version: Version, percent: f64, watch: &Watch) {
+pub fn warn_of_weak_evidence(
+    fleet: &FleetView,
+    track: TrackName,
+    version: Version,
+    percent: f64,
+    watch: &Watch,
+) {
     let canaries = cohort_size(fleet.audience(version).count(), percent);
     let kinds = BTreeSet::from_iter(fleet.audience(version).map(|boat| &boat.labels)).len();
     if canaries < kinds {
@@ -121,7 +127,7 @@ pub fn warn_of_weak_evidence(fleet: &FleetView, version: Version, percent: f64, 
              faulty or captured ones can stop a good version or hide a bad one."
         ));
     }
-    if watch.drop.is_some() && gives_no_score(fleet) {
+    if watch.drop.is_some() && crate::own_tracks::kind_of(track).is_none() && gives_no_score(fleet) {
         warn(
             "Warning: no boat has reported a score. Without a `health` command in their configs, no stage is ever \
              found healthy. If it prints other metrics, name them with --metric.",

@@ -68,7 +68,7 @@ impl Stage {
         let staging = self.staging.parse(Version(self.version), &shore)?;
         let fleet = shore.order(Order::Stage(staging.clone()))?;
         let Staging { version, percent, watch, .. } = staging;
-        warn_of_weak_evidence(&fleet, version, percent, &watch);
+        warn_of_weak_evidence(&fleet, shore.track(), version, percent, &watch);
         let taken_in = taken_in(&fleet, version);
         let ledger = shore.ledger().context(Unanswered)?;
         let stages = ledger.release(version).map_or(&[][..], |release| ledger.stages(release));

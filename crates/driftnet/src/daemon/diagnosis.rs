@@ -44,7 +44,7 @@ struct Saved {
 }
 
 impl Symptoms {
-    pub fn start(config: &Config, post: Post) -> io::Result<Self> {
+    pub fn start(config: &Config, is_planned_start: bool, post: Post) -> io::Result<Self> {
         let ((sender, symptoms), data, track) = (mpsc::sync_channel(64), config.data.clone(), config.track);
         let takes_commands = crate::own_tracks::kind_of(track).is_none();
         let fixed = Diagnosis {
@@ -55,7 +55,7 @@ impl Symptoms {
         };
         thread::Builder::new()
             .name("diagnosis".into())
-            .spawn(move || serve(data, track, &fixed, &symptoms, &post))?;
+            .spawn(move || serve(data, track, is_planned_start, &fixed, &symptoms, &post))?;
         Ok(Self(Some(sender)))
     }
 
@@ -68,6 +68,7 @@ impl Symptoms {
 fn serve(
     data: PathBuf,
     track: TrackName,
+    is_planned_start: bool,
     fixed: &Diagnosis,
     symptoms: &mpsc::Receiver<Symptom>,
     post: &Post,
@@ -75,6 +76,7 @@ fn serve(
     let (file, started) = (data.join(of_track(FILE, track) + ".json"), Instant::now());
     let mut saved: Saved = serde_json::from_slice(&fs::read(&file).unwrap_or_default()).unwrap_or_default();
     let Saved { short_runs, mut failure } = saved.clone();
+    let short_runs = short_runs.saturating_sub(is_planned_start.into());
     let (mut error, mut posted) = (None::<(DiskTrouble, Instant)>, None);
     loop {
         let is_young = started.elapsed() < STEADY;

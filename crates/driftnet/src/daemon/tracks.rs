@@ -18,6 +18,7 @@ pub struct Tracks {
     all: BTreeMap<TrackName, Track>,
     config: Config,
     role: Role,
+    is_planned_start: bool,
     station: String,
     post: Post,
 }
@@ -34,21 +35,29 @@ impl Tracks {
     pub fn start(
         config: &Config,
         role: Role,
+        is_planned_start: bool,
         station: &str,
         known: &[TrackName],
         post: Post,
     ) -> io::Result<Self> {
-        let start =
-            |&track: &TrackName| Ok((track, Track::start(&config.on_track(track), role, station, &post)?));
+        let start = |&track: &TrackName| {
+            Ok((track, Track::start(&config.on_track(track), role, is_planned_start, station, &post)?))
+        };
         let all = known.iter().map(start).collect::<io::Result<_>>()?;
-        Ok(Self { all, config: config.clone(), role, station: station.to_owned(), post })
+        Ok(Self { all, config: config.clone(), role, is_planned_start, station: station.to_owned(), post })
     }
 
     /// Starts the track's threads if it has been declared since the daemon started.
     pub fn of(&mut self, track: TrackName) -> &mut Track {
         self.all.entry(track).or_insert_with(|| {
-            Track::start(&self.config.on_track(track), self.role, &self.station, &self.post)
-                .expect("a daemon that can start no thread must start again")
+            Track::start(
+                &self.config.on_track(track),
+                self.role,
+                self.is_planned_start,
+                &self.station,
+                &self.post,
+            )
+            .expect("a daemon that can start no thread must start again")
         })
     }
 
@@ -67,11 +76,17 @@ impl Tracks {
 }
 
 impl Track {
-    fn start(config: &Config, role: Role, station: &str, post: &Post) -> io::Result<Self> {
+    fn start(
+        config: &Config,
+        role: Role,
+        is_planned_start: bool,
+        station: &str,
+        post: &Post,
+    ) -> io::Result<Self> {
         Ok(Self {
             stop_deadline: StopDeadline::start(&Replicas::of(config), config.track, post.clone())?,
             symptoms: match role {
-                Role::Boat => Symptoms::start(config, post.clone())?,
+                Role::Boat => Symptoms::start(config, is_planned_start, post.clone())?,
                 Role::Shore => Symptoms::default(),
             },
             detector: Detector::new(config, station, post.clone())?,

@@ -47,8 +47,11 @@ impl Brand {
     pub fn kill_earlier_runs(self) {
         let is_earlier = |pid| brand(pid).is_some_and(|it| it.station == self.station && it.run != self.run);
         let earlier = || all().filter(|&pid| pid != process::id() as i32 && is_earlier(pid));
-        kill_families(|| earlier().collect());
-        super::wait_until(super::PATIENCE / 2, || earlier().next().is_none());
+        let found: Vec<_> = earlier().collect();
+        if !found.is_empty() {
+            kill_families(|| earlier().collect());
+            super::wait_until(super::PATIENCE / 2, || !found.iter().copied().any(is_earlier));
+        }
     }
 }
 

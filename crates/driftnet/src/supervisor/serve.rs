@@ -18,7 +18,10 @@ use anyhow::Result;
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::{Errno, ioctl_fionbio},
-    process::{Pid, PidfdFlags, WaitOptions, getpid, pidfd_open, set_child_subreaper, wait},
+    process::{
+        Pid, PidfdFlags, Signal, WaitOptions, getpid, kill_process_group, pidfd_open, set_child_subreaper,
+        wait, waitpgid,
+    },
 };
 use signal_hook::{
     consts::{SIGCHLD, SIGHUP, SIGINT, SIGTERM},
@@ -61,7 +64,11 @@ impl Supervise {
         // Only an emulator lacks this, and there the tag must do.
         let is_reaper = set_child_subreaper(Some(getpid())).is_ok();
         let (last_line, output) = LastLine::start()?;
-        let watched = Watch::new().and_then(|mut watch| self.supervise(&mut watch, &last_line, output));
+        let watched = Watch::new().and_then(|mut watch| {
+            let watched = self.supervise(&mut watch, &last_line, output);
+            watch.group.into_iter().for_each(kill_group);
+            watched
+        });
         if has_children() && !kill_descendants() {
             // The daemon believes no other command until this one is gone.
             while let Ok(_) | Err(Errno::INTR) = wait(WaitOptions::empty()) {}
@@ -80,6 +87,7 @@ impl Supervise {
         let spawned = self.command(output)?.spawn();
         let result = match spawned {
             Ok(mut child) => {
+                watch.group = Some(Pid::from_child(&child));
                 watch.capture(child.stdout.take())?;
                 let Some(status) = watch.until_exit(Some(Pid::from_child(&child)))? else { return Ok(()) };
                 watch.read_output();
@@ -122,6 +130,8 @@ struct Watch {
     /// Readable after a signal that asks it to end, and after one that says a child has ended.
     terminated: UnixStream,
     child_ended: UnixStream,
+    /// The command's process group.
+    group: Option<Pid>,
     output: Option<ChildStdout>,
     printed: Vec<u8>,
 }
@@ -133,6 +143,7 @@ impl Watch {
             launcher: None,
             terminated: readable_on(&[SIGHUP, SIGINT, SIGTERM])?,
             child_ended: readable_on(&[SIGCHLD])?,
+            group: None,
             output: None,
             printed: Vec::new(),
         })
@@ -188,6 +199,21 @@ fn readable_on(signals: &[i32]) -> io::Result<UnixStream> {
     let (reader, writer) = UnixStream::pair()?;
     signals.iter().try_for_each(|&signal| pipe::register(signal, writer.try_clone()?).map(drop))?;
     Ok(reader)
+}
+
+/// Most commands leave nothing outside their own group. Killing that first spares the search of all `/proc`, which can
+/// take a busy computer longer than the daemon waits.
+fn kill_group(group: Pid) {
+    let has_member = || loop {
+        match waitpgid(group, WaitOptions::NOHANG) {
+            Ok(Some(_)) => {}
+            result => return result.is_ok(),
+        }
+    };
+    // Once a group is empty, its number may pass to a stranger.
+    if has_member() && kill_process_group(group, Signal::KILL).is_ok() {
+        super::wait_until(super::PATIENCE / 2, || !has_member());
+    }
 }
 
 /// Reaps those that have ended.

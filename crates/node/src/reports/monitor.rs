@@ -52,7 +52,7 @@ impl Monitor {
         installed: &mut Installed,
     ) -> Self {
         let (now, saved) = (link.now, Saved::open(contents, ledger, installed));
-        let has_crashed = saved.is_running;
+        let has_crashed = saved.is_running && !contents.is_planned_start;
         let mut monitor = Self {
             boat: link.id,
             sampler: Sampler::new(now, sample_every),

@@ -64,6 +64,8 @@ impl Upgrader {
         let among =
             |slots: &[Slot], release: &Release| slot_of(release).is_some_and(|it| slots.contains(&it));
         let (running, kept) = (&briefing.launch.slots, &briefing.slots.kept);
+        contents.is_planned_start = briefing.is_planned;
+        contents.tracks.iter_mut().for_each(|track| track.is_planned_start = briefing.is_planned);
         let mut in_slots = Vec::new();
         for track in contents.tracks.iter_mut().filter(|it| kind_of(it.factory.track()).is_some()) {
             in_slots.extend(track.built.iter().filter(|it| among(running, it) || among(kept, it)).cloned());

@@ -87,6 +87,7 @@ fn a_config_is_laid_over_the_boats_own_and_rolled_back_apart_from_the_program() 
 
     harbour.at_shore("rollback 2 --track driftnet-config");
     harbour.wait_for_shore_to_say("default", "auk", "0.900");
+    assert!(!harbour.at_shore("status").contains("restarted"), "planned switches are no crashes");
     harbour.wait_on("auk", PROGRAM, 2);
     harbour.assert_loads("auk", "1\n");
 }

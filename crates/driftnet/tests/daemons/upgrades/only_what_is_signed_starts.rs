@@ -101,6 +101,8 @@ fn publish_refuses_the_models_key_and_what_it_can_see_is_wrong() {
         ("radio.prot = 1", "prot"),
         ("radio.bind = '0.0.0.0:99999'", "radio.bind"),
         ("data = 'elsewhere'", "cannot change `data`"),
+        ("[transfer]\nstrategy = 'pull'", "cannot change `transfer.strategy`"),
+        ("radio.kind = 'channel'", "cannot change `radio.kind`"),
         ("second = 'elsewhere'", "cannot change `second`"),
         ("\"identity\" = 'elsewhere'", "cannot change `identity`"),
     ] {
