@@ -35,4 +35,5 @@ in place of the daemon. The word is kept only in the launcher's memory, so it ca
 - A recall's reason often lacked the boat's line, because a crowd's first alarms leave it out. Shore now keeps the last line that it was sent for the same failure.
 - An independent check found that planned switches were reported as a crash loop, and that a config with another `strategy` passed its trial and then downloaded nothing. The launcher now says when a start is planned, and `publish` refuses that key and `radio.kind`.
 - At a load average of 500, replacing a supervised detector failed for a minute, before any upgrade: "a process of an earlier command still runs". The supervisor had 1.3 s to search all of `/proc` twice. It now first kills the command's process group, and searches only if it still has children.
+  Each start of the daemon searched `/proc` too, and at that load one trial took over 10 s to start, and counted as hung. The daemon now asks the kernel whether it has children first.
 - Under QEMU a supervisor cannot adopt orphans, so a detector in the background died at its first load, and the ARM64 boat rightly did not keep its slot. `verify/mixed-fleet/run` passes with a detector that only keeps a log.

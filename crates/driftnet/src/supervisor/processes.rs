@@ -7,7 +7,7 @@ use std::{
 
 use rustix::{
     io::Errno,
-    process::{Pid, Resource, Rlimit, Signal, kill_process, setrlimit},
+    process::{Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, kill_process, setrlimit, waitid},
 };
 
 /// The variable that tells which command a process came from.
@@ -43,14 +43,14 @@ impl Brand {
     }
 
     /// Kills what the station's earlier daemons have left. A detector among that must have let go of its port and its
-    /// device before the next one starts, so this waits a moment for them to go.
+    /// device before the next one starts, so this waits for them to go, as long as for this run's own.
     pub fn kill_earlier_runs(self) {
         let is_earlier = |pid| brand(pid).is_some_and(|it| it.station == self.station && it.run != self.run);
         let earlier = || all().filter(|&pid| pid != process::id() as i32 && is_earlier(pid));
         let found: Vec<_> = earlier().collect();
         if !found.is_empty() {
             kill_families(|| earlier().collect());
-            super::wait_until(super::PATIENCE / 2, || !found.iter().copied().any(is_earlier));
+            super::wait_until(super::PATIENCE * 3 / 2, || !found.iter().copied().any(is_earlier));
         }
     }
 }
@@ -73,9 +73,11 @@ pub fn kill_families(find: impl Fn() -> Vec<i32>) {
     });
 }
 
-/// Of this process.
+/// Of this process. The kernel says at once if there are none, where a search of `/proc` can take a busy computer seconds.
 pub fn children() -> impl Iterator<Item = i32> {
-    all().filter(|&pid| parent(pid) == Some(process::id() as i32))
+    let only_look = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
+    let candidates = waitid(WaitId::All, only_look).is_ok().then(all).into_iter().flatten();
+    candidates.filter(|&pid| parent(pid) == Some(process::id() as i32))
 }
 
 /// A process may fork while it is being looked for, so this looks until it finds no new one. It does not wait for

@@ -2,7 +2,7 @@ use std::{env::consts::ARCH, fs, path::PathBuf, process::Command};
 
 use rustix::process::Signal;
 
-use super::{CONFIG, DETECTOR, PROGRAM, is_alive, launcher};
+use super::{CONFIG, DETECTOR, PROGRAM, launcher};
 use crate::harbour::{DRIFTNET, Harbour};
 
 const BOATS: [&str; 3] = ["auk", "brant", "coot"];
@@ -62,10 +62,10 @@ fn an_inherited_detector_makes_way_for_the_next_model_and_ends_with_the_launcher
         let before = harbour.detector("auk");
         harbour.release(version);
         harbour.wait_running("auk", version);
-        assert!(!is_alive(&before));
+        assert!(!harbour.is_alive("auk", &before));
     }
     assert!(harbour.stop("auk", Signal::TERM).success());
-    harbour.wait_until("the detector has ended", || !is_alive(&harbour.detector("auk")));
+    harbour.wait_until("the detector has ended", || !harbour.is_alive("auk", &harbour.detector("auk")));
 
     harbour.stop("shore", Signal::TERM);
     harbour.start_with("auk", launcher());

@@ -21,9 +21,12 @@ use crate::harbour::{DRIFTNET, Harbour};
 const LAUNCHER: &str = env!("CARGO_BIN_EXE_driftnet-launcher");
 const PROGRAM: &str = "driftnet";
 const CONFIG: &str = "driftnet-config";
+/// Each detector holds a lock for as long as it lives, so the next one notes an `overlap` if it starts too soon.
 const DETECTOR: &str = "
 [detector]
-activate = 'echo $DRIFTNET_VERSION >> loads; sleep 1000 & echo $! > detector.pid'
+activate = '''
+    exec 9> detector.lock; flock --nonblock 9 || echo overlap >> loads
+    echo $DRIFTNET_VERSION >> loads; sleep 1000 & echo $! > detector.pid'''
 stop = 'echo stop >> loads'
 health = 'kill -0 $(cat detector.pid) && echo 0.9'
 check = 'true'
@@ -127,18 +130,19 @@ impl Harbour {
         self.read(&format!("{boat}/detector.pid")).trim().into()
     }
 
+    /// A zombie has no files, and a stranger that has taken over the number has others.
+    fn is_alive(&self, boat: &str, pid: &str) -> bool {
+        fs::read_link(format!("/proc/{pid}/fd/9"))
+            .is_ok_and(|file| file == self.path(boat).join("detector.lock"))
+    }
+
     /// The detector is alive, and has been given just these commands.
     fn assert_loads(&self, boat: &str, loads: &str) {
         assert_eq!(self.read(&format!("{boat}/loads")), loads, "{boat}");
-        assert!(is_alive(&self.detector(boat)), "{boat}'s detector has died");
+        assert!(self.is_alive(boat, &self.detector(boat)), "{boat}'s detector has died");
     }
 }
 
 fn key_of(track: &str) -> String {
     format!("{track}.key")
-}
-
-/// A zombie has no program.
-fn is_alive(pid: &str) -> bool {
-    fs::read_link(format!("/proc/{pid}/exe")).is_ok()
 }
