@@ -22,7 +22,9 @@ We listed every report that reached shore in a rollout of 3 MB to 2,500 boats, 3
 
 Urgent reports are charged to the bucket and never wait. Alarms are not even charged. So the bound holds by construction for routine reports only, and alarms, floods and lists come on top.
 
-The turns replace the random draw, the threshold of 1,000 boats, the rule against drawing twice, the rule that drew again before a report fell due, and the relay's own wait after a download.
+The turns replace the random draw, the threshold of 1,000 boats, the rule against drawing twice, and the rule that drew again before a report fell due.
+We also deleted the relay's random wait after a download, and had to put it back. A capped crowd of 120 at 100 kbps then released its queued reports together. Over eight seeds its busiest ten seconds took 13.9% of the air
+on average before, 16.1% without the wait, and 14.6% with it. The worst runs were 16.6, 22.1 and 17.5%, against a cap of 20%.
 
 ## Measured
 
@@ -49,5 +51,5 @@ The test now demands a recall on every seed of that close fleet, and on half of 
 
 ## On a fresh seed
 
-With seed 1000421, the minutes after the delivery took 8.3, 5.3 and 2.2% of the air before the changes, and 3.8, 3.9 and 3.8% with them.
+With seed 1000421, the minutes after the delivery took 8.3, 5.3 and 2.2% of the air before the changes, and 3.8, 3.9 and 3.8% with them. The rollout took 1,354 and 1,355 s.
 On all 10,000 boats, the `rollback` story (seed 1000402) took 2.9% at most, which includes the cold start. No rollout to all 10,000 had finished when we wrote this.

@@ -22,4 +22,4 @@ There were two smaller causes.
 **Pacing added a cause of its own.** A crowd of 600 behind one relay hears shore's first list at once, but can take 40 s to find its way to shore. Its reports then queued for 23 s at shore's new pace, and the last boats flooded at 75 s.
 The allowance for that queue, 75 ms for each awaited boat, used to count only where it exceeded the usual wait. It is now added to that wait. Alarms and urgent reports do not queue, and their waits are unchanged.
 
-**Measured** on 2,500 boats, with the studied seed and a fresh one, up to the start of the last stage. Before, floods took 214 and 182 s of the fleet's air in the minute that ended the second stage. With the changes, neither run had any flood.
+**Measured** on 2,500 boats, with the studied seed and a fresh one, over whole rollouts. Before, floods took 214 and 182 s of the fleet's air in the minute that ended the second stage. With the changes, neither run had any flood.

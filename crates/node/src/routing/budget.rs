@@ -14,7 +14,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::{TokenBucket, crowd, millis, seconds};
+use driftnet_base::{MAX_DATAGRAM, Time, TokenBucket, crowd, millis, seconds};
 
 use crate::link::{Class, Link, Turn, Wait};
 
@@ -29,6 +29,8 @@ const ROOM_WHILE_BUSY: usize = 800;
 const BULK_BYTES_A_SLOT: f64 = 200.0;
 /// A boat that has lost the draw for a slot looks for the next one after this.
 const REDRAW_AFTER: Duration = millis(500);
+/// Reports that have waited together leave over the time of this many full frames for each neighbour.
+const SPREAD_FRAMES: u32 = 4;
 /// Of the air, for the batches that a shore receives. With the lost ones, the acks and the savings, that is under 4% of any minute.
 const INTAKE_SHARE: f64 = 0.025;
 /// A radio slower than 2 Mbps gives up a larger share, since its fleet has no less to report.
@@ -70,6 +72,13 @@ pub(crate) fn is_downloading(link: &Link) -> bool {
 /// Whether reports must keep to the control slots. A schedule outlasts the symbols around a boat, by minutes in a deep fleet.
 pub(super) fn keeps_to_slots(link: &Link) -> bool {
     link.egress.has_control_slots() && (is_busy(link) || is_downloading(link))
+}
+
+/// When the routine reports in a relay's queue may leave, if its download ends now. A whole crowd's downloads end together,
+/// and by then every boat has earned its part of the air, so no share would keep them apart.
+pub(super) fn after_a_download(link: &mut Link) -> Time {
+    let whole_crowd = link.radio.airtime(MAX_DATAGRAM) * SPREAD_FRAMES * link.egress.listeners() as u32;
+    link.between(Duration::ZERO, whole_crowd.min(LONGEST_REST))
 }
 
 pub(super) fn room(link: &Link) -> usize {
