@@ -159,6 +159,15 @@ pub enum Happening {
     HeardRollback {
         version: Version,
     },
+    HeardHold {
+        seconds: u32,
+    },
+    HeardLogRequest,
+    /// A shore has had this boat's log.
+    GotLog {
+        whom: String,
+        is_exact: bool,
+    },
     HeardAmendment {
         number: u32,
     },

@@ -36,6 +36,8 @@ fn node_happening(event: &Event, chart: &Chart) -> Option<Happening> {
         Event::HeardStage { version, percent, .. } => Happening::HeardStage { version: version.0, percent },
         Event::HeardRollback { version } => Happening::HeardRollback { version: version.0 },
         Event::HeardAmendment { number } => Happening::HeardAmendment { number },
+        Event::HeardHold { seconds } => Happening::HeardHold { seconds },
+        Event::HeardLogRequest => Happening::HeardLogRequest,
         Event::Delivered { version } => Happening::Delivered { version: version.0 },
         Event::Activated { version } => Happening::Activated { version: version.0 },
         Event::Banned { boat, seconds } => {

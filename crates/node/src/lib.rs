@@ -18,6 +18,7 @@
 mod chunks;
 mod cut;
 mod install;
+mod instructions;
 mod ledger;
 mod link;
 mod node;

@@ -231,6 +231,12 @@ pub enum Event {
     HeardRollback {
         version: Version,
     },
+    /// Shore has ordered a hold, of which this much is left. Zero ends one.
+    HeardHold {
+        seconds: u32,
+    },
+    /// The driver is to call [`Node::send_log`](crate::Node::send_log).
+    HeardLogRequest,
     /// The root has changed the fleet's keys or boats.
     HeardAmendment {
         /// Counted from 1.

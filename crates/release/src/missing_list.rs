@@ -10,7 +10,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BitSet, BoatId, ListKey, Trust, Verified, VerifyError, Version, role,
+    BitSet, BoatId, Instruction, ListKey, Trust, Verified, VerifyError, Version, role,
     signed::{self, Statement, kind},
     warrant,
 };
@@ -80,6 +80,7 @@ pub struct MissingList {
     pub boats_per_shore: u16,
     /// The boats that have [asked](crate::Waiting::Shore) whether shore hears them, each with its report's `boot`.
     pub answered: Vec<(BoatId, u16)>,
+    pub instructions: Vec<Instruction>,
 }
 
 /// The shore that signed a missing-report list. Boats ignore it: it is how two shores that run at once find each other.
@@ -108,11 +109,23 @@ struct SignedPage {
     signer: Signer,
     boats_per_shore: u16,
     answered: Vec<(BoatId, u16)>,
+    instructions: Vec<Instruction>,
 }
 
 impl From<SignedPage> for MissingList {
     fn from(
-        SignedPage { stamp, page, clock, unhealthy, awaited, polled, signer, boats_per_shore, answered }: SignedPage,
+        SignedPage {
+            stamp,
+            page,
+            clock,
+            unhealthy,
+            awaited,
+            polled,
+            signer,
+            boats_per_shore,
+            answered,
+            instructions,
+        }: SignedPage,
     ) -> Self {
         Self {
             stamp,
@@ -124,6 +137,7 @@ impl From<SignedPage> for MissingList {
             signer,
             boats_per_shore,
             answered,
+            instructions,
         }
     }
 }
@@ -185,6 +199,7 @@ impl MissingList {
             signer,
             boats_per_shore,
             answered: self.answered.clone(),
+            instructions: self.instructions.clone(),
         }
     }
 

@@ -91,8 +91,10 @@ pub struct Health {
     pub last_ran: Option<Version>,
     /// Whether it runs a staged version and has got worse. Shore's lists repeat this, as a receipt for the alarm.
     pub is_low: bool,
-    /// Whether its crew has put it on `hold`.
+    /// Whether its crew or shore has put it on `hold`.
     pub is_held: bool,
+    /// The number of the last [`Hold`](crate::Hold) from shore that it has saved and obeyed.
+    pub shore_hold: Option<u32>,
     pub stepped_back: Option<SteppedBack>,
     pub measurements: Measurements,
 }

@@ -75,6 +75,7 @@ pub(crate) mod kind {
     pub const TRACK_ROLLBACK: u8 = 43;
     pub const TRACK_REPORT: u8 = 44;
     pub const WARRANT: u8 = 50;
+    pub const LOG_PIECE: u8 = 51;
 }
 
 pub(crate) trait Statement: Serialize + DeserializeOwned {

@@ -4,8 +4,9 @@
 
 use std::collections::BTreeMap;
 
-use driftnet_node::wire::{self, MAX_DATAGRAM, Message};
 use driftnet_release::{BoatId, MissingList, Report, Waiting};
+
+use crate::missing_lists::room_in;
 
 /// A boat that misses one list is sent only the newest, so each answer stands in this many.
 const LISTS: u8 = 2;
@@ -34,10 +35,10 @@ impl Answers {
 
     /// Adds as many answers as the list's frame has room for. Those that no list has carried yet go first.
     pub fn add_to(&mut self, list: &mut MissingList) {
-        let taken = wire::size(&[Message::MissingList(vec![0; list.signed_size() + ANSWER_SIZE].into())]);
+        let room = room_in(list).saturating_sub(ANSWER_SIZE);
         let mut owed: Vec<_> = self.0.iter_mut().collect();
         owed.sort_by_key(|(_, owed)| owed.times_listed);
-        for (&boat, owed) in owed.into_iter().take(MAX_DATAGRAM.saturating_sub(taken) / ANSWER_SIZE) {
+        for (&boat, owed) in owed.into_iter().take(room / ANSWER_SIZE) {
             list.answered.push((boat, owed.boot));
             owed.times_listed += 1;
         }

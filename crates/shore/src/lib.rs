@@ -10,6 +10,7 @@
 //! - `rollout`: drawing stages, judging them, and the steps that follow from a verdict.
 //! - `delivery`: how far the newest release has come, and when it will have arrived.
 //! - `orders`, `autopilot`: what the operator asks for, and the steps that shore takes by itself.
+//! - `instructions`: holds, and requests for logs, which go to particular boats.
 //! - `log`, `state`: the ordered log of it all, and what that adds up to. Only these outlast a restart.
 //! - `recovery`: what shore does after a start, a restore or a rotation, while it may know less than it did.
 //! - `backhaul`, `boat`, `cluster`: what shores and gateways pass to each other, and how several shores act as one.
@@ -25,6 +26,7 @@ mod boots;
 mod cluster;
 mod delivery;
 mod event;
+mod instructions;
 mod log;
 mod missing_lists;
 mod orders;
@@ -47,6 +49,7 @@ pub use self::{
     cluster::{Membership, ShoreView, Trouble},
     delivery::{Delivery, Point, Timing, forecast},
     event::Event,
+    instructions::{Addressees, BoatLog, HoldView},
     log::{AuditAction, Author, Basis, Ending, Entry, Heading, PastGroup, PastVerdict},
     orders::{Order, Refusal, Shown},
     outside_key::SigningRequest,

@@ -9,7 +9,10 @@ use crate::{
     Heard, ReportTable, Shore,
     second_shore::{LEADER, REMIND_EVERY},
 };
-use driftnet_node::{HEARTBEAT, Time};
+use driftnet_node::{
+    HEARTBEAT, Time,
+    wire::{self, MAX_DATAGRAM, Message},
+};
 
 /// The least time between missing-report lists, however fast the news comes. One costs a neighbourhood about 40 ms of air.
 const SOONEST: Duration = seconds(10);
@@ -21,6 +24,8 @@ const REPEAT_FOR_A_VERDICT: Duration = seconds(30);
 /// Boats that are polled at once, and of them those that may have a clone. A missing-report list must fit in one frame.
 const MOST_POLLED: usize = 20;
 const MOST_RESTARTED: usize = 8;
+/// Instructions leave this many bytes of the frame for the stamp, and for a few answers.
+const ROOM_TO_SPARE: usize = 30;
 /// Only a thief drives the numbers this high. They then begin again with the next rotation, under another boot.
 const USED_UP: u32 = u32::MAX / 2;
 
@@ -31,13 +36,22 @@ pub(crate) struct MissingLists {
     key: Option<Public<role::Rollout>>,
     called_at: Time,
     repeat: Duration,
+    /// The number of the latest hold that a list has been drawn up with.
+    latest_hold: Option<u32>,
     /// While another shore leads: the clock in its latest list, and when that was heard.
     leaders_clock: (u32, Time),
 }
 
 impl MissingLists {
     pub fn new(now: Time) -> Self {
-        Self { last: None, key: None, called_at: now, repeat: FIRST_REPEAT, leaders_clock: (0, now) }
+        Self {
+            last: None,
+            key: None,
+            called_at: now,
+            repeat: FIRST_REPEAT,
+            latest_hold: None,
+            leaders_clock: (0, now),
+        }
     }
 
     /// Has the next list signed at once.
@@ -90,8 +104,10 @@ impl Shore {
         let lists = &self.missing_lists;
         // After a start, the boats hold a missing-report list of an earlier boot, and heed only a higher number.
         let standing = lists.last.as_ref().filter(|last| last.stamp == at_sea);
+        // A new hold does not wait, since a stage may be ordered just after it.
+        let latest_hold = self.state.instructions.latest_hold();
         let waited = self.now - lists.called_at;
-        if standing.is_some() && waited < SOONEST {
+        if standing.is_some() && waited < SOONEST && lists.latest_hold == latest_hold {
             return;
         }
         let roster = self.credentials.roster(ledger);
@@ -103,13 +119,17 @@ impl Shore {
         let pages = pages_in_turn(&roster, lists.last.as_ref());
         let changed = pages.iter().find(|&&page| standing.is_none_or(|last| !last.agrees_on(page, &list)));
         list.page = changed.or(pages.first()).copied().unwrap_or_default();
+        let standing = standing.filter(|_| changed.is_none()).cloned();
+        list.instructions = self.instructions_to_list(&roster, room_in(&list).saturating_sub(ROOM_TO_SPARE));
+        self.missing_lists.latest_hold = latest_hold;
+        let lists = &self.missing_lists;
         let is_repeat = |last: &MissingList| {
-            changed.is_none() && (&last.polled, last.signer) == (&list.polled, list.signer)
+            (&last.polled, last.signer, &last.instructions) == (&list.polled, list.signer, &list.instructions)
         };
         let is_urgent = self.answers.are_owed()
             || self.reports.suspects_a_clone()
             || is_wanted && waited >= REPEAT_FOR_A_VERDICT;
-        self.missing_lists.repeat = match standing.filter(|_| !is_urgent) {
+        self.missing_lists.repeat = match standing.as_ref().filter(|_| !is_urgent) {
             Some(last) if is_repeat(last) && waited < lists.repeat => return,
             Some(last) if is_repeat(last) => backoff(lists.repeat, 1, HEARTBEAT),
             _ => FIRST_REPEAT,
@@ -142,6 +162,11 @@ impl Shore {
         polls.sort_by_key(|&(rank, _)| rank);
         list.polled = polls.into_iter().map(|(_, boat)| boat).take(MOST_POLLED).collect();
     }
+}
+
+/// How many more bytes the list's frame has room for.
+pub(crate) fn room_in(list: &MissingList) -> usize {
+    MAX_DATAGRAM.saturating_sub(wire::size(&[Message::MissingList(vec![0; list.signed_size()].into())]))
 }
 
 /// The pages that have boats, beginning after the last one signed, so that a page which keeps changing starves no other.

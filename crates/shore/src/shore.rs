@@ -13,6 +13,7 @@ use crate::{
     backhaul::Backhaul,
     cluster::Cluster,
     delivery::Tracker,
+    instructions::Logs,
     log::{LocalLog, Revision, Volumes},
     missing_lists::MissingLists,
     orders::Desk,
@@ -55,6 +56,7 @@ pub struct Shore {
     pub(crate) tracker: Option<Tracker>,
     pub(crate) second_shore: SecondShore,
     pub(crate) missing_lists: MissingLists,
+    pub(crate) logs: Logs,
     pub(crate) questions: Questions,
     pub(crate) reports: ReportTable,
     pub(crate) judging: Judging,
@@ -98,6 +100,7 @@ impl Shore {
             reports: ReportTable::new(node.boot()),
             second_shore: SecondShore::new(node.boot(), cluster.is_none()),
             missing_lists: MissingLists::new(now),
+            logs: Logs::default(),
             questions: Questions::new(now, node.boot()),
             node,
             out: Outputs::default(),
@@ -166,7 +169,7 @@ impl Shore {
             Notice::Saving(records, None) if self.cluster.is_some() => self.await_entries(records),
             Notice::Report(bytes) | Notice::ForwardedReport(bytes) => {
                 let Ok(report) = Report::verify(&bytes, &self.credentials.roster, ledger.trust()) else {
-                    return;
+                    return self.handle_log_piece(&bytes);
                 };
                 self.answers.note(&report);
                 self.on_track(report.track, |shore| shore.reports.enter(shore.now, report));
@@ -219,6 +222,7 @@ impl Shore {
         }
         if self.watch_if_due() {
             self.log_catching_up();
+            self.note_arrived_logs();
             self.on_each_track(|shore| {
                 shore.follow_delivery();
                 shore.watch_for_lost_bytes();

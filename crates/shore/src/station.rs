@@ -7,7 +7,7 @@ use driftnet_release::{Signature, TrackName};
 use driftnet_store::Contents;
 
 use crate::{
-    Credentials, Event, FleetView, Order, Refusal, Shore, SigningRequest, backhaul, boat::Boat,
+    BoatLog, Credentials, Event, FleetView, Order, Refusal, Shore, SigningRequest, backhaul, boat::Boat,
     shore::WallClock,
 };
 
@@ -100,6 +100,11 @@ impl Station {
         if let Self::Shore(shore) = self {
             shore.handle_signature(now, request, answer);
         }
+    }
+
+    /// The next log that a boat has sent. Shore keeps none, so its driver empties this with the other outputs.
+    pub fn poll_boat_log(&mut self) -> Option<BoatLog> {
+        if let Self::Shore(shore) = self { shore.logs.arrived.pop_front() } else { None }
     }
 
     /// All that shore knows of the default track. A boat has no such view.

@@ -6,7 +6,7 @@ use driftnet_release::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::{Alert, Delivery, Entry, Finding, History, Rollout, Shore, ShoreView, Watch};
+use crate::{Alert, Delivery, Entry, Finding, History, HoldView, Rollout, Shore, ShoreView, Watch};
 use driftnet_node::{Time, transfer::USUAL_HOPS, wire::UNREACHABLE};
 
 /// Of one track.
@@ -89,6 +89,9 @@ pub struct BoatView {
     pub no_fallback: Option<Waiting>,
     /// That, or its detector has confirmed no model for five minutes.
     pub no_model: bool,
+    pub hold: Option<HoldView>,
+    /// Whether shore has asked for its log, and not yet had it.
+    pub log_awaited: bool,
 }
 
 impl FleetView {
@@ -116,6 +119,7 @@ impl Shore {
         let first_stage =
             on_trial.and_then(|(it, _)| ledger.stages(it).iter().map(|it| it.plan.signed_at).min());
         let fallen = self.judging.fallen();
+        let (holds, awaited_logs) = (self.holds(), self.awaited_logs());
         let rolled_back: Vec<_> = ledger
             .releases()
             .into_iter()
@@ -143,6 +147,8 @@ impl Shore {
                 baseline: reports.report(id).zip(first_stage).and_then(|(report, at)| baseline(report, at)),
                 no_fallback,
                 no_model: no_fallback.is_some() || reports.is_long_unconfirmed(id),
+                hold: holds.get(&id).copied(),
+                log_awaited: awaited_logs.contains(id.0),
             }
         });
         let trial = on_trial.map(|(_, stage)| TrialView {

@@ -44,6 +44,8 @@ pub struct Contents {
     pub checkpoints: BTreeMap<ReleaseId, Checkpoint>,
     /// What a boat has measured of its detector, in the node's own format. `None` if that cannot be read.
     pub measurements: Option<Bytes>,
+    /// The boat's last hold from shore, in the node's own format. `None` if that cannot be read.
+    pub hold: Option<Bytes>,
     /// Those that version 0.1.0 left in either place, if the key in force signed them.
     pub summaries: Vec<Verified<Summary>>,
     /// How many starts in a row ended before the boat had reported what it ran, or had switched. Zero if that cannot be read.
@@ -78,6 +80,7 @@ impl Contents {
             is_unsettled: false,
             checkpoints: BTreeMap::new(),
             measurements: None,
+            hold: None,
             summaries: Vec::new(),
             short_starts: 0,
             slowest_load_s: 0,

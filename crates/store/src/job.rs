@@ -77,6 +77,8 @@ pub enum Job {
     SaveSlowestLoad(TrackName, u32),
     /// Replaces [`Contents::measurements`](crate::Contents::measurements). No record or revert waits for it.
     SaveMeasurements(TrackName, Bytes),
+    /// Replaces [`Contents::hold`](crate::Contents::hold). No record or revert waits for it.
+    SaveHold(TrackName, Bytes),
     /// Removes the version's folder with its `Loaded` mark, its index and any blocks fetched for it. Never
     /// the factory version. Needs no new space.
     RemoveVersion(Release),
@@ -168,7 +170,7 @@ impl Job {
             Self::SaveSecond(_) => Lane::Second,
             Self::SpareDelta(_) | Self::SpareAudit(_) => Lane::Spares,
             // Only a boat asks for it, which has no other use for this lane. A start must count even in a revert.
-            Self::SaveStarts(..) | Self::SaveMeasurements(..) => Lane::Spares,
+            Self::SaveStarts(..) | Self::SaveMeasurements(..) | Self::SaveHold(..) => Lane::Spares,
         }
     }
 
@@ -212,6 +214,7 @@ pub enum Done {
     Mark(Release, Mark, Result<(), JobError>),
     SaveStarts(TrackName, Result<(), JobError>),
     SaveMeasurements(TrackName, Result<(), JobError>),
+    SaveHold(TrackName, Result<(), JobError>),
     SaveSlowestLoad(TrackName, Result<(), JobError>),
     RemoveVersion(Release, Result<(), JobError>),
     RemoveDelta(Release, Result<(), JobError>),

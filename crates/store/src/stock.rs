@@ -28,6 +28,7 @@ impl Stock<'_> {
         let read = |file| read_all(&*store.disk, &of_track(file, track)).ok().flatten();
         let number = |file| read(file).and_then(|it| it[..].try_into().ok()).map_or(0, u32::from_le_bytes);
         contents.measurements = read(paths::MEASUREMENTS);
+        contents.hold = read(paths::SHORE_HOLD);
         (contents.short_starts, contents.slowest_load_s) =
             (number(paths::STARTS), number(paths::SLOWEST_LOAD));
         contents.is_unsettled = store.records().is_unsettled(track, self.from_second);

@@ -227,6 +227,11 @@ impl Store {
                     self.drafts.save(&*self.disk, of_track(paths::MEASUREMENTS, track).as_ref(), &bytes);
                 Done::SaveMeasurements(track, result.map_err(Into::into))
             }
+            Job::SaveHold(track, bytes) => {
+                let result =
+                    self.drafts.save(&*self.disk, of_track(paths::SHORE_HOLD, track).as_ref(), &bytes);
+                Done::SaveHold(track, result.map_err(Into::into))
+            }
             Job::SaveStarts(track, count) => {
                 Done::SaveStarts(track, self.save_number(&of_track(paths::STARTS, track), count))
             }

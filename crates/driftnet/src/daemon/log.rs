@@ -21,14 +21,15 @@ use tracing::{
 };
 use tracing_subscriber::{
     fmt::{
-        FmtContext, FormatEvent, FormatFields,
+        FmtContext, FormatEvent, FormatFields, MakeWriter,
         format::Writer,
         time::{self, FormatTime},
+        writer::MakeWriterExt,
     },
     registry::LookupSpan,
 };
 
-use super::spool::Spool;
+use super::{log_tail::Source, spool::Spool};
 use crate::config::{Log, LogFormat, LogLevel};
 
 /// `tracing` fixes field names when it is compiled, so an event travels as one JSON object under this name.
@@ -55,7 +56,7 @@ pub fn start(config: &Log) -> io::Result<Guard> {
     let spool = Spool::start(io::stderr())?;
     tracing_subscriber::fmt()
         .with_max_level(level)
-        .with_writer(spool.clone())
+        .with_writer(spool.clone().and(|| Source::Daemon))
         .event_format(Lines { format: config.format, with_priority: is_journal() })
         .init();
     spool_stdout()?;
@@ -67,7 +68,9 @@ fn spool_stdout() -> io::Result<()> {
     let spool = Spool::start(File::from(io::stdout().as_fd().try_clone_to_owned()?))?;
     let (mut printed, stdout) = io::pipe()?;
     rustix::stdio::dup2_stdout(stdout)?;
-    thread::Builder::new().name("stdout".into()).spawn(move || io::copy(&mut printed, &mut &*spool))?;
+    thread::Builder::new()
+        .name("stdout".into())
+        .spawn(move || io::copy(&mut printed, &mut spool.and(|| Source::Command).make_writer()))?;
     Ok(())
 }
 

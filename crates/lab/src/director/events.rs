@@ -1,7 +1,10 @@
 //! When the scenario's events are due, and what each does.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, ensure};
 use driftnet_shore::Plan;
+use driftnet_shore::{Addressees, Order};
 
 use super::{
     Director, Fleet, Tamper,
@@ -179,6 +182,15 @@ impl Director<'_> {
                 let via = via.as_ref().map_or(vec![self.first_shore()], |via| self.select(index, via, fleet));
                 return self.rollback(now, version, &via, fleet);
             }
+            Action::Hold { time, .. } => {
+                let (boats, length) = (self.addressees(&chosen)?, Duration::from_micros(time.0));
+                let given = self.give(index, fleet)?;
+                return fleet.instruct(given, Order::Hold { boats, length, on_every_track: true });
+            }
+            Action::Logs { .. } => {
+                let given = self.give(index, fleet)?;
+                return fleet.instruct(given, Order::Logs(self.addressees(&chosen)?));
+            }
             Action::Rotate {} => {
                 return fleet.rotate(self.first_shore()).map(|()| self.record(now, SHORE, Happening::Rotate));
             }
@@ -212,6 +224,12 @@ impl Director<'_> {
         };
         self.inflict(now, &event, &chosen, fleet);
         Ok(())
+    }
+
+    fn addressees(&self, boats: &[Station]) -> Result<Addressees> {
+        anyhow::ensure!(!boats.is_empty(), "`boats` picks no boat");
+        let names = boats.iter().map(|&boat| self.scenario.chart.name(boat).to_owned()).collect();
+        Ok(Addressees { names, ..Addressees::default() })
     }
 
     pub(super) fn inflict(

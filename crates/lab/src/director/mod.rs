@@ -100,6 +100,11 @@ pub trait Fleet {
         bail!("only `sim` can rotate keys")
     }
 
+    /// Orders a hold, or asks for logs.
+    fn instruct(&mut self, _given: Given, _order: driftnet_shore::Order) -> Result<()> {
+        bail!("only `sim` can hold boats, or fetch their logs")
+    }
+
     /// Shuts these boats out and replaces the frame key, by way of shore.
     fn revoke(&mut self, _via: Station, _boats: &[Station]) -> Result<()> {
         bail!("only `sim` can revoke boats")

@@ -66,6 +66,16 @@ pub enum Action {
         version: Version,
         via: Option<Boats>,
     },
+    Hold {
+        boats: Boats,
+        #[serde(rename = "for")]
+        time: Span,
+        via: Option<Boats>,
+    },
+    Logs {
+        boats: Boats,
+        via: Option<Boats>,
+    },
     Rotate {},
     Revoke {
         boats: Boats,
@@ -234,6 +244,7 @@ impl Action {
             Self::Publish(Publish { via, may_be_refused, .. })
             | Self::Rollout { via, may_be_refused, .. }
             | Self::Stage { via, may_be_refused, .. } => Some((via.as_ref(), *may_be_refused)),
+            Self::Hold { via, .. } | Self::Logs { via, .. } => Some((via.as_ref(), false)),
             _ => None,
         }
     }
@@ -254,6 +265,8 @@ impl Action {
             | Self::CutBackhaul { boats }
             | Self::Destroy { boats }
             | Self::Revoke { boats }
+            | Self::Hold { boats, .. }
+            | Self::Logs { boats, .. }
             | Self::Move { boats, .. }
             | Self::Hostile { boats, .. }
             | Self::Kill { boats }

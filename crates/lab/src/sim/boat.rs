@@ -466,8 +466,14 @@ impl Boat {
                     self.note(refusal);
                     self.errands.submit(self.time(), &mut daemon.node);
                 }
-                Output::Event(track, event) => self.witness(track, &event, daemon, world),
+                Output::Event(track, event) => {
+                    super::logs::answer(&event, &mut daemon.node);
+                    self.witness(track, &event, daemon, world)
+                }
             }
+        }
+        while let Some(log) = daemon.node.poll_boat_log() {
+            self.note(Some(super::logs::check(&log, &world.chart)));
         }
     }
 

@@ -308,6 +308,11 @@ impl Fleet for SimFleet {
         Ok(())
     }
 
+    fn instruct(&mut self, given: Given, order: Order) -> Result<()> {
+        self.disturb(given.via).0.errands.add(Errand::Order(Default::default(), order), Some(given));
+        Ok(())
+    }
+
     fn revoke(&mut self, via: Station, boats: &[Station]) -> Result<()> {
         let bundle = self.signer.revoke(boats)?;
         self.disturb(via).0.errands.add(Errand::Submit(bundle), None);

@@ -16,6 +16,7 @@ mod fleet;
 mod forecasts;
 mod inspector;
 mod lanes;
+mod logs;
 pub mod math;
 mod notes;
 mod packet;

@@ -28,6 +28,7 @@ static LIFE: LazyLock<Vec<Job>> = LazyLock::new(|| {
     let rest = vec![
         Job::SaveStarts(TrackName::DEFAULT, 3),
         Job::SaveMeasurements(TrackName::DEFAULT, "measured".into()),
+        Job::SaveHold(TrackName::DEFAULT, "held".into()),
         Job::SaveRecords(forgotten.clone()),
         Job::SaveDelta(third.clone(), THIRD.chunks.clone()),
         build(&THIRD, Some(&SECOND)),
@@ -158,6 +159,7 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
         Job::Build { release, .. } => removing(release) || contents.built.contains(release),
         Job::SaveStarts(_, count) => contents.short_starts == *count,
         Job::SaveSlowestLoad(_, seconds) => contents.slowest_load_s == *seconds,
+        Job::SaveHold(_, it) => contents.hold.as_ref() == Some(it),
         Job::SaveMeasurements(_, it) => contents.measurements.as_ref() == Some(it),
         Job::Mark(release, mark) => removing(release) || contents.marks.contains(&(release.clone(), *mark)),
         Job::RemoveVersion(release) => !contents.built.contains(release),

@@ -23,6 +23,7 @@ pub use self::status::{ReleaseStatus, Status};
 use self::{records::announce, second::Second, spares::Spares};
 use crate::{
     chunks::{ChunkTable, Transfer, Vouching},
+    instructions::LogSender,
     ledger::{Ledger, Ledgers},
     link::{Link, Proven, Prover},
     output::{Notice, Output, Outputs},
@@ -79,6 +80,7 @@ pub struct Node {
     submissions: Submissions,
     leftovers: leftovers::Leftovers,
     router: Router,
+    log_sender: LogSender,
     /// A random number that tells this start from every other.
     boot: u32,
     saves: Saves,
@@ -121,6 +123,7 @@ impl Node {
             is_ending: false,
             submissions: Submissions::default(),
             router: Router::new(&mut link),
+            log_sender: LogSender::default(),
             boot,
             saves: Saves::default(),
             unremoved: Vec::new(),
@@ -311,6 +314,11 @@ impl Node {
         self.link.fix = position.map(|position| (now, position));
     }
 
+    /// Answers [`Event::HeardLogRequest`](crate::Event::HeardLogRequest) with the end of the station's log.
+    pub fn send_log(&mut self, log: &[u8]) {
+        self.log_sender.send(&mut self.link, &mut self.router, log, &self.key, self.ledgers.trust());
+    }
+
     /// The daemon has been told to end. Go on as before until [`may_end`](Self::may_end).
     pub fn end(&mut self, now: Time) {
         self.link.now = now;
@@ -403,5 +411,6 @@ impl Node {
             self.out.notice(Notice::Reviewed { has_neighbours, in_doubt: self.gossip.in_doubt(&self.link) });
         }
         self.review_reports();
+        self.log_sender.review(&self.link, &mut self.out, &self.router);
     }
 }

@@ -71,6 +71,8 @@ pub(crate) struct Reporter {
     flood_timer: FloodTimer,
     /// Shore's lists show a boat as unhealthy if it is so on any track.
     pub is_unhealthy_on_another_track: bool,
+    /// Rises whenever shore's lists show that the confirmation of a hold has not arrived.
+    pub prompts: u32,
     pub diagnosis: Diagnosis,
     /// The last report's diagnosis without its line of text, and when a change in it may next bring a report forward.
     diagnosed: (Diagnosis, Time),
@@ -97,6 +99,7 @@ struct News {
     scored: bool,
     /// A hold matters to shore only while the boat has a version to move to.
     held: bool,
+    shore_hold: Option<u32>,
     stepped_back: Option<SteppedBack>,
     prompts: u32,
 }
@@ -126,6 +129,7 @@ impl Reporter {
             last_sent: (Time(0), 0),
             flood_timer: FloodTimer::default(),
             is_unhealthy_on_another_track: false,
+            prompts: 0,
             diagnosis: Diagnosis::default(),
             diagnosed: (Diagnosis::default(), now),
             download: Download::default(),
@@ -249,7 +253,7 @@ impl Reporter {
         stage: Option<&Stage>,
         priority: Priority,
     ) {
-        let news = News::new(*state, health, router.prompts());
+        let news = News::new(*state, health, router.prompts() + self.prompts);
         // A whole stage can be awaited at once. So until a staged boat has soaked, it floods only what shore cannot do
         // without: an alarm, the end of one, or the answer to a poll once it has the release.
         let is_early = |stage: &Stage| {
@@ -361,6 +365,7 @@ impl News {
             unhealthy: health.is_unhealthy(&state),
             scored: health.score.is_some(),
             held: health.is_held && state.waiting.is_some(),
+            shore_hold: health.shore_hold,
             stepped_back: health.stepped_back,
             prompts,
         }

@@ -1,6 +1,6 @@
 //! The scores of a track's detector, and the reports that tell shore of them.
 
-use driftnet_release::{Diagnosis, Waiting};
+use driftnet_release::{Diagnosis, Health, Waiting};
 
 use super::{Shared, Track};
 use crate::reports::{self, Reporter};
@@ -63,6 +63,7 @@ impl Track {
             let mut state = reports::state(link, ledger, installed, table, activator, monitor);
             state.waiting = self.asking_since.map(|_| Waiting::Shore).or(state.waiting);
             let health = monitor.health(link.now, activator, last_ran.map(|release| release.version));
+            let health = Health { shore_hold: self.shore_hold.confirmed(), ..health };
             reporter.report(link, (ledgers, ledger), router, monitor, state, health);
         }
     }

@@ -23,6 +23,7 @@ impl Track {
                 release.track()
             }
             Done::SaveMeasurements(track, _)
+            | Done::SaveHold(track, _)
             | Done::SaveStarts(track, _)
             | Done::SaveSlowestLoad(track, _) => *track,
             Done::Scrub(Scrub::Records, _) => TrackName::DEFAULT,
@@ -59,6 +60,11 @@ impl Track {
             // A write error is not logged, because the boat only has to measure again after a restart.
             Done::SaveMeasurements(_, result) => {
                 self.monitor.iter_mut().for_each(|monitor| monitor.handle_saved(now, out, result.is_ok()));
+                return false;
+            }
+            Done::SaveHold(_, result) => {
+                self.shore_hold.handle_saved(now, result.is_ok());
+                result.unwrap_or_else(|error| out.disk_error(&error));
                 return false;
             }
             Done::KeepParity(release, result) => {

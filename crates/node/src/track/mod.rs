@@ -20,6 +20,7 @@ pub(crate) use self::versions::Demand;
 use crate::{
     chunks::ChunkTable,
     install::{Activator, Builder, Installed, Parities, ReadErrors, Retries, Scrubber, Search},
+    instructions::ShoreHold,
     ledger::{Ledger, Ledgers},
     link::Link,
     output::{Answer, Hook, Outputs},
@@ -52,6 +53,7 @@ pub(crate) struct Track {
     /// The station passes it the neighbours' adverts, and polls it.
     pub search: Search,
     activator: Activator,
+    shore_hold: ShoreHold,
     retries: Retries,
     scrubber: Scrubber,
     /// Only at shore.
@@ -104,6 +106,7 @@ impl Track {
             builder: Builder::new(now, &link.radio),
             search: Search::default(),
             activator,
+            shore_hold: ShoreHold::resume(now, contents.hold.as_ref()),
             retries: Retries::default(),
             scrubber: Scrubber::new(now, retention.scrub_bytes_per_second, !at_shore),
             parities: at_shore.then(|| Parities::new(now)),
@@ -144,6 +147,7 @@ impl Track {
 
     /// Gives the detector whichever command is due, and returns when to look again.
     pub fn command_detector(&mut self, shared: &mut Shared) -> Time {
+        self.follow_shores_hold(shared);
         let Shared { link, out, ledger, gossip, .. } = shared;
         if !self.activator.may_load() {
             self.activator.note_fade(gossip.may_be_in_a_fade(link));
@@ -159,7 +163,21 @@ impl Track {
 
     /// The error is the version that the detector is already being given.
     pub fn hold(&mut self, now: Time, out: &mut Outputs, lease: Duration) -> Result<(), Version> {
-        self.activator.hold(now, out, &mut self.installed, lease)
+        if !lease.is_zero() {
+            self.activator.halt(out, &mut self.installed)?;
+        }
+        self.resume_hold(now + lease);
+        Ok(())
+    }
+
+    fn follow_shores_hold(&mut self, Shared { link, out, ledger, router, .. }: &mut Shared) {
+        let Self { shore_hold, activator, installed, reporter: Some(reporter), .. } = self else { return };
+        let list = router.flood.list_in_force(ledger.trust());
+        if list.is_some_and(|list| shore_hold.follow(link.now, link.id, out, ledger, list)) {
+            reporter.prompts += 1;
+        }
+        shore_hold.review(link.now, out, |out| activator.halt(out, installed).is_ok());
+        activator.set_shores_hold(shore_hold.ends_at());
     }
 
     pub fn resume_hold(&mut self, until: Time) {

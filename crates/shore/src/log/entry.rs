@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use driftnet_release::{TrackName, Version};
+use driftnet_release::{BitSet, Hold, TrackName, Version};
 use serde::{Deserialize, Serialize};
 
 use super::{Position, Term};
@@ -93,6 +93,23 @@ pub enum AuditAction {
     Retried {
         boats: u32,
         by: Author,
+    },
+    /// The operator has put these boats on hold, or ended their holds. `whom` says in words how they were named.
+    Held {
+        whom: String,
+        hold: Hold,
+        boats: BitSet,
+    },
+    AskedForLogs {
+        whom: String,
+        /// When, by the clock in shore's lists.
+        clock: u32,
+        boats: BitSet,
+    },
+    /// These boats have answered the request for their logs that has this number.
+    GotLogs {
+        number: u32,
+        boats: BitSet,
     },
     /// Nearly every boat in contact has said that it holds the release.
     Delivered {

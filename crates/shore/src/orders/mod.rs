@@ -16,7 +16,9 @@ use serde::{Deserialize, Serialize};
 
 pub use self::refusal::Refusal;
 pub(crate) use self::writing::REST;
-use crate::{AuditAction, Author, Plan, Shore, Staging, Verdict, rollout::Step, signing::published};
+use crate::{
+    Addressees, AuditAction, Author, Plan, Shore, Staging, Verdict, rollout::Step, signing::published,
+};
 
 /// How long an order to stage waits for shore to compare records with a boat.
 const ORDER_TIMEOUT: Duration = seconds(30);
@@ -37,6 +39,14 @@ pub enum Order {
     Retry(Version, Vec<String>),
     /// Promote, if all is still as the operator was shown it.
     PromoteAsShown(Shown),
+    /// Keep these boats from newer versions for this long, on every track or else on the order's own. Zero ends a hold.
+    Hold {
+        boats: Addressees,
+        length: Duration,
+        on_every_track: bool,
+    },
+    /// Fetch the end of these boats' logs.
+    Logs(Addressees),
 }
 
 /// What the operator was asked to confirm.
@@ -89,7 +99,7 @@ impl Order {
             | Self::Promote(version)
             | Self::PromoteAsShown(Shown { version, .. })
             | Self::Retry(version, _) => Some(version),
-            Self::Abort(_) => None,
+            Self::Abort(_) | Self::Hold { .. } | Self::Logs(_) => None,
         }
     }
 }
@@ -190,6 +200,16 @@ impl Shore {
             Order::PromoteAsShown(shown) => self.queue(ticket, Wish::AsShown(shown)),
             Order::Abort(version) => self.roll_back(ticket, version, Author::Operator)?,
             Order::Retry(version, boats) => self.retry(ticket, version, &boats)?,
+            // Only the shore that signs the lists can send these.
+            Order::Hold { .. } | Order::Logs(_)
+                if self.second_shore.is_running() && self.second_shore.leads() =>
+            {
+                return Err(Refusal::StandingBy);
+            }
+            Order::Hold { boats, length, on_every_track } => {
+                self.hold(ticket, &boats, length, (!on_every_track).then_some(self.track))?
+            }
+            Order::Logs(boats) => self.ask_for_logs(ticket, &boats)?,
         }
         Ok(())
     }

@@ -49,6 +49,12 @@ pub enum Refusal {
     LeftOut(String),
     #[error("no stage of version {version} includes {name}, so it has not tried it")]
     NotStaged { version: Version, name: String },
+    #[error("a hold from shore lasts 30 days at most; order a shorter one, and renew it")]
+    LongHold,
+    #[error(
+        "shore keeps at most {0} separate holds and requests for logs; an order with --all replaces them"
+    )]
+    TooManyInstructions(usize),
     #[error("name the boats that are to try again")]
     NobodyToRetry,
     #[error("{0} cannot be both pinned and excluded")]

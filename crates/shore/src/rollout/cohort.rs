@@ -143,10 +143,12 @@ impl Shore {
     /// `hold` would not switch, so it is drawn as late as one that shore cannot hear.
     fn tour(&self, boats: impl Iterator<Item = BoatId>, secret: [u8; 32]) -> Vec<Candidate> {
         let (trust, mut kinds) = (self.node.ledgers().trust(), BTreeMap::new());
+        let holds = self.holds();
         let candidate = |id| {
             let next_kind = kinds.len();
             let kind = *kinds.entry(trust.labels_of(id)).or_insert(next_kind);
-            let is_on_hold = self.reports.report(id).is_some_and(|report| report.health.is_held);
+            let is_on_hold = self.reports.report(id).is_some_and(|report| report.health.is_held)
+                || holds.get(&id).is_some_and(|hold| hold.left_s > 0);
             Candidate { id, kind, is_heard: self.reports.heard(id, self.now) == Heard::Lately && !is_on_hold }
         };
         let mut tour: Vec<_> = boats.map(candidate).collect();

@@ -5,6 +5,7 @@
 //! the signed stages, so the two can never disagree.
 
 mod branches;
+mod instructions;
 mod releases;
 mod steering;
 #[cfg(test)]
@@ -17,7 +18,7 @@ use driftnet_release::{TrackName, Version};
 use serde::{Deserialize, Serialize};
 
 pub use self::releases::PastRollback;
-use self::{branches::Branches, releases::Releases, steering::Steering};
+use self::{branches::Branches, instructions::Instructions, releases::Releases, steering::Steering};
 use crate::{
     AuditAction, Author, Entry, Rollout, WithoutFallback,
     forecast::{PastDelivery, REMEMBERED},
@@ -31,6 +32,8 @@ pub(crate) struct State {
     applied: u64,
     pub steering: Steering,
     pub branches: Branches,
+    #[serde(skip_serializing_if = "Instructions::is_unused")]
+    pub instructions: Instructions,
     pub releases: Releases,
     newest_ordered: Option<Version>,
     /// The last stage of shore's own, unless something since has ruled it out. It belongs on the air.
@@ -38,8 +41,8 @@ pub(crate) struct State {
     pub without_fallback: WithoutFallback,
     /// The last few, oldest first.
     pub deliveries: Vec<PastDelivery>,
-    /// The fields above are the default track's. Each other track has a state of its own here, without `applied` and
-    /// `branches`, which are about the whole log.
+    /// The fields above are the default track's. Each other track has a state of its own here, without `applied`,
+    /// `branches` and `instructions`, which are about the whole log.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     tracks: BTreeMap<TrackName, Self>,
 }
@@ -78,6 +81,7 @@ impl State {
         }
         self.applied += 1;
         self.branches.apply(entry);
+        self.instructions.apply(entry);
         if !entry.track.is_default() {
             self.tracks.entry(entry.track).or_default();
         }

@@ -79,6 +79,7 @@ pub fn outcome(done: Done) -> Result<(), JobError> {
         Done::SaveOrders(result)
         | Done::SaveChunk(_, result)
         | Done::SaveMeasurements(_, result)
+        | Done::SaveHold(_, result)
         | Done::SaveStarts(_, result)
         | Done::SaveSlowestLoad(_, result)
         | Done::SaveRecords(_, result)

@@ -252,7 +252,7 @@ impl Activator {
     }
 
     pub fn held_for(&self, now: Time) -> Duration {
-        self.waits.held_until - now
+        self.waits.held_until.max(self.waits.held_by_shore_until) - now
     }
 
     /// When [`command`](Self::command) must next be called, to the moment.
@@ -278,31 +278,27 @@ impl Activator {
 
     /// Gives up a move forward that has not yet touched `current`. One that has must run its course, and if it has
     /// failed or was cut short, the detector must be back on the old version.
-    pub fn hold(
-        &mut self,
-        now: Time,
-        out: &mut Outputs,
-        installed: &mut Installed,
-        lease: Duration,
-    ) -> Result<(), Version> {
+    pub fn halt(&mut self, out: &mut Outputs, installed: &mut Installed) -> Result<(), Version> {
         let unconfirmed = self.unconfirmed(installed).next().map(|release| release.version);
         let returning = self.returns_to.filter(|_| self.chosen.is_none());
-        if let Some(version) = unconfirmed.or(returning).filter(|_| !lease.is_zero()) {
+        if let Some(version) = unconfirmed.or(returning) {
             return Err(version);
         }
-        let is_held = |change: &&Change| change.forward && !lease.is_zero();
-        if let Some(change) = self.change.as_ref().filter(is_held) {
+        if let Some(change) = self.change.as_ref().filter(|change| change.forward) {
             if change.swapped.is_some() || !change.step.verifies() && change.step != Step::Check {
                 return Err(change.release.version);
             }
             self.abandon(out, installed);
         }
-        self.waits.held_until = now + lease;
         Ok(())
     }
 
     pub fn resume_hold(&mut self, until: Time) {
         self.waits.held_until = until;
+    }
+
+    pub fn set_shores_hold(&mut self, until: Time) {
+        self.waits.held_by_shore_until = until;
     }
 
     /// Begins the next change, if one is due.
@@ -324,7 +320,7 @@ impl Activator {
             return;
         }
         // A start begins with the last-known-good, which may have been repaired.
-        if self.chosen.is_none() && now >= self.waits.held_until {
+        if self.chosen.is_none() && self.held_for(now).is_zero() {
             self.returns_to = self.returns_to.or(installed.take_back_damaged());
         }
         if let Some(chosen) = self.chosen.as_ref().filter(|chosen| installed.is_damaged(chosen)) {
@@ -406,7 +402,7 @@ impl Activator {
         self.owes_a_try &= passed_over.is_some() || self.detector.is_reverting();
         let has_no_model = self.stop().is_some();
         let next = next.filter(|next| has_no_model || !self.relapses.must_wait(now, next));
-        next.filter(|_| now >= self.waits.held_until)
+        next.filter(|_| self.held_for(now).is_zero())
             .or(passed_over.filter(|_| self.owes_a_try || has_no_model))
     }
 

@@ -56,7 +56,9 @@ pub(super) struct Waits {
     /// The earliest times for another try at falling back, and at moving forward.
     pub fall_back_at: Time,
     pub advance_at: Time,
+    /// The ends of the crew's hold and of shore's.
     pub held_until: Time,
+    pub held_by_shore_until: Time,
     /// Since when there has been a version to move forward to.
     pub ready_since: Option<Time>,
     /// Since when the version to fall back to has been awaiting its repair.

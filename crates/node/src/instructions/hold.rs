@@ -1,0 +1,154 @@
+//! One track's hold from shore. It is kept apart from the crew's own, so that neither can end the other.
+//!
+//! - A boat takes each order once, and no earlier one after it. The order's number is saved, so no replay renews a hold.
+//! - The time left is counted on the boat's own clock. Shore's clock, in any later list, can only shorten it.
+//! - The time left is saved as it runs down. A boat cannot tell how long it was off, so it goes on from there.
+//! - Reports name the order only once it is saved, and no move to a newer version is under way.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use driftnet_base::{Time, seconds};
+use driftnet_release::{BoatId, Hash, Hold, MissingList, Public, Task, role};
+use driftnet_store::Job;
+use serde::{Deserialize, Serialize};
+
+use super::Repeats;
+use crate::{
+    ledger::Ledger,
+    output::{Event, Outputs},
+};
+
+/// The time left is saved whenever a tenth of it has run, within these limits.
+const SAVES_APART: (Duration, Duration) = (seconds(2), seconds(600));
+const RETRY_SAVE: Duration = seconds(30);
+
+#[derive(Default)]
+pub(crate) struct ShoreHold(Option<Box<Taken>>);
+
+struct Taken {
+    order: Order,
+    ends_at: Time,
+    save_at: Time,
+    /// The order that the disk has, and the one that it is being given.
+    saved: Option<Order>,
+    saving: Option<Order>,
+    is_in_force: bool,
+    repeats: Repeats,
+}
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Order {
+    /// The rollout key that was in force. Numbers begin again under the next, since a thief may have used them up.
+    key: Public<role::Rollout>,
+    number: u32,
+    hold: Hold,
+}
+
+impl ShoreHold {
+    /// Takes up what an earlier run saved. If that is lost, the boat's reports show it, and shore sends the order again.
+    pub fn resume(now: Time, saved: Option<&Bytes>) -> Self {
+        let resume =
+            |(order, left_s)| Box::new(Taken { saved: Some(order), ..Taken::new(now, order, left_s) });
+        Self(saved.and_then(decode).map(resume))
+    }
+
+    pub fn ends_at(&self) -> Time {
+        self.0.as_ref().map_or(Time(0), |taken| taken.ends_at)
+    }
+
+    /// The number of the order that reports are to confirm.
+    pub fn confirmed(&self) -> Option<u32> {
+        let taken = self.0.as_ref()?;
+        (taken.is_in_force && taken.saved == Some(taken.order)).then_some(taken.order.number)
+    }
+
+    /// Follows shore's latest list. Returns whether that shows that shore lacks this boat's confirmation.
+    pub fn follow(
+        &mut self,
+        now: Time,
+        boat: BoatId,
+        out: &mut Outputs,
+        ledger: &Ledger,
+        list: &MissingList,
+    ) -> bool {
+        let orders = list.instructions.iter().filter(|it| it.is_for(boat)).filter_map(|it| match it.task {
+            Task::Hold(hold) if hold.covers(ledger.track()) => Some((it, hold)),
+            _ => None,
+        });
+        let latest = orders.max_by_key(|(instruction, _)| instruction.number);
+        if let Some((instruction, hold)) = latest {
+            self.take(
+                now,
+                out,
+                Order { key: ledger.trust().keys().rollout, number: instruction.number, hold },
+                list.clock,
+            );
+        }
+        let Some(taken) = &mut self.0 else { return false };
+        let by_shores_clock = now + seconds(taken.order.hold.left_s(list.clock).into());
+        if by_shores_clock + SAVES_APART.0 < taken.ends_at {
+            taken.save_at = now;
+        }
+        taken.ends_at = taken.ends_at.min(by_shores_clock);
+        latest.is_some_and(|(it, _)| it.number == taken.order.number && taken.repeats.is_due(now, it, list))
+    }
+
+    fn take(&mut self, now: Time, out: &mut Outputs, order: Order, clock: u32) {
+        if self.0.as_ref().is_none_or(|it| it.order.key != order.key || it.order.number < order.number) {
+            let (left_s, saving) = (order.hold.left_s(clock), self.0.as_ref().and_then(|it| it.saving));
+            self.0 = Some(Box::new(Taken { saving, ..Taken::new(now, order, left_s) }));
+            out.event(Event::HeardHold { seconds: left_s });
+        }
+    }
+
+    /// `halt` gives up any move to a newer version, and returns false if one has gone too far for that.
+    pub fn review(&mut self, now: Time, out: &mut Outputs, halt: impl FnOnce(&mut Outputs) -> bool) {
+        let Some(taken) = &mut self.0 else { return };
+        let left = taken.ends_at - now;
+        taken.is_in_force = taken.is_in_force || left.is_zero() || halt(out);
+        if now >= taken.save_at && taken.saving.is_none() {
+            taken.saving = Some(taken.order);
+            taken.save_at = if left.is_zero() {
+                Time::NEVER
+            } else {
+                now + (left / 10).clamp(SAVES_APART.0, SAVES_APART.1)
+            };
+            out.job(Job::SaveHold(out.track, encode(taken.order, left.as_secs_f64().ceil() as u32)));
+        }
+    }
+
+    pub fn handle_saved(&mut self, now: Time, is_saved: bool) {
+        let Some(taken) = &mut self.0 else { return };
+        match (taken.saving.take(), is_saved) {
+            (order, true) => taken.saved = order,
+            (_, false) => taken.save_at = now + RETRY_SAVE,
+        }
+    }
+}
+
+impl Taken {
+    fn new(now: Time, order: Order, left_s: u32) -> Self {
+        let ends_at = now + seconds(left_s.into());
+        Self {
+            order,
+            ends_at,
+            save_at: now,
+            saved: None,
+            saving: None,
+            is_in_force: false,
+            repeats: Repeats::default(),
+        }
+    }
+}
+
+/// A hash follows, since a number that rot had raised would make the boat refuse every later hold.
+fn encode(order: Order, left_s: u32) -> Bytes {
+    let body = postcard::to_stdvec(&(order, left_s)).expect("a Vec always has room");
+    [&body[..], &Hash::of(&body).0].concat().into()
+}
+
+fn decode(bytes: &Bytes) -> Option<(Order, u32)> {
+    let (body, _) = bytes.split_last_chunk().filter(|(body, hash)| Hash::of(body).0 == **hash)?;
+    postcard::from_bytes(body).ok()
+}
