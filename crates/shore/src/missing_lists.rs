@@ -99,8 +99,9 @@ impl Shore {
         let (ledger, (_, at_sea)) = (self.node.ledger(), self.node.latest_list());
         let Some(key) = self.list_key() else { return self.ask_which_starts_run() };
         let rollout_key = ledger.trust().keys().rollout;
-        let mut judgings = self.other_tracks.values().map(|track| &track.judging).chain([&self.judging]);
-        let (clock, is_wanted) = (self.verdict_clock().0, judgings.any(|it| it.wanted().next().is_some()));
+        let judgings = self.other_tracks.values().map(|track| &track.judging).chain([&self.judging]);
+        let (clock, is_wanted) =
+            (self.verdict_clock().0, judgings.flat_map(|it| it.wanted()).next().is_some());
         let lists = &self.missing_lists;
         // After a start, the boats hold a missing-report list of an earlier boot, and heed only a higher number.
         let standing = lists.last.as_ref().filter(|last| last.stamp == at_sea);
@@ -122,7 +123,7 @@ impl Shore {
         let standing = standing.filter(|_| changed.is_none()).cloned();
         list.instructions = self.instructions_to_list(&roster, room_in(&list).saturating_sub(ROOM_TO_SPARE));
         self.missing_lists.latest_hold = latest_hold;
-        let lists = &self.missing_lists;
+        let repeat = self.missing_lists.repeat;
         let is_repeat = |last: &MissingList| {
             (&last.polled, last.signer, &last.instructions) == (&list.polled, list.signer, &list.instructions)
         };
@@ -130,8 +131,8 @@ impl Shore {
             || self.reports.suspects_a_clone()
             || is_wanted && waited >= REPEAT_FOR_A_VERDICT;
         self.missing_lists.repeat = match standing.as_ref().filter(|_| !is_urgent) {
-            Some(last) if is_repeat(last) && waited < lists.repeat => return,
-            Some(last) if is_repeat(last) => backoff(lists.repeat, 1, HEARTBEAT),
+            Some(last) if is_repeat(last) && waited < repeat => return,
+            Some(last) if is_repeat(last) => backoff(repeat, 1, HEARTBEAT),
             _ => FIRST_REPEAT,
         };
         let lists = &mut self.missing_lists;

@@ -35,7 +35,11 @@ impl Write for Source {
         for line in bytes[bytes.len().saturating_sub(KEPT)..].split_inclusive(|&byte| byte == b'\n') {
             match (*self, tail.last().is_none_or(|&byte| byte == b'\n')) {
                 (Self::Daemon, false) => tail.push(b'\n'),
-                (Self::Command, true) => write!(tail, "{} hook: ", humantime::format_rfc3339_seconds(SystemTime::now().max(SystemTime::UNIX_EPOCH)))?,
+                (Self::Command, true) => write!(
+                    tail,
+                    "{} hook: ",
+                    humantime::format_rfc3339_seconds(SystemTime::now().max(SystemTime::UNIX_EPOCH))
+                )?,
                 _ => {}
             }
             tail.extend(line);

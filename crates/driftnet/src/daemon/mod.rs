@@ -15,6 +15,7 @@ mod diagnosis;
 mod inbox;
 pub mod lease;
 mod log;
+mod log_tail;
 mod memory;
 mod operator;
 mod position;

@@ -215,7 +215,7 @@ mod tests {
             let report = Report::new(boat, state);
             let name = format!("b{number}");
             let (report, no_model) = (Some(report), waiting.is_some());
-            BoatView {
+            BoatView { hold: None, log_awaited: false,
                 labels: Default::default(),
                 id: boat,
                 name,

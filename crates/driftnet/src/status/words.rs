@@ -84,6 +84,12 @@ pub fn action(action: &AuditAction) -> String {
         AuditAction::Retried { boats, by } => {
             format!("{boats} of the boats told to try again by {}", author(by))
         }
+        AuditAction::Held { whom, hold, .. } if hold.length_s == 0 => format!("ended the hold of {whom}"),
+        AuditAction::Held { whom, hold, .. } => {
+            format!("put {whom} on hold for {}", span(hold.length_s.into()))
+        }
+        AuditAction::AskedForLogs { whom, .. } => format!("asked for the log of {whom}"),
+        AuditAction::GotLogs { boats: senders, .. } => format!("got the log of {}", boats(senders.len())),
         AuditAction::Published { by } => format!("published by {}", author(by)),
         AuditAction::Amended { number, by } => {
             format!("amendment {number} to the keys or boats, from {}", author(by))

@@ -14,6 +14,7 @@ mod checker_catches_broken_promises;
 mod chunks_share_a_commit;
 mod doubt_is_not_forgotten;
 mod drawn_fleets_fit_the_brief;
+mod instructions_are_bounded;
 mod old_evidence_is_no_evidence;
 mod runs_are_drawn;
 mod shore_alerts_and_audits;

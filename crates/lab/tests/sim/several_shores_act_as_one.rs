@@ -265,3 +265,24 @@ fn an_order_for_a_release_waits_until_its_publish_has_returned() {
         format!("{PUBLISH} {{ at = '0s', do = 'stage', version = 2, percent = 100, via = 'shore-east' }}");
     play(&events, "expect = { running = 2 }");
 }
+
+#[test]
+fn a_hold_and_a_request_for_logs_outlive_the_shore_that_took_them() {
+    for via in SHORES {
+        let events = format!(
+            "{{ at = '0s', do = 'cut', boats = 'random:1' }}, {{ at = '0s', do = 'hold', boats = 'same', for = '10m', via = '{via}' }},
+             {{ after = '0s', do = 'logs', boats = 'same', via = '{via}' }}, {PUBLISH}
+             {{ after = '0s', do = 'stage', version = 2, percent = 100 }}, {{ at = '2m', do = 'destroy', boats = '{via}' }},
+             {{ at = '4m', do = 'heal' }},"
+        );
+        let run = play(&events, "expect = { running = 2 }");
+        let switches = run.times(None, |it| *it == Happening::Activated { version: 2 });
+        assert!(matches!(switches[..], [.., 0.0..200.0, 599.0..640.0]), "{switches:?}");
+        for shore in SHORES.into_iter().filter(|&shore| shore != via) {
+            assert_eq!(
+                run.times(Some(shore), |it| matches!(it, Happening::GotLog { is_exact: true, .. })).len(),
+                1
+            );
+        }
+    }
+}

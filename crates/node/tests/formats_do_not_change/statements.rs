@@ -39,6 +39,7 @@ fn report() -> Report {
             last_ran: None,
             is_low: true,
             is_held: false,
+            shore_hold: Some(300),
             stepped_back: Some(SteppedBack { from: Version(4), has_helped: false }),
             measurements: verdict::Measurements::default(),
         },
@@ -124,6 +125,10 @@ fn every_kind_of_signed_statement() {
         polled: vec![BoatId(900)],
         signer,
         boats_per_shore: 900,
+        instructions: [Task::Hold(Hold { track: None, since: 290, length_s: 3600 }), Task::SendLog]
+            .into_iter()
+            .flat_map(|task| Instruction::for_boats(300, task, &[2, 9, 900].into_iter().collect()))
+            .collect(),
         answered: vec![(BoatId(3), 4660)],
     };
     let question = Question { stamp: STAMP, asked: [2, 9].into_iter().collect(), licence: "licence".into() };
@@ -247,4 +252,15 @@ fn a_warranted_key_signs_lists_until_the_rollout_key_is_replaced() {
     let rotation = Change::Rotate(Rotation { keys, releases: [].into(), stages: [].into() });
     assert!(fleet.trust.amend(&rotation.sign(&fleet.root, &fleet.trust).unwrap()));
     assert!(MissingList::verify(&signed, &fleet.trust).is_err());
+}
+
+#[test]
+fn a_piece_of_a_log() {
+    let trust = delta::fleet().trust;
+    let pieces = LogPiece::cut(b"started\n", BoatId(1), 300, &Secret::from_seed([11; 32]), &trust);
+    assert_eq!(
+        LogPiece::unpack(&LogPiece::verify(&pieces[0], &roster(), &trust).unwrap().bytes),
+        "started\n"
+    );
+    expect_vectors("log.txt", pieces.iter().map(|piece| ("piece", piece)));
 }

@@ -44,6 +44,7 @@ mod lies_about_reports_are_bounded;
 mod modules_form_no_cycle;
 mod no_fallback_is_one_that_is_rolled_back;
 mod no_frame_stops_a_boat;
+mod no_replay_renews_a_hold;
 mod no_signed_record_stops_a_boat;
 mod only_a_rollback_breaks_into_a_round;
 mod only_lasting_loss_lengthens_the_rounds;

@@ -204,6 +204,8 @@ mod tests {
             rolled_back_stages: Vec::new(),
             no_fallback: None,
             no_model: false,
+            hold: None,
+            log_awaited: false,
         };
         let after =
             |elapsed_s| Delivery { elapsed_s, moving_s: 800, ..Tracker::new(Version(2), Time(0)).delivery };

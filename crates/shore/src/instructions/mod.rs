@@ -11,18 +11,17 @@ use std::{
     time::Duration,
 };
 
-use driftnet_base::Rng;
 use driftnet_node::Ticket;
 use driftnet_release::{BitSet, BoatId, Hold, Instruction, Roster, Selection, TrackName};
 use serde::{Deserialize, Serialize};
 
 pub use self::logs::BoatLog;
 pub(crate) use self::logs::Logs;
-use crate::{AuditAction, Refusal, ReportTable, Shore};
+use crate::{AuditAction, BoatView, FleetView, Refusal, ReportTable, Shore};
 
 /// Instructions take at most this many bytes of a list.
 const MOST_BYTES: usize = 400;
-/// If they do not all fit, another draw of them is listed after this many seconds. A new order goes first for as long.
+/// If they do not all fit, the next ones are listed after this many seconds. A new order goes first for as long.
 const TURN_S: u32 = 30;
 /// Bounds the snapshots of shore's state.
 const MOST_STANDING: usize = 2000;
@@ -36,11 +35,20 @@ pub struct Addressees {
     pub labels: Selection,
 }
 
+impl Addressees {
+    pub fn among<'a>(&self, fleet: &'a FleetView) -> impl Iterator<Item = &'a BoatView> {
+        fleet.boats.iter().filter(|boat| match self.names.is_empty() {
+            true => self.labels.picks(|label| boat.labels.contains(label)),
+            false => self.names.contains(&boat.name),
+        })
+    }
+}
+
 impl fmt::Display for Addressees {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self.names.split_at(self.names.len().min(MOST_NAMED)) {
             ([], _) if self.labels.is_everyone() => write!(f, "every boat"),
-            ([], _) => write!(f, "the boats of {}", self.labels),
+            ([], _) => write!(f, "the boats that `{}` picks", self.labels),
             (named, []) => write!(f, "{}", named.join(", ")),
             (named, more) => write!(f, "{} and {} more", named.join(", "), more.len()),
         }
@@ -112,13 +120,10 @@ impl Shore {
     pub(crate) fn holds(&self) -> BTreeMap<BoatId, HoldView> {
         let clock = self.verdict_clock().0;
         let view = |(boat, (number, hold)): (_, (_, Hold))| {
-            (
-                boat,
-                HoldView {
-                    left_s: hold.left_s(clock),
-                    confirmed: has_confirmed(&self.reports, boat, number),
-                },
-            )
+            let confirmed = has_confirmed(&self.reports, boat, number);
+            // The boat's own count decides, should shore's clock have been set back.
+            let is_over = confirmed && self.reports.report(boat).is_some_and(|report| !report.health.is_held);
+            (boat, HoldView { left_s: if is_over { 0 } else { hold.left_s(clock) }, confirmed })
         };
         let holds = self.state.instructions.holds(self.track, clock).into_iter().map(view);
         holds.filter(|(_, hold)| hold.left_s > 0 || !hold.confirmed).collect()
@@ -154,7 +159,9 @@ fn has_confirmed(reports: &ReportTable, boat: BoatId, number: u32) -> bool {
 
 /// Those of the instructions that have their turn at this clock, oldest first.
 fn in_turn(mut open: Vec<Instruction>, clock: u32, mut room: usize) -> Vec<Instruction> {
-    Rng::with_seed((clock / TURN_S).into()).shuffle(&mut open);
+    let fewest_listed = room / open.iter().map(Instruction::size).max().unwrap_or(1);
+    let first = ((clock / TURN_S) as usize * fewest_listed).checked_rem(open.len());
+    open.rotate_left(first.unwrap_or(0));
     open.sort_by_key(|it| clock.saturating_sub(it.number) >= TURN_S);
     open.retain(|it| room.checked_sub(it.size()).inspect(|&left| room = left).is_some());
     open.sort_by_key(|it| (it.number, it.boats().next()));

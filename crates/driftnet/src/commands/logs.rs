@@ -1,0 +1,113 @@
+//! Fetching the end of boats' logs.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    process::ExitCode,
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use clap::Args;
+use driftnet_release::{BoatId, printable};
+use driftnet_shore::{Addressees, BoatView, FleetView, Order, Refusal};
+use serde::Serialize;
+use utoipa::ToSchema;
+
+use super::{
+    ClientArgs, Format,
+    addressees::{self, AddresseeArgs},
+    station::NOT_SHORE,
+};
+use crate::{Unfinished, control::Client, status::words};
+
+#[derive(Args)]
+pub struct Logs {
+    #[command(flatten)]
+    boats: AddresseeArgs,
+    /// Stop waiting after this long, and exit with 4. Shore goes on asking
+    #[arg(long, value_name = "TIME", value_parser = super::quantities::duration, default_value = "2m")]
+    timeout: Duration,
+    /// Ask for nothing, and show the last log that each boat has sent
+    #[arg(long, conflicts_with = "timeout")]
+    saved: bool,
+    #[command(flatten)]
+    station: ClientArgs,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct SavedLogs {
+    logs: Vec<SavedLog>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct SavedLog {
+    boat: String,
+    /// Whether shore is still asking this boat for a newer log.
+    awaited: bool,
+    /// Null, like `text`, if the boat has sent no log.
+    received_s_ago: Option<u64>,
+    text: Option<String>,
+}
+
+impl Logs {
+    pub fn run(self, format: Format) -> Result<ExitCode> {
+        let (shore, whom) = (self.station.client()?, self.boats.parse()?);
+        if self.saved {
+            return format.print(&saved(&shore, &whom)?).map(|()| ExitCode::SUCCESS);
+        }
+        let fleet = shore.order(Order::Logs(whom.clone()))?;
+        let boats: BTreeSet<_> = whom.among(&fleet).map(|boat| boat.id).collect();
+        let awaited = |fleet: &FleetView| fleet.boats.iter().filter(|it| it.log_awaited && boats.contains(&it.id)).count();
+        let (fleet, code) = addressees::wait(fleet, self.timeout, || look(&shore), awaited)?;
+        let logs = read(&shore, &fleet, &boats).context(Unfinished("the logs are asked for, and `--saved` shows them".into()))?;
+        format.print(&logs).map(|()| code)
+    }
+}
+
+pub fn saved(shore: &Client, whom: &Addressees) -> Result<SavedLogs> {
+    let fleet = look(shore)?;
+    for name in &whom.names {
+        ensure!(fleet.boats.iter().any(|boat| boat.name == *name), Refusal::NoSuchBoat(name.clone()));
+    }
+    let boats: BTreeSet<_> = whom.among(&fleet).map(|boat| boat.id).collect();
+    ensure!(!boats.is_empty(), "that picks no boat; `driftnet status --boats` shows the boats and their labels");
+    read(shore, &fleet, &boats)
+}
+
+fn look(shore: &Client) -> Result<FleetView> {
+    shore.status()?.fleet.context(NOT_SHORE)
+}
+
+fn read(shore: &Client, fleet: &FleetView, boats: &BTreeSet<BoatId>) -> Result<SavedLogs> {
+    let logs = shore.boat_logs(boats.clone())?;
+    let logs: BTreeMap<_, _> = logs.iter().map(|log| (log.boat, log)).collect();
+    let saved = |boat: &BoatView| SavedLog {
+        boat: boat.name.clone(),
+        awaited: boat.log_awaited,
+        received_s_ago: logs.get(&boat.id).map(|log| fleet.unix_s.saturating_sub(log.unix_s)),
+        text: logs.get(&boat.id).map(|log| printable(&log.text)),
+    };
+    Ok(SavedLogs { logs: fleet.boats.iter().filter(|boat| boats.contains(&boat.id)).map(saved).collect() })
+}
+
+/// Each of a boat's lines begins with its name and a bar, so that none can pass for another boat's or for this program's.
+impl fmt::Display for SavedLog {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let name = &self.boat;
+        if self.awaited {
+            write!(f, "{name} has not answered. Shore goes on asking, and `driftnet logs {name} --saved` will show the answer. ")?;
+        }
+        match self.received_s_ago {
+            Some(age) => write!(f, "This log of {name} came {} ago:", words::span(age))?,
+            None => write!(f, "Shore has no log of {name}.")?,
+        }
+        self.text.iter().flat_map(|text| text.lines()).try_for_each(|line| write!(f, "\n{name}| {line}"))
+    }
+}
+
+impl fmt::Display for SavedLogs {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.write_str(&Vec::from_iter(self.logs.iter().map(SavedLog::to_string)).join("\n"))
+    }
+}

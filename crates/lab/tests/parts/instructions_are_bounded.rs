@@ -1,0 +1,95 @@
+//! What shore's lists carry of its holds and requests for logs, and what it believes of the answers.
+
+use std::{collections::BTreeSet, time::Duration};
+
+use driftnet_release::*;
+use driftnet_shore::*;
+
+use crate::shore_alone::{fleet::noise, *};
+
+fn boat(number: u16) -> Addressees {
+    Addressees { names: vec![format!("boat{number}")], ..Addressees::default() }
+}
+
+fn hold(boats: Addressees) -> Order {
+    Order::Hold { boats, length: Duration::from_secs(86_400), on_every_track: true }
+}
+
+fn listed(shore: &ShoreAlone) -> Vec<(BoatId, u32)> {
+    shore.missing_list.instructions.iter().flat_map(|it| it.boats().map(|boat| (boat, it.number))).collect()
+}
+
+fn pieces(log: &[u8], (boat, number): (BoatId, u32)) -> Vec<bytes::Bytes> {
+    LogPiece::cut(log, boat, number, &key(boat.0), &FLEET.trust)
+}
+
+#[test]
+fn a_whole_fleets_logs_are_fetched_a_few_at_a_time_past_boats_that_never_answer() {
+    let mut shore = ShoreAlone::new();
+    shore.hear(1..=BOATS, |_| {});
+    shore.order(Order::Logs(Addressees::default())).unwrap().unwrap();
+    let mut got = Vec::new();
+    for _ in 0..60 {
+        shore.wait(10);
+        assert!(listed(&shore).len() <= 16);
+        for asked in listed(&shore).into_iter().filter(|(boat, _)| boat.0 > 40) {
+            pieces(b"well\n", asked).into_iter().for_each(|piece| shore.deliver(piece));
+        }
+        got.extend(std::iter::from_fn(|| shore.node.poll_boat_log()).map(|log| log.boat.0));
+    }
+    got.sort();
+    assert_eq!(got, Vec::from_iter(41..=BOATS));
+    shore.restart();
+    assert!(shore.view().boats.iter().all(|boat| boat.log_awaited == (boat.id.0 <= 40)));
+}
+
+#[test]
+fn a_log_must_be_the_boats_own_and_answer_this_request_and_cannot_steer_a_terminal() {
+    let mut shore = ShoreAlone::new();
+    shore.order(Order::Logs(boat(7))).unwrap().unwrap();
+    shore.wait(12);
+    let (asked, log) =
+        (listed(&shore)[0], [noise(1, 50_000), "\n\x1b[2J\r\u{9b}\u{202e}Ålesund\n".into()].concat());
+    let forged = LogPiece::cut(b"forged", asked.0, asked.1, &key(8), &FLEET.trust);
+    let (stale, unasked) = (pieces(b"old", (asked.0, asked.1 - 1)), pieces(b"unasked", (BoatId(8), asked.1)));
+    let cut_short = pieces(&noise(2, 3000), asked).split_off(1);
+    [forged, stale, unasked, cut_short].concat().into_iter().for_each(|piece| shore.deliver(piece));
+    assert_eq!(shore.node.poll_boat_log(), None);
+
+    let sent = pieces(&log, asked);
+    assert!((2..=12).contains(&sent.len()) && sent.iter().all(|piece| piece.len() <= MAX_REPORT_SIZE));
+    sent.into_iter().rev().for_each(|piece| shore.deliver(piece));
+    let text = shore.node.poll_boat_log().unwrap().text;
+    assert!(text.ends_with("\n\\u{1b}[2J\\r\\u{9b}\\u{202e}Ålesund\n"), "{text}");
+    assert!(!text.chars().any(|it| it.is_control() && !"\n\t".contains(it)));
+}
+
+#[test]
+fn more_holds_than_a_list_has_room_for_take_turns() {
+    let mut shore = ShoreAlone::new();
+    for number in 1..=BOATS {
+        shore.order(hold(boat(number))).unwrap().unwrap();
+        shore.wait(3);
+        assert!(listed(&shore).iter().any(|(boat, _)| boat.0 == number));
+    }
+    shore.restart();
+    let mut seen = BTreeSet::new();
+    for _ in 0..600 {
+        shore.wait(1);
+        seen.extend(listed(&shore));
+        assert!(shore.missing_list.instructions.iter().map(Instruction::size).sum::<usize>() <= 400);
+    }
+    assert_eq!(seen.len(), usize::from(BOATS));
+}
+
+#[test]
+fn a_hold_is_listed_until_the_boat_confirms_that_very_order() {
+    let mut shore = ShoreAlone::new();
+    shore.order(hold(Addressees::default())).unwrap().unwrap();
+    shore.wait(2);
+    let number = listed(&shore)[0].1;
+    shore.hear(1..=BOATS, |report| report.health.shore_hold = Some(number - u32::from(report.boat.0 == 9)));
+    shore.wait(10);
+    assert_eq!(listed(&shore), [(BoatId(9), number)]);
+    assert!(shore.view().boats.iter().all(|boat| boat.hold.unwrap().confirmed == (boat.id.0 != 9)));
+}

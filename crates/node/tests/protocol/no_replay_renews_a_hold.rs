@@ -1,0 +1,130 @@
+//! What a boat makes of the instructions in shore's lists, and of recordings of them.
+
+use std::time::Duration;
+
+use driftnet_node::wire::*;
+use driftnet_release::*;
+use driftnet_store::Lane;
+
+use crate::bench::{Bench, FLEET, publish};
+
+const BOAT: BoatId = BoatId(1);
+
+/// A list that was signed at this `clock`, with the hold that was ordered at `since`, if any.
+fn list(clock: u32, hold: Option<(u32, u32)>) -> MissingList {
+    let instructions = hold.into_iter().flat_map(|(since, length_s)| {
+        Instruction::for_boats(
+            since,
+            Task::Hold(Hold { track: None, since, length_s }),
+            &[BOAT.0].into_iter().collect(),
+        )
+    });
+    MissingList {
+        stamp: Stamp { number: clock, shore_boot: 1 },
+        clock,
+        instructions: instructions.collect(),
+        ..Default::default()
+    }
+}
+
+fn hear(boat: &mut Bench, list: &MissingList) {
+    boat.receive(
+        BoatId(3),
+        Body::Messages(vec![Message::MissingList(list.sign(&FLEET.rollout_key, &FLEET.trust))]),
+    );
+}
+
+fn left_after(boat: &mut Bench, list: &MissingList) -> u64 {
+    hear(boat, list);
+    boat.pass(3);
+    boat.node.status().held_for_s
+}
+
+/// The hold that the boat's reports confirm within a minute beside shore, while only these lanes work.
+fn confirmed(boat: &mut Bench, lanes: &[Lane]) -> Option<u32> {
+    let mut confirmed = None;
+    for _ in 0..60 {
+        boat.receive(
+            BoatId::SHORE,
+            Body::Messages(vec![Message::GradientAdvert(GradientAdvert { hops: 0, missing_list: 0 })]),
+        );
+        boat.wait(1.0);
+        boat.work(lanes);
+        for message in boat.take_said() {
+            let Message::Reports(batch) = message else { continue };
+            let holds =
+                batch.envelopes.iter().map(|it| Report::claimed(&it.report).unwrap().health.shore_hold);
+            confirmed = holds.fold(confirmed, Option::max);
+        }
+    }
+    confirmed
+}
+
+#[test]
+fn a_hold_runs_down_through_restarts_and_replays() {
+    let (mut boat, order) = (Bench::new(), list(1000, Some((1000, 600))));
+    assert!((595..600).contains(&left_after(&mut boat, &order)));
+    boat.pass(400);
+    boat = boat.restart();
+    assert!((180..220).contains(&left_after(&mut boat, &order)));
+    boat.pass(220);
+    assert_eq!(left_after(&mut boat.restart(), &order), 0);
+}
+
+#[test]
+fn a_hold_that_was_ended_stays_ended() {
+    let (mut boat, order) = (Bench::new(), list(1000, Some((1000, 600))));
+    assert!(left_after(&mut boat, &order) > 0);
+    assert_eq!(left_after(&mut boat, &list(1010, Some((1010, 0)))), 0);
+    assert_eq!(left_after(&mut boat.restart(), &order), 0);
+}
+
+#[test]
+fn shores_clock_shortens_a_hold_that_came_late_and_never_lengthens_one() {
+    let mut boat = Bench::new();
+    assert!((495..500).contains(&left_after(&mut boat, &list(1100, Some((1000, 600))))));
+    assert!((95..100).contains(&left_after(&mut boat, &list(1500, None))));
+    assert!((90..97).contains(&left_after(&mut boat, &MissingList { clock: 5, ..list(1501, None) })));
+}
+
+#[test]
+fn only_the_rollout_key_holds_a_boat() {
+    let mut boat = Bench::new();
+    let forged = list(1000, Some((1000, 600))).sign(&Secret::from_seed([66; 32]), &FLEET.trust);
+    boat.receive(BoatId(3), Body::Messages(vec![Message::MissingList(forged)]));
+    boat.pass(3);
+    assert_eq!(boat.node.status().held_for_s, 0);
+}
+
+#[test]
+fn neither_shore_nor_the_crew_ends_the_others_hold() {
+    let mut boat = Bench::new();
+    left_after(&mut boat, &list(1000, Some((1000, 600))));
+    boat.node.hold(boat.now, TrackName::DEFAULT, Duration::from_secs(100)).unwrap();
+    assert!(boat.node.status().held_for_s > 500);
+    assert_eq!(left_after(&mut boat, &list(1010, Some((1010, 0)))), 97);
+}
+
+#[test]
+fn a_hold_is_confirmed_only_once_it_is_saved_and_no_switch_is_under_way() {
+    let mut boat = Bench::new();
+    boat.pass(30);
+    hear(&mut boat, &list(1000, Some((1000, 600))));
+    assert_eq!((confirmed(&mut boat, &[]), boat.node.status().held_for_s > 0), (None, true));
+    assert_eq!(confirmed(&mut boat, &Lane::ALL), Some(1000));
+
+    let (mut boat, second) = (Bench::new(), publish(2, &FLEET.factory));
+    boat.pass(30);
+    boat.deliver(&second);
+    while !boat.holds(driftnet_store::CURRENT, &second) {
+        if boat.call.is_some() {
+            boat.answer(true);
+        }
+        boat.wait(1.0);
+        boat.work(&Lane::ALL);
+    }
+    hear(&mut boat, &list(1000, Some((1000, 600))));
+    assert_eq!(confirmed(&mut boat, &Lane::ALL), None);
+    boat.answer(true);
+    assert_eq!((confirmed(&mut boat, &Lane::ALL), boat.runs(&second)), (Some(1000), true));
+}
