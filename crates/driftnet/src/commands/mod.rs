@@ -17,6 +17,7 @@ mod new_delta;
 mod new_model;
 mod new_track;
 mod notify;
+mod own_release;
 mod publish;
 pub(crate) mod quantities;
 mod restored;
@@ -26,6 +27,7 @@ mod review;
 mod rollout;
 mod rules;
 mod shores;
+mod slot;
 mod stage;
 mod station;
 mod terminal;
@@ -122,6 +124,9 @@ enum Command {
     /// Run one of the detector's commands. Only the daemon calls this
     #[command(hide = true)]
     Supervise(Supervise),
+    /// Verify a release of the program or the config. Only the launcher calls this
+    #[command(hide = true)]
+    Slot(slot::Slot),
     /// Use a key on a PKCS#11 token. Only this program calls this
     #[command(hide = true)]
     Pkcs11,
@@ -134,6 +139,7 @@ impl Command {
             Self::Boat(station) | Self::Shore(station) | Self::Recover(station) | Self::Guard(station) => {
                 Some(station)
             }
+            Self::Slot(slot) => Some(&slot.station),
             Self::Doctor(doctor) => Some(&doctor.station),
             _ => None,
         }
@@ -187,6 +193,7 @@ impl Cli {
             Command::Doctor(command) => command.run(format),
             Command::Completions { shell } => complete(shell),
             Command::Supervise(command) => command.run(),
+            Command::Slot(command) => command.run(),
             Command::Pkcs11 => crate::keys::serve_token(),
             Command::Guard(station) => guard::run(&station.config()?, format),
             Command::Recover(station) => station::recover(&station, format),
