@@ -31,7 +31,8 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let hold = serde_json::json!({ "boot": boot, "until": Duration::MAX }).to_string();
     let nameplate = "number = 1\nname = 'auk'".into();
     let public = hex::encode(FLEET.root.public().as_bytes());
-    let outside = format!("public = '{public}'\nsigner = 'pkcs11:token=a%20b;id=%01?pin-source=pin'\nlimit = '5s'");
+    let outside =
+        format!("public = '{public}'\nsigner = 'pkcs11:token=a%20b;id=%01?pin-source=pin'\nlimit = '5s'");
     let json = serde_json::json!({ "crv": "Ed25519", "x": public }).to_string();
     [outside, json, FLEET.root.to_text(), FrameKey([0; 32]).to_text(), config.into(), hold, nameplate]
         .map(String::into_bytes)

@@ -1,6 +1,6 @@
 //! Keeping boats on the versions that they run: aboard, or by an order from shore.
 
-use std::{process::ExitCode, time::Duration};
+use std::{collections::BTreeSet, process::ExitCode, time::Duration};
 
 use anyhow::{Result, ensure};
 use clap::Args;
@@ -14,6 +14,9 @@ use super::{
 };
 use crate::status::words;
 
+/// Time for a boat that is in contact to confirm, so that a stage which a script orders next cannot overtake the hold.
+const USUAL_WAIT: Duration = Duration::from_secs(30);
+
 #[derive(Args)]
 pub struct Hold {
     /// How long from now, as in 40m. It replaces any earlier hold, so 0s ends one
@@ -21,11 +24,11 @@ pub struct Hold {
     lease: Duration,
     #[command(flatten)]
     boats: AddresseeArgs,
-    /// From shore: wait until every boat has confirmed
+    /// From shore: wait until every boat has confirmed, and exit with 4 if --timeout passes first
     #[arg(long)]
     wait: bool,
-    /// Stop waiting after this long, and exit with 4. The order stands
-    #[arg(long, value_name = "TIME", value_parser = duration, requires = "wait")]
+    /// From shore: stop waiting for the boats after this long. The order stands [default without --wait: 30s]
+    #[arg(long, value_name = "TIME", value_parser = duration)]
     timeout: Option<Duration>,
     #[command(flatten)]
     station: ClientArgs,
@@ -36,7 +39,7 @@ impl Hold {
         if self.boats.are_given() {
             return self.order(format);
         }
-        ensure!(!self.station.is_remote() && !self.wait, "name the boats to hold, or give --only LABEL or --all");
+        ensure!(!self.station.is_remote() && !self.wait && self.timeout.is_none(), "name the boats to hold, or give --only LABEL or --all");
         self.station.client()?.hold(self.lease)?;
         let text = match self.lease.is_zero() {
             true if self.is_held_by_shore() => "The crew's hold has ended, but shore's goes on.".into(),
@@ -57,14 +60,13 @@ impl Hold {
         let unconfirmed = || {
             let tracks = if on_every_track { shore.every_status()? } else { vec![shore.status()?] };
             let all = tracks.iter().flat_map(|track| &track.fleet).flat_map(|fleet| &fleet.boats);
-            let silent: std::collections::BTreeSet<_> =
+            let silent: BTreeSet<_> =
                 all.filter(|boat| boat.hold.is_some_and(|hold| !hold.confirmed)).map(|boat| boat.name.as_str()).collect();
             Ok(boats.iter().copied().filter(|name| silent.contains(name)).collect())
         };
-        let (unconfirmed, code) = match self.wait {
-            true => addressees::wait(boats.clone(), self.timeout.unwrap_or(Duration::MAX), unconfirmed, Vec::len)?,
-            false => (boats.clone(), ExitCode::SUCCESS),
-        };
+        let limit = self.timeout.unwrap_or(if self.wait { Duration::MAX } else { USUAL_WAIT });
+        let (unconfirmed, code) = addressees::wait(boats.clone(), limit, unconfirmed, Vec::len)?;
+        let code = if self.wait { code } else { ExitCode::SUCCESS };
         let what = match self.lease.is_zero() {
             true => "the end of shore's hold".into(),
             false => format!("a hold of {}", format_duration(self.lease)),

@@ -10,6 +10,7 @@
 
 mod addresses;
 pub mod backhaul;
+mod boat_logs;
 pub mod detector;
 mod diagnosis;
 mod inbox;
@@ -69,7 +70,9 @@ use self::{
 };
 use crate::{
     anchor,
-    config::{self, Config},
+    api::Access,
+    config::Config,
+    control::About,
     data::Data,
     identity::{self, Nameplate},
     last_config::{self, NoData},
@@ -149,17 +152,20 @@ fn start(config: &Config, role: Role, launcher: Option<&Launcher>, data: Data) -
         Role::Shore => Udp::open(&config.radio)?,
     };
     let backhaul = backhaul::start(config, id, &charter, post.clone())?;
-    let dashboard = serve_web(config, role);
+    let (about, access) = (About::of(config, role == Role::Shore)?, Access::default());
+    let dashboard = web::start(config, role == Role::Shore, &access);
     let note = (role == Role::Shore).then(|| Note::read(&replicas));
     let tracks = Vec::from_iter(contents.trust.tracks());
     let leases = lease::Keeper::start(&replicas, &tracks)?;
-    server::open(config, leases, dashboard, note.clone(), &post).context("cannot make the control socket")?;
+    let boat_logs = server::open(config, about, access.clone(), leases, dashboard, note.clone(), &post)
+        .context("cannot make the control socket")?;
     config.position.map(|source| position::start(source, post.clone())).transpose()?;
     if role == Role::Shore {
         notify::start(config, &charter, contents.second_is_blank)?;
         end_if_replaced(config.data.clone())?;
     } else {
         anchor::complete(config, &contents)?;
+        log_tail::keep_in(replicas.data.clone())?;
     }
     last_config::keep(config, charter.to_vec())?;
 
@@ -181,8 +187,9 @@ fn start(config: &Config, role: Role, launcher: Option<&Launcher>, data: Data) -
         addresses: Addresses::new(config.radio.neighbours.clone()),
         workers: Workers::start(store, &post)?,
         tracks: Tracks::start(config, role, &name, &tracks, post)?,
-        operator: Operator::new(name.clone()),
+        operator: Operator::new(name.clone(), access),
         signers,
+        boat_logs,
         probes,
         awaits_second,
         note_second: note.map(|note| note.follow(charter.to_vec())).transpose()?,
@@ -231,16 +238,6 @@ fn settings(
         seed: getrandom::u64()?,
     };
     Ok((name, settings, credentials))
-}
-
-/// Returns the dashboard's address. A station that cannot be looked at must still do its work.
-fn serve_web(config: &Config, role: Role) -> Option<String> {
-    let at_shore = role == Role::Shore;
-    let address = config.web.listen.or(at_shore.then_some(config::DASHBOARD))?;
-    web::start(config, address, at_shore).unwrap_or_else(|error| {
-        tracing::warn!(error = format!("{error:#}"), "running without metrics or a dashboard");
-        None
-    })
 }
 
 /// A daemon that had lost a worker would look alive and never finish a job.

@@ -40,7 +40,7 @@ impl Mirror {
 }
 
 impl Queue {
-    fn start(name: &str, replica: &Replica) -> io::Result<Self> {
+    pub fn start(name: &str, replica: &Replica) -> io::Result<Self> {
         let ((queue, jobs), replica) = (mpsc::channel::<Job>(), replica.clone());
         thread::Builder::new()
             .name(name.into())

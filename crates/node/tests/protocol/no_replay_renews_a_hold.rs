@@ -55,6 +55,8 @@ fn confirmed(boat: &mut Bench, lanes: &[Lane]) -> Option<u32> {
             let holds =
                 batch.envelopes.iter().map(|it| Report::claimed(&it.report).unwrap().health.shore_hold);
             confirmed = holds.fold(confirmed, Option::max);
+            let taken = Message::Taken { from: BOAT, number: batch.number, count: batch.envelopes.len() as u8 };
+            boat.receive(BoatId::SHORE, Body::Messages(vec![taken]));
         }
     }
     confirmed
