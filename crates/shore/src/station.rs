@@ -10,8 +10,8 @@ use driftnet_release::{Signature, TrackName};
 use driftnet_store::Contents;
 
 use crate::{
-BoatLog,    Caller, Credentials, Event, FleetView, Order, Refusal, Shore, SigningRequest, Token, TokenHash, backhaul,
-    boat::Boat, shore::WallClock,
+    BoatLog, Caller, Credentials, Event, FleetView, Order, Refusal, Shore, SigningRequest, Token, TokenHash,
+    backhaul, boat::Boat, shore::WallClock,
 };
 
 /// Drive it as [`Node`] describes. Calls go straight to the node, through `Deref`. Shore acts on what came of one

@@ -48,13 +48,24 @@ impl AddresseeArgs {
     }
 
     pub fn parse(self) -> Result<Addressees> {
-        ensure!(self.ways() == 1, "choose the boats in one way: by their names, with --only LABEL, or with --all");
-        Ok(Addressees { names: self.names, labels: Selection { only: self.only.into_iter().collect(), ..Selection::default() } })
+        ensure!(
+            self.ways() == 1,
+            "choose the boats in one way: by their names, with --only LABEL, or with --all"
+        );
+        Ok(Addressees {
+            names: self.names,
+            labels: Selection { only: self.only.into_iter().collect(), ..Selection::default() },
+        })
     }
 }
 
 /// Looks until no boat is `awaited`, or until the time is up. Returns what was last seen, and the exit code. The wait outlasts a restart of shore.
-pub fn wait<T>(mut seen: T, limit: Duration, look: impl Fn() -> Result<T>, awaited: impl Fn(&T) -> usize) -> Result<(T, ExitCode)> {
+pub fn wait<T>(
+    mut seen: T,
+    limit: Duration,
+    look: impl Fn() -> Result<T>,
+    awaited: impl Fn(&T) -> usize,
+) -> Result<(T, ExitCode)> {
     let (began, line) = (Instant::now(), live_line());
     while let count @ 1.. = awaited(&seen) {
         if began.elapsed() >= limit {
@@ -65,7 +76,9 @@ pub fn wait<T>(mut seen: T, limit: Duration, look: impl Fn() -> Result<T>, await
         match look() {
             Ok(latest) => seen = latest,
             Err(error) if error.is::<Denied>() || error.is::<Refused>() => {
-                return Err(error.context(crate::Unfinished("the order stands, but its answers cannot be followed".into())));
+                return Err(error.context(crate::Unfinished(
+                    "the order stands, but its answers cannot be followed".into(),
+                )));
             }
             Err(_) => {}
         }

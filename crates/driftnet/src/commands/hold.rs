@@ -39,7 +39,10 @@ impl Hold {
         if self.boats.are_given() {
             return self.order(format);
         }
-        ensure!(!self.station.is_remote() && !self.wait && self.timeout.is_none(), "name the boats to hold, or give --only LABEL or --all");
+        ensure!(
+            !self.station.is_remote() && !self.wait && self.timeout.is_none(),
+            "name the boats to hold, or give --only LABEL or --all"
+        );
         self.station.client()?.hold(self.lease)?;
         let text = match self.lease.is_zero() {
             true if self.is_held_by_shore() => "The crew's hold has ended, but shore's goes on.".into(),
@@ -54,14 +57,21 @@ impl Hold {
     }
 
     fn order(self, format: Format) -> Result<ExitCode> {
-        let (shore, whom, on_every_track) = (self.station.client()?, self.boats.parse()?, self.station.track().is_none());
-        let fleet = shore.order(driftnet_shore::Order::Hold { boats: whom.clone(), length: self.lease, on_every_track })?;
+        let (shore, whom, on_every_track) =
+            (self.station.client()?, self.boats.parse()?, self.station.track().is_none());
+        let fleet = shore.order(driftnet_shore::Order::Hold {
+            boats: whom.clone(),
+            length: self.lease,
+            on_every_track,
+        })?;
         let boats: Vec<_> = whom.among(&fleet).map(|boat| boat.name.as_str()).collect();
         let unconfirmed = || {
             let tracks = if on_every_track { shore.every_status()? } else { vec![shore.status()?] };
             let all = tracks.iter().flat_map(|track| &track.fleet).flat_map(|fleet| &fleet.boats);
-            let silent: BTreeSet<_> =
-                all.filter(|boat| boat.hold.is_some_and(|hold| !hold.confirmed)).map(|boat| boat.name.as_str()).collect();
+            let silent: BTreeSet<_> = all
+                .filter(|boat| boat.hold.is_some_and(|hold| !hold.confirmed))
+                .map(|boat| boat.name.as_str())
+                .collect();
             Ok(boats.iter().copied().filter(|name| silent.contains(name)).collect())
         };
         let limit = self.timeout.unwrap_or(if self.wait { Duration::MAX } else { USUAL_WAIT });
@@ -73,9 +83,13 @@ impl Hold {
         };
         let answers = match &unconfirmed[..] {
             [] => "All have confirmed it.".into(),
-            silent => format!("Shore repeats it until these confirm it: {}.", words::names(silent.iter().copied())),
+            silent => {
+                format!("Shore repeats it until these confirm it: {}.", words::names(silent.iter().copied()))
+            }
         };
         let facts = json!({ "held_for_s": self.lease.as_secs(), "boats": boats, "unconfirmed": unconfirmed });
-        format.tell(facts, format_args!("Ordered {what} for {}. {answers}", words::boats(boats.len()))).map(|()| code)
+        format
+            .tell(facts, format_args!("Ordered {what} for {}. {answers}", words::boats(boats.len())))
+            .map(|()| code)
     }
 }

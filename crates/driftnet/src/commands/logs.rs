@@ -58,9 +58,12 @@ impl Logs {
         }
         let fleet = shore.order(Order::Logs(whom.clone()))?;
         let boats: BTreeSet<_> = whom.among(&fleet).map(|boat| boat.id).collect();
-        let awaited = |fleet: &FleetView| fleet.boats.iter().filter(|it| it.log_awaited && boats.contains(&it.id)).count();
+        let awaited = |fleet: &FleetView| {
+            fleet.boats.iter().filter(|it| it.log_awaited && boats.contains(&it.id)).count()
+        };
         let (fleet, code) = addressees::wait(fleet, self.timeout, || look(&shore), awaited)?;
-        let logs = read(&shore, &fleet, &boats).context(Unfinished("the logs are asked for, and `--saved` shows them".into()))?;
+        let logs = read(&shore, &fleet, &boats)
+            .context(Unfinished("the logs are asked for, and `--saved` shows them".into()))?;
         format.print(&logs).map(|()| code)
     }
 }
@@ -71,7 +74,10 @@ pub fn saved(shore: &Client, whom: &Addressees) -> Result<SavedLogs> {
         ensure!(fleet.boats.iter().any(|boat| boat.name == *name), Refusal::NoSuchBoat(name.clone()));
     }
     let boats: BTreeSet<_> = whom.among(&fleet).map(|boat| boat.id).collect();
-    ensure!(!boats.is_empty(), "that picks no boat; `driftnet status --boats` shows the boats and their labels");
+    ensure!(
+        !boats.is_empty(),
+        "that picks no boat; `driftnet status --boats` shows the boats and their labels"
+    );
     read(shore, &fleet, &boats)
 }
 
@@ -96,7 +102,10 @@ impl fmt::Display for SavedLog {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         let name = &self.boat;
         if self.awaited {
-            write!(f, "{name} has not answered. Shore goes on asking, and `driftnet logs {name} --saved` will show the answer. ")?;
+            write!(
+                f,
+                "{name} has not answered. Shore goes on asking, and `driftnet logs {name} --saved` will show the answer. "
+            )?;
         }
         match self.received_s_ago {
             Some(age) => write!(f, "This log of {name} came {} ago:", words::span(age))?,

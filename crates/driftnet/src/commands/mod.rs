@@ -203,7 +203,7 @@ impl Cli {
             Command::Backup(command) => command.run(format),
             Command::Restore(command) => command.run(format),
             Command::Hold(command) => return command.run(format),
-Command::Logs(command) => return command.run(format),
+            Command::Logs(command) => return command.run(format),
             Command::Import(command) => command.run(format),
             Command::Status(command) => command.run(format),
             Command::Dashboard(station) => status::dashboard(&station.client()?, format),

@@ -13,7 +13,6 @@ use super::{
     terminal::{busy, warn},
 };
 use crate::{
-    control::Client,
     data::{Data, of_track},
     doctor,
 };

@@ -1,6 +1,7 @@
 //! A command's way to a station: by the control socket, or by the API of one of the fleet's shores.
 
-use std::{collections::BTreeSet, 
+use std::{
+    collections::BTreeSet,
     io::{self, BufReader, Read, Write},
     net::Shutdown,
     os::unix::net::UnixStream,

@@ -82,7 +82,9 @@ impl Request {
                 | Order::Promote(_)
                 | Order::PromoteAsShown(_)
                 | Order::Abort(_)
-                | Order::Retry(..) | Order::Hold { .. } | Order::Logs(_),
+                | Order::Retry(..)
+                | Order::Hold { .. }
+                | Order::Logs(_),
             ) => Some(Role::Release),
             // A boat's commands may print anything, so its log is more than a viewer should see.
             Self::BoatLogs(_) => Some(Role::Release),
@@ -103,7 +105,14 @@ impl Request {
         use Request::*;
         matches!(
             self,
-            About | Status | Records | Outline | Tokens | BoatLogs(_) | FileList(_) | Order(self::Order::Abort(_))
+            About
+                | Status
+                | Records
+                | Outline
+                | Tokens
+                | BoatLogs(_)
+                | FileList(_)
+                | Order(self::Order::Abort(_))
         )
     }
 }

@@ -6,7 +6,10 @@ use anyhow::{Context, Result};
 use driftnet_release::BoatId;
 use driftnet_shore::{BoatLog, Refusal};
 
-use crate::{config::Config, replica::{Queue, Replica}};
+use crate::{
+    config::Config,
+    replica::{Queue, Replica},
+};
 
 const FOLDER: &str = "logs";
 const PATIENCE: Duration = Duration::from_secs(30);
@@ -25,16 +28,28 @@ impl BoatLogs {
             fs::create_dir_all(data.path(FOLDER))?;
             data.write_unsynced(&file(log.boat), &serde_json::to_vec(&log)?)
         };
-        let warn = |error| tracing::warn!(error = format!("{error:#}"), "a boat's log has come, and cannot be kept");
-        if let Some(queue) = &self.0 { queue.run(move |data| save(data).unwrap_or_else(warn)); }
+        let warn =
+            |error| tracing::warn!(error = format!("{error:#}"), "a boat's log has come, and cannot be kept");
+        if let Some(queue) = &self.0 {
+            queue.run(move |data| save(data).unwrap_or_else(warn));
+        }
     }
 
     /// Sees every save that came before. A boat that has sent no log is left out.
     pub fn read(&self, boats: BTreeSet<BoatId>) -> Result<Vec<BoatLog>> {
         let read = move |data: &Replica| {
-            boats.into_iter().filter_map(|boat| serde_json::from_slice(&data.read(&file(boat)).ok()??).ok()).collect()
+            boats
+                .into_iter()
+                .filter_map(|boat| serde_json::from_slice(&data.read(&file(boat)).ok()??).ok())
+                .collect()
         };
-        self.0.as_ref().context(Refusal::NotShore)?.run(read).recv_timeout(PATIENCE).ok().context("the disk does not answer")
+        self.0
+            .as_ref()
+            .context(Refusal::NotShore)?
+            .run(read)
+            .recv_timeout(PATIENCE)
+            .ok()
+            .context("the disk does not answer")
     }
 }
 

@@ -165,7 +165,9 @@ impl Station {
                 Output::Event(_, shore::Event::Node(Event::HeardRollback { .. })) => {
                     self.upgrader.note_rollback(self.clock.now())
                 }
-                Output::Event(_, shore::Event::Node(Event::HeardLogRequest)) => self.node.send_log(&log_tail::read()),
+                Output::Event(_, shore::Event::Node(Event::HeardLogRequest)) => {
+                    self.node.send_log(&log_tail::read())
+                }
                 _ => {}
             }
             match output {

@@ -215,7 +215,9 @@ mod tests {
             let report = Report::new(boat, state);
             let name = format!("b{number}");
             let (report, no_model) = (Some(report), waiting.is_some());
-            BoatView { hold: None, log_awaited: false,
+            BoatView {
+                hold: None,
+                log_awaited: false,
                 labels: Default::default(),
                 id: boat,
                 name,

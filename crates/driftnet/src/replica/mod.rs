@@ -25,7 +25,10 @@ use std::{
 use anyhow::Result;
 use driftnet_store::{RealDisk, Remembered, SECOND_CHARTER, check_format};
 
-pub use self::{id::ReplicaId, mirror::{Mirror, Queue}};
+pub use self::{
+    id::ReplicaId,
+    mirror::{Mirror, Queue},
+};
 use crate::{config::Config, files};
 
 /// One error from a disk is not taken for its answer.

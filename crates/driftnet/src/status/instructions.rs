@@ -21,5 +21,8 @@ pub fn lines(fleet: &FleetView) -> Vec<String> {
     for boat in &fleet.boats {
         of_boat(boat).for_each(|text| groups.entry(text).or_default().push(boat.name.as_str()));
     }
-    groups.into_iter().map(|(text, boats)| words::sentence(&format!("{text}: {}", words::names(boats.into_iter())))).collect()
+    groups
+        .into_iter()
+        .map(|(text, boats)| words::sentence(&format!("{text}: {}", words::names(boats.into_iter()))))
+        .collect()
 }

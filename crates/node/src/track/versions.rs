@@ -75,7 +75,8 @@ impl Track {
                 is_first_switch && self.monitor.as_ref().is_some_and(|it| it.delays(link.now, next.version))
             };
             let next = goals.next.as_ref().filter(|next| gossip.waking.may_advance() && !is_delayed(next));
-            let in_doubt = next.is_some() && (gossip.in_doubt(link) || shared.router.may_lack_a_list(link.now));
+            let in_doubt =
+                next.is_some() && (gossip.in_doubt(link) || shared.router.may_lack_a_list(link.now));
             let is_behind = next.is_some_and(|next| gossip.is_behind(link, next));
             if gossip.awake() {
                 activator.wake(link.now, gossip.is_sure(link, installed));

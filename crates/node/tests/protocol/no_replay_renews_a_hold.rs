@@ -44,10 +44,9 @@ fn left_after(boat: &mut Bench, list: &MissingList) -> u64 {
 fn confirmed(boat: &mut Bench, lanes: &[Lane]) -> Option<u32> {
     let mut confirmed = None;
     for _ in 0..60 {
-        boat.receive(
-            BoatId::SHORE,
-            Body::Messages(vec![Message::GradientAdvert(GradientAdvert { hops: 0, missing_list: 0 })]),
-        );
+        let hello = Message::Hello(boat.node.ledger().digest());
+        let advert = Message::GradientAdvert(GradientAdvert { hops: 0, missing_list: 0 });
+        boat.receive(BoatId::SHORE, Body::Messages(vec![hello, advert]));
         boat.wait(1.0);
         boat.work(lanes);
         for message in boat.take_said() {
@@ -55,7 +54,8 @@ fn confirmed(boat: &mut Bench, lanes: &[Lane]) -> Option<u32> {
             let holds =
                 batch.envelopes.iter().map(|it| Report::claimed(&it.report).unwrap().health.shore_hold);
             confirmed = holds.fold(confirmed, Option::max);
-            let taken = Message::Taken { from: BOAT, number: batch.number, count: batch.envelopes.len() as u8 };
+            let taken =
+                Message::Taken { from: BOAT, number: batch.number, count: batch.envelopes.len() as u8 };
             boat.receive(BoatId::SHORE, Body::Messages(vec![taken]));
         }
     }

@@ -18,7 +18,8 @@ use serde::{Deserialize, Serialize};
 pub use self::refusal::Refusal;
 pub(crate) use self::writing::REST;
 use crate::{
-Addressees,    AuditAction, Author, Plan, Role, Shore, Staging, TokenHash, Verdict, rollout::Step, signing::published,
+    Addressees, AuditAction, Author, Plan, Role, Shore, Staging, TokenHash, Verdict, rollout::Step,
+    signing::published,
 };
 
 /// How long an order to stage waits for shore to compare records with a boat.

@@ -18,7 +18,9 @@ use bytes::Bytes;
 use driftnet_release::{TrackName, Version};
 use serde::{Deserialize, Serialize};
 
-use self::{branches::Branches, instructions::Instructions, releases::Releases, steering::Steering, tokens::Tokens};
+use self::{
+    branches::Branches, instructions::Instructions, releases::Releases, steering::Steering, tokens::Tokens,
+};
 pub use self::{
     releases::PastRollback,
     tokens::{Role, Token, TokenHash},

@@ -1,6 +1,9 @@
 //! Looking after boats from shore: holds, and their logs.
 
-use axum::{Json, extract::{Path, Query}};
+use axum::{
+    Json,
+    extract::{Path, Query},
+};
 use driftnet_shore::{Addressees, Order};
 use serde::Deserialize;
 use utoipa::{IntoParams, ToSchema};
@@ -38,7 +41,11 @@ pub struct OfBoat {
 
 /// Keep boats from newer versions, on every track unless one is named. `/v1/boats` shows which have confirmed. Role: release.
 #[utoipa::path(post, path = "/v1/hold", tag = "boats", params(OnTrack), request_body = HoldOrder, responses(Obeyed))]
-pub async fn hold(holder: Holder, Query(on): Query<OnTrack>, Input(order): Input<HoldOrder>) -> Result<Obeyed, Refusal> {
+pub async fn hold(
+    holder: Holder,
+    Query(on): Query<OnTrack>,
+    Input(order): Input<HoldOrder>,
+) -> Result<Obeyed, Refusal> {
     let boats = order.boats.parse().map_err(as_bad_request)?;
     let length = quantities::duration(&order.length).map_err(as_bad_request)?;
     obey(&holder, Order::Hold { boats, length, on_every_track: on.track.is_none() }).await
