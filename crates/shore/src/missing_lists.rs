@@ -14,7 +14,7 @@ use driftnet_node::{
     wire::{self, MAX_DATAGRAM, Message},
 };
 
-/// The least time between missing-report lists, however fast the news comes. One costs a neighbourhood about 40 ms of air.
+/// The least time between missing-report lists, unless a stage or a hold has come. One costs a neighbourhood about 40 ms of air.
 const SOONEST: Duration = seconds(10);
 /// A boat floods its report once for each missing-report list, so shore signs one even with no news: after this, then
 /// ever more rarely.
@@ -105,10 +105,10 @@ impl Shore {
         let lists = &self.missing_lists;
         // After a start, the boats hold a missing-report list of an earlier boot, and heed only a higher number.
         let standing = lists.last.as_ref().filter(|last| last.stamp == at_sea);
-        // A new hold does not wait, since a stage may be ordered just after it.
-        let latest_hold = self.state.instructions.latest_hold();
-        let waited = self.now - lists.called_at;
-        if standing.is_some() && waited < SOONEST && lists.latest_hold == latest_hold {
+        let (waited, latest_hold) = (self.now - lists.called_at, self.state.instructions.latest_hold());
+        // Before it obeys a stage, a boat waits for a list that is as new, and so learns of any hold that came first.
+        let follows_a_stage = standing.is_some_and(|last| self.has_stage_dated(last.clock, clock));
+        if standing.is_some() && waited < SOONEST && lists.latest_hold == latest_hold && !follows_a_stage {
             return;
         }
         let roster = self.credentials.roster(ledger);
@@ -127,7 +127,8 @@ impl Shore {
         let is_repeat = |last: &MissingList| {
             (&last.polled, last.signer, &last.instructions) == (&list.polled, list.signer, &list.instructions)
         };
-        let is_urgent = self.answers.are_owed()
+        let is_urgent = follows_a_stage
+            || self.answers.are_owed()
             || self.reports.suspects_a_clone()
             || is_wanted && waited >= REPEAT_FOR_A_VERDICT;
         self.missing_lists.repeat = match standing.as_ref().filter(|_| !is_urgent) {
@@ -149,6 +150,11 @@ impl Shore {
         self.node.flood_list(&list.sign(key, self.node.ledger().trust()));
         self.reports.note_stamp(self.now, list.stamp);
         (lists.last, lists.called_at) = (Some(list.after(lists.last.as_ref())), self.now);
+    }
+
+    fn has_stage_dated(&self, after: u32, until: u32) -> bool {
+        let mut stages = self.node.ledgers().iter().flat_map(|ledger| ledger.staged());
+        stages.any(|(_, stage)| after < stage.plan.signed_at.0 && stage.plan.signed_at.0 <= until)
     }
 
     /// One list serves all tracks, so it names a boat if any track would.

@@ -14,7 +14,7 @@ use super::{
 };
 use crate::status::words;
 
-/// Time for a boat that is in contact to confirm, so that a stage which a script orders next cannot overtake the hold.
+/// Time for a boat that is in contact to confirm.
 const USUAL_WAIT: Duration = Duration::from_secs(30);
 
 #[derive(Args)]

@@ -405,7 +405,7 @@ impl Node {
     }
 
     fn review_health(&mut self) {
-        self.router.review(&mut self.link);
+        self.router.relay.review(&mut self.link);
         if self.link.id.is_shore() {
             let has_neighbours = self.link.neighbours.count() > 0;
             self.out.notice(Notice::Reviewed { has_neighbours, in_doubt: self.gossip.in_doubt(&self.link) });

@@ -113,7 +113,7 @@ fn junk(priority: Priority, count: usize, len: usize) -> Vec<Envelope> {
 }
 
 fn taken(batch: &Batch, count: u8) -> Message {
-    Message::Taken { from: OWN, number: batch.number, count }
+    Message::Taken { from: OWN, number: batch.number, count, rest_ms: 0 }
 }
 
 fn symbol(line: &mut Line, _: &[Batch]) {
@@ -182,7 +182,9 @@ fn a_newer_report_overtakes_an_older_one_and_a_forged_one_displaces_none() {
         let reports = [report(1, 5), report(2, 5), report(9, 6)];
         line.say(CHILD, batch(1, reports.map(|report| Envelope { priority, report }).into()));
         line.pass(10, |_, _| {});
-        let serials: Vec<_> = line.home.iter().map(|it| Report::claimed(it).unwrap().serial).collect();
+        // The relay's own first report can leave at any moment of these ten seconds.
+        let home = line.home.iter().map(|it| Report::claimed(it).unwrap());
+        let serials: Vec<_> = home.filter(|it| it.boat != OWN).map(|it| it.serial).collect();
         assert_eq!(serials, expected);
     }
 }
@@ -245,4 +247,24 @@ fn symbols_hold_routine_reports_only_while_the_boat_gains_by_the_release() {
     assert!(!line.carries(Priority::Soon, symbol) && line.carries(Priority::Urgent, symbol));
     line.pass(40, symbol);
     assert!(line.carries(Priority::Soon, symbol));
+}
+
+#[test]
+fn a_rest_holds_back_only_routine_reports_and_not_for_long() {
+    let mut line = Line::new(USUAL);
+    let ask_for_a_rest = |line: &mut Line, sent: &[Batch]| {
+        for batch in sent {
+            let count = batch.envelopes.len() as u8;
+            line.say(PARENT, Message::Taken { from: OWN, number: batch.number, count, rest_ms: u16::MAX });
+        }
+    };
+    assert!(line.carries(Priority::Urgent, ask_for_a_rest));
+    let routine = junk(Priority::Soon, 1, 64);
+    line.say(CHILD, batch(100, routine.clone()));
+    let urgent = junk(Priority::Urgent, 1, 65);
+    line.say(CHILD, batch(101, urgent.clone()));
+    line.pass(8, ask_for_a_rest);
+    assert!(line.home.contains(&urgent[0].report) && !line.home.contains(&routine[0].report));
+    line.pass(4, ask_for_a_rest);
+    assert!(line.home.contains(&routine[0].report));
 }
