@@ -88,7 +88,10 @@ fn a_hold_is_listed_until_the_boat_confirms_that_very_order() {
     shore.order(hold(Addressees::default())).unwrap().unwrap();
     shore.wait(2);
     let number = listed(&shore)[0].1;
-    shore.hear(1..=BOATS, |report| report.health.shore_hold = Some(number - u32::from(report.boat.0 == 9)));
+    shore.hear(1..=BOATS, |report| {
+        report.health.is_held = true;
+        report.health.shore_hold = Some(number - u32::from(report.boat.0 == 9));
+    });
     shore.wait(10);
     assert_eq!(listed(&shore), [(BoatId(9), number)]);
     assert!(shore.view().boats.iter().all(|boat| boat.hold.unwrap().confirmed == (boat.id.0 != 9)));
