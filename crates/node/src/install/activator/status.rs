@@ -82,7 +82,7 @@ impl Activator {
     }
 
     pub fn held_for(&self, now: Time) -> Duration {
-        self.waits.held_until - now
+        self.waits.held_until.max(self.waits.held_by_shore_until) - now
     }
 
     /// When [`command`](Self::command) must next be called, to the moment.
