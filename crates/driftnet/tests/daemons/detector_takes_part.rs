@@ -74,7 +74,10 @@ fn a_model_that_does_not_load_is_tried_once_even_across_a_restart() {
 
     harbour.stop("auk", Signal::TERM);
     harbour.start("auk");
-    harbour.release(3);
+    // Shore may recall version 2 at any moment, and would then refuse a release that is built on it.
+    harbour.write_model(3);
+    harbour.at_shore("publish model3 --version 3 --base 1 --key fleet/release.key");
+    harbour.at_shore("stage 3 --percent 100");
     harbour.wait_running("auk", 3);
     assert_eq!(harbour.read("auk/calls").matches('2').count(), 1);
 }
