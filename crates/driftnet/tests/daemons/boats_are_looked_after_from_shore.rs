@@ -51,18 +51,25 @@ fn a_label_is_held_on_every_track_through_restarts_and_a_rollback_until_the_hold
 #[test]
 fn both_orders_wait_for_a_boat_that_is_away_across_a_restart_of_shore() {
     let mut harbour = Harbour::new(&["auk", "brant"]);
-    harbour.configure("brant", r#"[detector]
-        activate = "cat words; printf 'no \\033[2J\\033]0;memory\\a\\r\\n' >&2""#);
+    harbour.configure(
+        "brant",
+        r#"[detector]
+        stop = "true"
+        activate = "cat words; printf 'no \\033[2J\\033]0;memory\\a\\r\\n' >&2""#,
+    );
     fs::write(harbour.path("brant/words"), "before the restart\n").unwrap();
     harbour.start_all();
-    harbour.wait_until("its log is kept", || harbour.read("brant/data/log-tail").contains("before the restart"));
+    harbour
+        .wait_until("its log is kept", || harbour.read("brant/data/log-tail").contains("before the restart"));
     harbour.stop("brant", Signal::KILL);
     fs::write(harbour.path("brant/words"), "på sjøen\n").unwrap();
 
     let ordered = Instant::now();
     assert_eq!(harbour.run(&format!("hold 70s brant --wait --timeout 1s {SHORE}")).status.code(), Some(4));
     let output = harbour.run(&format!("logs brant --timeout 1s {SHORE}"));
-    assert!(output.status.code() == Some(4) && String::from_utf8_lossy(&output.stdout).contains("goes on asking"));
+    assert!(
+        output.status.code() == Some(4) && String::from_utf8_lossy(&output.stdout).contains("goes on asking")
+    );
     harbour.release(2);
     harbour.stop("shore", Signal::KILL);
     harbour.start("shore");
@@ -72,16 +79,21 @@ fn both_orders_wait_for_a_boat_that_is_away_across_a_restart_of_shore() {
     harbour.start("brant");
     harbour.wait_running("brant", 2);
     assert!(ordered.elapsed() >= Duration::from_secs(68));
-    harbour.wait_until("the log comes", || harbour.at_shore("status --audit").contains("got the log of 1 boat"));
+    harbour
+        .wait_until("the log comes", || harbour.at_shore("status --audit").contains("got the log of 1 boat"));
     harbour.stop("shore", Signal::KILL);
     harbour.start("shore");
     let log = harbour.at_shore("logs brant --saved");
-    for words in ["hook: before the restart", r"hook: no \u{1b}[2J\u{1b}]0;memory\u{7}\r", r#""event":"started""#] {
+    for words in
+        ["hook: before the restart", r"hook: no \u{1b}[2J\u{1b}]0;memory\u{7}\r", r#""event":"started""#]
+    {
         assert!(log.contains(words), "{log}");
     }
     assert!(log.lines().skip(1).all(|line| line.starts_with("brant| ") && !line.contains(char::is_control)));
     let logs: Value = serde_json::from_str(&harbour.at_shore("logs --all --json")).unwrap();
-    assert!(logs["logs"][0]["boat"] == "auk" && logs["logs"][1]["text"].as_str().unwrap().contains("på sjøen"));
+    assert!(
+        logs["logs"][0]["boat"] == "auk" && logs["logs"][1]["text"].as_str().unwrap().contains("på sjøen")
+    );
 }
 
 #[test]
@@ -117,7 +129,14 @@ fn both_orders_need_a_release_token_from_afar() {
     let text = || officer.curl("GET /v1/boats/auk/log", "").1["logs"][0]["text"].take();
     harbour.wait_until("a newer log comes", || text().as_str().unwrap().contains(r#""seconds":0"#));
     assert_eq!(viewer.curl("GET /v1/boats/auk/log", "").0, 403);
-    assert_eq!(harbour.at_shore("status --audit").lines().filter(|it| it.contains("auk") && it.contains("officer")).count(), 3);
+    assert_eq!(
+        harbour
+            .at_shore("status --audit")
+            .lines()
+            .filter(|it| it.contains("auk") && it.contains("officer"))
+            .count(),
+        3
+    );
 }
 
 #[test]

@@ -27,6 +27,7 @@ mod a_withdrawal_counts_as_a_recall;
 mod an_exit_code_is_true;
 mod an_order_ends_in_one_of_three_ways;
 mod bad_input_loses_nothing;
+mod boats_are_looked_after_from_shore;
 mod commands_need_no_data_disk;
 mod detector_takes_part;
 mod doctor_finds_what_is_wrong;

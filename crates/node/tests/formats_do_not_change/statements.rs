@@ -234,6 +234,7 @@ fn a_warranted_key_signs_lists_until_the_rollout_key_is_replaced() {
     assert!(MissingList::verify(&signed[97..], &fleet.trust).is_err());
     assert!(MissingList::verify(&list.sign(warranted_by(&next), &fleet.trust), &fleet.trust).is_err());
 
+    let hold = Hold { track: "t".repeat(20).parse().ok(), since: u32::MAX, length_s: Hold::LONGEST_S };
     let fullest = MissingList {
         stamp: Stamp { number: u32::MAX, ..STAMP },
         clock: u32::MAX,
@@ -242,6 +243,7 @@ fn a_warranted_key_signs_lists_until_the_rollout_key_is_replaced() {
         polled: vec![BoatId::LAST_BOAT; 20],
         signer: Signer { staging: Some(Version(u32::MAX)), ..Signer::default() },
         boats_per_shore: u16::MAX,
+        instructions: Instruction::for_boats(u32::MAX, Task::Hold(hold), &BitSet::full(512)),
         ..list
     };
     assert!(driftnet_node::wire::fits(&[driftnet_node::wire::Message::MissingList(

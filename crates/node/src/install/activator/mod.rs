@@ -19,7 +19,7 @@ mod startup;
 mod status;
 mod waits;
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
 use driftnet_base::Time;
 use driftnet_release::{BoatId, Release, ReleaseId, Version};
