@@ -66,6 +66,7 @@ impl Station {
             unfinished: Vec::new(),
             checkpoints: Default::default(),
             measurements: None,
+            hold: None,
             summaries: Vec::new(),
             notes: Vec::new(),
             current_fallback: None,
