@@ -7,13 +7,13 @@ mod client;
 mod who;
 pub mod wire;
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use anyhow::{Result, bail};
 use bytes::Bytes;
 use driftnet_node::{Ledgers, Radio, Retention, Status, Unconfirmed};
-use driftnet_release::{ReleaseId, TrackName, Trust, Version};
-use driftnet_shore::{FleetView, Order, Role, Token};
+use driftnet_release::{BoatId, ReleaseId, TrackName, Trust, Version};
+use driftnet_shore::{BoatLog, FleetView, Order, Role, Token};
 use serde::{Deserialize, Serialize};
 
 pub use self::{client::Client, who::Who};
@@ -62,6 +62,8 @@ pub enum Request {
     /// The station's copy of this version seems to be corrupt.
     Doubt(Version),
     Tokens,
+    /// The last log that each of these boats has sent to shore.
+    BoatLogs(BTreeSet<BoatId>),
 }
 
 impl Request {
@@ -80,8 +82,12 @@ impl Request {
                 | Order::Promote(_)
                 | Order::PromoteAsShown(_)
                 | Order::Abort(_)
-                | Order::Retry(..),
+                | Order::Retry(..)
+                | Order::Hold { .. }
+                | Order::Logs(_),
             ) => Some(Role::Release),
+            // A boat's commands may print anything, so its log is more than a viewer should see.
+            Self::BoatLogs(_) => Some(Role::Release),
             Self::Order(Order::MakeToken { .. } | Order::RevokeToken(_)) => Some(Role::Admin),
             Self::Amend | Self::Backup | Self::Tokens | Self::TestNotify => Some(Role::Admin),
             // The dashboard's address holds a secret under which orders have no verified name.
@@ -99,7 +105,14 @@ impl Request {
         use Request::*;
         matches!(
             self,
-            About | Status | Records | Outline | Tokens | FileList(_) | Order(self::Order::Abort(_))
+            About
+                | Status
+                | Records
+                | Outline
+                | Tokens
+                | BoatLogs(_)
+                | FileList(_)
+                | Order(self::Order::Abort(_))
         )
     }
 }
@@ -169,6 +182,7 @@ pub enum Reply {
     Tokens(Vec<Token>),
     /// Part of a download. Further replies follow, and the last says how the download ended.
     Piece(Bytes),
+    BoatLogs(Vec<BoatLog>),
 }
 
 /// What commands need to know of a station whose config they may not have.

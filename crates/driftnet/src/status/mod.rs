@@ -6,6 +6,7 @@ pub mod diagnosis;
 mod fleet;
 mod headline;
 mod health;
+mod instructions;
 mod offers;
 mod overview;
 mod recall;

@@ -5,6 +5,7 @@
 //! the signed stages, so the two can never disagree.
 
 mod branches;
+mod instructions;
 mod releases;
 mod steering;
 #[cfg(test)]
@@ -17,7 +18,9 @@ use bytes::Bytes;
 use driftnet_release::{TrackName, Version};
 use serde::{Deserialize, Serialize};
 
-use self::{branches::Branches, releases::Releases, steering::Steering, tokens::Tokens};
+use self::{
+    branches::Branches, instructions::Instructions, releases::Releases, steering::Steering, tokens::Tokens,
+};
 pub use self::{
     releases::PastRollback,
     tokens::{Role, Token, TokenHash},
@@ -35,6 +38,8 @@ pub(crate) struct State {
     applied: u64,
     pub steering: Steering,
     pub branches: Branches,
+    #[serde(skip_serializing_if = "Instructions::is_unused")]
+    pub instructions: Instructions,
     pub releases: Releases,
     newest_ordered: Option<Version>,
     /// The last stage of shore's own, unless something since has ruled it out. It belongs on the air.
@@ -42,8 +47,8 @@ pub(crate) struct State {
     pub without_fallback: WithoutFallback,
     /// The last few, oldest first.
     pub deliveries: Vec<PastDelivery>,
-    /// The fields above are the default track's. Each other track has a state of its own here, without `applied` and
-    /// `branches`, which are about the whole log.
+    /// The fields above are the default track's. Each other track has a state of its own here, without `applied`,
+    /// `branches` and `instructions`, which are about the whole log.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     tracks: BTreeMap<TrackName, Self>,
     /// Tokens hold for every track.
@@ -85,6 +90,7 @@ impl State {
         }
         self.applied += 1;
         self.branches.apply(entry);
+        self.instructions.apply(entry);
         self.tokens.apply(entry);
         if !entry.track.is_default() {
             self.tracks.entry(entry.track).or_default();

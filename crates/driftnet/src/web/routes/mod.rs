@@ -2,6 +2,7 @@
 //!
 //! A route only translates. It calls the function that its command calls, and the station checks the caller's role.
 
+mod boats;
 mod control;
 mod dashboard;
 mod orders;
@@ -68,6 +69,9 @@ pub fn all() -> Router<Site> {
         .routes(routes!(orders::stage))
         .routes(routes!(orders::roll_back))
         .routes(routes!(orders::retry))
+        .routes(routes!(boats::hold))
+        .routes(routes!(boats::ask_for_logs))
+        .routes(routes!(boats::log))
         .routes(routes!(orders::test_notify))
         .routes(routes!(transfers::export))
         .routes(routes!(transfers::records))
