@@ -1,6 +1,7 @@
 //! A command's way to a station: by the control socket, or by the API of one of the fleet's shores.
 
 use std::{
+    collections::BTreeSet,
     io::{self, BufReader, Read, Write},
     net::Shutdown,
     os::unix::net::UnixStream,
@@ -12,8 +13,8 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, bail};
 use driftnet_node::{Ledger, Ledgers, Unconfirmed};
-use driftnet_release::{TrackName, Version};
-use driftnet_shore::{FleetView, Order, Token};
+use driftnet_release::{BoatId, TrackName, Version};
+use driftnet_shore::{BoatLog, FleetView, Order, Token};
 
 use super::{
     About, Call, MISMATCH, Refused, Reply, Request, Silent, Unanswered, Unfinished, Who, ledgers_from, wire,
@@ -168,6 +169,11 @@ impl Client {
         }
         let Reply::Dashboard(link) = self.ask(Request::Dashboard)? else { bail!(MISMATCH) };
         Ok(link)
+    }
+
+    pub fn boat_logs(&self, boats: BTreeSet<BoatId>) -> Result<Vec<BoatLog>> {
+        let Reply::BoatLogs(logs) = self.ask(Request::BoatLogs(boats))? else { bail!(MISMATCH) };
+        Ok(logs)
     }
 
     pub fn test_notify(&self) -> Result<Vec<String>> {

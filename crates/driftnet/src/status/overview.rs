@@ -25,6 +25,8 @@ pub struct Overview<'a> {
     pub caveats: Vec<&'static str>,
     /// One sentence for each of several shores, and one for any gateways.
     pub shores: Vec<String>,
+    /// Sentences on shore's holds, and on the logs that it awaits.
+    pub instructions: Vec<String>,
     /// The newest rollback, until the fleet is sent on to a newer version.
     pub recall: Option<Recall>,
     /// The boats that may still run a rolled-back version. Each is listed once, and those of `recall` come first.
@@ -103,6 +105,7 @@ impl<'a> Overview<'a> {
             alerts: fleet.alerts.iter().map(words::alert).collect(),
             caveats: caveats(fleet),
             shores: super::shores::lines(fleet),
+            instructions: super::instructions::lines(fleet),
             headline: Headline::new(&facts, subject),
             progress: headline::progress(fleet),
             verdict,

@@ -19,7 +19,7 @@ mod startup;
 mod status;
 mod waits;
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
 use driftnet_base::Time;
 use driftnet_release::{BoatId, Release, ReleaseId, Version};
@@ -153,31 +153,27 @@ impl Activator {
 
     /// Gives up a move forward that has not yet touched `current`. One that has must run its course, and if it has
     /// failed or was cut short, the detector must be back on the old version.
-    pub fn hold(
-        &mut self,
-        now: Time,
-        out: &mut Outputs,
-        installed: &mut Installed,
-        lease: Duration,
-    ) -> Result<(), Version> {
+    pub fn halt(&mut self, out: &mut Outputs, installed: &mut Installed) -> Result<(), Version> {
         let unconfirmed = self.unconfirmed(installed).next().map(|release| release.version);
         let returning = self.returns_to.filter(|_| self.chosen.is_none());
-        if let Some(version) = unconfirmed.or(returning).filter(|_| !lease.is_zero()) {
+        if let Some(version) = unconfirmed.or(returning) {
             return Err(version);
         }
-        let is_held = |change: &&Change| change.forward && !lease.is_zero();
-        if let Some(change) = self.change.as_ref().filter(is_held) {
+        if let Some(change) = self.change.as_ref().filter(|change| change.forward) {
             if change.swapped.is_some() || !change.step.verifies() && change.step != Step::Check {
                 return Err(change.release.version);
             }
             self.abandon(out, installed);
         }
-        self.waits.held_until = now + lease;
         Ok(())
     }
 
     pub fn resume_hold(&mut self, until: Time) {
         self.waits.held_until = until;
+    }
+
+    pub fn set_shores_hold(&mut self, until: Time) {
+        self.waits.held_by_shore_until = until;
     }
 
     /// Begins the next change, if one is due.
@@ -223,7 +219,7 @@ impl Activator {
     /// Takes note of damage and repairs since the last choice.
     fn take_stock(&mut self, now: Time, ledger: &Ledger, installed: &mut Installed) {
         // A start begins with the last-known-good, which may have been repaired.
-        if self.chosen.is_none() && now >= self.waits.held_until {
+        if self.chosen.is_none() && self.held_for(now).is_zero() {
             self.returns_to = self.returns_to.or(installed.take_back_damaged());
         }
         if let Some(chosen) = self.chosen.as_ref().filter(|chosen| installed.is_damaged(chosen)) {
@@ -254,7 +250,7 @@ impl Activator {
             may_move_forward: self.may_move_forward(now, ledger, installed),
             staged,
             is_relapsing: staged.is_some_and(|release| self.relapses.must_wait(now, release)),
-            is_held: now < self.waits.held_until,
+            is_held: !self.held_for(now).is_zero(),
             passed_over: installed.passed_over(ledger, self.boat),
             owes_a_try: self.owes_a_try,
             is_stopped: self.stop().is_some(),
