@@ -54,6 +54,7 @@ impl Answers {
 
 #[cfg(test)]
 mod tests {
+    use driftnet_node::wire::{self, Message};
     use driftnet_release::{State, Version};
 
     use super::*;

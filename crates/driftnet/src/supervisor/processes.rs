@@ -3,12 +3,16 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fs, process,
+    str::FromStr,
+    time::Duration,
 };
 
 use rustix::{
     io::Errno,
     process::{Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, kill_process, setrlimit, waitid},
 };
+
+use crate::replica::boot_clock::since_boot;
 
 /// The variable that tells which command a process came from.
 pub const TAG: &str = "DRIFTNET_COMMAND";
@@ -85,11 +89,15 @@ pub fn children() -> impl Iterator<Item = i32> {
 fn kill_all(find: impl Fn() -> Vec<i32>) -> bool {
     let (mut killed, mut allowed) = (BTreeSet::new(), true);
     loop {
-        let new: Vec<_> = find().into_iter().filter(|&pid| killed.insert(pid)).collect();
+        let began = since_boot();
+        let new: Vec<_> = find().into_iter().filter(|pid| !killed.contains(pid)).collect();
         if new.is_empty() {
             return allowed;
         }
-        for pid in new.into_iter().filter_map(Pid::from_raw) {
+        // A process that is younger than the search may be a stranger, which has taken over the number of one that was
+        // found. The next search tells.
+        for pid in new.into_iter().filter(|&pid| started_at(pid) <= Some(began)).filter_map(Pid::from_raw) {
+            killed.insert(pid.as_raw_pid());
             allowed &= kill_process(pid, Signal::KILL) != Err(Errno::PERM);
         }
     }
@@ -113,9 +121,19 @@ fn all() -> impl Iterator<Item = i32> {
 }
 
 fn parent(pid: i32) -> Option<i32> {
-    // The name comes first, in brackets, and may hold any bytes. After it come the state and the parent.
+    stat_field(pid, 4)
+}
+
+/// As a time since the boot. `/proc` counts it in hundredths of a second.
+fn started_at(pid: i32) -> Option<Duration> {
+    stat_field(pid, 22).map(|ticks: u64| Duration::from_millis(10 * ticks))
+}
+
+/// The field with this number in proc_pid_stat(5).
+fn stat_field<T: FromStr>(pid: i32, number: usize) -> Option<T> {
+    // The second field is the name, in brackets, and may hold any bytes.
     let stat = fs::read(format!("/proc/{pid}/stat")).ok()?;
-    String::from_utf8_lossy(&stat).rsplit_once(')')?.1.split_whitespace().nth(1)?.parse().ok()
+    String::from_utf8_lossy(&stat).rsplit_once(')')?.1.split_whitespace().nth(number - 3)?.parse().ok()
 }
 
 fn brand(pid: i32) -> Option<Brand> {
