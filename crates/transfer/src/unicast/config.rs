@@ -3,9 +3,9 @@
 tuning! {
     /// The feeds of one stream that a station provides at once. With fewer, its radio often finds every receiver busy with
     /// another sender. With more, each chunk takes longer to become someone else's to give (journal 132).
-    uploads: f64 = 5.0,
+    uploads: f64 = 4.0,
     /// The feeds of one stream that a boat takes at once. With more, some boats take what others need (journal 132).
-    downloads: usize = 5,
+    downloads: usize = 4,
     /// A feed with at most this many symbols on order is about to end, and leaves room for another (journal 11).
     tail_symbols: usize = 3,
 
@@ -21,12 +21,13 @@ tuning! {
     /// pick the same one (journal 11).
     boats_compared: usize = 12,
     /// A boat is far behind another if its lag is twice as great, and this much more. It then takes the other's place (journal 133).
-    far_behind_chunks: usize = 6,
+    far_behind_chunks: usize = 10,
     /// An offer names at least this many chunks, since others may just have sent the receiver some of them (journal 11).
     chunks_offered: usize = 8,
     /// Noise in a chunk's scarcity, which runs from 0 to 1, so that two providers seldom offer the same (journal 11).
-    scarcity_noise: f64 = 0.3,
-    /// What each copy that this station has sent takes from a chunk's scarcity, so that a relay sends each chunk once (journal 133).
+    scarcity_noise: f64 = 0.08,
+    /// What a copy that this station has sent takes from a chunk's scarcity, if its receiver was 14 chunks behind. A relay
+    /// therefore sends each chunk once (journal 204).
     copy_penalty: f64 = 0.5,
     /// A boat tells its needs to one neighbour this often (journal 133).
     prompt_ms: u64 = 1400,
@@ -36,18 +37,18 @@ tuning! {
     window_ms: u64 = 300,
     /// All feeds together have at most this many in flight beyond a round trip's worth, and a few more for each feed. That
     /// must fit in the radio's queue, or it would drop a rollback (journal 134).
-    queue_symbols: f64 = 42.0,
+    queue_symbols: f64 = 38.0,
     /// The next chunk is offered when a feed has fewer symbols left to send than this many times those in flight (journal 132).
-    lead: f64 = 1.4,
+    lead: f64 = 0.9,
     /// A relay whose receipts come late rests for so many airtimes in each beat (journal 135).
-    rest_airtimes: f64 = 3.0,
-    beat_airtimes: f64 = 32.0,
+    rest_airtimes: f64 = 4.0,
+    beat_airtimes: f64 = 48.0,
 
     /// A receipt goes after this many symbols, or when they pause for this long at most (journal 11).
-    receipt_symbols: u16 = 5,
-    receipt_pause_ms: u64 = 90,
+    receipt_symbols: u16 = 4,
+    receipt_pause_ms: u64 = 60,
     /// While nothing comes, a receiver repeats its receipt this often, and a provider sends a symbol to draw one (journal 11).
-    repeat_ms: u64 = 220,
+    repeat_ms: u64 = 170,
     /// An upload that is silent for this long leaves room for another (journal 11).
     stalled_ms: u64 = 700,
     /// After this much silence a receiver gives a feed up, and so does a provider (journal 11).

@@ -15,10 +15,11 @@
 //! decides, because only it knows what its other providers are sending. So no chunk is sent to a boat twice.
 //!
 //! - Providing: `needs` (who needs what), `offers` (whom to feed), `uploads` and `upload` (what to send), and `window`,
-//!   `pipe` and `beat` (when to send it).
+//!   `pipe`, `coasting` and `beat` (when to send it).
 //! - Receiving: `prompts` (finding providers), `downloads` and `download` (orders and receipts), and `shortfall`.
 
 mod beat;
+mod coasting;
 mod config;
 mod download;
 mod downloads;
@@ -128,6 +129,7 @@ impl Strategy for Unicast {
         for (to, offer) in self.offers.poll(cx, &mut self.needs, &mut self.uploads) {
             send(cx, to, &[Message::Offer(offer)]);
         }
+        self.uploads.watch_for_lapses();
     }
 
     fn deadline(&self) -> Time {

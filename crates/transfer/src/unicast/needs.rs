@@ -19,6 +19,12 @@ const MAX_UNANSWERED: u8 = 5;
 const CHANCE_UNTAKEN: u8 = 3;
 /// A boat with this many providers depends on none of them.
 const WELL_FED: usize = 4;
+/// A boat that is level with this station, or ahead of it, has a lag of one for so many chunks that it could be sent.
+const CHUNKS_PER_LEVEL_LAG: usize = 7;
+/// A copy weighs the first figure, and one more for each chunk by which its receiver is behind this station. The second
+/// figure is the weight of a whole `copy_penalty`.
+const LIGHTEST_COPY: u16 = 2;
+const WHOLE_COPY: f64 = 16.0;
 
 #[derive(Default)]
 pub(super) struct Needs {
@@ -29,13 +35,16 @@ pub(super) struct Needs {
 struct Crowd {
     boats: BoatMap<Need>,
     demand: Vec<u16>,
-    /// How often this station has sent each chunk.
-    given: Vec<u8>,
+    /// The weight of the copies of each chunk that this station has sent. Boats that are far behind are beyond a bottleneck,
+    /// which must carry each chunk only once. Among boats that are level, a scarce chunk is worth sending again.
+    given: Vec<u16>,
 }
 
 #[derive(Default)]
 struct Need {
     chunks: BitSet,
+    /// How many of the stream's chunks it does not need.
+    held: usize,
     /// The chunks that the boat may order.
     offered: BitSet,
     /// How many others are feeding it.
@@ -64,6 +73,7 @@ impl Needs {
         let need = crowd.boats.get_mut(boat).expect("it is there now");
         recount(&mut crowd.demand, &need.chunks, chunks);
         need.chunks.clone_from(chunks);
+        need.held = count - chunks.len();
         need.heard_at = cx.now;
         need.unanswered = 0;
         need.feeds = feeds;
@@ -100,14 +110,17 @@ impl Needs {
         now < self.last_rest_ends_at
     }
 
-    /// The best `count` chunks for the boat, which it may order from now on. Other boats are about to order those `proposed`.
+    /// The best `count` chunks for the boat, which it may order from now on.
+    ///
+    /// Each chunk that is `proposed` to a boat may be ordered at any moment. So it stays first for that boat, and counts as sent
+    /// for the others.
     pub fn offer(
         &mut self,
         cx: &mut Context,
         config: &Config,
         boat: BoatId,
         stream: StreamId,
-        proposed: &[u16],
+        proposed: &[(BoatId, u16)],
         count: usize,
     ) -> Vec<u16> {
         let Some((Crowd { boats, demand, given }, have)) =
@@ -117,15 +130,19 @@ impl Needs {
         };
         let crowd = boats.len() as f64;
         let Some(need) = boats.get_mut(boat) else { return Vec::new() };
-        let mut ranked = Vec::from_iter(
-            have.common(&need.chunks).take_while(|&chunk| usize::from(chunk) < given.len()).map(|chunk| {
-                let copies = usize::from(given[usize::from(chunk)])
-                    + proposed.iter().filter(|&&it| it == chunk).count();
-                let scarcity =
-                    f64::from(demand[usize::from(chunk)]) / crowd + cx.rng.f64() * config.scarcity_noise;
-                (copies as f64 * config.copy_penalty - scarcity, chunk)
-            }),
-        );
+        let penalty = |weight: u16| f64::from(weight) / WHOLE_COPY * config.copy_penalty;
+        let useful = have.common(&need.chunks).take_while(|&chunk| usize::from(chunk) < given.len());
+        let mut ranked = Vec::from_iter(useful.map(|chunk| {
+            let at = usize::from(chunk);
+            let scarcity = f64::from(demand[at]) / crowd + cx.rng.f64() * config.scarcity_noise;
+            (penalty(given[at]) - scarcity, chunk)
+        }));
+        let as_sent = penalty(need.copy_weight(have));
+        for (to, chunk) in proposed {
+            if let Ok(at) = ranked.binary_search_by_key(chunk, |&(_, chunk)| chunk) {
+                ranked[at].0 += if *to == boat { -config.scarcity_noise } else { as_sent };
+            }
+        }
         if ranked.len() > count {
             ranked.select_nth_unstable_by(count, |a, b| a.0.total_cmp(&b.0));
             ranked.truncate(count);
@@ -137,14 +154,15 @@ impl Needs {
     }
 
     /// The boat has ordered the chunk. Returns whether it was on offer, which it no longer is.
-    pub fn take(&mut self, boat: BoatId, ChunkId { stream, number }: ChunkId) -> bool {
+    pub fn take(&mut self, have: &BitSet, boat: BoatId, ChunkId { stream, number }: ChunkId) -> bool {
         let Some(Crowd { boats, demand, given }) = self.crowds.get_mut(&stream) else { return false };
         let Some(need) = boats.get_mut(boat).filter(|need| need.offered.contains(number)) else {
             return false;
         };
         let at = usize::from(number);
         demand[at] -= u16::from(need.chunks.contains(number));
-        given[at] = given[at].saturating_add(1);
+        given[at] = given[at].saturating_add(need.copy_weight(have));
+        need.held += 1;
         need.chunks.remove(number);
         need.offered.remove(number);
         (need.unanswered, need.untaken, need.rests_until) = (0, 0, Time::default());
@@ -175,7 +193,7 @@ impl Needs {
             .filter(|&(_, lag)| lag > 0)
     }
 
-    /// How much the boat depends on this station: how many of our chunks it needs, counted up to four times if few others feed it.
+    /// How much the boat depends on this station: how many chunks it is behind, counted up to four times if few others feed it.
     pub fn lag(&self, cx: &Context, boat: BoatId, stream: StreamId) -> usize {
         self.get(boat, stream).zip(cx.chunks.offered(stream)).map_or(0, |(need, have)| need.lag(have))
     }
@@ -183,7 +201,17 @@ impl Needs {
 
 impl Need {
     fn lag(&self, have: &BitSet) -> usize {
-        (have.count_common(&self.chunks) * WELL_FED).div_ceil(WELL_FED.min(usize::from(self.feeds) + 1))
+        let useful = have.count_common(&self.chunks);
+        let behind = self.behind(have).clamp(useful.div_ceil(CHUNKS_PER_LEVEL_LAG), useful);
+        (behind * WELL_FED).div_ceil(WELL_FED.min(usize::from(self.feeds) + 1))
+    }
+
+    fn behind(&self, have: &BitSet) -> usize {
+        have.len().saturating_sub(self.held)
+    }
+
+    fn copy_weight(&self, have: &BitSet) -> u16 {
+        LIGHTEST_COPY.saturating_add(self.behind(have) as u16)
     }
 
     fn is_rested(&self, now: Time) -> bool {

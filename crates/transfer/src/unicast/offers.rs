@@ -95,7 +95,7 @@ impl Offers {
     /// How many symbols a feed should have left to send, to last until the answer to an offer.
     fn lead(&self, pipe: &Pipe, Upload { window, .. }: &Upload) -> usize {
         let per_trip = window.rate.within(pipe.usual_trip).max(window.in_flight() as f64);
-        (per_trip.max(pipe.first_window(&self.config)) * self.config.lead).ceil() as usize
+        (per_trip.max(pipe.first_window(&self.config) / 2.0) * self.config.lead).ceil() as usize
     }
 
     /// An offer may have been lost, so it is made again with each receipt until it is answered.
@@ -158,10 +158,10 @@ impl Offers {
     ) -> (BoatId, Offer) {
         let Uploads { active, pipe, beat, .. } = uploads;
         let Upload { to, stream, .. } = active[at];
-        let others = active.iter().filter(|it| it.stream == stream && it.to != to);
-        let proposed = Vec::from_iter(others.flat_map(|it| it.proposed.iter().copied()));
+        let feeds = active.iter().filter(|it| it.stream == stream);
+        let proposed = Vec::from_iter(feeds.flat_map(|it| it.proposed.iter().map(|&chunk| (it.to, chunk))));
         let upload = &mut active[at];
-        let lead = self.lead(pipe, upload) * 3 / 2;
+        let lead = self.lead(pipe, upload) * 4 / 3;
         let count =
             lead.saturating_sub(upload.unsent()).div_ceil(chunk_size(cx, stream)).clamp(1, MAX_ORDERS);
         let chunks = needs.offer(
@@ -172,7 +172,8 @@ impl Offers {
             &proposed,
             self.config.chunks_offered + 2 * (count - 1),
         );
-        upload.proposed = chunks.iter().copied().take(count).collect();
+        // The orders will have shrunk by the time that the offer arrives, so the boat may take one more.
+        upload.proposed = chunks.iter().copied().take(count + 1).collect();
         upload.offered_at = Some(cx.now);
         note!(cx, "offer", "", to = to.0);
         let symbols = (upload.window.in_flight() + lead).try_into().unwrap_or(u16::MAX);

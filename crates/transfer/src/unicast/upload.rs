@@ -12,6 +12,8 @@ use crate::{Code, Context, SymbolId};
 /// A receipt that is further behind the last than this comes from a receiver that has restarted.
 const MOST_OVERTAKEN: u16 = 255;
 const PREPARED: usize = 6;
+/// A provider with time to spare sends one more symbol for so many that a chunk lacks, in case some are lost.
+const SYMBOLS_PER_SPARE: u16 = 3;
 
 pub(super) struct Upload {
     pub to: BoatId,
@@ -41,6 +43,13 @@ struct Job {
     ends_at: Time,
 }
 
+impl Job {
+    fn lacks_a_symbol(&self, with_spares: bool) -> bool {
+        let spares = if with_spares { self.missing.div_ceil(SYMBOLS_PER_SPARE) } else { 0 };
+        self.missing + spares > self.in_flight
+    }
+}
+
 impl Upload {
     pub fn new(now: Time, to: BoatId, stream: StreamId) -> Self {
         Self {
@@ -65,6 +74,10 @@ impl Upload {
     /// What will still be missing if all in flight arrive.
     pub fn unsent(&self) -> usize {
         self.jobs.iter().map(|job| usize::from(job.missing.saturating_sub(job.in_flight))).sum()
+    }
+
+    pub fn lacks_a_symbol(&self, with_spares: bool) -> bool {
+        self.jobs.iter().any(|job| job.lacks_a_symbol(with_spares))
     }
 
     /// Whether the feed has more to do than make up for losses.
@@ -115,7 +128,7 @@ impl Upload {
                 let (next, ends_at) = (first % code.length, latest_end(cx, ahead, round_trip));
                 self.jobs.push(Job { chunk, code, next, missing, in_flight: 0, ends_at });
                 self.offered_at = None;
-                self.proposed.clear();
+                self.proposed.retain(|&it| it != chunk);
                 if was_idle {
                     self.heard(cx.now);
                 }
@@ -157,10 +170,9 @@ impl Upload {
         if self.jobs.is_empty() { Time::NEVER } else { self.active_at + patience }
     }
 
-    /// Sends a symbol of the oldest chunk that lacks one. Allowing for losses would waste air, and later chunks fill the
-    /// round trips that it would save.
-    pub fn send(&mut self, cx: &mut Context, is_probe: bool) -> bool {
-        for job in self.jobs.iter_mut().filter(|job| is_probe || job.missing > job.in_flight) {
+    /// Sends a symbol of the oldest chunk that lacks one.
+    pub fn send(&mut self, cx: &mut Context, is_probe: bool, with_spares: bool) -> bool {
+        for job in self.jobs.iter_mut().filter(|job| is_probe || job.lacks_a_symbol(with_spares)) {
             if cx.air.send_symbol(Some(self.to), SymbolId::plain(self.stream.chunk(job.chunk), job.next)) > 0
             {
                 self.window.push(cx.now, job.chunk, job.next);

@@ -3,7 +3,9 @@
 use driftnet_base::{BoatId, StreamId, Time, millis};
 use std::time::Duration;
 
-use super::{Config, Receipt, beat::Beat, needs::Needs, pipe::Pipe, stamp, upload::Upload};
+use super::{
+    Config, Receipt, beat::Beat, coasting::Coasting, needs::Needs, pipe::Pipe, stamp, upload::Upload,
+};
 use crate::Context;
 
 /// Of all streams, with those that are stalled or only offered.
@@ -21,7 +23,7 @@ pub(super) struct Uploads {
     pub active: Vec<Upload>,
     pub pipe: Pipe,
     pub beat: Beat,
-    send_at: Time,
+    poll_at: Time,
 }
 
 impl Uploads {
@@ -53,52 +55,60 @@ impl Uploads {
         if receipt.latest.is_some_and(|symbol| upload.window.acknowledge(now, symbol, &mut self.pipe)) {
             upload.heard(now);
         }
-        upload
-            .follow(cx, &receipt.orders, self.pipe.round_trip, |chunk| needs.take(from, stream.chunk(chunk)));
+        let have = cx.chunks.offered(stream);
+        let was_offered = |chunk| have.is_some_and(|have| needs.take(have, from, stream.chunk(chunk)));
+        upload.follow(cx, &receipt.orders, self.pipe.round_trip, was_offered);
         upload.prepare(cx);
         upload.weigh(cx, needs, &self.config);
-        self.send_at = now;
+        self.poll_at = now;
     }
 
     pub fn deadline(&self) -> Time {
+        self.poll_at
+    }
+
+    /// Call after `poll` and any offers, so that `deadline`, which is asked after every frame, has nothing to work out.
+    pub fn watch_for_lapses(&mut self) {
         let lapses = self.active.iter().map(|upload| upload.lapses_at(&self.config, self.pipe.round_trip));
-        lapses.fold(self.send_at, Time::min)
+        self.poll_at = lapses.fold(self.poll_at, Time::min);
     }
 
     /// Returns whether a feed has ended.
     pub fn poll(&mut self, cx: &mut Context) -> bool {
         let before = self.active.len();
         self.active.retain(|upload| cx.now < upload.lapses_at(&self.config, self.pipe.round_trip));
-        self.send_at = self.send(cx);
+        self.poll_at = self.send(cx);
         self.active.len() < before
     }
 
     /// Sends what the windows allow, and returns when to go on. Each feed's part of what is in flight follows its weight.
     fn send(&mut self, cx: &mut Context) -> Time {
         let Self { config, active, pipe, beat, .. } = self;
-        let now = cx.now;
+        let (now, is_capped) = (cx.now, cx.radio.is_capped());
         let patience = (pipe.round_trip + millis(config.repeat_ms)).min(2 * pipe.usual_trip + NOTICE);
         // A station that wants nothing has no receipts of its own to make room for.
-        let rests = !cx.chunks.wanted().is_empty()
-            && !cx.radio.is_capped()
-            && pipe.usual_trip > pipe.round_trip + LATE;
+        let rests = !cx.chunks.wanted().is_empty() && !is_capped && pipe.usual_trip > pipe.round_trip + LATE;
         let budget = config.queue_symbols + pipe.holds() + (LEAST_WINDOW * active.len()) as f64;
-        let mut room = budget - active.iter().map(|upload| upload.window.in_flight() as f64).sum::<f64>();
+        // Under a cap no receipt is crowded out, and a receiver holds its receipts back to slow its provider.
+        let coasting = if is_capped { Coasting::off(now) } else { Coasting::new(cx, active) };
+        let mut room = budget - active.iter().map(|it| coasting.in_flight(it)).sum::<f64>();
+        // Spare symbols waste air, so they go only when the radio would otherwise wait for receipts.
+        let work: usize = active.iter().map(|it| it.window.in_flight() + it.unsent()).sum();
+        let with_spares = (work as f64) < pipe.holds();
         let mut is_spent = [false; MAX_UPLOADS];
         loop {
             let is_due = |it: &Upload| {
                 let most = pipe.first_window(config)
                     + it.window.rate.within(pipe.round_trip + millis(config.window_ms));
-                let in_flight = it.window.in_flight();
-                now >= it.probe_at(patience)
-                    || it.unsent() > 0
-                        && (in_flight < LEAST_WINDOW || room > 0.0 && (in_flight as f64) < most)
+                let has_room =
+                    it.window.in_flight() < LEAST_WINDOW || room > 0.0 && coasting.in_flight(it) < most;
+                has_room && it.lacks_a_symbol(with_spares) || now >= it.probe_at(patience)
             };
-            let load = |at: &usize| active[*at].window.in_flight() as f64 / active[*at].weight;
+            let load = |at: &usize| coasting.in_flight(&active[*at]) / active[*at].weight;
             let due = (0..active.len()).filter(|&at| !is_spent[at] && is_due(&active[at]));
             let Some(at) = due.min_by(|a, b| load(a).total_cmp(&load(b))) else { break };
             let ready_at = match () {
-                _ if cx.radio.is_capped() => cx.air.idle_at(),
+                _ if is_capped => cx.air.idle_at(),
                 _ if rests => beat.ready_at(cx, config, pipe.round_trip),
                 _ => pipe.ready_at(now, budget),
             };
@@ -106,13 +116,14 @@ impl Uploads {
                 return ready_at;
             }
             let is_probe = now >= active[at].probe_at(patience);
-            is_spent[at] = !active[at].send(cx, is_probe);
+            is_spent[at] = !active[at].send(cx, is_probe, with_spares);
             if !is_spent[at] {
                 room -= 1.0;
                 if rests { beat.count_symbol(cx) } else { pipe.count_symbol(now, budget) }
             }
         }
         // A probe that is overdue waits for its symbol, and `poll` is called when that is ready.
-        active.iter().map(|it| it.probe_at(patience)).filter(|&at| at > now).min().unwrap_or(Time::NEVER)
+        let probes = active.iter().map(|it| it.probe_at(patience)).filter(|&at| at > now);
+        probes.fold(coasting.frees_room_at(active), Time::min)
     }
 }

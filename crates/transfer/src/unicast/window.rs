@@ -20,6 +20,10 @@ impl Meter {
         self.at = now;
     }
 
+    pub fn per_second(&self) -> f64 {
+        self.rate
+    }
+
     /// How many events that rate brings in so long.
     pub fn within(&self, span: Duration) -> f64 {
         self.rate * span.as_secs_f64()
