@@ -175,6 +175,8 @@ def look(harbour: Harbour, _: Size) -> None:
     address, token = json.loads(harbour.run("dashboard --json", "shore"))["url"].split("#")
     for path in "", "fleet", "metrics":
         harbour.fetch(f"the dashboard's /{path}", address + path, token)
+    for command in "token create bench --role view", "token list", "token revoke bench":
+        harbour.run(command, "shore", " ".join(command.split()[:2]))
     harbour.run("retry 2 boat0001", "shore")
     for command in "hold 0s", "guard":
         harbour.run(command, "boat")
@@ -199,8 +201,14 @@ def recall(harbour: Harbour, _: Size) -> None:
     harbour.run("revoke boat0002 --fleet fleet", may_fail=True)
 
 
+def declare(harbour: Harbour, _: Size) -> None:
+    harbour.run("label boat0001 --add camera --fleet fleet")
+    harbour.run("certify boat0001 --fleet fleet --out certificates")
+    harbour.run("new-track second --model model --fleet fleet --yes")
+
+
 def measure(args: argparse.Namespace, program: Path, size: Size) -> dict[str, str]:
-    steps: list[Callable[[Harbour, Size], None]] = [release, look, carry, recall]
+    steps: list[Callable[[Harbour, Size], None]] = [release, look, carry, recall, declare]
     with tempfile.TemporaryDirectory() as folder:
         harbour = Harbour(program, Path(folder))
         found(harbour, size)

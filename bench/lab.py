@@ -29,6 +29,7 @@ class Run:
     scenario: Path
     seed: int
     changes: tuple[str, ...] = ()  # Each a KEY=VALUE for `--set`.
+    threads: int = 1  # They change the speed, and never the result.
 
 
 @dataclass
@@ -84,7 +85,7 @@ def simulate(run, folder):
     report, history, usage = folder / "report", folder / "history", folder / "usage"
     # Not `os.wait4`: a child's peak memory starts from its parent's, and ours is larger than a small fleet's.
     command = ["time", "--quiet", "--format=%M", f"--output={usage}"]
-    command += [run.program, "sim", run.scenario, f"--seed={run.seed}", "--threads=1"]
+    command += [run.program, "sim", run.scenario, f"--seed={run.seed}", f"--threads={run.threads}"]
     command += [f"--report={report}", f"--history={history}", *(f"--set={each}" for each in run.changes)]
     errors = subprocess.run(command, capture_output=True, text=True).stderr
     # A missed expectation still leaves a report, and is a result like any other.
