@@ -1,7 +1,8 @@
 """Prints the least seconds that any protocol needs for 45 MB on links, for each positions file.
 
-A linear programme shares out every radio's time among its links, so that the least cut between shore and any boat is
-as wide as it can be. By Edmonds' theorem, that width is the best rate for a broadcast. Cuts are added as they are found.
+A linear programme shares out every radio's time among its links, so that the least cut between shore and
+any boat is as wide as it can be. By Edmonds' theorem, that width is the best rate for a broadcast.
+Cuts are added as they are found.
 """
 
 import sys
