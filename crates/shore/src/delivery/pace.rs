@@ -32,7 +32,7 @@ struct Pipe {
 /// The first chunks are quick, since nobody further out needs the air yet.
 const CHANNEL: Pipe = Pipe { start: -0.4, hop: 0.4, turns: 3.0, expected: 4.0, fleet: 10.0, catch_up: 0.0 };
 /// Chunks are far smaller here, and none is whole until several have set out. A relay that is done sends faster.
-const LINKS: Pipe = Pipe { start: 16.0, hop: 1.5, turns: 1.0, expected: 20.0, fleet: 10.0, catch_up: 0.5 };
+const LINKS: Pipe = Pipe { start: 12.0, hop: 8.0, turns: 1.0, expected: 10.0, fleet: 80.0, catch_up: 0.75 };
 
 /// How long a delivery takes: a delay before the last boat begins, and then a time in proportion to its size.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
