@@ -25,8 +25,16 @@ pub fn run(input: &[u8]) {
     let _ = Report::verify(&statement, &roster(), ledger.trust());
     let _ = Report::verify_licensed(&statement, &LICENCE, ledger.trust());
     let _ = Report::verify_licensed(&REPORT, &statement, ledger.trust());
-    let _ = MissingList::verify(&statement, ledger.trust());
     let _ = MissingList::verify(&[&statement[..], input].concat(), ledger.trust());
+    if let Ok(piece) = LogPiece::verify(&statement, &roster(), ledger.trust()) {
+        assert!(!LogPiece::unpack(&piece.bytes).chars().any(|it| it.is_control() && !"\n\t".contains(it)));
+    }
+    if MissingList::verify(&statement, ledger.trust()).is_ok() {
+        let mut boat = Station::new(id, RadioKind::Channel);
+        boat.node.flood_list(&statement);
+        boat.wait(std::time::Duration::from_secs(3));
+        assert!(boat.node.status().held_for_s <= Hold::LONGEST_S.into());
+    }
     let _ = Question::verify(&statement, ledger.trust());
     let _ = Licence::verify(&statement, ledger.trust());
     let Ok(record) = ledger.trust().verify(statement) else { return };
@@ -51,8 +59,8 @@ pub fn run(input: &[u8]) {
 pub(crate) fn signed(statement: &[u8]) -> Bytes {
     let seed = match statement.first() {
         Some(3 | 41) => 2,
-        Some(4 | 5 | 24 | 20 | 22 | 42 | 43 | 50) => 3,
-        Some(19 | 25 | 44) => 101,
+        Some(4 | 5 | 24 | 30 | 22 | 42 | 43 | 50) => 3,
+        Some(19 | 25 | 44 | 51) => 101,
         Some(23) => 100,
         _ => 1,
     };
@@ -84,7 +92,15 @@ pub(crate) fn report() -> Bytes {
 }
 
 pub(crate) fn missing_list() -> Bytes {
-    let list = MissingList { awaited: BitSet::full(3), polled: vec![BoatId(1)], ..MissingList::default() };
+    let tasks = [Task::Hold(Hold { track: None, since: 0, length_s: 60 }), Task::SendLog];
+    let instructions =
+        tasks.into_iter().flat_map(|task| Instruction::for_boats(1, task, &BitSet::full(3))).collect();
+    let list = MissingList {
+        instructions,
+        awaited: BitSet::full(3),
+        polled: vec![BoatId(1)],
+        ..MissingList::default()
+    };
     list.sign(&FLEET.rollout_key, &FLEET.trust)
 }
 
@@ -107,6 +123,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
     let others = [
         missing_list(),
         question(),
+        LogPiece::cut(b"started\n", BoatId(1), 1, &boat_key(BoatId(1)), trust).remove(0),
         LICENCE.clone(),
         trust.bytes().clone(),
         roster().sign(&FLEET.root, trust),

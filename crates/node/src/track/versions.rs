@@ -75,7 +75,13 @@ impl Track {
                 is_first_switch && self.monitor.as_ref().is_some_and(|it| it.delays(link.now, next.version))
             };
             let next = goals.next.as_ref().filter(|next| gossip.waking.may_advance() && !is_delayed(next));
-            let in_doubt = next.is_some() && gossip.in_doubt(link);
+            // A stage spreads faster than a list, and the list that shore signed with it may hold this boat.
+            let is_ahead_of_lists = |next| {
+                let mut own = ledger.stages(next).iter().filter(|stage| stage.includes(link.id));
+                !installed.has_loaded(next)
+                    && own.all(|stage| shared.router.flood.lacks_list_since(stage.plan.signed_at.0))
+            };
+            let in_doubt = next.is_some_and(is_ahead_of_lists) || next.is_some() && gossip.in_doubt(link);
             let is_behind = next.is_some_and(|next| gossip.is_behind(link, next));
             if gossip.awake() {
                 activator.wake(link.now, gossip.is_sure(link, installed));
