@@ -3,14 +3,14 @@
 use std::{
     fs,
     io::{BufRead, BufReader},
-    process::Stdio,
+    process::{Command, Stdio},
 };
 
 use rustix::process::Signal;
 
 use crate::{
     api::{Holder, lossy_relay},
-    harbour::Harbour,
+    harbour::{DRIFTNET, Harbour},
     several_shores_share_one_log::{Coast, SHORES, etcd_address},
 };
 
@@ -24,8 +24,12 @@ fn holder(harbour: &Harbour, name: &str, role: &str) -> Holder {
 
 /// The first shore's answers are lost from the moment that it has saved one more order of the token `ci`.
 fn losing_an_answer(harbour: &Harbour, ci: &Holder) -> Holder {
-    let log = harbour.path("shore/log");
-    let orders = move || fs::read_to_string(&log).unwrap().matches(r#""who":"token ci""#).count();
+    // The daemon's own log is written by another thread, and can lag behind the answer. The audit log cannot.
+    let folder = harbour.path("shore");
+    let orders = move || {
+        let audit = Command::new(DRIFTNET).args(["status", "--audit"]).current_dir(&folder).output().unwrap();
+        String::from_utf8_lossy(&audit.stdout).matches("(token ci)").count()
+    };
     let before = orders();
     let relay = lossy_relay(harbour.api_address("shore"), move || orders() > before);
     ci.at(&format!("{relay},{}", harbour.api_url("shore-west")))
