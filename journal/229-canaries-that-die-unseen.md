@@ -27,3 +27,10 @@ It is now raised by two standard errors of their count. If they never crash, not
 
 The alert is rare: 30 other seeds did not show it, before or after. One of those raised another alert, for a stage that was overdue, and still does.
 In the model with 100 boats, on seed 71, one good release in 500 lost its alert, and so did one sick release. We first tried 4.5 standard errors, with the same results, and kept the smaller allowance.
+
+## The demo's good rollout stalls
+
+With soaks of five seconds, the demo's first rollout was not complete after 85 s on 15 of 240 seeds, and on 27 after the changes to reports and sampling. We did not find out whether that rise was chance.
+The stalled stages that we read were inconclusive. A baseline of a few samples can be unlucky, and no wait changes it, yet shore waited three minutes before it drew more boats, whatever the soak.
+It now waits for one more soak, if that is shorter. The default soak is not affected. Twelve of the 240 are still late, each because of that extra draw, and most by a few seconds.
+The test plays eight seeds, so about one change of the dice in three will still fail it.

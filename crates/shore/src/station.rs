@@ -88,9 +88,12 @@ impl Station {
         }
     }
 
-    /// The API's tokens that are valid. Only shore has them.
+    /// The API's tokens that are valid. Only shore has them, and not while it is catching up after a start.
     pub fn tokens(&self) -> Option<&BTreeMap<TokenHash, Token>> {
-        if let Self::Shore(shore) = self { Some(&shore.state.tokens.valid) } else { None }
+        match self {
+            Self::Shore(shore) if !shore.is_reading_shared_log() => Some(&shore.state.tokens.valid),
+            _ => None,
+        }
     }
 
     /// False on a boat, and at one of several shores that lacks a majority, its key or its disk.

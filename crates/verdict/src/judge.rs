@@ -88,7 +88,12 @@ impl<'a> Judge<'a, '_> {
         match (doubt, cleared) {
             (None, Ok(())) => Verdict::Promote,
             (None, Err(reason)) => {
-                let may_help = is_overdue && !matches!(reason, Reason::Unmeasured(_));
+                let may_help = match reason {
+                    Reason::Unmeasured(_) => false,
+                    // No wait mends an unlucky baseline, so more than one further soak would be wasted.
+                    Reason::Inconclusive => self.late_s() > self.scene.plan.soak_s.min(PATIENCE_S),
+                    _ => is_overdue,
+                };
                 let widening = may_help.then(|| self.widening(BitSet::default())).flatten();
                 widening.map_or(Verdict::Wait(reason), Verdict::TossAgain)
             }
@@ -201,9 +206,13 @@ impl<'a> Judge<'a, '_> {
         self.scene.boats().filter(move |boat| is_newest(boat.id))
     }
 
-    /// How long ago the newest stage should have passed, counted from when half of its boats that are heard switched.
-    /// A stage whose boats are heard, and are still waiting for the release, is not overdue.
     fn overdue_s(&self) -> u32 {
+        self.late_s().saturating_sub(PATIENCE_S)
+    }
+
+    /// How long ago the newest stage should have passed, counted from when half of its boats that are heard switched.
+    /// A stage whose boats are heard, and are still waiting for the release, is not late.
+    fn late_s(&self) -> u32 {
         let since_signed_s = self.since_signed_s();
         let ran_s = |boat: &Boat| match boat.measurements.filter(|_| self.scene.age_s(boat) <= FRESH_S) {
             Some(heard) if boat.runs == Runs::This => heard.ran_s.min(since_signed_s),
@@ -213,7 +222,7 @@ impl<'a> Judge<'a, '_> {
         let mut ran: Vec<_> = self.newest().map(ran_s).collect();
         ran.sort_unstable();
         let turns_s = self.scene.plan.turns_s(self.scene.plan.lots.turns.len());
-        let due_s = self.scene.plan.soak_s.saturating_add(turns_s).saturating_add(PATIENCE_S);
+        let due_s = self.scene.plan.soak_s.saturating_add(turns_s);
         ran.get(ran.len() / 2).unwrap_or(&since_signed_s).saturating_sub(due_s)
     }
 

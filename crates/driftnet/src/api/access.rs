@@ -4,6 +4,7 @@
 use std::{
     collections::BTreeMap,
     sync::{Arc, Mutex, MutexGuard},
+    time::{Duration, Instant},
 };
 
 use driftnet_shore::{Caller, Role, Token, TokenHash};
@@ -29,6 +30,14 @@ impl Access {
 
     pub fn is_ready(&self) -> bool {
         self.lock().is_some()
+    }
+
+    /// Returns once shore has its tokens, or after longer than a shore that is cut off takes to fall back on its own.
+    pub async fn wait_until_ready(&self) {
+        let until = Instant::now() + Duration::from_secs(8);
+        while !self.is_ready() && Instant::now() < until {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
     }
 
     pub fn token(&self, hash: &TokenHash) -> Result<Token, Denied> {

@@ -78,6 +78,9 @@ pub async fn guard(State((door, access)): State<(Door, Access)>, request: Reques
 
 async fn admit(door: Door, access: &Access, mut request: Request, next: Next) -> Result<Response, Refusal> {
     check_site(door, request.headers())?;
+    if request.headers().contains_key(AUTHORIZATION) && !matches!(door, Door::Plain(None)) {
+        access.wait_until_ready().await;
+    }
     let who = identify(door, access, request.headers())?;
     if let (Some(Who::Token(hash)), Some(ShownToken(shown))) = (&who, request.extensions().get()) {
         shown.get_or_init(|| hash.clone());

@@ -115,3 +115,21 @@ fn a_shore_without_etcd_honours_and_revokes_its_tokens_and_makes_none() {
         .wait_until("the revocation has spread", || ci.at(&east).run("status").status.code() == Some(1));
     ci.refused("rollback 2", "revoked");
 }
+
+#[test]
+fn a_shore_that_missed_a_revocation_catches_up_before_it_answers() {
+    let mut coast = Coast::running();
+    let ci = holder(&coast.harbour, "ci", "release").at(&coast.harbour.api_url("shore-west"));
+    coast.harbour.stop("shore-west", Signal::TERM);
+    coast.harbour.at_shore("token revoke ci");
+    // This order needs etcd, and follows the revocation into it.
+    coast.harbour.holder("ana", "view");
+
+    coast.signal_etcd(Signal::STOP);
+    coast.harbour.start("shore-west");
+    let mut asking = ci.command("status").stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    coast.signal_etcd(Signal::CONT);
+    assert_eq!(asking.wait().unwrap().code(), Some(1));
+    ci.refused("status", "revoked");
+}

@@ -103,6 +103,10 @@ impl Coast {
         self.etcd = start_etcd(&self.harbour);
     }
 
+    pub fn signal_etcd(&self, signal: Signal) {
+        rustix::process::kill_process(rustix::process::Pid::from_child(&self.etcd), signal).unwrap();
+    }
+
     pub fn stop_etcd(&mut self) {
         self.etcd.kill().unwrap();
         self.etcd.wait().unwrap();

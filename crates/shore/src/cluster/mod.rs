@@ -13,9 +13,9 @@ mod replication;
 mod strays;
 mod view;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
-use driftnet_base::Time;
+use driftnet_base::{Time, seconds};
 use driftnet_release::{BoatId, Record, RecordId, Verified};
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +25,9 @@ use crate::{
     backhaul::{Input, Output},
     log::shared::SharedLog,
 };
+
+/// A shore that has read nothing from the shared log this long after its start is cut off, and goes by its own disk.
+const FIRST_READ_TIMEOUT: Duration = seconds(5);
 
 /// What makes a shore one of several.
 #[derive(Clone)]
@@ -131,6 +134,14 @@ impl Shore {
     /// Whether this shore may now decide something by itself that the others must agree on, such as the next stage.
     pub(crate) fn may_steer(&self) -> bool {
         self.cluster.as_ref().is_none_or(|it| self.leads() && !it.log.has_draft() && it.orders.is_idle())
+    }
+
+    /// Whether this shore has yet to catch up after its start. Its disk may be old, and lack the revocation of a token.
+    pub(crate) fn is_reading_shared_log(&self) -> bool {
+        self.cluster.as_ref().is_some_and(|Cluster { log, .. }| {
+            let is_under_way = log.length() > 0 && log.failure.is_none();
+            log.current_as_of.is_none() && (is_under_way || self.now - self.started < FIRST_READ_TIMEOUT)
+        })
     }
 
     pub(crate) fn leads(&self) -> bool {

@@ -20,7 +20,7 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftnet_node::BundlePart;
 use driftnet_release::{TrackName, Version};
-use driftnet_shore::{Caller, Order, Refusal};
+use driftnet_shore::{Caller, Order};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::{
@@ -52,6 +52,7 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(1);
 /// As long as the node waits for a disk that hangs, before it answers that an order is unsynced.
 const NOTED_WITHIN: Duration = Duration::from_secs(8);
 
+const NO_TOKENS: &str = "only shore has tokens, and one of several needs a few seconds after its start";
 const UNNOTED: &str = "the second place does not count until the data folder has noted that it is in use";
 
 /// A request that the protocol loop can believe.
@@ -184,7 +185,7 @@ impl Server {
             Request::Delta(id) => self.download(stream, &call, |out| self.write_delta(stream, id, out)),
             Request::Model(id) => self.download(stream, &call, |out| self.write_model(stream, id, out)),
             Request::Backup => self.download(stream, &call, |out| backup::remote::send(&self.config, out)),
-            Request::Tokens => self.access.tokens().map(Reply::Tokens).context(Refusal::NotShore),
+            Request::Tokens => self.access.tokens().map(Reply::Tokens).context(NO_TOKENS),
             Request::BoatLogs(boats) => self.boat_logs.read(boats).map(Reply::BoatLogs),
             Request::Hold(length) => self.hold(stream, track, length),
             Request::Doubt(version) => ask(VerifiedRequest::Doubt(version)),
