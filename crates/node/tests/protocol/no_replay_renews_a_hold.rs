@@ -134,3 +134,18 @@ fn a_hold_is_confirmed_only_once_it_is_saved_and_no_switch_is_under_way() {
     boat.answer(true);
     assert_eq!((confirmed(&mut boat, &Lane::ALL), boat.runs(&second)), (Some(1000), true));
 }
+
+#[test]
+fn the_next_rollout_key_ends_a_thiefs_hold_whatever_its_number() {
+    let (mut boat, next) = (Bench::new(), Secret::from_seed([66; 32]));
+    let stolen = list(1000, Some((u32::MAX, u32::MAX)));
+    assert!((1..=u64::from(Hold::LONGEST_S)).contains(&left_after(&mut boat, &stolen)));
+    let keys = Keys { rollout: next.public(), ..FLEET.trust.keys() };
+    let rotation = Change::Rotate(Rotation { keys, releases: [].into(), stages: [].into() });
+    boat.hear(&rotation.sign(&FLEET.root, &FLEET.trust).unwrap());
+    boat.pass(3);
+    let end = list(900, Some((900, 0))).sign(&next, &FLEET.trust);
+    boat.receive(BoatId(3), Body::Messages(vec![Message::MissingList(end)]));
+    assert_eq!(left_after(&mut boat, &stolen), 0);
+    assert_eq!(left_after(&mut boat.restart(), &stolen), 0);
+}
