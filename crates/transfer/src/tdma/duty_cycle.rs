@@ -4,7 +4,7 @@
 
 use driftnet_base::BitSet;
 
-use super::{peer::Peer, utility::Utility};
+use super::{peer::Peer, plan::Part, utility::Utility};
 
 /// In a delta of a few chunks, one unlucky round is no reason for a limit.
 const FEWEST_ALLOWED: f64 = 2.0;
@@ -20,9 +20,11 @@ pub(super) struct DutyCycle {
 }
 
 impl DutyCycle {
-    /// This boat is about to send so much of a round of this chunk.
-    pub fn sends(&mut self, chunk: u16, share: f64) {
-        self.repeats += if self.sent.insert(chunk) { 0.0 } else { share };
+    /// This boat is about to send these parts, in a round of so many `slots`.
+    pub fn sends(&mut self, parts: &[Part], slots: u32) {
+        let repeated = parts.iter().filter(|part| self.sent.contains(part.chunk));
+        self.repeats += repeated.map(|part| f64::from(part.frames)).sum::<f64>() / f64::from(slots);
+        self.sent.extend(parts.iter().map(|part| part.chunk));
     }
 
     /// The share of this boat's utility that other winners may jam, if there is a limit. Chunks that it has sent, and that
@@ -43,7 +45,7 @@ mod tests {
     /// Whether a boat is held back after sending these chunks, beside a neighbour that lacks those.
     fn is_held_back(sent: impl Iterator<Item = u16>, lacked: impl Iterator<Item = u16>) -> bool {
         let mut duty = DutyCycle::default();
-        sent.for_each(|chunk| duty.sends(chunk, 1.0));
+        sent.for_each(|chunk| duty.sends(&[Part { chunk, frames: 1, ..Part::default() }], 1));
         duty.most_jammed(&[peer(1, &[], &Vec::from_iter(lacked))], &utility()).is_some()
     }
 
@@ -63,7 +65,7 @@ mod tests {
     #[test]
     fn a_longer_delta_allows_more_repeats() {
         let (mut duty, mut utility) = (DutyCycle::default(), utility());
-        (0..5).for_each(|_| duty.sends(0, 1.0));
+        (0..5).for_each(|_| duty.sends(&[Part { frames: 1, ..Part::default() }], 1));
         assert!(duty.most_jammed(&[], &utility).is_some());
         utility.layout.chunks *= 4;
         assert!(duty.most_jammed(&[], &utility).is_none());

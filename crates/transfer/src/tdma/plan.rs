@@ -1,18 +1,25 @@
 //! What this boat would send if it won the next round, and the utility of that to each neighbour.
 //!
-//! Boats that sat between two senders missed different chunks, and one at a time each would cost a whole round. So
-//! several chunks can be XORed together. That serves everyone who lacks exactly one of them, and nobody who lacks two.
-
-use std::cmp::Reverse;
+//! Collisions and fades leave listeners short of different chunks, by different amounts. Symbols of several chunks can
+//! be XORed together, which serves everyone who lacks exactly one of those chunks, and nobody who lacks two. A plan is
+//! therefore a list of parts. Each part sends the best such set until a listener has finished its chunk, and the
+//! next part is chosen for the needs that are then left.
 
 use driftnet_base::{BitSet, StreamId, XorSet};
 
 use super::{peer::Peer, utility::Utility};
 
-/// So many frames of one chunk.
+/// A part that any listener can still use lasts for at least this share of the round. Each set of chunks costs the sender
+/// and its listeners an encoding, and shorter parts were no quicker.
+const SHORTEST_PART: f64 = 1.0 / 6.0;
+/// A frame counts for up to this much more as its chunk nears completion, since only a whole chunk can be passed on.
+const FINISHING_BONUS: f64 = 0.3;
+
+/// So many frames of one chunk, with some others XORed into it.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
-pub(super) struct Share {
+pub(super) struct Part {
     pub chunk: u16,
+    pub xor: XorSet,
     pub frames: u32,
 }
 
@@ -20,37 +27,57 @@ pub(super) struct Share {
 pub(super) struct Plan {
     /// The stream that it is for, unless that is the schedule's host.
     pub guest: Option<StreamId>,
-    /// These go first, and so free their chunks sooner.
-    pub top_ups: Vec<Share>,
-    pub main: Share,
-    /// The chunks that are XORed into the main one.
-    pub xor: XorSet,
+    /// In the order of sending.
+    pub parts: Vec<Part>,
     /// The utility to each peer, in the order of the peers.
     pub gains: Vec<f64>,
 }
 
+/// The frames of one chunk that one listener could still use.
+struct Demand {
+    /// The listener's place among the peers.
+    listener: usize,
+    weight: f64,
+    chunk: u16,
+    frames: u32,
+}
+
 impl Plan {
-    /// Gives each of the round's `slots` to the chunk that the most weight of listeners could still use.
+    /// Fills the round's `slots` from the chunks that this boat will `have`.
     pub fn new(peers: &[Peer], have: &BitSet, slots: u32, utility: &Utility) -> Self {
-        let mut top_ups = share_out(demands(peers, have, utility), slots);
-        let Some(mut main) = top_ups.pop() else {
-            return Self { gains: vec![0.0; peers.len()], ..Self::default() };
-        };
-        let xor = choose_xor(peers, have, Share { frames: slots, ..main }, utility);
-        let covered = top_ups.extract_if(.., |share| xor.chunks().contains(&share.chunk));
-        main.frames += covered.map(|share| share.frames).sum::<u32>();
-        let gain = |peer: &Peer| {
-            let decoded = peer.decodes(main.chunk, xor).map(|chunk| Share { chunk, ..main });
-            top_ups.iter().chain(&decoded).map(|share| peer.gain(share.chunk, share.frames, utility)).sum()
-        };
-        Self { guest: None, gains: peers.iter().map(gain).collect(), top_ups, main, xor }
+        let mut plan = Self { gains: vec![0.0; peers.len()], ..Self::default() };
+        let (mut demands, mut left) = (demands(peers, have, utility), slots);
+        while left > 0 {
+            let shortest = left.min((f64::from(slots) * SHORTEST_PART).ceil() as u32);
+            let Some(best) = best_part(&demands, shortest, utility) else { break };
+            let part = Part { frames: best.frames.min(left), ..best };
+            for at in Vec::from_iter(served(&demands, part)) {
+                let demand = &mut demands[at];
+                let used = demand.frames.min(part.frames);
+                plan.gains[demand.listener] += demand.weight * f64::from(used);
+                demand.frames -= used;
+            }
+            demands.retain(|demand| demand.frames > 0);
+            left -= part.frames;
+            match plan.parts.last_mut().filter(|last| last.has_the_chunks_of(part)) {
+                Some(last) => last.frames += part.frames,
+                None => plan.parts.push(part),
+            }
+        }
+        plan
+    }
+
+    /// The longest part, which stands for the whole plan in a claim.
+    pub fn main(&self) -> Part {
+        self.parts.iter().copied().max_by_key(|part| part.frames).unwrap_or_default()
     }
 
     /// Counts on this boat's symbols reaching the peer.
     pub fn send_to(&self, peer: &mut Peer, utility: &Utility) {
-        self.top_ups.iter().for_each(|share| peer.is_sent(None, share.chunk, share.frames, utility));
-        if let Some(chunk) = peer.decodes(self.main.chunk, self.xor) {
-            peer.is_sent(None, chunk, self.main.frames, utility);
+        for part in &self.parts {
+            if let Some(chunk) = peer.decodes(part.chunk, part.xor) {
+                peer.is_sent(None, chunk, part.frames, utility);
+            }
         }
     }
 
@@ -59,82 +86,78 @@ impl Plan {
     }
 }
 
-/// The frames that listeners could use of each chunk that we `have`, with their weight. All who lack the whole of a
-/// chunk count as one listener.
-fn demands(peers: &[Peer], have: &BitSet, utility: &Utility) -> Vec<(Share, f64)> {
-    let mut whole = vec![(0.0, 0.0); utility.layout.chunks.into()];
-    let mut demands = Vec::new();
-    for peer in peers {
-        for chunk in peer.needs.chunks.common(have) {
-            let frames = peer.frames(chunk, utility);
-            if peer.missing(chunk, utility) == utility.symbols {
-                let (weighted_frames, weight) = &mut whole[usize::from(chunk)];
-                (*weighted_frames, *weight) =
-                    (*weighted_frames + peer.weight * frames, *weight + peer.weight);
-            } else {
-                demands.push((Share { chunk, frames: frames.round() as u32 }, peer.weight));
-            }
-        }
+impl Part {
+    fn has(&self, chunk: u16) -> bool {
+        self.chunk == chunk || self.xor.chunks().contains(&chunk)
     }
-    for (chunk, (weighted_frames, weight)) in (0..).zip(whole).filter(|(_, (_, weight))| *weight > 0.0) {
-        demands.push((Share { chunk, frames: (weighted_frames / weight).round() as u32 }, weight));
+
+    fn has_the_chunks_of(&self, other: Self) -> bool {
+        self.xor.chunks().len() == other.xor.chunks().len()
+            && other.xor.with(other.chunk).all(|it| self.has(it))
     }
-    demands
 }
 
-/// A chunk's first frames serve all who want it, and its last only those who lack the most. So each chunk is cut into
-/// slices of falling worth, and the best slices fill the round. Returns the smallest share first.
-fn share_out(mut demands: Vec<(Share, f64)>, mut slots: u32) -> Vec<Share> {
-    demands.sort_by_key(|(share, _)| (share.chunk, Reverse(share.frames)));
-    let mut slices = Vec::new();
-    for of_chunk in demands.chunk_by(|a, b| a.0.chunk == b.0.chunk) {
-        let mut worth = 0.0;
-        for (at, &(share, weight)) in of_chunk.iter().enumerate() {
-            worth += weight;
-            let shared_with_next = of_chunk.get(at + 1).map_or(0, |next| next.0.frames);
-            slices.push((worth, Share { frames: share.frames - shared_with_next, ..share }));
-        }
+impl Demand {
+    /// What the next frame of the chunk counts for.
+    fn worth(&self, utility: &Utility) -> f64 {
+        let done = (1.0 - f64::from(self.frames) / f64::from(utility.params.frames)).max(0.0);
+        self.weight * (1.0 + FINISHING_BONUS * done)
     }
-    slices.sort_by(|a, b| b.0.total_cmp(&a.0));
-    let mut shares: Vec<Share> = Vec::new();
-    for (_, slice) in slices {
-        let frames = slice.frames.min(slots);
-        slots -= frames;
-        match shares.iter_mut().find(|share| share.chunk == slice.chunk) {
-            Some(share) => share.frames += frames,
-            None if frames > 0 => shares.push(Share { frames, ..slice }),
-            None => {}
-        }
-    }
-    shares.sort_by_key(|share| share.frames);
-    shares
 }
 
-/// Adds chunks that we `have`, best first, for as long as one brings much more than it spoils.
-fn choose_xor(peers: &[Peer], have: &BitSet, main: Share, utility: &Utility) -> XorSet {
-    let fits =
-        |chunk: u16| chunk.abs_diff(main.chunk) <= XorSet::REACH && utility.layout.can_xor(main.chunk, chunk);
-    let mut candidates: BitSet = have.iter().filter(|&chunk| chunk != main.chunk && fits(chunk)).collect();
-    let mut xor = XorSet::NONE;
-    while utility.config.xor_coding && xor.chunks().len() < XorSet::MAX {
-        let mut worth = vec![0.0; utility.layout.chunks.into()];
-        for peer in peers {
-            let served = peer.decodes(main.chunk, xor).map(|chunk| peer.gain(chunk, main.frames, utility));
-            let is_idle = !xor.with(main.chunk).any(|chunk| peer.needs.chunks.contains(chunk));
-            for chunk in peer.needs.chunks.common(&candidates) {
-                worth[usize::from(chunk)] += match served {
-                    Some(gain) => -utility.config.xor_gain * gain,
-                    None if is_idle => peer.gain(chunk, main.frames, utility),
-                    None => 0.0,
-                };
-            }
-        }
-        let best = (0..).zip(worth).filter(|&(_, worth)| worth > 0.0).max_by(|a, b| a.1.total_cmp(&b.1));
-        let Some((best, _)) = best else { break };
-        xor = xor.chunks().iter().copied().chain([best]).collect();
-        candidates.remove(best);
+/// In the order of the peers.
+fn demands(peers: &[Peer], have: &BitSet, utility: &Utility) -> Vec<Demand> {
+    let listeners = peers.iter().enumerate().filter(|(_, peer)| peer.weight > 0.0);
+    let demands = listeners.flat_map(|(listener, peer)| {
+        peer.needs.chunks.common(have).map(move |chunk| {
+            let frames = peer.frames(chunk, utility).round().max(1.0) as u32;
+            Demand { listener, weight: peer.weight, chunk, frames }
+        })
+    });
+    demands.collect()
+}
+
+/// The places of the demands that a part serves: those whose listener lacks no other of its chunks.
+fn served(demands: &[Demand], part: Part) -> impl Iterator<Item = usize> {
+    let mut start = 0;
+    demands.chunk_by(|a, b| a.listener == b.listener).filter_map(move |own| {
+        let mut lacked = (start..start + own.len()).filter(|&at| part.has(demands[at].chunk));
+        start += own.len();
+        lacked.next().filter(|_| lacked.next().is_none())
+    })
+}
+
+/// Takes the chunk that is worth most, and XORs others into it for as long as one brings much more than it spoils.
+fn best_part(demands: &[Demand], shortest: u32, utility: &Utility) -> Option<Part> {
+    let mut part = Part { chunk: best_chunk(demands, None, utility)?, ..Part::default() };
+    while utility.config.xor_coding
+        && part.xor.chunks().len() < XorSet::MAX
+        && let Some(chunk) = best_chunk(demands, Some(part), utility)
+    {
+        part.xor = part.xor.with(chunk).collect();
     }
-    xor
+    let lengths = || served(demands, part).map(|at| demands[at].frames);
+    Some(Part { frames: shortest.clamp(lengths().min()?, lengths().max()?), ..part })
+}
+
+/// The chunk that adds most to a part, or to an empty one. Of equals it is the lowest.
+fn best_chunk(demands: &[Demand], part: Option<Part>, utility: &Utility) -> Option<u16> {
+    let mut worth = vec![0.0; utility.layout.chunks.into()];
+    for own in demands.chunk_by(|a, b| a.listener == b.listener) {
+        let mut lacked = own.iter().filter(|demand| part.is_some_and(|part| part.has(demand.chunk)));
+        let (served, None) = (lacked.next(), lacked.next()) else { continue };
+        let spoilt = served.map(|served| -utility.config.xor_gain * served.worth(utility));
+        for demand in own {
+            worth[usize::from(demand.chunk)] += spoilt.unwrap_or_else(|| demand.worth(utility));
+        }
+    }
+    let fits = |chunk: u16| {
+        part.is_none_or(|it| {
+            chunk.abs_diff(it.chunk) <= XorSet::REACH && utility.layout.can_xor(it.chunk, chunk)
+        })
+    };
+    let candidates = (0..).zip(worth).filter(|&(chunk, worth)| worth > 0.0 && fits(chunk));
+    candidates.min_by(|a, b| b.1.total_cmp(&a.1)).map(|(chunk, _)| chunk)
 }
 
 #[cfg(test)]
@@ -149,6 +172,14 @@ mod tests {
 
     const SLOTS: u32 = PARAMS.frames as u32;
 
+    fn plain(chunk: u16, frames: u32) -> Part {
+        Part { chunk, xor: XorSet::NONE, frames }
+    }
+
+    fn chunks(part: Part) -> BitSet {
+        part.xor.with(part.chunk).collect()
+    }
+
     fn plan(peers: &[Peer], have: &[u16]) -> Plan {
         Plan::new(peers, &have.iter().copied().collect(), SLOTS, &utility())
     }
@@ -156,14 +187,14 @@ mod tests {
     #[test]
     fn the_round_goes_to_the_chunk_that_most_weight_lacks() {
         let plan = plan(&[peer(1, &[], &[0, 1]), peer(2, &[], &[1, 2]), peer(3, &[], &[5])], &[0, 1, 2]);
-        assert_eq!((plan.main, plan.xor), (Share { chunk: 1, frames: SLOTS }, XorSet::NONE));
+        assert_eq!(plan.parts, [plain(1, SLOTS)]);
         assert!(plan.gains[0] > 0.0 && plan.gains[0] == plan.gains[1] && plan.gains[2] == 0.0);
     }
 
     #[test]
     fn boats_that_lack_different_chunks_are_served_at_once() {
         let plan = plan(&[peer(1, &[], &[0]), peer(2, &[], &[1]), peer(3, &[], &[2])], &[0, 1, 2]);
-        assert_eq!(plan.xor.with(plan.main.chunk).collect::<BitSet>(), BitSet::full(3));
+        assert_eq!(chunks(plan.main()), BitSet::full(3));
         assert!(plan.gains.iter().all(|&gain| gain > 0.0));
     }
 
@@ -172,8 +203,15 @@ mod tests {
         let mut peers = [peer(1, &[], &[0, 1]), peer(2, &[], &[0, 1])];
         peers.iter_mut().for_each(|peer| peer.needs.partial = vec![(0, 8)]);
         let plan = plan(&peers, &[0, 1]);
-        assert_eq!(plan.top_ups, [Share { chunk: 0, frames: 22 }]);
-        assert_eq!(plan.main, Share { chunk: 1, frames: SLOTS - 22 });
+        assert_eq!(plan.parts, [plain(0, 22), plain(1, SLOTS - 22)]);
+    }
+
+    #[test]
+    fn top_ups_of_different_chunks_share_a_part() {
+        let mut peers = [peer(1, &[], &[0, 2]), peer(2, &[], &[1, 2])];
+        (peers[0].needs.partial, peers[1].needs.partial) = (vec![(0, 80), (2, 80)], vec![(1, 80), (2, 80)]);
+        let parts = plan(&peers, &[0, 1, 2]).parts;
+        assert_eq!(Vec::from_iter(parts.into_iter().map(chunks)), [BitSet::from_iter([2]), BitSet::full(2)]);
     }
 
     #[test]
@@ -185,7 +223,7 @@ mod tests {
     fn a_top_up_is_as_long_as_its_neediest_listener_wants() {
         let mut peers = [peer(1, &[], &[0]), peer(2, &[], &[0])];
         (peers[0].needs.partial, peers[1].needs.partial) = (vec![(0, 8)], vec![(0, 80)]);
-        assert_eq!(plan(&peers, &[0]).main.frames, peers[1].frames(0, &utility()).round() as u32);
+        assert_eq!(plan(&peers, &[0]).main().frames, peers[1].frames(0, &utility()).round() as u32);
     }
 
     #[test]
@@ -195,8 +233,8 @@ mod tests {
             peers.extend((1..=9).map(|id| peer(id, &[], &[0, 8, 9])));
             peers.extend((0..lack_the_other).map(|id| peer(10 + id, &[], &[1, 8, 9])));
             let plan = plan(&peers, &[0, 1]);
-            assert_eq!((plan.main.chunk, plan.top_ups), (0, vec![]));
-            plan.xor != XorSet::NONE
+            assert_eq!((plan.main().chunk, plan.parts.len()), (0, 1));
+            plan.main().xor != XorSet::NONE
         };
         assert!(!xored(3) && xored(5));
     }
@@ -204,10 +242,10 @@ mod tests {
     #[test]
     fn no_more_chunks_are_xored_than_a_symbol_can_name_and_none_of_another_length() {
         let peers = Vec::from_iter((0..10).map(|id| peer(id, &[], &[id])));
-        assert_eq!(plan(&peers, &Vec::from_iter(0..10)).xor.chunks().len(), XorSet::MAX);
+        assert_eq!(plan(&peers, &Vec::from_iter(0..10)).main().xor.chunks().len(), XorSet::MAX);
         let mut utility = utility();
         utility.layout.last.needed -= 1;
-        assert_eq!(Plan::new(&peers[8..], &BitSet::full(10), SLOTS, &utility).xor, XorSet::NONE);
+        assert_eq!(Plan::new(&peers[8..], &BitSet::full(10), SLOTS, &utility).main().xor, XorSet::NONE);
     }
 
     #[test]
@@ -219,7 +257,7 @@ mod tests {
             for (peer, lacks) in peers.iter_mut().zip([0, 1, 1, 1]) {
                 peer.presume(&[lacks].into_iter().collect(), &utility);
             }
-            Plan::new(&peers, &BitSet::full(2), SLOTS, &utility).main.chunk
+            Plan::new(&peers, &BitSet::full(2), SLOTS, &utility).main().chunk
         };
         assert_eq!(served_first(Config::default()), 0);
         assert_eq!(served_first(Config { subtree_weights: false, ..Config::default() }), 1);
@@ -228,7 +266,7 @@ mod tests {
     #[test]
     fn a_long_round_gives_a_whole_chunk_only_the_frames_that_it_takes() {
         let plan = Plan::new(&[peer(1, &[], &[0, 1])], &BitSet::full(2), SLOTS + 100, &utility());
-        assert_eq!((plan.main.frames, plan.top_ups.len()), (SLOTS, 1));
+        assert_eq!(plan.parts, [plain(0, SLOTS), plain(1, 100)]);
     }
 
     #[test]
@@ -236,6 +274,6 @@ mod tests {
         let mut peers = vec![peer(0, &[], &[0, 1, 2])];
         peers.extend((1..=19).map(|id| peer(id, &[], &[u16::from(id > 10), 8, 9])));
         let plan = plan(&peers, &[0, 1, 2]);
-        assert_eq!(plan.xor.with(plan.main.chunk).collect::<BitSet>(), BitSet::full(2));
+        assert_eq!(chunks(plan.main()), BitSet::full(2));
     }
 }

@@ -155,13 +155,16 @@ fn a_claim_carries_the_plan_and_is_revised_only_for_a_change_that_matters() {
     let mut revision_after = |change: fn(&mut Plan)| {
         change(&mut boat.plan);
         boat.decide(1, None);
-        assert_eq!((boat.election.own.chunk, boat.election.own.xor), (boat.plan.main.chunk, boat.plan.xor));
+        assert_eq!(
+            (boat.election.own.chunk, boat.election.own.xor),
+            (boat.plan.main().chunk, boat.plan.main().xor)
+        );
         boat.election.own.state.revision
     };
     assert_eq!(revision_after(|_| {}), 1);
     assert_eq!(revision_after(|plan| plan.gains[0] *= 1.02), 1);
     assert_eq!(revision_after(|plan| plan.gains[0] *= 2.0), 2);
-    assert_eq!(revision_after(|plan| plan.main.chunk = 0), 3);
+    assert_eq!(revision_after(|plan| plan.parts[0].chunk = 0), 3);
 }
 
 #[test]

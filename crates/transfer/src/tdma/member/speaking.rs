@@ -127,7 +127,7 @@ impl Member {
         }
         let is_reading = self.slow_disk.keeps_to_a_chunk() && !self.prepare_next_turn(cx);
         if is_reading && self.election.step == 0 {
-            note!(cx, "not_sent", "slow_disk", chunk = self.plan.main.chunk);
+            note!(cx, "not_sent", "slow_disk", chunk = self.plan.main().chunk);
         }
         let (plan, utility) = (&self.plan, &self.utility);
         let most_jammed = self
