@@ -14,8 +14,9 @@ use super::{Gap, samples::quantile};
 
 /// About as many rounds. The limit is then learnt again, so a wrong one does not last.
 const TRIALS_KEPT: usize = 96;
-/// A clash costs more than a round that was left to another sender for nothing.
-const CLASH_COST: i32 = 2;
+/// One slowed turn outweighs this many clear ones. On real air no sharp gap divides the two kinds, and senders that
+/// slow each other in one turn of seven also drown many of each other's listeners in the rest.
+const CLASH_COST: i32 = 6;
 /// The limit lies halfway from the widest gap that slowed a turn to the next trial, but at most this much wider.
 const MARGIN: f64 = 1.2;
 /// A boat also avoids the senders that slowed its own last few turns, however far off they seem.
@@ -141,7 +142,8 @@ mod tests {
 
     #[test]
     fn a_clash_with_an_unknown_sender_is_outvoted() {
-        let trials = [(1420, true), (1560, false), (1700, false), (2500, true)];
+        let trials =
+            [[(1420, true), (2500, true)].as_slice(), &[(1560, false); CLASH_COST as usize]].concat();
         assert_eq!(avoided(&trials), [true, true, false, false]);
     }
 
