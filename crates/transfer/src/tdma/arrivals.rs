@@ -22,7 +22,8 @@ pub(super) struct Arrivals(Vec<Run>);
 
 pub(super) struct Run {
     pub sender: BoatId,
-    pub chunk: ChunkId,
+    /// The chunk that its latest symbol helps with. A symbol that XORs two chunks which this boat lacks helps with none.
+    pub chunk: Option<ChunkId>,
     pub heard: u32,
     pub heard_at: Time,
     /// The number of the furthest symbol, and its place in the run.
@@ -36,7 +37,7 @@ impl Arrivals {
         &mut self,
         now: Time,
         sender: BoatId,
-        chunk: ChunkId,
+        chunk: Option<ChunkId>,
         number: u16,
         code_length: u16,
     ) -> bool {

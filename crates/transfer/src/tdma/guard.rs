@@ -224,14 +224,16 @@ impl PromiseCheck {
     }
 
     pub fn end_round(&mut self, now: Time, topology: &Topology, arrivals: &Arrivals, round: &Round) {
-        let was_filled = arrivals.all().iter().any(|run| run.is_steady() && run.span() > round.slots / 2);
+        let filler = arrivals.all().iter().find(|run| run.is_steady() && run.span() > round.slots / 2);
+        // A real radio hears the nearer of two winners through the other, so only an unexpected sender shows an absence.
+        let was_replaced = filler.is_some_and(|run| !self.expected.contains(&run.sender));
         let is_absent = |&&boat: &&BoatId| {
             topology.get(boat).is_some()
                 && !arrivals.of(boat).is_some_and(Run::is_steady)
-                && (was_filled || self.went_unheard(boat, topology))
+                && (was_replaced || self.went_unheard(boat, topology))
         };
         for boat in self.expected.iter().filter(is_absent).copied().collect::<Vec<_>>() {
-            let strikes = if was_filled { GAVE_WAY } else { NO_SHOW };
+            let strikes = if filler.is_some() { GAVE_WAY } else { NO_SHOW };
             let is_excused = self.promises.strikes(now, boat) + strikes <= EXCUSED;
             let soon = Duration::from_micros(round.length()) * EXCUSED_AFTER;
             self.promises.broken(now, boat, strikes, if is_excused { soon } else { STRIKES_LAST });
@@ -337,7 +339,7 @@ mod tests {
         let mut arrivals = Arrivals::default();
         for &(sender, symbols) in heard {
             (0..symbols).for_each(|number| {
-                _ = arrivals.heard(Time(0), BoatId(sender), SCHEDULE.stream.chunk(0), number, 2400)
+                _ = arrivals.heard(Time(0), BoatId(sender), Some(SCHEDULE.stream.chunk(0)), number, 2400)
             });
         }
         check.expected = winners.iter().copied().map(BoatId).collect();
@@ -351,6 +353,14 @@ mod tests {
             play(&mut check, &topology, &[1], heard);
             check.has_a_say(WINNER, &utility())
         })
+    }
+
+    #[test]
+    fn a_winner_keeps_its_say_however_often_another_winner_is_heard_through_it() {
+        let (mut check, topology) =
+            (PromiseCheck::default(), topology([peer(1, &[], &[]), peer(2, &[], &[])]));
+        (0..9).for_each(|_| play(&mut check, &topology, &[1, 2], &[(2, 300)]));
+        assert!(check.has_a_say(WINNER, &utility()));
     }
 
     #[test]
@@ -448,7 +458,7 @@ mod tests {
             let (mut arrivals, mut now) = (Arrivals::default(), Time(0));
             let told = (0..100).find_map(|number| {
                 now += RADIO.airtime(MAX_DATAGRAM) * frames_apart;
-                arrivals.heard(now, sender, SCHEDULE.stream.chunk(0), number, 2400);
+                arrivals.heard(now, sender, Some(SCHEDULE.stream.chunk(0)), number, 2400);
                 witnesses.hear_run(now, &RADIO, arrivals.of(sender)?)
             });
             told.is_some_and(|it| {

@@ -35,7 +35,8 @@ impl Prediction {
             || arrivals.all().iter().filter(|run| run.heard > FEWEST_HEARD && cx.now - run.heard_at < lost);
         let (mut needs, mut have) = (Needs::default(), cx.chunks.offered(stream).cloned());
         for chunk in cx.chunks.asked_for(stream).into_iter().flat_map(BitSet::iter).map(|n| stream.chunk(n)) {
-            let pace = live().filter(|run| run.chunk == chunk).map(|run| run.delivery()).fold(0.0, f64::max);
+            let pace =
+                live().filter(|run| run.chunk == Some(chunk)).map(|run| run.delivery()).fold(0.0, f64::max);
             match cx.chunks.missing(chunk).saturating_sub((pace * f64::from(round.slots - arriving)) as u16) {
                 0 => have.iter_mut().for_each(|have| have.extend([chunk.number])),
                 missing => {
