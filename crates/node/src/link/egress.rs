@@ -1,4 +1,4 @@
-//! The one way onto the air. It alone knows what kind the radio is, and whether it is capped.
+//! The one way onto the air. It keeps all talk within its share of the air, and within any cap.
 //!
 //! A sender waits until its [`Class`] [is ready](Egress::is_ready), usually with a [`Turn`](super::Turn), and then
 //! calls [`send`](Egress::send), which charges the frame to that class.
@@ -64,6 +64,8 @@ pub(crate) struct Egress {
     paced: Paced,
     /// No symbol is sent before this.
     quiet_until: Time,
+    /// Before this, talk that [can wait](Class::can_wait) is sent only if there are control slots.
+    pub hushed_until: Time,
 }
 
 impl Egress {
@@ -84,6 +86,7 @@ impl Egress {
             piggybacked: Vec::new(),
             paced: Paced::new(),
             quiet_until: Time::default(),
+            hushed_until: Time::default(),
         }
     }
 
@@ -98,7 +101,7 @@ impl Egress {
         let is_in_step = class == Class::Hello && budget.last.is_none() && self.census.is_some();
         let jitter = if is_in_step { self.rng.f64() } else { 0.75 + self.rng.f64() / 2.0 };
         budget.last = Some(Sent { at: now, len, jitter });
-        if class.is_piggybacked(self.radio.is_capped()) && self.slots.is_some() {
+        if class.is_piggybacked() && self.slots.is_some() {
             self.piggybacked.retain(|old| messages.iter().all(|new| !old.is_same_kind(new)));
             return self.piggybacked.extend_from_slice(messages);
         }
@@ -210,7 +213,9 @@ impl Egress {
     /// Whether the class has air for one more frame.
     pub fn is_ready(&self, now: Time, class: Class) -> bool {
         let pool = self.budgets[class as usize].pool_ready_at();
-        self.share(now, class) > 0.0
+        let is_hushed = now < self.hushed_until && self.slots.is_none() && class.can_wait();
+        !is_hushed
+            && self.share(now, class) > 0.0
             && now >= self.equal_part_at(now, class).min(pool).max(self.spaced_at(now, class))
     }
 

@@ -54,6 +54,8 @@ const ENOUGH: u32 = 2;
 /// One inventory serves all who hear it. So of the boats that hear a digest unlike their own, only about this many
 /// reset Trickle.
 const ANSWERERS: f64 = 8.0;
+/// Among more boats than this at one distance from shore, none takes itself for the only relay.
+const MOST_ABREAST: usize = 32;
 
 /// Anyone can provoke inventories and replies, and each spoils a symbol or two for every boat under a hidden sender.
 /// So they wait for a control slot, except for this long after a new record.
@@ -107,6 +109,18 @@ pub(crate) struct Gossip {
     pub waking: Waking,
 }
 
+/// Whether this boat must list a new release's records, however many neighbours have done so. It may be the only boat that
+/// those further out can hear, and once the first chunk is on the air it will not hear them ask.
+fn must_pass_on_a_release(link: &Link, ledgers: &Ledgers) -> bool {
+    let Link { now, neighbours, egress, .. } = link;
+    *now < egress.hushed_until
+        && !egress.is_busy(*now)
+        && neighbours.abreast() <= MOST_ABREAST
+        && neighbours
+            .iter()
+            .any(|(_, it)| it.hops > neighbours.hops() && Digest(it.digest) != ledgers.digest())
+}
+
 impl Gossip {
     pub fn new(link: &mut Link, ledgers: &Ledgers, witnesses: Witnesses) -> Self {
         let mut trickle = Trickle::new(SHORTEST, LONGEST, ENOUGH);
@@ -139,11 +153,9 @@ impl Gossip {
         }
     }
 
-    /// Brings the next hello forward, except under a cap, which has no room for a crowd of them.
+    /// Brings the next hello forward. It still waits for its share of the air.
     pub fn greet_soon(&mut self, link: &mut Link) {
-        if !link.radio.is_capped() {
-            self.hello_at = self.hello_at.min(link.between(Duration::ZERO, SHORTEST));
-        }
+        self.hello_at = self.hello_at.min(link.between(Duration::ZERO, SHORTEST));
     }
 
     /// A boat cannot tell that its disk is old, so until this holds it serves nothing, and loads a model only in a revert.
@@ -191,8 +203,8 @@ impl Gossip {
         {
             self.swarm = Swarm::join(link, Piece::of(record, ledgers.trust().fleet(), 0));
         }
-        // A capped channel has no room for a crowd's inventories beside a burst. Hellos bring out any other difference.
-        if !(is_rollback(record) && link.radio.kind == RadioKind::Channel && link.radio.is_capped()) {
+        // A channel has little room for a crowd's inventories beside a burst. Hellos bring out any other difference.
+        if !(is_rollback(record) && link.radio.kind == RadioKind::Channel) {
             self.trickle.disagree(link.now, &mut link.rng);
         }
     }
@@ -212,7 +224,9 @@ impl Gossip {
             Message::Hello(digest) => self.greeted(link, ledgers, *digest),
             Message::GradientAdvert(_) => self.burst.hear_hello(link, sender),
             Message::Inventory(tags) => {
-                if link.neighbours.get(sender).is_some_and(|it| Digest(it.digest) == ledgers.digest()) {
+                if link.neighbours.get(sender).is_some_and(|it| Digest(it.digest) == ledgers.digest())
+                    && !must_pass_on_a_release(link, ledgers)
+                {
                     self.trickle.agree();
                 }
                 let mut has_room = true;
