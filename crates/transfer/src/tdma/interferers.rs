@@ -14,9 +14,9 @@ use super::{Gap, samples::quantile};
 
 /// About as many rounds. The limit is then learnt again, so a wrong one does not last.
 const TRIALS_KEPT: usize = 96;
-/// One slowed turn outweighs this many clear ones. On real air no sharp gap divides the two kinds, and senders that
-/// slow each other in one turn of seven also drown many of each other's listeners in the rest.
-const CLASH_COST: i32 = 6;
+/// The clear turns that a boat's first, second and later slowed turns each outweigh. Real air has no sharp limit, and a
+/// gap that slows one turn in seven is worth avoiding. But one or two slowed turns may be the work of an unheard winner.
+const CLASH_COSTS: [i32; 3] = [2, 2, 6];
 /// The limit lies halfway from the widest gap that slowed a turn to the next trial, but at most this much wider.
 const MARGIN: f64 = 1.2;
 /// A boat also avoids the senders that slowed its own last few turns, however far off they seem.
@@ -107,9 +107,10 @@ impl Interferers {
         let mut trials: Vec<_> =
             self.trials.iter().filter(|it| it.0.is_in_metres == gap.is_in_metres).collect();
         trials.sort_by_key(|&&(gap, was_slowed)| (gap.width, was_slowed));
-        let (mut gain, mut best, mut limit) = (0, 0, 0.0);
+        let (mut gain, mut best, mut limit, mut clashes) = (0, 0, 0.0, 0);
         for (at, (gap, was_slowed)) in trials.iter().enumerate() {
-            gain += if *was_slowed { CLASH_COST } else { -1 };
+            gain += if *was_slowed { CLASH_COSTS[clashes.min(CLASH_COSTS.len() - 1)] } else { -1 };
+            clashes += usize::from(*was_slowed);
             if gain > best {
                 let (width, next) =
                     (f64::from(gap.width), trials.get(at + 1).map_or(u32::MAX, |it| it.0.width));
@@ -142,9 +143,15 @@ mod tests {
 
     #[test]
     fn a_clash_with_an_unknown_sender_is_outvoted() {
-        let trials =
-            [[(1420, true), (2500, true)].as_slice(), &[(1560, false); CLASH_COST as usize]].concat();
+        let trials = [(1420, true), (1560, false), (1700, false), (2500, true)];
         assert_eq!(avoided(&trials), [true, true, false, false]);
+    }
+
+    #[test]
+    fn a_gap_that_is_often_clear_is_avoided_once_clashes_are_common() {
+        let rare = [[(1500, true)].as_slice(), &[(1400, false); 4], &[(1520, false)]].concat();
+        let common = [rare.as_slice(), &[(1100, true); 2]].concat();
+        assert_eq!((avoided(&rare), avoided(&common)), ([false; 4], [true, true, false, false]));
     }
 
     #[test]
