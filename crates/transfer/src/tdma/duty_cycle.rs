@@ -9,6 +9,9 @@ use super::{peer::Peer, plan::Part, utility::Utility};
 /// In a delta of a few chunks, one unlucky round is no reason for a limit.
 const FEWEST_ALLOWED: f64 = 2.0;
 
+/// The frames in a round for each symbol of a chunk, at the usual loss. Shorter rounds leave room for more repeats.
+const USUAL_FRAMES: f64 = 1.28;
+
 /// The most of its utility that other winners may jam once the limit holds, even weaker ones.
 const TOLERATED: f64 = 0.1;
 
@@ -22,9 +25,9 @@ pub(super) struct DutyCycle {
 impl DutyCycle {
     /// This boat is about to send these parts, in a round of so many `slots`.
     pub fn sends(&mut self, parts: &[Part], slots: u32) {
-        let repeated = parts.iter().filter(|part| self.sent.contains(part.chunk));
+        let repeated = parts.iter().filter(|part| part.xor.with(part.chunk).all(|it| self.sent.contains(it)));
         self.repeats += repeated.map(|part| f64::from(part.frames)).sum::<f64>() / f64::from(slots);
-        self.sent.extend(parts.iter().map(|part| part.chunk));
+        self.sent.extend(parts.iter().flat_map(|part| part.xor.with(part.chunk)));
     }
 
     /// The share of this boat's utility that other winners may jam, if there is a limit. Chunks that it has sent, and that
@@ -32,7 +35,9 @@ impl DutyCycle {
     pub fn most_jammed(&self, peers: &[Peer], utility: &Utility) -> Option<f64> {
         let listeners = peers.iter().filter(|peer| !peer.is_deaf(utility));
         let owed = listeners.map(|peer| peer.needs.chunks.count_common(&self.sent)).max().unwrap_or(0);
-        let allowed = (utility.config.repeats_a_chunk * f64::from(utility.layout.chunks)).max(FEWEST_ALLOWED);
+        let shorter = USUAL_FRAMES * f64::from(utility.symbols) / f64::from(utility.params.frames);
+        let repeats_a_chunk = (1.0 + utility.config.repeats_a_chunk) * shorter.max(1.0) - 1.0;
+        let allowed = (repeats_a_chunk * f64::from(utility.layout.chunks)).max(FEWEST_ALLOWED);
         (utility.config.duty_cycle && self.repeats + owed as f64 > allowed).then_some(TOLERATED)
     }
 }
@@ -60,6 +65,22 @@ mod tests {
     fn a_chunk_that_a_neighbour_missed_counts_before_it_is_repeated() {
         let all = 0..utility().layout.chunks;
         assert!(is_held_back(all.clone(), all.clone().step_by(2)) && !is_held_back(0..1, all));
+    }
+
+    #[test]
+    fn shorter_rounds_allow_more_repeats() {
+        let (duty, mut utility) = (DutyCycle { repeats: 4.0, ..DutyCycle::default() }, utility());
+        assert!(duty.most_jammed(&[], &utility).is_some());
+        utility.params.frames = utility.symbols;
+        assert!(duty.most_jammed(&[], &utility).is_none());
+    }
+
+    #[test]
+    fn an_old_chunk_that_is_xored_with_a_new_one_is_no_repeat() {
+        let (mut duty, old) = (DutyCycle::default(), Part { frames: 1, ..Part::default() });
+        duty.sends(&[old], 1);
+        duty.sends(&[Part { xor: vec![1].into(), ..old }], 1);
+        assert_eq!(duty.repeats, 0.0);
     }
 
     #[test]
