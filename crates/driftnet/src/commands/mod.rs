@@ -1,5 +1,6 @@
 //! The command line. A command that exits 0 has had its effect synced to disk.
 
+pub(crate) mod addressees;
 mod amend;
 pub(crate) mod backup;
 mod base;
@@ -12,9 +13,11 @@ pub(crate) mod export;
 mod fit;
 mod fleet;
 mod guard;
+mod hold;
 mod introduced;
 mod label;
 mod last_published;
+pub(crate) mod logs;
 mod new_delta;
 mod new_model;
 mod new_track;
@@ -112,8 +115,10 @@ enum Command {
     Backup(backup::Backup),
     /// Make the shore station's folder from a backup
     Restore(backup::Restore),
-    /// Keep this boat on the model that it runs, for a while. A rollback overrides it
-    Hold(station::Hold),
+    /// Keep this boat, or from shore any boats, on the model that it runs for a while. A rollback overrides it
+    Hold(hold::Hold),
+    /// From shore, fetch the end of boats' logs, with the output of their detectors' commands
+    Logs(logs::Logs),
     /// Show what a running station knows, holds and runs; at shore, the whole fleet too
     Status(status::Status),
     /// Print the address of shore's dashboard, with the token that lets it act
@@ -197,7 +202,8 @@ impl Cli {
             Command::Export(command) => command.run(format),
             Command::Backup(command) => command.run(format),
             Command::Restore(command) => command.run(format),
-            Command::Hold(command) => command.run(format),
+            Command::Hold(command) => return command.run(format),
+            Command::Logs(command) => return command.run(format),
             Command::Import(command) => command.run(format),
             Command::Status(command) => command.run(format),
             Command::Dashboard(station) => status::dashboard(&station.client()?, format),

@@ -99,7 +99,7 @@ fn records<'a>(ledgers: &Ledgers, records: impl IntoIterator<Item = &'a Verified
 
 fn hold(node: &mut Station, now: Time, track: TrackName, lease: Duration) -> Reply {
     if node.status().id.is_shore() {
-        let instead = "run `hold` on a boat, or stop further stages with `driftnet rollout VERSION pause`";
+        let instead = "name the boats, give --only LABEL, run `hold` on a boat, or stop further stages with `driftnet rollout VERSION pause`";
         return Reply::Refused(format!("shore runs no model, so it has nothing to hold; {instead}"));
     }
     match node.hold(now, track, lease) {
