@@ -10,9 +10,10 @@ import subprocess
 import threading
 import traceback
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import asdict
 from pathlib import Path
+from signal import SIGKILL
 from time import sleep
 from time import time as now
 from typing import IO, Any
@@ -65,9 +66,10 @@ class Fleet:
         """Runs a command that needs no station."""
         return sh(f"cd {self.folder}; {self.binary} {arguments}")
 
-    def enrol(self) -> list[Station]:
+    def enrol(self, options: str = "") -> list[Station]:
+        """The options are for `new-fleet`."""
         names = [f"b{number}" for number in range(self.work.boats)]
-        self.offline(f"new-fleet fleet --model {self.model('v1')} --history {self.work.history}")
+        self.offline(f"new-fleet fleet --model {self.model('v1')} --history {self.work.history} {options}")
         self.offline(f"enrol --fleet fleet --out boats --link {' '.join(names)}")
         self.offline("new-shore --fleet fleet --out shore")
         boats = [Station(it, f"{self.folder}/boats/{it}", at + 1, "boat") for at, it in enumerate(names)]
@@ -170,7 +172,7 @@ class Fleet:
                 line = json.loads(text)
                 self.note("log", t=line.pop("time_us") / 1e6, at=station.name, line=line)
             except (ValueError, KeyError):
-                kind = "last_words" if text.startswith("driftnet: ") else "garble"
+                kind = "last_words" if text.startswith(("driftnet: ", "driftnet-launcher: ")) else "garble"
                 self.note(kind, at=station.name, text=text[:300])
                 continue
             for listener in self.listeners:
@@ -179,7 +181,12 @@ class Fleet:
     def signal(self, station: Station, number: int) -> None:
         with station.life:
             station.wanted = False
+            daemons = station.launched() if number == SIGKILL else []
             station.process.send_signal(number)
+            # Once a launcher is dead, systemd kills the rest of its unit.
+            for pid in daemons:
+                with suppress(OSError):
+                    os.kill(pid, SIGKILL)
 
     def restart_what_ends(self) -> None:
         """Does what systemd would."""

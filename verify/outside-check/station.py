@@ -1,10 +1,12 @@
 """One station: its folder, its config and what the faults need to know of it."""
 
+import glob
 import json
 import os
 import shutil
 import subprocess
 import threading
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
@@ -90,6 +92,16 @@ class Station:
 
     def write(self, name: str, text: str) -> None:
         Path(self.folder, name).write_text(text + "\n")
+
+    def launched(self) -> list[int]:
+        """The processes that the station's launcher has started, if it has one."""
+        if not self.program or not self.program[0].endswith("launcher") or self.process.poll() is not None:
+            return []
+        pids: list[int] = []
+        for children in glob.glob(f"/proc/{self.process.pid}/task/*/children"):
+            with suppress(OSError):
+                pids += map(int, Path(children).read_text().split())
+        return pids
 
     def has_a_command_running(self) -> bool:
         """Whether the detector's latest command is still alive. Process numbers are reused, so the folder

@@ -1,5 +1,7 @@
 """As much of docs/wire.md as it takes to listen in, and to speak as a captured boat."""
 
+from functools import cached_property
+
 from blake3 import blake3
 from cryptography.exceptions import InvalidSignature, InvalidTag
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -30,8 +32,12 @@ class Keys:
     """What every boat of the fleet in this folder knows: the founding frame key, and the fleet's name."""
 
     def __init__(self, folder):
-        self.cipher = AESGCMSIV(secret(folder / "frame.key"))
-        self.fleet = blake3(signing_key(folder / "root.key").public_key().public_bytes_raw()).digest()
+        self.folder, self.cipher = folder, AESGCMSIV(secret(folder / "frame.key"))
+
+    @cached_property
+    def fleet(self) -> bytes:
+        """Only a run whose root key is a file can ask for this."""
+        return blake3(signing_key(self.folder / "root.key").public_key().public_bytes_raw()).digest()
 
     def open(self, datagram):
         """The body, or None if it is not sealed under the founding key."""

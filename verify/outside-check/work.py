@@ -64,6 +64,12 @@ class Work:
     # With either of these, the package `several` plays and judges the run.
     more_shores: tuple[str, ...] = ()
     more_tracks: tuple[str, ...] = ()
+    # Whether boats run under the launcher, and programs and configs are released beside the models.
+    has_upgrades: bool = False
+    # Whether orders come through the API, and the keys are in SoftHSM or behind a command.
+    has_api: bool = False
+    # How long an operator of `several` waits for a rollout before going on to the next.
+    patience_s: int = 40
 
     def without(self, names: list[str]) -> "Work":
         """This work with some faults left out. The name `all` stands for every fault."""
@@ -131,7 +137,30 @@ TRACKS = Work(
     shore_faults={"kill": 1, "power_cut": 1, "ambush": 1},
     is_rough=True,
 )
+API = replace(
+    SHORES,
+    has_api=True,
+    duties=(*SHORES.duties, "hold_boats", "fetch_logs"),
+    shore_faults=SHORES.shore_faults | {"fail_signer": 1},
+)
+# A boat tries one slot at a time, and each trial takes two answers from shore.
+UPGRADES = replace(
+    TRACKS,
+    has_upgrades=True,
+    jobs=("rollout", "sick_rollout", "by_hand_slowly", "sick_by_hand"),
+    duties=("roll_back_models", "hold_boats", "fetch_logs"),
+    boat_faults=TRACKS.boat_faults | {"strike_daemon": 3, "strike_a_trial": 5, "forge_slots": 2},
+    at_once=2,
+    seconds=300,
+    patience_s=90,
+    catch_up_s=480,
+)
 WORK = {
+    "api": API,
+    "upgrades": UPGRADES,
+    "upgrades-by-api": replace(
+        UPGRADES, has_api=True, more_shores=API.more_shores, shore_faults=API.shore_faults
+    ),
     "shores": SHORES,
     "tracks": TRACKS,
     "shores-and-tracks": replace(

@@ -58,8 +58,7 @@ def each_track_restarts_into_a_model(r: History) -> Cases:
 def no_track_runs_beyond_its_stage(r: History) -> Cases:
     runners: dict[tuple, set[str]] = {}
     for load in [it for it in r.loads if it.asked > 1]:
-        stages = [e for e in r.log if (e.action, e.release) == ("staged", load.release)]
-        percent = max((e.detail["percent"] for e in stages if e.unix_s <= load.t), default=0)
+        percent = r.staged_percent(load.release, load.t)
         share = math.ceil(percent * len(r.coast.runs[load.track]) / 100 - 1e-4)
         boats = runners.setdefault(load.release, set())
         boats.add(load.at)
@@ -96,6 +95,7 @@ def a_sound_model_is_left_alone(r: History) -> Cases:
             yield old.tag == "none" or old.release in rollbacks, text, is_unsure and UNSURE
         else:
             causes = [*rollbacks.values(), *(e.t for e in r.all["start"] if e.at == new.at)]
+            causes += [f.end - SLACK for f in r.all["fault"] if (f.what, f.at) == ("daemon_down", new.at)]
             yield new.tag != old.tag or any(old.began - SLACK < t < new.t for t in causes), text
 
 

@@ -8,10 +8,13 @@ from models import digest
 from station import Station
 from work import Work
 
+from . import slots
 from .machine import NETWORKS, Machine, lay_networks
+from .signers import make_outside_keys
 
 # No detector runs this track. Its rollout is paused and resumed all the time, to see who takes orders.
 PROBE = "probe"
+API_PORT = 7476
 
 
 class Coast(Fleet):
@@ -39,10 +42,16 @@ class Coast(Fleet):
             self.lay_backhaul()
         runs = {it: [boat.name for boat in (self.boats if it == "default" else gpu)] for it in self.tracks}
         self.note("coast", shores=[it.name for it in self.shores], runs=runs, gateway=self.gateway.name)
+        if work.has_upgrades:
+            slots.install_launchers(self)
+            self.tracks += self.dice.sample(list(slots.FLAWS), 2)
+        hosts = [host for shore, it in self.machines.items() for host in (shore.address, it.host)]
+        for shore in self.shores if work.has_api else []:
+            add_table(shore, "api", {"listen": f"0.0.0.0:{API_PORT}", "names": hosts})
 
-    def enrol(self) -> list[Station]:
+    def enrol(self, options: str = "") -> list[Station]:
         """The further shores lie off the far end of the grid, and off one side."""
-        first, *boats = super().enrol()
+        first, *boats = super().enrol(make_outside_keys(self.folder) if self.work.has_api else options)
         self.shores, end = [first], boats[-1].position.real
         positions = [complex(end + 1, 1), complex(end // 2, -1)]
         for name, position in zip(self.work.more_shores, positions, strict=False):
@@ -61,6 +70,15 @@ class Coast(Fleet):
         (folder / "w.bin").write_bytes(self.dice.randbytes(size))
         self.note("model", tag=tag, digest=digest(folder))
         return folder
+
+    def release(self, track: str, tag: str) -> list:
+        """What to publish, and the options that it needs."""
+        if track == slots.PROGRAM:
+            return [slots.make_program(self, tag), "--key", self.keys[track], "--yes"]
+        if track == slots.CONFIG:
+            return [slots.make_config(self, tag), "--key", self.keys[track]]
+        size = self.dice.choice([20_000, 20_000, 200_000])
+        return [self.small_model(tag, size), "--key", self.keys["release"]]
 
     def install_track(self, boat: Station, track: str) -> None:
         """Boats without the label get the commands too, so that a wrong activation is seen."""
@@ -91,6 +109,11 @@ class Coast(Fleet):
         for track in self.work.more_tracks:
             for boat in self.boats:
                 self.read_detector(boat, track, track=track)
+        for boat in self.boats if self.work.has_upgrades else []:
+            slots.read_launches(self, boat)
+        for shore in self.shores:
+            for t, how in map(str.split, shore.read("signings").splitlines()):
+                self.note("signing", t=float(t), at=shore.name, how=how)
         return super().collect()
 
     def close(self) -> None:

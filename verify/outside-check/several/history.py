@@ -28,6 +28,8 @@ class History:
         self.setup, self.coast, self.calm = (self.all[it][0] for it in ("setup", "coast", "calm"))
         self.commands = [read_command(it) for it in self.all["command"]]
         self.orders = [c for c in self.commands if c.verb in ACTIONS]
+        made = [c for c in self.commands if c.args[:2] == ["token", "create"] and c.rc == 0]
+        self.mintings = {shore: [c for c in made if c.at == shore] for shore in self.coast.shores}
         self.views = [c for c in self.commands if c.verb == "status" and c.rc == 0]
         for view in self.views:
             tracks = view.out["releases"].items()
@@ -53,6 +55,18 @@ class History:
         return (
             f"`{words}` on {c.track} ({c.who}) at {c.at}, {self.when(c.t)} to {self.when(c.end)}, exit {c.rc}"
         )
+
+    def asked(self, e: Event) -> str:
+        return f"`{e.request}` with the token {e.token} got {e.code} from {e.at} at {self.when(e.t)}"
+
+    def staged_percent(self, release: tuple, t: float) -> float:
+        stages = [e for e in self.log if (e.action, e.release) == ("staged", release)]
+        return max((e.detail["percent"] for e in stages if e.unix_s <= t), default=0)
+
+    def has_run(self, boat: str, e: Event) -> bool:
+        """Whether the boat had by then run the event's release, or a later one of its track."""
+        earlier = [it for it in self.all["log activated"] if (it.at, it.track) == (boat, e.track)]
+        return any(it.t < e.t and it.version >= e.version for it in earlier)
 
     def loaded(self, load: Event) -> str:
         return f"{load.at} had {load.tag} on {load.track} by `{load.hook}` at {self.when(load.t)}"

@@ -1,8 +1,9 @@
-"""What goes wrong with shores and their etcd members. Each is mended as docs/shores.md says."""
+"""What goes wrong with shores, their etcd members, signers and launchers. Each is mended as the manual says."""
 
+import os
 import signal
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from itertools import cycle
 from time import sleep
 from time import time as now
@@ -13,6 +14,7 @@ from troubles import Troubles
 
 from .coast import Coast
 from .operators import Operators
+from .slots import forge_programs
 
 
 class Mishaps(Troubles):
@@ -64,6 +66,38 @@ class Mishaps(Troubles):
             self.outage()
             for process in processes:
                 process.send_signal(signal.SIGCONT)
+
+    @contextmanager
+    def failing_signer(self, shore: Station, modes: list[str]) -> Iterator[None]:
+        with self.span("signer", shore, mode=(mode := self.dice.choice(modes))):
+            shore.write("fault-signer", mode)
+            yield
+            os.remove(f"{shore.folder}/fault-signer")
+
+    def fail_signer(self, shore: Station) -> None:
+        with self.failing_signer(shore, ["fail", "killed", "hang", "wrong"]):
+            self.tempt_a_rollback(shore)
+            self.outage()
+
+    def strike_daemon(self, boat: Station) -> None:
+        """Kills or freezes the daemon alone. Its launcher must start another, which may take 10 s."""
+        with self.span("daemon_down", boat), suppress(OSError):
+            pids, end = boat.launched(), now() + 15
+            for pid in pids:
+                os.kill(pid, self.dice.choice([signal.SIGKILL, signal.SIGSTOP]))
+            while now() < end and set(boat.launched()) <= set(pids):
+                sleep(0.1)
+
+    def strike_a_trial(self, boat: Station) -> None:
+        """Waits until the launcher starts a daemon, and strikes at some step of what follows."""
+        before, end = boat.read("launches"), now() + 20
+        while self.coast.faulty and now() < end and boat.read("launches") == before:
+            sleep(0.01)
+        sleep(self.dice.choice([0, 0.1, 1, 3, 8]))
+        self.one_of(boat, self.power_cut, self.power_cut, self.kill, self.strike_daemon, self.pause)
+
+    def forge_slots(self, boat: Station) -> None:
+        self.kill(boat, lambda: forge_programs(boat))
 
     def kill_member(self, shore: Station) -> None:
         self.aim(shore)

@@ -12,6 +12,7 @@ from clients import RELEASE, Clients, only
 from station import Station
 
 from .coast import PROBE, Coast
+from .slots import FLAWS
 
 PLAN = ("--stages", "30,60,100", "--soak", "8s")
 
@@ -60,8 +61,9 @@ class Operators:
 
         def attempt(version: int) -> bool:
             tag = f"v{version}-{track}-{next(self.coast.names)}" + "-sick" * is_sick
-            model = self.coast.small_model(tag, self.dice.choice([20_000, 20_000, 200_000]))
-            options = ["--version", version, "--label", tag, "--key", self.coast.keys["release"]]
+            tag += f"-{self.dice.choice(FLAWS[track])}" if is_sick and track in FLAWS else ""
+            model, *needs = self.coast.release(track, tag)
+            options = ["--version", version, "--label", tag, *needs]
             answer = self.order(track, "publish", model, *options, *advice)
             # The refusal stays on record, and following its advice lets the rest of the run be played.
             if found := re.search(r"again with `(--base \d+)`", answer["err"]):
@@ -91,10 +93,23 @@ class Operators:
         if self.dice.random() < 0.5:
             self.order(track, "rollback", version)
 
+    def by_hand_slowly(self, track: str, is_sick: bool = False) -> None:
+        """Every boat is staged at once, and has the time to try the release."""
+        version = self.publish(track, is_sick)
+        self.insist(track, "stage", version, "--percent", 100)
+        self.coast.nap(30, 60)
+        if is_sick or self.dice.random() < 0.5:
+            self.insist(track, "rollback", version)
+
+    def sick_by_hand(self, track: str) -> None:
+        self.by_hand_slowly(track, is_sick=True)
+
     def rollout(self, track: str, is_sick: bool = False) -> None:
         version = self.publish(track, is_sick)
         self.insist(track, "rollout", version, *PLAN)
-        if self.order(track, "rollout", version, "wait", "--timeout", "40s")["rc"] != 3 and is_sick:
+        seconds = self.coast.work.patience_s
+        answer = self.order(track, "rollout", version, "wait", "--timeout", f"{seconds}s", limit=seconds + 30)
+        if answer["rc"] != 3 and is_sick:
             self.insist(track, "rollback", version)
 
     def sick_rollout(self, track: str) -> None:
@@ -108,6 +123,26 @@ class Operators:
         while self.coast.faulty:
             self.coast.nap(25, 50)
             self.roll_back_at_once()
+
+    def roll_back_models(self) -> None:
+        while self.coast.faulty:
+            self.coast.nap(25, 50)
+            self.roll_back("default")
+
+    def some_boats(self) -> list[str]:
+        return [boat.name for boat in self.dice.sample(self.coast.boats, 3)]
+
+    def hold_boats(self) -> None:
+        """All holds have one length, so a later one never ends an earlier one early."""
+        while self.coast.faulty:
+            self.clients.run(self.dice.choice(self.coast.shores), "hold", "50s", *self.some_boats())
+            self.coast.nap(10, 30)
+
+    def fetch_logs(self) -> None:
+        while self.coast.faulty:
+            shore = self.dice.choice(self.coast.shores)
+            self.clients.run(shore, "logs", *self.some_boats(), "--timeout", "50s")
+            self.coast.nap(5, 20)
 
     def roll_back_at_once(self) -> None:
         with ThreadPoolExecutor() as pool:

@@ -11,18 +11,27 @@ import gauges
 from .coast import PROBE, Coast
 from .mishaps import Mishaps
 from .operators import PLAN, Operators, TrackClients
+from .tokens import TokenClients
 
 
 def play(coast: Coast) -> None:
     run = Run(coast)
-    for part in (run.begin, run.revert_together, run.storm, run.recall_alone, run.finish):
+    for part in (
+        run.begin,
+        run.revert_together,
+        run.storm,
+        run.recall_alone,
+        run.recall_unsigned,
+        run.finish,
+    ):
         if not coast.failure:
             part()
 
 
 class Run:
     def __init__(self, coast: Coast) -> None:
-        self.coast, self.work, self.clients = coast, coast.work, TrackClients(coast)
+        self.coast, self.work = coast, coast.work
+        self.clients = TokenClients(coast) if self.work.has_api else TrackClients(coast)
         self.operators = Operators(coast, self.clients)
         self.faults = Mishaps(coast, self.operators)
 
@@ -38,9 +47,11 @@ class Run:
             self.faults.boot(station)
         coast.thread(coast.restart_what_ends)
         coast.thread(gauges.watch_the_machine, coast)
-        for name in ["amendments", *(f"{it}.track" for it in [PROBE, *self.work.more_tracks])]:
+        for name in ["amendments", *(f"{it}.track" for it in [PROBE, *coast.tracks[1:]])]:
             file = f"{coast.folder}/fleet/{name}"
             self.wait(lambda it=file: self.clients.run(coast.shore, "import", it)["rc"] == 0)
+        if isinstance(self.clients, TokenClients):
+            self.clients.begin()
         version = self.operators.publish(PROBE)
         self.wait(lambda: self.operators.order(PROBE, "rollout", version, "--gate")["rc"] == 0)
         # Each shore gets an old copy of its disk to come back with.
@@ -110,6 +121,21 @@ class Run:
             self.wait(lambda: all(self.shown(track, version, "rolled_back")))
             self.coast.note("left_alone", track=track, version=version)
 
+    def recall_unsigned(self) -> None:
+        """Every shore's signer fails as soon as a sick release is staged."""
+        if not self.work.has_api:
+            return
+        version = self.operators.publish("default", is_sick=True)
+        self.operators.insist("default", "rollout", version, *PLAN)
+        self.wait(lambda: any(self.shown("default", version, "staged_percent")))
+        with ExitStack() as failures:
+            since = now()
+            for shore in self.coast.shores:
+                failures.enter_context(self.faults.failing_signer(shore, ["fail", "killed", "wrong"]))
+            sleep(60)
+            self.coast.note("unsigned", version=version, since=since)
+        self.wait(lambda: all(self.shown("default", version, "rolled_back")))
+
     def finish(self) -> None:
         coast, seconds = self.coast, self.work.catch_up_s
         versions = {track: self.operators.publish(track) for track in coast.tracks}
@@ -118,6 +144,8 @@ class Run:
         for track, version in versions.items():
             words = ["rollout", version, "wait", "--timeout", f"{seconds}s"]
             self.operators.order(track, *words, limit=seconds + 30, is_last=True)
+        if "fetch_logs" in self.work.duties:
+            self.clients.run(coast.shore, "logs", *self.operators.some_boats(), limit=150, is_last=True)
         sleep(30)
         certificates = {"shore": "identity/etcd", "gateway": f"{coast.gateway.folder}/identity/backhaul"}
         for machine in self.faults.cluster[:1]:
