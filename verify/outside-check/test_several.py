@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Shows that each check of several shores and tracks passes a sound record and fails a falsified one. The
-sample is a run of `shores-and-tracks`, with most of its polls left out."""
+samples are runs of `shores-and-tracks` and `upgrades-by-api`, with most of their polls left out."""
 
 import re
 import unittest
@@ -13,7 +13,6 @@ from several.history import History
 from several.shore_checks import given_without_a_majority
 
 HERE = Path(__file__).resolve().parent
-SAMPLE = read(HERE / "several/sample.jsonl.xz")
 
 
 def order(r, verb, track="default"):
@@ -127,18 +126,83 @@ class Forgeries:
         next(e for e in r.log if e.action == "alerted").detail = {"second_shore": {}}
 
 
+def request(r, token, code):
+    return next(e for e in r.all["request"] if (e.token, e.code) == (token, code))
+
+
+class ApiAndUpgradeForgeries:
+    def a_wrong_or_revoked_token_gets_nothing(r):
+        c = next(c for c in r.commands if c.args[:2] == ["token", "revoke"] and c.rc == 0)
+        vars(request(r, "view", 200)).update(token=c.args[2], at=c.at, t=c.end + 0.01)
+
+    def a_token_can_do_what_its_role_allows_and_no_more(r):
+        request(r, "release", 403).code = 200
+
+    def no_order_is_entered_twice(r):
+        r.log.append(next(e for e in r.log if e.who == order(r, "stage").who))
+
+    def a_command_finds_a_shore_that_answers(r):
+        r.all["any_shore"][-1].rc = 1
+
+    def shore_never_waits_for_its_signer(r):
+        fault = next(f for f in r.all["fault"] if f.what == "signer")
+        vars(r.views[0]).update(at=fault.at, t=fault.t + 0.1, end=fault.t + 30)
+
+    def a_signer_that_fails_twice_wakes_someone(r):
+        r.all["webhook"].clear()
+
+    def a_recall_that_cannot_be_signed_wakes_someone_and_follows(r):
+        r.all["unsigned"][0].release = ("default", 999)
+
+    def a_boat_that_confirmed_a_hold_takes_nothing_new(r):
+        c, load = next(c for c in r.commands if (c.verb, c.rc) == ("hold", 0)), last_load(r)
+        c.t, c.end = load.t - 20, load.t - 10
+        c.out.update(boats=[load.at], unconfirmed=[])
+
+    def a_fetched_log_is_that_boats_own_and_fresh(r):
+        one, two, _ = next(c for c in r.commands if c.verb == "logs" and c.is_last).out["logs"]
+        one["text"] = two["text"]
+
+    def only_a_signed_and_staged_slot_starts(r):
+        r.all["launch"][-1].tag += "-unsigned"
+
+    def a_rolled_back_slot_is_left_and_never_starts(r):
+        e = r.all["launch"][-1]
+        r.heard[e.at, next(iter(e.versions.items()))] = e.t + 1
+
+    def a_boat_goes_back_from_a_bad_slot_in_time(r):
+        for e in r.all["launch"]:
+            e.t += e.t - r.setup.t
+
+    def a_switch_never_leaves_a_boat_without_a_daemon(r):
+        r.all["launch"].pop()
+
+    def an_upgrade_keeps_no_rollback_from_a_boat(r):
+        r.heard["b1", r.all["unsigned"][0].release] += 31
+
+    def every_boat_ends_on_the_last_program_and_config(r):
+        r.all["config"][0].tag = ""
+
+
+SAMPLES = {
+    Forgeries: read(HERE / "several/sample.jsonl.xz"),
+    ApiAndUpgradeForgeries: read(HERE / "several/upgrades-sample.jsonl.xz"),
+}
+
+
 class Checks(unittest.TestCase):
     def test_a_sound_record_passes(self):
-        found = [
-            (name, text) for name, _, _, broken in violations(SAMPLE) for excuse, text in broken if not excuse
-        ]
-        self.assertEqual(found, [])
+        for sample in SAMPLES.values():
+            verdicts = violations(sample)
+            found = [(name, text) for name, _, _, broken in verdicts for excuse, text in broken if not excuse]
+            self.assertEqual(found, [])
 
     def test_each_can_fail(self):
         for check, _ in CHECKS:
             with self.subTest(check.__name__):
-                history = History(deepcopy(SAMPLE))
-                getattr(Forgeries, check.__name__)(history)
+                forgeries = next(it for it in SAMPLES if hasattr(it, check.__name__))
+                history = History(deepcopy(SAMPLES[forgeries]))
+                getattr(forgeries, check.__name__)(history)
                 self.assertTrue(any(not kept and not any(excuse) for kept, _, *excuse in check(history)))
 
     def test_the_list_of_promises_names_each_beside_its_promises(self):

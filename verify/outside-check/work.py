@@ -150,7 +150,6 @@ UPGRADES = replace(
     jobs=("rollout", "sick_rollout", "by_hand_slowly", "sick_by_hand"),
     duties=("roll_back_models", "hold_boats", "fetch_logs"),
     boat_faults=TRACKS.boat_faults | {"strike_daemon": 3, "strike_a_trial": 5, "forge_slots": 2},
-    at_once=2,
     seconds=300,
     patience_s=90,
     catch_up_s=480,

@@ -101,7 +101,7 @@ def a_sound_model_is_left_alone(r: History) -> Cases:
 
 @check(159)
 def every_boat_ends_on_the_last_release_of_each_track(r: History) -> Cases:
-    for c in [it for it in r.commands if it.verb == "wait" and it.is_last]:
+    for c in [it for it in r.commands if it.verb == "wait" and it.is_last and it.track in r.coast.runs]:
         for boat in r.coast.runs[c.track]:
             tags = [it.tag for it in r.detector(boat, c.track)][-1:]
             yield tags == [r.tag(c.release)], f"{boat} ends with {tags}, and not {c.release}"

@@ -1,6 +1,7 @@
 """What the shores promise of orders."""
 
 from collections import defaultdict
+from signal import SIGKILL
 
 from events import SLACK, UNANSWERED, Event
 from promises.registry import Cases
@@ -216,6 +217,8 @@ def every_shore_notifies_a_completion_under_one_id(r: History) -> Cases:
 @check(119, 101)
 def nothing_crashes_or_takes_a_shore_for_a_stranger(r: History) -> Cases:
     for e in r.all["exit"] + r.all["garble"]:
-        yield False, f"at {r.when(e.t)}: {e}"
+        # A launcher may end with the daemon that the check has killed, and leave the restart to systemd.
+        was_struck = any(f.what == "daemon_down" for f in r.faults([e.at], e.t, e.t))
+        yield e.kind == "exit" and e.rc == 128 + SIGKILL and was_struck, f"at {r.when(e.t)}: {e}"
     for e in [it for it in r.entries.values() if it.action == "alerted"]:
         yield not any(it in str(e.detail) for it in ("twins", "second_shore", "cloned")), f"{e}"
