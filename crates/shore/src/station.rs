@@ -10,8 +10,8 @@ use driftnet_release::{Signature, TrackName};
 use driftnet_store::Contents;
 
 use crate::{
-    Caller, Credentials, Event, FleetView, Order, Refusal, Shore, SigningRequest, Token, TokenHash, backhaul,
-    boat::Boat, shore::WallClock,
+    BoatLog, Caller, Credentials, Event, FleetView, Order, Refusal, Shore, SigningRequest, Token, TokenHash,
+    backhaul, boat::Boat, shore::WallClock,
 };
 
 /// Drive it as [`Node`] describes. Calls go straight to the node, through `Deref`. Shore acts on what came of one
@@ -113,6 +113,11 @@ impl Station {
         if let Self::Shore(shore) = self {
             shore.handle_signature(now, request, answer);
         }
+    }
+
+    /// The next log that a boat has sent. Shore keeps none, so its driver empties this with the other outputs.
+    pub fn poll_boat_log(&mut self) -> Option<BoatLog> {
+        if let Self::Shore(shore) = self { shore.logs.arrived.pop_front() } else { None }
     }
 
     /// All that shore knows of the default track. A boat has no such view.

@@ -13,38 +13,11 @@ use super::{
     terminal::{busy, warn},
 };
 use crate::{
-    control::Client,
     data::{Data, of_track},
     doctor,
 };
 
 pub const NOT_SHORE: &str = "only shore knows the fleet; name its config with --config";
-
-#[derive(Args)]
-pub struct Hold {
-    /// How long from now, as in 40m. It replaces any earlier hold, so 0s ends one
-    #[arg(value_parser = super::quantities::duration)]
-    lease: Duration,
-    #[command(flatten)]
-    station: StationArgs,
-}
-
-impl Hold {
-    pub fn run(self, format: Format) -> Result<()> {
-        Client::new(&self.station.config()?).hold(self.lease)?;
-        let facts = json!({ "held_for_s": self.lease.as_secs() });
-        if self.lease.is_zero() {
-            return format.tell(facts, "Activation is not held.");
-        }
-        format.tell(
-            facts,
-            format_args!(
-                "For {}, only a rollback changes the model.",
-                humantime::format_duration(self.lease)
-            ),
-        )
-    }
-}
 
 #[derive(Args)]
 pub struct Doctor {

@@ -216,6 +216,8 @@ mod tests {
             let name = format!("b{number}");
             let (report, no_model) = (Some(report), waiting.is_some());
             BoatView {
+                hold: None,
+                log_awaited: false,
                 labels: Default::default(),
                 id: boat,
                 name,

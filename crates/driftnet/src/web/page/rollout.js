@@ -6,7 +6,7 @@ function stage({ percent, boats, done, tone, text }) {
   return el("li", el("span", el("b", `${percent}% `), el("span.faint", boats)), bar(done, tone), el("span.faint", text));
 }
 
-export function showRollout({ headline, progress, caveats, alerts, unreverted, shores }) {
+export function showRollout({ headline, progress, caveats, alerts, unreverted, shores, instructions }) {
   fill(
     $("#headline"),
     el("h2.headline", headline.title, el(`span.pill.${headline.tone}`, headline.word)),
@@ -20,6 +20,7 @@ export function showRollout({ headline, progress, caveats, alerts, unreverted, s
     $("#notices"),
     alerts.map((alert) => el("p.trouble", `${alert}.`)),
     unreverted.map(({ text }) => el("p.trouble", text)),
+    instructions.map((line) => el("p", line)),
     caveats.map((caveat) => el("p.warning", caveat)),
   );
 }
