@@ -36,11 +36,10 @@ class History:
             view.releases = {(track, it["version"]): it for track, known in tracks for it in known}
         self.last = {view.at: view for view in self.views if view.is_last}
         self.entries = {it.key: read_entry(it.entry) for it in self.all["audit"]}
+        # Entries can share a serial number, so the keys are sorted first to give every shore one order.
+        keys = {at: sorted({*view.volumes, *view.out["audit"]}) for at, view in self.last.items()}
         self.logs = {
-            at: sorted(
-                (self.entries[key] for key in {*view.volumes, *view.out["audit"]}), key=lambda it: it.serial
-            )
-            for at, view in self.last.items()
+            at: sorted((self.entries[key] for key in keys[at]), key=lambda it: it.serial) for at in keys
         }
         self.log = max(self.logs.values(), key=len)
         self.loads = [it for it in self.all["load"] if it.tag != "none"]
