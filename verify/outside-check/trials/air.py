@@ -60,6 +60,8 @@ def a_neighbour_that_never_tells_what_it_knows_delays_by_20_seconds(sea: Sea) ->
     """One boat has a release that no other has, and none of its frames that is long enough for that gets
     through."""
     talker, *others = sea.boats
+    # A boat that has just started first waits for a baseline of scores, which is not the wait to be timed.
+    sleep(20)
     sea.publish(2)
     within(60, "every boat holds it", lambda: all(held(sea, boat) == 1 for boat in sea.boats))
     sea.publish(3, "--out", bundle := f"{sea.fleet.folder}/untold")
