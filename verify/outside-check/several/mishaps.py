@@ -1,4 +1,4 @@
-"""What goes wrong with shores, their etcd members, signers and launchers. Each is mended as the manual says."""
+"""What goes wrong with shores, etcd members, signers and launchers. Each is mended as the manual says."""
 
 import os
 import signal
