@@ -684,3 +684,59 @@ story, and the recall in the same story with a holdback. Someone other than its 
 **Promise 86 did, and J's check does in part.** The list said that each boat must have soaked, where the design and the manual say "nearly all". The list now says that too.
 Neither gives a number. The product lets two boats be missing if three quarters remain, and the check lets none be missing from fewer than nine. So four of five, and five of six, break no written promise.
 But 13 of 18 is not nearly all by either measure, and an operator who pins a canary would expect it to be waited for. The check is unchanged until the manual gives the number.
+
+## Upgrades, the API and outside keys
+
+An independent check listed what these parts promise, as promises 177 to 214, and added three kinds of run: `api`, `upgrades` and `upgrades-by-api`. They reuse the runs with several shores and tracks, and all their checks.
+
+- Each order has a token of its own, which is revoked afterwards. The older checks of the audit log then work unchanged, and a run makes and revokes some hundreds of tokens under faults.
+- A real program is a delta of 11.5 MB, which is too much to release ten times through the relay. So a release is a small program that notes its start, and then fails or becomes the real one.
+  Its notes show what ran without relying on Driftnet's log. A real program was released once, by hand.
+
+Odd seeds are on `links`, and even seeds on `channel`. All builds are of the dev profile. The load reached 943 on 32 cores, but in every random run the median daemon waited 0.03 s of each second for a core or less.
+"Preview" is an uncommitted build with holds and logs, and c432142d is that branch as it was merged.
+
+| Seed | Work | Build | Result |
+|---|---|---|---|
+| 9301 | `keys` | 081b5d6b | **Failed:** one daemon got a SIGKILL from an unknown sender (AC) |
+| 9302, 9304, 9308 | `forgetting`, `weather`, `capped-light` | 081b5d6b | All kept |
+| 9303 | `far-behind` | 081b5d6b | **Broken:** J. Also a false alarm: the check called the sea settled 6 s before a boat retried a version that it had failed to load |
+| 9305, 9307 | `step-back`, `captured-rollouts` | 081b5d6b | **Broken:** in each, a good release had reached 100% but not completed when the time ran out (A) |
+| 9306 | `eager` | 081b5d6b | **Broken:** two loads of a rolled-back model at boot, as expected, and two needless stops (like C and D). Also a false alarm: a rollback that was already synced was repeated on a read-only disk, and exited 0 |
+| 9309 | 32 trials | 081b5d6b | 30 kept. **Broken:** G, and a wait of over 20 s (Z) |
+| 9311 | `api`, 150 s | preview | **Broken:** boats ignored a hold (W). Two false alarms of the new checks: one looked for a signer's alert under the wrong name, and one expected an answer while every shore was cut off |
+| 9313 | `upgrades`, 150 s | preview | Kept, once the check was mended and the record judged again. It had crashed on a track with no detector, and had counted as a crash the end of a launcher whose daemon it had killed |
+| 9314 | `upgrades-by-api`, 240 s | preview | **Broken:** W, a revoked token was accepted (X), and the audit logs differed by one entry (Y). The check also crashed as in 9313, and wrongly took serial numbers to be unique |
+| 9316 | `upgrades` | preview | **Broken:** W |
+| 9311 again, 9325 | `api` for 150 s, `upgrades` | c432142d | Both kept, the second with a stop excused (M) |
+| 9315, 9318 | `upgrades-by-api` for 150 s, `api` | c432142d | **Broken:** in each, a valid token was refused (X). 9315 is the sample of the new checks' own tests, without that one command |
+| 9320, 9324 | `keys`, `far-behind` | 9867664a | Both kept |
+| 9327 | `capped` | 9867664a | **Broken:** one needless stop |
+| 9326 | 32 trials | 9867664a | 29 kept. **Broken:** G, a recall in a storm (AA), and a transfer that stalled (AB) |
+| 9326, 9328, 9330 | AB's trial alone | 6c45c0b3, 081b5d6b, 9867664a | Kept all nine times, at a quarter of the load. These runs looked for a regression, and do not clear AB |
+
+An earlier study's 34 cases of known bugs held on 081b5d6b.
+
+- **W. Boats confirmed a hold from shore, and then ignored it.** The preview was built from a half-resolved merge, so this never reached the main line.
+- **X. A shore that comes back with an old disk serves its API before it has caught up.** For about a second it accepted a token that had been revoked five minutes before, and refused newer ones.
+  A pipeline's `rollout wait` then exited with 1.
+- **Y. A rollback that was repeated in that second left an entry in one shore's audit volume only.** The version was rolled back everywhere, and every shore has an entry for that.
+- **Z. A doubting neighbour seemed to delay a boat by 25 s.** The trial failed on all five seeds, and on four with 6c45c0b3. A boat that has just loaded a model first waits for a baseline of scores, which the manual did not say.
+  The manual now lists that wait, and the trial begins 20 s later, with the same limit. It then measured 20 or 21 s four times.
+- **AA. A good release was recalled in a storm over the whole fleet.** Shore widened to 100% during the storm, and saw that the other boats had fallen too. Once all had switched, the plain rule had no boats to compare with.
+  It counted nine of 18 as fallen and one more as faulty, which made a majority. `health` commands were timing out on the starved machine, which probably explains the tenth.
+- **AB. Starved daemons on a channel stopped transferring.** No boat gained a chunk in the last 180 s of the trial, though six of 18 held the whole delta. With cores to spare, the same transfer takes about 30 s.
+- **AC. One daemon was killed, and the check has no note of killing it.** The machine was reusing process numbers every few seconds, and other tests ran beside this one. A supervisor kills by number after it has searched `/proc`, so
+  it is one suspect. Nothing confirms that. Runs that began later each had process numbers of their own.
+
+### By hand
+
+The three new pages were followed on a shore and three boats, with the root key in SoftHSM and the other two behind commands. A real program was rolled out and back, and no detector was reloaded by the rollout.
+Configs with a wrong port, a failing `activate` and a failing `health` were each left, and recalled with their true cause. A view token was refused all 14 commands that are above its role.
+A token that was revoked during an upload, or while its order's body was still arriving, got 401 and changed nothing. A command and a daemon of 0.1.0 and 0.2.0 refuse each other at once, in both directions.
+A dozen faulty signers each got an error that named the cause. Of 55 variants of a config, a token file, a PIN file and a public key, none was misread. A PIN with trailing spaces is sent as it is, and so refused.
+
+| | Finding | State |
+|---|---|---|
+| AD | Planned switches counted as crashes. After two good upgrades and a rollback, status said of every boat that its daemon had "restarted 3 times in a row". | Open |
+| AE | A config that changed `transfer.strategy` passed its trial and completed its rollout. No boat could then fetch anything until it was rolled back. | Open |
