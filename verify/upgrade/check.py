@@ -37,7 +37,7 @@ LEFT_OLD = ["auk", "cormorant"]
 
 
 def is_rid_of_rollbacks(fleet: Fleet, station: str) -> bool:
-    """A daemon that starts beside a rolled-back model must take its revert for cut short, and rightly runs `stop`."""
+    """A daemon that starts beside a rolled-back model rightly runs `stop`, as after a crash in a revert."""
     rolled_back = [it["version"] for it in fleet.status(station)["releases"] if it["rolled_back"]]
     versions = fleet.home / station / "data/versions"
     return station == "shore" or not any(any(versions.glob(f"{version}-*")) for version in rolled_back)
