@@ -56,6 +56,7 @@ impl Station {
             tracks: Vec::new(),
             has_run: true,
             short_starts: 0,
+            is_planned_start: false,
             slowest_load_s: 0,
             trust: FLEET.trust.clone(),
             records: vec![record],
