@@ -10,8 +10,8 @@ use driftnet_release::{Signature, TrackName};
 use driftnet_store::Contents;
 
 use crate::{
-    Caller, Credentials, Event, FleetView, Order, Refusal, Shore, SigningRequest, Token, TokenHash, backhaul,
-    boat::Boat, shore::WallClock,
+    BoatLog, Caller, Credentials, Event, FleetView, Order, Refusal, Shore, SigningRequest, Token, TokenHash,
+    backhaul, boat::Boat, shore::WallClock,
 };
 
 /// Drive it as [`Node`] describes. Calls go straight to the node, through `Deref`. Shore acts on what came of one
@@ -88,9 +88,12 @@ impl Station {
         }
     }
 
-    /// The API's tokens that are valid. Only shore has them.
+    /// The API's tokens that are valid. Only shore has them, and not while it is catching up after a start.
     pub fn tokens(&self) -> Option<&BTreeMap<TokenHash, Token>> {
-        if let Self::Shore(shore) = self { Some(&shore.state.tokens.valid) } else { None }
+        match self {
+            Self::Shore(shore) if !shore.is_reading_shared_log() => Some(&shore.state.tokens.valid),
+            _ => None,
+        }
     }
 
     /// False on a boat, and at one of several shores that lacks a majority, its key or its disk.
@@ -113,6 +116,11 @@ impl Station {
         if let Self::Shore(shore) = self {
             shore.handle_signature(now, request, answer);
         }
+    }
+
+    /// The next log that a boat has sent. Shore keeps none, so its driver empties this with the other outputs.
+    pub fn poll_boat_log(&mut self) -> Option<BoatLog> {
+        if let Self::Shore(shore) = self { shore.logs.arrived.pop_front() } else { None }
     }
 
     /// All that shore knows of the default track. A boat has no such view.

@@ -58,8 +58,7 @@ def each_track_restarts_into_a_model(r: History) -> Cases:
 def no_track_runs_beyond_its_stage(r: History) -> Cases:
     runners: dict[tuple, set[str]] = {}
     for load in [it for it in r.loads if it.asked > 1]:
-        stages = [e for e in r.log if (e.action, e.release) == ("staged", load.release)]
-        percent = max((e.detail["percent"] for e in stages if e.unix_s <= load.t), default=0)
+        percent = r.staged_percent(load.release, load.t)
         share = math.ceil(percent * len(r.coast.runs[load.track]) / 100 - 1e-4)
         boats = runners.setdefault(load.release, set())
         boats.add(load.at)
@@ -96,12 +95,13 @@ def a_sound_model_is_left_alone(r: History) -> Cases:
             yield old.tag == "none" or old.release in rollbacks, text, is_unsure and UNSURE
         else:
             causes = [*rollbacks.values(), *(e.t for e in r.all["start"] if e.at == new.at)]
+            causes += [f.end - SLACK for f in r.all["fault"] if (f.what, f.at) == ("daemon_down", new.at)]
             yield new.tag != old.tag or any(old.began - SLACK < t < new.t for t in causes), text
 
 
 @check(159)
 def every_boat_ends_on_the_last_release_of_each_track(r: History) -> Cases:
-    for c in [it for it in r.commands if it.verb == "wait" and it.is_last]:
+    for c in [it for it in r.commands if it.verb == "wait" and it.is_last and it.track in r.coast.runs]:
         for boat in r.coast.runs[c.track]:
             tags = [it.tag for it in r.detector(boat, c.track)][-1:]
             yield tags == [r.tag(c.release)], f"{boat} ends with {tags}, and not {c.release}"

@@ -10,11 +10,13 @@
 
 mod addresses;
 pub mod backhaul;
+mod boat_logs;
 pub mod detector;
 mod diagnosis;
 mod inbox;
 pub mod lease;
 mod log;
+mod log_tail;
 mod memory;
 mod operator;
 mod position;
@@ -155,7 +157,7 @@ fn start(config: &Config, role: Role, launcher: Option<&Launcher>, data: Data) -
     let note = (role == Role::Shore).then(|| Note::read(&replicas));
     let tracks = Vec::from_iter(contents.trust.tracks());
     let leases = lease::Keeper::start(&replicas, &tracks)?;
-    server::open(config, about, access.clone(), leases, dashboard, note.clone(), &post)
+    let boat_logs = server::open(config, about, access.clone(), leases, dashboard, note.clone(), &post)
         .context("cannot make the control socket")?;
     config.position.map(|source| position::start(source, post.clone())).transpose()?;
     if role == Role::Shore {
@@ -163,6 +165,7 @@ fn start(config: &Config, role: Role, launcher: Option<&Launcher>, data: Data) -
         end_if_replaced(config.data.clone())?;
     } else {
         anchor::complete(config, &contents)?;
+        log_tail::keep_in(replicas.data.clone())?;
     }
     last_config::keep(config, charter.to_vec())?;
 
@@ -183,9 +186,17 @@ fn start(config: &Config, role: Role, launcher: Option<&Launcher>, data: Data) -
         backhaul,
         addresses: Addresses::new(config.radio.neighbours.clone()),
         workers: Workers::start(store, &post)?,
-        tracks: Tracks::start(config, role, &name, &tracks, post)?,
+        tracks: Tracks::start(
+            config,
+            role,
+            launcher.is_some_and(|it| it.briefing.is_planned),
+            &name,
+            &tracks,
+            post,
+        )?,
         operator: Operator::new(name.clone(), access),
         signers,
+        boat_logs,
         probes,
         awaits_second,
         note_second: note.map(|note| note.follow(charter.to_vec())).transpose()?,

@@ -15,8 +15,9 @@ use driftnet_shore::{self as shore, AuditAction, Verdict};
 
 use super::{
     addresses::Addresses,
+    boat_logs::BoatLogs,
     inbox::{Inbox, Input},
-    log,
+    log, log_tail,
     operator::Operator,
     signers::Signers,
     tracks::Tracks,
@@ -43,6 +44,7 @@ pub struct Station {
     /// Only under the launcher.
     pub handover: Option<Handover>,
     pub operator: Operator,
+    pub boat_logs: BoatLogs,
     pub signers: Signers,
     pub probes: Listener,
     /// What the second place held at the start has yet to come.
@@ -163,6 +165,9 @@ impl Station {
                 Output::Event(_, shore::Event::Node(Event::HeardRollback { .. })) => {
                     self.upgrader.note_rollback(self.clock.now())
                 }
+                Output::Event(_, shore::Event::Node(Event::HeardLogRequest)) => {
+                    self.node.send_log(&log_tail::read())
+                }
                 _ => {}
             }
             match output {
@@ -197,6 +202,7 @@ impl Station {
         if let Some(backhaul) = &self.backhaul {
             std::iter::from_fn(|| self.node.poll_backhaul()).for_each(|output| backhaul.send(output));
         }
+        std::iter::from_fn(|| self.node.poll_boat_log()).for_each(|log| self.boat_logs.save(log));
         while let Some(request) = self.node.poll_signing_request() {
             if let Err(why) = self.signers.ask(request) {
                 self.node.handle_signature(self.clock.now(), request, Err(why));

@@ -20,10 +20,11 @@ use std::{
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use driftnet_node::BundlePart;
 use driftnet_release::{TrackName, Version};
-use driftnet_shore::{Caller, Order, Refusal};
+use driftnet_shore::{Caller, Order};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::{
+    boat_logs::BoatLogs,
     inbox::{Input, Post},
     lease,
 };
@@ -51,6 +52,7 @@ const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(1);
 /// As long as the node waits for a disk that hangs, before it answers that an order is unsynced.
 const NOTED_WITHIN: Duration = Duration::from_secs(8);
 
+const NO_TOKENS: &str = "only shore has tokens, and one of several needs a few seconds after its start";
 const UNNOTED: &str = "the second place does not count until the data folder has noted that it is in use";
 
 /// A request that the protocol loop can believe.
@@ -87,7 +89,8 @@ impl Answer {
     }
 }
 
-/// The caller holds the lock on the data folder. `dashboard` is its address, if it is served.
+/// The caller holds the lock on the data folder. `dashboard` is its address, if it is served. Returns where to keep
+/// the logs that boats send.
 pub fn open(
     config: &Config,
     about: About,
@@ -96,10 +99,11 @@ pub fn open(
     dashboard: Option<String>,
     note: Option<Note>,
     post: &Post,
-) -> io::Result<()> {
-    let sockets = Sockets::of(config);
+) -> io::Result<BoatLogs> {
+    let (sockets, boat_logs) = (Sockets::of(config), BoatLogs::start(config, note.is_some())?);
     let server = Arc::new(Server {
         leases: Mutex::new(leases),
+        boat_logs: boat_logs.clone(),
         config: config.clone(),
         about,
         access,
@@ -112,12 +116,13 @@ pub fn open(
     if let Err(error) = timed::briefly(move || Ok(server.listen(sockets.listen_on_disk()?)?)) {
         tracing::warn!(%error, "running without a control socket in the data folder");
     }
-    Ok(())
+    Ok(boat_logs)
 }
 
 struct Server {
     /// Locked, so that holds are noted in the order that they took effect.
     leases: Mutex<lease::Keeper>,
+    boat_logs: BoatLogs,
     config: Config,
     about: About,
     access: Access,
@@ -180,7 +185,8 @@ impl Server {
             Request::Delta(id) => self.download(stream, &call, |out| self.write_delta(stream, id, out)),
             Request::Model(id) => self.download(stream, &call, |out| self.write_model(stream, id, out)),
             Request::Backup => self.download(stream, &call, |out| backup::remote::send(&self.config, out)),
-            Request::Tokens => self.access.tokens().map(Reply::Tokens).context(Refusal::NotShore),
+            Request::Tokens => self.access.tokens().map(Reply::Tokens).context(NO_TOKENS),
+            Request::BoatLogs(boats) => self.boat_logs.read(boats).map(Reply::BoatLogs),
             Request::Hold(length) => self.hold(stream, track, length),
             Request::Doubt(version) => ask(VerifiedRequest::Doubt(version)),
             Request::TestNotify => notify::test(&self.routes).map(Reply::Notified),
