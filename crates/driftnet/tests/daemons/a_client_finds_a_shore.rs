@@ -31,8 +31,16 @@ fn losing_an_answer(harbour: &Harbour, ci: &Holder) -> Holder {
         String::from_utf8_lossy(&audit.stdout).matches("(token ci)").count()
     };
     let before = orders();
-    let relay = lossy_relay(harbour.api_address("shore"), move || orders() > before);
-    ci.at(&format!("{relay},{}", harbour.api_url("shore-west")))
+    let is_lost = move || orders() > before;
+    let east = lossy_relay(harbour.api_address("shore"), is_lost.clone());
+    // A client takes whichever shore greets it first, so the other one is kept waiting until then.
+    let west = lossy_relay(harbour.api_address("shore-west"), move || {
+        while !is_lost() {
+            std::thread::sleep(std::time::Duration::from_millis(50));
+        }
+        false
+    });
+    ci.at(&format!("{east},{west}"))
 }
 
 #[test]
