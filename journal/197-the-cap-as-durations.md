@@ -46,6 +46,8 @@ These are fresh stories from seed 53,000,000, with 6 to 58 boats. The later buil
 | 300 on a channel with no cap | 26.7 → 27.1 | 2.61 → 2.57 | | 2 → 3 |
 | 180 on capped links | 32.8 → 32.9 | 3.14 → 3.20 | 0 → 0 | 0 → 0 |
 
+The kept story 27021900 is now under its cap on all of 120 seeds, where one was over. That may be only the dice.
+
 **The cap still does not always hold.** Seeds 53021721 and 53022217 reached 41.1% under 0.4 and 22.1% under 0.2, and we did not trace them. Before, three other seeds were over, by up to 51.7% under 0.4.
 Two schedules that are sensed before they are heard still break it too.
 

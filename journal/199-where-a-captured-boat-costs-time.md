@@ -31,4 +31,8 @@ and it cannot be made more eager, since bad air sets it off already.
 So the cause is that talk is unsigned in peace. Signing always removes it, and costs every release about 5%, which is why it is left to `signed_talk`. An idea that we did not try is to exchange licences while the air is idle,
 and to heed only licensed names in peace. A liar would then have to use a neighbour's name, which raises the alarm at once. It would cost restarted boats some rounds.
 
+## Under a cap
+
+`attack --no-climb --places 6 --delta 4MB --stop-at 10 --seed 9107 --boats 40 --tries 60 --set radio.share=0.5` found 1.77, 1.70 and 1.61 at worst. That is a small search, with no crowd, and it measures only time.
+
 **The target of 2 is still missed in crowds.** Licences by lot would also delete a message and its ration, but their gain is too near the noise to pay for a change to the wire.
