@@ -24,6 +24,7 @@ use driftnet_shore::{Caller, Order, Refusal};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::{
+    boat_logs::BoatLogs,
     inbox::{Input, Post},
     lease,
 };
@@ -87,7 +88,8 @@ impl Answer {
     }
 }
 
-/// The caller holds the lock on the data folder. `dashboard` is its address, if it is served.
+/// The caller holds the lock on the data folder. `dashboard` is its address, if it is served. Returns where to keep
+/// the logs that boats send.
 pub fn open(
     config: &Config,
     about: About,
@@ -96,10 +98,11 @@ pub fn open(
     dashboard: Option<String>,
     note: Option<Note>,
     post: &Post,
-) -> io::Result<()> {
-    let sockets = Sockets::of(config);
+) -> io::Result<BoatLogs> {
+    let (sockets, boat_logs) = (Sockets::of(config), BoatLogs::start(config, note.is_some())?);
     let server = Arc::new(Server {
         leases: Mutex::new(leases),
+        boat_logs: boat_logs.clone(),
         config: config.clone(),
         about,
         access,
@@ -112,12 +115,13 @@ pub fn open(
     if let Err(error) = timed::briefly(move || Ok(server.listen(sockets.listen_on_disk()?)?)) {
         tracing::warn!(%error, "running without a control socket in the data folder");
     }
-    Ok(())
+    Ok(boat_logs)
 }
 
 struct Server {
     /// Locked, so that holds are noted in the order that they took effect.
     leases: Mutex<lease::Keeper>,
+    boat_logs: BoatLogs,
     config: Config,
     about: About,
     access: Access,
@@ -181,6 +185,7 @@ impl Server {
             Request::Model(id) => self.download(stream, &call, |out| self.write_model(stream, id, out)),
             Request::Backup => self.download(stream, &call, |out| backup::remote::send(&self.config, out)),
             Request::Tokens => self.access.tokens().map(Reply::Tokens).context(Refusal::NotShore),
+            Request::BoatLogs(boats) => self.boat_logs.read(boats).map(Reply::BoatLogs),
             Request::Hold(length) => self.hold(stream, track, length),
             Request::Doubt(version) => ask(VerifiedRequest::Doubt(version)),
             Request::TestNotify => notify::test(&self.routes).map(Reply::Notified),

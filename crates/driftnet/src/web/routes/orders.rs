@@ -167,7 +167,7 @@ pub fn or_not_found<T>(shore: &Client, version: Option<Version>, result: Result<
     result
 }
 
-fn as_bad_request(error: anyhow::Error) -> anyhow::Error {
+pub fn as_bad_request(error: anyhow::Error) -> anyhow::Error {
     Status(StatusCode::BAD_REQUEST, format!("{error:#}")).into()
 }
 
