@@ -23,8 +23,8 @@ tuning! {
     free_answers: f64 = 12.0,
 
     /// Pulls keep no common time, so under a cap the frames of all the senders that a radio senses add up. Each rests this many
-    /// times as long as the cap's own margin demands, which leaves room for six (journal 69).
-    slowdown_under_a_cap: f64 = 3.0,
+    /// times as long as the cap's own margin demands, which leaves room for about eight (journal 200).
+    slowdown_under_a_cap: f64 = 4.0,
     /// Beside a TDMA schedule a pull has only what the spells leave of the cap (journal 69).
     slowdown_beside_schedule: f64 = 10.0,
 }
