@@ -73,9 +73,10 @@ struct Answer {
 /// What pull must know when it shares the air with another strategy. By default it has the air to itself.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Shared {
-    /// A stream that the other is moving, along with all that [can be its guests](Stream::can_be_a_guest). Pull neither
-    /// advertises those nor asks for them.
+    /// A stream that the other is moving. Pull neither advertises it nor asks for it.
     pub stream: Option<StreamId>,
+    /// Whether it moves all that [can be its guests](Stream::can_be_a_guest) too.
+    pub has_guests: bool,
     /// Whether the other needs silence, so that the same holds for every stream.
     pub is_paused: bool,
     /// Whether the other takes most of the air here.
@@ -87,8 +88,8 @@ pub(crate) struct Shared {
 impl Shared {
     /// A stream that this boat does not know is most likely a model that others are passing on.
     pub fn is_moving(&self, cx: &Context, stream: StreamId) -> bool {
-        self.stream
-            .is_some_and(|host| host == stream || cx.chunks.stream(stream).is_none_or(Stream::can_be_a_guest))
+        self.stream == Some(stream)
+            || self.has_guests && cx.chunks.stream(stream).is_none_or(Stream::can_be_a_guest)
     }
 
     fn rests(&self, cx: &Context, stream: StreamId) -> bool {

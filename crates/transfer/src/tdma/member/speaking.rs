@@ -9,7 +9,7 @@ use crate::tdma::{
     delegates,
     election::{Election, Situation},
     guard::Rumours,
-    guests,
+    guests::{self, Guests},
     peer::Peer,
     phase::PHASES,
     plan::Plan,
@@ -117,10 +117,14 @@ impl Member {
         let prediction = Prediction::new(cx, arrivals, &self.timing, self.stream(), self.utility.symbols);
         self.needs_changed |= prediction.needs.chunks != self.prediction.needs.chunks;
         self.prediction = prediction;
-        let needs = guests::needs(cx, arrivals, &self.timing);
-        self.needs_changed |=
-            !needs.iter().map(|it| &it.needs.chunks).eq(self.guest_needs.iter().map(|it| &it.needs.chunks));
-        self.guest_needs = needs;
+        if self.has_guests() {
+            let needs = guests::needs(cx, arrivals, &self.timing);
+            self.needs_changed |= !needs
+                .iter()
+                .map(|it| &it.needs.chunks)
+                .eq(self.guest_needs.iter().map(|it| &it.needs.chunks));
+            self.guest_needs = needs;
+        }
         self.plan = self.best_plan(cx, topology, arrivals);
         if self.slow_disk.keeps_to_a_chunk() && self.plan.total() == 0.0 {
             self.slow_disk.let_go();
@@ -172,7 +176,10 @@ impl Member {
     fn best_plan(&self, cx: &Context, topology: &Topology, arrivals: &Arrivals) -> Plan {
         let have = self.slow_disk.allows(self.stream(), &self.prediction.have);
         let host = Plan::new(&topology.peers, &have, self.timing.round.slots, &self.utility);
-        let guest = self.guests.plan(cx, topology, arrivals, &self.timing, &self.slow_disk);
+        let guest = self
+            .guests
+            .as_ref()
+            .and_then(|guests| guests.plan(cx, topology, arrivals, &self.timing, &self.slow_disk));
         guest.filter(|it| it.total() > host.total()).unwrap_or(host)
     }
 
@@ -234,8 +241,10 @@ impl Member {
         let speakers: Vec<_> = topology.speakers().filter(is_beside_us).collect();
         let (needs, crowd) = (&self.prediction.needs.chunks, cx.neighbours.crowd());
         let chance = delegates::chance_to_volunteer(&self.config, cx.id, needs, &speakers, crowd);
-        let for_a_guest = |needs| self.guests.chance_to_volunteer(cx, &self.config, needs, &speakers);
-        let chance = chance.or_else(|| self.guest_needs.first().and_then(for_a_guest));
+        let for_a_guest =
+            |(guests, needs): (&Guests, _)| guests.chance_to_volunteer(cx, &self.config, needs, &speakers);
+        let chance =
+            chance.or_else(|| self.guests.as_ref().zip(self.guest_needs.first()).and_then(for_a_guest));
         // Few boats hold a model. The longer nobody sends it, the likelier it is that no other can.
         let is_needed = self.plan.guest.is_some() && topology.peers.iter().all(|peer| peer.bid == 0);
         let chance = chance.or(is_needed.then(|| f64::from(self.since.heard).exp2() / crowd as f64));
