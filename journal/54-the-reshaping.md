@@ -80,7 +80,7 @@ to 30%, against 30 to 35% without it. With `tdma`, the default, the same twelve 
 
 ## Mutants
 
-`cargo-mutants` 27.1 makes one small change at a time, and runs the crate's own unit tests. [The guide](../docs/developing.md#tests) has the command. A mutant is *unviable*
+`cargo-mutants` 27.1 makes one small change at a time, and runs the crate's own unit tests. [The guide](../CONTRIBUTING.md#tests) has the command. A mutant is *unviable*
 if it does not compile, and one that hangs a test counts as caught. The tool leaves functions named `new` alone, so the layout in `Round::new` is not covered by these counts.
 
 **The pure parts** missed 295 of 682. The guard had no test of its own, and the election's tests checked who wins but not what is said. With new tests they miss 36 of 736, which includes

@@ -5,7 +5,7 @@ a second, should slow the boats that do not depend on it by 30% at most. Nobody 
 
 ## The search
 
-[`driftnet-lab attack`](../docs/developing.md#can-one-boat-slow-it) gives a boat 29 lies at nine levels each, five choices of name, five moments in the round, and a place in a drawn fleet.
+[`driftnet-lab attack`](../CONTRIBUTING.md#can-one-boat-slow-it) gives a boat 29 lies at nine levels each, five choices of name, five moments in the round, and a place in a drawn fleet.
 It follows the true schedule by ear, and can save up a second's frames. *Harm* is the fleet's time, over its time with that boat switched off. Unless a row says otherwise, a fleet
 has 60 boats and 9 MB, and a run is stopped at a harm of 3.
 

@@ -119,7 +119,7 @@ The next two tables are from `2d141fc`, which lacks only the fixes of V52 and Z3
 
 ## Forty fleets, on a shared channel
 
-`driftnet-lab race --for report --skip 12 --seeds 4` repeats this. In brackets is the [yardstick](../docs/developing.md#is-it-faster): a central scheduler that knows everything for free.
+`driftnet-lab race --for report --skip 12 --seeds 4` repeats this. In brackets is the [yardstick](../CONTRIBUTING.md#is-it-faster): a central scheduler that knows everything for free.
 A run's deadline is the larger of 900 s and 1.12 yardsticks. *Italics* missed it but are within 1.2 of a yardstick over 800 s. **Bold** missed that too.
 
 | Kind | Seed 13 | 14 | 15 | 16 |
@@ -229,7 +229,7 @@ slowed 9 MB by over 30% in 1 of 150 [drawn attacks](68-signed-talk-again.md). Th
 
 One run each. The first has the transfer of `8d0d0e3`, and the others are from shortly before it. [journal/37](37-many-machines.md#keeping-time-while-machines-fail) has the commits, and a first run on smaller machines that failed.
 
-| 1,000 daemons, with [`rig --hosts`](../docs/rig.md#many-machines) and an MTU of 1,500 | Last boat, s | Simulator |
+| 1,000 daemons, with [`rig --hosts`](../scenarios/rig.md#many-machines) and an MTU of 1,500 | Last boat, s | Simulator |
 |---|---|---|
 | `fleet anchorage --seed 2000002`, with 612 in a crowd, `channel`, on 10 machines | **901** | 873; 899 to 919 on three other seeds |
 | A freshly drawn marina, `channel`, on 10 machines | 798 | 810 |
@@ -249,7 +249,7 @@ These were measured before the transfer was [reshaped](54-the-reshaping.md), and
 
 | Real daemons | Last boat, s | Against | Repeat it |
 |---|---|---|---|
-| 1,000 on 33 machines, `channel`, all building 600 MB; one run | 829 | simulator: 813 | [`rig --hosts`](../docs/rig.md#many-machines) |
+| 1,000 on 33 machines, `channel`, all building 600 MB; one run | 829 | simulator: 813 | [`rig --hosts`](../scenarios/rig.md#many-machines) |
 | The same on earlier code, on 33 machines and on 51 smaller ones | 880, **934** | simulator: 840, 849 | |
 | 1,000 on 33 machines, `links`; one run | 341 | earlier code: 337, and 346 in the simulator | the same |
 | 1,000 on one machine, `channel`; one run (earlier code: **919**) | 851 | simulator: 818 | `driftnet-lab rig scenarios/canary-channel.toml` |

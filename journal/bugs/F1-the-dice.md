@@ -1,7 +1,7 @@
 # F1: the `sim` suite passed only on its own dice
 
 **Seen.** With other dice for the radio and the nodes, it failed 13 times in 14. So any change to the protocol would have failed it.
-`DRIFTNET_SHIFT` now does that on purpose: see [developing](../../docs/developing.md#no-test-may-pass-by-luck).
+`DRIFTNET_SHIFT` now does that on purpose: see [developing](../../CONTRIBUTING.md#no-test-may-pass-by-luck).
 
 ## Tests that were wrong
 

@@ -1,5 +1,5 @@
 //! Plays a scenario on real processes: one shipped `driftnet` for each station, behind the lab's radio in
-//! real time. docs/rig.md says how to use it.
+//! real time. scenarios/rig.md says how to use it.
 //!
 //! - `operator`, `orders`, `daemon`, `crew`, `fleet`: set the stations up and command them, as a person would.
 //! - `disks`, `volume`: wipe, corrupt and fill their disks, and cut their power.

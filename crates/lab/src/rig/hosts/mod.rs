@@ -1,4 +1,4 @@
-//! Spreads the rig over many machines. docs/rig.md says how to use it.
+//! Spreads the rig over many machines. scenarios/rig.md says how to use it.
 //!
 //! The first host is the hub. It runs shore, the director and the one radio model. Each other host runs an
 //! equal share of the boats. Hosts send each other frames and results, and none can tell another what to do:
