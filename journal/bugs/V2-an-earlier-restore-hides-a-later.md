@@ -12,7 +12,7 @@ a lost shore that had archived those numbers.
 
 **Tests.** `a_backup_is_whole::and_a_new_shore_waits_though_its_second_place_tells_of_an_earlier_restore`, and `shore_stays_bounded::a_lost_shores_entries_undo_no_restore_…`.
 
-**Cost.** A note has a new [tail](../../docs/disk.md#formats), with five bytes for each restore that the fleet has had. A restore that an earlier program made has no name, and is not guarded so.
+**Cost.** A note has a new [tail](../../crates/store/README.md#formats), with five bytes for each restore that the fleet has had. A restore that an earlier program made has no name, and is not guarded so.
 
 **Not chosen.** A serial number taken from the clock would be simpler, but a new computer's clock is the one least to be trusted.
 

@@ -10,6 +10,6 @@ So a late order has the effect that it would have had with no heading. If it com
 
 **Tests.** `a_late_second_place_undoes_no_order::nor_does_a_new_volume_undo_a_rollout_that_comes_late`, and `shore_stays_bounded::an_order_that_comes_back_after_its_volume_was_archived_still_counts`.
 
-**Cost.** Two numbers in a heading's [tail](../../docs/disk.md#formats). One that an earlier program wrote outranks what came before it, as it did.
+**Cost.** Two numbers in a heading's [tail](../../crates/store/README.md#formats). One that an earlier program wrote outranks what came before it, as it did.
 
 **An independent check** let a heading outrank again, and then left out the extra heading. `an_order_that_comes_back_…` failed each time.

@@ -1,7 +1,7 @@
 //! The crash-safe disk: records, chunks, versions and `current`.
 //!
 //! The protocol asks for [`Job`]s and a [`Store`] runs them on a [`Disk`]. A power cut at any moment leaves
-//! a version that verifies, and loses nothing that a job confirmed. docs/disk.md has the layout.
+//! a version that verifies, and loses nothing that a job confirmed. crates/store/README.md has the layout.
 
 mod archive;
 mod build;

@@ -1,4 +1,4 @@
-//! Where everything is in the data folder. docs/disk.md draws it.
+//! Where everything is in the data folder. crates/store/README.md draws it.
 
 use std::path::PathBuf;
 

@@ -37,7 +37,7 @@ pub fn run(input: &[u8]) {
     station.node.fleet(station.now);
 }
 
-/// As docs/disk.md says.
+/// As crates/store/README.md says.
 fn entry(bytes: &[u8]) -> Vec<u8> {
     let head = [&b"DNL1"[..], &(bytes.len() as u32).to_le_bytes(), &Hash::of(bytes).short().to_be_bytes()];
     let mut entry = [&head.concat(), bytes].concat();

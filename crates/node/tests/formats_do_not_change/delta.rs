@@ -1,4 +1,4 @@
-//! A release whose delta is written by hand from docs/disk.md, with every kind of step.
+//! A release whose delta is written by hand from crates/store/README.md, with every kind of step.
 
 use bytes::Bytes;
 use driftnet_release::*;

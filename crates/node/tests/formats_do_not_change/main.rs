@@ -1,6 +1,6 @@
 //! Fixed values must make exactly the bytes in verify/vectors/, and those bytes must be understood.
 //!
-//! Boats at sea hold these formats. A change that only adds lines is safe; see docs/compatibility.md for any other.
+//! Boats at sea hold these formats. A change that only adds lines is safe; see crates/migrate/README.md for any other.
 //! `UPDATE_EXPECT=1 cargo test` rewrites the files.
 
 #[path = "../../../release/tests/common/mod.rs"]

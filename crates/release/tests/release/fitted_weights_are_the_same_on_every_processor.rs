@@ -1,4 +1,5 @@
-//! Recipes that are written by hand from docs/disk.md. Boats at sea follow them, so their results must never change.
+//! Recipes that are written by hand from crates/store/README.md.
+//! Boats at sea follow them, so their results must never change.
 
 use driftnet_release::*;
 
