@@ -39,3 +39,8 @@ and the store's files and the rules for formats to the crates `store` and `migra
 We listed every code span of the old pages that no new page has. All were examples, options that `--help` gives, or names in the list of clutter. The config keys and metrics were compared with the code, and `docs/drill` passes.
 
 One guess was wrong. The alert `unrecorded_rollback` was missing from the runbook, so we added it. The code shows that only old audit logs have it, so the manual now leaves it out altogether.
+
+## Two pages went back
+
+The scenario keys and the map of the code have since returned to `docs/scenarios.md` and `docs/architecture.md`. Others already refer to those paths, and the move had lowered the count without shortening anything.
+That leaves about 41,700 words in `docs/`.
