@@ -26,7 +26,7 @@ The time went in a few **slips**: a relay misses one turn, and everything behind
 |---|---|---|
 | Boats that had not joined the schedule drowned the first chunk | The first two rounds | [183](183-a-quiet-start.md) |
 | The manifest had not passed a lone relay | The same | 183 |
-| Rounds were spent on delegates that did not exist | The first ten rounds | 183 |
+| Rounds were spent on needs that were only presumed | The first ten rounds | 183 |
 | A relay gave up its turn when the pace changed | Anywhere | [184](184-slips-and-reboots.md) |
 | A relay's neighbour took its round | Anywhere | 184 |
 
