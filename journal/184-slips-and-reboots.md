@@ -25,9 +25,11 @@ For its first twelve seconds a boat now assumes at least ten neighbours.
 
 | `reboots-channel`, seeds 1001201 to 1001203 | Seconds | Times the calm 644 s |
 |---|---|--:|
+| Before, at `6c45c0b3` | 1,048, 945, 974 | 1.54 |
 | A rebooted boat makes no claim in its first election | 996, 976, 941 | 1.51 |
 | It assumes a crowd (kept) | 890, 843, 858 | 1.34 |
 | Both | 942, 826, 906 | 1.38 |
+| The kept rule, on the build without [the deleted rules](183-a-quiet-start.md) | 831, 968, 844 | 1.37 |
 
-We chose between the last two rows on these seeds, which flatters the figure a little. **The target of 1.2 is missed.** In the traces, boats come back in the middle of a round, and senders then split their turns between part chunks for many rounds.
+The last three rows cannot be told apart, so the simpler stays. **The target of 1.2 is missed.** In the traces, boats come back in the middle of a round, and senders then split their turns between part chunks for many rounds.
 The model has no such boats. [A code across chunks and the median lag](185-what-did-not-shorten-a-round.md) did not pay there.

@@ -17,14 +17,14 @@ These are seconds in `sim`, with 1,000 boats, on seeds that nothing was tuned on
 | island | 722; 712 (611) | 820; 810 (614) | 774; 728 (630) | 764; 843 (623) |
 | The archipelago | 815; 806 | 811; 815 | 817; 808 | |
 
-The mean of the forty fell from 848 s to 833 s, and 35 keep the promise of 900 s, where 32 did. Ten runs got slower, one of them by 79 s, and we did not find why. The busiest link carried 1.58 copies, for 1.53.
+The mean of the forty fell from 848 s to 833 s, and 35 keep the promise of 900 s, where 32 did. Ten runs got slower. The island that lost 79 s began with a phase that it does not need, in a replay on a slightly earlier build, and without one after the deletions. The busiest link carried 1.58 copies, for 1.53.
 
 | Target | Now | State |
 |---|--:|---|
 | A mean of 820 s | 833 | Missed. The model takes 823 s on other fleets of these shapes, and 815 s with no beacon lost. |
 | Each within 900 s or 1.1 yardsticks | Three are over, in bold, where five were | Missed |
 | The archipelago in 780 s | 810, for 814 | Missed, with no clear gain. The model takes 800 s. |
-| Reboots cost 1.2 times | 1.34 | Missed |
+| Reboots cost 1.2 times | 1.37, for 1.54 | Missed |
 | 30 and 60 hops in 880 and 980 s | 758; 933 | Met |
 | 20 Mbps in 125 s | 124 and 126 | On the line, as before |
 | 100 Mbps in 55 s | 64 and 68 | Missed, and perhaps worse than the 63 to 64 s of other seeds. We changed nothing for it, and [its roofline](123-timers-for-a-fast-radio.md) is 62 s. |

@@ -41,3 +41,28 @@ impl QuietStart {
         now < self.until
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use driftnet_base::BitSet;
+
+    use super::*;
+    use crate::tdma::testing::World;
+
+    /// Whether a boat that has some of a delta's chunks is quiet at first, and whether it still is after the longest wait.
+    fn is_quiet(chunks: u16, held: u16) -> [bool; 2] {
+        let (mut start, mut world) = (QuietStart::default(), World::new(1));
+        (world.delta.layout.chunks, world.delta.have) = (chunks, BitSet::full(held));
+        [Duration::ZERO, LONGEST].map(|wait| {
+            world.now += wait;
+            start.review(&mut world.cx(), &Config::default());
+            start.is_quiet(world.now)
+        })
+    }
+
+    #[test]
+    fn a_boat_keeps_quiet_only_once_and_only_for_a_large_delta_that_it_has_not_begun() {
+        assert_eq!(is_quiet(42, 0), [true, false]);
+        assert_eq!([is_quiet(42, 1), is_quiet(10, 0)], [[false; 2]; 2]);
+    }
+}
