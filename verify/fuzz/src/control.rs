@@ -2,20 +2,22 @@
 
 use std::time::Duration;
 
-use driftnet::{Request, wire};
+use driftnet::{Access, Call, Request, Who, wire};
 use driftnet_node::RadioKind;
 use driftnet_release::{BoatId, TrackName, Version};
-use driftnet_shore::{Order, Picks, Plan, Shown, Staging, Watch};
+use driftnet_shore::{Order, Picks, Plan, Role, Shown, Staging, Watch};
 
 use crate::{joined, parts, station::Station};
 
 pub fn run(input: &[u8]) {
     let mut shore = Station::new(BoatId::SHORE, RadioKind::Links);
-    for request in parts(input).filter_map(|mut part| wire::receive(&mut part, wire::LARGEST_CALL).ok()) {
+    let calls = parts(input).filter_map(|mut part| wire::receive(&mut part, wire::LARGEST_CALL).ok());
+    for Call { track, who, request } in calls {
         shore.meet_a_boat();
         match request {
             Request::Order(order) => {
-                _ = shore.node.order_as(shore.now, TrackName::DEFAULT, order, Some("ana".into()))
+                let caller = Access::default().permit(&who, Some(Role::Release)).ok();
+                _ = shore.node.order_as(shore.now, track, order, caller)
             }
             Request::Hold(lease) => _ = shore.node.hold(shore.now, TrackName::DEFAULT, lease),
             Request::Outline => _ = shore.node.ledger().outline().count(),
@@ -48,6 +50,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         Request::Submit,
         Request::Hold(Duration::MAX),
     ]);
-    let requests: Vec<_> = requests.map(|request| wire::encode(&request)).collect();
+    let call = |request| Call { track: TrackName::DEFAULT, who: Who::Dashboard("ana".into()), request };
+    let requests: Vec<_> = requests.map(|request| wire::encode(&call(request))).collect();
     (0..requests.len()).map(|first| joined(requests[first..].to_vec())).collect()
 }

@@ -55,8 +55,12 @@ fn a_station_does_not_start_in_the_wrong_role_or_without_its_keys() {
 fn versions_rise_and_build_only_on_live_ones() {
     let harbour = Harbour::running(&["auk"]);
     harbour.publish(3);
-    harbour.write_model_with_head(3, 1000);
     let publish = format!("publish model3 --key fleet/release.key {SHORE}");
+    for version in 1..=2 {
+        harbour.refused(&format!("{publish} --version {version}"), &["3"]);
+    }
+    // Publishing the same bytes under the same number again is no error.
+    harbour.write_model_with_head(3, 1000);
     for version in 1..=3 {
         harbour.refused(&format!("{publish} --version {version}"), &["3"]);
     }

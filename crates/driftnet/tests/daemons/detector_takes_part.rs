@@ -67,16 +67,16 @@ fn a_model_that_fails_its_check_is_never_activated() {
 fn a_model_that_does_not_load_is_tried_once_even_across_a_restart() {
     let mut harbour =
         boat_with("activate = 'echo $DRIFTNET_VERSION >> calls; echo noise >&2; [ $DRIFTNET_VERSION != 2 ]'");
-    harbour.release(2);
+    // Version 3 is built on version 2, so it must be published before shore recalls that.
+    (2..=3).for_each(|version| harbour.publish(version));
+    harbour.at_shore("stage 2 --percent 100");
     harbour.wait_for("auk", "load_failed", 2);
     harbour.wait_until("the detector is told to go back", || harbour.read("auk/calls") == "1\n2\n1\n");
     harbour.wait_running("auk", 1);
 
     harbour.stop("auk", Signal::TERM);
     harbour.start("auk");
-    // Shore may recall version 2 at any moment, and would then refuse a release that is built on it.
-    harbour.write_model(3);
-    harbour.at_shore("publish model3 --version 3 --base 1 --key fleet/release.key");
+    harbour.wait_running("auk", 1);
     harbour.at_shore("stage 3 --percent 100");
     harbour.wait_running("auk", 3);
     assert_eq!(harbour.read("auk/calls").matches('2').count(), 1);

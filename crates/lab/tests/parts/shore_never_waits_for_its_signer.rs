@@ -66,6 +66,22 @@ fn a_rollback_overtakes_an_order_that_is_with_the_signer() {
 }
 
 #[test]
+fn a_revocation_overtakes_an_order_that_its_token_gave() {
+    let (mut shore, hash) = (shore(), TokenHash("hash".into()));
+    let make = Order::MakeToken { name: "ci".into(), role: Role::Release, hash: hash.clone() };
+    shore.order(make).unwrap().unwrap();
+    shore.signer.mood = Mood::Hangs;
+    let caller = Caller { name: "token ci".into(), token: Some(hash) };
+    let ticket = shore.node.order_as(shore.time(), TrackName::DEFAULT, stage(10.0), Some(caller));
+    shore.wait(3);
+    assert_eq!(shore.order(Order::RevokeToken("ci".into())), Some(Ok(())));
+    shore.signer.mood = Mood::Signs;
+    shore.wait(3);
+    assert_eq!(shore.percent(), 0.0);
+    assert!(shore.answers.iter().any(|(it, result)| *it == ticket && result.is_err()));
+}
+
+#[test]
 fn a_false_signature_is_refused_and_the_rollout_goes_on_with_the_signer() {
     let mut shore = shore();
     shore.signer.mood = Mood::Lies;

@@ -9,6 +9,11 @@ const FORGERY: &str = "#!/bin/sh\necho forged >> starts\n";
 const X86_64: u16 = 62;
 const AARCH64: u16 = 183;
 
+/// The launcher's file, with this program as its only kept slot.
+fn keeping(name: &str) -> String {
+    format!(r#"{{"kept": [{{"kind": "program", "name": "{name}"}}], "attempts": []}}"#)
+}
+
 impl Harbour {
     /// The boat has kept version 2 of the program, and is switched off.
     fn upgraded() -> Self {
@@ -45,13 +50,27 @@ fn a_slot_that_nobody_signed_is_not_started_whatever_the_launchers_file_says() {
     let mut harbour = Harbour::upgradable(&["auk"]);
     let name = "driftnet@2-0123456789abcdef";
     write_executable(&harbour.path(format!("auk/data/versions/{name}/driftnet-{ARCH}")), FORGERY);
-    let slots = format!(r#"{{"kept": [{{"kind": "program", "name": "{name}"}}], "attempts": []}}"#);
-    for text in [&slots, "{\"kept\": [\0\0"] {
+    for text in [&keeping(name), "{\"kept\": [\0\0"] {
         fs::write(harbour.path("auk/data/slots.json"), text).unwrap();
         harbour.start_with("auk", launcher());
         assert_eq!(harbour.read("auk/starts"), "");
         harbour.stop("auk", Signal::TERM);
     }
+}
+
+#[test]
+fn nor_is_a_slot_that_is_signed_but_not_staged() {
+    let mut harbour = Harbour::launched(&["auk"]);
+    harbour.publish_script(2, "");
+    harbour.wait_for("auk", "built", 2);
+    harbour.stop("auk", Signal::TERM);
+    let folders = fs::read_dir(harbour.path("auk/data/versions")).unwrap();
+    let mut names = folders.map(|folder| folder.unwrap().file_name().into_string().unwrap());
+    let name = names.find(|name| name.starts_with("driftnet@2-")).unwrap();
+    fs::write(harbour.path("auk/data/slots.json"), keeping(&name)).unwrap();
+    harbour.start_with("auk", launcher());
+    assert_eq!(harbour.read("auk/starts"), "");
+    assert!(harbour.read("auk/log").contains("no stage of the release includes this boat"));
 }
 
 #[test]
