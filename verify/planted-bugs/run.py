@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Shows that the tests have teeth: plants one bug at a time in a copy of the source, and demands that its test fails.
 
-    verify/planted-bugs/run.py [--swarm SEEDS] [NAME...]
+    verify/planted-bugs/run.py [--swarm SEEDS] [--dry-run] [NAME...]
 
 With --swarm it also says in how many of those seeds the swarm finds the bug, which it need not.
 """
@@ -40,11 +40,14 @@ def swarm_failures(copy, seeds):
     return re.search(r"\d+ passed, (\d+) failed", run.stdout)[1]
 
 
+def fits(bug: dict[str, str]) -> bool:
+    file = HERE.parents[1] / "crates" / bug["file"]
+    return file.exists() and file.read_text().count(bug["sound"]) == 1
+
+
 def is_caught(copy, name, bug, seeds):
     file = copy / "crates" / bug["file"]
     sound = file.read_text()
-    if sound.count(bug["sound"]) != 1:
-        sys.exit(f"{name} no longer fits {bug['file']}; bring bugs.toml up to date")
     file.write_text(sound.replace(bug["sound"], bug["planted"]))
     caught = not test_passes(copy, bug)
     swarm = f"; swarm: {swarm_failures(copy, seeds)} of {seeds} seeds" if seeds else ""
@@ -57,9 +60,14 @@ def main():
     bugs = tomllib.loads((HERE / "bugs.toml").read_text())
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("--swarm", type=int, default=0, metavar="SEEDS")
+    parser.add_argument("--dry-run", action="store_true", help="only check that each bug still fits the code")
     parser.add_argument("names", nargs="*", metavar="NAME")
     options = parser.parse_args()
     chosen = {name: bugs[name] for name in options.names or bugs}
+    if stale := [name for name, bug in chosen.items() if not fits(bug)]:
+        sys.exit(f"These bugs no longer fit the code; bring bugs.toml up to date: {', '.join(stale)}")
+    if options.dry_run:
+        return 0
     with tempfile.TemporaryDirectory() as scratch:
         copy = Path(scratch) / "driftnet"
         shutil.copytree(HERE.parents[1], copy, ignore=shutil.ignore_patterns("target", ".git", "corpus"))

@@ -49,7 +49,10 @@ fn a_lost_answer_repeats_a_rollback_and_no_other_order() {
     harbour.ok("rollout 2 pause --config shore-west/driftnet.toml");
     assert_eq!(staged(), 50.0);
 
+    let counted = harbour.at_shore("status --audit").matches("(token ci)").count();
     losing_an_answer(harbour, &ci).ok("rollback 2");
+    // The relay counts these entries, so it has lost the rollback's answer too.
+    assert!(harbour.at_shore("status --audit").matches("(token ci)").count() > counted);
     harbour.wait_for("auk", "heard_rollback", 2);
 }
 

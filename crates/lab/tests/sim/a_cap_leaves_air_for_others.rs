@@ -270,3 +270,14 @@ fn a_cap_on_a_slow_channel_is_kept_in_a_crowd_too() {
     let share = sim::run(&scenario, Default::default()).unwrap().report.air.busiest_share.unwrap();
     assert!(share <= 0.5, "Y2: over the cap, at {share}");
 }
+
+/// With too narrow a margin about three seeds in four exceed the cap, so the story's own seed alone can miss that.
+#[test]
+fn a_cap_holds_where_a_radio_senses_both_ends_of_a_ring() {
+    let file = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/found/a-radio-senses-both-ends-of-a-ring.toml");
+    let scenario = Scenario::load(file.as_ref(), &[]).unwrap();
+    for seed in 1..=4 {
+        let report = sim::run(&Scenario { seed, ..scenario.clone() }, Default::default()).unwrap().report;
+        assert!(report.passed(), "seed {seed}: {report}");
+    }
+}

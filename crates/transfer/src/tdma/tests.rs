@@ -294,7 +294,7 @@ fn under_a_cap_a_winner_takes_its_turn_though_it_is_answering_a_pull() {
     assert!(
         boat.count("pull_answer", "") > 0
             && boat.count("win", "") > 0
-            && boat.count("win", "") + 1 >= boat.count("claim", ""),
+            && boat.count("win", "") == boat.count("claim", ""),
         "{:?}",
         boat.world.counters
     );

@@ -47,7 +47,7 @@ impl Harbour {
     }
 
     /// Rolls a model back as soon as this program, on trial, has made the file `ready`.
-    fn assert_reverts_in_time(&self, boat: &str, lines: &str) {
+    fn assert_leaves_model_in_time(&self, boat: &str, lines: &str) {
         self.release(2);
         self.wait_running(boat, 2);
         self.release(3);
@@ -62,6 +62,10 @@ impl Harbour {
         println!("reverted after {took:?}");
         assert!(took <= Duration::from_secs(30), "{took:?}");
         self.wait_on(boat, "default", 2);
+    }
+
+    fn assert_reverts_in_time(&self, boat: &str, lines: &str) {
+        self.assert_leaves_model_in_time(boat, lines);
         self.assert_loads(boat, "1\n2\n3\n2\n");
     }
 }
@@ -181,6 +185,22 @@ fn in_time_for_a_models_rollback_from_a_program_that_hangs() {
 #[test]
 fn in_time_for_a_models_rollback_from_a_program_that_freezes() {
     Harbour::launched(&BOATS).assert_reverts_in_time("auk", FREEZE);
+}
+
+#[test]
+fn in_time_for_a_models_rollback_from_a_program_that_freezes_in_the_middle_of_the_revert() {
+    let harbour = Harbour::upgradable(&BOATS);
+    // Only the program on trial sets the variable, so only its `activate` freezes the daemon.
+    let freeze =
+        "[ -z \"$ON_TRIAL\" ] || { touch frozen; kill -STOP $ON_TRIAL; exit; }; echo $DRIFTNET_VERSION";
+    BOATS
+        .iter()
+        .for_each(|boat| harbour.configure(boat, &DETECTOR.replace("echo $DRIFTNET_VERSION", freeze)));
+    let harbour = harbour.launch(&BOATS);
+    harbour.assert_leaves_model_in_time("brant", "export ON_TRIAL=$$; touch ready");
+    assert!(harbour.path("brant/frozen").exists());
+    // The next daemon cannot tell how much of the revert's time is left, and may stop the detector first.
+    assert_eq!(harbour.read("brant/loads").replace("3\nstop\n", "3\n"), "1\n2\n3\n2\n");
 }
 
 #[test]

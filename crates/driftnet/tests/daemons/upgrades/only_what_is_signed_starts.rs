@@ -62,11 +62,14 @@ fn a_slot_that_nobody_signed_is_not_started_whatever_the_launchers_file_says() {
 fn nor_is_a_slot_that_is_signed_but_not_staged() {
     let mut harbour = Harbour::launched(&["auk"]);
     harbour.publish_script(2, "");
-    harbour.wait_for("auk", "built", 2);
+    harbour.wait_for("auk", "delivered", 2);
+    harbour.wait_for("shore", "built", 2);
     harbour.stop("auk", Signal::TERM);
-    let folders = fs::read_dir(harbour.path("auk/data/versions")).unwrap();
+    // A boat builds no release before its stage, so the folder comes from shore.
+    let folders = fs::read_dir(harbour.path("shore/data/versions")).unwrap();
     let mut names = folders.map(|folder| folder.unwrap().file_name().into_string().unwrap());
     let name = names.find(|name| name.starts_with("driftnet@2-")).unwrap();
+    harbour.copy(&format!("shore/data/versions/{name}"), "auk/data/versions");
     fs::write(harbour.path("auk/data/slots.json"), keeping(&name)).unwrap();
     harbour.start_with("auk", launcher());
     assert_eq!(harbour.read("auk/starts"), "");
