@@ -68,12 +68,12 @@ fn nor_is_a_slot_that_is_signed_but_not_staged() {
     // A boat builds no release before its stage, so the folder comes from shore.
     let folders = fs::read_dir(harbour.path("shore/data/versions")).unwrap();
     let mut names = folders.map(|folder| folder.unwrap().file_name().into_string().unwrap());
-    let name = names.find(|name| name.starts_with("driftnet@2-")).unwrap();
+    let name = names.find(|name| name.starts_with("driftnet@2-") && !name.ends_with(".link")).unwrap();
     harbour.copy(&format!("shore/data/versions/{name}"), "auk/data/versions");
     fs::write(harbour.path("auk/data/slots.json"), keeping(&name)).unwrap();
     harbour.start_with("auk", launcher());
     assert_eq!(harbour.read("auk/starts"), "");
-    assert!(harbour.read("auk/log").contains("no stage of the release includes this boat"));
+    harbour.refused(&format!("slot {name} --config auk/driftnet.toml"), &["no stage"]);
 }
 
 #[test]
