@@ -19,7 +19,7 @@ No existing scenario file changed, no seed moved, and no test became an expected
 | `a_lost_answer_repeats_a_rollback_…` | The old relay was wrong, since it read a log that lags. The new one counts words in the audit log, and nothing showed that a rollback's entry has them. | The test asserts that it does. |
 | The fuzz target `control` | It decoded a bare request, though the socket now reads a call with a track and a caller. | It decodes the call. The target compiles, and was not run. |
 | The package's test | The limit rose from 200 s to 500 s for all four boots, though only the first has more to do. | The other three have 200 s again. This was not run here. |
-| The launcher's `every_history_is_safe` | To save time it went from two releases of the config to one, so it never reaches four kept slots. | HISTORY |
+| The launcher's `every_history_is_safe` | To save time it went from two releases of the config to one, so it never reaches four kept slots. | Nothing yet. The larger search takes many minutes, and has not ended since looking back was added. |
 
 ## What is as strict
 
