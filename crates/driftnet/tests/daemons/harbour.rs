@@ -173,7 +173,8 @@ impl Harbour {
 
     fn succeed(&self, line: &str) -> Output {
         let output = self.run(line);
-        assert!(output.status.success(), "`{line}` failed: {}", String::from_utf8_lossy(&output.stderr));
+        let said = String::from_utf8_lossy(&output.stderr);
+        assert!(output.status.success(), "`{line}` failed with {}: {said}", output.status);
         output
     }
 
