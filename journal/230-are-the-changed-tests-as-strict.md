@@ -1,11 +1,11 @@
 # 230. Are the changed tests as strict?
 
 A test may be replaced only by one as strict, and someone who did not write the change must check that. This entry is an independent check of
-everything from 6c45c0b3 to 27e79086, including new tests that were changed after they had failed. [The last such check](179-are-the-changed-tests-as-strict.md) covers earlier changes.
+everything from 6c45c0b3 to 172d37f6, including new tests that were changed after they had failed. [The last such check](179-are-the-changed-tests-as-strict.md) covers earlier changes.
 
 I read the diffs of every existing test, test module, vector, fuzz target, example and checker, and of the lab. Where a check asked for less, I put the demand
 back. **Nine checks had become weaker, or could pass without meeting their case. The product passed every restored demand that I ran.**
-No existing scenario file changed, no seed moved, and no test became an expected failure.
+No existing scenario changed, no seed moved, and no test became an expected failure.
 
 ## What was weaker
 
@@ -16,10 +16,10 @@ No existing scenario file changed, no seed moved, and no test became an expected
 | `a_model_that_does_not_load_is_tried_once_…` | To avoid a race with shore's recall, version 3 was built on version 1. So the boat no longer had to build on the model that had failed. | Both versions are published first, which avoids the race too. |
 | `under_a_cap_a_winner_takes_its_turn_…` | It allowed one claim without a turn, in a run that has only one claim. Its other assertion still caught the old bug when I put that back. | Claims and turns must be equal. |
 | `versions_rise_and_build_only_on_live_ones` | Repeating a publish now succeeds by design, so the test changed the model's bytes. It then no longer offered the same bytes under a lower number. | It offers both. |
-| `a_lost_answer_repeats_a_rollback_…` | The old relay was wrong, since it read a log that lags. The new one counts words in the audit log, and nothing showed that a rollback's entry has them. | The test asserts that it does. |
+| `a_lost_answer_repeats_a_rollback_…` | The old relay was wrong, since it read a log that lags. The new one counts words in the audit log, and nothing showed that a rollback's entry has them. | The test asserts that it does. A second change keeps the other shore waiting until the answer is lost, which is stricter. The test then fails both for a client that repeats any order and for one that repeats none. |
 | The fuzz target `control` | It decoded a bare request, though the socket now reads a call with a track and a caller. | It decodes the call. The target compiles, and was not run. |
 | The package's test | The limit rose from 200 s to 500 s for all four boots, though only the first has more to do. | The other three have 200 s again. This was not run here. |
-| The launcher's `every_history_is_safe` | To save time it went from two releases of the config to one, so it never reaches four kept slots. | Nothing yet. The larger search takes many minutes, and has not ended since looking back was added. |
+| The launcher's `every_history_is_safe` | To save time it went from two releases of the config to one, so it never reaches four kept slots. | I ran the larger search once, with looking back. It passed, in 407,626 states and 428 s. The suite keeps the smaller one, so this check stays weaker. To repeat mine, add `c3` to `releases` and ask for four kept slots. |
 
 ## What is as strict
 
@@ -49,17 +49,18 @@ No existing scenario file changed, no seed moved, and no test became an expected
 ## Planted bugs
 
 Three of the 36 patterns no longer fitted the code, and two of those had not fitted at 6c45c0b3 either. The script would have stopped at the first.
-CI now checks the patterns, which takes no build. Twelve bugs are new.
+CI now checks the patterns, which takes no build. Thirteen bugs are new.
 
 | Guard | Planted bugs |
 |---|---|
 | Tokens | Any role may do anything. A revoked token is honoured. An order that was waiting for the signer survives its token's revocation. |
+| Several shores | A client repeats any order whose answer was lost. |
 | Slots | A slot starts though it is unsigned, altered, not staged, or rolled back. |
 | Outside signers | A command, or shore, believes a signature without checking it. |
 | Holds from shore | A hold is ignored, is renewed by a replay, or is outrun by a stage. |
 
-The waiting order and the slot that is not staged had no test, so I wrote one for each. I ran these twelve and the twelve bugs in activation.
-Each test passed without its bug and failed with it. To save builds, all the bugs were compiled in at once, each behind an environment variable. The other 24 were not run.
+The waiting order and the slot that is not staged had no test, so I wrote one for each. I ran these thirteen and the twelve bugs in activation.
+Each test passed without its bug and failed with it. To save builds, many bugs were compiled in at once, each behind an environment variable. The other 24 were not run.
 
 ## Wrong guesses
 
