@@ -32,6 +32,11 @@ impl Subtree {
         }
     }
 
+    /// Whether the change from the `other` is worth telling.
+    pub(super) fn differs_from(self, other: Self) -> bool {
+        self.share.abs_diff(other.share) > self.share.min(other.share) / 2 + SIXTEENTHS as u16
+    }
+
     pub(super) fn importance(self) -> f64 {
         f64::from(self.importance.max(1)) / SIXTEENTHS
     }

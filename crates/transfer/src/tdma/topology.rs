@@ -44,10 +44,14 @@ pub(super) struct Topology {
     pub peers: Vec<Peer>,
     /// The same boats. A search of the peers themselves would miss the processor's cache at every turn.
     places: BoatMap<()>,
-    /// Our own list when it last changed, and the periods since.
+    /// Our own list and subtree when either last changed, and the periods since.
     listed: BitSet,
+    told: Subtree,
     age: u8,
     list_at: Time,
+    /// How many more times this boat will say that it is no delegate, once it has stepped down. A crowd's hellos are
+    /// too rare for that: each boat would miss some, and then spend rounds on delegates that do not exist.
+    resignations: u8,
     review_at: Time,
     /// How many reviews there have been since the boat started.
     reviews: u8,
@@ -106,6 +110,11 @@ impl Topology {
             parents: self.role.names(config, neighbours, is_delegate),
         });
         Message::Greeting { reach, delegate }
+    }
+
+    /// Whether this boat has only just started, and may know few of its neighbours.
+    pub fn is_new(&self) -> bool {
+        self.reviews < NEW_FOR
     }
 
     /// Whether two boats are known to hear each other.
@@ -178,8 +187,11 @@ impl Topology {
             // At once, so that others which could bridge the same gap need not.
             cx.air.send(Class::Advert, None, self.introduction(config, cx.neighbours).into());
         }
-        if cx.now >= self.list_at && self.role.is_delegate && !in_schedule {
-            self.send_list(cx, list);
+        if self.role.is_delegate {
+            self.resignations = REPEATS;
+        }
+        if cx.now >= self.list_at && self.resignations > 0 && !in_schedule {
+            self.speak_while_idle(cx, config, list);
         }
     }
 
@@ -188,7 +200,7 @@ impl Topology {
         let has_lone_relay = delegates.iter().any(|peer| peer.hops > hops && peer.has_lone_relay)
             || self.role.is_delegate && phase::is_lone_relay(hops, &delegates);
         (self.subtree, self.has_lone_relay) =
-            (Subtree::count(hops, &delegates, self.reviews < NEW_FOR), has_lone_relay);
+            (Subtree::count(hops, &delegates, self.is_new()), has_lone_relay);
     }
 
     /// This boat's greeting and its list, which together are all that a neighbour needs in order to plan for it.
@@ -204,17 +216,24 @@ impl Topology {
         Payload::new(&Message::Neighbours(gaps.collect()))
     }
 
-    fn send_list(&mut self, cx: &mut Context, list: BitSet) {
+    /// Sends a delegate's list, or the greeting of a boat that has stepped down.
+    fn speak_while_idle(&mut self, cx: &mut Context, config: &Config, list: BitSet) {
         let changes = list.without(&self.listed).chain(self.listed.without(&list)).count();
-        if changes * CHANGE > list.len() {
-            (self.listed, self.age) = (list.clone(), 0);
+        if changes * CHANGE > list.len() || self.subtree.differs_from(self.told) {
+            (self.listed, self.told, self.age) = (list.clone(), self.subtree, 0);
         }
-        let message = self.list();
-        let period = (cx.air.period(Class::Background, message.frame_len()) * 2)
-            .clamp(SHORTEST_PERIOD, LONGEST_PERIOD);
+        let [greeting, neighbours] = self.introduction(config, cx.neighbours);
+        // The share of the air is reckoned for the whole crowd, of which only the delegates send lists.
+        let crowd = cx.neighbours.crowd().max(list.len()) + 1;
+        let speakers = if self.role.is_delegate { list.len() + 1 } else { crowd };
+        let period = cx.air.period(Class::Background, neighbours.frame_len()) * 2;
+        let period = period.mul_f64(speakers as f64 / crowd as f64).clamp(SHORTEST_PERIOD, LONGEST_PERIOD);
         let period = period.max(cx.air.period(Class::Advert, 64) * ADVERT_GAPS);
-        if !list.is_empty() && (self.age < REPEATS || self.age.is_multiple_of(REFRESH_AFTER)) {
-            cx.air.send(Class::Background, None, vec![message]);
+        if !self.role.is_delegate {
+            self.resignations -= 1;
+            cx.air.send(Class::Background, None, vec![greeting]);
+        } else if !list.is_empty() && (self.age < REPEATS || self.age.is_multiple_of(REFRESH_AFTER)) {
+            cx.air.send(Class::Background, None, vec![greeting, neighbours]);
         }
         self.age = self.age.checked_add(1).unwrap_or(REFRESH_AFTER);
         self.list_at = cx.between(period / 2, period * 3 / 2);

@@ -68,7 +68,10 @@ impl Member {
         }
         let heard = topology.speakers().filter(|peer| peer.silent == 0).count();
         let bids_were_heard = heard * FEW_HEARD >= topology.speakers().count().min(ROOM);
+        // A boat that restarts during a release joins in the middle of an election, and knows no rival yet.
+        let is_blind = topology.is_new() && self.since.joined == 0 && self.timing.coordinator.is_none();
         let may_claim = step > 0
+            && !is_blind
             && (is_delegate
                 || self.speaks && (self.since.heard > STALLED_AFTER || self.plan.guest.is_some()))
             && (bids_were_heard || cx.speaks(BLIND_CLAIMS / steps as f64));
