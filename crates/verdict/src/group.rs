@@ -209,8 +209,10 @@ impl<'a> Group<'a> {
             Subject::Fault(Fault::Unmeasured) => {
                 let span = heard.last(2 * STAY_SLOTS);
                 let has_settled = heard.loaded_at() + self.settle_s <= span.start;
+                // A boat that is preparing its switch may take no samples meanwhile.
+                let is_exposed = runs == Runs::This || !self.must_have_switched(index);
                 return Some(Change::count(f64::from(
-                    has_settled && heard.has_stopped_measuring(self.stage, span),
+                    is_exposed && has_settled && heard.has_stopped_measuring(self.stage, span),
                 )));
             }
             Subject::Fault(_) => true,

@@ -90,8 +90,10 @@ impl<'a> Judge<'a, '_> {
             (None, Err(reason)) => {
                 let may_help = match reason {
                     Reason::Unmeasured(_) => false,
-                    // No wait mends an unlucky baseline, so more than one further soak would be wasted.
-                    Reason::Inconclusive => self.late_s() > self.scene.plan.soak_s.min(PATIENCE_S),
+                    // A wait can turn low scores into a recall, but it never mends an unlucky baseline.
+                    Reason::Inconclusive if !self.standings.most_are_low() => {
+                        self.late_s() > self.scene.plan.soak_s.min(PATIENCE_S)
+                    }
                     _ => is_overdue,
                 };
                 let widening = may_help.then(|| self.widening(BitSet::default())).flatten();

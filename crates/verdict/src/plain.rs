@@ -298,14 +298,27 @@ impl<'a> Standings<'a> {
         (heard - fallen) as f64 >= NEARLY_ALL * heard as f64 || fallen == 1 && heard >= ONE_MAY_FALL_AMONG
     }
 
-    /// Whether some metric lacks a value that a fall would need, and its other values on the release average a whole drop low.
+    /// Whether some metric lacks a value that a fall would need, and its other values are low.
     fn is_low_between_gaps(&self, staged: &Staged) -> bool {
         let Some(heard) = staged.boat.measurements else { return false };
         Subject::metrics(self.scene.plan).any(|metric| {
             let change = |span| metric.change(heard, self.scene.tag(staged.stage), span);
             halves(stay(metric, heard.end(), heard.slot_s())).into_iter().any(|half| change(half).is_none())
-                && change(heard.current(SLOTS as u32)).is_some_and(|change| metric.gain(change) <= -1.0)
+                && self.is_low(staged, metric)
         })
+    }
+
+    /// Whether most staged boats score low, with or without a fall.
+    pub fn most_are_low(&self) -> bool {
+        let is_low = |it: &&Staged| Subject::metrics(self.scene.plan).any(|metric| self.is_low(it, metric));
+        2 * self.staged.iter().filter(is_low).count() > self.staged.len()
+    }
+
+    /// Whether the metric's values on the boat's version average a whole drop low.
+    fn is_low(&self, staged: &Staged, metric: Subject) -> bool {
+        let stage = self.scene.tag(staged.stage);
+        let change = |heard: &Measurements| metric.change(heard, stage, heard.current(SLOTS as u32));
+        staged.boat.measurements.and_then(change).is_some_and(|change| metric.gain(change) <= -1.0)
     }
 
     /// The staged boats that should have soaked by now, and whose word a promotion needs.

@@ -4,10 +4,10 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
     process::ExitCode,
-    time::Duration,
+    time::{Duration, Instant},
 };
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use driftnet_release::{BoatId, printable};
 use driftnet_shore::{Addressees, BoatView, FleetView, Order, Refusal};
@@ -56,6 +56,7 @@ impl Logs {
         if self.saved {
             return format.print(&saved(&shore, &whom)?).map(|()| ExitCode::SUCCESS);
         }
+        let asked_at = Instant::now();
         let fleet = shore.order(Order::Logs(whom.clone()))?;
         let boats: BTreeSet<_> = whom.among(&fleet).map(|boat| boat.id).collect();
         let awaited = |fleet: &FleetView| {
@@ -64,6 +65,13 @@ impl Logs {
         let (fleet, code) = addressees::wait(fleet, self.timeout, || look(&shore), awaited)?;
         let logs = read(&shore, &fleet, &boats)
             .context(Unfinished("the logs are asked for, and `--saved` shows them".into()))?;
+        // Among several shores a request ends once any of them has the answer. Ages are in whole seconds.
+        let is_new =
+            |log: &SavedLog| log.received_s_ago.is_some_and(|age| age <= asked_at.elapsed().as_secs() + 1);
+        let missed = logs.logs.iter().find(|log| fleet.shores.len() > 1 && !log.awaited && !is_new(log));
+        if let Some(SavedLog { boat, .. }) = missed {
+            bail!(Unfinished(format!("the log of {boat} reached only another shore; ask again")));
+        }
         format.print(&logs).map(|()| code)
     }
 }

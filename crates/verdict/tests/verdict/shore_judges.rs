@@ -378,3 +378,36 @@ fn a_release_that_makes_health_slow_does_not_pass_through_the_gaps() {
         }
     }
 }
+
+#[test]
+fn staged_boats_that_stop_measuring_before_they_switch_do_not_accuse_the_release() {
+    let mut fleet = Fleet::new(100);
+    // Only a boat that runs an older version would switch here.
+    fleet.boats.iter_mut().for_each(|boat| boat.runs = Runs::Rejected);
+    fleet.stage(10, &[], Style::Rollout { hold_back: 0 });
+    let is_staged = Vec::from_iter(fleet.boats.iter().map(|boat| fleet.views()[0].includes(boat.id)));
+    for (boat, is_staged) in fleet.boats.iter_mut().zip(is_staged) {
+        (boat.runs, boat.health_is_busy) = (Runs::Older, is_staged);
+    }
+    for _ in 0..30 {
+        fleet.sail(10, |_| WELL);
+        assert_eq!(fleet.finding().verdict, Verdict::Wait(Reason::Soaking));
+    }
+}
+
+#[test]
+fn a_short_soak_draws_no_more_boats_while_its_pinned_canaries_score_low() {
+    for gap in 2..12 {
+        let mut fleet = Fleet::sampling_every(2, 8);
+        (fleet.soak_s, fleet.next_size) = (10, Some(8));
+        fleet.stage(2, &[BoatId(1), BoatId(2)], Style::Rollout { hold_back: 0 });
+        for sample in 0..60 {
+            for boat in &mut fleet.boats {
+                boat.health_is_busy = boat.runs == Runs::This && sample % gap != 0;
+            }
+            fleet.sail(2, sick(0.0));
+            let verdict = fleet.finding().verdict;
+            assert!(!matches!(verdict, Verdict::TossAgain(_)), "at sample {sample}, with one in {gap}");
+        }
+    }
+}
