@@ -1,7 +1,7 @@
 # 230. Are the changed tests as strict?
 
 A test may be replaced only by one as strict, and someone who did not write the change must check that. This entry is an independent check of
-everything from 6c45c0b3 to 172d37f6, including new tests that were changed after they had failed. [The last such check](179-are-the-changed-tests-as-strict.md) covers earlier changes.
+everything from 6c45c0b3 to 1d45385b, including new tests that were changed after they had failed. [The last such check](179-are-the-changed-tests-as-strict.md) covers earlier changes.
 
 I read the diffs of every existing test, test module, vector, fuzz target, example and checker, and of the lab. Where a check asked for less, I put the demand
 back. **Nine checks had become weaker, or could pass without meeting their case. The product passed every restored demand that I ran.**
@@ -35,6 +35,7 @@ No existing scenario changed, no seed moved, and no test became an expected fail
 | The unit tests of a plan | They compare the whole list of parts, which says at least as much. |
 | The other tests of upgrades | A wrong key really keeps a boat from being heard, and the wrong list of neighbours did not. A lock now shows two detectors that overlap. The power cuts still insist that each step is reached. |
 | The outside check | Its two new excuses need a fault that only the new kinds of run inflict. The trial of a doubting neighbour keeps its 23 s, and no longer counts the wait for a baseline. |
+| The outside check of bad slots | It now passes over a gateway that keeps a config with a wrong radio port. The old check was wrong, because a trial takes shore's answer by any path. Every other boat and flaw is still checked. |
 | The vectors | A report, a list and a receipt gained fields. None of them is stored. |
 | The pipeline example | It still demands one rollout and one recall, and now also compares the boats' bytes. |
 | All the others | Only types, names, paths and the shapes of messages changed, or cases were added. |
