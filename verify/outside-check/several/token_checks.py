@@ -127,7 +127,9 @@ def a_fetched_log_is_that_boats_own_and_fresh(r: History) -> Cases:
         for log in c.out["logs"] if c.rc == 0 else []:
             own = {e.t for e in lines if e.at == log["boat"]}
             whole = [
-                it for it in log["text"].splitlines() if it.startswith('{"time_us"') and it.endswith("}")
+                it
+                for it in (log["text"] or "").splitlines()
+                if it.startswith('{"time_us"') and it.endswith("}")
             ]
             times = {json.loads(it)["time_us"] / 1e6 for it in whole}
             last = max(t for t in own if t < c.t)
