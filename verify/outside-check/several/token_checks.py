@@ -125,6 +125,7 @@ def a_fetched_log_is_that_boats_own_and_fresh(r: History) -> Cases:
     for c in [it for it in r.commands if it.verb == "logs" and (it.rc == 0 or it.is_last)]:
         yield c.rc == 0, f"{r.said(c)}: {c.err}"
         for log in c.out["logs"] if c.rc == 0 else []:
+            yield log["text"] is not None, f"{r.said(c)} gave no log of {log['boat']}"
             own = {e.t for e in lines if e.at == log["boat"]}
             whole = [
                 it
