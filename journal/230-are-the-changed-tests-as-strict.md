@@ -1,10 +1,10 @@
 # 230. Are the changed tests as strict?
 
 A test may be replaced only by one as strict, and someone who did not write the change must check that. This entry is an independent check of
-everything from 6c45c0b3 to 1d45385b, including new tests that were changed after they had failed. [The last such check](179-are-the-changed-tests-as-strict.md) covers earlier changes.
+everything from 6c45c0b3 to 3575c980, including new tests that were changed after they had failed. [The last such check](179-are-the-changed-tests-as-strict.md) covers earlier changes.
 
 I read the diffs of every existing test, test module, vector, fuzz target, example and checker, and of the lab. Where a check asked for less, I put the demand
-back. **Nine checks had become weaker, or could pass without meeting their case. The product passed every restored demand that I ran.**
+back. **Ten checks had become weaker, or could pass without meeting their case. The product passed every restored demand that I ran.**
 No existing scenario changed, no seed moved, and no test became an expected failure.
 
 ## What was weaker
@@ -19,6 +19,7 @@ No existing scenario changed, no seed moved, and no test became an expected fail
 | `a_lost_answer_repeats_a_rollback_…` | The old relay was wrong, since it read a log that lags. The new one counts words in the audit log, and nothing showed that a rollback's entry has them. | The test asserts that it does. A second change keeps the other shore waiting until the answer is lost, which is stricter. The test then fails both for a client that repeats any order and for one that repeats none. |
 | The fuzz target `control` | It decoded a bare request, though the socket now reads a call with a track and a caller. | It decodes the call. The target compiles, and was not run. |
 | The package's test | The limit rose from 200 s to 500 s for all four boots, though only the first has more to do. | The other three have 200 s again. This was not run here. |
+| The outside check of fetched logs | It used to crash when `logs` succeeded without a boat's log. It then took that for an empty log, which passed if the boat had a fault meanwhile. | One more line makes a missing log a violation. A falsified record passes without that line, and fails with it. |
 | The launcher's `every_history_is_safe` | To save time it went from two releases of the config to one, so it never reaches four kept slots. | I ran the larger search once, with looking back. It passed, in 407,626 states and 428 s. The suite keeps the smaller one, so this check stays weaker. To repeat mine, add `c3` to `releases` and ask for four kept slots. |
 
 ## What is as strict
@@ -44,6 +45,7 @@ No existing scenario changed, no seed moved, and no test became an expected fail
 
 - No test shows that a hold ends on time across a restart of shore. The simulator's bound rose from 750 s to 1,120 s because [its shore has no wall clock](224-holds-and-logs-from-shore.md),
   and the test on daemons asks only that the hold does not end early.
+- No test forces the case in which a log reaches only another shore. Only the outside check can meet it, by chance.
 - The simulator's checker knows nothing of holds, so only the tests that name them would see one broken.
 - The lab's lure never asks for a rest in its false receipts. Only a test of one relay covers that lie.
 
