@@ -693,7 +693,7 @@ An independent check listed what these parts promise, as promises 177 to 214, an
 - A real program is a delta of 11.5 MB, which is too much to release ten times through the relay. So a release is a small program that notes its start, and then fails or becomes the real one.
   Its notes show what ran without relying on Driftnet's log. A real program was released once, by hand.
 
-Odd seeds are on `links`, and even seeds on `channel`. All builds are of the dev profile. The load reached 943 on 32 cores, but in every random run the median daemon waited 0.03 s of each second for a core or less.
+Odd seeds are on `links`, and even seeds on `channel`. All builds are of the dev profile. The load reached 943 on 32 cores, but in every random run the median daemon waited 0.04 s of each second for a core or less.
 "Preview" is an uncommitted build with holds and logs, and c432142d is that branch as it was merged.
 
 | Seed | Work | Build | Result |
@@ -714,20 +714,44 @@ Odd seeds are on `links`, and even seeds on `channel`. All builds are of the dev
 | 9327 | `capped` | 9867664a | **Broken:** one needless stop |
 | 9326 | 32 trials | 9867664a | 29 kept. **Broken:** G, a recall in a storm (AA), and a transfer that stalled (AB) |
 | 9326, 9328, 9330 | AB's trial alone | 6c45c0b3, 081b5d6b, 9867664a | Kept all nine times, at a quarter of the load. These runs looked for a regression, and do not clear AB |
+| 9332, 9334, 9336, 9338 | AB's trial, all four on one core | 9867664a | **Broken** four times. Two fleets crawled, and two gained no chunk in their last 120 and 230 s |
+| 9322, 9331 | `step-back`, `weather` | 9867664a | Both kept |
+| 9329 | `forgetting` | 9867664a | **Broken:** three needless stops, and an old version was called damaged for 388 s (AF) |
+| 9333 | `forgetting` | 3f8d8d87 | **Broken:** one needless stop |
+| 9329, 9333 | `forgetting`, for comparison | 6c45c0b3 | **Broken:** three needless stops, and AF. So neither came with the new activator |
+| 9335 | `upgrades-by-api` | 3f8d8d87 | A false alarm: the gateway kept a wrong port, and rightly, since it heard shore by the backhaul. The check now allows that, and the record is then kept |
+| 9337, 9339 | `starts`, `captured` | 3f8d8d87 | **Broken** in the first: a fallback was called healthy a second after a rollback (J). The second was kept |
+| 9314 again | `upgrades-by-api`, 240 s | 685aaa2d | **Broken:** a good program was recalled (AG). Also a stop of 0.1 s, after a kill at the very end of a revert |
+| 9318 again | `api` | 685aaa2d | **Broken:** `logs` exited 0 without the logs (AH). The check crashed on that, and was mended |
+| 9340, 9342 | `upgrades`, `capped` | 685aaa2d | The first was kept. **Broken** in the second: one needless stop |
+| 9344 | `captured-rollouts` | 685aaa2d | **Broken:** a corrupt model was repaired after 33 s, without having been loaded. Shore's view of one boat was 250 s old (like K), and one sound boat was twice called unhealthy (like F) |
+| 9353, 9358, 9360, 9361, 9362 | `api`, `captured`, `rollouts`, `capped-light`, `starts` | e1fa2cee | All kept |
+| 9363, 9364 | the trials of Z, AA and AB, and of a lost relay | e1fa2cee | All kept |
+| 9351 | `upgrades-by-api` | e1fa2cee | **Broken:** a replaced shore lacked the oldest audit volume (AI), and 13 refusals took over 12 s (AJ) |
+| 9352 | `upgrades-by-api` | e1fa2cee | A false alarm: a token was refused at another shore within 0.1 s of its making. The check is unchanged, so this can recur |
+| 9355 | `upgrades` | e1fa2cee | **Broken:** a good config was recalled (AG) |
+| 9356 | `disks` | e1fa2cee | Two false alarms. A look at a model overlapped its repair, and a boat on a hung disk obeyed a rollback that it had not logged. The check is unchanged |
+| 9357 | `by-hand` | e1fa2cee | **Broken:** three needless stops, of detectors that had no model |
 
-An earlier study's 34 cases of known bugs held on 081b5d6b.
+An earlier study's 34 cases of known bugs held on 081b5d6b and e1fa2cee. In no run did a forged model or program run, or a rolled-back slot start, and no upgrade stranded a boat.
 
 - **W. Boats confirmed a hold from shore, and then ignored it.** The preview was built from a half-resolved merge, so this never reached the main line.
 - **X. A shore that comes back with an old disk serves its API before it has caught up.** For about a second it accepted a token that had been revoked five minutes before, and refused newer ones.
-  A pipeline's `rollout wait` then exited with 1.
+  A pipeline's `rollout wait` then exited with 1. **Fixed** by e8138789, and not seen since. A shore that cannot reach etcd for five seconds after its start still trusts its own disk.
 - **Y. A rollback that was repeated in that second left an entry in one shore's audit volume only.** The version was rolled back everywhere, and every shore has an entry for that.
 - **Z. A doubting neighbour seemed to delay a boat by 25 s.** The trial failed on all five seeds, and on four with 6c45c0b3. A boat that has just loaded a model first waits for a baseline of scores, which the manual did not say.
-  The manual now lists that wait, and the trial begins 20 s later, with the same limit. It then measured 20 or 21 s four times.
+  The manual now lists that wait, and the trial begins 20 s later, with the same limit. It then measured 20 or 21 s six times.
 - **AA. A good release was recalled in a storm over the whole fleet.** Shore widened to 100% during the storm, and saw that the other boats had fallen too. Once all had switched, the plain rule had no boats to compare with.
   It counted nine of 18 as fallen and one more as faulty, which made a majority. `health` commands were timing out on the starved machine, which probably explains the tenth.
-- **AB. Starved daemons on a channel stopped transferring.** No boat gained a chunk in the last 180 s of the trial, though six of 18 held the whole delta. With cores to spare, the same transfer takes about 30 s.
+  b7034b98 [answers this](232-two-hasty-verdicts.md). The trial was kept on both radios even before that, so it cannot confirm the fix.
+- **AB. Starved daemons on a channel stopped transferring.** No boat gained a chunk in the last 180 s of the trial, though six of 18 held the whole delta. With cores to spare, the same transfer takes about 30 s. This is **open**.
 - **AC. One daemon was killed, and the check has no note of killing it.** The machine was reusing process numbers every few seconds, and other tests ran beside this one. A supervisor kills by number after it has searched `/proc`, so
-  it is one suspect. Nothing confirms that. Runs that began later each had process numbers of their own.
+  it is one suspect. Nothing confirms that. Runs that began later each had process numbers of their own, and 029d595a guards against that suspect.
+- **AF. A boat called an old version damaged for minutes.** It ran other versions meanwhile. The cause was not found, and this is **open**.
+- **AG. Shore recalled a good program, and a good config.** Five to seven seconds after it had widened a stage, it said that the added boats "could no longer start `health`". None of them had switched yet. **Fixed** by b7034b98.
+- **AH. `logs` exited 0 with two logs missing and one old,** at a shore that had been paused while it waited. The command now exits with 8 in that case.
+- **AI. A replaced shore does not get the audit volumes that were already archived.** Its log began at entry 455, while the other two shores had every entry. This is **open**.
+- **AJ. Without a majority, refusals waited up to 29 s** behind an order that was on its way to etcd. The manual says "usually within 12 seconds", and promise 142 says always. This is **open**.
 
 ### By hand
 
@@ -738,5 +762,5 @@ A dozen faulty signers each got an error that named the cause. Of 55 variants of
 
 | | Finding | State |
 |---|---|---|
-| AD | Planned switches counted as crashes. After two good upgrades and a rollback, status said of every boat that its daemon had "restarted 3 times in a row". | Open |
-| AE | A config that changed `transfer.strategy` passed its trial and completed its rollout. No boat could then fetch anything until it was rolled back. | Open |
+| AD | Planned switches counted as crashes. After two good upgrades and a rollback, status said of every boat that its daemon had "restarted 3 times in a row". | Mended in d09fae8f, and tried again |
+| AE | A config that changed `transfer.strategy` passed its trial and completed its rollout. No boat could then fetch anything until it was rolled back. | `publish` refuses it since d09fae8f, which was tried again |
