@@ -43,3 +43,5 @@ A run costs four to seven minutes of a core, so we tried three short cuts.
 | [The model of beacons](114-searching-for-better-bids.md), with [summed carrier sense and senders that stop when slowed](190-harsh-model.patch) | 1.5 s | It came within about 5% of `sim` on all five courses, and we used it for most of the search. It has no guard, floor or duty cycle, and those made every slow run that we traced. |
 | The archipelago with 20 boats on each island and all of its straits; a quarter of the waterways | 45 s | They show the same losses, but one thin link decides the last boat. The thinned waterways gave the wrong answer on plans in parts. |
 | Delivering one symbol in eight, and counting it eight times | Three quarters of a run | It saved too little, and it is wrong in `swell`, whose rounds have only 14 frames to spare. |
+
+The runs of 249 and 309 boats in entries 191 to 194 used that last short cut, as did the 868 s in entry 193 and the percentages for `wide-sense` above. [The final figures](195-the-figures-on-harsh-air.md) used none.
