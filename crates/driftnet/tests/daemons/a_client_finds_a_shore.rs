@@ -3,14 +3,14 @@
 use std::{
     fs,
     io::{BufRead, BufReader},
-    process::Stdio,
+    process::{Command, Stdio},
 };
 
 use rustix::process::Signal;
 
 use crate::{
     api::{Holder, lossy_relay},
-    harbour::Harbour,
+    harbour::{DRIFTNET, Harbour},
     several_shores_share_one_log::{Coast, SHORES, etcd_address},
 };
 
@@ -24,8 +24,12 @@ fn holder(harbour: &Harbour, name: &str, role: &str) -> Holder {
 
 /// The first shore's answers are lost from the moment that it has saved one more order of the token `ci`.
 fn losing_an_answer(harbour: &Harbour, ci: &Holder) -> Holder {
-    let log = harbour.path("shore/log");
-    let orders = move || fs::read_to_string(&log).unwrap().matches(r#""who":"token ci""#).count();
+    // The daemon's own log is written by another thread, and can lag behind the answer. The audit log cannot.
+    let folder = harbour.path("shore");
+    let orders = move || {
+        let audit = Command::new(DRIFTNET).args(["status", "--audit"]).current_dir(&folder).output().unwrap();
+        String::from_utf8_lossy(&audit.stdout).matches("(token ci)").count()
+    };
     let before = orders();
     let relay = lossy_relay(harbour.api_address("shore"), move || orders() > before);
     ci.at(&format!("{relay},{}", harbour.api_url("shore-west")))
@@ -110,4 +114,22 @@ fn a_shore_without_etcd_honours_and_revokes_its_tokens_and_makes_none() {
         .harbour
         .wait_until("the revocation has spread", || ci.at(&east).run("status").status.code() == Some(1));
     ci.refused("rollback 2", "revoked");
+}
+
+#[test]
+fn a_shore_that_missed_a_revocation_catches_up_before_it_answers() {
+    let mut coast = Coast::running();
+    let ci = holder(&coast.harbour, "ci", "release").at(&coast.harbour.api_url("shore-west"));
+    coast.harbour.stop("shore-west", Signal::TERM);
+    coast.harbour.at_shore("token revoke ci");
+    // This order needs etcd, and follows the revocation into it.
+    coast.harbour.holder("ana", "view");
+
+    coast.signal_etcd(Signal::STOP);
+    coast.harbour.start("shore-west");
+    let mut asking = ci.command("status").stdout(Stdio::null()).stderr(Stdio::null()).spawn().unwrap();
+    std::thread::sleep(std::time::Duration::from_millis(500));
+    coast.signal_etcd(Signal::CONT);
+    assert_eq!(asking.wait().unwrap().code(), Some(1));
+    ci.refused("status", "revoked");
 }
