@@ -31,8 +31,16 @@ fn losing_an_answer(harbour: &Harbour, ci: &Holder) -> Holder {
         String::from_utf8_lossy(&audit.stdout).matches("(token ci)").count()
     };
     let before = orders();
-    let relay = lossy_relay(harbour.api_address("shore"), move || orders() > before);
-    ci.at(&format!("{relay},{}", harbour.api_url("shore-west")))
+    let is_lost = move || orders() > before;
+    let east = lossy_relay(harbour.api_address("shore"), is_lost.clone());
+    // A client takes whichever shore greets it first, so the other one is kept waiting until then.
+    let west = lossy_relay(harbour.api_address("shore-west"), move || {
+        while !is_lost() {
+            std::thread::sleep(std::time::Duration::from_millis(50));
+        }
+        false
+    });
+    ci.at(&format!("{east},{west}"))
 }
 
 #[test]
@@ -49,7 +57,10 @@ fn a_lost_answer_repeats_a_rollback_and_no_other_order() {
     harbour.ok("rollout 2 pause --config shore-west/driftnet.toml");
     assert_eq!(staged(), 50.0);
 
+    let counted = harbour.at_shore("status --audit").matches("(token ci)").count();
     losing_an_answer(harbour, &ci).ok("rollback 2");
+    // The relay counts these entries, so it has lost the rollback's answer too.
+    assert!(harbour.at_shore("status --audit").matches("(token ci)").count() > counted);
     harbour.wait_for("auk", "heard_rollback", 2);
 }
 
