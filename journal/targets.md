@@ -7,17 +7,17 @@ Times are seconds until the last boat holds the release, in the simulator unless
 
 | Course | Before | Now | Target | State |
 |---|--:|--:|--:|---|
-| [Thirty drawn fleets](117-the-channels-figures.md), mean | 912 | 844 | 820, on forty | Missed |
+| [Forty drawn fleets](186-the-channels-figures-again.md), mean | 899 | 833 | 820 | Missed |
 | Those over both 900 s and 1.1 yardsticks | | 3 | 0 | Missed |
-| The archipelago, three seeds | 815 | 800 | 780 | Missed |
+| The archipelago, three seeds | 815 | 810 | 780 | Missed |
 | `wide-sense`; `swell`; `rough`; `physical`; `sea`, two seeds | 984; 949; 987; 1,057; 1,500 | 928; 1,013; 1,004; 1,076; 1,625 | 880; 880; 920; 980; 1,200 | Missed, and **the last four may be worse** |
-| [30 hops; 60 hops](122-a-lease-for-any-depth.md) | 917; 1,360 | 765; 958 | 880; 980 | Met |
-| [20 Mbps; 100 Mbps](123-timers-for-a-fast-radio.md) | 180; 79 | 124.5; 63 | 125; 55 | Just met; missed |
-| [A tenth reboot each minute](125-boats-that-reboot.md), against a calm run | 1.41 | 1.46 | 1.2 | Missed |
-| [The worst attack found](124-a-fleet-that-turns-wary.md), against a calm run | 17 | 3.1 | 2 | Missed |
+| [30 hops; 60 hops](122-a-lease-for-any-depth.md) | 917; 1,360 | 758; 933 | 880; 980 | Met |
+| [20 Mbps; 100 Mbps](123-timers-for-a-fast-radio.md), two seeds | 180; 79 | 125; 66 | 125; 55 | On the line; missed |
+| [A tenth reboot each minute](184-slips-and-reboots.md), against a calm run | 1.41 | 1.37 | 1.2 | Missed. 6c45c0b3 took 1.54 on the same seeds |
+| [The worst attack found](199-where-a-captured-boat-costs-time.md), against a calm run | 17 | 2.9 to 3.1 | 2 | Missed |
 | [A backlog of six deltas](126-a-backlog-as-one-queue.md), against its bytes | 1.73 | 1.30 | 1.3 | Just met for deltas, and untouched for whole models |
 | [A crowd of 2,000](155-a-budget-for-reports.md) | Half are never heard | All are heard | Heard | Met |
-| [Files that know of the cap](127-the-cap-is-still-in-many-places.md) | 21 | 24 | 1 | Missed |
+| [Files that know of the cap](197-the-cap-as-durations.md) | 21 | 9 | 1 | Missed, and seven rules only ask another question |
 | A fleet of 1,000 real daemons | | Not run | Confirms the mean | Missing |
 
 ## The main job on links
@@ -45,7 +45,7 @@ Times are seconds until the last boat holds the release, in the simulator unless
 | Unchanged answers of sst2; ner | 99.55%; 99.89% | 99.5% | Met, narrowly, and both were tuned on. Three heavily tuned models keep 81 to 98% |
 | 601 MB, tuned in every weight | 44.4 MB, in 46 s and 401 MB | 45 MB, in 120 s and 2 GB | Met |
 | A station's memory to build it | 20 MB | 22 MB | Met. The exact delta now takes 25 |
-| Formats | | safetensors and ONNX | Met, except that 16-bit weights which ONNX stores as integers are kept exactly |
+| Formats | Both, [in each width](226-fitting-varints.md) | safetensors and ONNX | Met |
 
 ## Shores, large fleets and tracks
 
@@ -54,14 +54,25 @@ Times are seconds until the last boat holds the release, in the simulator unless
 | Orders are taken again after a shore fails, with real etcd | 0.3 to 2.1 | 30 | Met |
 | Losing the shore that took a release, one seed | 3% longer | 10% | Met |
 | [10,000 boats and four shores](156-ten-thousand-boats.md): a channel; links; a rollout | 936; 345; 2,140 | 950; 400; 2,400 | Met on a channel, in one run. The other two are from a quarter of the fleet |
-| Reports' share of the air at a shore, with 10,000 boats | 6.5% in the worst minute | 4% | Missed |
+| [Reports' share of the air](210-shore-paces-its-reports.md) at a shore, in the worst minute | 3.9% | 4% | Met on a quarter of the fleet, with 3 MB. A rollback among all 10,000 took 2.9% |
 | The simulator's cost for 10,000 boats | 13.4 GB, in nine minutes | 16 GB, in ten minutes | Met on a channel, and missed by far on links |
 | The dashboard draws its map of 10,000, from a stand-in for shore | 1.3 to 2.5 | 2 | About met |
 | Enrolling, revoking and rotating at 20,000 boats | Work | Work | Met |
 | 200 kB passes 45 MB among 1,000 boats, on a channel | 57 | 120 | Met |
-| The swarm with shores; with tracks | 500 of 500; 99 of 100 | All | Seed 1000000089 [settles late](171-tracks-in-the-lab.md) |
+| The swarm with shores; with tracks | 500 of 500; 99 of 100 | All | Seed 1000000089 [settles late, and has got later](216-what-tracks-cost.md) |
+| Two reverts of 600 MB at once | 18 | 30 | Met on a disk of 100 MB/s, and missed at 55 MB/s, with 32.7 |
+| One track's memory, idle; at its peak | 1.5; 13 MB | 1.0; 12.3 MB | Nearly met |
 
-Upgrading Driftnet or its config at sea, the API, and keys that are not files have not been begun.
+## Upgrades, the API and keys
+
+| What | State |
+|---|---|
+| [A fleet upgrades its own program and config](213-the-launcher.md) | Met on up to 199 real daemons, with ARM64 under QEMU. The simulator does not play upgrades. |
+| Each boat returns from a bad program or config | Met. Power cuts on daemons are kills, and only the launcher's own search loses unsynced writes. |
+| A model's rollback during an upgrade, within 30 s | Met, in 10 to 20 s |
+| [The API, with tokens for three roles](218-two-ways-into-one-server.md), and [one command to ship](221-publishing-from-elsewhere.md) | Met. `examples/pipeline/run` shows it from another network namespace. Tokens do not expire, and the client uses no proxy. |
+| [Keys that are not files](222-keys-outside-driftnet.md) | Met with SoftHSM and a local command. No real HSM or cloud was tried. |
+| [Holds and logs from shore](224-holds-and-logs-from-shore.md) | Met |
 
 ## The verdict
 
@@ -69,7 +80,7 @@ The figures are from the lab's model on seed 53, and [entry 178](178-a-sickness-
 
 | What | 0.1.0 | Now | Target | State |
 |---|--:|--:|--:|---|
-| Wrong verdicts in 2,000 stories of 900 boats | 107 | 2, and 4 on another seed | 5 | Met |
+| Wrong verdicts in 2,000 stories of 900 boats | 107 | 2, and 4 and 6 on two other seeds | 5 | Met on average, and missed on the newest seed |
 | Of those stories, the rollouts that need a person | 84 | 2 | 5 | Met |
 | Wrong verdicts among 3; 6; 12 boats | 501; 288; 260 | 254; 307; 277 | No more than before | Missed for six boats. Twelve gave 255 on seed 31 |
 | The same among 30; 100; 300 boats | 266; 149; 116 | 207; 84; 27 | No more than before | Met |
@@ -79,7 +90,7 @@ The figures are from the lab's model on seed 53, and [entry 178](178-a-sickness-
 | Longest time on a grossly sick model with `--step-back`, in seconds | No limit | 402 | 600 | Met, but on [the seeds that it was tuned on](77-stepping-back.md) |
 | Lines of code | 2,800 | About 4,300 | Far fewer | Missed, and [rules for single stories have come back](75-mending-the-verdict.md) |
 
-Among three boats 385 rollouts need a person, where 26 did. A sudden storm over half of 120 boats [recalls about one good release in 60](180-groups-that-were-not-neighbours.md).
+Among three boats 385 rollouts need a person, where 26 did. Since [`health` keeps to shore's beat](228-health-on-shores-beat.md), a sudden storm recalled no good release in 100 runs. The severe storms have not been played again.
 [Entry 107](107-are-the-tests-as-strict.md) lists the stories that the old judge got right and this one does not.
 
 ## The ground
@@ -91,4 +102,6 @@ Among three boats 385 rollouts need a person, where 26 did. A sudden storm over 
 | Seams | `Track`, an ordered log, and one type for both places | Met. `store` still reads the checkpoints that 0.1.0 wrote, and `Shore::on_track` [swaps fields in and out](170-tracks-and-labels.md). |
 | `.ci/run` on 32 cores | 15 minutes, for 36 | Met: 607 s on a clean clone of 1ca9c822, with Cargo's downloads and the system's packages already there |
 | Outside checkers | One | [Met](103-one-outside-check.md) |
-| The manual | 700 words in the README, and 25,000 in docs/ | Missed. The README has about 780 words, and docs/ has 45,000, for 51,000. |
+| Activation | A choice, steps and a watchdog | [Met](227-untangling-activation.md), with the same histories and no fewer lines |
+| The manual | 700 words in the README, and 25,000 in docs/ | Missed. The README has about 830 words, and [docs/ has 42,000](231-a-shorter-manual.md), for 51,000. |
+| The evidence on one commit | 5,000 swarm seeds, fuzzing, and 1,000 and 3,000 real daemons | Not gathered |
