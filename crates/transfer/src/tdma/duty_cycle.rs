@@ -37,7 +37,8 @@ impl DutyCycle {
         let owed = listeners.map(|peer| peer.needs.chunks.count_common(&self.sent)).max().unwrap_or(0);
         let shorter = USUAL_FRAMES * f64::from(utility.symbols) / f64::from(utility.params.frames);
         let repeats_a_chunk = (1.0 + utility.config.repeats_a_chunk) * shorter.max(1.0) - 1.0;
-        let allowed = (repeats_a_chunk * f64::from(utility.layout.chunks)).max(FEWEST_ALLOWED);
+        // The coming round may be jammed too, so one repeat is kept in hand for it.
+        let allowed = (repeats_a_chunk * f64::from(utility.layout.chunks) - 1.0).max(FEWEST_ALLOWED);
         (utility.config.duty_cycle && self.repeats + owed as f64 > allowed).then_some(TOLERATED)
     }
 }
