@@ -213,7 +213,10 @@ impl Harbour {
             .arg(if station.starts_with("shore") { "shore" } else { "boat" })
             .envs(&self.environment)
             .current_dir(self.path(station));
-        driftnet.stdout(Stdio::null()).stderr(File::create(self.path(station).join("log")).unwrap());
+        // A daemon outlives its killed launcher by a moment, and must not write into the next run's log.
+        let log = self.path(station).join("log");
+        _ = fs::remove_file(&log);
+        driftnet.stdout(Stdio::null()).stderr(File::create(log).unwrap());
         self.daemons.insert(station.into(), self.group.spawn(&mut driftnet).unwrap());
         self.wait_until(&format!("{station} starts"), || !self.events(station, "started").is_empty());
     }
