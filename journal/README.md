@@ -10,7 +10,7 @@ time, so its figures may be from older code. [The results](../docs/results.md) h
 | **Elections on a channel** | [stale lists](112-lists-in-beacons.md) · [delegates that settle sooner](113-delegates-settle-sooner.md) · [better bids](114-searching-for-better-bids.md) · [a phase behind lone relays](115-the-phase.md) · [the header, slots and margin](116-header-slots-and-margin.md) · [the figures](117-the-channels-figures.md) · [every second of a run](182-every-second-of-a-run.md) · [a quiet start](183-a-quiet-start.md) · [what did not shorten a round](185-what-did-not-shorten-a-round.md) · [the later figures](186-the-channels-figures-again.md) |
 | **Depth, rate and trouble on a channel** | [a lease for any depth](122-a-lease-for-any-depth.md) · [timers for a fast radio](123-timers-for-a-fast-radio.md) · [a fleet that turns wary](124-a-fleet-that-turns-wary.md) · [reboots](125-boats-that-reboot.md) · [a backlog as one queue](126-a-backlog-as-one-queue.md) · [the cap](127-the-cap-is-still-in-many-places.md) · [slips and reboots](184-slips-and-reboots.md) · [the cap as durations](197-the-cap-as-durations.md) · [one margin](198-one-margin-for-every-cap.md) · [what a captured boat costs](199-where-a-captured-boat-costs-time.md) · [a recall over the cap](212-a-recall-can-exceed-a-cap.md) · [its true cause](200-pulls-and-not-the-recall.md) |
 | **Harsh air** | [where it loses time](190-where-harsh-air-loses-time.md) · [false alarms](191-false-alarms.md) · [pleas that recruited a crowd](192-pleas-recruited-a-crowd.md) · [plans in parts](193-plans-in-parts.md) · [senders on real air](194-senders-on-real-air.md) |
-| **Links and the disk** | [standing feeds](132-standing-feeds.md) · [who feeds a relay](133-who-feeds-a-relay.md) · [a link's true rate](134-a-links-true-rate.md) · [a common rest](135-a-common-rest.md) · [the figures](136-where-links-stand.md) · [group commit](140-group-commit.md) · [from the socket to the disk](141-from-socket-to-disk.md) · [publishing a large delta](142-publishing-large-deltas.md) · [a manifest in a swarm](202-a-manifest-in-a-swarm.md) · [where the time goes](203-where-the-time-goes-on-links.md) · [narrow places](204-narrow-places-on-links.md) · [fast links](205-fast-links.md) |
+| **Links and the disk** | [standing feeds](132-standing-feeds.md) · [who feeds a relay](133-who-feeds-a-relay.md) · [a link's true rate](134-a-links-true-rate.md) · [a common rest](135-a-common-rest.md) · [the figures](136-where-links-stand.md) · [group commit](140-group-commit.md) · [from the socket to the disk](141-from-socket-to-disk.md) · [publishing a large delta](142-publishing-large-deltas.md) · [a manifest in a swarm](202-a-manifest-in-a-swarm.md) · [where the time goes](203-where-the-time-goes-on-links.md) · [narrow places](204-narrow-places-on-links.md) · [fast links](205-fast-links.md) · [the later figures](206-links-measured-again.md) |
 | **Fitted models** | [recipes for fitted weights](146-fitted-recipes.md) · [rounding to a budget](147-rounding.md) · [pairing and formats](148-pairing-and-formats.md) · [varints](226-fitting-varints.md) |
 | **Large fleets** | [a cheaper simulator](154-a-cheaper-simulator.md) · [a budget for reports](155-a-budget-for-reports.md) · [ten thousand boats](156-ten-thousand-boats.md) · [the dashboard](157-the-dashboard-of-a-large-fleet.md) · [why links are slow to simulate](209-why-a-large-fleet-on-links-is-slow-to-simulate.md) · [pacing reports](210-shore-paces-its-reports.md) · [why honest boats flooded](211-why-honest-boats-flooded.md) |
 | **Several shores and tracks** | [who is a shore](162-who-is-a-shore.md) · [the shared log](163-the-shared-log.md) · [the backhaul](164-seeding-and-reports-on-the-backhaul.md) · [tracks and labels](170-tracks-and-labels.md) · [tracks in the lab](171-tracks-in-the-lab.md) · [what tracks cost](216-what-tracks-cost.md) |
@@ -21,7 +21,7 @@ time, so its figures may be from older code. [The results](../docs/results.md) h
 | **Shore's state** | [notes that name their fields](84-notes-that-name-their-fields.md) · [an ordered log](85-state-from-an-ordered-log.md) · [a stage that a pause can overtake](86-a-stage-that-a-pause-can-overtake.md) |
 | **Stored data** | [a track apart from its node](88-a-track-apart-from-its-node.md) · [old data always opens](89-old-data-always-opens.md) · [one type for both places](90-one-type-for-both-places.md) · [a boat starts with what it has](91-a-boat-starts-with-what-it-has.md) · [untangling activation](227-untangling-activation.md) |
 | **On the air** | [amendments and lists of any size](92-amendments-and-lists-of-any-size.md) · [one way for rollbacks](93-one-way-for-rollbacks.md) · [witnesses at a start](94-witnesses-at-a-start.md) · [a link slower than its rate](95-a-link-slower-than-its-rate.md) |
-| **What the operator sees** | [a forecast is a range](87-a-forecast-is-a-range.md) · [one overview](97-one-overview.md) · [unreverted boats](98-unreverted-until-it-says-otherwise.md) · [notifications](99-notifications-without-curl.md) · [the manual](106-the-manual.md) |
+| **What the operator sees** | [a forecast is a range](87-a-forecast-is-a-range.md) · [one overview](97-one-overview.md) · [unreverted boats](98-unreverted-until-it-says-otherwise.md) · [notifications](99-notifications-without-curl.md) · [the manual](106-the-manual.md) · [a shorter manual](231-a-shorter-manual.md) |
 | **What the operator gives** | [shares and durations](83-shares-and-durations.md) · [what `publish` signs](100-what-publish-signs.md) · [repeats and varints](101-repeats-and-varints.md) · [hooks and defaults](102-hooks-and-defaults.md) |
 | **Checking** | [bounds on the worst run](96-bounds-on-the-worst-run.md) · [one outside check](103-one-outside-check.md) · [what the user is owed](104-what-the-user-is-owed.md) · [what the redesign costs at scale](109-what-the-redesign-costs-at-scale.md) · [other inputs of each kind](105-other-inputs-of-each-kind.md) · [are the tests as strict?](107-are-the-tests-as-strict.md) · [checks side by side](108-checks-side-by-side.md) · [later changes to tests](179-are-the-changed-tests-as-strict.md) · [what the flood test measures](181-what-the-flood-test-measures.md) · [the latest changes to tests](230-are-the-changed-tests-as-strict.md) |
 

@@ -22,17 +22,17 @@ Times are seconds until the last boat holds the release, in the simulator unless
 
 ## The main job on links
 
-[Entry 136](136-where-links-stand.md) has the runs, most of which are single.
+[Entry 206](206-links-measured-again.md) has the runs.
 
 | Course | Before | Now | Target | State |
 |---|--:|--:|--:|---|
-| The archipelago | 343 | 322 | 280 | Missed |
-| Thirty drawn fleets, of only 200 boats: mean; worst | 376; 537 | 335; 512 | 320; 380 | Missed |
-| 20 Mbps; 100 Mbps | 59; 42 | 48; 23 | 35; 14 | Missed |
-| Real daemons on loopback, in Mbps | 35 | 532 to 610 | 400 | Met |
-| Five hops, against libtorrent's speed | 1.35 | 1.39 | 1.6 | Missed |
-| One hop, against uftp | 6% slower | 2% slower | Level | Missed |
-| 600 MB over one hop; nine hops | 3,370 | 3,273; 3,837 | 3,370; 4,044 | Met for a delta. A whole model was not timed |
+| The archipelago, one seed | 343 | 304 | 280 | Missed |
+| [Thirty drawn fleets](136-where-links-stand.md), of only 200 boats and on an earlier build: mean; worst | 376; 537 | 335; 512 | 320; 380 | Missed |
+| 20 Mbps; 100 Mbps | 59; 42 | 44; 20.5 | 35; 14 | Missed |
+| Real daemons on loopback, in Mbps | 35 | 498 to 556 | 400 | Met |
+| Five hops, against libtorrent's speed | 1.35 | 1.53 | 1.6 | Missed |
+| One hop, against uftp | 6% slower | 1.5% slower | Level | Missed |
+| 600 MB over one hop; nine hops | 3,370 | 3,293; 3,685 | 3,370; 4,044 | Met, on one seed |
 | [Memory to publish 450 MB](142-publishing-large-deltas.md), in MB | 916 | 105 | 200 | Met |
 
 ## Fitted models
