@@ -37,6 +37,7 @@ No existing scenario changed, no seed moved, and no test became an expected fail
 | The other tests of upgrades | A wrong key really keeps a boat from being heard, and the wrong list of neighbours did not. A lock now shows two detectors that overlap. The power cuts still insist that each step is reached. |
 | The outside check | Its two new excuses need a fault that only the new kinds of run inflict. The trial of a doubting neighbour keeps its 23 s, and no longer counts the wait for a baseline. |
 | The outside check of bad slots | It now passes over a gateway that keeps a config with a wrong radio port. The old check was wrong, because a trial takes shore's answer by any path. Every other boat and flaw is still checked. |
+| The logs in the daemons' tests | Each start now gets a new log file, where it used to truncate the old one. No assertion changed, and every line must still parse. A dying daemon's last lines can no longer spoil the next run's log, or be counted in it. |
 | The vectors | A report, a list and a receipt gained fields. None of them is stored. |
 | The pipeline example | It still demands one rollout and one recall, and now also compares the boats' bytes. |
 | All the others | Only types, names, paths and the shapes of messages changed, or cases were added. |

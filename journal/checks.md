@@ -732,6 +732,10 @@ Odd seeds are on `links`, and even seeds on `channel`. All builds are of the dev
 | 9355 | `upgrades` | e1fa2cee | **Broken:** a good config was recalled (AG) |
 | 9356 | `disks` | e1fa2cee | Two false alarms. A look at a model overlapped its repair, and a boat on a hung disk obeyed a rollback that it had not logged. The check is unchanged |
 | 9357 | `by-hand` | e1fa2cee | **Broken:** three needless stops, of detectors that had no model |
+| 9314, 9318 and 9355 again | `upgrades-by-api` for 240 s, `api`, `upgrades` | d87a3ac1 | All kept. These tried the fixes of AG and AH, though a seed does not fix the timing |
+| 9372, 9373, 9374 | `upgrades` for 120 s, `api` for 150 s, `disks` | d87a3ac1 | All kept |
+| 9371 | `upgrades`, 120 s | d87a3ac1 | **Broken:** `logs` exited 0 without one log (AK) |
+| 9376 | `by-hand` | d87a3ac1 | **Broken:** one needless stop |
 
 An earlier study's 34 cases of known bugs held on 081b5d6b and e1fa2cee. In no run did a forged model or program run, or a rolled-back slot start, and no upgrade stranded a boat.
 
@@ -752,6 +756,9 @@ An earlier study's 34 cases of known bugs held on 081b5d6b and e1fa2cee. In no r
 - **AH. `logs` exited 0 with two logs missing and one old,** at a shore that had been paused while it waited. The command now exits with 8 in that case.
 - **AI. A replaced shore does not get the audit volumes that were already archived.** Its log began at entry 455, while the other two shores had every entry. This is **open**.
 - **AJ. Without a majority, refusals waited up to 29 s** behind an order that was on its way to etcd. The manual says "usually within 12 seconds", and promise 142 says always. This is **open**.
+- **AK. A lone shore lost a boat's log in a power cut,** two seconds after it had arrived. Shore still counted the boat as answered, so `logs` exited 0 without that log. This is **open**.
+
+The needless stops are also still **open**, as are A, G and J. Five of the stops were read closely, and each came within ten seconds of a daemon's start. The others were not examined.
 
 ### By hand
 
