@@ -9,7 +9,7 @@ time, so its figures may be from older code. [The results](../docs/results.md) h
 |---|---|
 | **Elections on a channel** | [stale lists](112-lists-in-beacons.md) · [delegates that settle sooner](113-delegates-settle-sooner.md) · [better bids](114-searching-for-better-bids.md) · [a phase behind lone relays](115-the-phase.md) · [the header, slots and margin](116-header-slots-and-margin.md) · [the figures](117-the-channels-figures.md) · [every second of a run](182-every-second-of-a-run.md) · [a quiet start](183-a-quiet-start.md) · [what did not shorten a round](185-what-did-not-shorten-a-round.md) · [the later figures](186-the-channels-figures-again.md) |
 | **Depth, rate and trouble on a channel** | [a lease for any depth](122-a-lease-for-any-depth.md) · [timers for a fast radio](123-timers-for-a-fast-radio.md) · [a fleet that turns wary](124-a-fleet-that-turns-wary.md) · [reboots](125-boats-that-reboot.md) · [a backlog as one queue](126-a-backlog-as-one-queue.md) · [the cap](127-the-cap-is-still-in-many-places.md) · [slips and reboots](184-slips-and-reboots.md) · [the cap as durations](197-the-cap-as-durations.md) · [one margin](198-one-margin-for-every-cap.md) · [what a captured boat costs](199-where-a-captured-boat-costs-time.md) · [a recall over the cap](212-a-recall-can-exceed-a-cap.md) · [its true cause](200-pulls-and-not-the-recall.md) |
-| **Harsh air** | [where it loses time](190-where-harsh-air-loses-time.md) · [false alarms](191-false-alarms.md) · [pleas that recruited a crowd](192-pleas-recruited-a-crowd.md) · [plans in parts](193-plans-in-parts.md) · [senders on real air](194-senders-on-real-air.md) |
+| **Harsh air** | [where it loses time](190-where-harsh-air-loses-time.md) · [false alarms](191-false-alarms.md) · [pleas that recruited a crowd](192-pleas-recruited-a-crowd.md) · [plans in parts](193-plans-in-parts.md) · [senders on real air](194-senders-on-real-air.md) · [the figures](195-the-figures-on-harsh-air.md) |
 | **Links and the disk** | [standing feeds](132-standing-feeds.md) · [who feeds a relay](133-who-feeds-a-relay.md) · [a link's true rate](134-a-links-true-rate.md) · [a common rest](135-a-common-rest.md) · [the figures](136-where-links-stand.md) · [group commit](140-group-commit.md) · [from the socket to the disk](141-from-socket-to-disk.md) · [publishing a large delta](142-publishing-large-deltas.md) · [a manifest in a swarm](202-a-manifest-in-a-swarm.md) · [where the time goes](203-where-the-time-goes-on-links.md) · [narrow places](204-narrow-places-on-links.md) · [fast links](205-fast-links.md) · [the later figures](206-links-measured-again.md) |
 | **Fitted models** | [recipes for fitted weights](146-fitted-recipes.md) · [rounding to a budget](147-rounding.md) · [pairing and formats](148-pairing-and-formats.md) · [varints](226-fitting-varints.md) |
 | **Large fleets** | [a cheaper simulator](154-a-cheaper-simulator.md) · [a budget for reports](155-a-budget-for-reports.md) · [ten thousand boats](156-ten-thousand-boats.md) · [the dashboard](157-the-dashboard-of-a-large-fleet.md) · [why links are slow to simulate](209-why-a-large-fleet-on-links-is-slow-to-simulate.md) · [pacing reports](210-shore-paces-its-reports.md) · [why honest boats flooded](211-why-honest-boats-flooded.md) |

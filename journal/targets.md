@@ -10,7 +10,7 @@ Times are seconds until the last boat holds the release, in the simulator unless
 | [Forty drawn fleets](186-the-channels-figures-again.md), mean | 899 | 833 | 820 | Missed |
 | Those over both 900 s and 1.1 yardsticks | | 3 | 0 | Missed |
 | The archipelago, three seeds | 815 | 810 | 780 | Missed |
-| `wide-sense`; `swell`; `rough`; `physical`; `sea`, two seeds | 984; 949; 987; 1,057; 1,500 | 928; 1,013; 1,004; 1,076; 1,625 | 880; 880; 920; 980; 1,200 | Missed, and **the last four may be worse** |
+| `wide-sense`; `swell`; `rough`; `physical`; `sea`, [three seeds](195-the-figures-on-harsh-air.md) | 984; 949; 987; 1,057; 1,500 | 923; 869; 977; 1,012; 1,482 | 880; 880; 920; 980; 1,200 | Met only for `swell` |
 | [30 hops; 60 hops](122-a-lease-for-any-depth.md) | 917; 1,360 | 758; 933 | 880; 980 | Met |
 | [20 Mbps; 100 Mbps](123-timers-for-a-fast-radio.md), two seeds | 180; 79 | 125; 66 | 125; 55 | On the line; missed |
 | [A tenth reboot each minute](184-slips-and-reboots.md), against a calm run | 1.41 | 1.37 | 1.2 | Missed. 6c45c0b3 took 1.54 on the same seeds |
@@ -72,7 +72,7 @@ Times are seconds until the last boat holds the release, in the simulator unless
 | A model's rollback during an upgrade, within 30 s | Met, in 10 to 20 s |
 | [The API, with tokens for three roles](218-two-ways-into-one-server.md), and [one command to ship](221-publishing-from-elsewhere.md) | Met. `examples/pipeline/run` shows it from another network namespace. Tokens do not expire, and the client uses no proxy. |
 | [Keys that are not files](222-keys-outside-driftnet.md) | Met with SoftHSM and a local command. No real HSM or cloud was tried. |
-| [Holds and logs from shore](224-holds-and-logs-from-shore.md) | Met |
+| [Holds and logs from shore](224-holds-and-logs-from-shore.md) | Met. A power cut at shore can lose a log that has just come, and `logs` then exits with 0 without it. |
 
 ## The verdict
 
