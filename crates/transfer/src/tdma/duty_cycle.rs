@@ -39,7 +39,7 @@ impl DutyCycle {
         let repeats_a_chunk = (1.0 + utility.config.repeats_a_chunk) * shorter.max(1.0) - 1.0;
         // The coming round may be jammed too, so one repeat is kept in hand for it.
         let allowed = (repeats_a_chunk * f64::from(utility.layout.chunks) - 1.0).max(FEWEST_ALLOWED);
-        (utility.config.duty_cycle && self.repeats + owed as f64 > allowed).then_some(TOLERATED)
+        (utility.config.duty_cycle && self.repeats + owed as f64 >= allowed).then_some(TOLERATED)
     }
 }
 
