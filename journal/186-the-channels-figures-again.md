@@ -51,4 +51,4 @@ The relay rightly stays, since it serves more than it spoils. Shore heeds only s
 A sender could drop such a turn as the election closes. [A wider form of that rule](39-followings.md#what-the-speed-cost-and-thrift) once cost 4%, so it needs a race first.
 
 The story's own seed later failed, with 1.84 copies. The duty cycle allowed 2.75 repeats for its eleven chunks, but held a boat back only once it had already passed that, so shore made three. One repeat is now kept in hand for the coming round, and the limit holds as soon as it is reached. The first of those changes did nothing alone, because the least allowance is two.
-An equivalent setting took the seeds over 1.8 from 14 of 120 to one, and the worst from 1.94 to 1.80, in the same mean time of 66 s. For 45 MB it takes one repeat from about forty, which we did not time. Lowering the least allowance from two to one changed nothing. The jam itself remains.
+Together they took the seeds over 1.8 from 14 of 120 to one, and the worst from 1.94 to 1.80, in the same mean time of 66 s. For 45 MB it takes one repeat from about forty, which we did not time. Lowering the least allowance from two to one changed nothing. The jam itself remains.
