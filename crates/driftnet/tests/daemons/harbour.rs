@@ -119,8 +119,12 @@ impl Harbour {
     /// The most that the daemon has had resident, in bytes.
     pub fn peak_memory(&self, station: &str) -> u64 {
         let status = fs::read_to_string(format!("/proc/{}/status", self.daemons[station].id())).unwrap();
-        let line = status.lines().find_map(|line| line.strip_prefix("VmHWM:")).unwrap();
-        line.trim_end_matches("kB").trim().parse::<u64>().unwrap() * 1024
+        let bytes = |key: &str| {
+            let line = status.lines().find_map(|line| line.strip_prefix(key)).unwrap();
+            line.trim_end_matches("kB").trim().parse::<u64>().unwrap() * 1024
+        };
+        // How much of the program's own file is mapped depends on the kernel's cache, so that is left out.
+        bytes("VmHWM:") - bytes("RssFile:").min(fs::metadata(DRIFTNET).unwrap().len())
     }
 
     pub fn configure_radio(&self, station: &str, radio: &str) {

@@ -56,5 +56,5 @@ fn a_delta_larger_than_the_daemons_memory_is_imported_and_one_cut_short_is_refus
     harbour.at_shore("import bundle");
     harbour.wait_for("shore", "built", 2);
     let peak = harbour.peak_memory("shore");
-    assert!(peak < 32_000_000, "shore took {peak} bytes");
+    assert!(peak < 20_000_000, "shore took {peak} bytes");
 }
