@@ -74,5 +74,5 @@ My first bug for a revoked token was caught for the wrong reason: the test faile
 ## A later change: the memory of an import
 
 `a_delta_larger_than_the_daemons_memory_is_imported_…` allowed shore a peak of 32 MB, including the mapped pages of its program. It passed on a busy machine, and failed every time on an idle one, at 35 to 39 MB.
-Of that, 22 to 24 MB were mapped files, and 13 to 16 MB were shore's own. The program has grown, and [0.1.0 mapped about 9 MB](216-what-tracks-cost.md), which left about 23 MB under the old limit.
-The test now leaves out mapped files, up to the size of the program, and allows 20 MB. It no longer notices a program that merely grows.
+Of that, 22 to 24 MB were mapped files, and 13 to 16 MB were shore's own. The program has grown, and [a boat on 0.1.0 mapped about 9 MB](216-what-tracks-cost.md), which left about 23 MB under the old limit.
+The test now leaves out mapped files, and allows 20 MB. An independent check found that a partly mapped delta could then go uncounted, so the test also forbids any mapped file but the program and its libraries. It no longer notices a program that merely grows.

@@ -116,7 +116,7 @@ impl Harbour {
         stat.split_whitespace().skip(13).take(2).map(|ticks| ticks.parse::<u64>().unwrap()).sum()
     }
 
-    /// The most that the daemon has had resident, in bytes.
+    /// The most memory that the daemon has had, without the pages of its program and libraries.
     pub fn peak_memory(&self, station: &str) -> u64 {
         let status = fs::read_to_string(format!("/proc/{}/status", self.daemons[station].id())).unwrap();
         let bytes = |key: &str| {
@@ -124,7 +124,10 @@ impl Harbour {
             line.trim_end_matches("kB").trim().parse::<u64>().unwrap() * 1024
         };
         // How much of the program's own file is mapped depends on the kernel's cache, so that is left out.
-        bytes("VmHWM:") - bytes("RssFile:").min(fs::metadata(DRIFTNET).unwrap().len())
+        let maps = fs::read_to_string(format!("/proc/{}/maps", self.daemons[station].id())).unwrap();
+        let mut files = maps.lines().filter_map(|line| Some(line.rsplit_once('/')?.1));
+        assert!(files.all(|name| name.starts_with("driftnet") || name.contains(".so")), "{maps}");
+        bytes("VmHWM:") - bytes("RssFile:")
     }
 
     pub fn configure_radio(&self, station: &str, radio: &str) {
