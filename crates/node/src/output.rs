@@ -127,6 +127,10 @@ pub enum Notice {
     InForce(Bytes),
     /// The end of a job that only shore asks for.
     Archived(Result<(), JobError>),
+    /// The answer to a `Job::ListVolumes`.
+    VolumesListed(Result<Vec<String>, JobError>),
+    /// The answer to a `Job::ReadVolume`.
+    VolumeRead(Option<driftnet_store::VolumeFile>),
     /// A save in the second place has ended, or the read that was too slow for the start.
     SecondAnswered {
         /// Notes that it held, and that may not have been known at the start.

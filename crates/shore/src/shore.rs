@@ -178,6 +178,9 @@ impl Shore {
             Notice::StageSaved(stage) => self.on_track(stage.track, |shore| shore.announce_cohort(&stage)),
             Notice::InForce(note) => self.handle_committed(&note),
             Notice::Archived(result) => self.handle_archived(result),
+            Notice::VolumesListed(Ok(names)) => self.ask_for_other_volumes(names),
+            Notice::VolumesListed(Err(error)) => self.out.disk_error(&error),
+            Notice::VolumeRead(file) => self.send_volume(file),
             Notice::SecondAnswered { found, was_read, was_blank } => {
                 self.handle_second_answered(&found, was_read, was_blank);
             }

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use driftnet_release::Hash;
 
 use crate::{
-    Store,
+    Disk, Store,
     durable::{file_len, tidy},
     paths::AUDIT,
 };
@@ -23,7 +23,29 @@ pub struct Volume {
     pub oldest_kept: u32,
 }
 
+/// One of the numbered files.
+#[derive(Clone, Debug)]
+pub struct VolumeFile {
+    pub name: String,
+    pub number: u32,
+    pub text: Bytes,
+}
+
+impl VolumeFile {
+    /// Returns `None` if the text does not match the hash in the name.
+    pub fn checked(name: String, text: Bytes) -> Option<Self> {
+        let number = number(&name).filter(|&number| file_name(number, &text) == name)?;
+        Some(Self { name, number, text })
+    }
+}
+
 impl Store {
+    /// The oldest file whose name is not among `known`. A file that is damaged must not keep the later ones from being read.
+    pub(crate) fn volume_not_among(&self, known: &BTreeSet<String>) -> Option<VolumeFile> {
+        let names = BTreeSet::from_iter(volumes(&*self.disk).ok()?);
+        names.difference(known).find_map(|name| read_volume(&*self.disk, name).ok()?)
+    }
+
     /// Whatever fails or is cut short here, the same call does again.
     pub(crate) fn archive(&self, volume: &Volume) -> io::Result<()> {
         let folder = Path::new(AUDIT);
@@ -59,8 +81,22 @@ impl Store {
     }
 }
 
+/// The names of the numbered files.
+pub(crate) fn volumes(disk: &dyn Disk) -> io::Result<Vec<String>> {
+    match disk.list(Path::new(AUDIT)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        names => Ok(names?.into_iter().filter(|name| name.ends_with(".jsonl")).collect()),
+    }
+}
+
+/// Returns `None` if the file is damaged.
+pub(crate) fn read_volume(disk: &dyn Disk, name: &str) -> io::Result<Option<VolumeFile>> {
+    let file = Path::new(AUDIT).join(name);
+    Ok(VolumeFile::checked(name.into(), disk.read(&file, 0..file_len(disk, &file)?.unwrap_or(0))?))
+}
+
 /// A log that was lost counts from one again, so a number alone could name two volumes.
-pub(crate) fn file_name(number: u32, text: &[u8]) -> String {
+fn file_name(number: u32, text: &[u8]) -> String {
     format!("{number:06}-{:016x}.jsonl", Hash::of(text).short())
 }
 

@@ -1,11 +1,11 @@
 //! Everything slow that the protocol needs done, and the answers. `Ok` always means synced.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use bytes::Bytes;
 use driftnet_release::{BadChunk, BitSet, Chunk, Part, Record, Release, Symbol, TrackName, Verified, XorSet};
 
-use crate::{Kept, Mark, Past, SecondChange, SpareDelta, Spared, Volume};
+use crate::{Kept, Mark, Past, SecondChange, SpareDelta, Spared, Volume, VolumeFile};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChunkRef {
@@ -39,6 +39,10 @@ pub enum Job {
     },
     /// Moves notes from there into a file of their own.
     Archive(Volume),
+    /// Lists the files that `Archive` has made.
+    ListVolumes,
+    /// Reads the oldest such file whose name is not among these, for another shore.
+    ReadVolume(BTreeSet<String>),
     /// Saves chunks of a delta that the operator handed over: all of them, or any few.
     SaveDelta(Release, Vec<Verified<Chunk>>),
     /// Decodes a chunk, checks it against its hash and saves it. Here and in `Encode`, an XOR operand that is
@@ -165,7 +169,7 @@ impl Job {
             Self::SaveDelta(..) | Self::Assemble(..) | Self::SaveChunk(..) | Self::RemoveDelta(_) => {
                 Lane::Chunks
             }
-            Self::Encode(..) | Self::ReadChunk(_) => Lane::Encodes,
+            Self::Encode(..) | Self::ReadChunk(_) | Self::ListVolumes | Self::ReadVolume(_) => Lane::Encodes,
             Self::Build { .. } | Self::Scrub(_) | Self::SaveSlowestLoad(..) => Lane::Builds,
             Self::SaveSecond(_) => Lane::Second,
             Self::SpareDelta(_) | Self::SpareAudit(_) => Lane::Spares,
@@ -200,6 +204,8 @@ pub enum Done {
     SaveRecords(Vec<Verified<Record>>, Result<(), JobError>),
     SaveOrders(Result<(), JobError>),
     Archive(Result<(), JobError>),
+    ListVolumes(Result<Vec<String>, JobError>),
+    ReadVolume(Option<VolumeFile>),
     SaveDelta(Release, Result<(), JobError>),
     Assemble(ChunkRef, Result<(), JobError>),
     Encode(ChunkRef, Result<Vec<Verified<Symbol>>, JobError>),

@@ -30,7 +30,7 @@ mod store;
 mod versions;
 mod watched;
 
-pub use archive::Volume;
+pub use archive::{Volume, VolumeFile};
 pub use contents::{Checkpoint, Contents, Mark};
 pub use disk::{Disk, Entry, Kind, RealDisk};
 pub use files::ModelFiles;

@@ -13,7 +13,7 @@ use driftnet_release::{BitSet, Hash, Part, Release, Version};
 
 use crate::{
     AUDIT, Disk, JobError, SECOND_RECORDS, Store,
-    archive::{file_name, number},
+    archive::{number, read_volume, volumes},
     durable::{Drafts, file_len, or_later, parent, tidy},
     packs::{ChunkFiles, Packs},
     paths::{name, version_in},
@@ -164,13 +164,6 @@ fn folder_of(release: &Release) -> PathBuf {
     Path::new(SECOND_DELTAS).join(name(release))
 }
 
-fn volumes(disk: &dyn Disk) -> io::Result<Vec<String>> {
-    match disk.list(Path::new(AUDIT)) {
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-        names => Ok(names?.into_iter().filter(|name| name.ends_with(".jsonl")).collect()),
-    }
-}
-
 /// Those from `oldest` on that `to` lacks.
 fn copy_volumes(
     from: &dyn Disk,
@@ -180,15 +173,12 @@ fn copy_volumes(
     check_room: impl Fn(usize) -> io::Result<()>,
 ) -> io::Result<()> {
     let (folder, held) = (Path::new(AUDIT), volumes(to)?);
-    for name in volumes(from)?.iter().filter(|name| !held.contains(name)) {
-        let Some(number) = number(name).filter(|&number| number >= oldest) else { continue };
-        let file = folder.join(name);
-        let text = from.read(&file, 0..file_len(from, &file)?.unwrap_or(0))?;
-        if file_name(number, &text) == *name {
+    for name in volumes(from)?.iter().filter(|name| !held.contains(name) && number(name) >= Some(oldest)) {
+        if let Some(volume) = read_volume(from, name)? {
             to.create_folder(folder)?;
             to.sync(Path::new(""))?;
-            check_room(text.len())?;
-            drafts.save(to, &file, &text)?;
+            check_room(volume.text.len())?;
+            drafts.save(to, &folder.join(name), &volume.text)?;
         }
     }
     Ok(())

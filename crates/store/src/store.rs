@@ -204,6 +204,8 @@ impl Store {
             }
             Job::SaveOrders { sure, refusable } => Done::SaveOrders(self.records().save(&sure, &refusable)),
             Job::Archive(volume) => Done::Archive(self.archive(&volume).map_err(Into::into)),
+            Job::ListVolumes => Done::ListVolumes(crate::archive::volumes(&*self.disk).map_err(Into::into)),
+            Job::ReadVolume(known) => Done::ReadVolume(self.volume_not_among(&known)),
             Job::SaveDelta(release, chunks) => {
                 Done::SaveDelta(release.clone(), self.save_delta(&release, &chunks))
             }

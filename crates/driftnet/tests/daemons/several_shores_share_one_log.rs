@@ -99,6 +99,27 @@ impl Coast {
         logs[0].as_array().unwrap().clone()
     }
 
+    /// Fills the audit log with so many orders, and leaves a rollout of version 2 paused.
+    fn log_orders(&self, orders: usize) {
+        self.harbour.publish(2);
+        self.harbour.at_shore("rollout 2 --stages 50,100 --gate");
+        for _ in 0..orders / 2 {
+            self.harbour.at_shore("rollout 2 resume");
+            self.harbour.ok(&at("shore-west", "rollout 2 pause"));
+        }
+    }
+
+    /// The lines of a shore's archived volumes, sorted.
+    fn archived(&self, shore: &str) -> Vec<String> {
+        let files = fs::read_dir(self.harbour.path(shore).join("data/audit")).into_iter().flatten();
+        let files =
+            files.map(|file| file.unwrap().path()).filter(|it| it.extension() == Some("jsonl".as_ref()));
+        let text: String = files.map(|file| fs::read_to_string(file).unwrap()).collect();
+        let mut lines = Vec::from_iter(text.lines().map(String::from));
+        lines.sort();
+        lines
+    }
+
     pub fn restart_etcd(&mut self) {
         self.etcd = start_etcd(&self.harbour);
     }
@@ -192,12 +213,7 @@ fn without_etcd_a_shore_only_rolls_back_and_then_fills_an_empty_one() {
 #[test]
 fn a_new_first_shore_gets_a_log_of_several_volumes_and_the_releases() {
     let mut coast = Coast::running();
-    coast.harbour.publish(2);
-    coast.harbour.at_shore("rollout 2 --stages 50,100 --gate");
-    for _ in 0..550 {
-        coast.harbour.at_shore("rollout 2 resume");
-        coast.harbour.ok(&at("shore-west", "rollout 2 pause"));
-    }
+    coast.log_orders(1100);
     coast.harbour.stop("shore", Signal::KILL);
     coast.harbour.stop("auk", Signal::KILL);
     fs::remove_dir_all(coast.harbour.path("shore")).unwrap();
@@ -214,6 +230,30 @@ fn a_new_first_shore_gets_a_log_of_several_volumes_and_the_releases() {
     assert_eq!(coast.wait_same_audit()[0]["action"]["heading"]["volume"], 2);
     assert_eq!(coast.fleet("shore")["rollout"]["paused"], true);
     coast.harbour.wait_for("shore", "built", 3);
+}
+
+#[test]
+fn the_archived_volumes_outlast_etcd_and_every_shore() {
+    let mut coast = Coast::running();
+    coast.log_orders(1600);
+    coast.harbour.wait_until("two volumes are archived", || coast.archived("shore").len() >= 1000);
+    coast.wait_same_audit();
+    let archived = coast.archived("shore");
+    coast.stop_etcd();
+    fs::remove_dir_all(coast.harbour.path("etcd/data")).unwrap();
+    coast.restart_etcd();
+
+    for shore in ["shore-west", "shore"] {
+        coast.harbour.stop(shore, Signal::KILL);
+        fs::remove_dir_all(coast.harbour.path(shore)).unwrap();
+        make_shore(&coast.harbour, shore);
+        coast.harbour.start(shore);
+        coast.wait_joined(shore);
+        coast
+            .harbour
+            .wait_until("the new shore has each archived entry once", || coast.archived(shore) == archived);
+    }
+    assert_eq!(coast.wait_same_audit()[0]["action"]["heading"]["volume"], 3);
 }
 
 #[test]

@@ -175,6 +175,8 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
         | Job::Verify(_)
         | Job::VerifyFactory(_)
         | Job::KeepParity(_)
+        | Job::ListVolumes
+        | Job::ReadVolume(_)
         | Job::Scrub(_) => true,
     }
 }

@@ -284,6 +284,8 @@ impl Node {
             }
             Done::SpareAudit(result) => return self.handle_audit_spared(result),
             Done::Archive(result) => out.notice(Notice::Archived(result)),
+            Done::ListVolumes(names) => out.notice(Notice::VolumesListed(names)),
+            Done::ReadVolume(file) => out.notice(Notice::VolumeRead(file)),
             Done::SaveDelta(release, result) => {
                 self.leftovers.handle_saved(now, &release, result.is_ok());
                 if let Some(submission) = self.submissions.handle_delta_saved(out, release, result) {

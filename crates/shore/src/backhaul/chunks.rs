@@ -16,11 +16,9 @@ use driftnet_store::ChunkRef;
 
 use super::{
     Backhaul, Outbox,
-    message::{Body, ChunkName},
+    message::{Body, ChunkName, PIECE},
 };
 
-/// A piece takes half a second at 256 kbps, which is then the longest that it can hold up a rollback.
-const PIECE: usize = 16 << 10;
 /// A station asks a peer for more while it awaits fewer bytes than this, or only one chunk.
 const WINDOW: usize = 1 << 20;
 /// The most chunks that a peer may ask for at once, and that may wait for the disk.

@@ -1,5 +1,7 @@
 //! What stations say to each other on the backhaul.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use driftnet_node::wire::RecordTag;
 use driftnet_release::{BitSet, ReleaseId};
@@ -7,15 +9,18 @@ use serde::{Deserialize, Serialize};
 
 use crate::cluster::Standing;
 
+/// A piece takes half a second at 256 kbps, which is then the longest that it can hold up a rollback.
+pub(crate) const PIECE: usize = 16 << 10;
+
 /// Drivers only carry messages, so the contents are private.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Message(pub(super) Body);
+pub struct Message(pub(crate) Body);
 
 /// One chunk of one release's delta.
 pub(super) type ChunkName = (ReleaseId, u16);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) enum Body {
+pub(crate) enum Body {
     /// A station sends this every second, so that silence shows a dead connection. A gateway has no standing.
     Hello(Option<Standing>),
     /// The sender's records at the start of the connection.
@@ -33,11 +38,26 @@ pub(super) enum Body {
         offset: u32,
         bytes: Bytes,
     },
+    Archive(ArchiveMessage),
+}
+
+/// How shores copy the audit log's archived volumes to each other.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum ArchiveMessage {
+    /// The sender has the files with these names, and wants one other.
+    WantOtherThan(BTreeSet<String>),
+    /// The next bytes of that file.
+    Piece(Bytes),
+    /// The pieces since the last `End` make up the file of this name.
+    End(String),
 }
 
 impl Message {
     /// Whether other messages should overtake this one, so that a rollback never waits behind a release.
     pub fn is_bulk(&self) -> bool {
-        matches!(self.0, Body::Piece { .. })
+        matches!(
+            self.0,
+            Body::Piece { .. } | Body::Archive(ArchiveMessage::Piece(_) | ArchiveMessage::End(_))
+        )
     }
 }

@@ -20,8 +20,9 @@ use driftnet_node::{
 };
 use driftnet_release::{BoatId, Record, Verified};
 
+use self::chunks::Exchange;
 pub use self::message::Message;
-use self::{chunks::Exchange, message::Body};
+pub(crate) use self::message::{ArchiveMessage, Body, PIECE};
 use crate::cluster::Standing;
 pub use crate::log::shared::{Head, LEASE, LogReply, LogRequest};
 
@@ -84,6 +85,10 @@ impl Backhaul {
         self.out.0.pop_front()
     }
 
+    pub fn send(&mut self, to: BoatId, message: ArchiveMessage) {
+        self.out.send(to, Body::Archive(message));
+    }
+
     pub fn peers(&self) -> impl Iterator<Item = BoatId> {
         self.peers.keys().copied()
     }
@@ -143,6 +148,8 @@ impl Backhaul {
             Body::Piece { chunk, offset, bytes } => {
                 return self.chunks.handle_piece(now, node, from, (chunk, offset, &bytes));
             }
+            // Only one of several shores has a use for this, and takes it before it gets here.
+            Body::Archive(_) => {}
         }
         needs_review
     }

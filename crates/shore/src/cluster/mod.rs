@@ -1,11 +1,13 @@
 //! What a shore does as one of several. A shore that stands alone has no [`Cluster`], and does none of this.
 //!
 //! - `replication`: each shore's own log and ledger are kept equal to the [shared log](crate::log::shared).
+//! - `archives`: the volumes that have left those logs are copied from shore to shore.
 //! - `orders`: an order takes effect only by coming back from the shared log. Rollbacks do not wait for that.
 //! - `confirming`, `strays`: when an order is safe from the loss of this shore, and records that no shore took.
 //! - `charge`: which shore judges the fleet and signs the missing-report lists.
 //! - `view`: what the operator is shown of the shores.
 
+mod archives;
 mod charge;
 mod confirming;
 mod orders;
@@ -22,7 +24,7 @@ use serde::{Deserialize, Serialize};
 pub use self::view::{ShoreView, Trouble};
 use crate::{
     Shore,
-    backhaul::{Input, Output},
+    backhaul::{Body, Input, Message, Output},
     log::shared::SharedLog,
 };
 
@@ -44,6 +46,7 @@ pub(crate) struct Cluster {
     log: SharedLog,
     /// What this shore had when the shared log was last found to lack none of it.
     shared_up_to: Option<replication::Mark>,
+    archives: archives::ArchiveCopier,
     orders: orders::Orders,
     unconfirmed: Vec<confirming::InForce>,
     /// The records that came without an entry and are not in the shared log, with when each came.
@@ -92,9 +95,13 @@ impl Shore {
         let needs_review = match (input, &mut self.cluster) {
             (Input::Log(reply), Some(_)) => return self.handle_log_reply(reply),
             (Input::Unanswered(addresses), Some(cluster)) => return cluster.unanswered = addresses,
+            (Input::Message(from, Message(Body::Archive(message))), Some(_)) if from.is_shore() => {
+                return self.handle_archive_message(from, message);
+            }
             (input, cluster) => {
                 if let (Input::Connected(peer), Some(cluster)) = (&input, cluster) {
                     cluster.charge.has_missed_reports |= peer.is_shore();
+                    cluster.archives.handle_connected(*peer);
                 }
                 self.backhaul.handle(now, &mut self.node, input)
             }
@@ -126,6 +133,7 @@ impl Shore {
             }
             self.review_charge();
             self.review_orders();
+            self.review_archives();
         }
         let standing = self.standing();
         self.backhaul.review(self.now, &mut self.node, standing);

@@ -1,11 +1,11 @@
 //! Keeps the local log short. It is cut into volumes, each under a heading that holds a snapshot of the state. The
 //! newest two stay in memory, and older ones go to files that only people read.
 
-use std::time::Duration;
+use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
 use driftnet_base::{Time, seconds};
-use driftnet_store::Volume;
+use driftnet_store::{Volume, VolumeFile};
 
 use super::{AuditAction, Entry, Heading, LocalLog};
 use crate::State;
@@ -18,14 +18,37 @@ const ARCHIVE_AGAIN: Duration = seconds(60);
 pub(crate) struct Volumes {
     /// How many files are kept.
     kept: u32,
-    /// The notes that are on their way to a file.
-    archiving: Option<Vec<Bytes>>,
+    archiving: Option<Archiving>,
     archive_at: Time,
+    /// Another shore's file that waits for the disk.
+    copy: Option<VolumeFile>,
+    /// The names of those that this run has saved. Only their new lines are kept, which may get another name.
+    copied: BTreeSet<String>,
+}
+
+/// What is on its way to a file.
+enum Archiving {
+    Notes(Vec<Bytes>),
+    Copy { name: String },
 }
 
 impl Volumes {
     pub fn new(kept: u32) -> Self {
-        Self { kept, archiving: None, archive_at: Time::default() }
+        Self { kept, archiving: None, archive_at: Time::default(), copy: None, copied: BTreeSet::new() }
+    }
+
+    /// Whether the log is long enough for some shore to have archived a volume, and this one is ready to save another.
+    pub fn wants_copies(&self, log: &LocalLog) -> bool {
+        self.copy.is_none() && self.archiving.is_none() && headings(log.entries()).next().is_some()
+    }
+
+    pub fn copied(&self) -> impl Iterator<Item = String> {
+        self.copied.iter().cloned()
+    }
+
+    /// Has another shore's file archived here too.
+    pub fn add_copy(&mut self, file: VolumeFile) {
+        self.copy.get_or_insert(file);
     }
 
     /// The heading of a new volume, if the newest is full. One is also due before the oldest volume is archived, if that
@@ -36,7 +59,7 @@ impl Volumes {
         let would_lose_some = || {
             let oldest =
                 oldest_volume(entries).filter(|_| self.may_archive(now) && begins + 1 < entries.len());
-            oldest.is_some_and(|(len, ..)| State::of(&entries[len..]) != *state)
+            oldest.is_some_and(|(len, _)| State::of(&entries[len..]) != *state)
         };
         (entries.len() - begins >= VOLUME || would_lose_some()).then(|| Heading {
             volume,
@@ -47,23 +70,34 @@ impl Volumes {
 
     /// The volume to put in a file now. Call [`handle_archived`](Self::handle_archived) when that has ended.
     pub fn poll_archive(&mut self, now: Time, log: &LocalLog) -> Option<Volume> {
-        let (len, next, newest) = oldest_volume(log.entries()).filter(|_| self.may_archive(now))?;
+        let (_, &Heading { oldest_kept, .. }) =
+            headings(log.entries()).next_back().filter(|_| self.may_archive(now))?;
+        // Several shores may have sent the same file.
+        if let Some(VolumeFile { name, number, text }) =
+            self.copy.take().filter(|it| !self.copied.contains(&it.name))
+        {
+            self.archiving = Some(Archiving::Copy { name });
+            return Some(Volume { number, notes: Vec::new(), text, oldest_kept });
+        }
+        let (len, next) = oldest_volume(log.entries())?;
+        let notes = log.notes_before(len);
+        self.archiving = Some(Archiving::Notes(notes.clone()));
         let line = |entry| serde_json::to_string(entry).expect("an entry is plain data") + "\n";
         Some(Volume {
             number: next.volume - 1,
-            notes: self.archiving.insert(log.notes_before(len)).clone(),
+            notes,
             text: log.entries()[..len].iter().map(line).collect::<String>().into(),
-            oldest_kept: newest.oldest_kept,
+            oldest_kept,
         })
     }
 
     /// Returns the notes that are now in a file.
     pub fn handle_archived(&mut self, now: Time, succeeded: bool) -> Vec<Bytes> {
-        let notes = self.archiving.take().expect("the job was sent from here");
-        if succeeded {
-            return notes;
+        match self.archiving.take().expect("the job was sent from here") {
+            _ if !succeeded => self.archive_at = now + ARCHIVE_AGAIN,
+            Archiving::Notes(notes) => return notes,
+            Archiving::Copy { name } => _ = self.copied.insert(name),
         }
-        self.archive_at = now + ARCHIVE_AGAIN;
         Vec::new()
     }
 
@@ -72,11 +106,10 @@ impl Volumes {
     }
 }
 
-/// If two volumes follow the oldest: its length, the next one's heading and the newest heading.
-fn oldest_volume(entries: &[Entry]) -> Option<(usize, &Heading, &Heading)> {
+/// If two volumes follow the oldest: its length, and the next one's heading.
+fn oldest_volume(entries: &[Entry]) -> Option<(usize, &Heading)> {
     let mut later = headings(entries).filter(|&(at, _)| at > 0);
-    let ((len, next), (_, newest)) = (later.next()?, later.next_back()?);
-    Some((len, next, newest))
+    later.next().filter(|_| later.next().is_some())
 }
 
 fn headings(entries: &[Entry]) -> impl DoubleEndedIterator<Item = (usize, &Heading)> {

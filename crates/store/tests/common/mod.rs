@@ -86,6 +86,8 @@ pub fn outcome(done: Done) -> Result<(), JobError> {
         | Done::Assemble(_, result)
         | Done::Mark(_, _, result) => result,
         Done::SaveDelta(_, result) | Done::Build(_, result) => result,
+        Done::ListVolumes(result) => result.map(drop),
+        Done::ReadVolume(_) => Ok(()),
         Done::Archive(result) | Done::Forget(result) | Done::SaveSecond(_, result) => result,
         Done::Verify(_, result) | Done::VerifyFactory(_, result) | Done::Scrub(_, result) => result.map(drop),
         Done::Offer(_, result)
