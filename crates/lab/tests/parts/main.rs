@@ -8,6 +8,7 @@ mod shore_alone;
 
 mod a_few_boats_decide_nothing;
 mod a_race_shows_every_run;
+mod a_refusal_waits_behind_no_order;
 mod a_rollout_keeps_to_its_plan;
 mod a_version_that_keeps_health_from_starting;
 mod checker_catches_broken_promises;

@@ -79,7 +79,7 @@ impl Shore {
 
     pub(super) fn handle_draft_committed(&mut self) {
         if mem::take(&mut self.cluster().orders.is_proposed) {
-            self.finish_first(Ok(()));
+            self.finish_order(0, Ok(()));
         }
     }
 
@@ -87,8 +87,10 @@ impl Shore {
         let cluster = self.cluster();
         cluster.orders.is_proposed &= cluster.log.has_draft();
         let is_shared = self.share();
-        while let Some(result) = self.decide_first(is_shared).or_else(|| self.give_up_first().map(Err)) {
-            self.finish_first(result);
+        while let Some((place, result)) =
+            self.decide_first(is_shared).map(|it| (0, it)).or_else(|| self.give_up_on_one())
+        {
+            self.finish_order(place, result);
         }
         self.confirm_what_is_safe(is_shared);
         self.enter_strays();
@@ -135,29 +137,33 @@ impl Shore {
         }
     }
 
-    /// Says how the first order ends, if the log has not answered for too long.
-    fn give_up_first(&mut self) -> Option<Unconfirmed> {
+    /// Gives up on an order for which the log has not answered for too long. Returns its place in the queue, and how it ends.
+    /// Each order has its own deadline, so that none is held up by the longer wait of one that has been sent.
+    fn give_up_on_one(&mut self) -> Option<(usize, Result<(), Unconfirmed>)> {
         let (now, started) = (self.now, self.started);
         let cluster = self.cluster();
-        let (since, log) = (cluster.orders.waiting.front()?.since, &cluster.log);
-        let has_failed = log.failure.as_ref().is_some_and(|(at, _)| *at >= since);
-        let waited_from = if has_failed { since.min(log.current_as_of.unwrap_or(started)) } else { since };
-        let may_be_committed = cluster.orders.is_proposed && log.is_draft_sent;
-        if now < if may_be_committed { since + PATIENCE_ONCE_SENT } else { waited_from + PATIENCE } {
-            return None;
-        }
+        let (orders, log) = (&cluster.orders, &cluster.log);
+        let may_be_committed = |place| place == 0 && orders.is_proposed && log.is_draft_sent;
+        let deadline = |place, since: Time| match &log.failure {
+            _ if may_be_committed(place) => since + PATIENCE_ONCE_SENT,
+            Some((at, _)) if *at >= since => since.min(log.current_as_of.unwrap_or(started)) + PATIENCE,
+            _ => since + PATIENCE,
+        };
+        let place =
+            orders.waiting.iter().enumerate().position(|(place, it)| now >= deadline(place, it.since))?;
         let why = cluster.why_no_majority();
-        if mem::take(&mut cluster.orders.is_proposed) {
-            cluster.log.abandon_draft();
-        }
-        Some(match may_be_committed {
+        let ending = match may_be_committed(place) {
             true => Unconfirmed::Unknown(why),
             false => Unconfirmed::Refused(Refusal::NoMajority(why).to_string()),
-        })
+        };
+        if place == 0 && mem::take(&mut cluster.orders.is_proposed) {
+            cluster.log.abandon_draft();
+        }
+        Some((place, Err(ending)))
     }
 
-    fn finish_first(&mut self, result: Result<(), Unconfirmed>) {
-        let Waiting { ticket, .. } = self.cluster().orders.waiting.pop_front().expect("an order has ended");
+    fn finish_order(&mut self, place: usize, result: Result<(), Unconfirmed>) {
+        let Waiting { ticket, .. } = self.cluster().orders.waiting.remove(place).expect("an order has ended");
         let release = self.node.end_hold(ticket, !matches!(result, Err(Unconfirmed::Refused(_))));
         match result {
             Ok(()) if release.is_some() => self.confirm_once_shared(ticket, release),

@@ -172,6 +172,11 @@ impl ShoreAlone {
         self.restart_as(credentials(Vec::new()).with_outside_keys(vec![FLEET.rollout_key.public()], [9; 32]));
     }
 
+    /// The test must then serve the shared log.
+    pub fn restart_among_several(&mut self) {
+        self.restart_as(SHORE.clone().among_several(Membership { name: "shore".into(), is_founder: true }));
+    }
+
     /// Returns whether the signer has answered a request.
     fn serve_signer(&mut self) -> bool {
         while let Some(request) = self.node.poll_signing_request() {
