@@ -65,12 +65,12 @@ impl Logs {
         let (fleet, code) = addressees::wait(fleet, self.timeout, || look(&shore), awaited)?;
         let logs = read(&shore, &fleet, &boats)
             .context(Unfinished("the logs are asked for, and `--saved` shows them".into()))?;
-        // Among several shores a request ends once any of them has the answer. Ages are in whole seconds.
+        // A request can end without a log here: only another shore got it, or the disk lost it. Ages are in whole seconds.
         let is_new =
             |log: &SavedLog| log.received_s_ago.is_some_and(|age| age <= asked_at.elapsed().as_secs() + 1);
-        let missed = logs.logs.iter().find(|log| fleet.shores.len() > 1 && !log.awaited && !is_new(log));
+        let missed = logs.logs.iter().find(|log| !log.awaited && !is_new(log));
         if let Some(SavedLog { boat, .. }) = missed {
-            bail!(Unfinished(format!("the log of {boat} reached only another shore; ask again")));
+            bail!(Unfinished(format!("{boat} has sent its log, but this shore does not have it; ask again")));
         }
         format.print(&logs).map(|()| code)
     }

@@ -1,4 +1,4 @@
-//! The latest log that each boat has sent to shore. A boat can be asked again, so these files are not synced.
+//! The latest log that each boat has sent to shore.
 
 use std::{collections::BTreeSet, fs, io, time::Duration};
 
@@ -26,7 +26,7 @@ impl BoatLogs {
     pub fn save(&self, log: BoatLog) {
         let save = move |data: &Replica| {
             fs::create_dir_all(data.path(FOLDER))?;
-            data.write_unsynced(&file(log.boat), &serde_json::to_vec(&log)?)
+            data.save(&file(log.boat), &serde_json::to_vec(&log)?)
         };
         let warn =
             |error| tracing::warn!(error = format!("{error:#}"), "a boat's log has come, and cannot be kept");

@@ -97,6 +97,19 @@ fn both_orders_wait_for_a_boat_that_is_away_across_a_restart_of_shore() {
 }
 
 #[test]
+fn a_log_that_came_and_was_lost_is_no_success() {
+    let harbour = Harbour::running(&["auk"]);
+    // With a file in the folder's place, shore counts the boat as answered and has no log, as after a power cut.
+    fs::write(harbour.path("shore/data/logs"), "").unwrap();
+    let output = harbour.run(&format!("logs auk {SHORE}"));
+    assert_eq!(output.status.code(), Some(8), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("ask again"), "{output:?}");
+
+    fs::remove_file(harbour.path("shore/data/logs")).unwrap();
+    assert!(harbour.at_shore("logs auk").contains("auk| "));
+}
+
+#[test]
 fn an_order_for_no_clear_set_of_boats_is_refused() {
     let harbour = Harbour::running(&["auk"]);
     for (line, hint) in [
