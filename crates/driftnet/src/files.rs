@@ -46,16 +46,16 @@ pub fn create_with(path: &Path, mode: u32, fill: impl FnOnce(&File) -> Result<()
 
 /// Leaves either the old file or the new one.
 pub fn replace(path: &Path, bytes: &[u8]) -> Result<()> {
-    replace_as(path, bytes, PUBLIC)
+    replace_with(path, PUBLIC, |mut file| Ok(file.write_all(bytes)?))
 }
 
 pub fn replace_secret(path: &Path, bytes: &[u8]) -> Result<()> {
-    replace_as(path, bytes, SECRET)
+    replace_with(path, SECRET, |mut file| Ok(file.write_all(bytes)?))
 }
 
-fn replace_as(path: &Path, bytes: &[u8], mode: u32) -> Result<()> {
+pub fn replace_with(path: &Path, mode: u32, fill: impl FnOnce(&File) -> Result<()>) -> Result<()> {
     let replace = || {
-        draft(path, mode, |mut file| Ok(file.write_all(bytes)?))?.persist(path)?;
+        draft(path, mode, fill)?.persist(path)?;
         sync_parent(path).context(NameUnsynced)
     };
     replace().with_context(|| format!("cannot write {}", path.display()))

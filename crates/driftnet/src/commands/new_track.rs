@@ -83,12 +83,12 @@ impl NewTrack {
         lines.extend(key_file.as_ref().map(|file| format!("Its release key is {file}.")));
         let file = packed.is_some().then(|| fleet.bundle_of(track));
         if let Some((packed, file)) = packed.zip(file.as_ref()) {
-            let mut bundle = BundleWriter::new(Vec::new(), fleet.ledgers.main())?;
-            bundle.delta(
-                &record,
-                packed.chunks(fleet.trust().factory_of(track).context("the track was declared")?),
-            )?;
-            files::replace_secret(file, &bundle.finish()?)?;
+            let factory = fleet.trust().factory_of(track).context("the track was declared")?;
+            files::replace_with(file, files::SECRET, |out| {
+                let mut bundle = BundleWriter::new(out, fleet.ledgers.main())?;
+                bundle.delta(&record, packed.chunks(factory))?;
+                Ok(bundle.finish().map(drop)?)
+            })?;
             lines.push(format!("It takes effect with `driftnet import {}`, at any station.", file.display()));
         }
         fleet.save()?;

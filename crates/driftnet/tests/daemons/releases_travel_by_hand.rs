@@ -1,8 +1,8 @@
-use std::fs;
+use std::{fs, process::Command};
 
 use rustix::process::Signal;
 
-use crate::harbour::Harbour;
+use crate::harbour::{DRIFTNET, Harbour};
 
 #[test]
 fn an_export_brings_an_island_up_to_date_without_shore() {
@@ -57,4 +57,17 @@ fn a_delta_larger_than_the_daemons_memory_is_imported_and_one_cut_short_is_refus
     harbour.wait_for("shore", "built", 2);
     let peak = harbour.peak_memory("shore");
     assert!(peak < 20_000_000, "shore took {peak} bytes");
+}
+
+#[test]
+fn a_track_is_added_with_less_memory_than_its_model_takes() {
+    let harbour = Harbour::new(&["auk"]);
+    harbour.write_model_with_head(2, 200_000_000);
+    // Each thread has buffers of its own, so the command is given one processor.
+    let limits = r#"ulimit -d 150000 && exec taskset -c "$(cut -d' ' -f39 /proc/self/stat)" "$0" "$@""#;
+    let mut limited = Command::new("sh");
+    limited.args(["-c", limits, DRIFTNET]);
+    let output = harbour.run_with(limited, "new-track sorter --fleet fleet --model model2");
+    assert!(output.status.success(), "{output:?}");
+    assert!(fs::metadata(harbour.path("fleet/sorter.track")).unwrap().len() > 200_000_000);
 }
