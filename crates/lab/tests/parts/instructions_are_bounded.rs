@@ -96,3 +96,23 @@ fn a_hold_is_listed_until_the_boat_confirms_that_very_order() {
     assert_eq!(listed(&shore), [(BoatId(9), number)]);
     assert!(shore.view().boats.iter().all(|boat| boat.hold.unwrap().confirmed == (boat.id.0 != 9)));
 }
+
+#[test]
+fn a_hold_ends_on_time_though_shore_restarts() {
+    let mut shore = ShoreAlone::new();
+    let length = Duration::from_secs(600);
+    shore.order(Order::Hold { boats: boat(7), length, on_every_track: true }).unwrap().unwrap();
+    shore.wait(5);
+    for left_s in [400, 200, 0] {
+        shore.wait(195);
+        shore.restart();
+        assert_eq!(shore.view().boats[6].hold.unwrap().left_s, left_s);
+
+        // A boat that has been away until now takes the hold's end from the list.
+        let restarted = shore.clock().0;
+        shore.wait(5);
+        let MissingList { instructions, clock, .. } = &shore.missing_list;
+        let Task::Hold(hold) = instructions[0].task else { panic!("{instructions:?}") };
+        assert_eq!((*clock, hold.left_s(*clock)), (restarted, left_s));
+    }
+}
