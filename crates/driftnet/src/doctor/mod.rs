@@ -14,7 +14,7 @@ use std::{fmt, fs, os::unix::fs::PermissionsExt, path::Path, thread, time::Durat
 
 use anyhow::{Context, Result, ensure};
 use driftnet_node::{Ledger, Ledgers, Radio, Retention};
-use driftnet_release::{Direct, Index, TrackName, role};
+use driftnet_release::{Direct, Index, TrackName, printable, role};
 use driftnet_shore::Alert;
 use driftnet_store::ModelFiles;
 use serde::Serialize;
@@ -238,7 +238,8 @@ impl fmt::Display for Findings {
                 Grade::Warning => "warning",
                 Grade::Problem => "PROBLEM",
             };
-            format!("{grade:8} {name:9} {detail}")
+            // A detail may quote what one of the detector's commands printed.
+            format!("{grade:8} {name:9} {}", printable(detail))
         };
         f.write_str(&self.checks.iter().map(line).collect::<Vec<_>>().join("\n"))
     }

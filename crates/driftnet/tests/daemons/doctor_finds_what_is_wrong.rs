@@ -216,3 +216,15 @@ fn no_umask_hides_the_model_from_the_detectors_group() {
     fs::set_permissions(harbour.path("auk/data/current"), Permissions::from_mode(0o700)).unwrap();
     assert_says(&doctor(&harbour, "--no-radio --config auk/driftnet.toml"), "access", "chmod");
 }
+
+#[test]
+fn what_health_prints_cannot_steer_the_terminal() {
+    let harbour = Harbour::new(&["auk"]);
+    harbour.configure(
+        "auk",
+        r#"[detector]
+        health = "printf '\\033[32m0.93'""#,
+    );
+    let said = String::from_utf8(harbour.run("doctor --no-radio --config auk/driftnet.toml").stdout).unwrap();
+    assert!(said.contains(r"\u{1b}[32m0.93") && !said.contains('\x1b'), "{said:?}");
+}
