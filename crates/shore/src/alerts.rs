@@ -15,10 +15,10 @@ pub enum Alert {
     /// Two releases have this number, which is the newest.
     Twins(Version),
     SecondShore {
-        /// Whether this one leaves the reports and the verdict to the other.
+        /// Whether this shore leaves the reports and the verdict to the other.
         standing_by: bool,
     },
-    /// Two boats are running with this one's identity.
+    /// Two boats are running with one identity.
     Cloned { boat: BoatId, name: String },
     /// A rotation has voided a stage of this version that was signed here.
     StageVoided(Version),
@@ -45,7 +45,7 @@ pub enum Alert {
 }
 
 impl Alert {
-    /// The others are about shore or the fleet. Every track shows them, and only the default one logs them.
+    /// Any other alert is about shore or the fleet. Every track shows such an alert, and only the default track logs it.
     pub fn is_about_a_track(&self) -> bool {
         use Alert::*;
         matches!(
@@ -99,7 +99,7 @@ impl Shore {
         is_watching && now - last.unwrap_or(self.started) >= LATELY
     }
 
-    /// Writes in the audit log which alerts have begun and ended. One that outlasts a restart is written again.
+    /// Writes in the audit log which alerts have begun and ended. An alert that outlasts a restart is written again.
     pub(crate) fn log_alerts(&mut self) {
         let (mut alerts, version) = (self.alerts(self.now), self.newest_version());
         alerts.retain(|alert| self.track.is_default() || alert.is_about_a_track());

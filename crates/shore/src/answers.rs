@@ -8,7 +8,7 @@ use driftnet_release::{BoatId, MissingList, Report, Waiting};
 
 use crate::missing_lists::room_in;
 
-/// A boat that misses one list is sent only the newest, so each answer stands in this many.
+/// A boat that misses one list is sent only the newest, so each answer stands in this many lists.
 const LISTS: u8 = 2;
 /// The most bytes that a boat's number and its boot take in a list.
 const ANSWER_SIZE: usize = 6;

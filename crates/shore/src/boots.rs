@@ -30,7 +30,7 @@ pub(crate) struct Span {
 }
 
 impl Span {
-    /// For a report that has just come, and names a list that was signed at `signed_at`.
+    /// The span of a report that has just come, and names a list that was signed at `signed_at`.
     pub fn of(now: Time, report: &Report, signed_at: Time) -> Self {
         let lasted = seconds(report.serial.into()).as_micros() as u64;
         Self { began_by: Time((now + AHEAD).0.saturating_sub(lasted)), ran_until: signed_at }
@@ -41,24 +41,24 @@ impl Span {
     }
 }
 
-/// The one that was heard last comes first.
+/// A boat's recent boots, beginning with the one that was heard last.
 #[derive(Default)]
 pub(crate) struct Boots(Recent<Boot, KEPT>);
 
 struct Boot {
     id: u16,
-    /// The highest so far.
+    /// The highest serial number in this boot's reports.
     serial: u32,
     heard_at: Time,
-    /// It was running before any missing-report list with a higher number was signed.
+    /// The boot was running before any missing-report list with a higher number was signed.
     began_by: u32,
-    /// It was still running once the missing-report list with this number was signed.
+    /// The boot was still running once the missing-report list with this number was signed.
     ran_until: u32,
-    /// No report of its so far names a higher list, of any shore's, whether or not that dates it.
+    /// The highest list that the boot's reports have named, even if another shore signed it.
     highest_list: u32,
-    /// The latest list when it first seemed to have run beside another.
+    /// The latest list when this boot first seemed to have run beside another.
     suspected_by: Option<u32>,
-    /// The latest that is known, and whether any has met another boot's.
+    /// The boot's latest span, and whether any of its spans has overlapped another boot's.
     span: Option<Span>,
     has_met: bool,
 }
@@ -70,7 +70,8 @@ impl Boot {
 }
 
 impl Boots {
-    /// No repeat names a later list. So one that seems to is of a new start, which has drawn an old one's number.
+    /// A repeated report cannot name a later list. A report that does is from a new start, which has drawn an old
+    /// boot's number.
     pub fn forget_namesake(&mut self, report: &Report, named: u32) {
         self.0.retain(|boot| !boot.has_passed(report) || named <= boot.highest_list);
     }
@@ -139,7 +140,7 @@ impl Boots {
         self.ran_until(id) > self.in_doubt_since()
     }
 
-    /// The numbers have begun again, so the old ones date nothing.
+    /// Call when the lists' numbers have begun again, so that the old numbers date nothing.
     pub fn renumber(&mut self, missing_list: u32) {
         self.0.iter_mut().for_each(|boot| {
             (boot.began_by, boot.ran_until, boot.highest_list) = (missing_list, 0, u32::MAX);
@@ -155,7 +156,7 @@ impl Boots {
             && self.0.iter().all(|boot| boot.ran_until <= since)
     }
 
-    /// Whether two that ran at the same time have both been heard lately.
+    /// Whether two boots that ran at the same time have both been heard lately.
     pub fn overlap(&self, now: Time) -> bool {
         let lately =
             || self.0.iter().take_while(|boot| now - boot.heard_at < LATELY).filter(|boot| boot.has_met);

@@ -21,7 +21,8 @@ const SOONEST: Duration = seconds(10);
 const FIRST_REPEAT: Duration = seconds(60);
 /// The longest between lists while a verdict waits for some boat. One that has restarted takes its clock from them.
 const REPEAT_FOR_A_VERDICT: Duration = seconds(30);
-/// Boats that are polled at once, and of them those that may have a clone. A missing-report list must fit in one frame.
+/// The most boats that are polled at once, and the most of them that may have a clone. A missing-report list must fit
+/// in one frame.
 const MOST_POLLED: usize = 20;
 const MOST_RESTARTED: usize = 8;
 /// Instructions leave this many bytes of the frame for the stamp, and for a few answers.
@@ -140,7 +141,7 @@ impl Shore {
         // After a rotation any number would do. But a late report that names an old list must not pass for a new one.
         let own = Some(lists.stamp().number).filter(|&number| number < USED_UP).unwrap_or(0);
         let number = at_sea.number.max(own).saturating_add(1);
-        // Nor one that names a list which a thief of the last key made up, with any number.
+        // Nor must a report that names a list which a thief of the last key made up, with any number.
         let is_new_key = lists.key.replace(rollout_key).is_some_and(|last| last != rollout_key);
         if is_new_key || number < lists.stamp().number {
             self.reports.set_boot(self.node.rng().u32(1..));

@@ -12,10 +12,10 @@ use crate::Shore;
 const SOONEST: Duration = seconds(10);
 
 pub(crate) struct Questions {
-    /// Of the last one. Its boot is not that of shore's lists, so an answer is no evidence in a verdict.
+    /// The stamp of the last question. Its boot is not that of shore's lists, so an answer is no evidence in a verdict.
     stamp: Stamp,
     ask_from: Time,
-    /// When to ask again those that have not answered, and the wait before that.
+    /// When to ask again the boats that have not answered, and the wait before that.
     repeat: (Time, Duration),
 }
 

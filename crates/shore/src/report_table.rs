@@ -20,31 +20,31 @@ const A_WHILE: Duration = seconds(3600);
 const UNCONFIRMED_FOR: Duration = seconds(300);
 /// A report that is this much later than that is no answer to a poll: the boat has been away.
 const AWAY: Duration = seconds(90);
-/// At least ten minutes of them.
+/// How many lists shore remembers the time of, which covers at least ten minutes.
 const LISTS_KEPT: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Heard {
-    /// It has not missed a heartbeat.
+    /// The boat has not missed a heartbeat.
     Lately,
     AWhileAgo,
-    /// Or too long ago to count.
+    /// The boat was never heard, or too long ago to count.
     Never,
 }
 
 pub struct ReportTable {
     /// Shore's boot number. Its missing-report lists carry it to the boats, and their reports bring it back.
     boot: u32,
-    /// Of the latest missing-report list that shore has signed, or without the rollout key its latest question.
+    /// The stamp of the latest missing-report list that shore has signed, or without the rollout key its latest question.
     stamp: Stamp,
-    /// When each of the latest was signed.
+    /// When each of the latest lists was signed.
     signed: Recent<(Stamp, Time), LISTS_KEPT>,
     rows: BTreeMap<BoatId, Row>,
 }
 
 struct Row {
     report: Verified<Report>,
-    /// It named the boot that shore's lists then had.
+    /// Whether the report named the boot that shore's lists then had.
     is_current: bool,
     heard_at: Time,
     /// Shore's stamp when a new report last came, of any boot.
@@ -52,11 +52,11 @@ struct Row {
     boots: Boots,
     /// Another boot's report has come since, which may be the newer or the older.
     is_contested: bool,
-    /// From the latest report that names a model, and when that came.
+    /// The state in the latest report that names a model, and when that came.
     last_ran: Option<(State, Time)>,
-    /// When the first came of an unbroken run of reports that name no model.
+    /// Since when all of the boat's reports have named no model.
     unconfirmed_since: Option<Time>,
-    /// That time has been set back once in this run.
+    /// Whether `unconfirmed_since` has been reset once, because the boat was away.
     was_away: bool,
     /// The failure that the boat reports, with the last line of text that it sent for it. Alarms leave the line out.
     failure: Option<HookFailure>,
@@ -178,12 +178,12 @@ impl ReportTable {
         self.rows.get(&boat).map(|row| &*row.report)
     }
 
-    /// Its report, if that was written since shore started.
+    /// The boat's report, if that was written since shore started.
     pub fn current(&self, boat: BoatId) -> Option<&Report> {
         self.rows.get(&boat).filter(|row| row.is_current).map(|row| &*row.report)
     }
 
-    /// The same, or its report from a boot that has answered a question.
+    /// The boat's report, if that is current or comes from a boot that has answered a question.
     pub(crate) fn since_start(&self, boat: BoatId) -> Option<&Report> {
         let row = self.rows.get(&boat).filter(|row| row.boots.ran_until(row.report.boot) > 0);
         self.current(boat).or(row.map(|row| &*row.report))
@@ -193,7 +193,7 @@ impl ReportTable {
         self.rows.get(&boat)?.failure.as_ref()
     }
 
-    /// The state in which it last ran a model, and when shore heard of that. A boat that is loading one names none.
+    /// The state in which the boat last ran a model, and when shore heard of that. A boat that is loading one names none.
     pub(crate) fn last_ran(&self, boat: BoatId) -> Option<(State, Time)> {
         self.rows.get(&boat)?.last_ran
     }
@@ -223,17 +223,18 @@ impl ReportTable {
         self.rows.iter().filter(|(_, row)| row.is_unproven()).map(|(&boat, _)| boat)
     }
 
-    /// Whether one of them has reported since the latest question.
+    /// Whether an unproven boat has reported since the latest question.
     pub(crate) fn has_news_to_prove(&self) -> bool {
         self.rows.values().any(|row| row.heard_under == self.stamp && row.is_unproven())
     }
 
-    /// Whether two of its reports, far enough apart, have named no model. One alone may be from a boat that then left range.
+    /// Whether two of the boat's reports, far enough apart, have named no model. One alone may be from a boat that
+    /// then left range.
     pub(crate) fn is_long_unconfirmed(&self, boat: BoatId) -> bool {
         self.rows.get(&boat).is_some_and(|row| row.is_unconfirmed_until(row.heard_at))
     }
 
-    /// The boats whose next report would settle that.
+    /// The boats whose next report would show whether they have no model.
     pub(crate) fn to_confirm(&self, now: Time) -> impl Iterator<Item = BoatId> {
         let is_due = move |row: &Row| {
             row.is_unconfirmed_until(now)
@@ -243,7 +244,7 @@ impl ReportTable {
         self.rows.iter().filter(move |(_, row)| is_due(row)).map(|(&boat, _)| boat)
     }
 
-    /// From any boat.
+    /// When shore last had a report from any boat.
     pub(crate) fn last_heard(&self) -> Option<Time> {
         self.rows.values().map(|row| row.heard_at).max()
     }

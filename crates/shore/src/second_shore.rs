@@ -24,11 +24,12 @@ pub(crate) const LEADER: Option<Version> = Some(Version(u32::MAX));
 pub(crate) struct SecondShore {
     own: Signer,
     is_alone: bool,
-    /// Of the last missing-report list that another shore signed.
+    /// The stamp of the last missing-report list that another shore signed.
     seen: Stamp,
     /// The other shore, and when it last proved that it is running.
     running: Option<(Signer, Time)>,
-    /// The same time, which is never forgotten. The boats may have reported to the other until then.
+    /// When another shore last proved that it was running, even if that shore is now forgotten. The boats may have
+    /// reported to the other until then.
     pub last_ran: Option<Time>,
 }
 
@@ -58,13 +59,13 @@ impl SecondShore {
         }
     }
 
-    /// For a shore that is not in charge. What it hears meanwhile says nothing of who runs once it is.
+    /// Call at a shore that is not in charge. What it hears meanwhile says nothing of who runs once it takes charge.
     pub fn ignore(&mut self, latest: Stamp) {
         self.seen = latest;
         self.running = None;
     }
 
-    /// For this shore's missing-report lists.
+    /// How this shore names itself in its missing-report lists.
     pub fn signer(&self) -> Signer {
         self.own
     }

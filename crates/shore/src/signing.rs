@@ -11,11 +11,11 @@ use driftnet_node::{Ledger, LedgerError};
 /// What makes a station shore: the rollout key and the roster.
 #[derive(Clone)]
 pub struct Credentials {
-    /// More than one, so that shore can be given the next before the rotation and never be without.
+    /// There may be several rollout keys, so that shore can be given the next one before a rotation.
     keys: Vec<Secret<role::Rollout>>,
-    /// Those that shore does not hold, and has its driver use.
+    /// The rollout keys that shore does not hold, and has its driver use.
     outside_keys: Vec<Public<role::Rollout>>,
-    /// For the key that signs lists in an outside key's place.
+    /// The seed of the key that signs lists in an outside key's place.
     pub(crate) seed: [u8; 32],
     pub(crate) roster: Verified<Roster>,
     pub(crate) membership: Option<Membership>,
@@ -31,7 +31,7 @@ impl Credentials {
         Self { outside_keys, seed, ..self }
     }
 
-    /// For a shore that shares its log with others. Its driver must then serve the [`backhaul`](crate::backhaul).
+    /// Makes this a shore that shares its log with others. Its driver must then serve the [`backhaul`](crate::backhaul).
     pub fn among_several(self, membership: Membership) -> Self {
         Self { membership: Some(membership), ..self }
     }

@@ -14,7 +14,7 @@ use crate::{
     backhaul, boat::Boat, shore::WallClock,
 };
 
-/// Drive it as [`Node`] describes. Calls go straight to the node, through `Deref`. Shore acts on what came of one
+/// Drive a station as [`Node`] describes. Calls go straight to the node, through `Deref`. Shore acts on what came of one
 /// when the outputs are [polled](Self::poll_output), or before the next call.
 pub enum Station {
     Boat(Box<Boat>),
@@ -43,7 +43,7 @@ impl Station {
         }
     }
 
-    /// As [`Node::submit`]. Shore's audit log will say who handed it in.
+    /// Works as [`Node::submit`], and has shore's audit log say who handed the bundle in.
     pub fn submit_as(&mut self, now: Time, bundle: BundlePart, who: Caller) -> Ticket {
         let ticket = self.submit(now, bundle);
         if let Self::Shore(shore) = self {
@@ -57,7 +57,7 @@ impl Station {
         self.order_as(now, TrackName::DEFAULT, order, None)
     }
 
-    /// As [`order`](Self::order), for any track, with the name that the audit log is to give.
+    /// Takes an order for any track, with the name that the audit log is to give.
     pub fn order_as(&mut self, now: Time, track: TrackName, order: Order, who: Option<Caller>) -> Ticket {
         match self {
             Self::Boat(boat) => boat.node.refuse(Refusal::NotShore.to_string()),
@@ -128,7 +128,7 @@ impl Station {
         if let Self::Shore(shore) = self { Some(shore.view(now)) } else { None }
     }
 
-    /// The same for any track that is among the node's ledgers.
+    /// All that shore knows of a track, which must be among the node's ledgers.
     pub fn fleet_on(&mut self, now: Time, track: TrackName) -> Option<FleetView> {
         if let Self::Shore(shore) = self {
             Some(shore.on_track(track, |shore| shore.view(now)))

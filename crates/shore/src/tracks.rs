@@ -40,7 +40,7 @@ impl Shore {
         result
     }
 
-    /// For a name that the operator gave.
+    /// Attends to a track that the operator named, or refuses an unknown name.
     pub(crate) fn on_known_track(
         &mut self,
         track: TrackName,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::{Alert, Delivery, Entry, Finding, History, HoldView, Rollout, Shore, ShoreView, Watch};
 use driftnet_node::{Time, transfer::USUAL_HOPS, wire::UNREACHABLE};
 
-/// Of one track.
+/// All that shore knows of one track.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct FleetView {
     pub track: TrackName,
@@ -17,13 +17,13 @@ pub struct FleetView {
     pub unix_s: u64,
     /// False after a start, until records have been compared with a boat. Only rollbacks are signed meanwhile.
     pub recovered: bool,
-    /// Whether it was made from a backup, and has compared records with no boat since. It may then lack some.
+    /// Whether shore was made from a backup, and has compared records with no boat since. Shore may then lack some records.
     pub restored: bool,
     pub alerts: Vec<Alert>,
     pub rollout: Option<Rollout>,
     /// The newest staged version, which shore watches whether or not a rollout is under way.
     pub trial: Option<TrialView>,
-    /// Of the newest live release, unless that is the factory's.
+    /// The delivery of the newest live release, unless that is the factory's.
     pub delivery: Option<Delivery>,
     /// Every boat that runs the track.
     pub boats: Vec<BoatView>,
@@ -68,9 +68,9 @@ pub struct BoatView {
     pub id: BoatId,
     pub name: String,
     pub labels: Vec<Label>,
-    /// Whether a stage of the version on trial includes it.
+    /// Whether a stage of the version on trial includes the boat.
     pub staged: bool,
-    /// Its latest report since shore started, and how long ago that arrived.
+    /// The boat's latest report since shore started, and how long ago that arrived.
     pub report: Option<Report>,
     pub heard_s_ago: Option<u64>,
     /// Whether that report is known to have been written since shore started. Otherwise it may be a replay.
@@ -83,11 +83,11 @@ pub struct BoatView {
     pub quiet_s: u64,
     /// Whether a watched metric has fallen, or the version on trial would not load.
     pub unhealthy: bool,
-    /// Its score before the first stage of the version on trial.
+    /// The boat's score before the first stage of the version on trial.
     pub baseline: Option<Score>,
     /// [`Waiting::Stopped`] or [`Waiting::StopFailed`], if that was its last word. This outlasts a restart of shore.
     pub no_fallback: Option<Waiting>,
-    /// That, or its detector has confirmed no model for five minutes.
+    /// Whether the boat has no fallback, or its detector has confirmed no model for five minutes.
     pub no_model: bool,
     pub hold: Option<HoldView>,
     /// Whether shore has asked for its log, and not yet had it.

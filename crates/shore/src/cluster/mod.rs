@@ -54,7 +54,7 @@ pub(crate) struct Cluster {
     charge: charge::Charge,
     /// The name of each other shore that has been heard since the start, and when it last was.
     seen: BTreeMap<BoatId, (String, Time)>,
-    /// The addresses of those that have not.
+    /// The addresses of the shores that have not been heard.
     unanswered: Vec<String>,
     /// The longest log that a connected shore has told of.
     longest_heard: u64,
@@ -69,7 +69,7 @@ pub(crate) struct Standing {
     leads: bool,
     /// If the shore is in charge: the boot that its missing-report lists carry.
     boot: Option<u32>,
-    /// Whether the shore leaves the reports to one that it hears only by radio. Those that follow it do so too.
+    /// Whether the shore leaves the reports to one that it hears only by radio. The shores that follow it do so too.
     stands_by: bool,
     /// How far the shore has read the shared log. A shore that has read less reads again at once.
     log_length: u64,
@@ -77,7 +77,7 @@ pub(crate) struct Standing {
 }
 
 impl Cluster {
-    /// This shore, and the others that it has heard since its start.
+    /// Counts this shore, and the others that it has heard since its start.
     pub fn shores(&self) -> usize {
         1 + self.seen.len()
     }

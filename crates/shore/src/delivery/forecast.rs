@@ -22,7 +22,7 @@ pub struct PastDelivery {
 pub struct Estimate {
     pub likely_s: u64,
     pub range: Range,
-    /// Whether it goes by this fleet's last deliveries, and not by the airtime.
+    /// Whether the estimate goes by this fleet's last deliveries, and not by the airtime.
     pub is_from_history: bool,
 }
 

@@ -18,7 +18,7 @@ use self::{
 };
 use crate::{AuditAction, BoatView, LATELY, Shore};
 
-/// With more, every other one is dropped.
+/// When a curve has this many points, every other one is dropped.
 const MAX_POINTS: usize = 512;
 /// After this long, boats report whether or not the air is free.
 const LONGEST_QUIET_S: u64 = 1800;
@@ -29,15 +29,16 @@ const FIRST_READING_S: u64 = 300;
 pub struct Delivery {
     pub version: Version,
     pub elapsed_s: u64,
-    /// The longest that it has seemed to need.
+    /// The longest time that the release has been forecast to need.
     moving_s: u64,
-    /// Boats that have yet to say that they hold it, and are not out of contact.
+    /// Boats that have yet to say that they hold the release, and are not out of contact.
     pub lacking: usize,
-    /// Until the connected boats hold it. Zero once the forecast has run out, and `None` while there is none.
+    /// The time until the connected boats hold the release. Zero once the forecast has run out, and `None` while
+    /// there is none.
     pub remaining_s: Option<u64>,
-    /// How far out that may be. `None` unless some time remains.
+    /// The range in which the true time should lie. `None` unless some time remains.
     pub remaining_range: Option<Range>,
-    /// One for each change.
+    /// The curve of the delivery, with a point for each change.
     pub points: Vec<Point>,
 }
 
@@ -67,7 +68,7 @@ impl Delivery {
 }
 
 impl BoatView {
-    /// Whether it is out of contact.
+    /// Whether the boat is out of contact.
     pub fn is_silent(&self, delivery: Option<&Delivery>) -> bool {
         delivery.map_or(self.quiet_s >= LATELY.as_secs(), |it| it.is_too_long(self.quiet_s))
     }
@@ -76,9 +77,9 @@ impl BoatView {
 pub(crate) struct Tracker {
     pub delivery: Delivery,
     seen_at: Time,
-    /// How long the release had been moving by then. It is more than nothing if shore has restarted.
+    /// How long the release had been moving at `seen_at`, which is above zero only if shore has restarted.
     head_start_s: f64,
-    /// How long it should take, going by the deliveries before it.
+    /// How long the delivery should take, going by the earlier ones.
     history_s: Option<f64>,
     /// Whether the audit log had the delivery already, from before a restart.
     was_over: bool,

@@ -36,7 +36,7 @@ pub struct BoatLog {
 #[derive(Default)]
 pub(crate) struct Logs {
     fetches: BTreeMap<BoatId, Fetch>,
-    /// For the driver, which keeps them.
+    /// The logs that the driver has yet to take and keep.
     pub arrived: VecDeque<BoatLog>,
     next_entry_from: Time,
 }
@@ -80,7 +80,7 @@ impl Shore {
         open.into_iter().map(|(boat, _, fetch)| (boat, fetch.number)).collect()
     }
 
-    /// For anything that came as a report, and is none.
+    /// Takes whatever came as a report and is none, since a log travels in that way.
     pub(crate) fn handle_log_piece(&mut self, bytes: &[u8]) {
         let Ok(piece) = LogPiece::verify(bytes, &self.credentials.roster, self.node.ledger().trust()) else {
             return;

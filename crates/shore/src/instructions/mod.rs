@@ -1,7 +1,7 @@
 //! Orders for particular boats: holds, and requests for their logs.
 //!
 //! Such an order is an entry in shore's log, so it outlasts a restart and reaches every shore. Each list then carries it to
-//! those of its boats that have not answered. A boat confirms a hold in its reports, and `logs` takes in the logs.
+//! those of its boats that have not answered. A boat confirms a hold in its reports, and `boat_logs` takes in the logs.
 
 mod logs;
 

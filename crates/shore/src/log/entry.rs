@@ -15,12 +15,12 @@ use crate::{
 pub struct Entry {
     /// Counts the entries. One that came late can have the same number as another, so go by the order of the list.
     pub serial: u64,
-    /// For people. Nothing is decided by it.
+    /// The time is only shown to people, and decides nothing.
     pub unix_s: u64,
-    /// The default one, if the action is about no track.
+    /// An action that is about no track has the default track.
     #[serde(default)]
     pub track: TrackName,
-    /// The newest that was known, if the action is about no version.
+    /// An action that is about no version has the newest version that was known.
     pub version: Version,
     pub action: AuditAction,
     /// The person or pipeline that asked for it: `token NAME` over the API, and otherwise their own word.
@@ -32,7 +32,7 @@ pub struct Entry {
     pub basis: Basis,
 }
 
-/// What only shore needs of an entry. It is stored, and not shown.
+/// The part of an entry that only shore needs, which is stored and not shown.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Basis {

@@ -23,7 +23,7 @@ pub(crate) struct Write {
 
 #[derive(Default)]
 pub(crate) struct LocalLog {
-    /// Those that count and are not archived, in order.
+    /// The entries that count and are not archived, in order.
     entries: Vec<Entry>,
     /// Conditional entries that were overtaken. Their notes leave the disk with the volume that they fall in.
     void: Vec<Entry>,
@@ -116,7 +116,7 @@ impl LocalLog {
         self.term = Term { number: self.term.number + 1, id, parents: parents.into_iter().collect() };
     }
 
-    /// For a note of this run that has taken effect. Returns its entry, unless that is void.
+    /// Takes in a note of this run that has taken effect. Returns its entry, unless the entry is void.
     pub fn commit(&mut self, note: &Bytes) -> Option<Entry> {
         let entry = Entry::from_note(note);
         self.undecided.take_if(|undecided| *undecided == entry.position());
@@ -146,7 +146,7 @@ impl LocalLog {
         self.entries[..index].iter().chain(void).map(|entry| entry.basis.note.clone()).collect()
     }
 
-    /// For notes that are archived. A later snapshot must sum them up.
+    /// Drops notes that have been archived. A later snapshot must sum them up.
     pub fn forget(&mut self, notes: &[Bytes]) {
         let notes: BTreeSet<_> = notes.iter().collect();
         for list in [&mut self.entries, &mut self.void] {

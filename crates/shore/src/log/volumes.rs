@@ -22,7 +22,7 @@ pub(crate) struct Volumes {
     archive_at: Time,
     /// Another shore's file that waits for the disk.
     copy: Option<VolumeFile>,
-    /// The names of those that this run has saved. Only their new lines are kept, which may get another name.
+    /// The names of such files that this run has saved. Only their new lines are kept, which may get another name.
     copied: BTreeSet<String>,
 }
 

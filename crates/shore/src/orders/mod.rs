@@ -29,15 +29,15 @@ const ORDER_TIMEOUT: Duration = seconds(30);
 pub enum Order {
     /// Sign one stage. Shore watches it, and does not widen it.
     Stage(Staging),
-    /// Walk these stages. It takes the place of any rollout under way.
+    /// Begin a rollout with these stages, which takes the place of any rollout under way.
     Begin(Version, Plan),
     Pause(Version),
     Resume(Version),
     /// Sign the rollout's next stage now, whatever the verdict.
     Promote(Version),
-    /// Roll it back.
+    /// Roll the version back.
     Abort(Version),
-    /// Have the boats of these names try it once more.
+    /// Have the boats of these names try the version once more.
     Retry(Version, Vec<String>),
     /// Promote, if all is still as the operator was shown it.
     PromoteAsShown(Shown),
@@ -77,9 +77,9 @@ impl From<&str> for Caller {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Shown {
     pub version: Version,
-    /// Of the rollout's next stage.
+    /// The share of the rollout's next stage.
     pub percent: f64,
-    /// On the stage before that.
+    /// The verdict on the stage before the next.
     pub verdict: Option<Verdict>,
 }
 
@@ -192,7 +192,7 @@ impl Shore {
         }
     }
 
-    /// For one of several shores, whose orders have had their wait already.
+    /// Obeys an order without queueing it. At one of several shores, orders have had their wait already.
     pub(crate) fn obey_now(&mut self, ticket: Ticket, order: Order) -> Result<(), Refusal> {
         self.obey(ticket, order)?;
         let Some(order) = self.desk.queue.pop_front() else { return Ok(()) };

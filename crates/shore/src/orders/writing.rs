@@ -20,7 +20,7 @@ const LONG_REST: Duration = seconds(600);
 const PILE: u32 = 50;
 
 impl Shore {
-    /// How long an entry that can wait must, after the last of its kind.
+    /// The least time since the last entry of its kind, for an entry that is not urgent.
     pub(crate) fn audit_rest(&self) -> Duration {
         if self.desk.unsaved >= PILE && self.node.cannot_save().is_some() { LONG_REST } else { REST }
     }
@@ -117,7 +117,7 @@ impl Shore {
         self.node.drop_notes(archived);
     }
 
-    /// For entries that are about no version.
+    /// The version to put in an entry that is about no version.
     pub(crate) fn newest_version(&self) -> Version {
         self.node.ledger_of(self.track).releases()[0].version
     }

@@ -1,6 +1,7 @@
 //! What shore does while it may know less than it once did.
 //!
-//! Its disks may be old, so after every start it signs only rollbacks until it has compared records with a boat. Boats hold
+//! Shore's disks may be old, so after every start it signs only rollbacks until it has compared records with a boat.
+//! Boats hold
 //! no orders, though. If an order may be missing, shore pauses the rollout, and the operator resumes it.
 
 mod restore;
@@ -32,9 +33,9 @@ pub(crate) struct Recovery {
     unsure_since: Option<Time>,
     /// Some entries may be missing, so the next one must open a term.
     is_blind: bool,
-    /// Of the last entry that the log had at the start.
+    /// The position of the last entry that the log had at the start.
     last_at_start: Option<Position>,
-    /// For each track, the log tells what the rotation that began this epoch withdrew.
+    /// For each track, the latest epoch whose rotation has had its withdrawals logged.
     withdrawals_logged: BTreeMap<TrackName, Epoch>,
     /// The tracks whose rollouts have been begun or resumed in this run.
     ordered: BTreeSet<TrackName>,

@@ -44,7 +44,7 @@ impl Shore {
         self.state.branches.blind_rollbacks(self.track).find(is_owed).map(|(version, _)| version)
     }
 
-    /// Call only while nothing is being saved. Returns whether it signed one. Without the key it cannot, and alerts.
+    /// Call only while nothing is being saved. Returns whether shore has signed a rollback that it owed.
     pub(crate) fn repeat_rollback(&mut self) -> bool {
         let Some(version) = self.owed_rollback() else { return false };
         let ticket = self.node.ticket();

@@ -13,7 +13,7 @@ use crate::{AuditAction, Author, Refusal, Shore};
 const PATIENCE: Duration = seconds(30);
 
 impl Shore {
-    /// For notes from a second place that was slow to answer. The next start copies them to the data folder.
+    /// Takes in the notes from a second place that was slow to answer. The next start copies them to the data folder.
     pub(crate) fn handle_second_answered(&mut self, notes: &[Bytes], was_read: bool, was_blank: bool) {
         if was_read && self.recovery.unsure_since.take().is_some() {
             self.recovery.is_blind = false;
@@ -69,7 +69,7 @@ impl Shore {
         }
     }
 
-    /// Whether shore knows enough of its orders to sign a stage by itself. It is an error once that has taken too long.
+    /// Whether shore knows enough of its orders to sign a stage by itself. Fails once shore has waited too long to know.
     pub(crate) fn knows_its_orders(&self) -> Result<bool, Refusal> {
         match self.recovery.unsure_of(self.track) {
             Some(since) if self.now - since >= PATIENCE => Err(Refusal::SecondPlaceUnread),

@@ -6,7 +6,7 @@ use driftnet_release::{Content, Epoch, Record, Release, Verified};
 use crate::{AuditAction, Shore};
 
 impl Shore {
-    /// Call only while nothing is being saved. Returns whether it logged any.
+    /// Call only while nothing is being saved. Returns whether any withdrawal was logged.
     pub(crate) fn log_withdrawals(&mut self) -> bool {
         let (ledger, releases) = (self.node.ledger_of(self.track), &self.state.track(self.track).releases);
         let epoch = ledger.trust().epoch();

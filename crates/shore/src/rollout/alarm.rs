@@ -25,7 +25,7 @@ pub(super) enum Alarm {
         since: Time,
     },
     Raised,
-    /// It was raised before shore started, and nothing has settled it since.
+    /// The alarm was raised before shore started, and nothing has settled it since.
     Inherited,
 }
 

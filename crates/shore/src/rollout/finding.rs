@@ -10,7 +10,7 @@ const MOST_NAMED: usize = 32;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Finding {
     pub verdict: Verdict,
-    /// Whether an operator should look at it.
+    /// Whether an operator should look at the version.
     pub alert: bool,
     /// Why, as a clause that can follow "because".
     pub reason: String,

@@ -28,7 +28,7 @@ pub struct Rollout {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Plan {
-    /// In percent, rising.
+    /// The shares of the stages in percent, which must rise.
     pub stages: Vec<f64>,
     pub watch: Watch,
     /// Whether each stage after the first waits for the operator.
@@ -131,7 +131,7 @@ impl Watch {
         Self { soak_s: plan.soak_s, drop, metrics, step_back: plan.step_back }
     }
 
-    /// The same rules in the form that is signed, with no lots drawn yet.
+    /// These rules in the form that is signed, with no lots drawn yet.
     pub(super) fn to_plan(&self, signed_at: Clock) -> Result<verdict::Plan, Refusal> {
         let plan = verdict::Plan::new(signed_at, self.soak_s, self.all_metrics());
         plan.check().map_err(Refusal::BadMetrics)?;

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Evidence, Group};
 
-/// With more, the older half is thinned out: the last moments matter most.
+/// At this many samples the older half is thinned out, since the last moments matter most.
 const MOST_SAMPLES: usize = 64;
 
 /// How the two groups of boats stood from this moment on.
@@ -24,7 +24,7 @@ pub(crate) struct Scores {
 }
 
 impl Scores {
-    /// Oldest first.
+    /// The version's samples, oldest first.
     pub fn of(&self, version: Version) -> Vec<Sample> {
         if self.version == Some(version) { self.samples.clone() } else { Vec::new() }
     }

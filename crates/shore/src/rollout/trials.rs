@@ -84,7 +84,7 @@ impl Judging {
         self.clock.put_forward_to(now, reading.saturating_sub(1));
     }
 
-    /// For a shore that leaves the verdict to another.
+    /// Ends every trial, at a shore that leaves the verdict to another.
     pub fn stop(&mut self) {
         self.trials.clear();
     }

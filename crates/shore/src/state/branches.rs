@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{AuditAction, Author, Entry};
 
-/// By the ID of each term.
+/// The branches of the log, by the ID of each one's term.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Branches(BTreeMap<u32, Branch>);
 
@@ -21,7 +21,7 @@ struct Branch {
     is_behind: bool,
     /// The versions that the operator has rolled back meanwhile, and whether each number has been published here since.
     rollbacks: BTreeMap<Version, bool>,
-    /// The same for the tracks besides the default one.
+    /// What `rollbacks` holds, for each track besides the default one.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     on_tracks: BTreeMap<TrackName, BTreeMap<Version, bool>>,
 }

@@ -11,7 +11,7 @@ use crate::{AuditAction, Entry};
 #[serde(default)]
 pub(crate) struct Instructions {
     last_number: u32,
-    /// Oldest first.
+    /// The instructions in force, oldest first.
     pub standing: Vec<Instruction>,
 }
 

@@ -45,7 +45,7 @@ pub(crate) struct State {
     /// The last stage of shore's own, unless something since has ruled it out. It belongs on the air.
     pub stage_to_send: Option<Bytes>,
     pub without_fallback: WithoutFallback,
-    /// The last few, oldest first.
+    /// The last few deliveries, oldest first.
     pub deliveries: Vec<PastDelivery>,
     /// The fields above are the default track's. Each other track has a state of its own here, without `applied`,
     /// `branches` and `instructions`, which are about the whole log.

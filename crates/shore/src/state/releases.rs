@@ -26,7 +26,7 @@ pub(crate) struct Releases {
     verdicts: Vec<Entry>,
     /// The numbers of the latest amendments that the operator handed to this shore.
     amendments_from_here: BTreeSet<u32>,
-    /// The latest for each version, oldest first.
+    /// The latest rollback of each version, oldest first.
     pub rollbacks: Vec<PastRollback>,
 }
 
@@ -37,11 +37,11 @@ pub(crate) struct Facts {
     pub reached: f64,
     pub staged_here: f64,
     pub staged_here_before_amendment: f64,
-    /// While the release is staged, and no rollback or withdrawal of it has been entered.
+    /// Set while the release is staged, and no rollback or withdrawal of it has been entered.
     pub exposure: Option<Exposure>,
     pub is_delivered: bool,
     pub is_rolled_back: bool,
-    /// While the operator has neither ordered its rollback nor moved on to a newer version.
+    /// Set after a recall, while the operator has neither ordered its rollback nor moved on to a newer version.
     pub recall: Option<Recall>,
     /// An amendment has come since, so the next record with this number may be of another release.
     is_before_amendment: bool,

@@ -9,7 +9,7 @@ use crate::{Alert, AuditAction, Entry, Rollout, log::Position};
 #[serde(default)]
 pub(crate) struct Steering {
     pub(super) rollout: Option<Rollout>,
-    /// Of the entry that began the last rollout, which may have ended since.
+    /// The position of the entry that began the last rollout, which may have ended since.
     began: Position,
     switch: Switch,
     /// Shore, and not the operator, has paused the rollout.
@@ -51,7 +51,7 @@ impl Steering {
         }
     }
 
-    /// Of the entry that last began, paused or resumed the rollout.
+    /// The position of the entry that last began, paused or resumed the rollout.
     pub fn switched_at(&self) -> Position {
         self.switch.at
     }

@@ -38,7 +38,8 @@ pub struct Token {
 #[serde(default)]
 pub(crate) struct Tokens {
     pub valid: BTreeMap<TokenHash, Token>,
-    /// Oldest first. A snapshot whose writer had not heard of a revocation must not bring the token back.
+    /// The revoked tokens, oldest first. A snapshot whose writer had not heard of a revocation must not bring the
+    /// token back.
     revoked: VecDeque<TokenHash>,
 }
 

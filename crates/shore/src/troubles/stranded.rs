@@ -20,7 +20,7 @@ impl Shore {
             || self.credentials.roster(self.node.ledger_of(self.track)).boats.iter().any(runs_it)
     }
 
-    /// Call at each look.
+    /// Call each time that shore judges the fleet.
     pub(crate) fn watch_for_lost_bytes(&mut self) {
         let ledger = self.node.ledger_of(self.track);
         let on_trial = ledger.on_trial().map(|(release, _)| release);
@@ -39,7 +39,7 @@ impl Shore {
         lost.map(|(&version, _)| Alert::BytesLost(version))
     }
 
-    /// For an order that would have boats fetch this version. Any other fault in it is found later.
+    /// Refuses an order that would have boats fetch a version which has been cleared away. Other faults are found later.
     pub(crate) fn check_not_cleared(&self, version: Version) -> Result<(), Refusal> {
         match stageable(self.node.ledger_of(self.track), version) {
             Ok(_) if self.node.awaits_spares() => Ok(()),
