@@ -1,68 +1,50 @@
-//! What only shore does: it signs stages and rollbacks, and judges the fleet's health.
+//! What only shore does: it takes orders, signs stages and rollbacks, and judges the fleet's health.
 //!
-//! A [`Shore`] wraps a [`Node`](driftnet_node::Node), and like it has no I/O or clock. Drivers hold a [`Station`],
-//! which is either.
+//! A [`Shore`] wraps a [`Node`](driftnet_node::Node), and like the node has no I/O or clock. Drivers hold a [`Station`],
+//! which is either a shore or a boat.
 //!
-//! - `shore`, `station`, `event`: the wrapping, and shore's own events.
-//! - `tracks`: how shore attends to each track in turn.
-//! - `signing`, `outside_key`: what may be signed, and how a key that is kept elsewhere signs it.
-//! - `report_table`, `boots`, `missing_lists`: what the boats have reported, and telling them so.
-//! - `rollout`: drawing stages, judging them, and the steps that follow from a verdict.
-//! - `delivery`: how far the newest release has come, and when it will have arrived.
-//! - `orders`, `autopilot`: what the operator asks for, and the steps that shore takes by itself.
-//! - `instructions`: holds, and requests for logs, which go to particular boats.
-//! - `log`, `state`: the ordered log of it all, and what that adds up to. Only these outlast a restart.
-//! - `recovery`: what shore does after a start, a restore or a rotation, while it may know less than it did.
-//! - `backhaul`, `boat`, `cluster`: what shores and gateways pass to each other, and how several shores act as one.
-//! - `view`: the picture for the operator.
-//! - `alerts`, `troubles`, `second_shore`: what needs the operator, and how two lone shores keep out of each other's way.
+//! Each folder imports only from those below it in this table:
+//!
+//! | Folder | What it holds |
+//! |---|---|
+//! | `station` | The one type that the daemon and the simulator drive. |
+//! | `shore` | [`Shore`] and all of its decisions. No folder below knows of it. |
+//! | `view` | What shore shows to the operator's tools. |
+//! | `backhaul` | The protocol by which shores and gateways share records, reports and chunks. |
+//! | `log` | The ordered log of orders and findings, and the state that it adds up to. Only these outlast a restart. |
+//! | `keys` | The rollout key, whether shore holds it or asks a signer. |
+//! | `delivery` | How far the newest release has spread, and when it should have arrived. |
+//! | `reports` | Each boat's latest report. |
+//! | `orders` | What the operator can ask for, and why shore may refuse. |
+//! | `findings` | Verdicts and alerts, as they are stored. |
+//! | `timers` | Every timeout and interval. |
 
-mod alerts;
-mod answers;
-mod autopilot;
 pub mod backhaul;
-mod boat;
-mod boots;
-mod cluster;
 mod delivery;
-mod event;
-mod instructions;
+mod findings;
+mod keys;
 mod log;
-mod missing_lists;
 mod orders;
-mod outside_key;
-mod questions;
-mod recovery;
-mod report_table;
-mod rollout;
-mod second_shore;
+mod reports;
 mod shore;
-mod signing;
-mod state;
 mod station;
-mod tracks;
-mod troubles;
+mod timers;
 mod view;
 
 pub use self::{
-    alerts::Alert,
-    cluster::{Membership, ShoreView, Trouble},
     delivery::{Delivery, Point, Timing, forecast},
-    event::Event,
-    instructions::{Addressees, BoatLog, HoldView},
-    log::{AuditAction, Author, Basis, Ending, Entry, Heading, PastGroup, PastVerdict},
-    orders::{Caller, Order, Refusal, Shown},
-    outside_key::SigningRequest,
-    recovery::notes_of_restore,
-    report_table::{Heard, LATELY},
-    rollout::{
-        Doubt, Evidence, Finding, Group, HoldBack, Picks, Plan, Rollout, Sample, Staging, Verdict, Watch,
+    findings::{
+        Alert, Doubt, Evidence, Finding, Group, PastGroup, PastVerdict, Sample, Trouble, Verdict,
+        WithoutFallback,
     },
-    shore::Shore,
-    signing::{Credentials, rollback},
-    state::{History, PastRollback, Role, Token, TokenHash},
+    keys::{Credentials, Membership, SigningRequest},
+    log::{AuditAction, Author, Basis, Ending, Entry, Heading, History, PastRollback, Token},
+    orders::{
+        Addressees, Caller, HoldBack, Order, Picks, Plan, Refusal, Role, Rollout, Shown, Staging, TokenHash,
+        Watch, rollback,
+    },
+    reports::Heard,
+    shore::{Shore, notes_of_restore},
     station::Station,
-    troubles::WithoutFallback,
-    view::{BoatView, FleetView, TrialView},
+    view::{BoatLog, BoatView, Event, FleetView, HoldView, ShoreView, TrialView},
 };
-use self::{report_table::ReportTable, state::State};

@@ -3,21 +3,16 @@
 //! A station asks each peer for the chunks that the fewest others hold, in a random order. So the shore that took a release
 //! sends each chunk about once, and the other shores complete each other.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use driftnet_base::{Time, seconds};
+use driftnet_base::Time;
 use driftnet_node::Node;
 use driftnet_release::{BitSet, BoatId, Part, Release, ReleaseId};
 use driftnet_store::ChunkRef;
 
-use super::{
-    Backhaul, Outbox,
-    message::{Body, ChunkName, PIECE},
-};
+use super::{Backhaul, Body, Outbox, PIECE, message::ChunkName};
+use crate::timers::CHUNK_TIMEOUT;
 
 /// A station asks a peer for more while it awaits fewer bytes than this, or only one chunk.
 const WINDOW: usize = 1 << 20;
@@ -25,8 +20,6 @@ const WINDOW: usize = 1 << 20;
 const MOST_AT_ONCE: usize = 64;
 /// The most deltas that are remembered of a peer. A shore keeps far fewer.
 const MOST_DELTAS: usize = 4096;
-/// A peer that sends no piece for this long is left alone for as long, and so is a disk that fails.
-const PATIENCE: Duration = seconds(10);
 
 #[derive(Default)]
 pub(super) struct Exchange {
@@ -127,7 +120,7 @@ impl Exchange {
         else {
             return false;
         };
-        peer.next_piece_by = now + PATIENCE;
+        peer.next_piece_by = now + CHUNK_TIMEOUT;
         download.bytes.extend(bytes);
         let is_whole = download.bytes.len() >= download.size();
         if is_whole {
@@ -141,7 +134,7 @@ impl Exchange {
     pub fn handle_saved(&mut self, now: Time, chunk: &ChunkRef, is_saved: bool) {
         self.saving.remove(&name_of(chunk));
         if !is_saved {
-            self.disk_rests_until = now + PATIENCE;
+            self.disk_rests_until = now + CHUNK_TIMEOUT;
         }
     }
 
@@ -154,7 +147,7 @@ impl Exchange {
             tell_holdings(id, peer, &deltas, out);
             if !peer.downloads.is_empty() && now >= peer.next_piece_by {
                 peer.downloads.clear();
-                peer.rests_until = now + PATIENCE;
+                peer.rests_until = now + CHUNK_TIMEOUT;
             }
         }
         if now < self.disk_rests_until || self.saving.len() >= MOST_AT_ONCE {
@@ -182,7 +175,7 @@ impl Exchange {
                 && let Some(at) = lacking.iter().position(|&number| peer.has((release.id(), number)))
             {
                 if peer.downloads.is_empty() {
-                    peer.next_piece_by = now + PATIENCE;
+                    peer.next_piece_by = now + CHUNK_TIMEOUT;
                 }
                 let chunk =
                     ChunkRef { release: release.clone(), part: Part::Delta, number: lacking.remove(at) };

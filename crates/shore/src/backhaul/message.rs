@@ -7,7 +7,7 @@ use driftnet_node::wire::RecordTag;
 use driftnet_release::{BitSet, ReleaseId};
 use serde::{Deserialize, Serialize};
 
-use crate::cluster::Standing;
+use crate::findings::Trouble;
 
 /// A piece takes half a second at 256 kbps, which is then the longest that it can hold up a rollback.
 pub(crate) const PIECE: usize = 16 << 10;
@@ -60,4 +60,18 @@ impl Message {
             Body::Piece { .. } | Body::Archive(ArchiveMessage::Piece(_) | ArchiveMessage::End(_))
         )
     }
+}
+
+/// What a shore tells the others of itself.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub name: String,
+    pub leads: bool,
+    /// If the shore is in charge: the boot that its missing-report lists carry.
+    pub boot: Option<u32>,
+    /// Whether the shore leaves the reports to one that it hears only by radio. The shores that follow it do so too.
+    pub stands_by: bool,
+    /// How far the shore has read the shared log. A shore that has read less reads again at once.
+    pub log_length: u64,
+    pub trouble: Option<Trouble>,
 }

@@ -7,13 +7,10 @@
 mod chunks;
 mod message;
 
-use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
-    time::Duration,
-};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
-use driftnet_base::{Time, seconds};
+use driftnet_base::Time;
 use driftnet_node::{
     Ledgers, Node, Notice,
     wire::{Digest, RecordTag},
@@ -22,13 +19,12 @@ use driftnet_release::{BoatId, Record, Verified};
 
 use self::chunks::Exchange;
 pub use self::message::Message;
-pub(crate) use self::message::{ArchiveMessage, Body, PIECE};
-use crate::cluster::Standing;
-pub use crate::log::shared::{Head, LEASE, LogReply, LogRequest};
-
-/// A driver ends a connection on which nothing has arrived for this long.
-pub const SILENCE_LIMIT: Duration = seconds(8);
-const HELLO_EVERY: Duration = seconds(1);
+pub(crate) use self::message::{ArchiveMessage, Body, PIECE, Standing};
+use crate::timers::HELLO_INTERVAL;
+pub use crate::{
+    log::shared::{Head, LogReply, LogRequest},
+    timers::{LEASE, SILENCE_LIMIT},
+};
 
 /// What a driver tells a station.
 #[derive(Debug)]
@@ -173,7 +169,7 @@ impl Backhaul {
         revoked.into_iter().for_each(|id| self.remove(id));
         if self.is_hello_due(now) || standing != self.hello.0 {
             self.peers.keys().for_each(|&id| self.out.send(id, Body::Hello(standing.clone())));
-            self.hello = (standing, now + HELLO_EVERY);
+            self.hello = (standing, now + HELLO_INTERVAL);
         }
         for (&id, peer) in &mut self.peers {
             peer.unsent_records(node.ledgers())

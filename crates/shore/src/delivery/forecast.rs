@@ -3,9 +3,8 @@
 use driftnet_node::{Radio, RadioKind, transfer::USUAL_HOPS};
 use serde::{Deserialize, Serialize};
 
-use super::pace::quantile;
 pub use super::range::Range;
-use crate::Timing;
+use super::{Timing, pace::quantile};
 
 /// Shore remembers this many deliveries. A forecast goes by the last few of them that are large enough.
 pub(crate) const REMEMBERED: usize = 16;
@@ -35,7 +34,7 @@ pub fn before_publishing(radio: Radio, deliveries: &[PastDelivery], delta_bytes:
 }
 
 /// Seconds for a delta of this size, going by the last deliveries, if there are any. They come oldest first.
-pub(super) fn by_history(deliveries: &[PastDelivery], delta_bytes: u64) -> Option<f64> {
+pub(crate) fn by_history(deliveries: &[PastDelivery], delta_bytes: u64) -> Option<f64> {
     let scaled = deliveries.iter().rev().filter_map(|&PastDelivery { delta_bytes: then, timing }| {
         let ratio = delta_bytes as f64 / then.max(1) as f64;
         // The delay is the first chunk's journey, and chunks grow as the root of the delta.

@@ -7,8 +7,9 @@ pub mod forecast;
 mod pace;
 mod range;
 
-use driftnet_node::{Radio, Time};
-use driftnet_release::{Layout, Part, Report, Version};
+use driftnet_base::Time;
+use driftnet_node::Radio;
+use driftnet_release::{Layout, Report, Version};
 use serde::{Deserialize, Serialize};
 
 pub use self::pace::Timing;
@@ -16,7 +17,7 @@ use self::{
     pace::{Reading, quantile},
     range::Range,
 };
-use crate::{AuditAction, BoatView, LATELY, Shore};
+use crate::timers::LATELY;
 
 /// When a curve has this many points, every other one is dropped.
 const MAX_POINTS: usize = 512;
@@ -30,7 +31,7 @@ pub struct Delivery {
     pub version: Version,
     pub elapsed_s: u64,
     /// The longest time that the release has been forecast to need.
-    moving_s: u64,
+    pub(crate) moving_s: u64,
     /// Boats that have yet to say that they hold the release, and are not out of contact.
     pub lacking: usize,
     /// The time until the connected boats hold the release. Zero once the forecast has run out, and `None` while
@@ -51,7 +52,7 @@ pub struct Point {
 
 impl Delivery {
     /// Heartbeats wait while a release moves, so that time is not held against a boat.
-    fn is_too_long(&self, silence_s: u64) -> bool {
+    pub(crate) fn is_too_long(&self, silence_s: u64) -> bool {
         let excused_s =
             self.moving_s.min(self.elapsed_s).saturating_sub(self.elapsed_s.saturating_sub(silence_s));
         silence_s - excused_s >= LATELY.as_secs()
@@ -67,13 +68,6 @@ impl Delivery {
     }
 }
 
-impl BoatView {
-    /// Whether the boat is out of contact.
-    pub fn is_silent(&self, delivery: Option<&Delivery>) -> bool {
-        delivery.map_or(self.quiet_s >= LATELY.as_secs(), |it| it.is_too_long(self.quiet_s))
-    }
-}
-
 pub(crate) struct Tracker {
     pub delivery: Delivery,
     seen_at: Time,
@@ -86,7 +80,7 @@ pub(crate) struct Tracker {
 }
 
 impl Tracker {
-    fn new(version: Version, seen_at: Time) -> Self {
+    pub fn new(version: Version, seen_at: Time, history_s: Option<f64>) -> Self {
         let delivery = Delivery {
             version,
             elapsed_s: 0,
@@ -96,11 +90,16 @@ impl Tracker {
             remaining_range: None,
             points: Vec::new(),
         };
-        Self { delivery, seen_at, head_start_s: 0.0, history_s: None, was_over: false }
+        Self { delivery, seen_at, head_start_s: 0.0, history_s, was_over: false }
     }
 
-    /// `heard` is each boat's latest report, with its age in seconds. Returns the timing if the delivery is over.
-    fn look(
+    /// Follows a delivery that the audit log says is over.
+    pub fn of_finished(version: Version, seen_at: Time) -> Self {
+        Self { was_over: true, ..Self::new(version, seen_at, Some(0.0)) }
+    }
+
+    /// `heard` is each boat's latest report, with its age in seconds. Returns the timing if the delivery has ended in this run.
+    pub fn look(
         &mut self,
         now: Time,
         fleet: usize,
@@ -144,75 +143,12 @@ impl Tracker {
         delivery.remaining_range = (delivery.remaining_s.filter(|&left_s| left_s > 0))
             .map(|left_s| Range::under_way(radio.kind, whole_s(left_s as f64), left_s as f64));
         delivery.add(Point { at_s: delivery.elapsed_s, holding, running });
+        if self.was_over {
+            delivery.remaining_s = Some(0);
+            delivery.remaining_range = None;
+            return None;
+        }
         // Some boats are always away, and some on the roster have never been switched on.
         timing.filter(|_| 10 * holding >= 9 * (heard.len() - silent) && 2 * holding > fleet)
-    }
-}
-
-impl Shore {
-    /// Writes in the audit log how long each delivery took, for later forecasts to go by.
-    pub(crate) fn follow_delivery(&mut self) {
-        let (ledger, now) = (self.node.ledger_of(self.track), self.now);
-        let release = ledger.newest_live();
-        let (version, delta) = (release.version, release.layout(Part::Delta));
-        self.tracker.take_if(|tracker| tracker.delivery.version != version);
-        if release.is_factory() {
-            return;
-        }
-        let boats = self.credentials.roster(ledger).boats;
-        let heard = boats.iter().filter_map(|boat| {
-            Some((self.reports.report(boat.id)?, self.reports.silence(boat.id, now)?.as_secs_f64()))
-        });
-        let is_logged =
-            self.state.track(self.track).releases.of(version).is_some_and(|facts| facts.is_delivered);
-        let tracker = self.tracker.get_or_insert_with(|| {
-            let history_s = if is_logged {
-                Some(0.0)
-            } else {
-                forecast::by_history(&self.state.track(self.track).deliveries, delta.len)
-            };
-            Tracker { history_s, was_over: is_logged, ..Tracker::new(version, now) }
-        });
-        let timing = tracker.look(now, boats.len(), &heard.collect::<Vec<_>>(), self.node.radio(), delta);
-        // The entry is written when nine boats in ten hold it, and the forecast goes on for the rest.
-        if tracker.was_over {
-            tracker.delivery.remaining_s = Some(0);
-            tracker.delivery.remaining_range = None;
-        } else if let Some(timing) = timing.filter(|_| !is_logged) {
-            self.audit(version, AuditAction::Delivered { delta_bytes: delta.len, timing }, None);
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn silence_during_a_release_is_not_held_against_a_boat() {
-        let boat = |quiet_s| BoatView {
-            labels: Default::default(),
-            id: driftnet_release::BoatId(1),
-            name: "auk".into(),
-            staged: false,
-            report: None,
-            heard_s_ago: Some(quiet_s),
-            quiet_s,
-            unhealthy: false,
-            baseline: None,
-            is_current: true,
-            last_ran: None,
-            rolled_back_stages: Vec::new(),
-            no_fallback: None,
-            no_model: false,
-            hold: None,
-            log_awaited: false,
-        };
-        let after =
-            |elapsed_s| Delivery { elapsed_s, moving_s: 800, ..Tracker::new(Version(2), Time(0)).delivery };
-        assert!(boat(1000).is_silent(None));
-        assert!(!boat(1000).is_silent(Some(&after(500))));
-        assert!(boat(1500).is_silent(Some(&after(500))), "it was silent before the release");
-        assert!(boat(1000).is_silent(Some(&after(2000))), "it was last heard after the release");
     }
 }

@@ -6,9 +6,11 @@ use bytes::Bytes;
 use driftnet_release::{BitSet, Hold, TrackName, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Position, Term};
+use super::{Position, State, Term};
 use crate::{
-    Alert, Finding, PastVerdict, Plan, Role, Rollout, Sample, State, Timing, TokenHash, WithoutFallback,
+    delivery::Timing,
+    findings::{Alert, Finding, PastVerdict, Sample, WithoutFallback},
+    orders::{Plan, Role, Rollout, TokenHash},
 };
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -1,4 +1,4 @@
-//! The ordered log of shore's orders, verdicts and signatures. Shore's [`State`](crate::State) is a function of it.
+//! The ordered log of shore's orders, verdicts and signatures. Shore's [`State`] is a function of it.
 //!
 //! [`OrderLog`] is all that the state and the orders need of a log. [`LocalLog`] keeps one on shore's own disks.
 //! Several shores each keep one too, and [`shared`] is how they come to hold the same entries.
@@ -6,8 +6,8 @@
 mod entry;
 mod local;
 mod note;
-mod past_verdict;
 pub(crate) mod shared;
+mod state;
 mod term;
 mod volumes;
 
@@ -15,11 +15,12 @@ use driftnet_node::Ticket;
 use driftnet_release::{Record, Verified};
 
 pub use self::{
-    entry::*,
-    past_verdict::{PastGroup, PastVerdict},
+    entry::{AuditAction, Author, Basis, Ending, Entry, Heading},
+    state::{History, PastRollback, Token},
 };
 pub(crate) use self::{
     local::LocalLog,
+    state::State,
     term::{Position, Term},
     volumes::Volumes,
 };

@@ -12,8 +12,7 @@ use bytes::Bytes;
 use driftnet_release::Version;
 use serde::{Deserialize, Serialize};
 
-use super::Term;
-use crate::{AuditAction, Basis, Entry};
+use super::{AuditAction, Basis, Entry, Term};
 
 const FORMAT: u32 = 3;
 /// An entry has this format unless a program that knows neither tracks nor labels would misread it.

@@ -4,17 +4,14 @@
 //! log still ends where its writer had read to. So whoever wrote a batch knew every earlier one, however slow it was, and
 //! whatever it believed about who leads.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use driftnet_base::{Time, millis, seconds};
+use driftnet_base::Time;
 use driftnet_release::{BoatId, Hash};
 use serde::{Deserialize, Serialize};
 
-/// The lead lapses this long after the last request that asked for it.
-pub const LEASE: Duration = seconds(8);
-/// A shore reads again at its first turn after this long. Shore has a turn at least once a second.
-const READ_AFTER: Duration = millis(500);
+use crate::timers::{LEASE, LOG_READ_INTERVAL};
 
 /// Names a log's whole contents.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -159,7 +156,7 @@ impl SharedLog {
             return None;
         }
         self.sent_at = Some(now);
-        self.read_at = now + READ_AFTER;
+        self.read_at = now + LOG_READ_INTERVAL;
         self.is_draft_sent = self.has_draft();
         Some(LogRequest { head: self.head, append: self.draft.clone(), wants_lead })
     }

@@ -1,19 +1,17 @@
 //! Keeps the local log short. It is cut into volumes, each under a heading that holds a snapshot of the state. The
 //! newest two stay in memory, and older ones go to files that only people read.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use driftnet_base::{Time, seconds};
+use driftnet_base::Time;
 use driftnet_store::{Volume, VolumeFile};
 
-use super::{AuditAction, Entry, Heading, LocalLog};
-use crate::State;
+use super::{AuditAction, Entry, Heading, LocalLog, State};
+use crate::timers::ARCHIVE_RETRY_INTERVAL;
 
 /// Entries in a volume, unless more came at once.
 const VOLUME: usize = 500;
-/// How long to wait after the disk has refused a volume.
-const ARCHIVE_AGAIN: Duration = seconds(60);
 
 pub(crate) struct Volumes {
     /// How many files are kept.
@@ -94,7 +92,7 @@ impl Volumes {
     /// Returns the notes that are now in a file.
     pub fn handle_archived(&mut self, now: Time, succeeded: bool) -> Vec<Bytes> {
         match self.archiving.take().expect("the job was sent from here") {
-            _ if !succeeded => self.archive_at = now + ARCHIVE_AGAIN,
+            _ if !succeeded => self.archive_at = now + ARCHIVE_RETRY_INTERVAL,
             Archiving::Notes(notes) => return notes,
             Archiving::Copy { name } => _ = self.copied.insert(name),
         }

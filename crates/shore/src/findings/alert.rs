@@ -1,0 +1,77 @@
+//! The conditions that need the operator.
+
+use driftnet_release::{BoatId, Version};
+use serde::{Deserialize, Serialize};
+
+/// New kinds go at the end.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Alert {
+    /// This version was rolled back or withdrawn, and not by the operator here. Staging a newer one ends this.
+    Recalled(Version),
+    /// Two releases have this number, which is the newest.
+    Twins(Version),
+    SecondShore {
+        /// Whether this shore leaves the reports and the verdict to the other.
+        standing_by: bool,
+    },
+    /// Two boats are running with one identity.
+    Cloned { boat: BoatId, name: String },
+    /// A rotation has voided a stage of this version that was signed here.
+    StageVoided(Version),
+    /// A version that boats are to run, or one that shore found corrupt, has long been neither at shore nor running on any boat.
+    BytesLost(Version),
+    /// Boats still run this version, though a newer one is staged, and shore's doubt about it needs the operator.
+    OlderInDoubt(Version),
+    /// Shore lacks the rollout key that is in force, so it can neither stage nor recall.
+    NoRolloutKey,
+    /// The data folder's log takes no writes.
+    CannotSave,
+    /// Shore has paused this version's rollout, since it could not sign the stage that was due.
+    Stuck(Version),
+    /// A version is staged or rolling out, and every boat has missed a heartbeat. Shore may be cut off, or they may be dead.
+    HearsNoBoat,
+    /// Only in the audit log's entries from version 0.1.0: boats obeyed a signed summary whose rollback had not followed.
+    UnrecordedRollback(Version),
+    /// One of several shores is out of reach, or cannot do its work.
+    Shore { name: String, trouble: Trouble },
+    /// The rollout key is kept outside shore, and its signer keeps failing, for this reason.
+    SignerFails(String),
+    /// This version is sick, and shore has failed to sign its rollback. Shore goes on trying.
+    CannotRecall(Version),
+}
+
+impl Alert {
+    /// Any other alert is about shore or the fleet. Every track shows such an alert, and only the default track logs it.
+    pub fn is_about_a_track(&self) -> bool {
+        use Alert::*;
+        matches!(
+            self,
+            Recalled(_)
+                | Twins(_)
+                | StageVoided(_)
+                | BytesLost(_)
+                | OlderInDoubt(_)
+                | Stuck(_)
+                | HearsNoBoat
+                | CannotRecall(_)
+        )
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Trouble {
+    Unreachable,
+    NoMajority,
+    NoRolloutKey,
+    CannotSave,
+    SignerFails,
+}
+
+/// The boats that last said that they had found no fallback.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct WithoutFallback {
+    pub stopped: Vec<BoatId>,
+    pub stop_failed: Vec<BoatId>,
+}

@@ -1,0 +1,123 @@
+//! The verdict in the form that the audit log stores, and that status shows.
+
+use driftnet_release::{
+    BoatId, Score,
+    verdict::{self, Reason, Tally},
+};
+use serde::{Deserialize, Serialize};
+
+/// How many boats of each kind a finding names, so that the audit log stays small.
+const MOST_NAMED: usize = 32;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Finding {
+    pub verdict: Verdict,
+    /// Whether an operator should look at the version.
+    pub alert: bool,
+    /// Why, as a clause that can follow "because".
+    pub reason: String,
+    /// If the verdict turns on a missing metric or on faults: a sentence with what one boat has said of the cause.
+    pub cause: Option<String>,
+    /// The comparison that decided a recall, or that raises a doubt.
+    pub comparison: Option<verdict::Evidence>,
+    pub evidence: Evidence,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Verdict {
+    Healthy,
+    Sick,
+    NotEnoughEvidence(Doubt),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Doubt {
+    /// Too few of the stage's boats have run the version for a whole soak.
+    Soaking,
+    /// Too few of the boats that the verdict needs have been heard lately.
+    Absent,
+    /// Boats that run the version give no value for a metric that is watched.
+    Unmeasured,
+    /// The evidence leans against the version, but is too weak for a recall.
+    Suspect,
+    /// The boats that are staged so far cannot settle it.
+    Inconclusive,
+}
+
+/// The boats, counted for people. Those on `hold`, or on a newer version, are left out.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Evidence {
+    /// The boats that a stage includes and those that none does, whether or not they have been heard from.
+    pub included: usize,
+    pub outside: usize,
+    pub staged: Group,
+    pub others: Group,
+    /// Staged boats that have run the version for a whole soak, and have not fallen.
+    pub soaked: usize,
+    /// Some of the staged boats that have fallen, and some of those that have neither fallen nor soaked.
+    pub unhealthy: Vec<BoatId>,
+    pub awaited: Vec<BoatId>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Group {
+    /// The boats that have been heard from.
+    pub boats: usize,
+    pub unhealthy: usize,
+    /// The medians of the score, now and before the first stage.
+    pub score: Option<Score>,
+    pub baseline: Option<Score>,
+}
+
+impl Finding {
+    /// `groups` are the staged boats and the others.
+    pub(crate) fn new(found: &verdict::Finding, groups: [Group; 2], cause: Option<String>) -> Self {
+        let (verdict, comparison) = classify(&found.verdict);
+        let reason = match (&found.verdict, &found.alert) {
+            (verdict::Verdict::Recall(evidence), _) => evidence.to_string(),
+            (_, Some(alert)) => alert.to_string(),
+            (verdict::Verdict::Wait(reason), None) => reason.to_string(),
+            (verdict::Verdict::TossAgain(_), None) => "more boats are needed to settle it".into(),
+            (verdict::Verdict::Promote, None) => "the staged boats have soaked, and show no fall".into(),
+        };
+        Self {
+            verdict,
+            alert: found.alert.is_some() && verdict != Verdict::Sick,
+            reason,
+            cause,
+            comparison,
+            evidence: Evidence::new(&found.tally, groups),
+        }
+    }
+}
+
+fn classify(verdict: &verdict::Verdict) -> (Verdict, Option<verdict::Evidence>) {
+    use verdict::Verdict::{Promote, Recall, TossAgain, Wait};
+    let doubt = |doubt| Verdict::NotEnoughEvidence(doubt);
+    match verdict {
+        Recall(evidence) => (Verdict::Sick, Some(evidence.clone())),
+        Promote => (Verdict::Healthy, None),
+        TossAgain(_) | Wait(Reason::Inconclusive) => (doubt(Doubt::Inconclusive), None),
+        Wait(Reason::Soaking) => (doubt(Doubt::Soaking), None),
+        Wait(Reason::Unheard) => (doubt(Doubt::Absent), None),
+        Wait(Reason::Unmeasured(_)) => (doubt(Doubt::Unmeasured), None),
+        Wait(Reason::Doubt(evidence)) => (doubt(Doubt::Suspect), Some(evidence.clone())),
+    }
+}
+
+impl Evidence {
+    fn new(tally: &Tally, [staged, others]: [Group; 2]) -> Self {
+        let named = |boats: &[BoatId]| boats.iter().copied().take(MOST_NAMED).collect();
+        Self {
+            included: tally.staged,
+            outside: tally.others,
+            staged: Group { unhealthy: tally.fallen.len(), ..staged },
+            others: Group { unhealthy: tally.others_fallen.len(), ..others },
+            soaked: tally.soaked,
+            unhealthy: named(&tally.fallen),
+            awaited: named(&tally.awaited),
+        }
+    }
+}

@@ -1,0 +1,174 @@
+//! All that shore remembers across a restart, besides the signed records. It is a pure function of the log.
+//!
+//! To remember something new, add a kind of entry, a field here and an arm in [`State::apply`]. Snapshots are stored, so
+//! the rules in `log/note.rs` hold for these types too. How far a rollout has come is not kept here: it is read from
+//! the signed stages, so the two can never disagree.
+
+mod branches;
+mod instructions;
+mod releases;
+mod steering;
+#[cfg(test)]
+mod tests;
+mod tokens;
+
+use std::{collections::BTreeMap, sync::LazyLock};
+
+use bytes::Bytes;
+use driftnet_release::{TrackName, Version};
+use serde::{Deserialize, Serialize};
+
+use self::{
+    branches::Branches, instructions::Instructions, releases::Releases, steering::Steering, tokens::Tokens,
+};
+pub use self::{releases::PastRollback, tokens::Token};
+use super::{AuditAction, Author, Changes, Entry, OrderLog, Revision};
+use crate::{
+    delivery::forecast::{PastDelivery, REMEMBERED},
+    findings::WithoutFallback,
+    orders::Rollout,
+};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct State {
+    /// How many entries this sums up.
+    applied: u64,
+    pub steering: Steering,
+    pub branches: Branches,
+    #[serde(skip_serializing_if = "Instructions::is_unused")]
+    pub instructions: Instructions,
+    pub releases: Releases,
+    newest_ordered: Option<Version>,
+    /// The last stage of shore's own, unless something since has ruled it out. It belongs on the air.
+    pub stage_to_send: Option<Bytes>,
+    pub without_fallback: WithoutFallback,
+    /// The last few deliveries, oldest first.
+    pub deliveries: Vec<PastDelivery>,
+    /// The fields above are the default track's. Each other track has a state of its own here, without `applied`,
+    /// `branches` and `instructions`, which are about the whole log.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    tracks: BTreeMap<TrackName, Self>,
+    /// Tokens hold for every track.
+    #[serde(skip_serializing_if = "Tokens::is_unused")]
+    pub tokens: Tokens,
+}
+
+/// What the operator's tools need of the state. Unlike the audit log that they are shown, it outlasts archiving.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct History {
+    /// The last few rollbacks and withdrawals, oldest first.
+    pub rollbacks: Vec<PastRollback>,
+    /// The widest stage that this shore has signed of each recent version, in percent.
+    pub staged_here: BTreeMap<Version, f64>,
+    pub deliveries: Vec<PastDelivery>,
+}
+
+impl State {
+    /// The entries must be in the log's order.
+    pub fn of(entries: &[Entry]) -> Self {
+        let mut state = Self::default();
+        entries.iter().for_each(|entry| state.apply(entry));
+        state
+    }
+
+    /// Applies what the log has committed since `revision`, and moves that on.
+    pub fn follow(&mut self, log: &impl OrderLog, revision: &mut Revision) {
+        let (changes, latest) = log.watch(*revision);
+        match changes {
+            Changes::Appended(entries) => entries.iter().for_each(|entry| self.apply(entry)),
+            Changes::Replaced(entries) => *self = Self::of(entries),
+        }
+        *revision = latest;
+    }
+
+    pub fn apply(&mut self, entry: &Entry) {
+        if let Some(snapshot) = &entry.basis.snapshot {
+            self.take_in(snapshot);
+        }
+        self.applied += 1;
+        self.branches.apply(entry);
+        self.instructions.apply(entry);
+        self.tokens.apply(entry);
+        if !entry.track.is_default() {
+            self.tracks.entry(entry.track).or_default();
+        }
+        if entry.bears_on(TrackName::DEFAULT) {
+            self.apply_to_track(entry);
+        }
+        let tracks = self.tracks.iter_mut().filter(|(track, _)| entry.bears_on(**track));
+        tracks.for_each(|(_, state)| state.apply_to_track(entry));
+    }
+
+    /// The state of one track.
+    pub fn track(&self, track: TrackName) -> &Self {
+        static NO_ENTRIES: LazyLock<State> = LazyLock::new(State::default);
+        if track.is_default() { self } else { self.tracks.get(&track).unwrap_or(&NO_ENTRIES) }
+    }
+
+    /// The rollouts that are under way, on all tracks.
+    pub fn rollouts(&self) -> impl Iterator<Item = (TrackName, &Rollout)> {
+        let tracks = [TrackName::DEFAULT].into_iter().chain(self.tracks.keys().copied());
+        tracks.filter_map(|track| Some((track, self.track(track).rollout()?)))
+    }
+
+    fn apply_to_track(&mut self, entry: &Entry) {
+        use AuditAction::*;
+        self.steering.apply(entry);
+        self.releases.apply(entry);
+        if matches!(entry.action, Began(_) | Staged { by: Author::Operator, .. }) {
+            self.newest_ordered = self.newest_ordered.max(Some(entry.version));
+        }
+        match &entry.action {
+            Staged { .. } => self.stage_to_send = entry.basis.stage.clone(),
+            Began(_) | Paused | Restored | Rejoined | Unreadable { .. } | Amended { .. } => {
+                self.stage_to_send = None;
+            }
+            // A thief's number can be far ahead, and must not outrank every later order.
+            Withdrawn { .. } => _ = self.newest_ordered.take_if(|newest| *newest == entry.version),
+            WithoutFallback(boats) => self.without_fallback = boats.clone(),
+            &Delivered { delta_bytes, timing } => {
+                self.deliveries.push(PastDelivery { delta_bytes, timing });
+                self.deliveries.drain(..self.deliveries.len().saturating_sub(REMEMBERED));
+            }
+            _ => {}
+        }
+    }
+
+    pub fn rollout(&self) -> Option<&Rollout> {
+        self.steering.rollout.as_ref()
+    }
+
+    /// The newest version that the operator has had this shore stage, or roll out.
+    pub fn newest_ordered(&self) -> Option<Version> {
+        self.newest_ordered.max(self.rollout().map(|rollout| rollout.version))
+    }
+
+    pub fn history(&self) -> History {
+        let staged_here = self.releases.all().map(|(version, facts)| (version, facts.staged_here));
+        History {
+            rollbacks: self.releases.rollbacks.clone(),
+            staged_here: staged_here.filter(|&(_, percent)| percent > 0.0).collect(),
+            deliveries: self.deliveries.clone(),
+        }
+    }
+
+    /// A snapshot stands in for entries that are archived or lost. If more entries have been applied than it sums up, then
+    /// some came too late for it, and this state is the better one. The latest order counts, whichever of the two has it.
+    fn take_in(&mut self, snapshot: &Self) {
+        let steering = self.steering.merged_with(&snapshot.steering);
+        let tokens = self.tokens.merged_with(&snapshot.tokens);
+        let merged = |&track: &TrackName| {
+            (track, self.track(track).steering.merged_with(&snapshot.track(track).steering))
+        };
+        let of_tracks: Vec<_> = self.tracks.keys().chain(snapshot.tracks.keys()).map(merged).collect();
+        if snapshot.applied >= self.applied {
+            *self = Self { branches: self.branches.updated_by(&snapshot.branches), ..snapshot.clone() };
+        }
+        self.steering = steering;
+        self.tokens = tokens;
+        for (track, steering) in of_tracks {
+            self.tracks.entry(track).or_default().steering = steering;
+        }
+    }
+}

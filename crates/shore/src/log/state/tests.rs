@@ -1,0 +1,257 @@
+//! The state depends only on the set of notes: not on their order of arrival, on restarts, or on what is archived.
+
+use std::collections::BTreeSet;
+
+use bytes::Bytes;
+use driftnet_base::Rng;
+use driftnet_release::{TrackName, Version};
+
+use crate::{
+    log::{AuditAction, Author, Ending, Entry, Heading, LocalLog, OrderLog, Proposal, Revision, State},
+    orders::Plan,
+};
+
+/// One run of shore, as far as its log goes.
+#[derive(Default)]
+struct Run {
+    log: LocalLog,
+    state: State,
+    revision: Revision,
+    /// All that its disks hold.
+    notes: Vec<Bytes>,
+}
+
+impl Run {
+    fn from(notes: &[Bytes]) -> Self {
+        let mut run = Self::default();
+        run.take_in(notes);
+        run
+    }
+
+    fn take_in(&mut self, notes: &[Bytes]) {
+        self.notes.extend_from_slice(notes);
+        self.log.take_in(notes);
+        self.state.follow(&self.log, &mut self.revision);
+    }
+
+    /// Returns the note, which is not yet committed.
+    fn propose(&mut self, expected: Option<Revision>, version: u32, action: AuditAction) -> Option<Bytes> {
+        let mut entry = Entry::new(0, Version(version), action);
+        entry.basis.snapshot =
+            matches!(entry.action, AuditAction::Heading(_)).then(|| self.state.clone().into());
+        entry.basis.stage = expected.map(|_| Bytes::from_static(b"a signed stage"));
+        self.log.append(expected, Proposal { entry, record: None, ticket: None });
+        self.log.poll_write()?.noted.note
+    }
+
+    fn propose_stage(&mut self) -> Bytes {
+        self.propose(Some(self.revision), 2, AuditAction::Staged { percent: 3.0, by: Author::Shore }).unwrap()
+    }
+
+    fn commit(&mut self, note: Bytes) {
+        self.log.commit(&note);
+        self.notes.push(note);
+        self.state.follow(&self.log, &mut self.revision);
+    }
+
+    fn write(&mut self, version: u32, action: AuditAction) {
+        let note = self.propose(None, version, action).unwrap();
+        self.commit(note);
+    }
+
+    fn open_term(&mut self, id: u32) {
+        self.log.open_term(id, self.state.branches.heads());
+    }
+
+    fn is_paused(&self) -> bool {
+        self.state.rollout().unwrap().paused
+    }
+}
+
+fn heading() -> AuditAction {
+    AuditAction::Heading(Heading { volume: 2, oldest_kept: 1, rollout: None })
+}
+
+fn rolling_out() -> Run {
+    let mut run = Run::default();
+    run.write(2, AuditAction::Began(Plan::default()));
+    run
+}
+
+fn any_action(dice: &mut Rng) -> AuditAction {
+    let by = *dice.choice(&[Author::Operator, Author::Shore, Author::Elsewhere]).unwrap();
+    match dice.u32(..13) {
+        0 => AuditAction::Began(Plan::default()),
+        1 => AuditAction::Paused,
+        2 => AuditAction::Resumed,
+        3 => AuditAction::Staged { percent: dice.u32(1..=100).into(), by },
+        4 => AuditAction::RolledBack { by },
+        5 => AuditAction::Ended(Ending::Complete),
+        6 => AuditAction::Published { by },
+        7 => AuditAction::Amended { number: dice.u32(1..9), by },
+        8 => AuditAction::Withdrawn { by },
+        9 => AuditAction::Restored,
+        10 => AuditAction::CaughtUp,
+        11 => AuditAction::CannotSign("too few boats".into()),
+        _ => heading(),
+    }
+}
+
+/// The history has blind starts, and stages that are overtaken, but no fork.
+fn any_history(dice: &mut Rng) -> Run {
+    let mut run = Run::default();
+    for _ in 0..60 {
+        if dice.u32(..10) == 0 {
+            run.open_term(dice.u32(1..));
+        }
+        let stage = (dice.u32(..6) == 0).then(|| run.propose_stage());
+        if stage.is_none() || dice.bool() {
+            run.write(dice.u32(2..5), any_action(dice));
+        }
+        stage.into_iter().for_each(|note| run.commit(note));
+    }
+    run
+}
+
+#[test]
+fn notes_that_come_in_any_order_and_twice_give_the_state_of_the_run_that_wrote_them() {
+    for seed in 0..300 {
+        let mut dice = Rng::with_seed(seed);
+        let written = any_history(&mut dice);
+        let mut notes = [&written.notes[..], &written.notes[..20]].concat();
+        dice.shuffle(&mut notes);
+        let mut read = Run::default();
+        notes.chunks(7).for_each(|notes| read.take_in(notes));
+        assert_eq!(read.log.entries(), written.log.entries(), "seed {seed}");
+        assert_eq!(read.state, written.state, "seed {seed}");
+    }
+}
+
+#[test]
+fn every_snapshot_stands_in_for_all_that_came_before_it() {
+    for seed in 0..300 {
+        let run = any_history(&mut Rng::with_seed(seed));
+        let entries = run.log.entries();
+        for at in (0..entries.len()).filter(|&at| entries[at].basis.snapshot.is_some()) {
+            assert_eq!(State::of(&entries[at..]), run.state, "seed {seed}, entry {at}");
+        }
+    }
+}
+
+#[test]
+fn a_blind_run_outranks_late_entries_and_counts_on_from_the_last_that_it_knew() {
+    let mut first = rolling_out();
+    let mut blind = Run::from(&first.notes);
+    (0..5).for_each(|_| first.write(2, AuditAction::Resumed));
+    blind.open_term(7);
+    blind.write(2, AuditAction::Paused);
+    blind.take_in(&first.notes);
+    assert!(blind.is_paused() && !blind.state.branches.is_forked());
+    assert_eq!(blind.log.entries().last().unwrap().serial, 2);
+}
+
+#[test]
+fn a_snapshot_hides_no_entry_that_came_too_late_for_it() {
+    let mut first = rolling_out();
+    let mut blind = Run::from(&first.notes);
+    first.write(2, AuditAction::Paused);
+    first.write(3, AuditAction::RolledBack { by: Author::Shore });
+    blind.open_term(7);
+    blind.write(2, heading());
+    blind.take_in(&first.notes);
+    assert!(blind.is_paused() && blind.state.history().rollbacks.len() == 1);
+}
+
+#[test]
+fn a_fork_pauses_the_rollout_and_keeps_a_restore_open_whichever_branch_sorts_last() {
+    for (lost_id, lost_terms) in [(1, 1), (9, 1), (1, 4)] {
+        let backup = rolling_out().notes;
+        let (mut lost, mut restored) = (Run::from(&backup), Run::from(&backup));
+        for term in 0..lost_terms {
+            lost.open_term(lost_id + 10 * term);
+            let actions = [AuditAction::Restored, AuditAction::CaughtUp, AuditAction::Resumed, heading()];
+            actions.into_iter().for_each(|action| lost.write(2, action));
+        }
+        restored.open_term(5);
+        restored.write(2, AuditAction::Restored);
+        restored.write(3, AuditAction::RolledBack { by: Author::Operator });
+        restored.take_in(&lost.notes);
+        assert!(restored.state.branches.is_forked());
+
+        restored.open_term(6);
+        restored.write(2, AuditAction::Rejoined);
+        let branches = &restored.state.branches;
+        assert!(restored.is_paused() && !branches.is_forked() && branches.awaits_catching_up());
+        assert_eq!(
+            BTreeSet::from_iter(branches.blind_rollbacks(TrackName::DEFAULT)),
+            [(Version(3), false)].into()
+        );
+    }
+}
+
+#[test]
+fn a_conditional_entry_counts_only_if_nothing_came_between() {
+    let mut run = rolling_out();
+    let stale = run.revision;
+    let stage = run.propose_stage();
+    run.commit(stage);
+    assert!(run.state.stage_to_send.is_some());
+    assert_eq!(run.propose(Some(stale), 2, AuditAction::Staged { percent: 25.0, by: Author::Shore }), None);
+}
+
+#[test]
+fn a_stage_stays_void_though_the_order_that_overtook_it_was_refused() {
+    let mut run = rolling_out();
+    let stage = run.propose_stage();
+    run.propose(None, 2, AuditAction::Began(Plan::default()));
+    run.commit(stage);
+    run.write(2, AuditAction::CaughtUp);
+    for state in [&run.state, &Run::from(&run.notes).state] {
+        assert_eq!((&state.stage_to_send, state.releases.of(Version(2))), (&None, None));
+    }
+}
+
+#[test]
+fn an_entry_that_cannot_be_read_pauses_the_rollout_until_it_is_resumed() {
+    let mut run = rolling_out();
+    run.take_in(&[r#"{"format":2,"serial":2,"unix_s":0,"version":2,"action":"held_for_weather"}"#.into()]);
+    assert_eq!(run.state.steering.stuck(), Some(Version(2)));
+    run.write(2, AuditAction::Resumed);
+    assert!(!Run::from(&run.notes).is_paused());
+}
+
+/// The notes are as 0.1.0 wrote them: a heading after one restore, and the draft of a stage.
+#[test]
+fn an_old_heading_keeps_its_rollout_and_an_old_draft_is_no_stage() {
+    let heading =
+        include_str!("../../../tests/notes-0.1.0.txt").lines().find(|line| line.contains("heading"));
+    let notes =
+        [heading.unwrap().split_once(' ').unwrap().0, "83010002040000000000000840010000014d000102abcd"];
+    let run = Run::from(&notes.map(|note| hex::decode(note).unwrap().into()));
+    let rollout = run.state.rollout().unwrap();
+    assert!(rollout.paused && rollout.plan.gate && rollout.version == Version(2));
+    assert_eq!((run.log.entries().len(), run.state.stage_to_send), (1, None));
+}
+
+#[test]
+fn a_rollback_that_is_heard_again_revives_no_alert_and_hides_no_newer_rollback() {
+    let mut run = Run::default();
+    run.write(2, AuditAction::RolledBack { by: Author::Shore });
+    run.write(3, AuditAction::Staged { percent: 3.0, by: Author::Operator });
+    run.write(3, AuditAction::RolledBack { by: Author::Operator });
+    run.write(2, AuditAction::RolledBack { by: Author::Elsewhere });
+    assert!(run.state.releases.all().all(|(_, facts)| facts.recall.is_none()));
+    assert_eq!(run.state.history().rollbacks.last().unwrap().entry.version, Version(3));
+}
+
+#[test]
+fn releases_that_are_only_published_crowd_out_no_recall_and_no_staged_release() {
+    let mut run = Run::default();
+    run.write(2, AuditAction::Staged { percent: 100.0, by: Author::Operator });
+    run.write(3, AuditAction::RolledBack { by: Author::Shore });
+    (4..300).for_each(|version| run.write(version, AuditAction::Published { by: Author::Operator }));
+    let releases = &run.state.releases;
+    assert!(releases.of(Version(2)).unwrap().exposure.is_some());
+    assert!(releases.of(Version(3)).unwrap().recall.is_some());
+    assert_eq!(releases.all().count(), 64);
+}

@@ -1,0 +1,235 @@
+//! What the operator asks for: one stage, or a rollout that walks several.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use driftnet_node::Ledger;
+use driftnet_release::{
+    BoatId, Roster, Score, Selection, Stage, Version,
+    verdict::{self, Clock, Metric, Style, Widening, cohort_size, default_hold_back},
+};
+use serde::{Deserialize, Serialize};
+
+use super::{Refusal, Wishes, check_percent, stageable};
+
+/// Each held-back boat is compared with several neighbours that have switched.
+const MOST_HELD_PERCENT: f64 = 20.0;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rollout {
+    pub version: Version,
+    pub plan: Plan,
+    pub paused: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    /// The shares of the stages in percent, which must rise.
+    pub stages: Vec<f64>,
+    pub watch: Watch,
+    /// Whether each stage after the first waits for the operator.
+    pub gate: bool,
+    pub picks: Picks,
+    #[serde(default)]
+    pub hold_back: Option<HoldBack>,
+}
+
+/// How a stage is judged.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Watch {
+    /// How long the boats of each stage must run the version.
+    pub soak_s: u32,
+    /// The smallest fall in the score that matters. `None` if the score is not watched.
+    pub drop: Option<Score>,
+    /// The metrics that are watched besides the score.
+    #[serde(default)]
+    pub metrics: Vec<Metric>,
+    /// Whether a boat whose own metrics have fallen may try its previous version.
+    #[serde(default)]
+    pub step_back: bool,
+}
+
+/// The operator's wishes about who is staged. The names bear only on stages below 100%, and the labels on all.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Picks {
+    pub pin: Vec<String>,
+    pub exclude: Vec<String>,
+    #[serde(default)]
+    pub labels: Selection,
+}
+
+/// Boats that stay on their old version after the stage of 100%, so that a late fall can be told from weather.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HoldBack {
+    /// `None` leaves the number to the verdict, which goes by the size of the fleet.
+    pub percent: Option<f64>,
+    pub for_s: u32,
+}
+
+/// One stage, as the operator would order it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Staging {
+    pub version: Version,
+    pub percent: f64,
+    pub watch: Watch,
+    pub picks: Picks,
+}
+
+/// One stage, and how its boats are to be drawn.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Step {
+    pub staging: Staging,
+    pub style: Style,
+    pub hold_back_s: u32,
+}
+
+impl Default for Plan {
+    fn default() -> Self {
+        let (watch, picks) = Default::default();
+        Self { stages: vec![3.0, 25.0, 100.0], watch, gate: false, picks, hold_back: None }
+    }
+}
+
+impl Default for Watch {
+    fn default() -> Self {
+        Self {
+            soak_s: Stage::USUAL_SOAK_S,
+            drop: Some(Score::new(Stage::USUAL_DROP)),
+            metrics: Vec::new(),
+            step_back: false,
+        }
+    }
+}
+
+impl Default for HoldBack {
+    /// A day includes a night, which is when some models fail.
+    fn default() -> Self {
+        Self { percent: None, for_s: 24 * 3600 }
+    }
+}
+
+impl Watch {
+    pub fn soak(&self) -> Duration {
+        Duration::from_secs(self.soak_s.into())
+    }
+
+    /// Every metric that is watched, the score first.
+    pub fn all_metrics(&self) -> Vec<Metric> {
+        let score = self.drop.map(|drop| Metric::score(drop.value()));
+        score.into_iter().chain(self.metrics.iter().cloned()).collect()
+    }
+
+    /// The rules that a stage was signed with.
+    pub(crate) fn of(plan: &verdict::Plan) -> Self {
+        let (score, metrics): (Vec<_>, _) =
+            plan.metrics.iter().cloned().partition(|metric| *metric == Metric::score(metric.drop));
+        let drop = score.first().map(|score| Score::new(score.drop));
+        Self { soak_s: plan.soak_s, drop, metrics, step_back: plan.step_back }
+    }
+
+    /// These rules in the form that is signed, with no lots drawn yet.
+    pub(crate) fn to_plan(&self, signed_at: Clock) -> Result<verdict::Plan, Refusal> {
+        let plan = verdict::Plan::new(signed_at, self.soak_s, self.all_metrics());
+        plan.check().map_err(Refusal::BadMetrics)?;
+        Ok(verdict::Plan { step_back: self.step_back, ..plan })
+    }
+}
+
+impl Picks {
+    /// The pinned boats and the excluded ones.
+    pub(crate) fn resolve(&self, roster: &Roster) -> Result<[BTreeSet<BoatId>; 2], Refusal> {
+        let ids: BTreeMap<_, _> = roster.boats.iter().map(|boat| (&boat.name, boat.id)).collect();
+        let find = |name| ids.get(name).copied().ok_or_else(|| Refusal::NoSuchBoat(String::clone(name)));
+        let pinned: BTreeSet<_> = self.pin.iter().map(find).collect::<Result<_, _>>()?;
+        let excluded = self.exclude.iter().map(|name| match find(name)? {
+            boat if pinned.contains(&boat) => Err(Refusal::PinnedAndExcluded(name.clone())),
+            boat => Ok(boat),
+        });
+        let excluded = excluded.collect::<Result<_, _>>()?;
+        Ok([pinned, excluded])
+    }
+
+    /// A plan's names were checked when it began, so any that the fleet now lacks is of a boat that has been revoked
+    /// or relabelled.
+    fn without_revoked(&self, roster: &Roster) -> Self {
+        let enrolled: BTreeSet<_> = roster.boats.iter().map(|boat| &boat.name).collect();
+        let keep = |names: &[String]| names.iter().filter(|name| enrolled.contains(name)).cloned().collect();
+        Self { pin: keep(&self.pin), exclude: keep(&self.exclude), labels: self.labels.clone() }
+    }
+}
+
+impl HoldBack {
+    /// How many boats of a fleet of this size are held back.
+    pub fn boats(&self, fleet: usize) -> usize {
+        self.percent.map_or(default_hold_back(fleet), |percent| cohort_size(fleet, percent))
+    }
+}
+
+impl Step {
+    /// A stage that takes effect at once, with no turns and no holdback.
+    pub fn by_hand(staging: Staging) -> Self {
+        Self { staging, style: Style::ByHand, hold_back_s: 0 }
+    }
+}
+
+impl Rollout {
+    /// Whether shore may sign further stages without the operator.
+    pub(crate) fn runs_itself(&self) -> bool {
+        !self.paused && !self.plan.gate
+    }
+
+    /// The share of the planned stage that follows `percent`.
+    pub(crate) fn percent_after(&self, percent: f64) -> Option<f64> {
+        self.plan.stages.iter().copied().find(|&stage| stage > percent)
+    }
+
+    /// The planned stage that follows `percent`.
+    pub(crate) fn step_after(&self, percent: f64, roster: &Roster) -> Option<Step> {
+        let percent = self.percent_after(percent)?;
+        let held = self.plan.hold_back.filter(|_| percent == 100.0);
+        let style = Style::Rollout { hold_back: held.map_or(0, |held| held.boats(roster.boats.len())) };
+        Some(Step {
+            staging: self.staging(percent, roster),
+            style,
+            hold_back_s: held.map_or(0, |it| it.for_s),
+        })
+    }
+
+    /// A stage with the few more boats that the verdict has asked for.
+    pub(crate) fn extra_step(&self, widening: &Widening, roster: &Roster) -> Step {
+        // The share is rounded down, to the fewest decimals that still round up to that many boats.
+        let fleet = roster.boats.len();
+        let steps = if fleet <= 10_000 { 100 } else { 1000 };
+        let percent = (widening.size * 100 * steps / fleet) as f64 / steps as f64;
+        Step { staging: self.staging(percent, roster), style: Style::Again(widening.clone()), hold_back_s: 0 }
+    }
+
+    fn staging(&self, percent: f64, roster: &Roster) -> Staging {
+        let (watch, picks) = (self.plan.watch.clone(), self.plan.picks.without_revoked(roster));
+        Staging { version: self.version, percent, watch, picks }
+    }
+}
+
+impl Plan {
+    /// Finds now what would otherwise stop the rollout in the night.
+    pub(crate) fn check(&self, ledger: &Ledger, roster: &Roster, version: Version) -> Result<(), Refusal> {
+        let release = stageable(ledger, version)?;
+        if let Some((newer, _)) = ledger.on_trial().filter(|(staged, _)| staged.version > version) {
+            return Err(Refusal::Superseded { version, newer: newer.version });
+        }
+        if self.stages.is_empty() || !self.stages.is_sorted_by(|a, b| a < b) {
+            return Err(Refusal::StagesDoNotRise);
+        }
+        self.watch.to_plan(Clock::default())?;
+        let held = self.hold_back.and_then(|held| held.percent);
+        if held.is_some_and(|percent| !(percent > 0.0 && percent <= MOST_HELD_PERCENT)) {
+            return Err(Refusal::BadHoldBack { most: MOST_HELD_PERCENT });
+        }
+        let wishes = Wishes::of(&self.picks, roster, ledger.stages(release))?;
+        self.stages.iter().try_for_each(|&percent| check_percent(percent))?;
+        let mut to_come = self.stages.iter().filter(|&&percent| percent > ledger.staged_percent(release));
+        to_come.try_for_each(|&percent| wishes.check_room(roster, percent))
+    }
+}

@@ -1,0 +1,254 @@
+//! Each boat's latest report. It is never saved: when shore starts, the boats report again.
+//!
+//! A report from before that start could be a replay, however true it once was. It is shown until the boat sends
+//! another, and is no evidence.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use driftnet_base::{Recent, Time};
+use driftnet_release::{BoatId, HookFailure, Report, Stamp, State, Verified};
+
+use super::boots::{Boots, Span};
+use crate::timers::{LATELY, NO_MODEL_AFTER, POLL_ANSWER_TIMEOUT, REPORT_EXPIRY};
+
+/// How many lists shore remembers the time of, which covers at least ten minutes.
+const LISTS_KEPT: usize = 64;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Heard {
+    /// The boat has not missed a heartbeat.
+    Lately,
+    AWhileAgo,
+    /// The boat was never heard, or too long ago to count.
+    Never,
+}
+
+pub struct ReportTable {
+    /// Shore's boot number. Its missing-report lists carry it to the boats, and their reports bring it back.
+    boot: u32,
+    /// The stamp of the latest missing-report list that shore has signed, or without the rollout key its latest question.
+    stamp: Stamp,
+    /// When each of the latest lists was signed.
+    signed: Recent<(Stamp, Time), LISTS_KEPT>,
+    rows: BTreeMap<BoatId, Row>,
+}
+
+struct Row {
+    report: Verified<Report>,
+    /// Whether the report named the boot that shore's lists then had.
+    is_current: bool,
+    heard_at: Time,
+    /// Shore's stamp when a new report last came, of any boot.
+    heard_under: Stamp,
+    boots: Boots,
+    /// Another boot's report has come since, which may be the newer or the older.
+    is_contested: bool,
+    /// The state in the latest report that names a model, and when that came.
+    last_ran: Option<(State, Time)>,
+    /// Since when all of the boat's reports have named no model.
+    unconfirmed_since: Option<Time>,
+    /// Whether `unconfirmed_since` has been reset once, because the boat was away.
+    was_away: bool,
+    /// The failure that the boat reports, with the last line of text that it sent for it. Alarms leave the line out.
+    failure: Option<HookFailure>,
+}
+
+impl Row {
+    fn is_unproven(&self) -> bool {
+        self.is_contested || !self.boots.has_outlived_every_start(self.report.boot)
+    }
+
+    fn is_unconfirmed_until(&self, time: Time) -> bool {
+        self.unconfirmed_since.is_some_and(|since| time - since >= NO_MODEL_AFTER)
+    }
+
+    fn note_failure(&mut self, report: &Report) {
+        let known = self.failure.clone().map(|failure| HookFailure { line: Default::default(), ..failure });
+        if known != report.diagnosis.failure {
+            self.failure.clone_from(&report.diagnosis.failure);
+        }
+    }
+
+    /// A boat that was away may have run a model meanwhile, and be loading the next. So its time begins again, but
+    /// only once, since some boats are never in contact for long.
+    fn note_model(&mut self, now: Time, report: &Report) {
+        let is_back = now - self.heard_at > NO_MODEL_AFTER + POLL_ANSWER_TIMEOUT
+            && !self.is_unconfirmed_until(self.heard_at);
+        (self.unconfirmed_since, self.was_away) = match self.unconfirmed_since {
+            _ if report.state.running.is_some() => (None, false),
+            Some(_) if is_back && !self.was_away => (Some(now), true),
+            since => (since.or(Some(now)), self.was_away),
+        };
+    }
+}
+
+impl ReportTable {
+    pub fn new(boot: u32) -> Self {
+        Self {
+            boot,
+            stamp: Stamp { number: 0, shore_boot: boot },
+            signed: Recent::default(),
+            rows: BTreeMap::new(),
+        }
+    }
+
+    pub fn boot(&self) -> u32 {
+        self.boot
+    }
+
+    /// From now on, no report that names an earlier list is evidence. Those that have come remain so.
+    pub(crate) fn set_boot(&mut self, boot: u32) {
+        self.boot = boot;
+    }
+
+    pub(crate) fn note_stamp(&mut self, now: Time, stamp: Stamp) {
+        if stamp.shore_boot != self.stamp.shore_boot || stamp.number < self.stamp.number {
+            self.rows.values_mut().for_each(|row| row.boots.renumber(stamp.number));
+        }
+        if stamp != self.stamp {
+            self.signed.push((stamp, now));
+        }
+        self.stamp = stamp;
+    }
+
+    /// Takes on what the default track's table has been told of shore's lists, which serve every track.
+    pub(crate) fn follow_lists_of(&mut self, main: &Self) {
+        self.boot = main.boot;
+        if let Some(&(stamp, signed_at)) = main.signed.iter().find(|(stamp, _)| *stamp == main.stamp) {
+            self.note_stamp(signed_at, stamp);
+        }
+    }
+
+    /// Ignores a report that is a repeat, or was overtaken on its way.
+    pub fn enter(&mut self, now: Time, report: Verified<Report>) {
+        let signs_lists = self.stamp.shore_boot == self.boot;
+        let is_current = report.stamp.shore_boot == self.boot;
+        if signs_lists && !is_current && self.current(report.boat).is_some() {
+            return;
+        }
+        let new = || Row {
+            report: report.clone(),
+            is_current,
+            heard_at: now,
+            heard_under: self.stamp,
+            boots: Boots::default(),
+            is_contested: false,
+            last_ran: None,
+            unconfirmed_since: None,
+            was_away: false,
+            failure: None,
+        };
+        let row = self.rows.entry(report.boat).or_insert_with(new);
+        // Only this shore's own lists or questions date a report. A higher number is from before a rotation.
+        let is_dated = report.stamp.shore_boot == self.stamp.shore_boot && report.stamp <= self.stamp;
+        let named = if is_dated { report.stamp.number } else { 0 };
+        // Of all the reports that follow a question, only the answer names it.
+        let named = if signs_lists { named } else { named.max(row.boots.ran_until(report.boot)) };
+        let is_latest = row.boots.is_latest(report.boot, named, row.report.boot);
+        if signs_lists {
+            row.boots.forget_namesake(&report, named);
+        }
+        let signed = self.signed.iter().find(|(stamp, _)| *stamp == report.stamp);
+        let span = signed.map(|&(_, at)| Span::of(now, &report, at));
+        if !row.boots.enter(now, &report, named, self.stamp.number, span) {
+            return;
+        }
+        (row.is_contested, row.heard_under) = (!is_latest, self.stamp);
+        if row.is_contested {
+            return;
+        }
+        row.note_model(now, &report);
+        row.note_failure(&report);
+        // A report that may be a replay does not outlast the next one.
+        let earlier = row.last_ran.filter(|_| row.is_current);
+        row.last_ran = report.state.running.map(|_| (report.state, now)).or(earlier);
+        (row.report, row.is_current, row.heard_at) = (report, is_current, now);
+    }
+
+    pub fn report(&self, boat: BoatId) -> Option<&Report> {
+        self.rows.get(&boat).map(|row| &*row.report)
+    }
+
+    /// The boat's report, if that was written since shore started.
+    pub fn current(&self, boat: BoatId) -> Option<&Report> {
+        self.rows.get(&boat).filter(|row| row.is_current).map(|row| &*row.report)
+    }
+
+    /// The boat's report, if that is current or comes from a boot that has answered a question.
+    pub(crate) fn since_start(&self, boat: BoatId) -> Option<&Report> {
+        let row = self.rows.get(&boat).filter(|row| row.boots.ran_until(row.report.boot) > 0);
+        self.current(boat).or(row.map(|row| &*row.report))
+    }
+
+    pub(crate) fn failure(&self, boat: BoatId) -> Option<&HookFailure> {
+        self.rows.get(&boat)?.failure.as_ref()
+    }
+
+    /// The state in which the boat last ran a model, and when shore heard of that. A boat that is loading one names none.
+    pub(crate) fn last_ran(&self, boat: BoatId) -> Option<(State, Time)> {
+        self.rows.get(&boat)?.last_ran
+    }
+
+    /// Whether only a new report from the boat can show that its row is the latest.
+    pub(crate) fn is_contested(&self, boat: BoatId) -> bool {
+        self.rows.get(&boat).is_some_and(|row| row.is_contested)
+    }
+
+    /// The boats of which two are running.
+    pub(crate) fn cloned(&self, now: Time) -> impl Iterator<Item = BoatId> {
+        self.rows.iter().filter(move |(_, row)| row.boots.overlap(now)).map(|(&boat, _)| boat)
+    }
+
+    /// Whether some boat has seemed to be two since the latest list, so that it takes another to tell.
+    pub(crate) fn suspects_a_clone(&self) -> bool {
+        self.rows.values().any(|row| row.boots.was_suspected_by(self.stamp.number))
+    }
+
+    /// The boats that have either just restarted, or been joined by a clone.
+    pub(crate) fn restarted(&self, now: Time) -> impl Iterator<Item = BoatId> {
+        self.rows.iter().filter(move |(_, row)| row.boots.is_worth_a_poll(now)).map(|(&boat, _)| boat)
+    }
+
+    /// The boats whose rows may be of a start that has ended.
+    pub(crate) fn unproven(&self) -> impl Iterator<Item = BoatId> {
+        self.rows.iter().filter(|(_, row)| row.is_unproven()).map(|(&boat, _)| boat)
+    }
+
+    /// Whether an unproven boat has reported since the latest question.
+    pub(crate) fn has_news_to_prove(&self) -> bool {
+        self.rows.values().any(|row| row.heard_under == self.stamp && row.is_unproven())
+    }
+
+    /// Whether two of the boat's reports, far enough apart, have named no model. One alone may be from a boat that
+    /// then left range.
+    pub(crate) fn is_long_unconfirmed(&self, boat: BoatId) -> bool {
+        self.rows.get(&boat).is_some_and(|row| row.is_unconfirmed_until(row.heard_at))
+    }
+
+    /// The boats whose next report would show whether they have no model.
+    pub(crate) fn to_confirm(&self, now: Time) -> impl Iterator<Item = BoatId> {
+        let is_due = move |row: &Row| {
+            row.is_unconfirmed_until(now)
+                && !row.is_unconfirmed_until(row.heard_at)
+                && now - row.heard_at < LATELY
+        };
+        self.rows.iter().filter(move |(_, row)| is_due(row)).map(|(&boat, _)| boat)
+    }
+
+    /// When shore last had a report from any boat.
+    pub(crate) fn last_heard(&self) -> Option<Time> {
+        self.rows.values().map(|row| row.heard_at).max()
+    }
+
+    pub fn silence(&self, boat: BoatId, now: Time) -> Option<Duration> {
+        self.rows.get(&boat).map(|row| now - row.heard_at)
+    }
+
+    pub fn heard(&self, boat: BoatId, now: Time) -> Heard {
+        match self.silence(boat, now) {
+            Some(silence) if silence < LATELY => Heard::Lately,
+            Some(silence) if silence < REPORT_EXPIRY => Heard::AWhileAgo,
+            _ => Heard::Never,
+        }
+    }
+}

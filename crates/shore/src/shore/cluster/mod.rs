@@ -1,0 +1,150 @@
+//! What a shore does as one of several. A shore that stands alone has no [`Cluster`], and does none of this.
+//!
+//! - `replication`: each shore's own log and ledger are kept equal to the [shared log](crate::log::shared).
+//! - `archives`: the volumes that have left those logs are copied from shore to shore.
+//! - `orders`: an order takes effect only by coming back from the shared log. Rollbacks do not wait for that.
+//! - `confirming`, `strays`: when an order is safe from the loss of this shore, and records that no shore took.
+//! - `charge`: which shore judges the fleet and signs the missing-report lists.
+//! - `view`: what the operator is shown of the shores.
+
+mod archives;
+mod charge;
+mod confirming;
+mod orders;
+mod replication;
+mod strays;
+mod view;
+
+use std::collections::BTreeMap;
+
+use driftnet_base::Time;
+use driftnet_release::{BoatId, Record, RecordId, Verified};
+
+use super::Shore;
+use crate::{
+    backhaul::{Body, Input, Message, Output, Standing},
+    keys::Membership,
+    log::shared::SharedLog,
+    timers::FIRST_READ_TIMEOUT,
+};
+
+#[derive(Default)]
+pub(crate) struct Cluster {
+    name: String,
+    is_founder: bool,
+    log: SharedLog,
+    /// What this shore had when the shared log was last found to lack none of it.
+    shared_up_to: Option<replication::Mark>,
+    archives: archives::ArchiveCopier,
+    orders: orders::Orders,
+    unconfirmed: Vec<confirming::InForce>,
+    /// The records that came without an entry and are not in the shared log, with when each came.
+    heard: BTreeMap<RecordId, (Time, Verified<Record>)>,
+    charge: charge::Charge,
+    /// The name of each other shore that has been heard since the start, and when it last was.
+    seen: BTreeMap<BoatId, (String, Time)>,
+    /// The addresses of the shores that have not been heard.
+    unanswered: Vec<String>,
+    /// The longest log that a connected shore has told of.
+    longest_heard: u64,
+    /// Whether this shore is fit to sign stages.
+    wants_lead: bool,
+}
+
+impl Cluster {
+    /// Counts this shore, and the others that it has heard since its start.
+    pub fn shores(&self) -> usize {
+        1 + self.seen.len()
+    }
+
+    pub fn new(Membership { name, is_founder }: Membership) -> Self {
+        Self { name, is_founder, ..Self::default() }
+    }
+}
+
+impl Shore {
+    pub(crate) fn handle_backhaul(&mut self, now: Time, input: Input) {
+        self.listen();
+        self.node.set_time(now);
+        self.now = now;
+        let needs_review = match (input, &mut self.cluster) {
+            (Input::Log(reply), Some(_)) => return self.handle_log_reply(reply),
+            (Input::Unanswered(addresses), Some(cluster)) => return cluster.unanswered = addresses,
+            (Input::Message(from, Message(Body::Archive(message))), Some(_)) if from.is_shore() => {
+                return self.handle_archive_message(from, message);
+            }
+            (input, cluster) => {
+                if let (Input::Connected(peer), Some(cluster)) = (&input, cluster) {
+                    cluster.charge.has_missed_reports |= peer.is_shore();
+                    cluster.archives.handle_connected(*peer);
+                }
+                self.backhaul.handle(now, &mut self.node, input)
+            }
+        };
+        self.listen();
+        if needs_review {
+            self.review_peers();
+        }
+    }
+
+    pub(crate) fn poll_backhaul(&mut self) -> Option<Output> {
+        self.backhaul.poll_output().or_else(|| {
+            let cluster = self.cluster.as_mut()?;
+            cluster.log.poll_request(self.now, cluster.wants_lead).map(Output::Log)
+        })
+    }
+
+    /// Does whatever is due towards the shared log, other shores and gateways.
+    pub(crate) fn review_peers(&mut self) {
+        if let Some(cluster) = &mut self.cluster {
+            for (id, peer) in self.backhaul.shores() {
+                cluster.seen.insert(id, (peer.name.clone(), self.now));
+            }
+            let longest = self.backhaul.shores().map(|(_, peer)| peer.log_length).max().unwrap_or(0);
+            if std::mem::replace(&mut cluster.longest_heard, longest) != longest
+                && longest > cluster.log.length()
+            {
+                cluster.log.read_now();
+            }
+            self.review_charge();
+            self.review_orders();
+            self.review_archives();
+        }
+        let standing = self.standing();
+        self.backhaul.review(self.now, &mut self.node, standing);
+    }
+
+    /// Whether this shore may now decide something by itself that the others must agree on, such as the next stage.
+    pub(crate) fn may_steer(&self) -> bool {
+        self.cluster.as_ref().is_none_or(|it| self.leads() && !it.log.has_draft() && it.orders.is_idle())
+    }
+
+    /// Whether this shore has yet to catch up after its start. Its disk may be old, and lack the revocation of a token.
+    pub(crate) fn is_reading_shared_log(&self) -> bool {
+        self.cluster.as_ref().is_some_and(|Cluster { log, .. }| {
+            let is_under_way = log.length() > 0 && log.failure.is_none();
+            log.current_as_of.is_none() && (is_under_way || self.now - self.started < FIRST_READ_TIMEOUT)
+        })
+    }
+
+    pub(crate) fn leads(&self) -> bool {
+        let holds_lease = |log: &SharedLog| log.is_in_touch(self.now) && log.leader == Some(self.node.id());
+        self.cluster.as_ref().is_some_and(|it| it.wants_lead && holds_lease(&it.log))
+    }
+
+    fn standing(&self) -> Option<Standing> {
+        let cluster = self.cluster.as_ref()?;
+        Some(Standing {
+            name: cluster.name.clone(),
+            leads: self.leads(),
+            boot: self.is_in_charge().then(|| self.reports.boot()),
+            stands_by: self.second_shore.leads(),
+            log_length: cluster.log.length(),
+            trouble: self.own_trouble(),
+        })
+    }
+
+    fn cluster(&mut self) -> &mut Cluster {
+        self.cluster.as_mut().expect("only one of several shores comes here")
+    }
+}

@@ -1,0 +1,113 @@
+//! Keeps a shore's own log and ledger equal to the shared log, by copying each way whatever the other lacks.
+//!
+//! This one rule enters a rollback that was signed with no majority, grows a lone shore into several, brings a new or
+//! restored shore up to date, and refills an etcd that has lost its data.
+
+use driftnet_node::{Urgency, wire::Digest};
+use driftnet_release::Record;
+use driftnet_store::Noted;
+
+use super::Cluster;
+use crate::{
+    backhaul::{fingerprint, in_verifiable_order},
+    log::{
+        AuditAction, Entry, Revision,
+        shared::{Item, LogReply, Page},
+    },
+    shore::Shore,
+};
+
+/// A batch is closed once it has this many bytes. By default etcd takes three times as much.
+const BATCH: usize = 512 << 10;
+
+/// Stands for the state of the shore's own log, of its ledger and of the shared log.
+pub(super) type Mark = (Revision, (Digest, usize), u64);
+
+impl Shore {
+    pub(super) fn handle_log_reply(&mut self, reply: Result<LogReply, String>) {
+        match reply.and_then(Page::decode) {
+            Err(why) => self.cluster().log.handle_failure(why),
+            Ok(page) => {
+                // Whatever shore decides meanwhile is drafted for the old head, and so is dropped.
+                self.take_in(&page.items);
+                let (now, log) = (self.now, &mut self.cluster().log);
+                let was_in_touch = log.is_in_touch(now);
+                if log.handle_page(page) {
+                    self.handle_draft_committed();
+                }
+                self.forget_entered(was_in_touch);
+            }
+        }
+        self.review_peers();
+    }
+
+    fn take_in(&mut self, items: &[Item]) {
+        let mut has_news = false;
+        for item in items {
+            let ledger = self.node.ledgers();
+            // A record that does not verify is one that a later rotation has dropped.
+            let record = item.record.clone().and_then(|bytes| ledger.trust().verify(bytes).ok());
+            let record = record.filter(|record| ledger.record(record.id.into()).is_none());
+            let note = item.note.clone().filter(|note| self.log.lacks(note));
+            let brings_keys = record.as_ref().is_some_and(|it| it.content.is_roots());
+            if record.is_some() || note.is_some() {
+                self.node.save_order(Noted { record, note }, Urgency::Committed, None);
+                has_news = true;
+            }
+            if brings_keys {
+                self.node.review_now(self.now);
+            }
+        }
+        if has_news {
+            self.node.review_now(self.now);
+            self.listen();
+        }
+    }
+
+    pub(super) fn mark(&self, cluster: &Cluster) -> Mark {
+        (self.revision, fingerprint(self.node.ledgers()), cluster.log.length())
+    }
+
+    /// Proposes what the shared log lacks. Returns whether it lacks nothing, and no draft is under way.
+    pub(super) fn share(&mut self) -> bool {
+        let (ledger, mark) = (self.node.ledgers(), self.cluster.as_ref().map(|it| self.mark(it)));
+        let Some(cluster) = self.cluster.as_mut().filter(|it| !it.log.has_draft()) else { return false };
+        let log = &mut cluster.log;
+        if cluster.shared_up_to == mark {
+            return true;
+        }
+        // A further shore that is new must not pass an empty log off as the fleet's history.
+        let is_history =
+            |it: &Entry| matches!(it.action, AuditAction::Published { .. } | AuditAction::Heading(_));
+        let knows_history = cluster.is_founder || self.log.entries().iter().any(is_history);
+        if !log.is_in_touch(self.now) || !log.is_complete && !knows_history {
+            return false;
+        }
+        // A record that was only heard waits for its entry. No reader could verify what is signed by a key whose record waits.
+        let waits = |record: &Record| log.is_complete && cluster.heard.contains_key(&record.id);
+        if ledger.main().roots_records().into_iter().any(|record| waits(record)) {
+            return false;
+        }
+        let records = in_verifiable_order(ledger)
+            .filter(|it| !waits(it))
+            .map(|it| Item { record: Some(it.bytes.clone()), note: None });
+        let notes =
+            self.log.entries().iter().map(|it| Item { record: None, note: Some(it.basis.note.clone()) });
+        let mut lacking = records.chain(notes).filter(|item| !item.parts().all(|part| log.contains(part)));
+        let (mut items, mut size) = (Vec::new(), 0);
+        while size < BATCH
+            && let Some(item) = lacking.next()
+        {
+            size += item.parts().map(|part| part.len()).sum::<usize>();
+            items.push(item);
+        }
+        let is_shared = items.is_empty() && log.is_complete;
+        if is_shared {
+            cluster.shared_up_to = mark;
+        } else {
+            let is_complete = lacking.next().is_none();
+            log.propose(self.node.id(), items, is_complete);
+        }
+        is_shared
+    }
+}

@@ -1,0 +1,68 @@
+//! Making and revoking the API's tokens.
+//!
+//! A revocation only takes rights away. So, like a rollback, it waits for neither a disk nor a majority.
+
+use std::collections::BTreeMap;
+
+use driftnet_node::Ticket;
+
+use crate::{
+    log::{AuditAction, Token},
+    orders::{Refusal, Role, TokenHash},
+    shore::Shore,
+};
+
+const MOST_TOKENS: usize = 100;
+const LONGEST_NAME: usize = 48;
+
+impl Shore {
+    pub(crate) fn tokens(&self) -> Option<&BTreeMap<TokenHash, Token>> {
+        (!self.is_reading_shared_log()).then_some(&self.state.tokens.valid)
+    }
+
+    pub(super) fn make_token(
+        &mut self,
+        ticket: Ticket,
+        name: String,
+        role: Role,
+        hash: TokenHash,
+    ) -> Result<(), Refusal> {
+        let valid = &self.state.tokens.valid;
+        if !is_name(&name) {
+            return Err(Refusal::BadTokenName { longest: LONGEST_NAME });
+        }
+        if valid.values().any(|token| token.name == name) {
+            return Err(Refusal::TokenExists(name));
+        }
+        if valid.len() >= MOST_TOKENS {
+            return Err(Refusal::TooManyTokens(MOST_TOKENS));
+        }
+        self.audit(self.newest_version(), AuditAction::TokenMade { name, role, hash }, Some(ticket));
+        Ok(())
+    }
+
+    pub(super) fn revoke_token(&mut self, ticket: Ticket, name: String) -> Result<(), Refusal> {
+        // Two tokens that were made at the same moment can share a name.
+        let named = self.state.tokens.valid.iter().filter(|(_, token)| token.name == name);
+        let hashes: Vec<_> = named.map(|(hash, _)| hash.clone()).collect();
+        if hashes.is_empty() {
+            return Err(Refusal::NoSuchToken(name));
+        }
+        self.audit(self.newest_version(), AuditAction::TokenRevoked { name, hashes }, Some(ticket));
+        Ok(())
+    }
+
+    /// Refuses an order whose token was revoked while the order waited, at this shore or another.
+    pub(crate) fn check_caller(&self, ticket: Ticket) -> Result<(), Refusal> {
+        match self.desk.callers.get(&ticket).and_then(|caller| caller.token.as_ref()) {
+            Some(hash) if !self.state.tokens.valid.contains_key(hash) => Err(Refusal::TokenRevoked),
+            _ => Ok(()),
+        }
+    }
+}
+
+fn is_name(name: &str) -> bool {
+    name.len() <= LONGEST_NAME
+        && name.starts_with(char::is_alphanumeric)
+        && name.chars().all(|it| it.is_alphanumeric() || "-_.@".contains(it))
+}

@@ -1,0 +1,132 @@
+//! Orders for particular boats: holds, and requests for their logs.
+//!
+//! Such an order is an entry in shore's log, so it outlasts a restart and reaches every shore. Each list then carries it to
+//! those of its boats that have not answered. A boat confirms a hold in its reports, and `boat_logs` takes in the logs.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
+
+use driftnet_node::Ticket;
+use driftnet_release::{BitSet, BoatId, Hold, Instruction, Roster, TrackName};
+
+use crate::{
+    log::AuditAction,
+    orders::{Addressees, Refusal},
+    reports::ReportTable,
+    shore::Shore,
+    view::HoldView,
+};
+
+/// Instructions take at most this many bytes of a list.
+const MOST_BYTES: usize = 400;
+/// If they do not all fit, the next ones are listed after this many seconds. A new order goes first for as long.
+const TURN_S: u32 = 30;
+/// Bounds the snapshots of shore's state.
+const MOST_STANDING: usize = 2000;
+
+impl Shore {
+    pub(crate) fn hold(
+        &mut self,
+        ticket: Ticket,
+        whom: &Addressees,
+        length: Duration,
+        track: Option<TrackName>,
+    ) -> Result<(), Refusal> {
+        if length > Duration::from_secs(Hold::LONGEST_S.into()) {
+            return Err(Refusal::LongHold);
+        }
+        let hold =
+            Hold { track, since: self.verdict_clock().0, length_s: length.as_secs_f64().ceil() as u32 };
+        let boats = self.addressed(whom)?;
+        self.audit(
+            self.newest_version(),
+            AuditAction::Held { whom: whom.to_string(), hold, boats },
+            Some(ticket),
+        );
+        Ok(())
+    }
+
+    pub(crate) fn ask_for_logs(&mut self, ticket: Ticket, whom: &Addressees) -> Result<(), Refusal> {
+        let (boats, clock) = (self.addressed(whom)?, self.verdict_clock().0);
+        self.audit(
+            self.newest_version(),
+            AuditAction::AskedForLogs { whom: whom.to_string(), clock, boats },
+            Some(ticket),
+        );
+        Ok(())
+    }
+
+    fn addressed(&self, Addressees { names, labels }: &Addressees) -> Result<BitSet, Refusal> {
+        let ledger = self.node.ledger_of(self.track);
+        let mut roster = self.credentials.roster(ledger);
+        // An order for every boat replaces the others, so it is always taken.
+        if self.state.instructions.standing.len() >= MOST_STANDING
+            && !(names.is_empty() && labels.is_everyone())
+        {
+            return Err(Refusal::TooManyInstructions(MOST_STANDING));
+        }
+        if names.is_empty() {
+            roster.boats.retain(|boat| ledger.trust().selects(labels, boat.id));
+            ledger.trust().check_selection(labels, &roster)?;
+            return Ok(roster.boats.iter().map(|boat| boat.id.0).collect());
+        }
+        let ids: BTreeMap<_, _> = roster.boats.iter().map(|boat| (&boat.name, boat.id.0)).collect();
+        names
+            .iter()
+            .map(|name| ids.get(name).copied().ok_or_else(|| Refusal::NoSuchBoat(name.clone())))
+            .collect()
+    }
+
+    /// The holds on the track that shore is attending to.
+    pub(crate) fn holds(&self) -> BTreeMap<BoatId, HoldView> {
+        let clock = self.verdict_clock().0;
+        let view = |(boat, (number, hold)): (_, (_, Hold))| {
+            let confirmed = has_confirmed(&self.reports, boat, number);
+            // The boat's own count decides, should shore's clock have been set back.
+            let is_over = confirmed && self.reports.report(boat).is_some_and(|report| !report.health.is_held);
+            (boat, HoldView { left_s: if is_over { 0 } else { hold.left_s(clock) }, confirmed })
+        };
+        let holds = self.state.instructions.holds(self.track, clock).into_iter().map(view);
+        holds.filter(|(_, hold)| hold.left_s > 0 || !hold.confirmed).collect()
+    }
+
+    /// What the next list is to carry, within `room` bytes.
+    pub(crate) fn instructions_to_list(&mut self, fleet: &Roster, room: usize) -> Vec<Instruction> {
+        if self.state.instructions.standing.is_empty() {
+            return Vec::new();
+        }
+        let mut owed: BTreeSet<_> = self.logs_to_ask_for(fleet).into_iter().collect();
+        owed.extend(self.unconfirmed(TrackName::DEFAULT, fleet, &self.reports));
+        for (&track, (roster, parts)) in self.other_tracks.keys().zip(self.other_tracks()) {
+            owed.extend(self.unconfirmed(track, &roster, &parts.reports));
+        }
+        let standing = self.state.instructions.standing.iter();
+        let open = standing.filter_map(|it| it.only_for(|boat| owed.contains(&(boat, it.number))));
+        in_turn(open.collect(), self.verdict_clock().0, room.min(MOST_BYTES))
+    }
+
+    /// Each boat that has not confirmed its latest hold on the track, with that hold's number.
+    fn unconfirmed(&self, track: TrackName, roster: &Roster, reports: &ReportTable) -> Vec<(BoatId, u32)> {
+        let holds = self.state.instructions.holds(track, self.verdict_clock().0).into_iter();
+        let is_owed =
+            |&(boat, number): &_| roster.get(boat).is_some() && !has_confirmed(reports, boat, number);
+        holds.map(|(boat, (number, _))| (boat, number)).filter(is_owed).collect()
+    }
+}
+
+fn has_confirmed(reports: &ReportTable, boat: BoatId, number: u32) -> bool {
+    reports.report(boat).is_some_and(|report| report.health.shore_hold == Some(number))
+}
+
+/// Those of the instructions that have their turn at this clock, oldest first.
+fn in_turn(mut open: Vec<Instruction>, clock: u32, mut room: usize) -> Vec<Instruction> {
+    let fewest_listed = room / open.iter().map(Instruction::size).max().unwrap_or(1);
+    let first = ((clock / TURN_S) as usize * fewest_listed).checked_rem(open.len());
+    open.rotate_left(first.unwrap_or(0));
+    open.sort_by_key(|it| clock.saturating_sub(it.number) >= TURN_S);
+    open.retain(|it| room.checked_sub(it.size()).inspect(|&left| room = left).is_some());
+    open.sort_by_key(|it| (it.number, it.boats().next()));
+    open
+}

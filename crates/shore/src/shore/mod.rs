@@ -1,0 +1,266 @@
+//! [`Shore`] itself: its parts, and the order in which they act on what its node reports. Each module adds one job to it.
+//!
+//! | Module | Job |
+//! |---|---|
+//! | `desk` | Takes the operator's orders, and writes all that shore decides to the log. |
+//! | `rollout` | Draws stages, judges them, and takes the step that a verdict calls for. |
+//! | `lists` | Signs the missing-report lists, which also carry holds and requests for logs. |
+//! | `alerts` | Finds what needs the operator. |
+//! | `recovery` | Keeps shore safe after a start, a restore or a rotation, while it may know less than it did. |
+//! | `cluster` | Makes several shores act as one. |
+//! | `signing`, `delivery`, `view` | Use the rollout key, follow a release as it spreads, and gather the operator's view. |
+//! | `tracks` | Has the others attend to each track in turn. |
+
+mod alerts;
+mod cluster;
+mod delivery;
+mod desk;
+mod lists;
+mod recovery;
+mod rollout;
+mod signing;
+mod tracks;
+mod view;
+
+use driftnet_base::Time;
+use driftnet_node::{Node, Notice, Output, Outputs, Settings};
+use driftnet_release::{Report, TrackName};
+use driftnet_store::Contents;
+
+pub use self::recovery::notes_of_restore;
+use self::{
+    alerts::Troubles,
+    cluster::Cluster,
+    desk::Desk,
+    lists::{Logs, MissingLists, Questions},
+    recovery::Recovery,
+    rollout::Judging,
+    tracks::OtherTracks,
+};
+use crate::{
+    backhaul::Backhaul,
+    delivery::Tracker,
+    keys::{Credentials, OutsideKey},
+    log::{LocalLog, Revision, State, Volumes},
+    reports::{Answers, ReportTable, SecondShore},
+    timers::DISK_TIMEOUT,
+    view::Event,
+};
+
+pub struct Shore {
+    pub(crate) node: Node,
+    out: Outputs<Event>,
+    credentials: Credentials,
+    now: Time,
+    started: Time,
+    clock: WallClock,
+    /// Since when something has always been on its way to the disk.
+    saving_since: Option<Time>,
+
+    // What outlasts a restart: the log, and the state that it adds up to at `revision`.
+    log: LocalLog,
+    volumes: Volumes,
+    state: State,
+    revision: Revision,
+
+    // Each part below is rebuilt after a start.
+    answers: Answers,
+    backhaul: Backhaul,
+    cluster: Option<Cluster>,
+    desk: Desk,
+    outside_key: Option<OutsideKey>,
+    recovery: Recovery,
+    troubles: Troubles,
+    tracker: Option<Tracker>,
+    second_shore: SecondShore,
+    missing_lists: MissingLists,
+    logs: Logs,
+    questions: Questions,
+    reports: ReportTable,
+    judging: Judging,
+    look_at: Time,
+
+    /// The track that shore is attending to, whose `troubles`, `tracker`, `reports` and `judging` those above are.
+    track: TrackName,
+    other_tracks: OtherTracks,
+}
+
+/// One moment, on the node's clock and on the wall's.
+struct WallClock {
+    now: Time,
+    unix_s: u64,
+}
+
+impl WallClock {
+    pub fn unix_s(&self, now: Time) -> u64 {
+        self.unix_s + (now - self.now).as_secs()
+    }
+}
+
+impl Shore {
+    pub(crate) fn new(
+        settings: Settings,
+        credentials: Credentials,
+        contents: Contents,
+        now: Time,
+        unix_s: u64,
+    ) -> Self {
+        let cluster = credentials.membership.clone().map(Cluster::new);
+        let log = LocalLog::open(&contents.notes);
+        let volumes = Volumes::new(settings.retention.audit_volumes.get());
+        let recovery = Recovery::new(now, &contents, log.entries(), cluster.is_none());
+        let second_is_blank = contents.second_is_blank;
+        let mut node = Node::new(settings, contents, now);
+        if cluster.is_some() {
+            node.hold_submissions();
+        }
+        let mut shore = Self {
+            reports: ReportTable::new(node.boot()),
+            second_shore: SecondShore::new(node.boot(), cluster.is_none()),
+            missing_lists: MissingLists::new(now),
+            logs: Logs::default(),
+            questions: Questions::new(now, node.boot()),
+            node,
+            out: Outputs::default(),
+            credentials,
+            now,
+            started: now,
+            clock: WallClock { now, unix_s },
+            saving_since: None,
+            log,
+            volumes,
+            state: State::default(),
+            revision: Revision::default(),
+            answers: Answers::default(),
+            backhaul: Backhaul::default(),
+            cluster,
+            desk: Desk::default(),
+            outside_key: None,
+            recovery,
+            troubles: Troubles::default(),
+            tracker: None,
+            judging: Judging::new(now, unix_s),
+            look_at: now,
+            track: TrackName::DEFAULT,
+            other_tracks: OtherTracks::new(),
+        };
+        shore.state.follow(&shore.log, &mut shore.revision);
+        if second_is_blank {
+            shore.on_each_track(Self::handle_blank_second);
+        }
+        shore.on_each_track(Self::log_lost_rollbacks);
+        shore
+    }
+
+    pub(crate) fn set_wall_clock(&mut self, now: Time, unix_s: u64) {
+        self.clock = WallClock { now, unix_s };
+    }
+
+    pub(crate) fn poll_output(&mut self) -> Option<Output<Event>> {
+        self.listen();
+        let output = self.out.pop()?;
+        if let Output::Submitted { ticket, .. } = &output {
+            self.desk.callers.remove(ticket);
+        }
+        Some(output)
+    }
+
+    /// Queues the node's outputs, and acts on each notice in its place among them.
+    pub(crate) fn listen(&mut self) {
+        self.now = self.node.now();
+        loop {
+            while let Some(notice) = self.node.poll_notice() {
+                self.handle_notice(notice);
+            }
+            match self.node.poll_output() {
+                None => return,
+                Some(Output::Submitted { ticket, result: Ok(()) }) if self.cluster.is_some() => {
+                    self.confirm_once_shared(ticket, None);
+                }
+                Some(output) => self.out.push(output.map_event(Event::Node)),
+            }
+        }
+    }
+
+    fn handle_notice(&mut self, notice: Notice) {
+        self.backhaul.handle_notice(self.now, &notice);
+        let ledger = self.node.ledger();
+        match notice {
+            Notice::ChunkRead(..) | Notice::ChunkSaved { .. } => {}
+            Notice::Held(ticket) => self.await_majority(ticket, None),
+            Notice::Saving(records, None) if self.cluster.is_some() => self.await_entries(records),
+            Notice::Report(bytes) | Notice::ForwardedReport(bytes) => {
+                let Ok(report) = Report::verify(&bytes, &self.credentials.roster, ledger.trust()) else {
+                    return self.handle_log_piece(&bytes);
+                };
+                self.answers.note(&report);
+                self.on_track(report.track, |shore| shore.reports.enter(shore.now, report));
+            }
+            Notice::Saving(records, ticket) => self.annotate(records, ticket),
+            Notice::StageSaved(stage) => self.on_track(stage.track, |shore| shore.announce_cohort(&stage)),
+            Notice::InForce(note) => self.handle_committed(&note),
+            Notice::Archived(result) => self.handle_archived(result),
+            Notice::VolumesListed(Ok(names)) => self.ask_for_other_volumes(names),
+            Notice::VolumesListed(Err(error)) => self.out.disk_error(&error),
+            Notice::VolumeRead(file) => self.send_volume(file),
+            Notice::SecondAnswered { found, was_read, was_blank } => {
+                self.handle_second_answered(&found, was_read, was_blank);
+            }
+            Notice::Reviewed { has_neighbours, in_doubt } => {
+                self.recovery.review(self.now, has_neighbours, in_doubt);
+                self.review_signer();
+                self.review_peers();
+                self.review();
+            }
+        }
+    }
+
+    /// Shore takes one step at a time, and only when all that it did before has taken effect. But a disk that hangs holds
+    /// up neither judging nor a rollback.
+    fn review(&mut self) {
+        if !self.node.is_saving() {
+            self.tidy_log();
+        }
+        self.saving_since = self.node.is_saving().then(|| self.saving_since.unwrap_or(self.now));
+        match self.saving_since {
+            None => self.take_a_step(),
+            Some(since) if self.now - since >= DISK_TIMEOUT => {
+                if self.watch_if_due() {
+                    self.on_each_track(Self::log_alerts);
+                }
+                self.on_any_track(Self::recall_if_sick);
+                self.refuse_overdue_orders();
+            }
+            Some(_) => {}
+        }
+    }
+
+    fn take_a_step(&mut self) {
+        if self.is_in_charge()
+            && (self.rejoin_if_forked()
+                || self.on_any_track(Self::repeat_rollback)
+                || self.on_any_track(Self::send_committed_stage)
+                || self.on_any_track(Self::log_withdrawals)
+                || self.sign_next_order())
+        {
+            return;
+        }
+        if self.watch_if_due() {
+            self.log_catching_up();
+            self.note_arrived_logs();
+            self.on_each_track(|shore| {
+                shore.follow_delivery();
+                shore.watch_for_lost_bytes();
+                shore.log_boats_without_fallback();
+                shore.log_alerts();
+            });
+        }
+        if !self.on_any_track(Self::recall_if_sick) && self.may_steer() {
+            // Any later entry would void a stage that is still on its way to the disk.
+            self.on_any_track(|shore| {
+                shore.steer();
+                shore.node.is_saving() || !shore.may_steer()
+            });
+        }
+    }
+}

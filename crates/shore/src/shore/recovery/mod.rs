@@ -1,0 +1,72 @@
+//! What shore does while it may know less than it once did.
+//!
+//! Shore's disks may be old, so after every start it signs only rollbacks until it has compared records with a boat.
+//! Boats hold
+//! no orders, though. If an order may be missing, shore pauses the rollout, and the operator resumes it.
+
+mod restore;
+mod second_place;
+mod withdrawals;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use driftnet_base::Time;
+use driftnet_release::{Epoch, TrackName};
+use driftnet_store::Contents;
+
+pub use self::restore::notes_of_restore;
+use crate::{
+    log::{AuditAction, Entry, Position},
+    timers::{CLAIMED_RECORDS_TIMEOUT, FIRST_BOAT_DELAY},
+};
+
+pub(crate) struct Recovery {
+    /// Whether shore has compared records with a boat since the start.
+    pub has_met_a_boat: bool,
+    has_neighbours_since: Option<Time>,
+    /// Since when the second place has gone unread.
+    unsure_since: Option<Time>,
+    /// Some entries may be missing, so the next one must open a term.
+    is_blind: bool,
+    /// The position of the last entry that the log had at the start.
+    last_at_start: Option<Position>,
+    /// For each track, the latest epoch whose rotation has had its withdrawals logged.
+    withdrawals_logged: BTreeMap<TrackName, Epoch>,
+    /// The tracks whose rollouts have been begun or resumed in this run.
+    ordered: BTreeSet<TrackName>,
+}
+
+impl Recovery {
+    /// Only a shore that `stands_alone` depends on its second place for its orders.
+    pub fn new(now: Time, contents: &Contents, entries: &[Entry], stands_alone: bool) -> Self {
+        let is_unsure = stands_alone && contents.second_is_unread;
+        Self {
+            has_met_a_boat: false,
+            has_neighbours_since: None,
+            unsure_since: is_unsure.then_some(now),
+            is_blind: is_unsure,
+            last_at_start: entries.last().filter(|_| stands_alone).map(Entry::position),
+            withdrawals_logged: BTreeMap::new(),
+            ordered: BTreeSet::new(),
+        }
+    }
+
+    /// `in_doubt` is whether a neighbour claims to have records that shore lacks.
+    pub fn review(&mut self, now: Time, has_neighbours: bool, in_doubt: bool) {
+        self.has_neighbours_since = has_neighbours.then(|| self.has_neighbours_since.unwrap_or(now));
+        let patience = if in_doubt { CLAIMED_RECORDS_TIMEOUT } else { FIRST_BOAT_DELAY };
+        self.has_met_a_boat |= self.has_neighbours_since.is_some_and(|since| now - since >= patience);
+    }
+
+    /// An order of this run outranks any that the second place may hold for its track.
+    pub fn handle_committed(&mut self, entry: &Entry) {
+        if matches!(entry.action, AuditAction::Began(_) | AuditAction::Resumed) {
+            self.ordered.insert(entry.track);
+        }
+    }
+
+    /// Since when the second place may hold a later order for this track than any that is known.
+    pub fn unsure_of(&self, track: TrackName) -> Option<Time> {
+        self.unsure_since.filter(|_| !self.ordered.contains(&track))
+    }
+}

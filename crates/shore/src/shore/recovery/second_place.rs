@@ -1,0 +1,86 @@
+//! An order is confirmed once either of shore's two places has synced it. So a second place that is slow, or is not the one
+//! that shore last used, may hold orders that the data folder lacks.
+
+use std::{collections::BTreeSet, mem};
+
+use bytes::Bytes;
+use driftnet_release::{Content, Version};
+
+use crate::{
+    log::{AuditAction, Author},
+    orders::Refusal,
+    shore::Shore,
+    timers::SECOND_PLACE_TIMEOUT,
+};
+
+impl Shore {
+    /// Takes in the notes from a second place that was slow to answer. The next start copies them to the data folder.
+    pub(crate) fn handle_second_answered(&mut self, notes: &[Bytes], was_read: bool, was_blank: bool) {
+        if was_read && self.recovery.unsure_since.take().is_some() {
+            self.recovery.is_blind = false;
+        }
+        self.log.take_in(notes);
+        self.state.follow(&self.log, &mut self.revision);
+        if was_blank {
+            self.on_each_track(Self::handle_blank_second);
+        }
+    }
+
+    /// Nothing tells a place that was emptied from one that is not mounted. The folder will not be blank at the next start,
+    /// so the pause cannot wait.
+    pub(crate) fn handle_blank_second(&mut self) {
+        // A new shore has used no other place.
+        let Some(last_at_start) = self.recovery.last_at_start else { return };
+        self.recovery.is_blind |= self.track.is_default();
+        let is_old = self.state.track(self.track).steering.switched_at() <= last_at_start;
+        if let Some(rollout) = self.state.track(self.track).rollout().filter(|it| is_old && !it.paused) {
+            self.pause(rollout.version, &Refusal::SecondPlaceBlank);
+        }
+    }
+
+    /// Nothing says which branch of a fork was written last, so the entry that joins them pauses the rollout. Call only while
+    /// nothing is being saved. Returns whether there was a fork.
+    pub(crate) fn rejoin_if_forked(&mut self) -> bool {
+        let is_forked = self.state.branches.is_forked();
+        if is_forked {
+            self.recovery.is_blind = true;
+            self.audit(self.newest_version(), AuditAction::Rejoined, None);
+        }
+        is_forked
+    }
+
+    /// A write to the second place that was cut short can keep a rollback and lose its entry.
+    pub(crate) fn log_lost_rollbacks(&mut self) {
+        let ledger = self.node.ledger_of(self.track);
+        let rollbacks = ledger.records().filter(|it| matches!(it.content, Content::Rollback(_)));
+        let is_lost = |&version: &Version| {
+            self.state.track(self.track).releases.of(version).is_some_and(|facts| !facts.is_rolled_back)
+                && ledger.release(version).is_some_and(|release| ledger.is_rolled_back(release))
+        };
+        let lost: BTreeSet<_> = rollbacks.filter_map(|it| it.content.version()).filter(is_lost).collect();
+        for version in lost {
+            self.audit(version, AuditAction::RolledBack { by: Author::Unknown }, None);
+        }
+    }
+
+    /// Call before each entry is written.
+    pub(crate) fn open_term_if_blind(&mut self) {
+        if mem::take(&mut self.recovery.is_blind) {
+            self.log.open_term(self.node.rng().u32(1..), self.state.branches.heads());
+        }
+    }
+
+    /// Whether shore knows enough of its orders to sign a stage by itself. Fails once shore has waited too long to know.
+    pub(crate) fn knows_its_orders(&self) -> Result<bool, Refusal> {
+        match self.recovery.unsure_of(self.track) {
+            Some(since) if self.now - since >= SECOND_PLACE_TIMEOUT => Err(Refusal::SecondPlaceUnread),
+            since => Ok(since.is_none()),
+        }
+    }
+
+    /// Pauses the rollout, and tells the operator why.
+    pub(crate) fn pause(&mut self, version: Version, why: &Refusal) {
+        self.audit(version, AuditAction::CannotSign(why.to_string()), None);
+        self.audit(version, AuditAction::Paused, None);
+    }
+}

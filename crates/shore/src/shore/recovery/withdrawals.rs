@@ -1,0 +1,49 @@
+//! A rotation withdraws a release by leaving it out, so no record tells of that. The log must.
+
+use driftnet_node::Ledger;
+use driftnet_release::{Content, Epoch, Record, Release, Verified};
+
+use crate::{log::AuditAction, shore::Shore};
+
+impl Shore {
+    /// Call only while nothing is being saved. Returns whether any withdrawal was logged.
+    pub(crate) fn log_withdrawals(&mut self) -> bool {
+        let (ledger, releases) = (self.node.ledger_of(self.track), &self.state.track(self.track).releases);
+        let epoch = ledger.trust().epoch();
+        // Until shore has compared records, a release may only be missing from an old disk.
+        if !self.recovery.has_met_a_boat || self.recovery.withdrawals_logged.get(&self.track) == Some(&epoch)
+        {
+            return false;
+        }
+        let Some(rotation) = rotation_into(ledger, epoch) else { return false };
+        self.recovery.withdrawals_logged.insert(self.track, epoch);
+        let is_kept = |version| ledger.release(version).is_some_and(|it| it.epoch < epoch);
+        let withdrawn = releases.all().filter_map(|(version, facts)| {
+            (facts.exposure?.next_amendment? <= rotation && !is_kept(version)).then_some(version)
+        });
+        let (withdrawn, by) = (Vec::from_iter(withdrawn), releases.author_of_amendment(rotation));
+        withdrawn.iter().for_each(|&version| self.audit(version, AuditAction::Withdrawn { by }, None));
+        !withdrawn.is_empty()
+    }
+
+    /// Whether this release has only taken the number of the one that the rollout was begun for.
+    pub(crate) fn came_after_the_rollout(&self, release: &Release) -> bool {
+        let rotation = rotation_into(self.node.ledger_of(self.track), release.epoch);
+        self.state
+            .track(self.track)
+            .steering
+            .next_amendment
+            .zip(rotation)
+            .is_some_and(|(next, rotation)| next <= rotation)
+    }
+}
+
+/// The number of the amendment that began this epoch.
+fn rotation_into(ledger: &Ledger, epoch: Epoch) -> Option<u32> {
+    let number_of = |record: &Verified<Record>| match &record.content {
+        Content::Amendment(it) if it.change.rotation().is_some() => Some(it.place + 1),
+        _ => None,
+    };
+    let mut rotations = ledger.amendments().into_iter().filter_map(number_of);
+    rotations.nth(epoch.0.checked_sub(Epoch::FIRST.0 + 1)? as usize)
+}

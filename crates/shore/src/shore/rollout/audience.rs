@@ -1,0 +1,68 @@
+//! The boats that a release is meant for. Its stages are drawn, and it is judged, as if they were the whole fleet.
+//!
+//! The first stage fixes the labels. A later one could not change them, since its share would be of other boats.
+
+use std::borrow::Cow;
+
+use driftnet_node::Ledger;
+use driftnet_release::{Member, Roster, Selection, Stage, Version};
+
+use crate::{
+    orders::{Picks, Refusal, Rollout},
+    shore::Shore,
+};
+
+/// The boats of the roster that the stage is meant for.
+pub(super) fn among<'a>(roster: &'a Roster, stage: &Stage) -> Cow<'a, Roster> {
+    if stage.audience.is_none() {
+        return Cow::Borrowed(roster);
+    }
+    Cow::Owned(Roster {
+        boats: roster.boats.iter().filter(|it| stage.is_meant_for(it.id)).cloned().collect(),
+    })
+}
+
+impl Shore {
+    /// The labels and the boats for a version's next stage.
+    pub(crate) fn audience(&self, version: Version, picks: &Picks) -> Result<(Selection, Roster), Refusal> {
+        let (ledger, wished) = (self.node.ledger_of(self.track), &picks.labels);
+        let selection = selection_for(ledger, version, wished);
+        if selection != *wished && !wished.is_everyone() {
+            let first = if selection.is_everyone() { "no labels".into() } else { selection.to_string() };
+            return Err(Refusal::OtherLabels { version, first });
+        }
+        let roster = self.selected(version, &selection);
+        if !selection.is_everyone() || !self.track.is_default() {
+            ledger.trust().check_selection(&selection, &roster)?;
+            let mut fleet = self.credentials.roster(self.node.ledger()).boats.into_iter();
+            let is_named =
+                |boat: &Member| picks.pin.contains(&boat.name) || picks.exclude.contains(&boat.name);
+            if let Some(boat) = fleet.find(|boat| roster.get(boat.id).is_none() && is_named(boat)) {
+                return Err(Refusal::LeftOut(boat.name));
+            }
+        }
+        Ok((selection, roster))
+    }
+
+    pub(crate) fn audience_of(&self, rollout: &Rollout) -> Roster {
+        let (ledger, version) = (self.node.ledger_of(self.track), rollout.version);
+        self.selected(version, &selection_for(ledger, version, &rollout.plan.picks.labels))
+    }
+
+    /// A boat that is staged already stays among them, whatever its labels have become.
+    fn selected(&self, version: Version, selection: &Selection) -> Roster {
+        let ledger = self.node.ledger_of(self.track);
+        let is_staged = |boat: &Member| stages(ledger, version).iter().any(|stage| stage.includes(boat.id));
+        let mut roster = self.credentials.roster(ledger);
+        roster.boats.retain(|boat| ledger.trust().selects(selection, boat.id) || is_staged(boat));
+        roster
+    }
+}
+
+fn selection_for(ledger: &Ledger, version: Version, wished: &Selection) -> Selection {
+    stages(ledger, version).first().map_or_else(|| wished.clone(), Stage::selection)
+}
+
+fn stages(ledger: &Ledger, version: Version) -> &[Stage] {
+    ledger.release(version).map_or(&[], |release| ledger.stages(release))
+}

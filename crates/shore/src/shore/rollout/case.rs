@@ -1,0 +1,130 @@
+//! Turns the ledger and the boats' latest reports into the case that the verdict judges.
+
+use driftnet_release::{
+    Release, Report, Roster, Score, Stage,
+    verdict::{self, Boat, Case, Clock, Metric, Reason, Runs, cohort_size},
+};
+
+use crate::{
+    findings::{Finding, Group},
+    reports::Heard,
+    shore::Shore,
+};
+
+/// What depends on the verdict about a release's newest stage.
+#[derive(Clone, Copy)]
+pub(super) struct Prospect {
+    /// The share of the stage that shore would go on to by itself.
+    pub next_percent: Option<f64>,
+    /// The stage was found healthy before, and nothing waits for it to be found so again.
+    pub has_passed: bool,
+    /// When the release was last seen to be on its way.
+    pub in_transit_until: Clock,
+}
+
+/// The stages that added boats. An order to retry is signed as a stage too, and adds none.
+pub(super) fn drawn_stages(stages: &[Stage]) -> Vec<verdict::Stage<'_>> {
+    stages.iter().filter(|stage| stage.retry == 0).map(Stage::for_verdict).collect()
+}
+
+impl Shore {
+    /// The verdict's answer about a release, and the same in the form that is stored.
+    pub(super) fn try_case(
+        &self,
+        release: &Release,
+        prospect: Prospect,
+        roster: &Roster,
+    ) -> (verdict::Finding, Finding) {
+        let stages = drawn_stages(self.node.ledger_of(self.track).stages(release));
+        let boat = |id| {
+            let report = self.reports.current(id);
+            let runs = report.map_or(Runs::Older, |report| self.runs(release, report));
+            Boat { id, runs, measurements: report.map(|report| &report.health.measurements) }
+        };
+        let boats: Vec<_> = roster.boats.iter().map(|member| boat(member.id)).collect();
+        let answer = verdict::judge(&Case {
+            now: self.verdict_clock(),
+            listening_since: self.judging.clock.at_start(),
+            in_transit_until: prospect.in_transit_until,
+            stages: &stages,
+            boats: &boats,
+            next_size: prospect.next_percent.map(|percent| cohort_size(boats.len(), percent)),
+            has_passed: prospect.has_passed && self.hears_most_of(&stages, &boats),
+        });
+        let cause = self.cause_of_missing_metric(&answer, release, roster);
+        let finding = Finding::new(&answer, groups(&stages, &boats), cause);
+        (answer, finding)
+    }
+
+    /// Whether a delta is moving near shore, and no boat has been heard to try this release.
+    pub(super) fn is_in_transit(&self, release: &Release, roster: &Roster) -> bool {
+        let mut reports = roster.boats.iter().filter_map(|member| self.reports.current(member.id));
+        self.node.hears_a_transfer() && reports.all(|report| report.runs(release.version) == Runs::Older)
+    }
+
+    /// Silence is no all-clear, so a stage that has passed stays healthy only while most of its boats are heard.
+    fn hears_most_of(&self, stages: &[verdict::Stage], boats: &[Boat]) -> bool {
+        let staged = || boats.iter().filter(|boat| stages.iter().any(|stage| stage.includes(boat.id)));
+        let is_heard = |boat: &&Boat| {
+            boat.measurements.is_some() && self.reports.heard(boat.id, self.now) != Heard::Never
+        };
+        2 * staged().filter(is_heard).count() > staged().count()
+    }
+
+    fn runs(&self, release: &Release, report: &Report) -> Runs {
+        let ledger = self.node.ledger_of(self.track);
+        let running = report.state.running.and_then(|version| ledger.release(version));
+        // What a rolled-back version scores tells nothing of the weather.
+        match report.runs(release.version) {
+            Runs::Older if running.is_some_and(|it| ledger.is_rolled_back(it)) => Runs::Excused,
+            runs => runs,
+        }
+    }
+
+    /// What one boat has said of a `health` that gives no value, if the verdict turns on that.
+    fn cause_of_missing_metric(
+        &self,
+        answer: &verdict::Finding,
+        release: &Release,
+        roster: &Roster,
+    ) -> Option<String> {
+        match &answer.verdict {
+            verdict::Verdict::Wait(Reason::Unmeasured(_)) => {}
+            verdict::Verdict::Recall(evidence) if evidence.metric == Metric::FAULTS => {}
+            _ => return None,
+        }
+        roster.boats.iter().find_map(|member| {
+            let report =
+                self.reports.current(member.id).filter(|it| it.runs(release.version) != Runs::Older)?;
+            match self.reports.failure(member.id).filter(|failure| failure.version == release.version) {
+                Some(failure) => Some(format!("On {}, {failure}.", member.name)),
+                None => {
+                    report.diagnosis.no_health.then(|| format!("{} has no `health` command.", member.name))
+                }
+            }
+        })
+    }
+}
+
+/// The scores of the staged boats, and of the others.
+fn groups(stages: &[verdict::Stage], boats: &[Boat]) -> [Group; 2] {
+    let first = stages.iter().map(|stage| stage.plan.signed_at).min().unwrap_or(Clock::default());
+    [true, false].map(|is_staged| {
+        let belongs = |boat: &&Boat| {
+            boat.runs != Runs::Excused && stages.iter().any(|stage| stage.includes(boat.id)) == is_staged
+        };
+        let heard: Vec<_> = boats.iter().filter(belongs).filter_map(|boat| boat.measurements).collect();
+        Group {
+            boats: heard.len(),
+            unhealthy: 0,
+            score: median(heard.iter().filter_map(|it| it.latest(Metric::SCORE))),
+            baseline: median(heard.iter().filter_map(|it| it.baseline(Metric::SCORE, first))),
+        }
+    })
+}
+
+fn median(scores: impl Iterator<Item = f64>) -> Option<Score> {
+    let mut scores: Vec<_> = scores.map(Score::new).collect();
+    let middle = scores.len().checked_sub(1)? / 2;
+    Some(*scores.select_nth_unstable(middle).1)
+}

@@ -1,0 +1,177 @@
+//! The steps that shore takes by itself.
+//!
+//! - A sick version is recalled. A pause or a gate stops stages, and never that.
+//! - Only a healthy version goes on to the plan's next stage. One in doubt gets the few more boats that the verdict asks for.
+//! - Boats that were held back get the version once their time is up, or a newer rollout begins, if it is still healthy.
+
+use driftnet_node::Ticket;
+use driftnet_release::{Stage, Version, verdict};
+
+use crate::{
+    log::{AuditAction, Author, Ending},
+    orders::{Picks, Refusal, Rollout, Staging, Step, Watch, has_twin},
+    shore::Shore,
+    timers::{EXTRA_DRAW_DELAY, STAGE_RETRY_INTERVAL},
+};
+
+enum Move {
+    Sign(Step),
+    End(Ending),
+    LookAgain,
+}
+
+impl Shore {
+    /// Returns whether any version is sick.
+    pub(crate) fn recall_if_sick(&mut self) -> bool {
+        let is_live = |&version: &Version| self.node.ledger_of(self.track).live_release(version).is_ok();
+        let unsigned = self.judging.recalling.take().filter(is_live);
+        let Some(version) = unsigned.or_else(|| self.sick_version().filter(|_| self.is_in_charge())) else {
+            return false;
+        };
+        let ticket = self.node.ticket();
+        match self.roll_back(ticket, version, Author::Shore) {
+            Ok(()) => self.judging.end_trial(version),
+            Err(_) => self.judging.recalling = Some(version),
+        }
+        true
+    }
+
+    /// The sick version whose rollback shore has tried to sign, and could not.
+    pub(crate) fn failed_recall(&self) -> Option<Version> {
+        self.judging.recalling.filter(|_| self.outside_key.as_ref().is_none_or(|key| key.failed_last_time()))
+    }
+
+    /// Takes the one step, if any, that the verdicts and the plan call for.
+    pub(crate) fn steer(&mut self) {
+        if !self.recovery.has_met_a_boat {
+            return;
+        }
+        // A holdback that cannot be ended now holds nothing up, and is tried again.
+        if self.end_of_holdback().is_some_and(|step| self.advance(&step) == Ok(true)) {
+            return;
+        }
+        let Some(rollout) = self.state.track(self.track).rollout() else { return };
+        let version = rollout.version;
+        match self.next_move(rollout) {
+            Some(Move::End(ending)) => self.audit(version, AuditAction::Ended(ending), None),
+            Some(Move::Sign(step)) => {
+                if let Err(why) = self.advance(&step) {
+                    self.pause(version, &why);
+                }
+            }
+            Some(Move::LookAgain) => {
+                self.look_at = self.now;
+                self.node.review_now(self.now);
+            }
+            None => {}
+        }
+    }
+
+    fn next_move(&self, rollout: &Rollout) -> Option<Move> {
+        if let Some(ending) = self.cut_short(rollout.version) {
+            return Some(Move::End(ending));
+        }
+        let ledger = self.node.ledger_of(self.track);
+        let step_after = |percent| rollout.step_after(percent, &self.audience_of(rollout));
+        let Some((_, stage)) = ledger.on_trial().filter(|(staged, _)| staged.version == rollout.version)
+        else {
+            return if rollout.paused { None } else { step_after(0.0).map(Move::Sign) };
+        };
+        let trial = self.judging.trial(stage).filter(|trial| trial.verdict().is_some())?;
+        match &trial.answer.verdict {
+            verdict::Verdict::Promote if rollout.percent_after(stage.percent).is_none() => {
+                Some(Move::End(Ending::Complete))
+            }
+            _ if !rollout.runs_itself() || rollout.percent_after(stage.percent).is_none() => None,
+            // A verdict from before a `resume` may rest on old reports.
+            _ if trial.prospect.next_percent.is_none() => Some(Move::LookAgain),
+            verdict::Verdict::Promote => step_after(stage.percent).map(Move::Sign),
+            verdict::Verdict::TossAgain(widening)
+                if trial.wants_more_since.is_some_and(|since| self.now - since >= EXTRA_DRAW_DELAY) =>
+            {
+                Some(Move::Sign(rollout.extra_step(widening, &self.audience_of(rollout))))
+            }
+            _ => None,
+        }
+    }
+
+    /// Why the rollout of this version cannot go on, whatever its verdict.
+    fn cut_short(&self, version: Version) -> Option<Ending> {
+        let ledger = self.node.ledger_of(self.track);
+        let release = ledger.live().find(|release| release.version == version);
+        let Some(release) = release.filter(|release| !self.came_after_the_rollout(release)) else {
+            return Some(Ending::RolledBack);
+        };
+        if has_twin(ledger, release) {
+            Some(Ending::Twins)
+        } else if ledger.on_trial().is_some_and(|(staged, _)| staged.version > version) {
+            Some(Ending::Superseded)
+        } else {
+            self.second_shore.is_in_charge_of(self.track, version).then_some(Ending::SecondShore)
+        }
+    }
+
+    /// The stage that takes in the boats that a version has held back, if that is due.
+    fn end_of_holdback(&self) -> Option<Step> {
+        let under_way = self.state.track(self.track).rollout().map(|rollout| rollout.version);
+        let is_due = |stage: &&Stage| {
+            let is_over = self.hold_back_left_s(stage) == Some(0) || under_way > Some(stage.version);
+            !stage.plan.lots.held.is_empty()
+                && is_over
+                && under_way != Some(stage.version)
+                && self.judging.trial(stage).is_some_and(|trial| is_beyond_doubt(&trial.answer))
+        };
+        let stage = self.node.ledger_of(self.track).staged().map(|(_, stage)| stage).find(is_due)?;
+        let watch = Watch::of(&stage.plan);
+        Some(Step::by_hand(Staging {
+            version: stage.version,
+            percent: 100.0,
+            watch,
+            picks: Picks::default(),
+        }))
+    }
+
+    /// How much longer a release's newest stage holds boats back. `None` if it holds none.
+    pub(crate) fn hold_back_left_s(&self, stage: &Stage) -> Option<u32> {
+        let until = stage.plan.signed_at.0.saturating_add(stage.hold_back_s);
+        (!stage.plan.lots.held.is_empty()).then(|| until.saturating_sub(self.verdict_clock().0))
+    }
+
+    /// Signs a stage of shore's own, unless that must wait. Returns whether it did.
+    fn advance(&mut self, step: &Step) -> Result<bool, Refusal> {
+        let attempt = (step.staging.version, step.staging.percent);
+        if self
+            .judging
+            .attempt
+            .is_some_and(|(last, at)| last == attempt && self.now - at < STAGE_RETRY_INTERVAL)
+        {
+            return Ok(false);
+        }
+        if !self.knows_its_orders()? {
+            return Ok(false);
+        }
+        let ticket = self.node.ticket();
+        match self.stage(ticket, step, Author::Shore) {
+            // A signer that fails has an alert of its own, and the rollout goes on when the signer does.
+            Err(Refusal::AwaitingSigner(_) | Refusal::SignerFailed(_)) => return Ok(false),
+            result => result?,
+        }
+        self.judging.attempt = Some((attempt, self.now));
+        Ok(true)
+    }
+
+    pub(crate) fn stage(&mut self, ticket: Ticket, step: &Step, by: Author) -> Result<(), Refusal> {
+        if !self.recovery.has_met_a_boat {
+            return Err(Refusal::NotRecovered);
+        }
+        let record = self.sign_stage(step)?;
+        self.issue(record, by, ticket);
+        Ok(())
+    }
+}
+
+/// Boats that are merely out of contact cast no doubt on a version. Some always are.
+fn is_beyond_doubt(answer: &verdict::Finding) -> bool {
+    answer.verdict == verdict::Verdict::Promote
+        && matches!(answer.alert, None | Some(verdict::Alert::Unheard(_)))
+}

@@ -1,0 +1,261 @@
+//! Which releases shore judges, and which of the verdicts go in the audit log.
+//!
+//! Shore judges the newest staged release, and every older live one that a boat in contact still runs. It acts on a
+//! verdict only once that is in the log, so the log explains every stage and every recall.
+
+use std::{collections::BTreeSet, mem, time::Duration};
+
+use driftnet_base::Time;
+use driftnet_release::{
+    BoatId, Release, ReleaseId, Report, Roster, Stage, Version,
+    verdict::{self, Alert, Clock, Reason, Rule},
+};
+
+use super::{audience, case::Prospect, clock::ShoreClock};
+use crate::{
+    findings::{Alarm, Finding, Scores, Verdict},
+    log::AuditAction,
+    reports::Heard,
+    shore::Shore,
+    timers::{LATELY, MIN_AUDIT_INTERVAL},
+};
+
+/// How many releases with one number are judged. A thief can sign thousands, and a rollback takes them all.
+const MOST_TWINS: usize = 4;
+
+/// All that shore keeps in memory about its verdicts. None of it has to outlast a restart.
+pub(crate) struct Judging {
+    pub(super) clock: ShoreClock,
+    /// Newest release first.
+    trials: Vec<Trial>,
+    pub scores: Scores,
+    /// The version and share of the last stage that shore signed by itself, and when. The disk may have refused it.
+    pub(super) attempt: Option<((Version, f64), Time)>,
+    /// A version that was found sick, and whose rollback is not yet signed. No later report takes that finding back.
+    pub(super) recalling: Option<Version>,
+}
+
+/// The latest look at one release.
+pub(crate) struct Trial {
+    release: ReleaseId,
+    version: Version,
+    /// The date and the share of the release's newest stage.
+    signed_at: Clock,
+    percent: f64,
+    pub(super) prospect: Prospect,
+    pub(super) answer: verdict::Finding,
+    pub finding: Finding,
+    alarm: Alarm,
+    logged: Option<Logged>,
+    was_healthy: bool,
+    /// Since when the verdict has asked for an extra draw at every look.
+    pub(super) wants_more_since: Option<Time>,
+}
+
+#[derive(Clone, Copy)]
+struct Logged {
+    verdict: Verdict,
+    alert: bool,
+    at: Time,
+}
+
+impl Judging {
+    pub fn new(now: Time, unix_s: u64) -> Self {
+        Self::with_clock(ShoreClock::new(now, unix_s))
+    }
+
+    pub fn for_another_track(&self) -> Self {
+        Self::with_clock(self.clock.clone())
+    }
+
+    fn with_clock(clock: ShoreClock) -> Self {
+        Self { clock, trials: Vec::new(), scores: Scores::default(), attempt: None, recalling: None }
+    }
+
+    /// Boats take one clock from shore's lists, so every track must date its stages by that one.
+    pub fn swap_all_but_the_clock(&mut self, other: &mut Self) {
+        mem::swap(self, other);
+        mem::swap(&mut self.clock, &mut other.clock);
+    }
+
+    /// Boats take their clocks from any shore's lists, so the shores go by the one that is furthest ahead.
+    pub fn keep_clock_up_with(&mut self, now: Time, reading: u32) {
+        // Readings are whole seconds, so two shores that followed each other exactly would push each other on.
+        self.clock.put_forward_to(now, reading.saturating_sub(1));
+    }
+
+    /// Ends every trial, at a shore that leaves the verdict to another.
+    pub fn stop(&mut self) {
+        self.trials.clear();
+    }
+
+    pub(super) fn end_trial(&mut self, version: Version) {
+        self.trials.retain(|trial| trial.version != version);
+    }
+
+    /// The trial of which this is the newest stage. There is none in the second after a stage is signed.
+    pub fn trial(&self, stage: &Stage) -> Option<&Trial> {
+        self.trials.iter().find(|trial| trial.is_of(stage))
+    }
+
+    /// The boats whose reports the verdicts are waiting for, those of the newest release first.
+    pub fn wanted(&self) -> impl Iterator<Item = BoatId> {
+        self.trials.iter().flat_map(|trial| &trial.answer.wanted).copied()
+    }
+
+    /// The boats that have fallen, whichever version they run.
+    pub fn fallen(&self) -> BTreeSet<BoatId> {
+        let tallies = self.trials.iter().map(|trial| &trial.answer.tally);
+        tallies.flat_map(|tally| tally.fallen.iter().chain(&tally.others_fallen)).copied().collect()
+    }
+
+    /// The versions below the newest staged one whose verdicts alert.
+    pub fn older_in_doubt(&self) -> impl Iterator<Item = Version> {
+        let newest = self.trials.first().map(|trial| trial.version);
+        let alerting = self.trials.iter().filter(|trial| trial.finding.alert).map(|trial| trial.version);
+        alerting.filter(move |&version| Some(version) < newest)
+    }
+}
+
+impl Trial {
+    fn is_of(&self, stage: &Stage) -> bool {
+        (self.release, self.signed_at, self.percent) == (stage.release, stage.plan.signed_at, stage.percent)
+    }
+
+    /// The verdict to act on: the present one, once it is in the log.
+    pub(super) fn verdict(&self) -> Option<Verdict> {
+        Some(self.logged?.verdict).filter(|&logged| logged == self.finding.verdict)
+    }
+
+    /// Whether the finding belongs in the log now. `rest` keeps a wavering boat from filling the disk.
+    fn is_news(&self, now: Time, is_newest: bool, rest: Duration) -> bool {
+        let Finding { verdict, alert, .. } = self.finding;
+        let is_trouble = verdict == Verdict::Sick || alert;
+        let Some(logged) = self.logged else { return is_newest || is_trouble };
+        let rest = if is_trouble && !logged.alert { MIN_AUDIT_INTERVAL } else { rest };
+        // Of an older release, or a stage that has passed, only trouble and its end are news.
+        let is_open = is_newest && (!self.prospect.has_passed || logged.verdict != Verdict::Healthy);
+        let matters = is_open || is_trouble || logged.alert;
+        let has_changed = (verdict, alert) != (logged.verdict, logged.alert);
+        matters && has_changed && (verdict == Verdict::Sick || now - logged.at >= rest)
+    }
+}
+
+impl Shore {
+    pub(crate) fn verdict_clock(&self) -> Clock {
+        self.judging.clock.at(self.now)
+    }
+
+    /// Takes a new look at every release that is watched.
+    pub(crate) fn judge(&mut self) {
+        self.judging.clock.keep_up_with(self.node.ledger_of(self.track), self.now);
+        let roster = self.credentials.roster(self.node.ledger_of(self.track));
+        let mut trials: Vec<_> = self
+            .watched(&roster)
+            .into_iter()
+            .map(|(release, stage)| self.look(release, stage, &audience::among(&roster, stage)))
+            .collect();
+        for (place, trial) in trials.iter_mut().enumerate() {
+            if trial.is_news(self.now, place == 0, self.audit_rest()) {
+                let finding = Box::new(trial.finding.clone());
+                trial.logged = Some(Logged { verdict: finding.verdict, alert: finding.alert, at: self.now });
+                self.audit(trial.version, AuditAction::Judged { percent: trial.percent, finding }, None);
+            }
+        }
+        if let Some(newest) = trials.first() {
+            self.judging.scores.note(newest.version, self.clock.unix_s(self.now), &newest.finding.evidence);
+        }
+        self.judging.trials = trials;
+    }
+
+    fn look(&self, release: &Release, stage: &Stage, roster: &Roster) -> Trial {
+        let (before, in_log) = (self.judging.trial(stage), self.logged_finding(stage));
+        let was_healthy = match before {
+            Some(before) => before.was_healthy || before.verdict() == Some(Verdict::Healthy),
+            None => in_log.is_some_and(|finding| finding.verdict == Verdict::Healthy),
+        };
+        let rollout = self.state.track(self.track).rollout().filter(|it| it.version == release.version);
+        let next_percent =
+            rollout.filter(|it| it.runs_itself()).and_then(|it| it.percent_after(stage.percent));
+        let in_transit_until = if self.is_in_transit(release, roster) {
+            self.verdict_clock()
+        } else {
+            before.map(|before| before.prospect.in_transit_until).unwrap_or_default()
+        };
+        let prospect =
+            Prospect { next_percent, has_passed: was_healthy && next_percent.is_none(), in_transit_until };
+        let (answer, mut finding) = self.try_case(release, prospect, roster);
+        let alarm = before.map_or(Alarm::after(in_log), |before| before.alarm);
+        // Silence is no all-clear, so a shore that hears no boat at all ends no alert.
+        let is_deaf = self.reports.last_heard().is_some_and(|at| self.now - at >= LATELY);
+        let alarm = match alarm {
+            Alarm::Raised if is_deaf => alarm,
+            _ => alarm.updated(
+                &finding,
+                prospect.has_passed && is_a_matter_of_odds(&answer),
+                self.now,
+                self.now - self.started,
+            ),
+        };
+        if let Some(logged) = in_log.filter(|_| alarm.is_raised() && !finding.alert) {
+            finding.reason.clone_from(&logged.reason);
+        }
+        finding.alert = alarm.is_raised();
+        let wants_more_since = matches!(answer.verdict, verdict::Verdict::TossAgain(_))
+            .then(|| before.and_then(|trial| trial.wants_more_since).unwrap_or(self.now));
+        Trial {
+            wants_more_since,
+            release: stage.release,
+            version: stage.version,
+            signed_at: stage.plan.signed_at,
+            percent: stage.percent,
+            prospect,
+            answer,
+            finding,
+            alarm,
+            logged: before.and_then(|trial| trial.logged),
+            was_healthy,
+        }
+    }
+
+    /// The last verdict in the log on the stage's version, if that was at the same share.
+    fn logged_finding(&self, stage: &Stage) -> Option<&Finding> {
+        match &self.state.track(self.track).releases.last_verdict(stage.version)?.action {
+            AuditAction::Judged { percent, finding } if *percent == stage.percent => Some(finding),
+            _ => None,
+        }
+    }
+
+    /// The releases to judge, newest first, each with its newest stage.
+    fn watched(&self, roster: &Roster) -> Vec<(&Release, &Stage)> {
+        let heard = roster.boats.iter().filter(|it| self.reports.heard(it.id, self.now) == Heard::Lately);
+        let in_use: BTreeSet<_> =
+            heard.filter_map(|it| self.reports.report(it.id)).flat_map(versions_in_use).collect();
+        let mut staged = self.node.ledger_of(self.track).staged();
+        let newest = staged.next();
+        let watched: Vec<_> =
+            newest.into_iter().chain(staged.filter(|(it, _)| in_use.contains(&it.version))).collect();
+        let twins = watched.chunk_by(|(one, _), (other, _)| one.version == other.version);
+        twins.flat_map(|twins| twins.iter().copied().take(MOST_TWINS)).collect()
+    }
+
+    /// A live version that has been found sick.
+    pub(super) fn sick_version(&self) -> Option<Version> {
+        let is_live = |trial: &Trial| {
+            self.node.ledger_of(self.track).live().any(|release| release.id() == trial.release)
+        };
+        Some(
+            self.judging.trials.iter().find(|it| it.verdict() == Some(Verdict::Sick) && is_live(it))?.version,
+        )
+    }
+}
+
+fn is_a_matter_of_odds(answer: &verdict::Finding) -> bool {
+    matches!(&answer.alert, Some(Alert::Stuck(Reason::Doubt(evidence))) if evidence.rule != Rule::Plain)
+}
+
+/// The versions that a boat runs, or has stepped back from.
+fn versions_in_use(report: &Report) -> impl Iterator<Item = Version> {
+    let running = report.state.running.or(report.health.last_ran);
+    running.into_iter().chain(report.health.stepped_back.map(|it| it.from))
+}

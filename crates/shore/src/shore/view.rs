@@ -1,0 +1,84 @@
+//! Gathers all that shore knows of a track into a [`FleetView`].
+
+use driftnet_base::Time;
+use driftnet_release::{
+    BoatId, Report, Score,
+    verdict::{Clock, Metric},
+};
+
+use super::Shore;
+use crate::{
+    orders::Watch,
+    view::{BoatView, FleetView, TrialView},
+};
+
+impl Shore {
+    pub(crate) fn view(&self, now: Time) -> FleetView {
+        let ledger = self.node.ledger_of(self.track);
+        let on_trial = ledger.on_trial();
+        let first_stage =
+            on_trial.and_then(|(it, _)| ledger.stages(it).iter().map(|it| it.plan.signed_at).min());
+        let fallen = self.judging.fallen();
+        let (holds, awaited_logs) = (self.holds(), self.awaited_logs());
+        let rolled_back: Vec<_> = ledger
+            .releases()
+            .into_iter()
+            .filter(|it| ledger.is_rolled_back(it))
+            .map(|it| (it.version, ledger.stages(it)))
+            .collect();
+        let boats = self.credentials.roster(ledger).boats.into_iter().map(|member| {
+            let (id, reports) = (member.id, &self.reports);
+            let (silence, no_fallback) = (reports.silence(id, now), self.no_fallback(id));
+            BoatView {
+                id,
+                name: member.name,
+                labels: ledger.trust().labels_of(id).into_iter().cloned().collect(),
+                staged: on_trial.is_some_and(|(release, _)| ledger.allows(release, id)),
+                report: reports.report(id).cloned(),
+                heard_s_ago: silence.map(|silence| silence.as_secs()),
+                is_current: reports.since_start(id).is_some(),
+                last_ran: reports.last_ran(id).map(|(state, at)| (state, (now - at).as_secs())),
+                rolled_back_stages: (rolled_back.iter())
+                    .filter(|(_, stages)| stages.iter().any(|stage| stage.includes(id)))
+                    .map(|&(version, _)| version)
+                    .collect(),
+                quiet_s: silence.unwrap_or(now - self.started).as_secs(),
+                unhealthy: fallen.contains(&id) || reports.report(id).is_some_and(Report::is_unhealthy),
+                baseline: reports.report(id).zip(first_stage).and_then(|(report, at)| baseline(report, at)),
+                no_fallback,
+                no_model: no_fallback.is_some() || reports.is_long_unconfirmed(id),
+                hold: holds.get(&id).copied(),
+                log_awaited: awaited_logs.contains(id.0),
+            }
+        });
+        let trial = on_trial.map(|(_, stage)| TrialView {
+            version: stage.version,
+            percent: stage.percent,
+            labels: stage.selection(),
+            watch: Watch::of(&stage.plan),
+            finding: self.judging.trial(stage).map(|trial| trial.finding.clone()),
+            excluded: stage.excluded.iter().map(BoatId).collect(),
+            held_back: stage.plan.lots.held.iter().map(BoatId).collect(),
+            held_for_s: self.hold_back_left_s(stage),
+        });
+        FleetView {
+            track: self.track,
+            recovered: self.recovery.has_met_a_boat,
+            unix_s: self.clock.unix_s(now),
+            restored: self.is_behind(),
+            alerts: self.alerts(now),
+            rollout: self.state.track(self.track).rollout().cloned(),
+            trial,
+            delivery: self.tracker.as_ref().map(|tracker| tracker.delivery.clone()),
+            boats: boats.collect(),
+            shores: self.shores(now),
+            gateways: self.gateways(),
+            history: self.state.track(self.track).history(),
+            audit: self.log.entries().iter().filter(|entry| entry.bears_on(self.track)).cloned().collect(),
+        }
+    }
+}
+
+fn baseline(report: &Report, signed_at: Clock) -> Option<Score> {
+    report.health.measurements.baseline(Metric::SCORE, signed_at).map(Score::new)
+}

@@ -1,0 +1,168 @@
+//! The one type that the daemon and the lab drive, whether it is a boat or shore.
+
+mod boat;
+
+use std::{
+    collections::BTreeMap,
+    ops::{Deref, DerefMut},
+};
+
+use driftnet_base::Time;
+use driftnet_node::{BundlePart, Node, Output, Settings, Ticket};
+use driftnet_release::{Signature, TrackName};
+use driftnet_store::Contents;
+
+use self::boat::Boat;
+use crate::{
+    backhaul,
+    keys::{Credentials, SigningRequest},
+    log::Token,
+    orders::{Caller, Order, Refusal, TokenHash},
+    shore::Shore,
+    view::{BoatLog, Event, FleetView},
+};
+
+/// Drive a station as [`Node`] describes. Calls go straight to the node, through `Deref`. Shore acts on what came of one
+/// when the outputs are [polled](Self::poll_output), or before the next call.
+pub enum Station {
+    Boat(Box<Boat>),
+    Shore(Box<Shore>),
+}
+
+impl Station {
+    /// The station is shore if it has `credentials`. `unix_s` is the wall clock, which dates shore's audit log.
+    pub fn new(
+        settings: Settings,
+        credentials: Option<Credentials>,
+        contents: Contents,
+        now: Time,
+        unix_s: u64,
+    ) -> Self {
+        match credentials {
+            None => Self::Boat(Boat { node: Node::new(settings, contents, now), backhaul: None }.into()),
+            Some(credentials) => Self::Shore(Shore::new(settings, credentials, contents, now, unix_s).into()),
+        }
+    }
+
+    /// Call whenever the wall clock may have been set.
+    pub fn set_wall_clock(&mut self, now: Time, unix_s: u64) {
+        if let Self::Shore(shore) = self {
+            shore.set_wall_clock(now, unix_s);
+        }
+    }
+
+    /// Works as [`Node::submit`], and has shore's audit log say who handed the bundle in.
+    pub fn submit_as(&mut self, now: Time, bundle: BundlePart, who: Caller) -> Ticket {
+        let ticket = self.submit(now, bundle);
+        if let Self::Shore(shore) = self {
+            shore.set_caller(ticket, who);
+        }
+        ticket
+    }
+
+    /// Takes an order for the default track, which [`Output::Submitted`] answers. A boat refuses every order.
+    pub fn order(&mut self, now: Time, order: Order) -> Ticket {
+        self.order_as(now, TrackName::DEFAULT, order, None)
+    }
+
+    /// Takes an order for any track, with the name that the audit log is to give.
+    pub fn order_as(&mut self, now: Time, track: TrackName, order: Order, who: Option<Caller>) -> Ticket {
+        match self {
+            Self::Boat(boat) => boat.node.refuse(Refusal::NotShore.to_string()),
+            Self::Shore(shore) => shore.order(now, track, order, who),
+        }
+    }
+
+    pub fn poll_output(&mut self) -> Option<Output<Event>> {
+        match self {
+            Self::Boat(boat) => Some(boat.poll_output()?.map_event(Event::Node)),
+            Self::Shore(shore) => shore.poll_output(),
+        }
+    }
+
+    /// Poll both kinds of output afterwards.
+    pub fn handle_backhaul(&mut self, now: Time, input: backhaul::Input) {
+        match self {
+            Self::Boat(boat) => boat.handle_backhaul(now, input),
+            Self::Shore(shore) => shore.handle_backhaul(now, input),
+        }
+    }
+
+    /// A driver that has a backhaul empties this whenever [`poll_output`](Self::poll_output) is empty.
+    pub fn poll_backhaul(&mut self) -> Option<backhaul::Output> {
+        match self {
+            Self::Boat(boat) => boat.backhaul.as_mut()?.poll_output(),
+            Self::Shore(shore) => shore.poll_backhaul(),
+        }
+    }
+
+    /// The API's tokens that are valid. Only shore has them, and not while it is catching up after a start.
+    pub fn tokens(&self) -> Option<&BTreeMap<TokenHash, Token>> {
+        if let Self::Shore(shore) = self { shore.tokens() } else { None }
+    }
+
+    /// False on a boat, and at one of several shores that lacks a majority, its key or its disk.
+    pub fn is_fit_for_orders(&self, now: Time) -> bool {
+        matches!(self, Self::Shore(shore) if shore.is_fit_for_orders(now))
+    }
+
+    /// The driver of a shore with an outside key empties this whenever [`poll_output`](Self::poll_output) is empty, and
+    /// answers each request once.
+    pub fn poll_signing_request(&mut self) -> Option<SigningRequest> {
+        if let Self::Shore(shore) = self { shore.poll_signing_request() } else { None }
+    }
+
+    pub fn handle_signature(
+        &mut self,
+        now: Time,
+        request: SigningRequest,
+        answer: Result<Signature, String>,
+    ) {
+        if let Self::Shore(shore) = self {
+            shore.handle_signature(now, request, answer);
+        }
+    }
+
+    /// The next log that a boat has sent. Shore keeps none, so its driver empties this with the other outputs.
+    pub fn poll_boat_log(&mut self) -> Option<BoatLog> {
+        if let Self::Shore(shore) = self { shore.poll_boat_log() } else { None }
+    }
+
+    /// All that shore knows of the default track. A boat has no such view.
+    pub fn fleet(&self, now: Time) -> Option<FleetView> {
+        if let Self::Shore(shore) = self { Some(shore.view(now)) } else { None }
+    }
+
+    /// All that shore knows of a track, which must be among the node's ledgers.
+    pub fn fleet_on(&mut self, now: Time, track: TrackName) -> Option<FleetView> {
+        if let Self::Shore(shore) = self {
+            Some(shore.on_track(track, |shore| shore.view(now)))
+        } else {
+            None
+        }
+    }
+}
+
+impl Deref for Station {
+    type Target = Node;
+
+    fn deref(&self) -> &Node {
+        match self {
+            Self::Boat(boat) => &boat.node,
+            Self::Shore(shore) => &shore.node,
+        }
+    }
+}
+
+impl DerefMut for Station {
+    fn deref_mut(&mut self) -> &mut Node {
+        match self {
+            Self::Boat(boat) => &mut boat.node,
+            Self::Shore(shore) => {
+                // Each notice is acted on before the node has moved on, even if the outputs were not polled.
+                shore.listen();
+                &mut shore.node
+            }
+        }
+    }
+}

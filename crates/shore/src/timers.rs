@@ -1,0 +1,138 @@
+//! Every timer of shore.
+
+use std::time::Duration;
+
+use driftnet_base::{millis, seconds};
+use driftnet_node::HEARTBEAT;
+
+// Reports.
+
+/// A boat that is silent for longer than this has missed a heartbeat.
+pub(crate) const LATELY: Duration = seconds(HEARTBEAT.as_secs() * 3 / 2);
+/// A boat that is silent for this long counts as never heard. Routine reports wait while a release moves, so a shorter
+/// silence may be harmless.
+pub(crate) const REPORT_EXPIRY: Duration = seconds(3600);
+/// Every change of version leaves a boat's model unconfirmed for a moment. After this long, the boat counts as having
+/// no model.
+pub(crate) const NO_MODEL_AFTER: Duration = seconds(300);
+/// A report that comes this long after a poll was due is no answer to that poll, so the boat has been away.
+pub(crate) const POLL_ANSWER_TIMEOUT: Duration = seconds(90);
+/// How long a boat that has restarted is polled, which covers a few lists. After that, its routine reports show whether
+/// it has a clone.
+pub(crate) const RESTART_POLL_TIME: Duration = seconds(60);
+/// Reports that are written together can take a serial number this far past the seconds since the boat's start.
+pub(crate) const SERIAL_LEAD: Duration = seconds(5);
+
+// Missing-report lists.
+
+/// The least time between lists, unless a stage or a hold has come. Each list costs a neighbourhood about 40 ms of air.
+pub(crate) const MIN_LIST_INTERVAL: Duration = seconds(10);
+/// A boat floods its report once for each list, so shore signs a list even with no news. That interval starts here, and
+/// doubles.
+pub(crate) const LIST_REPEAT_INTERVAL: Duration = seconds(60);
+/// The longest time between lists while a verdict waits for some boat. A boat that has restarted takes its clock from
+/// the lists.
+pub(crate) const VERDICT_LIST_INTERVAL: Duration = seconds(30);
+/// The least time between the questions that replace lists at a shore without the rollout key.
+pub(crate) const MIN_QUESTION_INTERVAL: Duration = seconds(10);
+/// How often a shore that stands by signs a list, which the leading shore answers with one of its own.
+pub(crate) const STANDBY_LIST_INTERVAL: Duration = seconds(30);
+/// Another shore is forgotten after this long without a list, which allows for several lost exchanges in a row.
+pub(crate) const SECOND_SHORE_TIMEOUT: Duration = seconds(120);
+/// How long a boat has to send its log, before another boat may take its place.
+pub(crate) const LOG_FETCH_TIMEOUT: Duration = seconds(60);
+/// The least time between two audit entries about logs that have arrived.
+pub(crate) const GOT_LOGS_INTERVAL: Duration = seconds(60);
+
+// Rollouts.
+
+/// How often shore judges the staged versions.
+pub(crate) const JUDGE_INTERVAL: Duration = seconds(1);
+/// A verdict's alert must last this long before it wakes anyone. In that time every watched boat reports again.
+pub(crate) const ALERT_DELAY: Duration = seconds(60);
+/// Shore goes on judging a stage that has passed, so chance alone raises a doubt now and then. Such a doubt must
+/// outlast the five minutes of measurements that it began with.
+pub(crate) const LATE_ALERT_DELAY: Duration = seconds(300);
+/// An alert from before a restart stands this long, by when the verdict has noticed again which boats are missing.
+pub(crate) const INHERITED_ALERT_TIMEOUT: Duration = seconds(2 * LATELY.as_secs());
+/// How long the verdict must ask for more boats before they are drawn. The first reports of a wave may leave a doubt
+/// that the last ones settle, and a draw cannot be taken back.
+pub(crate) const EXTRA_DRAW_DELAY: Duration = Duration::from_secs(10);
+/// How long shore waits after the disk has refused a stage.
+pub(crate) const STAGE_RETRY_INTERVAL: Duration = seconds(10);
+/// How long a needed version must be missing before shore alerts. A new shore needs this time to hear from the boats.
+pub(crate) const BYTES_LOST_AFTER: Duration = seconds(300);
+
+// Orders and the disk.
+
+/// How long an order to stage waits for shore to compare records with a boat, or for a disk that hangs.
+pub(crate) const STAGE_ORDER_TIMEOUT: Duration = seconds(30);
+/// How long judging, and so a recall, waits for the disk.
+pub(crate) const DISK_TIMEOUT: Duration = seconds(2);
+/// The least time between two audit entries about one thing, so that a wavering boat cannot fill the disk.
+pub(crate) const MIN_AUDIT_INTERVAL: Duration = seconds(5);
+/// The least time between such entries once many are held in memory because the disk takes none.
+pub(crate) const UNSAVED_AUDIT_INTERVAL: Duration = seconds(600);
+/// How long shore waits after the disk has refused a volume of the audit log.
+pub(crate) const ARCHIVE_RETRY_INTERVAL: Duration = seconds(60);
+
+// After a start.
+
+/// How long shore listens to the first boat before it trusts its own records.
+pub(crate) const FIRST_BOAT_DELAY: Duration = seconds(2);
+/// How long boats that only claim to have more records can hold shore up.
+pub(crate) const CLAIMED_RECORDS_TIMEOUT: Duration = seconds(120);
+/// How long a rollout waits for a second place that has not answered, before shore pauses it.
+pub(crate) const SECOND_PLACE_TIMEOUT: Duration = seconds(30);
+
+// A rollout key that is kept outside shore.
+
+/// How often the signer is tried, so that a failure is noticed before a recall needs it.
+pub(crate) const SIGNER_CHECK_INTERVAL: Duration = seconds(3600);
+/// The wait before the signer is asked again for a signature that it failed to give.
+pub(crate) const SIGNER_RETRY_INTERVAL: Duration = seconds(5);
+/// While the signer fails, the wait between checks grows to this.
+pub(crate) const MAX_SIGNER_BACKOFF: Duration = seconds(30);
+/// A signature that nothing has used within this time is forgotten, so that no stage goes out with an old date.
+pub(crate) const SIGNATURE_EXPIRY: Duration = seconds(20);
+
+// The backhaul.
+
+/// How often a station sends each peer a hello.
+pub(crate) const HELLO_INTERVAL: Duration = seconds(1);
+/// A driver ends a connection on which nothing has arrived for this long.
+pub const SILENCE_LIMIT: Duration = seconds(8);
+/// A peer that sends no piece of a chunk for this long is not asked for as long again. A disk that fails to save a
+/// chunk gets the same pause.
+pub(crate) const CHUNK_TIMEOUT: Duration = seconds(10);
+
+// Several shores.
+
+/// The lead lapses this long after the last request that asked for it.
+pub const LEASE: Duration = seconds(8);
+/// A shore reads the shared log again at its first turn after this long. Shore has a turn at least once a second.
+pub(crate) const LOG_READ_INTERVAL: Duration = millis(500);
+/// A shore that has read nothing from the shared log this long after its start is cut off, and goes by its own disk.
+pub(crate) const FIRST_READ_TIMEOUT: Duration = seconds(5);
+/// How long an order waits for a majority. This lets etcd elect another leader, and a request to a member that hangs
+/// time out twice.
+pub(crate) const MAJORITY_TIMEOUT: Duration = seconds(12);
+/// An order that has been sent to the log can no longer be refused, so shore waits this long to learn how it ended.
+pub(crate) const COMMIT_TIMEOUT: Duration = seconds(30);
+/// How long the confirmation of a rollback waits for the shared log to have it.
+pub(crate) const ROLLBACK_SHARE_TIMEOUT: Duration = seconds(3);
+/// Copying a release has failed once no other shore has gained a chunk for this long.
+pub(crate) const COPY_STALL_TIMEOUT: Duration = seconds(30);
+/// Copying a release has also failed after this long in all, which is before the command would give up.
+pub(crate) const COPY_TIMEOUT: Duration = seconds(270);
+/// How long the shore that took a record has to enter it in the log, before another shore does.
+pub(crate) const STRAY_TIMEOUT: Duration = seconds(5);
+/// How long shores do without a leader before one takes charge. This covers a start, and a reconnection.
+pub(crate) const LEADER_TIMEOUT: Duration = seconds(5);
+/// The least time between two new boot numbers, so that a backhaul which comes and goes cannot fill the air with
+/// reports.
+pub(crate) const MIN_BOOT_INTERVAL: Duration = seconds(60);
+/// A shore or an etcd member can be restarted within this time without raising an alert.
+pub(crate) const SHORE_ALERT_DELAY: Duration = seconds(30);
+/// How often a shore asks the others for archived volumes that it lacks.
+pub(crate) const ARCHIVE_SYNC_INTERVAL: Duration = seconds(10);

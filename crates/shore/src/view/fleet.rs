@@ -1,0 +1,176 @@
+//! All that shore knows of the fleet, as one value for the operator's tools.
+
+use driftnet_node::{transfer::USUAL_HOPS, wire::UNREACHABLE};
+use driftnet_release::{BoatId, Label, Report, Score, Selection, State, TrackName, Version, Waiting};
+use serde::{Deserialize, Serialize};
+
+use super::ShoreView;
+use crate::{
+    delivery::Delivery,
+    findings::{Alert, Finding},
+    log::{Entry, History},
+    orders::{Addressees, Rollout, Watch},
+    timers::LATELY,
+};
+
+/// All that shore knows of one track.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct FleetView {
+    pub track: TrackName,
+    /// When the view was taken, by the clock that dates the audit log.
+    pub unix_s: u64,
+    /// False after a start, until records have been compared with a boat. Only rollbacks are signed meanwhile.
+    pub recovered: bool,
+    /// Whether shore was made from a backup, and has compared records with no boat since. Shore may then lack some records.
+    pub restored: bool,
+    pub alerts: Vec<Alert>,
+    pub rollout: Option<Rollout>,
+    /// The newest staged version, which shore watches whether or not a rollout is under way.
+    pub trial: Option<TrialView>,
+    /// The delivery of the newest live release, unless that is the factory's.
+    pub delivery: Option<Delivery>,
+    /// Every boat that runs the track.
+    pub boats: Vec<BoatView>,
+    /// Every shore, this one first. The list is empty at a shore that stands alone.
+    pub shores: Vec<ShoreView>,
+    /// The boats that are connected to this shore by the backhaul.
+    pub gateways: Vec<String>,
+    pub history: History,
+    /// The latest entries that bear on the track, oldest first.
+    pub audit: Vec<Entry>,
+}
+
+impl FleetView {
+    /// How many hops deep the fleet is, by its reports. A boat can claim any number, so the deepest few are left out.
+    pub fn depth(&self) -> u8 {
+        let reported = self.boats.iter().filter_map(|boat| Some(boat.report.as_ref()?.hops));
+        let mut hops: Vec<_> = reported.filter(|&hops| hops < UNREACHABLE).collect();
+        hops.sort_unstable();
+        hops.iter().rev().nth(1 + hops.len() / 50).copied().unwrap_or(USUAL_HOPS)
+    }
+
+    /// The boats that a version is meant for, by the labels of its stages or of its rollout.
+    pub fn audience(&self, version: Version) -> impl Iterator<Item = &BoatView> {
+        let labels = self.labels_of(version);
+        self.boats
+            .iter()
+            .filter(move |boat| labels.is_none_or(|it| it.picks(|label| boat.labels.contains(label))))
+    }
+
+    /// The labels that a version is limited to, if it is, and is on trial or rolling out.
+    pub fn labels_of(&self, version: Version) -> Option<&Selection> {
+        let staged = self.trial.as_ref().filter(|it| it.version == version).map(|it| &it.labels);
+        let planned =
+            self.rollout.as_ref().filter(|it| it.version == version).map(|it| &it.plan.picks.labels);
+        staged.or(planned).filter(|labels| !labels.is_everyone())
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TrialView {
+    pub version: Version,
+    pub percent: f64,
+    pub watch: Watch,
+    /// The labels that the version is limited to.
+    pub labels: Selection,
+    /// `None` in the second after the stage is signed.
+    pub finding: Option<Finding>,
+    /// The boats that the operator has left out of the stages below 100%. The stage of 100% has taken them in.
+    pub excluded: Vec<BoatId>,
+    /// The boats that stay on their old version after the stage of 100%, as a comparison.
+    pub held_back: Vec<BoatId>,
+    /// How much longer they stay. At zero they wait for the version to be found healthy.
+    pub held_for_s: Option<u32>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BoatView {
+    pub id: BoatId,
+    pub name: String,
+    pub labels: Vec<Label>,
+    /// Whether a stage of the version on trial includes the boat.
+    pub staged: bool,
+    /// The boat's latest report since shore started, and how long ago that arrived.
+    pub report: Option<Report>,
+    pub heard_s_ago: Option<u64>,
+    /// Whether that report is known to have been written since shore started. Otherwise it may be a replay.
+    pub is_current: bool,
+    /// The state in its latest report that names a model, and how many seconds ago that arrived.
+    pub last_ran: Option<(State, u64)>,
+    /// The rolled-back versions that a stage had let it run.
+    pub rolled_back_stages: Vec<Version>,
+    /// `heard_s_ago`, or with no report the time since shore started.
+    pub quiet_s: u64,
+    /// Whether a watched metric has fallen, or the version on trial would not load.
+    pub unhealthy: bool,
+    /// The boat's score before the first stage of the version on trial.
+    pub baseline: Option<Score>,
+    /// [`Waiting::Stopped`] or [`Waiting::StopFailed`], if that was its last word. This outlasts a restart of shore.
+    pub no_fallback: Option<Waiting>,
+    /// Whether the boat has no fallback, or its detector has confirmed no model for five minutes.
+    pub no_model: bool,
+    pub hold: Option<HoldView>,
+    /// Whether shore has asked for its log, and not yet had it.
+    pub log_awaited: bool,
+}
+
+impl BoatView {
+    /// Whether the boat is out of contact.
+    pub fn is_silent(&self, delivery: Option<&Delivery>) -> bool {
+        delivery.map_or(self.quiet_s >= LATELY.as_secs(), |it| it.is_too_long(self.quiet_s))
+    }
+}
+
+/// A boat's hold from shore. One that is over is shown only until the boat has confirmed that.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HoldView {
+    pub left_s: u32,
+    /// Whether the boat's latest report says that it has saved this order, and obeys it.
+    pub confirmed: bool,
+}
+
+impl Addressees {
+    pub fn among<'a>(&self, fleet: &'a FleetView) -> impl Iterator<Item = &'a BoatView> {
+        fleet.boats.iter().filter(|boat| match self.names.is_empty() {
+            true => self.labels.picks(|label| boat.labels.contains(label)),
+            false => self.names.contains(&boat.name),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::delivery::Tracker;
+
+    #[test]
+    fn silence_during_a_release_is_not_held_against_a_boat() {
+        let boat = |quiet_s| BoatView {
+            labels: Default::default(),
+            id: driftnet_release::BoatId(1),
+            name: "auk".into(),
+            staged: false,
+            report: None,
+            heard_s_ago: Some(quiet_s),
+            quiet_s,
+            unhealthy: false,
+            baseline: None,
+            is_current: true,
+            last_ran: None,
+            rolled_back_stages: Vec::new(),
+            no_fallback: None,
+            no_model: false,
+            hold: None,
+            log_awaited: false,
+        };
+        let after = |elapsed_s| Delivery {
+            elapsed_s,
+            moving_s: 800,
+            ..Tracker::new(Version(2), driftnet_base::Time(0), None).delivery
+        };
+        assert!(boat(1000).is_silent(None));
+        assert!(!boat(1000).is_silent(Some(&after(500))));
+        assert!(boat(1500).is_silent(Some(&after(500))), "it was silent before the release");
+        assert!(boat(1000).is_silent(Some(&after(2000))), "it was last heard after the release");
+    }
+}
