@@ -15,8 +15,6 @@ use serde::{Deserialize, Serialize};
 use super::{AuditAction, Basis, Entry, Term};
 
 const FORMAT: u32 = 3;
-/// An entry has this format unless a program that knows neither tracks nor labels would misread it.
-const WITHOUT_TRACKS: u32 = 2;
 
 #[derive(Serialize)]
 struct Note<'a> {
@@ -52,9 +50,7 @@ struct Placing {
 
 impl Entry {
     pub(crate) fn to_note(&self) -> Bytes {
-        let has_labels = matches!(&self.action, AuditAction::Began(plan) if !plan.picks.labels.is_everyone());
-        let format = if self.track.is_default() && !has_labels { WITHOUT_TRACKS } else { FORMAT };
-        let note = Note { format, entry: self, basis: &self.basis };
+        let note = Note { format: FORMAT, entry: self, basis: &self.basis };
         serde_json::to_vec(&note).expect("an entry is plain data").into()
     }
 
