@@ -30,9 +30,9 @@ use crate::{
 };
 
 /// A member that has not answered by then is left for the next.
-const PATIENCE: Duration = Duration::from_secs(3);
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(3);
 /// Once every member has failed, etcd may only be slow, so each gets this long.
-const LONG_PATIENCE: Duration = Duration::from_secs(7);
+const SLOW_REQUEST_TIMEOUT: Duration = Duration::from_secs(7);
 const LARGEST_PAGE: u64 = 64;
 
 pub(crate) struct Etcd {
@@ -76,7 +76,7 @@ impl Etcd {
     pub fn serve(&mut self, request: &LogRequest) -> Result<LogReply, String> {
         let start = Instant::now();
         let reply = self.ask(request).map_err(|error| format!("etcd at {}: {error:#}", self.members[0]));
-        self.misses = if reply.is_ok() && start.elapsed() < PATIENCE { 0 } else { self.misses + 1 };
+        self.misses = if reply.is_ok() && start.elapsed() < REQUEST_TIMEOUT { 0 } else { self.misses + 1 };
         if reply.is_ok() {
             self.page = LARGEST_PAGE.min(self.page * 2);
         } else {
@@ -151,8 +151,8 @@ impl Etcd {
             .agent
             .post(format!("https://{}/v3/{method}", self.members[0]))
             .header("Grpc-Metadata-Hasleader", "true");
-        let patience = if self.misses < self.members.len() { PATIENCE } else { LONG_PATIENCE };
-        let mut response = request.config().timeout_global(Some(patience)).build().send(body.to_string())?;
+        let timeout = if self.misses < self.members.len() { REQUEST_TIMEOUT } else { SLOW_REQUEST_TIMEOUT };
+        let mut response = request.config().timeout_global(Some(timeout)).build().send(body.to_string())?;
         let answer = serde_json::from_slice::<Value>(&response.body_mut().with_config().read_to_vec()?);
         if !response.status().is_success() {
             match answer.unwrap_or_default()["message"].as_str() {

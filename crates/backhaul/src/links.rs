@@ -27,7 +27,7 @@ use crate::{
     tls::{Stream, Tls},
 };
 
-const DIAL_EVERY: Duration = Duration::from_secs(1);
+const DIAL_INTERVAL: Duration = Duration::from_secs(1);
 /// The largest message is an inventory, at eight bytes a record.
 const MAX_MESSAGE: usize = 4 << 20;
 /// A peer that falls so many messages behind is dropped. The queues hold a report of every boat, and 128 MB of pieces.
@@ -67,7 +67,7 @@ impl Links {
         loop {
             let permit = handshakes.clone().acquire_owned().await;
             let Ok((socket, from)) = listener.accept().await else {
-                sleep(DIAL_EVERY).await;
+                sleep(DIAL_INTERVAL).await;
                 continue;
             };
             let links = self.clone();
@@ -101,7 +101,7 @@ impl Links {
                     }
                 }
             }
-            sleep(DIAL_EVERY).await;
+            sleep(DIAL_INTERVAL).await;
         }
     }
 

@@ -25,9 +25,9 @@ const CHARTER: &str = "charter";
 const CHAIN: &str = "chain";
 /// Each group of neighbours is asked this often, and has this long to answer: six seconds in all.
 const ROUNDS: u16 = 3;
-const ANSWER_WITHIN: Duration = Duration::from_millis(250);
+const ANSWER_TIMEOUT: Duration = Duration::from_millis(250);
 
-/// For `enrol`. The `amendments` are all that the fleet has so far.
+/// Writes both files for `enrol`. The `amendments` are all that the fleet has so far.
 pub fn write<'a>(
     identity: &Path,
     trust: &Trust,
@@ -88,7 +88,7 @@ pub fn ask_neighbours(config: &Config) -> Result<Option<Trust>> {
         let question = key.seal(&Probe::CharterWanted { group }, 0);
         // One neighbour that cannot be reached says nothing of the others.
         config.radio.everyone().iter().for_each(|to| _ = socket.send_to(&question, to));
-        thread::sleep(ANSWER_WITHIN);
+        thread::sleep(ANSWER_TIMEOUT);
         // The bound keeps a flood of frames from holding up the start.
         for _ in 0..10_000 {
             let Ok(len) = socket.recv(&mut buffer) else { break };

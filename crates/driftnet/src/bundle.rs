@@ -83,11 +83,11 @@ impl<W: Write> BundleWriter<W> {
 /// Believes nothing in a bundle until it has verified it.
 pub struct BundleReader<R> {
     input: R,
-    /// With the bundle's amendments so far.
+    /// The fleet's keys, after the amendments that have been read so far.
     trust: Trust,
     /// An old export may hold records that a rotation has since dropped. They are no reason to refuse the rest.
     export: bool,
-    /// Read, and not yet dealt with.
+    /// The entry that has been read, and not yet dealt with.
     entry: (u8, Bytes),
     /// How many chunks of that entry's delta have been read.
     chunks_read: usize,
@@ -115,12 +115,12 @@ impl<R: Read> BundleReader<R> {
         Ok(Self { input, trust, export, entry, chunks_read: 0 })
     }
 
-    /// What is `known`, with the bundle's records. Its deltas are verified, and dropped.
+    /// Adds the bundle's records to those that are `known`. The bundle's deltas are verified, and dropped.
     pub fn merge_into(self, known: Option<Ledgers>) -> Result<Ledgers> {
         Ok(self.inspect(known)?.0)
     }
 
-    /// The same, and the release that it was written for, if `publish` wrote it.
+    /// Merges as [`merge_into`](Self::merge_into) does. Also returns the bundle's release, if `publish` wrote the bundle.
     pub fn inspect(mut self, known: Option<Ledgers>) -> Result<(Ledgers, Option<Release>)> {
         let (mut ledgers, mut published) = (known.unwrap_or_else(|| Ledgers::new(self.trust.clone())), None);
         while let Some(part) = self.next_part()? {

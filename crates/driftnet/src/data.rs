@@ -18,8 +18,8 @@ use driftnet_store::{
 use crate::{
     anchor,
     config::Config,
+    deadline_disk::DeadlineDisk,
     identity,
-    impatient::Impatient,
     lock::Lock,
     notify, owner,
     replica::{Replica, Replicas, last_second::Last},
@@ -27,15 +27,16 @@ use crate::{
 };
 
 const ADVICE: &str = "`data` must name a folder made by `driftnet enrol` or `driftnet new-shore`";
-/// What a slower second place holds is taken in once the station runs.
+/// How long a start waits for the second place. What a slower one holds is taken in once the station runs.
 pub const SECOND_PLACE: Duration = Duration::from_millis(500);
-/// For all the writes and syncs of opening a station's folder. It leaves a boat half of the time that it has to start.
-const WRITES: Duration = Duration::from_secs(10);
-/// For the second place of a shore that has lost its data folder.
-const ALL_THAT_IS_LEFT: Duration = Duration::from_secs(5);
+/// The limit on all the writes and syncs of opening a station's folder, which leaves a boat half of the time that it
+/// has to start.
+const OPENING_WRITES_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a shore that has lost its data folder waits for its second place.
+const LAST_COPY_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Data {
-    /// Keep it for as long as the store is in use.
+    /// Keep the lock for as long as the store is in use.
     pub lock: Lock,
     pub store: Store,
     pub contents: Contents,
@@ -48,8 +49,8 @@ impl Data {
         Self::open_copy(folder, Remembered::default())
     }
 
-    /// A station's data folder, with what its second place can add within `patience`.
-    pub fn open_both(config: &Config, patience: Duration) -> Result<Self> {
+    /// A station's data folder, with what its second place can add within `timeout`.
+    pub fn open_both(config: &Config, timeout: Duration) -> Result<Self> {
         let Replicas { data, second } = Replicas::of(config);
         let (last, second_disk) = (Last::noted_in(&data), Arc::new(second.disk()));
         let read = move || {
@@ -59,29 +60,30 @@ impl Data {
         let reading = timed::begin(read).ok();
         let is_lost = has_lost_its_charter(&config.data);
         let is_shore = is_lost && identity::roster_path(&config.identity).exists();
-        let patience = if is_shore { patience.max(ALL_THAT_IS_LEFT) } else { patience };
-        let in_time = reading.as_ref().and_then(|reading| reading.recv_timeout(patience).ok());
+        let timeout = if is_shore { timeout.max(LAST_COPY_TIMEOUT) } else { timeout };
+        let in_time = reading.as_ref().and_then(|reading| reading.recv_timeout(timeout).ok());
         let late = reading.filter(|_| in_time.is_none()).map(Mutex::new);
         let mut remembered = in_time.unwrap_or_else(Remembered::unread);
         remembered.entries.extend(anchor::chain(config).into_iter().map(Kept::Record));
         if is_lost && let Some(trust) = lost_charter(config, &remembered, is_shore) {
             found_again(&config.data, &trust, is_shore.then_some(&remembered))?;
         }
-        let disk = Arc::new(Impatient::new(data.disk(), WRITES));
+        let disk = Arc::new(DeadlineDisk::new(data.disk(), OPENING_WRITES_TIMEOUT));
         let data = Self::open_with(&config.data, disk.clone(), Some(second_disk), remembered)?;
-        disk.relax();
+        disk.clear_deadline();
         Ok(Self { late, ..data })
     }
 
-    /// The same for a boat's daemon, which has the radio. If the boat has no charter anywhere, it asks its neighbours.
-    pub fn open_aboard(config: &Config, patience: Duration) -> Result<Self> {
-        let opened = Self::open_both(config, patience);
+    /// Opens both places for a boat's daemon, which has the radio. If the boat has no charter anywhere, it asks its
+    /// neighbours.
+    pub fn open_aboard(config: &Config, timeout: Duration) -> Result<Self> {
+        let opened = Self::open_both(config, timeout);
         if opened.is_err()
             && has_lost_its_charter(&config.data)
             && let Ok(Some(trust)) = anchor::ask_neighbours(config)
         {
             found_again(&config.data, &trust, None)?;
-            return Self::open_both(config, patience);
+            return Self::open_both(config, timeout);
         }
         opened
     }
@@ -107,7 +109,7 @@ impl Data {
     }
 
     /// Gives each place what only the other held. A daemon's node does this by itself.
-    pub fn merge_places(self, patience: Duration) -> Result<()> {
+    pub fn merge_places(self, timeout: Duration) -> Result<()> {
         let Self { store, contents, .. } = self;
         let records = contents.records.iter().filter_map(|record| Kept::of(record));
         let add = records.chain(contents.notes.into_iter().map(Kept::Note)).collect();
@@ -119,7 +121,7 @@ impl Data {
             Done::SaveSecond(_, result) => Ok(result?),
             _ => unreachable!("a job is answered in kind"),
         };
-        timed::within(patience, save).context("the second place cannot be used")
+        timed::within(timeout, save).context("the second place cannot be used")
     }
 }
 
@@ -160,7 +162,7 @@ fn lost_charter(config: &Config, remembered: &Remembered, is_shore: bool) -> Opt
     anchor::fits(config, &charter, records.collect()).then_some(charter)
 }
 
-/// What both places hold. It changes nothing, and needs no lock.
+/// Reads what both places hold, with no change to either and no lock.
 pub fn glance(config: &Config) -> Result<Contents> {
     let remembered = read_second(&config.second, SECOND_PLACE).unwrap_or_default();
     let disk = Arc::new(RealDisk::only_to_read(&config.data));
@@ -168,7 +170,7 @@ pub fn glance(config: &Config) -> Result<Contents> {
 }
 
 /// Changes nothing there, and needs no lock.
-pub fn read_second(folder: &Path, patience: Duration) -> Result<Remembered> {
+pub fn read_second(folder: &Path, timeout: Duration) -> Result<Remembered> {
     let second = Replica::at(folder);
-    timed::within(patience, move || Ok(second.records()?))
+    timed::within(timeout, move || Ok(second.records()?))
 }

@@ -26,7 +26,7 @@ const UNFINISHED: &str = "driftnet-unfinished-";
 #[error("it is there, but its folder is not synced")]
 struct NameUnsynced;
 
-/// For an error in making what the command is for. If that has its name already, the command was not refused.
+/// Classifies an error in writing a command's output. If the output has its name already, the command was not refused.
 pub fn in_last_step(error: anyhow::Error) -> anyhow::Error {
     if error.is::<NameUnsynced>() { Unconfirmed::Unsynced(format!("{error:#}")).into() } else { error }
 }
@@ -79,7 +79,7 @@ fn draft(path: &Path, mode: u32, fill: impl FnOnce(&File) -> Result<()>) -> Resu
 pub struct DraftFolder {
     draft: TempDir,
     target: PathBuf,
-    /// The target is there already, so the draft gives it what it holds, and not its place.
+    /// The target exists, so the draft's contents are moved into it.
     joins: bool,
     /// Shows that its command still runs.
     _lock: Option<File>,
@@ -91,7 +91,7 @@ impl DraftFolder {
         Self::unfinished(parent(target), target)
     }
 
-    /// One that can be found again, as `TARGET.draft`. It takes the place of any such that was left.
+    /// A draft named `TARGET.draft`, so that it can be found again. It replaces any earlier draft of that name.
     pub fn findable(target: &Path) -> Result<Self> {
         let name = target.file_name().context("a folder needs a name")?;
         let left = PathBuf::from(format!("{}.{DRAFT}", target.display()));
@@ -106,7 +106,8 @@ impl DraftFolder {
         )
     }
 
-    /// The target may hold a thing of this name already, which stays. One of this user's may be the top of a file system.
+    /// A draft for a target that may already hold an entry named `kept`, which stays. A target that this user owns
+    /// may be a mount point.
     pub fn beside(target: &Path, kept: &str) -> Result<Self> {
         let names = fs::read_dir(target).and_then(|names| names.map(|name| Ok(name?.file_name())).collect());
         let may_stay = |name: &OsString| {
@@ -138,7 +139,7 @@ impl DraftFolder {
         self.draft.path()
     }
 
-    /// From now on it stays, even if it is never finished.
+    /// From now on the draft stays, even if it is never finished.
     pub fn keep(&mut self) {
         self.draft.disable_cleanup(true);
     }
@@ -149,14 +150,14 @@ impl DraftFolder {
             return finish_draft(&draft, &self.target).map_err(in_last_step);
         }
         let mut inside = fs::read_dir(&draft)?.collect::<io::Result<Vec<_>>>()?;
-        // Files last, since it is its config that makes a folder a station.
+        // Files go last, since the config is what makes a folder a station.
         inside.sort_by_key(|entry| entry.path().is_file());
         let advice = format!("it is not finished; move all that is left in {} by hand", draft.display());
         inside
             .iter()
             .try_for_each(|entry| finish_draft(&entry.path(), &self.target.join(entry.file_name())))
             .context(Unfinished(advice))?;
-        // It is empty, and in nothing's way.
+        // The draft is empty now, and does no harm if it stays.
         let _ = fs::remove_dir(draft);
         Ok(())
     }
@@ -171,7 +172,7 @@ fn remove_abandoned(folder: &Path) {
             && fs::read_dir(&draft).is_ok_and(|mut inside| inside.next().is_some())
             && File::open(&draft).is_ok_and(|draft| draft.try_lock().is_ok());
         if is_abandoned {
-            // It may be another user's.
+            // The draft may be another user's.
             let _ = fs::remove_dir_all(&draft);
         }
     }

@@ -27,7 +27,7 @@ pub struct Forecast {
     chunks: usize,
     delivery_s: u64,
     delivery_range: Range,
-    /// Whether that goes by this fleet's last releases, and not by the airtime.
+    /// Whether the forecast goes by this fleet's last releases, and not by the airtime.
     from_history: bool,
     #[serde(skip)]
     may_be_late: bool,

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     files,
-    keys::{Key, Signer},
+    keys::{Key, OutsideSigner},
 };
 
 const FRAME_KEY: &str = "frame.key";
@@ -69,8 +69,9 @@ fn key_path<R: Role>(folder: &Path) -> PathBuf {
 
 /// Takes the value of `--key`, and checks that it is the key in force. A signer that is named there shows that when it signs.
 pub fn read_key<R: Role>(path: &Path, expected: &Public<R>) -> Result<Key<R>> {
-    if Signer::is_named_by(path) {
-        let signer = Signer::new(&path.to_string_lossy(), Path::new(""), None).context("cannot use --key")?;
+    if OutsideSigner::is_named_by(path) {
+        let signer =
+            OutsideSigner::new(&path.to_string_lossy(), Path::new(""), None).context("cannot use --key")?;
         return Ok(Key::outside(*expected, Some(signer)));
     }
     let key = read_key_file(path)?;

@@ -18,9 +18,9 @@ use crate::{
 };
 
 /// How often to look whether the data folder has been mounted.
-const TRY_AGAIN: Duration = Duration::from_secs(1);
+const MOUNT_POLL_INTERVAL: Duration = Duration::from_secs(1);
 /// Every command looks at `data` first, and a rollback must not wait for a disk that hangs.
-const GLANCE: Duration = Duration::from_millis(500);
+const DATA_CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 
 /// The config in `file`. If that cannot be used: the last that worked, and why.
 pub fn load(file: &Path) -> Result<(Config, Option<anyhow::Error>)> {
@@ -50,7 +50,7 @@ fn check_data(written: Config, file: &Path) -> (Config, Option<anyhow::Error>) {
     let (data, file) = (written.data.clone(), file.to_owned());
     let is_bare =
         move || Ok(matches!(Store::charter(&RealDisk::new(&data)), Err(StoreError::NotProvisioned)));
-    if !timed::within(GLANCE, is_bare).unwrap_or(false) {
+    if !timed::within(DATA_CHECK_TIMEOUT, is_bare).unwrap_or(false) {
         return (written, None);
     }
     // To give up too soon would make a data folder of a mount point, for good.
@@ -69,10 +69,10 @@ fn is_data_folder(folder: &Path) -> bool {
 pub struct NoData(PathBuf);
 
 impl NoData {
-    /// Returns the folder, once it is one.
+    /// Waits until the folder is a data folder, and returns it.
     pub fn wait_out(self) -> PathBuf {
         while !is_data_folder(&self.0) {
-            thread::sleep(TRY_AGAIN);
+            thread::sleep(MOUNT_POLL_INTERVAL);
         }
         self.0
     }
@@ -94,7 +94,7 @@ fn second_named_in(text: &[u8]) -> PathBuf {
     String::from_utf8_lossy(text).lines().find_map(named).unwrap_or(config::SECOND.into())
 }
 
-/// It has the config's own name, so that a slip in `--config` finds none.
+/// The copy has the config's own name, so that a slip in `--config` finds none.
 fn name_of_copy(file: &Path) -> String {
     file.with_extension("toml").file_name().unwrap_or_default().to_string_lossy().into()
 }

@@ -2,15 +2,30 @@
 //!
 //! The protocol is in `driftnet-node` and the disk in `driftnet-store`. This crate gives them a clock, a socket,
 //! threads and a command line.
+//!
+//! | Modules | What they do |
+//! |---|---|
+//! | `commands`, `doctor`, `status` | The command line, and the words in which it reports. |
+//! | `daemon`, `supervisor` | Run a station, and the detector's commands. |
+//! | `control`, `sockets`, `api`, `web` | Carry a command's request to a running station, and serve the dashboard. |
+//! | `notify` | Tells a person what shore cannot settle alone. |
+//! | `config`, `last_config`, `overlay` | Read a station's settings. |
+//! | `identity`, `keys`, `anchor` | Read and write keys, and what else says who a station is. |
+//! | `data`, `replica`, `files`, `bundle` | Open a station's two places, and write files that survive a power cut. |
 
 // These panic if the reader has left. `say` and `warn` do not.
 #![deny(clippy::print_stderr, clippy::print_stdout)]
 
+mod anchor;
+mod api;
+mod archive;
+mod bundle;
 mod commands;
 mod config;
 mod control;
 mod daemon;
 mod data;
+mod deadline_disk;
 mod doctor;
 mod file_list;
 mod files;
@@ -18,13 +33,6 @@ mod forecast;
 mod health_output;
 mod identity;
 mod keys;
-mod process_group;
-
-mod anchor;
-mod api;
-mod archive;
-mod bundle;
-mod impatient;
 mod last_config;
 mod lock;
 mod notify;
@@ -32,6 +40,7 @@ mod overlay;
 mod own_tracks;
 mod owner;
 mod probe;
+mod process_group;
 mod replica;
 mod secrets;
 mod sockets;

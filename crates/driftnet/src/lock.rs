@@ -19,8 +19,8 @@ use crate::{files::SECRET, timed};
 const FILE: &str = "lock";
 /// A child shares its parent's lock until it has started its own program. So a daemon that ends while it starts a
 /// command holds the folder for a moment longer, and its successor must wait that out.
-const HANDOVER: Duration = Duration::from_secs(1);
-const TRY_EVERY: Duration = Duration::from_millis(10);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
+const RETRY_INTERVAL: Duration = Duration::from_millis(10);
 
 /// Lasts until it is dropped, or this process dies.
 pub struct Lock(#[expect(dead_code, reason = "it is only kept open")] File);
@@ -49,7 +49,9 @@ impl Lock {
         loop {
             match file.try_lock() {
                 Ok(()) => return Ok(Self(file)),
-                Err(TryLockError::WouldBlock) if began.elapsed() < HANDOVER => thread::sleep(TRY_EVERY),
+                Err(TryLockError::WouldBlock) if began.elapsed() < HANDOVER_TIMEOUT => {
+                    thread::sleep(RETRY_INTERVAL)
+                }
                 Err(TryLockError::WouldBlock) => return Err(Taken(name.to_string()).into()),
                 Err(TryLockError::Error(error)) => return Err(error).context(format!("cannot lock {name}")),
             }
@@ -75,7 +77,7 @@ mod tests {
         assert!(Lock::take(folder.path()).is_err_and(|error| error.is::<Taken>()));
         thread::scope(|scope| {
             scope.spawn(|| {
-                thread::sleep(HANDOVER / 20);
+                thread::sleep(HANDOVER_TIMEOUT / 20);
                 drop(daemon);
             });
             Lock::take(folder.path()).unwrap();

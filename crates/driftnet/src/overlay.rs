@@ -40,7 +40,7 @@ impl Overlay {
         Self::parse(&fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?)
     }
 
-    /// Why no typical boat would accept it, if none would.
+    /// Why no typical boat would accept the overlay, if none would.
     pub fn doubt(&self) -> Option<Error> {
         let [on_a_channel, on_links] = TYPICAL.map(|own| self.on(own).and_then(Config::checked).err());
         on_links.and(on_a_channel)

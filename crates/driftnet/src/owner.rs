@@ -72,7 +72,8 @@ fn group_to_enter(above: &Metadata, folder: &Metadata) -> Option<Gid> {
     (is_needed && above.gid() != 0).then(|| Gid::from_raw(above.gid()))
 }
 
-/// Then only root can run the station, and its data folder was only copied with its owner.
+/// Whether only root can read the keys. If so, only root can run the station, and its data folder was only copied
+/// with its owner.
 fn has_keys_of_root(config: &Config) -> bool {
     fs::metadata(identity::frame_key_path(&config.identity))
         .is_ok_and(|key| key.uid() == 0 && key.mode() & 0o044 == 0)

@@ -11,7 +11,7 @@ use driftnet_release::{BoatId, FrameKey};
 use serde::{Deserialize, Serialize};
 
 const MARK: u8 = 0;
-const ANSWER_EVERY: Duration = Duration::from_secs(1);
+const MIN_ANSWER_INTERVAL: Duration = Duration::from_secs(1);
 /// Stations answer in this many groups, so that a crowded channel does not answer all at once.
 pub const GROUPS: u16 = 8;
 
@@ -83,7 +83,7 @@ impl ProbeKey {
         Self(blake3::derive_key("driftnet 2027-01 radio probe", &founding.0))
     }
 
-    /// Pads it to `len` bytes, if it is shorter.
+    /// Pads the datagram to `len` bytes, if it is shorter.
     pub fn seal(&self, probe: &Probe, len: usize) -> Vec<u8> {
         let mut datagram = postcard::to_extend(probe, vec![MARK]).expect("a Vec always has room");
         datagram.resize(datagram.len().max(len.saturating_sub(blake3::OUT_LEN)), 0);
@@ -127,11 +127,11 @@ impl Listener {
             Probe::Question { session, group }
                 if session == self.session && group == self.id.0 % GROUPS && now >= self.silent_until =>
             {
-                self.silent_until = now + ANSWER_EVERY;
+                self.silent_until = now + MIN_ANSWER_INTERVAL;
                 Some(self.key.seal(&Probe::Answer { session, from: self.id, notes: self.notes }, 0))
             }
             Probe::CharterWanted { group } if group == self.id.0 % GROUPS && now >= self.silent_until => {
-                self.silent_until = now + ANSWER_EVERY;
+                self.silent_until = now + MIN_ANSWER_INTERVAL;
                 Some(self.key.seal(&Probe::Charter(self.charter.clone()), 0))
             }
             _ => None,

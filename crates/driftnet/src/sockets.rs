@@ -29,8 +29,8 @@ use crate::{config::Config, files};
 const FILE: &str = "control.sock";
 const BACKLOG: i32 = 128;
 /// How long a command goes on trying a socket whose queue is full, and how often.
-const CROWDED_FOR: Duration = Duration::from_secs(10);
-const TRY_AGAIN: Duration = Duration::from_micros(200);
+const FULL_QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
+const RETRY_INTERVAL: Duration = Duration::from_micros(200);
 const ROOT: u32 = 0;
 
 #[derive(Clone)]
@@ -66,11 +66,11 @@ impl Sockets {
 
     /// The caller holds the lock on the data folder, so a socket found there is a dead station's.
     pub fn listen_on_disk(&self) -> io::Result<UnixListener> {
-        // Usually there is none.
+        // Usually there is no old socket.
         let _ = self.remove_from_disk();
         let (data, socket) = (File::open(&self.data)?, Socket::new(Domain::UNIX, Type::STREAM, None)?);
         socket.bind(&SockAddr::unix(path_in(&data))?)?;
-        // Before it listens, or under a lax umask another user could connect in between.
+        // The mode is set before the socket listens, or under a lax umask another user could connect in between.
         fs::set_permissions(path_in(&data), Permissions::from_mode(files::SECRET))?;
         socket.listen(BACKLOG)?;
         Ok(socket.into())
@@ -95,7 +95,7 @@ impl Sockets {
         let listing = String::from_utf8_lossy(&listing);
         let names = listing.lines().filter_map(|line| Some(line.split_once(" @")?.1));
         let mut names: BTreeSet<_> = names.filter(|name| name.starts_with(&self.name)).collect();
-        while !names.is_empty() && began.elapsed() < CROWDED_FOR {
+        while !names.is_empty() && began.elapsed() < FULL_QUEUE_TIMEOUT {
             for name in mem::take(&mut names) {
                 match self.connect_to(name) {
                     Ok(stream) => return Some(stream),
@@ -103,14 +103,14 @@ impl Sockets {
                     Err(_) => {}
                 }
             }
-            thread::sleep(TRY_AGAIN);
+            thread::sleep(RETRY_INTERVAL);
         }
         None
     }
 
     fn connect_to(&self, name: &str) -> io::Result<UnixStream> {
         let socket = Socket::new(Domain::UNIX, Type::STREAM, None)?;
-        // Or a stranger who never accepts could keep this waiting.
+        // A stranger who never accepts could keep a blocking socket waiting.
         socket.set_nonblocking(true)?;
         socket.connect(&abstract_address(name)?)?;
         socket.set_nonblocking(false)?;

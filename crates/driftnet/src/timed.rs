@@ -4,22 +4,22 @@ use std::{io, sync::mpsc, thread, time::Duration};
 
 use anyhow::{Context, Result};
 
-/// Ample for a small file on a disk that works.
-const BRIEF: Duration = Duration::from_secs(2);
+/// This time is ample for a small file on a disk that works.
+const SMALL_FILE_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub fn briefly<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-    within(BRIEF, work)
+    within(SMALL_FILE_TIMEOUT, work)
 }
 
 /// Work that is late still ends by itself, if the disk lets it.
 pub fn within<T: Send + 'static>(
-    patience: Duration,
+    timeout: Duration,
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    begin(work)?.recv_timeout(patience).ok().context("the disk does not answer")?
+    begin(work)?.recv_timeout(timeout).ok().context("the disk does not answer")?
 }
 
-/// For a caller that can still use an answer that is late.
+/// Starts the work, for a caller that can still use an answer that is late.
 pub fn begin<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> io::Result<mpsc::Receiver<T>> {
     let (done, result) = mpsc::channel();
     thread::Builder::new().spawn(move || _ = done.send(work()))?;

@@ -17,9 +17,9 @@ const SLOWEST_BYTES_A_SECOND: f64 = 2000.0;
 /// How many writes a body holds before the next one waits.
 const WRITES_AHEAD: usize = 4;
 
-/// Waits for a future, for no longer than `patience`.
-pub fn wait<T>(runtime: &Handle, patience: Duration, future: impl Future<Output = T>) -> io::Result<T> {
-    runtime.block_on(async { timeout(patience, future).await }).map_err(|_| ErrorKind::TimedOut.into())
+/// Waits for a future, for no longer than `time_limit`.
+pub fn wait<T>(runtime: &Handle, time_limit: Duration, future: impl Future<Output = T>) -> io::Result<T> {
+    runtime.block_on(async { timeout(time_limit, future).await }).map_err(|_| ErrorKind::TimedOut.into())
 }
 
 pub struct BodyReader {
@@ -27,13 +27,19 @@ pub struct BodyReader {
     frames: BodyDataStream,
     unread: Bytes,
     /// The longest pause that the body may make, and how much of that it has left.
-    patience: Duration,
+    time_limit: Duration,
     time_left: Duration,
 }
 
 impl BodyReader {
-    pub fn new(runtime: Handle, body: Body, patience: Duration) -> Self {
-        Self { runtime, frames: body.into_data_stream(), unread: Bytes::new(), patience, time_left: patience }
+    pub fn new(runtime: Handle, body: Body, time_limit: Duration) -> Self {
+        Self {
+            runtime,
+            frames: body.into_data_stream(),
+            unread: Bytes::new(),
+            time_limit,
+            time_left: time_limit,
+        }
     }
 }
 
@@ -44,7 +50,7 @@ impl Read for BodyReader {
             let Some(frame) = wait(&self.runtime, self.time_left, self.frames.next())? else { return Ok(0) };
             self.unread = frame.map_err(io::Error::other)?;
             let earned = Duration::from_secs_f64(self.unread.len() as f64 / SLOWEST_BYTES_A_SECOND);
-            self.time_left = (self.time_left.saturating_sub(since.elapsed()) + earned).min(self.patience);
+            self.time_left = (self.time_left.saturating_sub(since.elapsed()) + earned).min(self.time_limit);
         }
         let part = self.unread.split_to(buffer.len().min(self.unread.len()));
         buffer[..part.len()].copy_from_slice(&part);
@@ -56,15 +62,15 @@ impl Read for BodyReader {
 pub struct BodyWriter {
     runtime: Handle,
     frames: mpsc::Sender<io::Result<Bytes>>,
-    patience: Duration,
+    time_limit: Duration,
 }
 
 impl BodyWriter {
-    /// A write fails if the other end has gone, or has taken nothing for `patience`.
-    pub fn new(runtime: Handle, patience: Duration) -> (Self, Body) {
+    /// A write fails if the other end has gone, or has taken nothing for `time_limit`.
+    pub fn new(runtime: Handle, time_limit: Duration) -> (Self, Body) {
         let (frames, mut written) = mpsc::channel(WRITES_AHEAD);
         let body = Body::from_stream(stream::poll_fn(move |context| written.poll_recv(context)));
-        (Self { runtime, frames, patience }, body)
+        (Self { runtime, frames, time_limit }, body)
     }
 
     /// Breaks the body off, so that the other end cannot take it for whole.
@@ -76,7 +82,7 @@ impl BodyWriter {
 
 impl Write for BodyWriter {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let sent = wait(&self.runtime, self.patience, self.frames.send(Ok(Bytes::copy_from_slice(bytes))))?;
+        let sent = wait(&self.runtime, self.time_limit, self.frames.send(Ok(Bytes::copy_from_slice(bytes))))?;
         sent.map(|()| bytes.len()).map_err(|_| ErrorKind::BrokenPipe.into())
     }
 

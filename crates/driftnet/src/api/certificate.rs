@@ -125,7 +125,7 @@ impl Certificate {
     }
 }
 
-/// For `doctor`.
+/// Checks for `doctor` that the certificate can be served.
 pub fn check(config: &Config, settings: &Settings) -> Result<String> {
     Certificate::load(config, settings)?.server_config()?;
     Ok(format!("the API on {} has a certificate", settings.listen))

@@ -11,6 +11,7 @@ pub mod bodies;
 pub mod certificate;
 mod secret;
 mod shores;
+mod timers;
 mod trust;
 
 use std::{net::SocketAddr, path::PathBuf};

@@ -33,19 +33,10 @@ use tokio_rustls::TlsConnector;
 use super::{
     CONTROL_PATH, Problem, TokenSecret,
     bodies::{BodyReader, BodyWriter, wait},
-    trust,
+    timers, trust,
 };
 use crate::control::{Call, Denied, Reply, Request, Who, wire};
 
-/// The time that a shore has to connect and say how it is.
-const GREETING_TIME: Duration = Duration::from_secs(10);
-/// The next shore is tried as well once this one has been silent for so long.
-const HEAD_START: Duration = Duration::from_millis(300);
-/// Once a shore has answered that can only roll back, a better one has this long to answer.
-const TIME_FOR_A_BETTER: Duration = Duration::from_secs(1);
-/// The kernel gives a connection up when the other computer has acknowledged nothing for this long.
-const DEAD_AFTER: Duration = Duration::from_secs(30);
-const KEEP_ALIVE: Duration = Duration::from_secs(5);
 /// The limit on a greeting, and on the text of an error.
 const SMALL_BODY: usize = 64 << 10;
 
@@ -87,28 +78,31 @@ impl Shores {
     }
 
     /// Connects to the first shore that is fit for orders, or failing that to any that answers.
-    pub fn connect(&self, patience: Duration) -> Result<Link> {
+    pub fn connect(&self, time_limit: Duration) -> Result<Link> {
         let last = self.last.lock().expect("nothing panics with the lock").take();
-        self.runtime.block_on(self.choose(last, patience.min(GREETING_TIME)))
+        self.runtime.block_on(self.choose(last, time_limit.min(timers::GREETING_TIMEOUT)))
     }
 
-    async fn choose(&self, mut last: Option<Link>, patience: Duration) -> Result<Link> {
+    async fn choose(&self, mut last: Option<Link>, time_limit: Duration) -> Result<Link> {
         let mut urls = self.urls.clone();
         urls.sort_by_key(|url| last.as_ref().is_none_or(|last| last.url.0 != url.0));
         let (mut untried, mut greetings, mut failures) = (urls.into_iter(), JoinSet::new(), Vec::new());
-        let (mut unfit, mut until) = (None, Instant::now() + patience);
+        let (mut unfit, mut until) = (None, Instant::now() + time_limit);
         loop {
             if let Some(url) = untried.next() {
-                greetings.spawn(self.greet(url, last.take(), patience));
+                greetings.spawn(self.greet(url, last.take(), time_limit));
             }
-            let next_at =
-                if untried.len() > 0 || unfit.is_none() { Instant::now() + HEAD_START } else { until };
+            let next_at = if untried.len() > 0 || unfit.is_none() {
+                Instant::now() + timers::NEXT_SHORE_DELAY
+            } else {
+                until
+            };
             match timeout_at(next_at, greetings.join_next()).await {
                 Ok(Some(greeting)) => match greeting? {
                     Ok((link, true)) => return Ok(link),
                     Ok((link, false)) if unfit.is_none() => {
                         unfit = Some(link);
-                        until = Instant::now() + TIME_FOR_A_BETTER;
+                        until = Instant::now() + timers::FIT_SHORE_TIMEOUT;
                     }
                     Ok(_) => {}
                     Err(error) => failures.push(error),
@@ -126,7 +120,7 @@ impl Shores {
         &self,
         url: ShoreUrl,
         open: Option<Link>,
-        patience: Duration,
+        time_limit: Duration,
     ) -> impl Future<Output = Result<(Link, bool)>> + use<> {
         let (tls, bearer, advice) =
             (self.tls.clone(), format!("Bearer {}", self.token), format!("cannot use {url}"));
@@ -140,7 +134,10 @@ impl Shores {
             Link::open(url, tls, bearer.parse()?).await?.greet().await
         };
         async move {
-            timeout(patience, greeting).await.unwrap_or_else(|_| bail!("it does not answer")).context(advice)
+            timeout(time_limit, greeting)
+                .await
+                .unwrap_or_else(|_| bail!("it does not answer"))
+                .context(advice)
         }
     }
 
@@ -151,17 +148,17 @@ impl Shores {
         call: &Call,
         upload: &mut dyn Read,
         download: &mut dyn Write,
-        patience: Duration,
+        time_limit: Duration,
     ) -> Result<Reply> {
-        let (mut writer, body) = BodyWriter::new(self.runtime.clone(), patience);
+        let (mut writer, body) = BodyWriter::new(self.runtime.clone(), time_limit);
         let posting = self.runtime.spawn(async move { (link.post(body).await, link) });
         // A shore that refuses a bundle stops reading it, and one that gets only a part says so. Its reply tells more than
         // an error here would.
         let _ = wire::send(&mut writer, call).and_then(|()| io::copy(upload, &mut writer));
         drop(writer);
-        let (answer, link) = wait(&self.runtime, patience, posting)??;
+        let (answer, link) = wait(&self.runtime, time_limit, posting)??;
         let mut replies = match answer.with_context(|| link.url.to_string())? {
-            Ok(body) => BodyReader::new(self.runtime.clone(), body, patience),
+            Ok(body) => BodyReader::new(self.runtime.clone(), body, time_limit),
             Err(refusal) => return Ok(refusal),
         };
         let reply = wire::receive_reply(&mut replies, download)?;
@@ -187,8 +184,12 @@ impl Link {
         let socket = TcpStream::connect((host.as_str(), url.0.port_u16().unwrap_or(443))).await?;
         socket.set_nodelay(true)?;
         let options = SockRef::from(&socket);
-        options.set_tcp_keepalive(&TcpKeepalive::new().with_time(KEEP_ALIVE).with_interval(KEEP_ALIVE))?;
-        options.set_tcp_user_timeout(Some(DEAD_AFTER))?;
+        options.set_tcp_keepalive(
+            &TcpKeepalive::new()
+                .with_time(timers::KEEPALIVE_INTERVAL)
+                .with_interval(timers::KEEPALIVE_INTERVAL),
+        )?;
+        options.set_tcp_user_timeout(Some(timers::TCP_TIMEOUT))?;
         let stream = tls.connect(ServerName::try_from(host)?, socket).await.map_err(explain_handshake)?;
         let (sender, connection) = http1::handshake(TokioIo::new(stream)).await?;
         tokio::spawn(connection);

@@ -13,13 +13,12 @@ use driftnet_shore::Addressees;
 use serde::Deserialize;
 use utoipa::ToSchema;
 
-use super::{quantities, terminal::live_line};
+use super::{quantities, terminal::live_line, timers};
 use crate::{
     control::{Denied, Refused},
     status::words,
 };
 
-const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// The exit code when the time is up. The order stands.
 const TIMED_OUT: u8 = 4;
 
@@ -72,7 +71,7 @@ pub fn wait<T>(
             return Ok((seen, TIMED_OUT.into()));
         }
         line.set_message(format!("Waiting for {}", words::boats(count)));
-        thread::sleep(LOOK_EVERY);
+        thread::sleep(timers::ANSWER_POLL_INTERVAL);
         match look() {
             Ok(latest) => seen = latest,
             Err(error) if error.is::<Denied>() || error.is::<Refused>() => {

@@ -14,7 +14,7 @@ use driftnet_node::{Ledger, Withdrawal};
 use driftnet_release::{BoatId, Change, Public, Role, Roster, SigningKey, Subject, TrackName, Version, role};
 use serde_json::json;
 
-use super::{Format, carry, fleet::Fleet, list, shores::Shores};
+use super::{Format, carry, fleet::Fleet, list, shores::ShoreNames};
 use crate::{
     identity::{self, Nameplate, random_seed},
     keys::{self, NewKeys, UsedKeys},
@@ -31,7 +31,7 @@ pub struct Rotate {
     fleet: PathBuf,
     /// The keys to replace
     #[arg(required = true)]
-    keys: Vec<Key>,
+    keys: Vec<KeyRole>,
     /// A fresh `driftnet export`. Of the releases and stages signed so far, only those in it will stand. Can be given again,
     /// for an older export that has what a boat has forgotten
     #[arg(long, value_name = "FILE", required = true)]
@@ -70,7 +70,7 @@ fn ranges(ranges: &[RangeInclusive<Version>]) -> String {
 }
 
 #[derive(Clone, Copy, PartialEq, ValueEnum)]
-enum Key {
+enum KeyRole {
     Root,
     Release,
     Rollout,
@@ -92,21 +92,21 @@ impl Rotate {
         fleet.ledgers.iter().try_for_each(|ledger| self.ensure_nothing_forgotten(ledger))?;
         let mut track_key = self.track_key(&fleet)?;
         track_key.iter().for_each(|(_, old)| rotation.retire(old));
-        if self.keys.contains(&Key::Root) {
-            // It is saved with the rotation, or not at all.
+        if self.keys.contains(&KeyRole::Root) {
+            // The roll call is saved with the rotation, or not at all.
             let roll_call =
                 Change::roll_call(&fleet.roster()?.amended(fleet.trust()), fleet.shore_key()?.public());
             fleet.sign(roll_call, &root)?;
         }
         let used = &mut UsedKeys::of(fleet.trust());
         let made = [
-            self.replace(Key::Root, &mut rotation.keys.root, used)?,
+            self.replace(KeyRole::Root, &mut rotation.keys.root, used)?,
             self.replace(
-                Key::Release,
+                KeyRole::Release,
                 track_key.as_mut().map_or(&mut rotation.keys.release, |(_, key)| key),
                 used,
             )?,
-            self.replace(Key::Rollout, &mut rotation.keys.rollout, used)?,
+            self.replace(KeyRole::Rollout, &mut rotation.keys.rollout, used)?,
         ];
         let made: BTreeMap<_, _> = made.into_iter().flatten().collect();
         fleet.sign(Change::Rotate(rotation), &root)?;
@@ -115,7 +115,7 @@ impl Rotate {
 
         let mut lines: Vec<_> =
             made.iter().map(|(role, path)| format!("The new {role} key is {path}.")).collect();
-        if self.keys.contains(&Key::Rollout) {
+        if self.keys.contains(&KeyRole::Rollout) {
             lines.push("Copy the new rollout key into shore's identity folder, and restart shore.".into());
         }
         let live: Vec<_> = fleet.ledgers.iter().flat_map(Ledger::live).collect();
@@ -147,7 +147,7 @@ impl Rotate {
 
     /// The track whose own release key is to be replaced, and that key.
     fn track_key(&self, fleet: &Fleet) -> Result<Option<(TrackName, Public<role::Release>)>> {
-        let track = self.track.filter(|track| !track.is_default() && self.keys.contains(&Key::Release));
+        let track = self.track.filter(|track| !track.is_default() && self.keys.contains(&KeyRole::Release));
         let Some(track) = track else { return Ok(None) };
         let own = fleet.trust().release_key(track).filter(|key| *key != fleet.trust().keys().release);
         let own = own.with_context(|| {
@@ -159,7 +159,7 @@ impl Rotate {
     /// Returns the role and file of the new key, if one was asked for.
     fn replace<R: Role>(
         &self,
-        which: Key,
+        which: KeyRole,
         key: &mut Public<R>,
         used: &mut UsedKeys,
     ) -> Result<Option<(&'static str, String)>> {
@@ -195,7 +195,7 @@ impl Revoke {
         let (root, roster) = (fleet.root_key()?, fleet.roster()?.amended(fleet.trust()));
         let (shore_named, names): (Vec<_>, Vec<_>) =
             self.names.iter().partition(|&name| *name == Nameplate::shore().name);
-        let shores = Shores::read(&fleet)?;
+        let shores = ShoreNames::read(&fleet)?;
         ensure!(
             names.iter().all(|name| shores.number_of(name).is_none()),
             "shores share their keys, so none can be revoked alone; `shore` names them all, and docs/shores.md has the steps"

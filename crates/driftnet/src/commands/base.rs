@@ -1,10 +1,6 @@
 //! Getting a release's base from shore, which may first have to build it.
 
-use std::{
-    path::Path,
-    thread,
-    time::{Duration, Instant},
-};
+use std::{path::Path, thread, time::Instant};
 
 use anyhow::{Context, Error, Result, anyhow, ensure};
 use driftnet_node::{Ledger, LedgerError, ReleaseStatus};
@@ -13,18 +9,12 @@ use driftnet_shore::FleetView;
 use driftnet_store::{ModelFiles, version_folder};
 use tempfile::TempDir;
 
-use super::{open_model, terminal::busy};
+use super::{open_model, terminal::busy, timers};
 use crate::{
     archive,
     control::{Client, Request},
     warn,
 };
-
-/// Shore builds each release that it is handed. That takes seconds, or minutes on a slow disk.
-const BUILD_PATIENCE: Duration = Duration::from_secs(600);
-/// For bytes that must come from the boats, counted from the last that did.
-const FETCH_PATIENCE: Duration = Duration::from_secs(30);
-const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 /// Another base than the usual one, if the newest release was never staged and none of several shores holds it. That is
 /// what a shore leaves behind if it is lost during `publish`.
@@ -80,7 +70,7 @@ fn wait_for_build(shore: &Client, folder: Option<&Path>, base: &Release) -> Resu
         }
         let (_, fed_at) =
             *fed.insert(fed.filter(|&(before, _)| before >= held).unwrap_or((held, Instant::now())));
-        let is_coming = is_at_hand(base, &releases) || fed_at.elapsed() < FETCH_PATIENCE;
+        let is_coming = is_at_hand(base, &releases) || fed_at.elapsed() < timers::BASE_FETCH_TIMEOUT;
         let instead =
             live().find(|release| release.built).map_or(Version::FACTORY, |release| release.version);
         ensure!(place < kept || base.built, LedgerError::BaseGone { base: version, instead });
@@ -91,15 +81,15 @@ fn wait_for_build(shore: &Client, folder: Option<&Path>, base: &Release) -> Resu
         );
         ensure!(is_coming, LedgerError::BaseLacking { base: version, instead });
         ensure!(
-            start.elapsed() < BUILD_PATIENCE,
+            start.elapsed() < timers::BASE_BUILD_TIMEOUT,
             "the station has not built version {version}; see its log, or publish again with `--base {instead}`"
         );
-        thread::sleep(LOOK_EVERY);
+        thread::sleep(timers::BASE_POLL_INTERVAL);
     }
     Ok(())
 }
 
-/// For a base that could not be read. Shore removes the folder of a version that is rolled back.
+/// Explains why a base could not be read. Shore removes the folder of a version that is rolled back.
 pub fn explain(shore: &Client, base: Version, error: Error) -> Error {
     let is_gone = |release: &ReleaseStatus| release.version == base && release.rolled_back;
     match shore.status() {
@@ -112,7 +102,7 @@ fn rolled_back(base: Version) -> Error {
     anyhow!("version {base} has been rolled back meanwhile; publish again, from another base")
 }
 
-/// Whether whole deltas lead to it from a version that is built.
+/// Whether whole deltas lead to the release from a version that is built.
 fn is_at_hand(release: &ReleaseStatus, releases: &[ReleaseStatus]) -> bool {
     let mut bases =
         releases.iter().filter(|base| Some(base.version) == release.base && base.version < release.version);

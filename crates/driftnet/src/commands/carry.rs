@@ -6,7 +6,7 @@ use std::{
     os::unix::fs::FileTypeExt,
     path::{Path, PathBuf},
     thread,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -20,6 +20,7 @@ use super::{
     ClientArgs, Format, list,
     restored::caught_up,
     terminal::{bar, busy},
+    timers,
 };
 use crate::{
     BundleReader,
@@ -28,10 +29,6 @@ use crate::{
     status::{StationStatus, words},
     warn,
 };
-
-/// Time to copy the usual delta to a slow card. The release is spreading meanwhile.
-const SPARING_TIME: Duration = Duration::from_secs(15);
-const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 #[derive(Args)]
 pub struct Import {
@@ -87,7 +84,7 @@ impl Import {
         {
             tell_of_copies(&station, &release);
         }
-        // It has taken effect, whatever becomes of this.
+        // The import has taken effect, so an error from here on is ignored.
         for before in staged {
             let after = station.on_track(before.status.track).status();
             after.iter().for_each(|after| warn_of_voided_stages(&before.status, &after.status));
@@ -95,7 +92,7 @@ impl Import {
         Ok(())
     }
 
-    /// Only for stages that shore signed. Any other may be a thief's, which the rotation is meant to void.
+    /// Checks only the stages that shore signed. Any other may be a thief's, which the rotation is meant to void.
     fn ensure_stages_stand(file: &File, shore: &Client, fleet: &FleetView) -> Result<()> {
         let (all, flag) = (shore.ledgers()?, fleet.track.flag());
         let before = all.of(fleet.track)?;
@@ -158,7 +155,7 @@ pub fn tell_of_copies(station: &Client, release: &Release) {
 fn wait_for_spare(station: &Client, release: &Release) -> Result<()> {
     let (start, station, id) = (
         Instant::now(),
-        station.on_track(release.track()).with_patience(SPARING_TIME),
+        station.on_track(release.track()).with_timeout(timers::SPARE_COPY_TIMEOUT),
         release.id().0.to_string(),
     );
     loop {
@@ -171,8 +168,8 @@ fn wait_for_spare(station: &Client, release: &Release) -> Result<()> {
         if let Some(error) = it.spare_error.or(status.second_place_error) {
             bail!("the second place failed: {error}");
         }
-        ensure!(start.elapsed() < SPARING_TIME, "the second place has not confirmed its copy");
-        thread::sleep(LOOK_EVERY);
+        ensure!(start.elapsed() < timers::SPARE_COPY_TIMEOUT, "the second place has not confirmed its copy");
+        thread::sleep(timers::SPARE_COPY_POLL_INTERVAL);
     }
 }
 
@@ -189,7 +186,7 @@ fn warn_of_voided_stages(before: &Status, after: &Status) {
     }
 }
 
-/// `known` with the file's records. With nothing known, the file must be an export.
+/// Adds the file's records to those that are `known`. With nothing known, the file must be an export.
 pub fn read_records(path: &Path, known: Option<Ledgers>) -> Result<Ledgers> {
     open(File::open(path)?, known.as_ref())?.merge_into(known)
 }
@@ -258,7 +255,7 @@ pub fn versions(releases: &[&Release]) -> String {
     list(releases.iter().map(|release| format!("{}{}", release.version, words::of_track(release.track()))))
 }
 
-/// Of those that are on the default track.
+/// The versions of the releases that are on the default track.
 pub fn numbers(releases: &[&Release]) -> Vec<Version> {
     releases.iter().filter(|release| release.track().is_default()).map(|release| release.version).collect()
 }

@@ -8,7 +8,7 @@ use driftnet_backhaul::certificates::{self, Files, Service};
 use driftnet_release::BoatId;
 use serde_json::json;
 
-use super::{Format, fleet::Fleet, list, shores::Shores};
+use super::{Format, fleet::Fleet, list, shores::ShoreNames};
 use crate::files;
 
 #[derive(Args)]
@@ -62,7 +62,7 @@ impl Certify {
 fn number_of(fleet: &Fleet, name: &str) -> Result<BoatId> {
     let boats = fleet.roster()?.amended(fleet.trust()).boats;
     let boat = boats.iter().find(|boat| boat.name == name).map(|boat| boat.id);
-    boat.or(Shores::read(fleet)?.number_of(name)).with_context(|| {
+    boat.or(ShoreNames::read(fleet)?.number_of(name)).with_context(|| {
         format!("{name} is not in the fleet; `driftnet enrol` or `driftnet new-shore --name` adds it")
     })
 }

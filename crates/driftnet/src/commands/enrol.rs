@@ -20,7 +20,7 @@ use serde_json::json;
 use super::{
     Format,
     fleet::{Fleet, FleetArgs},
-    shores::Shores,
+    shores::ShoreNames,
     terminal::bar,
 };
 use crate::{
@@ -33,7 +33,7 @@ use crate::{
 
 /// The time goes on waiting for syncs, which a disk can serve together.
 const THREADS: usize = 16;
-/// As for a host name.
+/// A boat's name can be as long as a host name.
 const MAX_NAME: usize = 63;
 
 #[derive(Args)]
@@ -77,7 +77,7 @@ impl Enrol {
         let mut boats = roster.amended(fleet.trust()).boats.len();
         let is_taken = |name: &String| so_far.iter().any(|boat| boat.name == *name);
         if enrolled.is_empty() || !self.names.iter().all(is_taken) {
-            let recruits = self.recruits(&so_far, Shores::read(&fleet)?)?;
+            let recruits = self.recruits(&so_far, ShoreNames::read(&fleet)?)?;
             self.enrol(&mut fleet, &recruits)?;
             boats += recruits.len();
             enrolled.extend(recruits.into_iter().map(|new| (new.plate.name, new.plate.number)));
@@ -142,7 +142,7 @@ impl Enrol {
             let is_draft = draft.extension().is_some_and(|ending| ending == files::DRAFT);
             let Some(Licence { key, .. }) = is_draft.then(licence).flatten() else { continue };
             if let Some(boat) = so_far.iter().find(|boat| boat.key == key) {
-                // That may be the very step that failed.
+                // The earlier enrolment may have failed at this very sync.
                 files::sync_folder(&fleet.folder)?;
                 files::finish_draft(&draft, &self.out.join(&boat.name))?;
                 finished.insert(boat.name.clone(), boat.id);
@@ -156,7 +156,7 @@ impl Enrol {
         Ok(finished)
     }
 
-    fn recruits(&self, so_far: &[Member], shores: Shores) -> Result<Vec<Recruit>> {
+    fn recruits(&self, so_far: &[Member], shores: ShoreNames) -> Result<Vec<Recruit>> {
         let last = so_far.last().map_or(BoatId::SHORE, |boat| boat.id);
         let mut taken: BTreeSet<_> = so_far.iter().map(|boat| boat.name.clone()).collect();
         taken.extend(shores.into_names());
@@ -215,7 +215,7 @@ impl Enrol {
     }
 }
 
-/// One after another, so that a signer which fails is asked only once.
+/// Signs the licences one after another, so that a signer which fails is asked only once.
 fn sign_licences(
     fleet: &Fleet,
     root: &Key<role::Root>,

@@ -44,7 +44,7 @@ impl Export {
     pub fn run(self, format: Format) -> Result<()> {
         let station = self.station.client()?;
         caught_up(&station)?;
-        let contents = Contents::choose(&station, |release| {
+        let contents = ExportContents::choose(&station, |release| {
             let is_too_old = release.track() == station.track() && release.version.0 <= self.after;
             !self.records_only && self.station.local.is_about(release.track()) && !is_too_old
         })?;
@@ -69,14 +69,14 @@ impl Export {
 }
 
 /// What goes into an export.
-pub struct Contents {
+pub struct ExportContents {
     ledgers: Ledgers,
     /// Of the releases that are wanted: those whose whole delta the station holds, and the others.
     held: Vec<Release>,
     lacking: Vec<Release>,
 }
 
-impl Contents {
+impl ExportContents {
     pub fn choose(station: &Client, wants_delta: impl Fn(&Release) -> bool) -> Result<Self> {
         let (ledgers, in_demand) = (station.ledgers()?, station.about()?.deltas_in_demand);
         let listed = station.every_status()?.into_iter().flat_map(|track| track.status.releases);

@@ -1,6 +1,7 @@
 //! The fleet's folder, from which every station's folder is made.
 //!
-//! It holds the keys, the roster, the amendments and declarations, and `factory/`: a data folder as it leaves the factory,
+//! The folder holds the keys, the roster, the amendments and declarations, and `factory/`: a data folder as it leaves
+//! the factory,
 //! with the first model of every track.
 
 use std::{
@@ -21,7 +22,7 @@ use driftnet_release::{
 use driftnet_store::{Done, Job, RealDisk, Store};
 use serde_json::json;
 
-use super::{Format, carry, new_model::NewModel, restored, shores::Shores, terminal::busy};
+use super::{Format, carry, new_model::NewModel, restored, shores::ShoreNames, terminal::busy};
 use crate::{
     BundleReader, BundleWriter, config,
     data::Data,
@@ -34,9 +35,10 @@ use crate::{
 
 const FACTORY: &str = "factory";
 const AMENDMENTS: &str = "amendments";
-/// How many there are, with the declarations. Their file is carried about, and may be moved away or come back older.
+/// This file counts the amendments and declarations. Their own file is carried about, and may be moved away or come
+/// back older.
 const AMENDED: &str = "amended";
-/// It is there once the fleet has had a shore, whose releases the next one does not know.
+/// This file exists once the fleet has had a shore, whose releases the next one does not know.
 const HAS_SHORE: &str = "has-shore";
 
 #[derive(Args)]
@@ -115,7 +117,7 @@ impl NewShore {
         let boats = fleet.roster()?.amended(fleet.trust()).boats.len();
         let roster = fs::read(identity::roster_path(&fleet.folder))?;
 
-        let (draft, mut shores) = (DraftFolder::new(&self.out)?, Shores::read(&fleet)?);
+        let (draft, mut shores) = (DraftFolder::new(&self.out)?, ShoreNames::read(&fleet)?);
         let plate = Nameplate { number: shores.enrol(&fleet, &self.name)?, name: self.name };
         let mark = fleet.folder.join(HAS_SHORE);
         let has_shore = fs::exists(&mark).with_context(|| format!("cannot look for {}", mark.display()))?;
@@ -171,14 +173,15 @@ pub struct FleetArgs {
     pub link: bool,
 }
 
-/// Locked while it is open, so that two commands cannot hand out one number, or sign two amendments for one place.
+/// The fleet's folder, which is locked while it is open, so that two commands cannot hand out one number, or sign two
+/// amendments for one place.
 pub struct Fleet {
     pub folder: PathBuf,
-    /// At least the amendments and the declarations.
+    /// The records, which include at least the amendments and the declarations.
     pub ledgers: Ledgers,
     frame_key: FrameKey,
     factory: Data,
-    /// Kept once it is read, so that a token's PIN is asked for once.
+    /// The key is kept once it is read, so that a token's PIN is asked for once.
     root_key: OnceLock<Key<role::Root>>,
 }
 
@@ -210,7 +213,7 @@ impl Fleet {
         identity::find_key(&self.folder, &wanted).inspect(|key| _ = self.root_key.set(key.clone()))
     }
 
-    /// The shore station's own. Through it, this folder opens each new frame key as any station does.
+    /// The shore station's own key. Through it, this folder opens each new frame key as any station does.
     pub fn shore_key(&self) -> Result<Secret<role::Boat>> {
         let named = self.trust().changes().rev().find_map(|change| match change {
             Change::Revoke { shore, .. } => Some(shore),
@@ -230,7 +233,7 @@ impl Fleet {
         Ok(())
     }
 
-    /// The same for a declaration.
+    /// Signs a declaration, and leaves it for [`save`](Self::save).
     pub fn declare(&mut self, subject: Subject) -> Result<Verified<Record>> {
         let record = subject.sign(&self.root_key()?, self.trust()).context("the fleet was not amended")?;
         self.ledgers.insert(record.clone());
@@ -365,7 +368,7 @@ impl Fleet {
         Ok(())
     }
 
-    /// Without them a new station would believe retired keys, and send under a frame key that a revoked boat has.
+    /// Without the amendments a new station would believe retired keys, and send under a frame key that a revoked boat has.
     fn hand_on_amendments(&self, data: &Path) -> Result<()> {
         let amendments: Vec<_> = self.ledgers.main().roots_records().into_iter().cloned().collect();
         if amendments.is_empty() {
@@ -378,7 +381,7 @@ impl Fleet {
     }
 }
 
-/// Fails rather than miss one, since the next would then be signed for a place that is taken.
+/// Fails rather than miss an amendment, since the next would then be signed for a place that is taken.
 fn read_amendments(folder: &Path, founded: &Trust) -> Result<Ledgers> {
     let (none, path) = (Ledgers::new(founded.clone()), folder.join(AMENDMENTS));
     let ledgers = match fs::symlink_metadata(&path) {

@@ -1,6 +1,6 @@
 //! Keeps a detector from starting on a `current` that is rolled back or corrupt, and could not be moved.
 
-use std::{sync::Arc, time::Duration};
+use std::sync::Arc;
 
 use anyhow::{Context, Result, ensure};
 use driftnet_node::Status;
@@ -8,19 +8,18 @@ use driftnet_release::{Direct, Version};
 use driftnet_store::{RealDisk, Store};
 use serde_json::json;
 
-use super::Format;
+use super::{Format, timers};
 use crate::{
     config::Config,
     control::Client,
     data::{of_track, read_second},
 };
 
-/// For the daemon, and for the second place.
-const PATIENCE: Duration = Duration::from_secs(2);
 const REFUSAL: &str = "`current` is missing, rolled back or corrupt; `driftnet boat` starts the detector once it has a sound model";
 
 pub fn run(config: &Config, format: Format) -> Result<()> {
-    let daemon = Client::new(config).with_patience(PATIENCE).status().ok().map(|station| station.status);
+    let daemon =
+        Client::new(config).with_timeout(timers::GUARD_TIMEOUT).status().ok().map(|station| station.status);
     // This runs in every `activate`, where there is no time to read the model again.
     let version = match daemon.as_ref().and_then(|daemon| daemon.current) {
         Some(version) => version,
@@ -30,7 +29,7 @@ pub fn run(config: &Config, format: Format) -> Result<()> {
 }
 
 fn verify(config: &Config, daemon: Option<&Status>) -> Result<Version> {
-    let remembered = read_second(&config.second, PATIENCE).unwrap_or_default();
+    let remembered = read_second(&config.second, timers::GUARD_TIMEOUT).unwrap_or_default();
     let disk = Arc::new(RealDisk::only_to_read(&config.data));
     let (store, contents) = Store::open_with(disk, Arc::new(Direct), None, remembered)
         .with_context(|| format!("cannot read {}", config.data.display()))?;

@@ -11,11 +11,9 @@ use super::{
     ClientArgs, Format,
     addressees::{self, AddresseeArgs},
     quantities::duration,
+    timers,
 };
 use crate::status::words;
-
-/// Time for a boat that is in contact to confirm.
-const USUAL_WAIT: Duration = Duration::from_secs(30);
 
 #[derive(Args)]
 pub struct Hold {
@@ -74,7 +72,8 @@ impl Hold {
                 .collect();
             Ok(boats.iter().copied().filter(|name| silent.contains(name)).collect())
         };
-        let limit = self.timeout.unwrap_or(if self.wait { Duration::MAX } else { USUAL_WAIT });
+        let limit =
+            self.timeout.unwrap_or(if self.wait { Duration::MAX } else { timers::HOLD_CONFIRM_TIMEOUT });
         let (unconfirmed, code) = addressees::wait(boats.clone(), limit, unconfirmed, Vec::len)?;
         let code = if self.wait { code } else { ExitCode::SUCCESS };
         let what = match self.lease.is_zero() {

@@ -37,6 +37,7 @@ pub(crate) mod stage;
 mod station;
 pub(crate) mod status;
 pub(crate) mod terminal;
+mod timers;
 pub(crate) mod token;
 pub(crate) mod wait;
 

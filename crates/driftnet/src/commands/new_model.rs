@@ -22,12 +22,12 @@ pub struct NewModel {
     /// The files and folders that were passed over as clutter.
     pub left_out: Vec<String>,
     path: PathBuf,
-    stamps: Vec<Stamp>,
+    stamps: Vec<FileStamp>,
 }
 
 /// What changes when a file is written or replaced.
 #[derive(PartialEq)]
-struct Stamp {
+struct FileStamp {
     file: (u64, u64),
     len: u64,
     /// Unlike the time of the last write, nobody can set this back.
@@ -72,7 +72,7 @@ impl NewModel {
         review::raise(defects.iter().map(|defect| format!("{defect}.")), must_ask)
     }
 
-    /// The same for a release on any track, which may be one of Driftnet's own program or config.
+    /// Inspects a release on any track, which may be a release of Driftnet's own program or config.
     pub fn inspect_for(&self, track: TrackName, must_ask: bool) -> Result<()> {
         match own_tracks::kind_of(track) {
             Some(kind) => review::raise(own_release::concerns(kind, &self.files)?, must_ask),
@@ -85,7 +85,7 @@ impl NewModel {
         Ok(self.files.resembles(model) && Index::in_parallel(&self.files)?.model() == model)
     }
 
-    /// Call once the last byte has been read. `read` is what those bytes came to.
+    /// Call once the last byte has been read. `read` is the digest of the bytes that were read.
     pub fn ensure_unchanged(&self, read: Model) -> Result<()> {
         // A write through a memory map may leave no stamp, and a bad reading leaves none.
         let is_same = || {
@@ -121,12 +121,12 @@ pub fn open_without_clutter(path: &Path) -> Result<(ModelFiles, Vec<String>)> {
     Ok((files, left_out))
 }
 
-fn stamps(model: &Path, files: &[ModelFile]) -> io::Result<Vec<Stamp>> {
+fn stamps(model: &Path, files: &[ModelFile]) -> io::Result<Vec<FileStamp>> {
     let is_folder = fs::metadata(model)?.is_dir();
     let stamp = |file: &ModelFile| {
         let about = fs::metadata(if is_folder { model.join(&file.path) } else { model.to_owned() })?;
         let changed = (about.ctime(), about.ctime_nsec());
-        Ok(Stamp { file: (about.dev(), about.ino()), len: about.len(), changed })
+        Ok(FileStamp { file: (about.dev(), about.ino()), len: about.len(), changed })
     };
     files.iter().map(stamp).collect()
 }

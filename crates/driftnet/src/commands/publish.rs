@@ -26,7 +26,7 @@ use super::{
     review::{self, Listing},
     terminal::busy,
 };
-use crate::{BundleWriter, control::Client, forecast::Forecast, identity, keys::Signer, warn};
+use crate::{BundleWriter, control::Client, forecast::Forecast, identity, keys::OutsideSigner, warn};
 
 #[derive(Args)]
 #[command(group = ArgGroup::new("unsent").args(["out", "dry_run"]))]
@@ -133,7 +133,7 @@ impl Publish {
         let key = self.key.as_ref().filter(|_| !self.dry_run);
         let public = ledger.trust().release_key(ledger.track());
         let public = public.context("the track's release key is retired; import the fleet's amendments")?;
-        let key_file = self.key.as_deref().filter(|key| !Signer::is_named_by(key));
+        let key_file = self.key.as_deref().filter(|key| !OutsideSigner::is_named_by(key));
         let last = key.and(key_file).map(|path| LastPublished::beside(path, &public, ledger));
         let published = PublishedFiles::open(key_file, self.records.is_none().then_some(station))?;
         let key = key.map(|path| identity::read_key(path, &public)).transpose()?;
@@ -163,7 +163,7 @@ impl Publish {
         let record =
             manifest.sign_for(ledger.track(), &key, ledger.trust()).context("nothing was published")?;
         let delivered = self.deliver(&record, &packed, past);
-        // One that is synced nowhere is at sea too, and is just what a restart makes shore forget.
+        // A release that is synced nowhere is at sea too, and is just what a restart makes shore forget.
         let is_out = delivered
             .as_ref()
             .err()

@@ -1,22 +1,15 @@
 //! A shore that was restored or replaced may have forgotten releases and rollbacks. What would build on its records, or vouch for
 //! them, waits until it has compared them with a boat's.
 
-use std::{
-    thread,
-    time::{Duration, Instant},
-};
+use std::{thread, time::Instant};
 
 use anyhow::{Result, ensure};
 use driftnet_release::{TrackName, Version};
 use driftnet_shore::FleetView;
 use driftnet_store::{Done, Job, Noted};
 
-use super::terminal::warn;
+use super::{terminal::warn, timers};
 use crate::{control::Client, data::Data, notify, status::StationStatus};
-
-/// As long as an order to stage waits.
-const PATIENCE: Duration = Duration::from_secs(30);
-const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 /// Tells a new shore that another came before it. Returns the versions whose rollouts that pauses.
 pub fn mark(data: &Data) -> Result<Vec<(TrackName, Version)>> {
@@ -45,7 +38,7 @@ impl Behind {
             Instant::now()
         });
         ensure!(
-            since.elapsed() < PATIENCE,
+            since.elapsed() < timers::CATCH_UP_TIMEOUT,
             "shore has met no boat since it was restored or replaced, so it may lack releases and rollbacks; check its radio, \
              and try again"
         );
@@ -61,6 +54,6 @@ pub fn caught_up(station: &Client) -> Result<StationStatus> {
         if !status.fleet.as_ref().map_or(Ok(false), |fleet| behind.still(fleet))? {
             return Ok(status);
         }
-        thread::sleep(LOOK_EVERY);
+        thread::sleep(timers::CATCH_UP_POLL_INTERVAL);
     }
 }

@@ -5,7 +5,6 @@
 use std::{
     fmt::{self, Display},
     iter,
-    time::Duration,
 };
 
 use driftnet_node::Ledger;
@@ -13,9 +12,8 @@ use driftnet_release::{Release, TrackName, Version};
 use driftnet_shore::{BoatView, FleetView};
 use serde::Serialize;
 
+use super::timers;
 use crate::control::Client;
-
-const TIME_TO_COUNT: Duration = Duration::from_secs(3);
 
 #[derive(Serialize)]
 pub struct Reverts {
@@ -24,16 +22,17 @@ pub struct Reverts {
     rolled_back: Version,
     /// `None` away from shore, since only shore has the boats' reports.
     boats: Option<Boats>,
-    /// The live versions that were made from it, directly or through others, or are the same model. Oldest first.
+    /// The live versions that were made from the rolled-back one, directly or through others, or are the same model.
+    /// Oldest first.
     built_on_it: Vec<Descendant>,
 }
 
 #[derive(Serialize)]
 struct Boats {
     fleet: usize,
-    /// Their last report has them running the version.
+    /// The boats whose last report has them running the version.
     reverting: usize,
-    /// They may have switched to the version since their last report, or shore does not know what they run.
+    /// The boats that may have switched to the version since their last report, or whose version shore does not know.
     may_revert: usize,
 }
 
@@ -48,7 +47,8 @@ impl Reverts {
     /// Call before the rollback, since boats near shore revert at once.
     pub fn foresee(version: Version, ledger: &Ledger, station: &Client) -> Self {
         // A rollback must not fail or wait for want of these counts.
-        let fleet = station.with_patience(TIME_TO_COUNT).status().ok().and_then(|status| status.fleet);
+        let fleet =
+            station.with_timeout(timers::REVERT_COUNT_TIMEOUT).status().ok().and_then(|status| status.fleet);
         let fleet = fleet.as_ref();
         let model = ledger.release(version).map(|release| release.model);
         let is_built_on_it = |release: &&Release| {

@@ -17,7 +17,7 @@ use super::terminal::{shown, warn};
 
 /// Versions only rise, so a mistyped one cannot be taken back.
 const LONGEST_STEP: u32 = 100;
-/// The rest are counted. `--json` has them all.
+/// The text lists this many files and counts the rest, and `--json` lists them all.
 const FILES_SHOWN: usize = 20;
 
 /// Each file of the model and of its base, the changed ones first.

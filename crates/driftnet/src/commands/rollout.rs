@@ -19,12 +19,10 @@ use super::{
     reverts::Reverts,
     rules::{Rules, taken_in, warn_of_weak_evidence},
     stage::warn_unless_shared,
+    timers,
     wait::wait,
 };
 use crate::{Unfinished, control::Client, warn};
-
-/// However short the timeout, a shore that works is given time to confirm the order.
-const TIME_TO_CONFIRM: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
 pub struct Rollout {
@@ -123,7 +121,7 @@ impl Rollout {
             return wait(&shore, version, timeout, format);
         }
         let aborts = matches!(self.action, Some(Action::Abort));
-        let shore = timeout.map_or(shore.clone(), |it| shore.with_patience(it.max(TIME_TO_CONFIRM)));
+        let shore = timeout.map_or(shore.clone(), |it| shore.with_timeout(it.max(timers::MIN_ORDER_TIMEOUT)));
         let (fleet, text) = self.order(&shore, version)?;
         if aborts {
             warn_unless_shared(&shore);
@@ -187,7 +185,7 @@ impl Rollout {
 
 /// Whom the stage of 100% will take in against an exclusion, and whom it will leave out.
 fn about_the_last_stage(fleet: &FleetView, version: Version, plan: &Plan) -> String {
-    let trial = fleet.trial.as_ref().filter(|trial| trial.version == version);
+    let trial = fleet.trial_of(version);
     if plan.stages.last() != Some(&100.0) {
         return String::new();
     }
@@ -211,7 +209,7 @@ fn about_the_last_stage(fleet: &FleetView, version: Version, plan: &Plan) -> Str
 
 /// A plan with no canaries, or one that leaves boats out, may be meant. The operator should still know.
 fn warn_of_odd_stages(fleet: &FleetView, version: Version, stages: &[f64]) {
-    let had_canaries = fleet.trial.as_ref().is_some_and(|trial| trial.version == version);
+    let had_canaries = fleet.trial_of(version).is_some();
     if stages[0] == 100.0 && !had_canaries {
         warn(
             "Warning: a first stage of 100% has no canaries. A bad version would reach the whole fleet before it \
@@ -230,9 +228,7 @@ fn warn_of_odd_stages(fleet: &FleetView, version: Version, stages: &[f64]) {
 
 /// A stage that is signed already keeps the rules that it was signed with.
 fn warn_of_other_rules(fleet: &FleetView, version: Version, watch: &Watch) {
-    if let Some(trial) =
-        fleet.trial.as_ref().filter(|trial| trial.version == version && trial.watch != *watch)
-    {
+    if let Some(trial) = fleet.trial_of(version).filter(|trial| trial.watch != *watch) {
         warn(format_args!(
             "Warning: the stage of {}% keeps its soak of {}, and the metrics and drops that it was signed with. The \
              new ones apply from the next stage, which `driftnet rollout {version} promote{}` signs now.",

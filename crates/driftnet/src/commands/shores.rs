@@ -11,9 +11,9 @@ use crate::{files, identity::Nameplate};
 const FILE: &str = "shores";
 
 /// Every shore's name, beginning with the first shore's, which the file leaves out.
-pub struct Shores(Vec<String>);
+pub struct ShoreNames(Vec<String>);
 
-impl Shores {
+impl ShoreNames {
     pub fn read(fleet: &Fleet) -> Result<Self> {
         let path = fleet.folder.join(FILE);
         let text = match fs::read_to_string(&path) {

@@ -27,7 +27,7 @@ use crate::{
     status::words,
 };
 
-/// Enough to list the canaries of a thousand boats.
+/// This many names are enough to list the canaries of a thousand boats.
 const NAMES_SHOWN: usize = 30;
 
 #[derive(Args)]

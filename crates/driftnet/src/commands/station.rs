@@ -11,6 +11,7 @@ use serde_json::json;
 use super::{
     Format, StationArgs,
     terminal::{busy, warn},
+    timers,
 };
 use crate::{
     data::{Data, of_track},
@@ -40,9 +41,8 @@ impl Doctor {
 
 /// One track that cannot be recovered keeps no other from it. Only that of `--track`, or the default one, fails the command.
 pub fn recover(station: &StationArgs, format: Format) -> Result<()> {
-    const SECOND_PLACE: Duration = Duration::from_secs(2);
     let config = station.config()?;
-    let data = Data::open_both(&config, SECOND_PLACE)?;
+    let data = Data::open_both(&config, timers::RECOVER_SECOND_PLACE_TIMEOUT)?;
     let release = recover_track(&data, of_track(&data.contents, config.track)?);
     for contents in data.contents.tracks.iter().filter(|it| it.has_run && station.track.is_none()) {
         if let Err(error) = recover_track(&data, contents) {
@@ -50,7 +50,7 @@ pub fn recover(station: &StationArgs, format: Format) -> Result<()> {
         }
     }
     let version = release?.version;
-    if let Err(error) = data.merge_places(SECOND_PLACE) {
+    if let Err(error) = data.merge_places(timers::RECOVER_SECOND_PLACE_TIMEOUT) {
         warn(format_args!("warning: {error:#}"));
     }
     format.tell(

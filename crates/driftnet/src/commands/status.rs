@@ -3,20 +3,18 @@
 use std::{
     io::{self, IsTerminal, Write},
     thread,
-    time::Duration,
 };
 
 use anyhow::{Context, Result};
 use clap::Args;
 use serde_json::json;
 
-use super::{ClientArgs, Format, station::NOT_SHORE, terminal::say};
+use super::{ClientArgs, Format, station::NOT_SHORE, terminal::say, timers};
 use crate::{
     control::Client,
     status::{AuditLog, Boats, Counters, WithTracks},
 };
 
-const WATCH_EVERY: Duration = Duration::from_secs(2);
 const CLEAR_SCREEN: &str = "\x1b[H\x1b[J";
 
 #[derive(Args)]
@@ -48,7 +46,7 @@ impl Status {
         let mut out = io::stdout();
         let clear = if out.is_terminal() && !format.json { CLEAR_SCREEN } else { "" };
         while writeln!(out, "{clear}{look}").is_ok() {
-            thread::sleep(WATCH_EVERY);
+            thread::sleep(timers::WATCH_INTERVAL);
             // A watch outlasts a restart of the station.
             look = look_again().unwrap_or_else(|error| {
                 let error = format!("{error:#}");

@@ -3,7 +3,6 @@
 use std::{
     fmt::Display,
     io::{self, Write},
-    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -11,9 +10,8 @@ use clap::Args;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
 
+use super::timers;
 use crate::Unfinished;
-
-const TICK: Duration = Duration::from_millis(100);
 
 #[derive(Args, Clone, Copy)]
 pub struct Format {
@@ -29,7 +27,7 @@ impl Format {
         self.tell(result, result)
     }
 
-    /// The same result, for programs and for people.
+    /// Prints a result: `facts` for programs, or `text` for people.
     pub fn tell(self, facts: impl Serialize, text: impl Display) -> Result<()> {
         say(self.render(facts, text))
     }
@@ -69,7 +67,7 @@ pub fn shown(name: &str) -> String {
     name.escape_debug().to_string().replace("\\'", "'")
 }
 
-/// It vanishes when it is dropped.
+/// A progress bar, which vanishes when it is dropped.
 pub fn bar(doing: &'static str, length: u64) -> ProgressBar {
     styled(ProgressBar::new(length), doing, "{msg:10} {bar:40.cyan/dim} {percent:>3}%, {eta} left")
 }
@@ -77,14 +75,14 @@ pub fn bar(doing: &'static str, length: u64) -> ProgressBar {
 /// Shows a spinner during work whose length is not known.
 pub fn busy<T>(doing: &'static str, work: impl FnOnce() -> T) -> T {
     let spinner = styled(ProgressBar::no_length(), doing, "{spinner:.cyan} {msg} ({elapsed})");
-    spinner.enable_steady_tick(TICK);
+    spinner.enable_steady_tick(timers::SPINNER_INTERVAL);
     work()
 }
 
 /// A line with a spinner and a clock, for a long wait. It vanishes when it is dropped.
 pub fn live_line() -> ProgressBar {
     let line = styled(ProgressBar::no_length(), "", "{spinner:.cyan} {elapsed_precise} {wide_msg}");
-    line.enable_steady_tick(TICK);
+    line.enable_steady_tick(timers::SPINNER_INTERVAL);
     line
 }
 

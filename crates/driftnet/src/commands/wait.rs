@@ -1,6 +1,6 @@
 //! `rollout --wait`: follows a rollout to its end, and tells a pipeline by the exit code how it ended.
 //!
-//! It only looks. Shore goes on if it is interrupted or times out, and it goes on if shore restarts. With `--shore`
+//! The command only looks. The rollout outlasts the command, and the command outlasts a restart of shore. With `--shore`
 //! it also moves to another shore when its own is lost.
 
 use std::{
@@ -21,18 +21,13 @@ use super::{
     restored::Behind,
     rules::names,
     terminal::{live_line, shown},
+    timers,
 };
 use crate::{
     control::{Client, Denied, Refused},
     status::{Recall, StationStatus, words},
     warn,
 };
-
-const LOOK_EVERY: Duration = Duration::from_secs(1);
-/// A log gets a line when the stage or the verdict changes, and otherwise no more often than this.
-const REPEAT_AFTER: Duration = Duration::from_secs(10);
-/// Some pipelines end a job that prints nothing for a while.
-const REPEAT_UNCHANGED_AFTER: Duration = Duration::from_secs(60);
 
 /// How a rollout ended.
 // Each number is an exit code. 1 is any error, and 2 a wrong command line.
@@ -67,13 +62,18 @@ pub fn wait(shore: &Client, version: Version, timeout: Option<Duration>, format:
     let (start, mut progress) = (Instant::now(), Progress::new());
     let mut behind = Behind::default();
     let (outcome, text) = loop {
-        let left = timeout.map(|timeout| timeout.saturating_sub(start.elapsed()).max(LOOK_EVERY));
-        match left.map_or_else(|| shore.clone(), |left| shore.with_patience(left)).status() {
+        let left =
+            timeout.map(|timeout| timeout.saturating_sub(start.elapsed()).max(timers::ROLLOUT_POLL_INTERVAL));
+        match left.map_or_else(|| shore.clone(), |left| shore.with_timeout(left)).status() {
             Ok(station) => {
                 let fleet = station.fleet.as_ref().context(super::station::NOT_SHORE)?;
                 progress.live.suspend(|| behind.still(fleet))?;
-                if let Some(end) = known_ending(&station, fleet, version, start.elapsed() >= 2 * LOOK_EVERY)?
-                {
+                if let Some(end) = known_ending(
+                    &station,
+                    fleet,
+                    version,
+                    start.elapsed() >= 2 * timers::ROLLOUT_POLL_INTERVAL,
+                )? {
                     break end;
                 }
                 progress.show(start.elapsed(), standing(fleet, version), counts(fleet, version));
@@ -88,7 +88,7 @@ pub fn wait(shore: &Client, version: Version, timeout: Option<Duration>, format:
                 format!("The rollout of version {version} has not ended in time. {}.", progress.shown.0);
             break (Outcome::TimedOut, text);
         }
-        thread::sleep(LOOK_EVERY);
+        thread::sleep(timers::ROLLOUT_POLL_INTERVAL);
     };
     drop(progress);
     format.tell(Standing { version: version.0, outcome: Some(outcome), text: text.clone() }, text)?;
@@ -98,12 +98,12 @@ pub fn wait(shore: &Client, version: Version, timeout: Option<Duration>, format:
 fn ending(station: &StationStatus, fleet: &FleetView, version: Version) -> Result<Option<(Outcome, String)>> {
     // The signed records decide this, so that a rollback after a complete rollout is never taken for success.
     if station.status.releases.iter().any(|release| release.version == version && release.rolled_back) {
-        let is_being_logged = is_under_way(fleet, version);
+        let is_being_logged = fleet.rollout_of(version).is_some();
         let text = Recall::of(fleet, version).map(|recall| recall.to_string());
         let text = text.or_else(|| (!is_being_logged).then(|| format!("Version {version} is recalled.")));
         return Ok(text.map(|text| (Outcome::Recalled, text)));
     }
-    if is_under_way(fleet, version) {
+    if fleet.rollout_of(version).is_some() {
         return Ok(None);
     }
     if fleet.alerts.contains(&Alert::StageVoided(version)) {
@@ -165,13 +165,9 @@ fn known_ending(
     if is_known { end } else { Ok(None) }
 }
 
-fn is_under_way(fleet: &FleetView, version: Version) -> bool {
-    fleet.rollout.as_ref().is_some_and(|rollout| rollout.version == version)
-}
-
 fn standing(fleet: &FleetView, version: Version) -> String {
     let paused = if fleet.rollout.as_ref().is_some_and(|rollout| rollout.paused) { " (paused)" } else { "" };
-    let trial = fleet.trial.as_ref().filter(|trial| trial.version == version);
+    let trial = fleet.trial_of(version);
     let stage = trial.map_or("No stage is signed yet".into(), |trial| {
         let verdict = trial.finding.as_ref().map_or("just signed".into(), words::verdict);
         format!("At {}%: {verdict}", trial.percent)
@@ -180,7 +176,7 @@ fn standing(fleet: &FleetView, version: Version) -> String {
 }
 
 fn held_back(fleet: &FleetView, version: Version) -> String {
-    match fleet.trial.as_ref().filter(|trial| trial.version == version && !trial.held_back.is_empty()) {
+    match fleet.trial_of(version).filter(|trial| !trial.held_back.is_empty()) {
         Some(trial) => format!(" Held back for now, as a comparison: {}.", names(fleet, &trial.held_back)),
         None => String::new(),
     }
@@ -210,7 +206,11 @@ impl Progress {
 
     fn show(&mut self, now: Duration, standing: String, detail: String) {
         self.live.set_message(shown(&format!("{detail}. {standing}.")));
-        let repeat_after = if detail == self.shown.1 { REPEAT_UNCHANGED_AFTER } else { REPEAT_AFTER };
+        let repeat_after = if detail == self.shown.1 {
+            timers::UNCHANGED_PROGRESS_INTERVAL
+        } else {
+            timers::PROGRESS_INTERVAL
+        };
         if standing != self.shown.0 || self.live.is_hidden() && now >= self.at + repeat_after {
             self.live.suspend(|| warn(format_args!("{:>5} s  {standing}; {detail}.", now.as_secs())));
             self.shown = (standing, detail);

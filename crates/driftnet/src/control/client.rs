@@ -17,7 +17,8 @@ use driftnet_release::{BoatId, TrackName, Version};
 use driftnet_shore::{BoatLog, FleetView, Order, Token};
 
 use super::{
-    About, Call, MISMATCH, Refused, Reply, Request, Silent, Unanswered, Unfinished, Who, ledgers_from, wire,
+    About, Call, MISMATCH, Refused, Reply, Request, Silent, Unanswered, Unfinished, Who, ledgers_from,
+    timers, wire,
 };
 use crate::{
     api::{Link, Shores},
@@ -27,13 +28,6 @@ use crate::{
     status::StationStatus,
 };
 
-/// Time to sync the largest delta on a slow disk.
-const PATIENCE: Duration = Duration::from_secs(300);
-/// A shore that has not answered a question or a rollback by then is left for another.
-const PATIENCE_WITH_ONE_OF_SEVERAL: Duration = Duration::from_secs(15);
-/// A neighbour says within a second that it has a rollback. If that is lost, its next hello comes within five.
-const SHARING_TIME: Duration = Duration::from_secs(6);
-const LOOK_EVERY: Duration = Duration::from_millis(100);
 const UPLOAD_BUFFER: usize = 64 << 10;
 
 fn is_in_shared_log(station: &StationStatus) -> bool {
@@ -45,7 +39,7 @@ fn is_in_shared_log(station: &StationStatus) -> bool {
 pub struct Client {
     way: Way,
     who: Who,
-    patience: Duration,
+    timeout: Duration,
     track: TrackName,
     /// The tracks that have an `activate`.
     with_activate: Vec<TrackName>,
@@ -77,7 +71,13 @@ impl Client {
     }
 
     fn by(way: Way, track: TrackName) -> Self {
-        Self { way, who: Who::of_this_process(), patience: PATIENCE, track, with_activate: Vec::new() }
+        Self {
+            way,
+            who: Who::of_this_process(),
+            timeout: timers::REPLY_TIMEOUT,
+            track,
+            with_activate: Vec::new(),
+        }
     }
 
     /// For the web server, which asks with no more rights than its caller has.
@@ -90,9 +90,9 @@ impl Client {
         if let Way::Socket(sockets) = &self.way { Some(&sockets.data) } else { None }
     }
 
-    /// One that gives up on a silent station after this long.
-    pub fn with_patience(&self, patience: Duration) -> Self {
-        Self { patience, ..self.clone() }
+    /// A client that gives up on a silent station after this long.
+    pub fn with_timeout(&self, timeout: Duration) -> Self {
+        Self { timeout, ..self.clone() }
     }
 
     pub fn track(&self) -> TrackName {
@@ -118,14 +118,15 @@ impl Client {
         Ok(StationStatus { name, status, traffic, unconfirmed, fleet })
     }
 
-    /// Whether a neighbour says in time that it has the same records. One that only this computer has would be lost with it.
+    /// Whether a neighbour says in time that it has the same records. A record that only this computer has would be
+    /// lost with it.
     pub fn is_soon_in_step(&self) -> bool {
-        let (start, station) = (Instant::now(), self.with_patience(SHARING_TIME));
+        let (start, station) = (Instant::now(), self.with_timeout(timers::IN_STEP_TIMEOUT));
         while !station.status().is_ok_and(|it| it.status.neighbours_in_step > 0 || is_in_shared_log(&it)) {
-            if start.elapsed() >= SHARING_TIME {
+            if start.elapsed() >= timers::IN_STEP_TIMEOUT {
                 return false;
             }
-            thread::sleep(LOOK_EVERY);
+            thread::sleep(timers::IN_STEP_POLL_INTERVAL);
         }
         true
     }
@@ -138,7 +139,7 @@ impl Client {
         ledgers_from(self.ask(Request::Records)?)
     }
 
-    /// Has no stages, and so comes quickly however many there are.
+    /// The ledger without its stages, which comes quickly however many there are.
     pub fn outline(&self) -> Result<Ledger> {
         Ok(self.outlines()?.into_ledger(self.track)?)
     }
@@ -165,7 +166,7 @@ impl Client {
     /// The dashboard's address, with a token.
     pub fn dashboard(&self) -> Result<String> {
         if let Way::Api(shores) = &self.way {
-            return Ok(shores.dashboard(&shores.connect(self.patience)?));
+            return Ok(shores.dashboard(&shores.connect(self.timeout)?));
         }
         let Reply::Dashboard(link) = self.ask(Request::Dashboard)? else { bail!(MISMATCH) };
         Ok(link)
@@ -217,12 +218,11 @@ impl Client {
         let call = Call { track: self.track, who: self.who.clone(), request };
         let may_repeat =
             call.request.may_be_repeated() && matches!(&self.way, Way::Api(shores) if shores.are_several());
-        let patience =
-            if may_repeat { self.patience.min(PATIENCE_WITH_ONE_OF_SEVERAL) } else { self.patience };
-        let mut reply = self.connect()?.exchange(&call, upload, download, patience);
+        let timeout = if may_repeat { self.timeout.min(timers::FAILOVER_TIMEOUT) } else { self.timeout };
+        let mut reply = self.connect()?.exchange(&call, upload, download, timeout);
         if reply.is_err() && may_repeat {
             let again =
-                self.connect().and_then(|other| other.exchange(&call, upload, download, self.patience));
+                self.connect().and_then(|other| other.exchange(&call, upload, download, self.timeout));
             // A refusal at the second shore says nothing of what the first one did.
             if again.as_ref().is_ok_and(|it| !matches!(it, Reply::Refused(_) | Reply::Denied(_))) {
                 reply = again;
@@ -254,7 +254,7 @@ impl Client {
     fn connect(&self) -> Result<Connection<'_>> {
         match &self.way {
             Way::Socket(sockets) => connect_to(sockets).map(Connection::Socket),
-            Way::Api(shores) => Ok(Connection::Api(shores, shores.connect(self.patience)?)),
+            Way::Api(shores) => Ok(Connection::Api(shores, shores.connect(self.timeout)?)),
         }
     }
 }
@@ -276,15 +276,15 @@ impl Connection<'_> {
         call: &Call,
         upload: &mut dyn Read,
         download: &mut dyn Write,
-        patience: Duration,
+        timeout: Duration,
     ) -> Result<Reply> {
         let upload = &mut BufReader::with_capacity(UPLOAD_BUFFER, upload);
         let mut stream = match self {
-            Self::Api(shores, link) => return shores.exchange(link, call, upload, download, patience),
+            Self::Api(shores, link) => return shores.exchange(link, call, upload, download, timeout),
             Self::Socket(stream) => stream,
         };
-        stream.set_read_timeout(Some(patience))?;
-        stream.set_write_timeout(Some(patience))?;
+        stream.set_read_timeout(Some(timeout))?;
+        stream.set_write_timeout(Some(timeout))?;
         let sent = wire::send(&mut stream, call).and_then(|()| io::copy(upload, &mut stream));
         // A station that refuses a bundle stops reading it, and its reply says more than the broken pipe.
         let _ = stream.shutdown(Shutdown::Write);

@@ -4,6 +4,7 @@
 //! [API](crate::api). Either way the same server answers it, and verifies all that it is handed.
 
 mod client;
+mod timers;
 mod who;
 pub mod wire;
 
@@ -165,13 +166,13 @@ pub enum Reply {
     /// The bundle or the hold is synced.
     Done,
     Refused(String),
-    /// Its address, with the token of this start.
+    /// The dashboard's address, with the token of this start.
     Dashboard(String),
     /// The routes that took the test.
     Notified(Vec<String>),
     /// Shore's whole list of published files.
     FileList(Lines),
-    /// It is in force, and this is why it is synced nowhere.
+    /// The order is in force, and this is why it is synced nowhere.
     Unsynced(String),
     /// The start of the bundle has taken effect, and the rest is refused.
     Unfinished(String),
@@ -234,10 +235,10 @@ impl From<Unconfirmed> for Reply {
 pub struct Traffic {
     pub sent: u64,
     pub sent_bytes: u64,
-    /// With its own broadcasts, if the kernel hands them back.
+    /// This count includes the station's own broadcasts, if the kernel hands them back.
     pub received: u64,
     pub received_bytes: u64,
-    /// Of those received: damaged, or not from this fleet.
+    /// The datagrams that were damaged, or not from this fleet.
     pub rejected: u64,
     pub errors: u64,
 }

@@ -81,7 +81,7 @@ fn need_no_stop(config: &Config, data: &Result<Data>) -> Vec<TrackName> {
     match data {
         Ok(data) => clear_in(&data.contents),
         // One that is killed keeps its lock for as long as a thread of its is stuck on the disk.
-        Err(error) if error.is::<Taken>() => match Client::new(config).with_patience(OTHER_DAEMON).status() {
+        Err(error) if error.is::<Taken>() => match Client::new(config).with_timeout(OTHER_DAEMON).status() {
             Ok(_) => all_if(true),
             Err(_) => glance(config).as_ref().map(clear_in).unwrap_or_default(),
         },

@@ -1,4 +1,4 @@
-//! Can the daemon write its data folder and the detector read it, and will it hold all that the station keeps?
+//! Checks that the daemon can write its data folder, that the detector can read it, and that it has enough room.
 
 use std::{
     fs, io,
@@ -27,7 +27,7 @@ pub(super) fn can_write(data: &Path) -> Result<()> {
     written.with_context(|| format!("cannot write in {}; run this as the station's user", data.display()))?;
     let mut paths = [CHUNKS, VERSIONS, AUDIT].iter().chain(&RECORDS).map(|name| data.join(name));
     paths.try_for_each(|path| match access(&path, Access::READ_OK | Access::WRITE_OK) {
-        // It will be made.
+        // The daemon makes what is missing.
         Err(Errno::NOENT) => Ok(()),
         result => result.with_context(|| {
             format!("cannot write {}; `chown -R` the station's folder to the daemon's user", path.display())
@@ -94,7 +94,7 @@ fn needed(ledger: &Ledger, station: BoatId, retention: Retention, copies_of_delt
     models.saturating_add(delta.saturating_mul(deltas as u64 * copies_of_deltas))
 }
 
-/// Without what cannot be read, or is cleared away meanwhile.
+/// The size of a folder, without whatever cannot be read or is cleared away meanwhile.
 fn bytes_in(folder: &Path) -> u64 {
     let size = |entry: io::Result<fs::DirEntry>| {
         let entry = entry.ok()?;

@@ -2,19 +2,14 @@
 //!
 //! `activate` and `stop` would interrupt the detector, so they are only read. `check` and `health` are run as well.
 
-use std::time::Duration;
-
 use driftnet_node::Hook;
 
-use super::{Findings, Grade, shell::why_unrunnable};
+use super::{Findings, Grade, shell::why_unrunnable, timers};
 use crate::{
     config::{Config, Detector},
     daemon::detector::try_on_current,
     health_output::HealthOutput,
 };
-
-/// A shell finds out at once that it cannot run something, so the doctor does not wait for a long `check` to end.
-const CHECK_TIME: Duration = Duration::from_secs(5);
 
 const HOOKS: [(Hook, &str); 5] = [
     (Hook::Check, "check"),
@@ -49,7 +44,7 @@ fn examine_hook(config: &Config, boat: &str, hook: Hook, key: &str) -> Option<(G
         return Some(unrunnable(why));
     }
     let limit = match hook {
-        Hook::Check => limit.min(CHECK_TIME),
+        Hook::Check => limit.min(timers::CHECK_TIMEOUT),
         Hook::Health => limit,
         _ => return None,
     };

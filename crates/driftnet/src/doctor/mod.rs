@@ -1,4 +1,4 @@
-//! `driftnet doctor`: is this station fit to go to sea? It works whether or not the daemon is running.
+//! `driftnet doctor`: checks that a station is fit to go to sea, whether or not the daemon is running.
 
 mod disk;
 mod hooks;
@@ -9,8 +9,9 @@ mod second;
 mod shell;
 mod speed;
 mod survey;
+mod timers;
 
-use std::{fmt, fs, os::unix::fs::PermissionsExt, path::Path, thread, time::Duration};
+use std::{fmt, fs, os::unix::fs::PermissionsExt, path::Path, thread};
 
 use anyhow::{Context, Result, ensure};
 use driftnet_node::{Ledger, Ledgers, Radio, Retention};
@@ -32,18 +33,16 @@ use crate::{
     status::words,
 };
 
-/// A daemon that does not answer may be starting, and opening its data folder would lock it out.
-const STARTING: Duration = Duration::from_secs(1);
-/// In bits a second: the least cap that held on every fleet that was tried. See journal/31.
+/// In bits a second: the least cap that held on every fleet that was tried. A crowd may exceed a lower cap.
 const LEAST_SURE_CAP: f64 = 400e3;
 
 #[derive(Default, Serialize)]
 pub struct Findings {
-    checks: Vec<Finding>,
+    checks: Vec<Check>,
 }
 
 #[derive(Serialize)]
-struct Finding {
+struct Check {
     name: &'static str,
     grade: Grade,
     detail: String,
@@ -151,11 +150,11 @@ fn bind(config: &Config, findings: &mut Findings) {
 fn records(config: &Config) -> Result<Ledgers> {
     let station = Client::new(config);
     let ask_again = |_| {
-        thread::sleep(STARTING);
+        thread::sleep(timers::DAEMON_START_DELAY);
         station.ledgers()
     };
     station.ledgers().or_else(ask_again).or_else(|_| {
-        let contents = Data::open_both(config, STARTING)?.contents;
+        let contents = Data::open_both(config, timers::DAEMON_START_DELAY)?.contents;
         Ok(Ledgers::with_records(contents.trust, &contents.records))
     })
 }
@@ -215,7 +214,7 @@ impl Findings {
     }
 
     fn add(&mut self, name: &'static str, grade: Grade, detail: impl Into<String>) {
-        self.checks.push(Finding { name, grade, detail: detail.into() });
+        self.checks.push(Check { name, grade, detail: detail.into() });
     }
 
     fn check(&mut self, name: &'static str, result: Result<String>) {
@@ -232,7 +231,7 @@ impl Findings {
 
 impl fmt::Display for Findings {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let line = |Finding { name, grade, detail }: &Finding| {
+        let line = |Check { name, grade, detail }: &Check| {
             let grade = match grade {
                 Grade::Ok => "ok",
                 Grade::Warning => "warning",

@@ -7,11 +7,12 @@ use driftnet_release::BoatId;
 use super::{
     Findings, Grade,
     interface::Interface,
-    survey::{Path, Survey, TRAIN},
+    survey::{RadioPath, Survey, TRAIN},
 };
 use crate::{config::Config, identity, probe::ProbeKey};
 
-/// In percent. The promised times allow for 20, and a train at that loss shows more than this once in a hundred.
+/// A high loss, in percent. The promised times allow for 20, and a train at that loss shows more than this once in a
+/// hundred.
 const HIGH_LOSS: f64 = 35.0;
 /// Beyond this, most of the air is wasted.
 const SEVERE_LOSS: f64 = 50.0;
@@ -19,7 +20,8 @@ const SEVERE_LOSS: f64 = 50.0;
 const SLOW: f64 = 0.8;
 /// A frame that was sent twice costs one airtime more than one sent once. This much of that is taken as proof.
 const SECOND_HOP: f64 = 0.6;
-/// Microseconds. Less could be jitter, so on a radio of over 6 Mbps a second hop can pass unseen.
+/// The least delay that counts, in microseconds. Less could be jitter, so on a radio of over 6 Mbps a second hop can
+/// pass unseen.
 const NOISE: f64 = 2000.0;
 /// A radio's retries can bring the odd frame twice.
 const ODD_REPEATS: u8 = 3;
@@ -67,8 +69,8 @@ fn is_fit_to_probe(name: &str, broadcasts: bool, findings: &mut Findings) -> Res
     Ok(layer.is_none())
 }
 
-/// Graded by the station that hears best, since one at the edge of range is no fault of this radio.
-fn loss(paths: &[Path]) -> (Grade, String) {
+/// The loss is graded by the station that hears best, since one at the edge of range is no fault of this radio.
+fn loss(paths: &[RadioPath]) -> (Grade, String) {
     let losses = || paths.iter().map(|path| 100.0 - 100.0 * f64::from(path.train.heard) / f64::from(TRAIN));
     let measured = format!("frames lost: {:.0}%", losses().sum::<f64>() / paths.len() as f64);
     let least = losses().fold(f64::INFINITY, f64::min);
@@ -80,11 +82,11 @@ fn loss(paths: &[Path]) -> (Grade, String) {
     (grade, format!("{measured}, and {least:.0}% at best, so {advice}"))
 }
 
-fn frame_time(path: &Path) -> Option<f64> {
+fn frame_time(path: &RadioPath) -> Option<f64> {
     path.train.frame_time(TRAIN / 4).map(|time| time.max(1.0))
 }
 
-fn rate(paths: &[Path], airtime: f64, nominal: f64) -> Result<String> {
+fn rate(paths: &[RadioPath], airtime: f64, nominal: f64) -> Result<String> {
     let mut times: Vec<_> = paths.iter().filter_map(frame_time).collect();
     times.sort_by(f64::total_cmp);
     let Some(usual) = times.get(times.len() / 2) else {
@@ -106,7 +108,7 @@ fn rate(paths: &[Path], airtime: f64, nominal: f64) -> Result<String> {
 
 /// Flooding shows as frames that come twice, or else as stations that a frame takes several airtimes to reach.
 /// Those are compared with the nearest, since the cable to a radio can add a delay of its own.
-fn flooding(paths: &[Path], airtime: f64) -> Result<String> {
+fn flooding(paths: &[RadioPath], airtime: f64) -> Result<String> {
     if let Some(path) = paths.iter().find(|path| path.singles.repeats > ODD_REPEATS) {
         bail!("the radio floods broadcasts (station {} hears them twice): {FLOOD_ADVICE}", path.to);
     }

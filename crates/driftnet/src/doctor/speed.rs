@@ -1,11 +1,11 @@
-//! Is the disk fast enough for a revert, which must read a whole model and load it within 30 seconds?
+//! Checks that the disk is fast enough for a revert, which must read a whole model and load it within 30 seconds.
 
 use std::{
     fs::{File, OpenOptions},
     io,
     os::unix::fs::{FileExt, OpenOptionsExt},
     path::Path,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use bytesize::ByteSize;
@@ -13,17 +13,16 @@ use driftnet_node::{LOADED_BY, Ledger};
 use driftnet_release::ModelSource;
 use driftnet_store::ModelFiles;
 
-use super::{Findings, Grade};
+use super::{Findings, Grade, timers};
 use crate::config::Config;
 
 const PROMISED_S: f64 = 30.0;
 /// A load that has not ended by then is broken off, to leave `stop` its time.
 const LOADED_BY_S: f64 = LOADED_BY.as_secs_f64();
-/// More would leave no detector time to load.
+/// Reading a model for longer than this would leave the detector no time to load it.
 const MOST_READING_S: f64 = 22.0;
-/// The measuring ends at whichever comes first.
+/// The most that is read to measure the disk.
 const SAMPLE_BYTES: u64 = 128 << 20;
-const SAMPLE_TIME: Duration = Duration::from_secs(3);
 /// Direct reads get no read-ahead, so each is made about as large as that would be.
 const READ_SIZE: usize = 4 << 20;
 const ALIGNMENT: usize = 4096;
@@ -79,7 +78,7 @@ fn bytes_per_second(folder: &Path) -> io::Result<f64> {
         let opened = open_direct(&folder.join(file.path))?;
         for offset in (0..file.len).step_by(READ_SIZE) {
             read += opened.read_at(&mut buffer[aligned..][..READ_SIZE], offset)? as u64;
-            if read >= SAMPLE_BYTES || began.elapsed() >= SAMPLE_TIME {
+            if read >= SAMPLE_BYTES || began.elapsed() >= timers::DISK_SAMPLE_TIME {
                 return Ok(read as f64 / began.elapsed().as_secs_f64());
             }
         }

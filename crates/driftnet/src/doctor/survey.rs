@@ -12,28 +12,27 @@ use anyhow::{Context, Result};
 use driftnet_node::{RadioKind, wire::MAX_DATAGRAM};
 use driftnet_release::BoatId;
 
+use super::timers;
 use crate::{
     config,
     daemon::bind,
     probe::{GROUPS, Kind, Notes, Probe, ProbeKey},
 };
 
-/// Well inside a radio's queue of 64.
+/// How many probes are sent back to back. They must fit in a radio's queue of 64.
 pub const TRAIN: u8 = 40;
-/// Of each size. With 10 ms of jitter, the quickest of this many is within half a millisecond of the floor.
+/// How many lone probes of each size are sent. With 10 ms of jitter, the quickest of this many is within half a
+/// millisecond of the floor.
 const SINGLES: u8 = 24;
 /// Frame times from one single to the next, so that none waits behind another, even if it is being repeated.
 const SPACING: u32 = 4;
 /// Each group is asked this many times, over a second apart. At 20% loss, one station in 60 is missed.
 const ASKINGS: u16 = 4;
-const ASK_EVERY: Duration = Duration::from_millis(130);
-/// Enough for a radio a hundred times slower than a 2 Mbps one to empty its queue.
-const PATIENCE: Duration = Duration::from_secs(30);
-/// On links each takes seconds, so only this many are timed.
+/// Each link takes seconds, so only this many are timed.
 const LINKS_TIMED: usize = 6;
 
 /// What one station saw.
-pub struct Path {
+pub struct RadioPath {
     pub to: BoatId,
     pub train: Notes,
     pub singles: Notes,
@@ -47,7 +46,7 @@ pub struct Survey {
 }
 
 impl Survey {
-    /// On a port of its own, so that the station's daemon can go on running.
+    /// The survey has a port of its own, so that the station's daemon can go on running.
     pub fn open(radio: &config::Radio, key: ProbeKey, own: BoatId) -> Result<Self> {
         let socket = bind(radio, SocketAddrV4::new(*radio.bind.ip(), 0))?;
         socket.set_nonblocking(false)?;
@@ -55,9 +54,9 @@ impl Survey {
     }
 
     /// Returns how many stations answered, and the paths that were timed.
-    pub fn run(&self, radio: &config::Radio) -> Result<(usize, Vec<Path>)> {
+    pub fn run(&self, radio: &config::Radio) -> Result<(usize, Vec<RadioPath>)> {
         let (everyone, nominal) = (radio.everyone(), radio.nominal().bare_airtime(MAX_DATAGRAM));
-        let roll = self.session(&everyone, &[Kind::Small; 4], ASK_EVERY, 0)?;
+        let roll = self.session(&everyone, &[Kind::Small; 4], timers::QUESTION_INTERVAL, 0)?;
         if radio.kind == RadioKind::Channel && !roll.is_empty() {
             return Ok((roll.len(), self.time(&everyone, roll.len(), nominal)?));
         }
@@ -65,13 +64,15 @@ impl Survey {
         Ok((roll.len(), each.collect::<Result<Vec<_>>>()?.into_iter().flatten().collect()))
     }
 
-    fn time(&self, to: &[SocketAddr], expected: usize, nominal: Duration) -> Result<Vec<Path>> {
+    fn time(&self, to: &[SocketAddr], expected: usize, nominal: Duration) -> Result<Vec<RadioPath>> {
         let trains = self.session(to, &[Kind::Train; TRAIN as usize], Duration::ZERO, expected)?;
         let slowest = trains.values().filter_map(|(_, notes)| notes.frame_time(1)).fold(0.0, f64::max);
-        let frame = Duration::from_micros(slowest as u64).min(PATIENCE / u32::from(TRAIN)).max(nominal);
+        let frame = Duration::from_micros(slowest as u64)
+            .min(timers::FIRST_ANSWER_TIMEOUT / u32::from(TRAIN))
+            .max(nominal);
         let kinds = [Kind::Small, Kind::Large].repeat(SINGLES.into());
         let singles = self.session(to, &kinds, frame * SPACING / 2, expected)?;
-        let path = |(to, (_, train))| Some(Path { to, train, singles: singles.get(&to)?.1 });
+        let path = |(to, (_, train))| Some(RadioPath { to, train, singles: singles.get(&to)?.1 });
         Ok(trains.into_iter().filter_map(path).collect())
     }
 
@@ -96,7 +97,7 @@ impl Survey {
                 self.collect(session, &mut answers)?;
             }
             // Until the first answer, the questions may still be queued behind the probes.
-            if !answers.is_empty() || expected == 0 || began.elapsed() > PATIENCE {
+            if !answers.is_empty() || expected == 0 || began.elapsed() > timers::FIRST_ANSWER_TIMEOUT {
                 asked += 1;
             }
         }
@@ -104,7 +105,7 @@ impl Survey {
     }
 
     fn collect(&self, wanted: u32, answers: &mut BTreeMap<BoatId, (SocketAddr, Notes)>) -> io::Result<()> {
-        let (until, mut buffer) = (Instant::now() + ASK_EVERY, [0; MAX_DATAGRAM]);
+        let (until, mut buffer) = (Instant::now() + timers::QUESTION_INTERVAL, [0; MAX_DATAGRAM]);
         while let Some(left) = until.checked_duration_since(Instant::now()).filter(|left| !left.is_zero()) {
             self.socket.set_read_timeout(Some(left))?;
             if let Ok((len, address)) = self.socket.recv_from(&mut buffer)

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     new::{NewKeys, NewReleaseKey, UsedKeys},
-    signer::Signer,
+    signer::OutsideSigner,
     token::{never_ask_for_pins, serve as serve_token},
 };
 use crate::identity::random_seed;
@@ -38,7 +38,7 @@ pub enum Key<R> {
 pub struct OutsideKey<R> {
     public: Public<R>,
     /// `None` where only the public key was given.
-    signer: Option<Arc<Signer>>,
+    signer: Option<Arc<OutsideSigner>>,
 }
 
 /// The key file of an [`OutsideKey`].
@@ -56,7 +56,7 @@ impl<R: Role> Key<R> {
         Secret::from_seed(random_seed()).into()
     }
 
-    pub fn outside(public: Public<R>, signer: Option<Signer>) -> Self {
+    pub fn outside(public: Public<R>, signer: Option<OutsideSigner>) -> Self {
         Self::Outside(OutsideKey { public, signer: signer.map(Arc::new) })
     }
 
@@ -68,7 +68,7 @@ impl<R: Role> Key<R> {
         // The parser's whole error quotes the line, in which someone may have written a PIN.
         let Reference { public, signer, limit } =
             toml::from_str(text).map_err(|error| anyhow!("{}", error.message()))?;
-        let signer = signer.map(|signer| Signer::new(&signer, folder, limit)).transpose()?;
+        let signer = signer.map(|signer| OutsideSigner::new(&signer, folder, limit)).transpose()?;
         Ok(Self::outside(read_public(public.as_bytes()).context("cannot use its `public`")?, signer))
     }
 

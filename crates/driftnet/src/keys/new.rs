@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use driftnet_release::{Public, Role, SigningKey, Trust, role};
 
-use super::{Key, Signer, read_public};
+use super::{Key, OutsideSigner, read_public};
 
 const HEADING: &str = "Keys that are kept outside Driftnet";
 /// Far more than any form of a public key takes.
@@ -88,7 +88,7 @@ impl<'a> Choice<'a> {
     /// The key that was named, or else a new secret. A signer must show that it works from `folder`, where its key file will be.
     pub fn key<R: Role>(&self, folder: &Path, used: &mut UsedKeys) -> Result<Key<R>> {
         let role = R::NAME;
-        let signer = self.signer.map(|signer| Signer::new(signer, folder, None)).transpose();
+        let signer = self.signer.map(|signer| OutsideSigner::new(signer, folder, None)).transpose();
         let signer = signer.with_context(|| format!("cannot use --{role}-signer"))?;
         let public = match (self.public, &signer) {
             (None, None) => return Ok(Key::random()),

@@ -19,8 +19,8 @@ const COMMAND: &str = "command:";
 /// A guess: room for a cloud's command line to start and log in, or for a person to touch a token.
 const USUAL_LIMIT: Duration = Duration::from_secs(30);
 
-pub struct Signer {
-    /// As the operator wrote it. No message quotes this, since a command may hold a secret.
+pub struct OutsideSigner {
+    /// The signer as the operator wrote it. No message quotes this, since a command may hold a secret.
     pub(super) text: String,
     pub(super) limit: Duration,
     /// Where relative paths in `text` begin.
@@ -33,7 +33,7 @@ enum Kind {
     Command(String),
 }
 
-impl Signer {
+impl OutsideSigner {
     /// Whether this value of `--key` names a signer, and not a file.
     pub fn is_named_by(key: &Path) -> bool {
         [Uri::SCHEME, COMMAND].iter().any(|scheme| key.to_string_lossy().starts_with(scheme))

@@ -26,7 +26,8 @@ const PIN_VARIABLE: &str = "DRIFTNET_PIN";
 
 static MAY_ASK: AtomicBool = AtomicBool::new(true);
 
-/// For shore, which reading a terminal from the background would stop, and for `doctor`, which must fail where shore would.
+/// Shore calls this, since reading a terminal from the background would stop it. So does `doctor`, which must fail
+/// where shore would.
 pub fn never_ask_for_pins() {
     MAY_ASK.store(false, Ordering::Relaxed);
 }

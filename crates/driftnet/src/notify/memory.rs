@@ -5,20 +5,17 @@ use std::{
     path::PathBuf,
     sync::{Arc, Mutex},
     thread,
-    time::Duration,
 };
 
 use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
-use super::{queue::Queue, triggers::Triggers};
+use super::{queue::Queue, timers, triggers::Triggers};
 use crate::{files, timed};
 
 const READS: usize = 5;
-/// Between two tries of the disk.
-const PAUSE: Duration = Duration::from_secs(1);
 
-/// It is one file, so that nothing is marked as seen without being queued.
+/// Both parts are saved in one file, so that nothing is marked as seen without being queued.
 #[derive(Serialize, Deserialize)]
 pub struct Memory {
     pub triggers: Triggers,
@@ -58,7 +55,7 @@ impl Keeper {
                 Ok(memory) => return memory.unwrap_or_else(|| since(since_s)),
                 Err(error) => tracing::warn!(%error, "cannot read {}", self.file.display()),
             }
-            thread::sleep(PAUSE);
+            thread::sleep(timers::READ_RETRY_INTERVAL);
         }
         since(0)
     }

@@ -9,6 +9,7 @@ mod chat;
 mod memory;
 mod queue;
 mod route;
+mod timers;
 mod triggers;
 mod webhook;
 
@@ -16,7 +17,7 @@ use std::{
     io,
     sync::mpsc::{self, RecvTimeoutError},
     thread,
-    time::{Duration, Instant, UNIX_EPOCH},
+    time::{Instant, UNIX_EPOCH},
 };
 
 use anyhow::{Result, ensure};
@@ -34,18 +35,16 @@ use crate::{
     timed,
 };
 
-const LOOK_EVERY: Duration = Duration::from_secs(2);
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Notification {
-    /// The same in every try, so that a receiver can drop repeats.
+    /// The ID is the same in every try, so that a receiver can drop repeats.
     pub id: String,
     pub kind: Kind,
-    /// The default one, if it is about no track.
+    /// A notification that is about no track has the default track.
     #[serde(default)]
     pub track: TrackName,
     pub unix_s: u64,
-    /// For a person.
+    /// The message for a person to read.
     pub text: String,
 }
 
@@ -147,18 +146,18 @@ fn serve(route: &Route, shore: &Client, keeper: &Keeper, since_s: u64) {
         });
         memory.queue.extend(found);
         if !tried {
-            thread::sleep(LOOK_EVERY);
+            thread::sleep(timers::POLL_INTERVAL);
         }
     }
 }
 
-/// Returns whether it was delivered.
+/// Returns whether the notification was delivered.
 fn send(route: &Route, notification: &Notification, mut meanwhile: impl FnMut() + Send) -> bool {
     let (sending, ended) = mpsc::channel::<()>();
     let result = thread::scope(|scope| {
         // If no thread can be had, the notification must still go.
         let _ = thread::Builder::new().spawn_scoped(scope, move || {
-            while ended.recv_timeout(LOOK_EVERY) == Err(RecvTimeoutError::Timeout) {
+            while ended.recv_timeout(timers::POLL_INTERVAL) == Err(RecvTimeoutError::Timeout) {
                 meanwhile();
             }
         });

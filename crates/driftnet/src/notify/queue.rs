@@ -1,27 +1,21 @@
 //! The notifications that a route has not yet delivered, and when to try each again.
 
-use std::{
-    collections::BTreeMap,
-    time::{Duration, Instant},
-};
+use std::{collections::BTreeMap, time::Instant};
 
 use serde::{Deserialize, Serialize};
 
-use super::Notification;
+use super::{Notification, timers};
 
 /// Beyond this, notifications of the most common kind are folded together.
 const CAPACITY: usize = 200;
 const FOLDED: &str =
     " Earlier notifications of this kind could not be delivered either: see `driftnet status --audit`.";
-/// The wait after a failure doubles from the first of these to the second.
-const RETRY: Duration = Duration::from_secs(2);
-const LONGEST_RETRY: Duration = Duration::from_secs(120);
 
-/// Oldest first.
+/// The undelivered notifications, oldest first.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Queue(Vec<Pending>);
 
-/// After a restart, each is due at once.
+/// After a restart, each notification is due at once.
 #[derive(Serialize, Deserialize)]
 struct Pending {
     notification: Notification,
@@ -66,7 +60,9 @@ impl Queue {
         if send(&pending.notification) {
             self.0.remove(at);
         } else {
-            let wait = RETRY.saturating_mul(2u32.saturating_pow(pending.failures)).min(LONGEST_RETRY);
+            let wait = timers::FIRST_BACKOFF
+                .saturating_mul(2u32.saturating_pow(pending.failures))
+                .min(timers::MAX_BACKOFF);
             (pending.failures, pending.retry_at) = (pending.failures + 1, Some(now + wait));
         }
         true
@@ -75,6 +71,8 @@ impl Queue {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::{super::Kind, *};
 
     #[test]

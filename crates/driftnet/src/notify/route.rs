@@ -70,7 +70,7 @@ impl Route {
         ways.into_iter().filter_map(|(name, way)| Some(Self { name, way: way?, limit: *limit })).collect()
     }
 
-    /// Blocks until it is delivered, or the time limit has passed.
+    /// Blocks until the notification is delivered, or the time limit has passed.
     pub fn send(&self, notification: &Notification) -> Result<(), String> {
         match &self.way {
             Way::Command { line, folder } => run(line, folder, notification, self.limit),

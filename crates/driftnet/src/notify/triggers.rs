@@ -4,7 +4,7 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use driftnet_node::ReleaseStatus;
@@ -12,17 +12,12 @@ use driftnet_release::{BoatId, TrackName, Waiting};
 use driftnet_shore::{Alert, AuditAction, Author, BoatView, Ending, Entry, FleetView};
 use serde::{Deserialize, Serialize};
 
-use super::{Kind, Notification};
+use super::{Kind, Notification, timers};
 use crate::status::{
     unreverted::{self, Unreverted},
     verdict::Logged,
     words,
 };
-
-/// Boats often fail together. After one notification of a kind, the rest wait this long and go as one.
-const GATHER: Duration = Duration::from_secs(60);
-/// A boat that is in contact reports at least every ten minutes, so one that has not reverted after this long is not.
-const REVERT_REPORTED_WITHIN: Duration = Duration::from_secs(15 * 60);
 
 #[derive(Serialize, Deserialize)]
 pub struct Triggers {
@@ -44,7 +39,7 @@ pub struct Triggers {
 }
 
 impl Triggers {
-    /// For a route that is new. What came before `unix_s` is history.
+    /// The triggers of a new route. What came before `unix_s` is history.
     pub fn since(unix_s: u64) -> Self {
         Self {
             seen: None,
@@ -106,7 +101,7 @@ impl Triggers {
                 untold.entry(kind).or_default().push(boat);
             }
         }
-        untold.retain(|kind, _| self.told_at.get(kind).is_none_or(|&at| now - at >= GATHER));
+        untold.retain(|kind, _| self.told_at.get(kind).is_none_or(|&at| now - at >= timers::BATCH_INTERVAL));
         let tell = |(kind, boats): (Kind, Vec<&BoatView>)| {
             self.told.extend(boats.iter().map(|boat| (kind, boat.id)));
             self.told_at.insert(kind, now);
@@ -138,7 +133,7 @@ impl Triggers {
             self.told.retain(|&(kind, other)| other != boat.id || kind == Kind::Unreverted);
         }
         let since = *self.unreverted_since.get(&boat.id)?;
-        (now - since >= REVERT_REPORTED_WITHIN).then_some(Kind::Unreverted)
+        (now - since >= timers::REVERT_REPORT_TIMEOUT).then_some(Kind::Unreverted)
     }
 }
 
@@ -191,6 +186,8 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use driftnet_release::{Report, State, Version};
     use driftnet_shore::{Doubt, Evidence, Finding, Verdict};
 

@@ -20,7 +20,7 @@ use crate::timed;
 
 const FILE: &str = "last-second";
 /// A medium may be mounted at any time.
-const LOOK_EVERY: Duration = Duration::from_secs(1);
+const MOUNT_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 #[derive(Clone, PartialEq)]
 pub enum Last {
@@ -69,7 +69,7 @@ impl Note {
         Self { last: Arc::new(Mutex::new(Last::noted_in(&replicas.data))), replicas: replicas.clone() }
     }
 
-    /// Whether a place may be in use that it does not name, so that a start without that place would not miss it.
+    /// Whether a place may be in use that the note does not name, so that a start without that place would not miss it.
     pub fn may_be_of_another(&self) -> bool {
         let second = self.replicas.second.clone();
         timed::briefly(move || Ok(second.id())).map_or(true, |found| self.last().misses(found))
@@ -84,7 +84,7 @@ impl Note {
             loop {
                 // The store reports a disk that fails, and the next look tries again.
                 let _ = self.update(&charter);
-                thread::sleep(LOOK_EVERY);
+                thread::sleep(MOUNT_POLL_INTERVAL);
             }
         };
         thread::Builder::new().name("last-second".into()).spawn(follow)?;

@@ -34,8 +34,8 @@ use crate::{config::Config, files};
 /// One error from a disk is not taken for its answer.
 const READS: usize = 3;
 /// How soon to try again if a kept file cannot be written, and how often to look that it is still there.
-const TRY_AGAIN: Duration = Duration::from_secs(1);
-const LOOK_AGAIN: Duration = Duration::from_secs(60);
+const RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const CHECK_INTERVAL: Duration = Duration::from_secs(60);
 
 /// One place. A medium may be mounted there at any time, so nothing of it is cached. Any call may hang.
 #[derive(Clone)]
@@ -120,13 +120,14 @@ impl Replica {
         };
         let keep = move || {
             loop {
-                thread::sleep(if is_kept() { LOOK_AGAIN } else { TRY_AGAIN });
+                thread::sleep(if is_kept() { CHECK_INTERVAL } else { RETRY_INTERVAL });
             }
         };
         thread::Builder::new().name("keep".into()).spawn(keep).map(drop)
     }
 
-    /// The same, in a second place to which the store has given this `charter`. The store also tells of its troubles.
+    /// Keeps a file as [`keep`](Self::keep) does, in a second place to which the store has given this `charter`. The
+    /// store also tells of its troubles.
     pub fn keep_once_founded(&self, name: String, text: String, charter: Vec<u8>) -> io::Result<()> {
         self.keep(name, text, move |second| second.has_charter(&charter) == Some(true))
     }

@@ -1,6 +1,7 @@
 //! Finds private keys in a model by their content, whatever the file is called and wherever in it they lie.
 //!
-//! It guards against a slip, such as publishing the folder that holds the keys. It does not see into compressed files.
+//! The search guards against a slip, such as publishing the folder that holds the keys. It does not see into
+//! compressed files.
 
 mod pgp;
 
@@ -9,36 +10,40 @@ use std::io;
 use driftnet_release::{BLOCK_SIZE, ModelSource, map_in_parallel, places};
 use memchr::memmem;
 
-/// More than any mark and what is looked at after it, or the public half of any PGP key.
+/// Blocks overlap by more than any mark with the text that confirms it, and more than the public half of any PGP key.
 const OVERLAP: u64 = 4096;
 
-struct Kind {
+struct Pattern {
     name: &'static str,
     mark: &'static str,
     /// Whether a secret follows the mark. Programs and manuals hold the marks alone.
     confirm: fn(&[u8]) -> bool,
 }
 
-const KINDS: [Kind; 7] = [
-    Kind { name: "a token for shore's API", mark: crate::api::TokenSecret::PREFIX, confirm: is_hex_secret },
-    Kind { name: "a Driftnet key", mark: "driftnet-", confirm: is_driftnet_key },
-    Kind { name: "a dashboard's token", mark: "http://", confirm: is_dashboard_link },
-    Kind { name: "a private key", mark: "PRIVATE KEY-----", confirm: is_pem_body },
-    Kind { name: "a private key", mark: "PRIVATE KEY BLOCK-----", confirm: is_pem_body },
+const PATTERNS: [Pattern; 7] = [
+    Pattern {
+        name: "a token for shore's API",
+        mark: crate::api::TokenSecret::PREFIX,
+        confirm: is_hex_secret,
+    },
+    Pattern { name: "a Driftnet key", mark: "driftnet-", confirm: is_driftnet_key },
+    Pattern { name: "a dashboard's token", mark: "http://", confirm: is_dashboard_link },
+    Pattern { name: "a private key", mark: "PRIVATE KEY-----", confirm: is_pem_body },
+    Pattern { name: "a private key", mark: "PRIVATE KEY BLOCK-----", confirm: is_pem_body },
     // As gpg keeps one in its own folder.
-    Kind {
+    Pattern {
         name: "a private key",
         mark: "Key: (",
         confirm: |rest| rest.starts_with(b"private-key") || rest.starts_with(b"protected-private-key"),
     },
-    Kind {
+    Pattern {
         name: "a private key",
         mark: "Private-Lines: ",
         confirm: |rest| is_pem_body(skip(rest, u8::is_ascii_digit)),
     },
 ];
 
-/// The first file that holds one, and what it is.
+/// The first file that holds a secret, and what kind of secret that is.
 pub fn find(model: &impl ModelSource) -> io::Result<Option<(&str, &'static str)>> {
     let pieces = places(model.files()).flat_map(|(file, place)| {
         place
@@ -52,11 +57,11 @@ pub fn find(model: &impl ModelSource) -> io::Result<Option<(&str, &'static str)>
 }
 
 fn find_in(bytes: &[u8]) -> Option<&'static str> {
-    let is_here = |kind: &&Kind| {
+    let is_here = |kind: &&Pattern| {
         let after = |at: usize| &bytes[at + kind.mark.len()..bytes.len().min(at + OVERLAP as usize)];
         memmem::find_iter(bytes, kind.mark).map(after).any(kind.confirm)
     };
-    KINDS
+    PATTERNS
         .iter()
         .find(is_here)
         .map(|kind| kind.name)

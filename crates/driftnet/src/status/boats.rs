@@ -24,7 +24,7 @@ pub struct Boat<'a> {
     pub labels: Option<String>,
     staged: bool,
     pub state: String,
-    /// Why it is stuck, by its own report.
+    /// Why the boat is stuck, by its own report.
     pub why: Option<String>,
     tone: Tone,
     /// The place of `tone` in the order of worry.

@@ -57,11 +57,7 @@ pub fn subject<'a>(facts: &Facts<'a>) -> &'a ReleaseStatus {
 /// Whether the latest rollback sent boats back to this version.
 pub fn is_fallback(facts: &Facts, version: Version) -> bool {
     facts.recall.as_ref().is_some_and(|it| it.falls_back_to(version))
-        && rollout_of(facts.fleet, version).is_none()
-}
-
-fn rollout_of(fleet: &FleetView, version: Version) -> Option<&Rollout> {
-    fleet.rollout.as_ref().filter(|rollout| rollout.version == version)
+        && facts.fleet.rollout_of(version).is_none()
 }
 
 pub fn progress(fleet: &FleetView) -> Option<String> {
@@ -100,7 +96,7 @@ impl<'a> Headline<'a> {
         let most_run_it =
             2 * reports.filter(|it| it.state.running == Some(version)).count() > fleet.boats.len();
         let title = if most_run_it && is_fallback(facts, version) { "Back on version" } else { "Version" };
-        let mut percents = rollout_of(fleet, version).map(|it| it.plan.stages.clone()).unwrap_or_default();
+        let mut percents = fleet.rollout_of(version).map(|it| it.plan.stages.clone()).unwrap_or_default();
         percents.push(release.staged_percent);
         percents.retain(|&percent| percent > 0.0 && version != Version::FACTORY);
         percents.sort_by(f64::total_cmp);
@@ -120,7 +116,7 @@ impl<'a> Headline<'a> {
 
 fn standing(facts: &Facts, release: &ReleaseStatus) -> (Tone, &'static str, String) {
     let (fleet, version) = (facts.fleet, release.version);
-    let (rollout, judgement) = (rollout_of(fleet, version), facts.judgement_of(version));
+    let (rollout, judgement) = (fleet.rollout_of(version), facts.judgement_of(version));
     let verdict = judgement.map(|it| words::sentence(&it.summary)).unwrap_or_default();
     let publish = format!("No boat runs it until: driftnet rollout {version}{}", fleet.track.flag());
     let first = format!("To release a newer one: driftnet publish{}", fleet.track.flag());
@@ -161,7 +157,7 @@ fn soaking(fleet: &FleetView, version: Version) -> (Tone, &'static str, &'static
 
 impl Stage {
     fn new(facts: &Facts, release: &ReleaseStatus, percent: f64) -> Self {
-        let trial = facts.trial_of(release.version).zip(facts.judgement.as_ref());
+        let trial = facts.fleet.trial_of(release.version).zip(facts.judgement.as_ref());
         let (done, tone, text) = match trial {
             _ if percent > release.staged_percent => (0.0, Tone::Older, "Not signed".into()),
             _ if percent < release.staged_percent || is_complete(facts.fleet, release.version) => {

@@ -12,7 +12,7 @@ use super::{
 
 #[derive(Serialize)]
 pub struct Health {
-    /// One for each version that boats run, newest first.
+    /// A group for each version that boats run, newest first.
     groups: Vec<Group>,
     /// The evidence for the verdict on the version on trial.
     pub grounds: Option<String>,
@@ -24,7 +24,7 @@ pub struct Health {
 struct Group {
     version: Version,
     tone: Tone,
-    /// Medians.
+    /// The medians of the boats' scores, now and before the first stage.
     score: Option<Score>,
     baseline: Option<Score>,
     text: String,

@@ -71,7 +71,7 @@ fn promote(facts: &Facts, version: Version, percent: f64) -> Offer {
     let boats = words::boats(cohort_size(facts.fleet.audience(version).count(), percent));
     let summary = facts.judgement_of(version).map_or("none", |judgement| &judgement.summary);
     let verdict =
-        facts.trial_of(version).and_then(|trial| trial.finding.as_ref()).map(|finding| finding.verdict);
+        facts.fleet.trial_of(version).and_then(|trial| trial.finding.as_ref()).map(|finding| finding.verdict);
     Offer {
         label: format!("Promote to {percent}%"),
         tone: None,
@@ -111,8 +111,7 @@ fn suspect(alert: &Alert) -> Option<Version> {
         Alert::OlderInDoubt(version)
         | Alert::Twins(version)
         | Alert::BytesLost(version)
-        | Alert::StageVoided(version)
-        | Alert::UnrecordedRollback(version) => Some(version),
+        | Alert::StageVoided(version) => Some(version),
         _ => None,
     }
 }

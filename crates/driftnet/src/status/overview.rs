@@ -3,7 +3,7 @@
 
 use driftnet_node::ReleaseStatus;
 use driftnet_release::Version;
-use driftnet_shore::{FleetView, TrialView};
+use driftnet_shore::FleetView;
 use serde::Serialize;
 
 use super::{
@@ -64,9 +64,9 @@ pub enum Tone {
 /// What each part of the overview is worked out from.
 pub struct Facts<'a> {
     pub fleet: &'a FleetView,
-    /// Newest first.
+    /// The releases, newest first.
     pub releases: &'a [ReleaseStatus],
-    /// On the version on trial.
+    /// The verdict on the version on trial.
     pub judgement: Option<Judgement<'a>>,
     pub recall: Option<Recall>,
 }
@@ -84,12 +84,8 @@ impl<'a> Facts<'a> {
         self.live().next().map_or(Version::FACTORY, |release| release.version)
     }
 
-    pub fn trial_of(&self, version: Version) -> Option<&'a TrialView> {
-        self.fleet.trial.as_ref().filter(|trial| trial.version == version)
-    }
-
     pub fn judgement_of(&self, version: Version) -> Option<&Judgement<'a>> {
-        self.trial_of(version).and(self.judgement.as_ref())
+        self.fleet.trial_of(version).and(self.judgement.as_ref())
     }
 }
 

@@ -64,7 +64,7 @@ impl<'a> Judgement<'a> {
 pub struct Logged {
     pub percent: f64,
     pub summary: String,
-    /// If the version was found sick.
+    /// The symptoms, if the version was found sick.
     pub symptoms: Option<String>,
     /// Whether it asks the operator to decide.
     pub alerts: bool,

@@ -206,7 +206,7 @@ pub fn state(boat: &BoatView, is_unhealthy: bool) -> String {
     format!("{runs}{next}{health}{caveat}")
 }
 
-/// For a boat whose detector has confirmed no version.
+/// The state of a boat whose detector has confirmed no version.
 pub fn unconfirmed(stop: Option<Stop>) -> &'static str {
     match stop {
         None => "what it runs is not known",

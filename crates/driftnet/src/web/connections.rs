@@ -7,7 +7,6 @@ use std::{
     collections::BTreeMap,
     net::IpAddr,
     sync::{Arc, OnceLock},
-    time::Duration,
 };
 
 use axum::Router;
@@ -30,15 +29,12 @@ use tokio::{
 };
 use tokio_rustls::TlsAcceptor;
 
-/// For each port. A browser opens six. A daemon usually has 1,024 descriptors.
+use super::timers;
+
+/// The most connections to each port. A browser opens six. A daemon usually has 1,024 descriptors.
 const MOST: usize = 64;
 /// The most that a connection reads ahead, and so the limit on a request's head.
 const BUFFER_SIZE: usize = 32 << 10;
-/// The time for a handshake, and for each request's head.
-const HEAD_TIME: Duration = Duration::from_secs(10);
-/// Closing a socket that has unread bytes resets it, and the client could then miss why its upload was refused.
-const LINGER: Duration = Duration::from_secs(2);
-const PAUSE_AFTER_ERROR: Duration = Duration::from_millis(100);
 
 #[derive(Clone)]
 pub enum Port {
@@ -70,7 +66,7 @@ pub async fn serve(listener: TcpListener, port: Port) {
     let mut open = Vec::<Connection>::new();
     loop {
         let Ok((stream, peer)) = listener.accept().await else {
-            time::sleep(PAUSE_AFTER_ERROR).await;
+            time::sleep(timers::ACCEPT_RETRY_INTERVAL).await;
             continue;
         };
         open.retain(|connection| !connection.task.is_finished());
@@ -104,7 +100,7 @@ impl Port {
                 converse(stream, if is_loopback { on_loopback } else { elsewhere }, token).await;
             }
             Self::Tls(tls, routes) => {
-                if let Ok(Ok(stream)) = timeout(HEAD_TIME, tls.accept(stream)).await {
+                if let Ok(Ok(stream)) = timeout(timers::HEADER_TIMEOUT, tls.accept(stream)).await {
                     converse(stream, routes, token).await;
                 }
             }
@@ -119,8 +115,8 @@ async fn converse(mut stream: impl AsyncRead + AsyncWrite + Unpin, routes: Route
         routes.call(request)
     });
     let mut http = http1::Builder::new();
-    http.max_buf_size(BUFFER_SIZE).timer(TokioTimer::new()).header_read_timeout(HEAD_TIME);
+    http.max_buf_size(BUFFER_SIZE).timer(TokioTimer::new()).header_read_timeout(timers::HEADER_TIMEOUT);
     if http.serve_connection(TokioIo::new(&mut stream), service).await.is_ok() {
-        let _ = timeout(LINGER, io::copy(&mut stream, &mut io::sink())).await;
+        let _ = timeout(timers::LINGER, io::copy(&mut stream, &mut io::sink())).await;
     }
 }

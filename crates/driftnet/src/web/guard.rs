@@ -22,7 +22,7 @@ use axum::{
 };
 use driftnet_shore::Role;
 
-use super::{connections::ShownToken, site::Refusal};
+use super::{connections::ShownToken, site::HttpError};
 use crate::{
     api::{Access, Problem, TokenSecret},
     control::{Denied, Who},
@@ -76,7 +76,7 @@ pub async fn guard(State((door, access)): State<(Door, Access)>, request: Reques
     response
 }
 
-async fn admit(door: Door, access: &Access, mut request: Request, next: Next) -> Result<Response, Refusal> {
+async fn admit(door: Door, access: &Access, mut request: Request, next: Next) -> Result<Response, HttpError> {
     check_site(door, request.headers())?;
     if request.headers().contains_key(AUTHORIZATION) && !matches!(door, Door::Plain(None)) {
         access.wait_until_ready().await;
@@ -92,10 +92,10 @@ async fn admit(door: Door, access: &Access, mut request: Request, next: Next) ->
     Ok(([(MAY_ORDER, may_order.to_string())], next.run(request).await).into_response())
 }
 
-fn check_site(door: Door, headers: &HeaderMap) -> Result<(), Refusal> {
+fn check_site(door: Door, headers: &HeaderMap) -> Result<(), HttpError> {
     let host = header(headers, HOST).unwrap_or_default();
     if matches!(door, Door::Plain(_)) && !is_beyond_dns(host) {
-        return Err(Refusal::new(
+        return Err(HttpError::new(
             StatusCode::FORBIDDEN,
             "name the station by its IP address, or as localhost",
         ));
@@ -103,13 +103,13 @@ fn check_site(door: Door, headers: &HeaderMap) -> Result<(), Refusal> {
     if header(headers, ORIGIN)
         .is_some_and(|origin| origin.split_once("://").is_none_or(|(_, site)| site != host))
     {
-        return Err(Refusal::new(StatusCode::FORBIDDEN, "another site may not use the dashboard"));
+        return Err(HttpError::new(StatusCode::FORBIDDEN, "another site may not use the dashboard"));
     }
     Ok(())
 }
 
 /// Returns `None` if the request has no token, and an error if it has a wrong one.
-fn identify(door: Door, access: &Access, headers: &HeaderMap) -> Result<Option<Who>, Refusal> {
+fn identify(door: Door, access: &Access, headers: &HeaderMap) -> Result<Option<Who>, HttpError> {
     let credentials = header(headers, AUTHORIZATION).and_then(|value| value.split_once(' '));
     let Some((_, shown)) = credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer")) else {
         return Ok(None);
@@ -121,7 +121,7 @@ fn identify(door: Door, access: &Access, headers: &HeaderMap) -> Result<Option<W
             Ok(Some(Who::Dashboard(name.unwrap_or_default().into())))
         }
         _ if !access.is_ready() => {
-            Err(Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "shore is still starting"))
+            Err(HttpError::new(StatusCode::SERVICE_UNAVAILABLE, "shore is still starting"))
         }
         _ => {
             let hash = shown.parse::<TokenSecret>().map_err(|_| Denied::UnknownToken)?.hash();

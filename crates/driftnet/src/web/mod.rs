@@ -15,8 +15,9 @@ mod routes;
 mod series;
 mod site;
 mod snapshots;
+mod timers;
 
-use std::{net::SocketAddr, sync::Arc, thread, time::Duration};
+use std::{net::SocketAddr, sync::Arc, thread};
 
 use anyhow::{Context, Result};
 use axum::{Router, extract::DefaultBodyLimit, middleware};
@@ -35,8 +36,6 @@ use crate::{
 
 /// In the data folder: the dashboard's address, with the secret of this start.
 pub const LINK_FILE: &str = "dashboard.url";
-
-const REFRESH: Duration = Duration::from_secs(1);
 
 /// Serves for as long as the process lives. Returns the dashboard's address on loopback, if it has one.
 ///
@@ -62,7 +61,7 @@ fn serve(config: &Config, address: SocketAddr, is_shore: bool, access: &Access) 
     runtime.spawn_blocking(move || {
         loop {
             snapshots.refresh();
-            thread::sleep(REFRESH);
+            thread::sleep(timers::SNAPSHOT_INTERVAL);
         }
     });
     thread::Builder::new()

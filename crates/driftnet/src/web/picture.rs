@@ -17,10 +17,10 @@ struct Picture<'a> {
     tracks: &'a [TrackSummary],
     #[serde(skip_serializing_if = "Option::is_none")]
     boats: Option<&'a [Boat<'a>]>,
-    /// Shore's own.
+    /// Shore's own position.
     position: Option<Coordinates>,
     delivery: &'a Option<Delivery>,
-    /// Newest first.
+    /// The audit log, newest first.
     audit: Vec<Line>,
     // The page does not draw the rest. It lets a reader check the page against the state that it was made from.
     recovered: bool,
@@ -45,7 +45,7 @@ pub struct Rendered {
     pub without_boats: Bytes,
 }
 
-/// As JSON.
+/// The whole picture, as JSON.
 pub fn picture(status: &Status, fleet: &FleetView) -> String {
     String::from_utf8_lossy(&render(status, fleet, &Overview::new(fleet, &status.releases), &[]).whole).into()
 }

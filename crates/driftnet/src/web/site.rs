@@ -4,7 +4,6 @@ use std::{
     collections::BTreeMap,
     io::{self, Write},
     sync::{Arc, Mutex, Weak},
-    time::Duration,
 };
 
 use anyhow::Result;
@@ -23,7 +22,7 @@ use serde::{Deserialize, de::DeserializeOwned};
 use tokio::{runtime::Handle, sync::Semaphore, task, time::timeout};
 use utoipa::IntoParams;
 
-use super::{guard::Visitor, snapshots::Latest};
+use super::{guard::Visitor, snapshots::Latest, timers};
 use crate::{
     Unanswered, Unfinished,
     api::{Access, bodies::BodyWriter},
@@ -32,12 +31,8 @@ use crate::{
 
 /// Room for an order that names each of 10,000 boats.
 pub const LARGEST_JSON: usize = 1 << 20;
-const JSON_TIME: Duration = Duration::from_secs(10);
-/// How long an upload or a download may stall.
-pub const STALL_TIME: Duration = Duration::from_secs(30);
-/// How many requests one caller may have under way in each lane, and how long a further one waits for its turn.
+/// How many requests one caller may have under way in each lane.
 const AT_ONCE: usize = 4;
-const QUEUE_TIME: Duration = Duration::from_secs(10);
 
 #[derive(Clone)]
 pub struct Site {
@@ -77,10 +72,15 @@ pub struct OnTrack {
 pub struct Viewer;
 
 impl FromRequestParts<Site> for Viewer {
-    type Rejection = Refusal;
+    type Rejection = HttpError;
 
-    async fn from_request_parts(parts: &mut Parts, _: &Site) -> Result<Self, Refusal> {
-        parts.extensions.get::<Visitor>().filter(|it| it.may_look).map(|_| Self).ok_or_else(Refusal::no_token)
+    async fn from_request_parts(parts: &mut Parts, _: &Site) -> Result<Self, HttpError> {
+        parts
+            .extensions
+            .get::<Visitor>()
+            .filter(|it| it.may_look)
+            .map(|_| Self)
+            .ok_or_else(HttpError::no_token)
     }
 }
 
@@ -93,12 +93,15 @@ pub struct Holder {
 }
 
 impl FromRequestParts<Site> for Holder {
-    type Rejection = Refusal;
+    type Rejection = HttpError;
 
-    async fn from_request_parts(parts: &mut Parts, site: &Site) -> Result<Self, Refusal> {
-        let who =
-            parts.extensions.get::<Visitor>().and_then(|it| it.who.clone()).ok_or_else(Refusal::no_token)?;
-        let Query(OnTrack { track }) = Query::try_from_uri(&parts.uri).map_err(Refusal::bad_request)?;
+    async fn from_request_parts(parts: &mut Parts, site: &Site) -> Result<Self, HttpError> {
+        let who = parts
+            .extensions
+            .get::<Visitor>()
+            .and_then(|it| it.who.clone())
+            .ok_or_else(HttpError::no_token)?;
+        let Query(OnTrack { track }) = Query::try_from_uri(&parts.uri).map_err(HttpError::bad_request)?;
         Ok(Self { track, who, site: site.clone() })
     }
 }
@@ -113,7 +116,7 @@ impl Holder {
         &self,
         lane: Lane,
         work: impl FnOnce(&Client) -> Result<T> + Send + 'static,
-    ) -> Result<T, Refusal> {
+    ) -> Result<T, HttpError> {
         Ok(self.begin(lane, work).await?.await??)
     }
 
@@ -122,8 +125,8 @@ impl Holder {
         &self,
         lane: Lane,
         work: impl FnOnce(&Client, &mut dyn Write) -> Result<()> + Send + 'static,
-    ) -> Result<Body, Refusal> {
-        let (mut writer, body) = BodyWriter::new(Handle::current(), STALL_TIME);
+    ) -> Result<Body, HttpError> {
+        let (mut writer, body) = BodyWriter::new(Handle::current(), timers::STALL_TIMEOUT);
         let write = move |station: &Client| {
             work(station, &mut writer).inspect_err(|_| writer.fail(io::ErrorKind::UnexpectedEof.into()))
         };
@@ -138,14 +141,14 @@ impl Holder {
         &self,
         lane: Lane,
         work: impl FnOnce(&Client) -> T + Send + 'static,
-    ) -> Result<task::JoinHandle<T>, Refusal> {
+    ) -> Result<task::JoinHandle<T>, HttpError> {
         let busy = |_| {
-            Refusal::new(
+            HttpError::new(
                 StatusCode::TOO_MANY_REQUESTS,
                 "this token has too many requests under way; try again",
             )
         };
-        let turn = timeout(QUEUE_TIME, self.lane(lane).acquire_owned()).await.map_err(busy)??;
+        let turn = timeout(timers::QUEUE_TIMEOUT, self.lane(lane).acquire_owned()).await.map_err(busy)??;
         let station =
             self.site.station.on_behalf_of(self.who.clone()).on_track(self.track.unwrap_or_default());
         Ok(task::spawn_blocking(move || {
@@ -168,32 +171,33 @@ impl Holder {
 pub struct Input<T>(pub T);
 
 impl<T: DeserializeOwned> FromRequest<Site> for Input<T> {
-    type Rejection = Refusal;
+    type Rejection = HttpError;
 
-    async fn from_request(request: Request, site: &Site) -> Result<Self, Refusal> {
+    async fn from_request(request: Request, site: &Site) -> Result<Self, HttpError> {
         if request.body().size_hint().lower() > LARGEST_JSON as u64 {
             let why = format!("the body is larger than {LARGEST_JSON} bytes");
-            return Err(Refusal::new(StatusCode::PAYLOAD_TOO_LARGE, why));
+            return Err(HttpError::new(StatusCode::PAYLOAD_TOO_LARGE, why));
         }
-        let json =
-            timeout(JSON_TIME, Bytes::from_request(request, site)).await.map_err(|_| Refusal::too_slow())?;
-        let json = json.map_err(|error| Refusal::new(error.status(), error))?;
+        let json = timeout(timers::JSON_BODY_TIMEOUT, Bytes::from_request(request, site))
+            .await
+            .map_err(|_| HttpError::too_slow())?;
+        let json = json.map_err(|error| HttpError::new(error.status(), error))?;
         let json = json.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&json);
         let parsed = serde_json::from_slice(if json.is_empty() { b"{}" } else { json });
-        parsed.map(Self).map_err(|error| Refusal::bad_request(format!("cannot use the JSON body: {error}")))
+        parsed.map(Self).map_err(|error| HttpError::bad_request(format!("cannot use the JSON body: {error}")))
     }
 }
 
 /// An error with its HTTP status.
 #[derive(Debug)]
-pub struct Refusal(Status);
+pub struct HttpError(Status);
 
 /// Lets work that returns [`anyhow::Error`] choose its status.
 #[derive(Debug, thiserror::Error)]
 #[error("{1}")]
 pub struct Status(pub StatusCode, pub String);
 
-impl Refusal {
+impl HttpError {
     pub fn new(status: StatusCode, why: impl ToString) -> Self {
         Self(Status(status, why.to_string()))
     }
@@ -213,7 +217,7 @@ impl Refusal {
 }
 
 /// As the command line's exit codes do, the status tells a refusal from an order that is, or may be, in force.
-impl<E: Into<anyhow::Error>> From<E> for Refusal {
+impl<E: Into<anyhow::Error>> From<E> for HttpError {
     fn from(error: E) -> Self {
         let error = error.into();
         let status = match (error.downcast_ref(), error.downcast_ref(), error.downcast_ref()) {
@@ -231,7 +235,7 @@ impl<E: Into<anyhow::Error>> From<E> for Refusal {
     }
 }
 
-impl IntoResponse for Refusal {
+impl IntoResponse for HttpError {
     fn into_response(self) -> Response {
         let Self(Status(status, why)) = self;
         (status, why).into_response()

@@ -1,7 +1,7 @@
 //! The dashboard and the metrics are served from a snapshot that is taken once a second, so no number of pages and scrapes
 //! can slow the protocol loop.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use axum::http::StatusCode;
 use bytes::Bytes;
@@ -12,7 +12,8 @@ use tokio::sync::watch;
 use super::{
     metrics,
     picture::{self, Rendered},
-    site::{Refusal, Site},
+    site::{HttpError, Site},
+    timers,
 };
 use crate::{
     api::Access,
@@ -20,9 +21,6 @@ use crate::{
     control::Client,
     status::{StationStatus, TrackSummary},
 };
-
-/// A station that takes longer to give its status does not answer.
-const STALE_AFTER: Duration = Duration::from_secs(5);
 
 struct Snapshot {
     metrics: Bytes,
@@ -58,7 +56,7 @@ impl Snapshots {
     }
 
     pub fn refresh(&mut self) {
-        let tracks = self.station.with_patience(STALE_AFTER).every_status();
+        let tracks = self.station.with_timeout(timers::SNAPSHOT_TIMEOUT).every_status();
         self.latest.send_replace(tracks.ok().map(|it| Snapshot::of(&it)));
     }
 }
@@ -68,11 +66,11 @@ impl Snapshots {
 pub struct Latest(watch::Receiver<Option<Snapshot>>);
 
 impl Latest {
-    pub fn metrics(&self) -> Result<Bytes, Refusal> {
+    pub fn metrics(&self) -> Result<Bytes, HttpError> {
         self.with(|snapshot| Ok(snapshot.metrics.clone()))
     }
 
-    pub fn picture(&self, track: TrackName) -> Result<Rendered, Refusal> {
+    pub fn picture(&self, track: TrackName) -> Result<Rendered, HttpError> {
         self.with(|Snapshot { pictures, .. }| {
             let known = || Vec::from_iter(pictures.keys().map(TrackName::to_string)).join(", ");
             Ok(pictures
@@ -82,9 +80,9 @@ impl Latest {
         })
     }
 
-    fn with<T>(&self, part: impl FnOnce(&Snapshot) -> Result<T, Refusal>) -> Result<T, Refusal> {
+    fn with<T>(&self, part: impl FnOnce(&Snapshot) -> Result<T, HttpError>) -> Result<T, HttpError> {
         let silent =
-            || Refusal::new(StatusCode::SERVICE_UNAVAILABLE, "the station does not answer; see its log");
+            || HttpError::new(StatusCode::SERVICE_UNAVAILABLE, "the station does not answer; see its log");
         part(self.0.borrow().as_ref().ok_or_else(silent)?)
     }
 }

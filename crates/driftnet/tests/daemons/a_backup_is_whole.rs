@@ -51,6 +51,16 @@ fn lose_shore_and_restore(harbour: &mut Harbour) -> String {
     said
 }
 
+fn assert_rollout_waits_for_resume(harbour: &Harbour) {
+    harbour.wait_until("shore has caught up", || {
+        harbour.at_shore("status --audit").contains("since the restore")
+    });
+    let status = harbour.status("shore");
+    assert!(status["fleet"]["rollout"]["paused"] == true && status["releases"][0]["staged_percent"] == 0.0);
+    harbour.at_shore("rollout 2 resume");
+    harbour.wait_running("auk", 2);
+}
+
 #[test]
 fn with_keys_that_are_links_and_models_with_any_names() {
     let mut harbour = Harbour::new(&["auk"]);
@@ -196,13 +206,7 @@ fn and_its_rollout_goes_on_only_when_it_is_resumed() {
 
     harbour.start("auk");
     // By then it would have signed the first stage.
-    harbour.wait_until("shore has caught up", || {
-        harbour.at_shore("status --audit").contains("since the restore")
-    });
-    let status = harbour.status("shore");
-    assert!(status["fleet"]["rollout"]["paused"] == true && status["releases"][0]["staged_percent"] == 0.0);
-    harbour.at_shore("rollout 2 resume");
-    harbour.wait_running("auk", 2);
+    assert_rollout_waits_for_resume(&harbour);
 }
 
 #[test]
@@ -300,13 +304,7 @@ fn and_a_second_place_that_is_linked_in_afterwards_resumes_no_rollout() {
     symlink(harbour.path("lost/second"), harbour.path("shore/second")).unwrap();
 
     harbour.start_all();
-    harbour.wait_until("shore has caught up", || {
-        harbour.at_shore("status --audit").contains("since the restore")
-    });
-    let status = harbour.status("shore");
-    assert!(status["fleet"]["rollout"]["paused"] == true && status["releases"][0]["staged_percent"] == 0.0);
-    harbour.at_shore("rollout 2 resume");
-    harbour.wait_running("auk", 2);
+    assert_rollout_waits_for_resume(&harbour);
 }
 
 #[test]

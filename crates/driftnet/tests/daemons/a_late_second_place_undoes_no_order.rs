@@ -34,6 +34,13 @@ fn about_to_roll_out(disk: &FaultyDisk) -> Harbour {
     harbour
 }
 
+/// Gives an order that the data folder fails to save, and kills shore.
+fn order_in_second_place_only(harbour: &mut Harbour, disk: &FaultyDisk, order: &str) {
+    let _failing = disk.fault(Calls::CHANGE, LOG, EIO);
+    harbour.at_shore(order);
+    harbour.stop("shore", Signal::KILL);
+}
+
 fn restart(harbour: &mut Harbour, disk: &FaultyDisk) {
     harbour.stop("shore", Signal::KILL);
     harbour.start_with("shore", disk.driftnet());
@@ -43,10 +50,7 @@ fn restart(harbour: &mut Harbour, disk: &FaultyDisk) {
 fn shore_signs_no_stage_before_it_knows_whether_it_was_paused() {
     let disk = FaultyDisk::new();
     let mut harbour = about_to_roll_out(&disk);
-    let failing = disk.fault(Calls::CHANGE, LOG, EIO);
-    harbour.at_shore("rollout 2 pause");
-    harbour.stop("shore", Signal::KILL);
-    drop(failing);
+    order_in_second_place_only(&mut harbour, &disk, "rollout 2 pause");
 
     let late = disk.fault(Calls::READ, SECOND, Effect::Hang);
     harbour.start_with("shore", disk.driftnet());
@@ -314,10 +318,7 @@ fn a_delta_is_not_cleared_away_while_its_manifest_may_still_come() {
 fn a_rollback_that_comes_late_is_audited_once_and_in_its_own_name() {
     let disk = FaultyDisk::new();
     let mut harbour = about_to_roll_out(&disk);
-    let failing = disk.fault(Calls::CHANGE, LOG, EIO);
-    harbour.at_shore("rollback 2");
-    harbour.stop("shore", Signal::KILL);
-    drop(failing);
+    order_in_second_place_only(&mut harbour, &disk, "rollback 2");
 
     let late = disk.fault(Calls::READ, SECOND, Effect::Hang);
     harbour.start_with("shore", disk.driftnet());
@@ -352,10 +353,7 @@ fn nor_does_a_new_volume_undo_a_pause_that_comes_late() {
     let disk = FaultyDisk::new();
     let mut harbour = about_to_roll_out(&disk);
     nearly_fill_a_volume(&mut harbour, &disk, 2);
-    let failing = disk.fault(Calls::CHANGE, LOG, EIO);
-    harbour.at_shore("rollout 2 pause");
-    harbour.stop("shore", Signal::KILL);
-    drop(failing);
+    order_in_second_place_only(&mut harbour, &disk, "rollout 2 pause");
 
     let late = disk.fault(Calls::READ, SECOND, Effect::Hang);
     harbour.start_with("shore", disk.driftnet());

@@ -98,7 +98,7 @@ fn by_staging_many_twins_of_a_version_that_is_run() {
     harbour.stop("auk", Signal::KILL);
     tell_shore(&harbour, &staged_twins(&harbour, Version(2)));
     let run = quietest_ticks(&harbour);
-    // It forgets what the boat runs.
+    // In a restart, shore forgets what the boat runs.
     harbour.stop("shore", Signal::TERM);
     harbour.start("shore");
     let unheard = quietest_ticks(&harbour);

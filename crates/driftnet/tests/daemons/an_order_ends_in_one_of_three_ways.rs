@@ -128,7 +128,7 @@ fn fail_each_call(orders: &[Order], path: &str, lasting: u32, second_works: bool
         harbour.wait_until(&format!("the fault strikes; {case}"), || fault.struck() > 0);
         drop(fault);
         codes.insert(code);
-        // It ends any rollout, and is saved only with all that came before.
+        // An abort ends any rollout, and is saved only with all that came before.
         if !release(&harbour.status("shore"), version).is_null() {
             harbour.at_shore(&format!("rollout {version} abort"));
         }

@@ -1,6 +1,7 @@
 //! A disk that fails, hangs or dawdles on demand, under a real daemon or command. It needs `cc`.
 //!
-//! It stands in front of the C library, so it misses what is asked of the kernel directly, as `rustix` does. A sync that it
+//! The faulty disk stands in front of the C library, so it misses what is asked of the kernel directly, as `rustix`
+//! does. A sync that it
 //! fails leaves the bytes in the file, as a real one may.
 
 #![allow(dead_code, reason = "each test uses a few of the faults")]
@@ -67,7 +68,7 @@ pub struct FaultyDisk {
     made: Cell<u64>,
 }
 
-/// It lasts until it is dropped.
+/// A fault lasts until it is dropped.
 #[must_use]
 pub struct Fault<'a> {
     rules: &'a File,
@@ -75,7 +76,7 @@ pub struct Fault<'a> {
 }
 
 impl FaultyDisk {
-    /// It is sound until it is given a fault.
+    /// The disk is sound until it is given a fault.
     pub fn new() -> Self {
         let folder = tempfile::tempdir().unwrap();
         let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/daemons/faulty_disk.c");

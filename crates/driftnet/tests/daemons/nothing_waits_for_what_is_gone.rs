@@ -68,7 +68,7 @@ fn shore_keeps_what_is_staged_however_many_releases_follow() {
 #[test]
 fn shore_alone_can_serve_any_release_that_boats_would_know() {
     let mut harbour = Harbour::with_boats_away(&["auk"]);
-    // That is two more than boats know.
+    // This makes two more releases than boats remember.
     for version in 2..=67 {
         harbour.write_model_with_head(version, 1000);
         harbour.at_shore(&format!("publish model{version} --version {version} {KEY}"));
@@ -115,7 +115,7 @@ fn with_a_lost_release() -> Harbour {
     harbour.at_shore("export records --records-only");
     harbour.stop("shore", Signal::KILL);
     fs::rename(harbour.path("shore"), harbour.path("lost")).unwrap();
-    // It would otherwise publish nothing until it has met a boat.
+    // The new shore would otherwise publish nothing until it has met a boat.
     fs::remove_file(harbour.path("fleet/has-shore")).unwrap();
     harbour.ok("new-shore --fleet fleet --out shore");
     harbour.configure("shore", "");

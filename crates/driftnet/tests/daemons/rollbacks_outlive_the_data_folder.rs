@@ -45,6 +45,15 @@ fn after_a_rollback() -> Harbour {
     harbour
 }
 
+fn assert_stops_despite_restarts(harbour: &mut Harbour, disk: &FaultyDisk) {
+    for _ in 0..4 {
+        harbour.start_with("a", disk.driftnet());
+        thread::sleep(Duration::from_secs(10));
+        harbour.stop("a", Signal::KILL);
+    }
+    assert!(harbour.path("a/off").exists(), "the 30 s began again");
+}
+
 #[test]
 fn an_old_data_folder_does_not_bring_a_rolled_back_version_back() {
     let mut harbour = after_a_rollback();
@@ -203,7 +212,7 @@ fn an_old_fallback_that_is_rolled_back_stops_no_detector_at_a_start() {
     assert!(!harbour.path("a/off").exists(), "Z27: a sound detector was stopped");
 }
 
-/// It may have fallen back to that version on a disk that took no writes.
+/// The boat may have fallen back to that version on a disk that took no writes.
 #[test]
 fn unless_no_load_succeeds_in_time_over_all_starts() {
     let mut harbour = with_an_old_fallback_left("sleep 100");
@@ -331,15 +340,10 @@ fn restarts_do_not_put_off_that_stop_if_the_rollback_cannot_be_saved() {
     bring_back(&harbour, "a");
     harbour.configure("a", "[detector]\nactivate = 'sleep 100'\nstop = 'touch off'");
     let _failing = ["a/data/records", "a/second/records"].map(|log| disk.fault(Calls::WRITE, log, EIO));
-    for _ in 0..4 {
-        harbour.start_with("a", disk.driftnet());
-        thread::sleep(Duration::from_secs(10));
-        harbour.stop("a", Signal::KILL);
-    }
-    assert!(harbour.path("a/off").exists(), "the 30 s began again");
+    assert_stops_despite_restarts(&mut harbour, &disk);
 }
 
-/// The same with a data folder that was not put back, and so knows the version.
+/// Here the data folder was not put back, and so knows the version.
 #[test]
 fn nor_the_stop_of_a_version_that_the_disk_knows() {
     let (mut harbour, disk) = (Harbour::running(&["a"]), FaultyDisk::new());
@@ -369,12 +373,7 @@ fn nor_if_the_notes_can_be_written_and_not_read() {
     bring_back(&harbour, "a");
     harbour.configure("a", "[detector]\nactivate = 'sleep 100'\nstop = 'touch off'");
     let _failing = disk.fault(Calls::READ, "suspicion", EIO);
-    for _ in 0..4 {
-        harbour.start_with("a", disk.driftnet());
-        thread::sleep(Duration::from_secs(10));
-        harbour.stop("a", Signal::KILL);
-    }
-    assert!(harbour.path("a/off").exists(), "the 30 s began again");
+    assert_stops_despite_restarts(&mut harbour, &disk);
 }
 
 /// The run that first hears the rollback has already loaded the version.

@@ -51,7 +51,7 @@ fn answer_with(listener: &TcpListener, status: &str, reason: &str) -> Value {
 #[test]
 fn a_recall_waits_for_no_link_and_is_told_after_a_kill() {
     let mut harbour = Harbour::new(&["auk", "brant"]);
-    // It takes connections and answers none, so the webhook hangs from the first notification on.
+    // The listener takes connections and answers none, so the webhook hangs from the first notification on.
     let deaf = TcpListener::bind("127.0.0.1:0").unwrap();
     let webhook = format!("webhook = 'http://{}/'", deaf.local_addr().unwrap());
     harbour.configure("shore", &format!("[notify]\nlimit = '1h'\n{COMMAND}\n{webhook}"));

@@ -57,11 +57,20 @@ impl FleetView {
             .filter(move |boat| labels.is_none_or(|it| it.picks(|label| boat.labels.contains(label))))
     }
 
+    /// The trial, if it is of this version.
+    pub fn trial_of(&self, version: Version) -> Option<&TrialView> {
+        self.trial.as_ref().filter(|trial| trial.version == version)
+    }
+
+    /// The rollout under way, if it is of this version.
+    pub fn rollout_of(&self, version: Version) -> Option<&Rollout> {
+        self.rollout.as_ref().filter(|rollout| rollout.version == version)
+    }
+
     /// The labels that a version is limited to, if it is, and is on trial or rolling out.
     pub fn labels_of(&self, version: Version) -> Option<&Selection> {
-        let staged = self.trial.as_ref().filter(|it| it.version == version).map(|it| &it.labels);
-        let planned =
-            self.rollout.as_ref().filter(|it| it.version == version).map(|it| &it.plan.picks.labels);
+        let staged = self.trial_of(version).map(|it| &it.labels);
+        let planned = self.rollout_of(version).map(|it| &it.plan.picks.labels);
         staged.or(planned).filter(|labels| !labels.is_everyone())
     }
 }

@@ -17,7 +17,7 @@ use driftnet_store::{AUDIT, CHUNKS, RECORDS, VERSIONS, current_link};
 
 use crate::{files, identity, web};
 
-/// More than the roster of the largest fleet.
+/// The limit on a file that is read through a link, which is above the roster of the largest fleet.
 const LARGEST_LINKED: u64 = 16 << 20;
 
 /// A key may be a link, as to a volume of secrets. The copy has the key itself.
@@ -43,14 +43,14 @@ impl Walk<'_> {
 
     /// `place` is relative to both roots.
     fn folder(&self, folder: &File, place: &Path) -> Result<()> {
-        // Through the open folder, so that none above it can be exchanged for a link.
+        // The path leads through the open folder, so that no folder above it can be exchanged for a link.
         let opened = PathBuf::from(format!("/proc/self/fd/{}", folder.as_raw_fd()));
         let names = fs::read_dir(&opened)?.map(|entry| Ok(entry?.file_name()));
         let mut names = names.collect::<io::Result<Vec<_>>>()?;
         names.sort_by_key(|name| !RECORDS.iter().any(|log| name == log));
         let to = self.to.join(place);
         fs::create_dir(&to)?;
-        for name in names.iter().filter(|name| !is_passing(&place.join(name))) {
+        for name in names.iter().filter(|name| !is_temporary(&place.join(name))) {
             let (from, place) = (opened.join(name), place.join(name));
             let copied = self.entry(&from, &place).with_context(|| format!("{}", name.display()));
             // Shore may have cleared it away meanwhile. It renames a version first, so one that is still there is whole.
@@ -112,8 +112,8 @@ impl Walk<'_> {
     }
 }
 
-/// Unfinished work, and the dashboard's token. Inside a version, such names are the model's own.
-fn is_passing(place: &Path) -> bool {
+/// Whether this is unfinished work, or the dashboard's token. Inside a version, such names are the model's own.
+fn is_temporary(place: &Path) -> bool {
     let is_the_stores =
         ["", CHUNKS, VERSIONS, AUDIT].iter().any(|folder| place.parent() == Some(folder.as_ref()));
     place == Path::new(web::LINK_FILE)

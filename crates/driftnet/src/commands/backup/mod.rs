@@ -15,7 +15,6 @@ use std::{
     io::ErrorKind,
     os::unix::fs::PermissionsExt,
     path::{Path, PathBuf},
-    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -28,6 +27,7 @@ use serde_json::json;
 use super::{
     ClientArgs, Format, restored,
     terminal::{busy, warn},
+    timers,
 };
 use crate::{
     config::{self, Config},
@@ -36,9 +36,6 @@ use crate::{
     identity,
     status::words,
 };
-
-/// For a second place that may hang.
-const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Args)]
 pub struct Backup {
@@ -79,7 +76,7 @@ impl Backup {
 fn make(config: &Config, folder: &Path) -> Result<(Data, Option<String>)> {
     identity::read_keys::<role::Rollout>(&config.identity)
         .context("only shore is backed up; name its config with --config")?;
-    let remembered = data::read_second(&config.second, PATIENCE);
+    let remembered = data::read_second(&config.second, timers::BACKUP_SECOND_PLACE_TIMEOUT);
     let warning = remembered.as_ref().err().map(|error| {
         format!("Warning: the backup lacks whatever only {} holds: {error:#}.", config.second.display())
     });
@@ -112,7 +109,7 @@ impl Restore {
         );
         let draft = DraftFolder::beside(&self.out, config::SECOND)?;
         let second = self.out.join(config::SECOND);
-        let remembered = data::read_second(&second, PATIENCE)
+        let remembered = data::read_second(&second, timers::BACKUP_SECOND_PLACE_TIMEOUT)
             .with_context(|| format!("cannot read {}; to do without it, take it away", second.display()))?;
         let check = || {
             busy("Copying", || copy_station(&file, &identity, &data, draft.path()))?;
@@ -179,7 +176,7 @@ fn verify(copy: &Path, remembered: Remembered) -> Result<Data> {
     );
     let keys = copy.join(config::IDENTITY);
     identity::check(&keys, identity::Nameplate::of_shore(&keys)?.number, &contents.trust)?;
-    // Some may have been only in the second place.
+    // Some records may have been only in the second place.
     carry_out(&data, Job::SaveRecords(contents.records.clone()))?;
     for contents in contents.of_each_track() {
         verify_track(&data, contents)?;

@@ -6,7 +6,6 @@ use std::{
     io::Write,
     os::unix::fs::PermissionsExt,
     path::Path,
-    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -14,14 +13,13 @@ use anyhow::{Context, Result};
 use super::{busy, make, sums, warn};
 use crate::{
     archive,
+    commands::timers,
     config::{self, Config},
     control::{Client, Request},
     files,
 };
 
-/// Shore sends nothing until it has copied and verified every model.
-const PATIENCE: Duration = Duration::from_secs(3600);
-/// In the backup: what shore has to say of it.
+/// The file in which shore describes the backup.
 const NOTE: &str = "README";
 
 /// Shore's end.
@@ -42,7 +40,9 @@ pub fn send(config: &Config, out: &mut dyn Write) -> Result<()> {
 /// The command's end. `folder` must be empty.
 pub fn fetch(shore: &Client, folder: &Path) -> Result<()> {
     fs::set_permissions(folder, Permissions::from_mode(files::SECRET_FOLDER))?;
-    busy("Fetching", || archive::fetch(&shore.with_patience(PATIENCE), Request::Backup, folder))?;
+    busy("Fetching", || {
+        archive::fetch(&shore.with_timeout(timers::REMOTE_BACKUP_TIMEOUT), Request::Backup, folder)
+    })?;
     busy("Syncing", || anyhow::Ok(rustix::fs::syncfs(File::open(folder)?)?))?;
     busy("Comparing", || sums::check(folder, folder))?;
     warn(fs::read_to_string(folder.join(NOTE))?.trim_end());

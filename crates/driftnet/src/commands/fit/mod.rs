@@ -117,7 +117,7 @@ fn identify(files: &ModelFiles) -> Result<Model> {
     Ok(Index::of(files, &Direct)?.model())
 }
 
-/// Returns what the model's bytes came to.
+/// Returns the model's digest.
 fn ensure_readable(model: &ModelFiles, base: &ModelFiles) -> Result<Model> {
     if let Some(defect) = driftnet_tensors::inspect(model).pop() {
         bail!(defect);

@@ -9,7 +9,7 @@ use serde::Serialize;
 
 use crate::commands::terminal::shown;
 
-/// `--json` has them all.
+/// The text lists this many tensors, and `--json` lists them all.
 const TENSORS_SHOWN: usize = 5;
 
 /// With fewer bits than this for each weight, the models that were tried began to lose accuracy.

@@ -15,7 +15,7 @@ use crate::{
         logs::{self, SavedLogs},
         quantities,
     },
-    web::site::{Holder, Input, Lane, OnTrack, Refusal},
+    web::site::{Holder, HttpError, Input, Lane, OnTrack},
 };
 
 #[derive(Deserialize, ToSchema)]
@@ -45,7 +45,7 @@ pub async fn hold(
     holder: Holder,
     Query(on): Query<OnTrack>,
     Input(order): Input<HoldOrder>,
-) -> Result<Obeyed, Refusal> {
+) -> Result<Obeyed, HttpError> {
     let boats = order.boats.parse().map_err(as_bad_request)?;
     let length = quantities::duration(&order.length).map_err(as_bad_request)?;
     obey(&holder, Order::Hold { boats, length, on_every_track: on.track.is_none() }).await
@@ -53,13 +53,13 @@ pub async fn hold(
 
 /// Ask boats for the end of their logs. Role: release.
 #[utoipa::path(post, path = "/v1/logs", tag = "boats", request_body = LogsOrder, responses(Obeyed))]
-pub async fn ask_for_logs(holder: Holder, Input(order): Input<LogsOrder>) -> Result<Obeyed, Refusal> {
+pub async fn ask_for_logs(holder: Holder, Input(order): Input<LogsOrder>) -> Result<Obeyed, HttpError> {
     obey(&holder, Order::Logs(order.boats.parse().map_err(as_bad_request)?)).await
 }
 
 /// The last log that a boat has sent. Role: release.
 #[utoipa::path(get, path = "/v1/boats/{name}/log", tag = "boats", params(OfBoat), responses((status = 200, description = "The log, as `driftnet logs --saved --json` prints it.", body = SavedLogs)))]
-pub async fn log(holder: Holder, Path(of): Path<OfBoat>) -> Result<Json<SavedLogs>, Refusal> {
+pub async fn log(holder: Holder, Path(of): Path<OfBoat>) -> Result<Json<SavedLogs>, HttpError> {
     let boat = Addressees { names: vec![of.name], ..Default::default() };
     holder.ask(Lane::Question, move |shore| logs::saved(shore, &boat)).await.map(Json)
 }

@@ -50,7 +50,7 @@ const ERRORS: [(u16, &str); 12] = [
 )]
 struct Description;
 
-/// For a boat, and for shore's plain port off loopback.
+/// The routes for a boat, and for shore's plain port off loopback.
 pub fn only_metrics() -> Router<Site> {
     let advice = "only /metrics is served here; shore serves its dashboard on loopback, and over HTTPS on `api.listen`";
     Router::new().route("/metrics", get(dashboard::metrics)).fallback((StatusCode::NOT_FOUND, advice))

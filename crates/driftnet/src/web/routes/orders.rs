@@ -16,10 +16,10 @@ use utoipa::{IntoParams, IntoResponses, ToSchema, openapi};
 use crate::{
     commands::{rollout::PlanArgs, stage::StagingArgs},
     control::{Client, NOT_SHARED, Refused},
-    web::site::{Holder, Input, Lane, OnTrack, Refusal, Status},
+    web::site::{Holder, HttpError, Input, Lane, OnTrack, Status},
 };
 
-type Answer = Result<Obeyed, Refusal>;
+type Answer = Result<Obeyed, HttpError>;
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Path)]
@@ -134,7 +134,7 @@ pub async fn retry(holder: Holder, Path(of): Path<OfVersion>, Input(retry): Inpu
     post, path = "/v1/test-notify", tag = "shore",
     responses((status = 200, description = "Every route took the test.", body = Notified))
 )]
-pub async fn test_notify(holder: Holder) -> Result<Json<Notified>, Refusal> {
+pub async fn test_notify(holder: Holder) -> Result<Json<Notified>, HttpError> {
     Ok(Json(Notified { sent_by: holder.ask(Lane::Order, Client::test_notify).await? }))
 }
 

@@ -15,16 +15,19 @@ use tokio::runtime::Handle;
 use super::orders::OfVersion;
 use crate::{
     api::bodies::BodyReader,
-    commands::export::Contents,
+    commands::export::ExportContents,
     control::Request,
-    web::site::{Holder, Lane, OnTrack, Refusal, STALL_TIME},
+    web::{
+        site::{Holder, HttpError, Lane, OnTrack},
+        timers,
+    },
 };
 
 /// More than an export of a dozen deltas of the largest model.
 const LARGEST_UPLOAD: u64 = 64 << 30;
 
 pub fn upload(body: Body) -> impl Read {
-    BodyReader::new(Handle::current(), body, STALL_TIME).take(LARGEST_UPLOAD)
+    BodyReader::new(Handle::current(), body, timers::STALL_TIMEOUT).take(LARGEST_UPLOAD)
 }
 
 /// Hand shore a signed bundle, as `publish --out` writes it. This is safe to repeat. Role: release.
@@ -33,7 +36,7 @@ pub fn upload(body: Body) -> impl Read {
     request_body(content_type = "application/octet-stream"),
     responses((status = 204, description = "Shore has saved the bundle, and is passing it on."))
 )]
-pub async fn publish(holder: Holder, body: Body) -> Result<StatusCode, Refusal> {
+pub async fn publish(holder: Holder, body: Body) -> Result<StatusCode, HttpError> {
     let bundle = upload(body);
     holder.ask(Lane::Transfer, |shore| shore.submit(bundle)).await.map(|()| StatusCode::NO_CONTENT)
 }
@@ -86,8 +89,8 @@ pub async fn records(holder: Holder) -> impl IntoResponse {
 async fn bundle(
     holder: &Holder,
     wants_delta: impl Fn(&Release) -> bool + Send + 'static,
-) -> Result<Response, Refusal> {
-    let body =
-        holder.stream(Lane::Transfer, |shore, out| Contents::choose(shore, wants_delta)?.write(shore, out));
+) -> Result<Response, HttpError> {
+    let body = holder
+        .stream(Lane::Transfer, |shore, out| ExportContents::choose(shore, wants_delta)?.write(shore, out));
     Ok(([(CONTENT_TYPE, "application/octet-stream")], body.await?).into_response())
 }

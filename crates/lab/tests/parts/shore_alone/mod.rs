@@ -101,14 +101,14 @@ pub struct ShoreAlone {
     pub jobs_until_cut: usize,
     /// While this is set, no job ends.
     pub disk_hangs: bool,
-    /// It begins to when it is next given a stage.
+    /// The disk begins to hang when it is next given a stage.
     pub disk_hangs_from_a_stage: bool,
     /// The records that shore has sent a piece of.
     pub sent: BTreeSet<RecordTag>,
-    /// The latest that shore has sent.
+    /// The latest list that shore has sent.
     pub missing_list: MissingList,
     pub signed_missing_list: Bytes,
-    /// All that it has sent.
+    /// Every question that shore has sent.
     pub questions: Vec<Question>,
     /// What each boat last said. If it is polled, it says so again.
     pub reports: BTreeMap<BoatId, Report>,
@@ -124,7 +124,7 @@ pub struct ShoreAlone {
 }
 
 impl ShoreAlone {
-    /// It holds the release, and has heard nobody.
+    /// Shore holds the release, and has heard nobody.
     pub fn new() -> Self {
         let disk = Arc::new(MemoryDisk::new(Arc::default(), 100_000_000));
         Store::provision(&*disk, &FLEET.trust, &FLEET.factory.model).unwrap();
@@ -202,7 +202,7 @@ impl ShoreAlone {
         self.tick();
     }
 
-    /// Those of the audit log, as a second place would hold them.
+    /// The notes of the audit log, as a second place would hold them.
     pub fn notes(&self) -> Vec<Bytes> {
         Store::open(Arc::new(self.disk.fork()), Arc::new(Direct)).unwrap().1.notes
     }

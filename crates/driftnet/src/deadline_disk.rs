@@ -17,7 +17,7 @@ use driftnet_store::{Disk, Entry, Kind};
 
 use crate::timed;
 
-pub struct Impatient {
+pub struct DeadlineDisk {
     disk: Arc<dyn Disk>,
     /// Set until the start is over.
     deadline: Mutex<Option<Instant>>,
@@ -25,18 +25,18 @@ pub struct Impatient {
     under_way: Arc<()>,
 }
 
-impl Impatient {
+impl DeadlineDisk {
     /// All changes together have this long. They must come one at a time.
-    pub fn new(disk: impl Disk + 'static, patience: Duration) -> Self {
+    pub fn new(disk: impl Disk + 'static, timeout: Duration) -> Self {
         Self {
             disk: Arc::new(disk),
-            deadline: Some(Instant::now() + patience).into(),
+            deadline: Some(Instant::now() + timeout).into(),
             under_way: Arc::default(),
         }
     }
 
     /// From now on a change may take as long as it does.
-    pub fn relax(&self) {
+    pub fn clear_deadline(&self) {
         *self.deadline.lock().expect("nothing panics with it") = None;
     }
 
@@ -66,7 +66,7 @@ macro_rules! changes {
     )*};
 }
 
-impl Disk for Impatient {
+impl Disk for DeadlineDisk {
     fn kind(&self, path: &Path) -> io::Result<Kind> {
         self.disk.kind(path)
     }
