@@ -18,9 +18,9 @@ const EXPECTED_TO_FAIL: &[(&str, OpenBug)] = &[];
 /// Only these can be expected. A broken promise about what a boat runs never is.
 #[derive(Clone, Copy, Debug)]
 enum OpenBug {
-    /// E7.
+    /// The fleet ends on the right versions, but later than its story allows.
     SettlesLate,
-    /// E8.
+    /// Some station's air is busier than the cap allows.
     BreaksTheCap,
 }
 
@@ -57,7 +57,17 @@ fn play(seeds: Range<u64>) {
 
 #[test]
 fn among_several_shores() {
-    play(swarm::SEVERAL_SHORES..swarm::SEVERAL_SHORES + 150);
+    play(swarm::SEVERAL_SHORES.start..swarm::SEVERAL_SHORES.start + 150);
+}
+
+#[test]
+fn with_tracks_shores_and_weather_mixed() {
+    let seeds = swarm::MIXED..swarm::MIXED + 60;
+    let drawn = swarm::drawn(seeds.clone()).unwrap();
+    for (heading, what) in [("fleets", "tracks"), ("fleets", "several shores"), ("events", "weather")] {
+        assert!(drawn.count(heading, what) >= 10, "{what}:\n{drawn}");
+    }
+    play(seeds);
 }
 
 #[test]
@@ -103,7 +113,7 @@ fn though_it_draws_all_of_these() {
     }
 }
 
-/// They are kept as files, since a seed means something else once the swarm changes. Any change to the protocol
+/// These stories are kept as files, since a seed means something else once the swarm changes. Any change to the protocol
 /// moves a long story off its bug, so the later ones also have a short file, named for the cause. journal/bugs.md
 /// tells of each.
 #[test]

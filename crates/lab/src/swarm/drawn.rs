@@ -47,6 +47,7 @@ fn settings(Scenario { fleet, radio, chart, .. }: &Scenario) -> Vec<(&'static st
         ("fleets", "hundreds", boats >= 100),
         ("fleets", "lone relay", has_lone_relay(chart)),
         ("fleets", "tracks", !fleet.tracks.is_empty()),
+        ("fleets", "several shores", chart.group("shore").count() > 1),
         ("fleets", "drifting", fleet.drift > 0.0),
         ("radios", "links", !is_channel),
         ("radios", "channel", is_channel),

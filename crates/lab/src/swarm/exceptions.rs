@@ -107,7 +107,7 @@ fn swap_never_counted(whole: &Log, log: &[Entry], passed: Version) -> bool {
 
 /// The checker lets a revert fall past a version that a misbehaving detector fails. It does not know that a command
 /// goes on hanging after the detector is mended, or that the revert may begin before the boat says so.
-/// That covers only the step that ends this revert. The log ends with the step back.
+/// The exception covers only the step that ends this revert. The log ends with the step back.
 fn hung_on_into_a_revert(log: &[Entry], passed: Version) -> bool {
     let is_activation = |entry: &Entry| matches!(entry.event, Happening::Activated { .. });
     let step = log.iter().rposition(|entry| matches!(entry.event, Happening::Running { .. })).unwrap_or(0);
@@ -220,7 +220,7 @@ mod tests {
         let older =
             "0 running 2; 0 activated 2; 1 running 3; 1 will_confirm_late; 4 rollback 2; 5 heard_rollback 2";
         assert!(!is_excused(&format!("{older}; 9 running 1")));
-        // That command began too early to be slow.
+        // The command began too early to be slow.
         assert!(!is_excused(&story("1 detector confirms-late", 9)));
     }
 

@@ -9,6 +9,7 @@ mod fleet;
 mod shores;
 mod story;
 mod tracks;
+mod weather;
 mod wide;
 
 use std::{
@@ -42,8 +43,10 @@ pub const PINNED: u64 = 300;
 pub const WIDE: u64 = 1_000_000;
 /// These seeds also draw tracks.
 pub const TRACKS: Range<u64> = 1_000_000_000..2_000_000_000;
-/// The seeds from this one on draw several shores, and faults only at those.
-pub const SEVERAL_SHORES: u64 = 2_000_000_000;
+/// These seeds draw several shores, and faults only at those.
+pub const SEVERAL_SHORES: Range<u64> = 2_000_000_000..3_000_000_000;
+/// Each seed from this one on may draw tracks, several shores and weather, in any combination.
+pub const MIXED: u64 = 3_000_000_000;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -51,7 +54,7 @@ pub struct Options {
     #[arg(long, default_value_t = 10_000)]
     seeds: u64,
     /// The first of them
-    #[arg(long, default_value_t = WIDE)]
+    #[arg(long, default_value_t = MIXED)]
     from: u64,
     /// How many to run at once [default: one for each core]
     #[arg(long, value_name = "N")]
@@ -123,19 +126,24 @@ struct Draw {
 impl Draw {
     fn new(seed: u64) -> Self {
         let mut fleet = Fleet::draw(&mut dice(seed, "swarm's fleet", 0));
-        if (WIDE..SEVERAL_SHORES).contains(&seed) {
-            wide::widen(&mut fleet, &mut dice(seed, "swarm's wide draw", 0));
-        }
-        let story = match seed {
-            SEVERAL_SHORES.. => shores::tell(&mut fleet, dice(seed, "swarm's shores", 0)),
-            _ => story::tell(&fleet, dice(seed, "swarm's story", 0), later_tactic(seed)),
+        let mixes_in = |part, one_in| seed >= MIXED && dice(seed, part, 1).random_ratio(1, one_in);
+        let story = if SEVERAL_SHORES.contains(&seed) || mixes_in("swarm's shores", 3) {
+            shores::tell(&mut fleet, dice(seed, "swarm's shores", 0))
+        } else {
+            if seed >= WIDE {
+                wide::widen(&mut fleet, &mut dice(seed, "swarm's wide draw", 0));
+            }
+            story::tell(&fleet, dice(seed, "swarm's story", 0), later_tactic(seed))
         };
         let Fleet { model, stations, radio, positions, .. } = fleet;
         let mut scenario = format!(
             "seed = {seed}\n{story}\n[fleet]\npositions = '{seed}.csv'\nmodel = '{model}kB'\n{stations}[radio]\n{radio}"
         );
-        if TRACKS.contains(&seed) {
+        if TRACKS.contains(&seed) || mixes_in("swarm's tracks", 3) {
             scenario = tracks::add(&scenario, dice(seed, "swarm's tracks", 0));
+        }
+        if mixes_in("swarm's weather", 2) {
+            scenario = weather::add(&scenario, dice(seed, "swarm's weather", 0));
         }
         Self { seed, scenario, positions }
     }
