@@ -24,9 +24,9 @@ pub enum FitError {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Reason {
-    /// Its file is neither safetensors nor ONNX.
+    /// The tensor's file is neither safetensors nor ONNX.
     Format,
-    /// Its numbers are not plain floats of 16 or 32 bits.
+    /// The tensor's numbers are not plain floats of 16 or 32 bits.
     Type,
     NoPartner,
     Small,

@@ -11,7 +11,7 @@ use crate::{Kept, Models, Reason, band::Band, change::Change, factors, progress:
 const MIN_FITTED_VECTOR: u64 = 16_384;
 
 pub(crate) struct Chosen {
-    /// Its place among the tensors of the new model.
+    /// The tensor's index among those of the new model.
     pub number: usize,
     pub tensor: Tensor,
     pub change: Change,

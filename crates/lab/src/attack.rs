@@ -30,7 +30,7 @@ const NOISE: f64 = 0.05;
 
 #[derive(clap::Args)]
 pub struct Options {
-    /// It draws the fleets, the captured boats and the attacks
+    /// The seed that draws the fleets, the captured boats and the attacks
     #[arg(long, default_value_t = 1, value_name = "N")]
     seed: u64,
     /// How many places to draw: each a fleet of its own, and a boat in it

@@ -174,11 +174,11 @@ pub enum Happening {
     Delivered {
         version: Version,
     },
-    /// It has synced the fact that the version loaded.
+    /// The boat has synced the fact that the version loaded.
     Activated {
         version: Version,
     },
-    /// It takes no symbols from that station for a while.
+    /// The boat takes no symbols from that station for a while.
     Banned {
         whom: String,
         seconds: u64,
@@ -186,7 +186,7 @@ pub enum Happening {
     LoadFailed {
         version: Version,
     },
-    /// It is testing the version against the one before, or stays back from it once that `has_helped`.
+    /// The boat is testing the version against the one before, or stays back from it once that `has_helped`.
     SteppedBack {
         version: Version,
         has_helped: bool,
@@ -194,12 +194,12 @@ pub enum Happening {
     StepBackEnded {
         version: Version,
     },
-    /// It has found corruption in the version's model or delta.
+    /// The boat has found corruption in the version's model or delta.
     Damaged {
         version: Version,
     },
 
-    /// It has made the factory version whole again.
+    /// The boat has made the factory version whole again.
     FactoryMended,
     /// Shore would not take the release that it was handed.
     Refused {

@@ -59,7 +59,7 @@ enum Command {
     /// The detector that the rig gives its boats
     #[command(hide = true)]
     StandIn(rig::StandIn),
-    /// That detector's health command
+    /// The health command of the rig's detector
     #[command(hide = true)]
     Health(rig::Health),
 }

@@ -36,7 +36,7 @@ struct Release<'a> {
     delta: Size,
     /// Seconds from `publish` until each boat first held it.
     arrivals: BTreeMap<Station, f64>,
-    /// The same, in rising order.
+    /// The times of arrival, in rising order.
     times: Vec<f64>,
 }
 

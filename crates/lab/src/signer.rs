@@ -1,6 +1,6 @@
 //! Founds a fleet on keys that come from the seed, and signs its releases, rollbacks and amendments.
 //!
-//! The same seed gives the same bytes, so the simulator repeats, and the rig's hosts need not be sent any key.
+//! One seed always gives the same bytes, so the simulator repeats, and the rig's hosts need not be sent any key.
 
 use std::{collections::BTreeMap, time::Duration};
 

@@ -1,6 +1,6 @@
 //! Amendments: how the root changes the fleet's keys and boats once they are at sea.
 //!
-//! They form one chain from the charter, each signed by the root key in force before it. A station that has
+//! Amendments form one chain from the charter, each signed by the root key in force before it. A station that has
 //! missed some follows the chain link by link, so it needs nothing but the charter to catch up.
 
 use std::collections::BTreeSet;

@@ -37,7 +37,7 @@ impl Code {
         Self { chunk_len, repair: padded * usize::from(expansion - 1) }
     }
 
-    /// The same code, for a chunk that is padded differently.
+    /// Returns this code for a chunk that is padded differently.
     pub fn for_len(&self, chunk_len: usize) -> Self {
         assert_eq!(chunk_len.div_ceil(SYMBOL_SIZE), self.needed().into());
         Self { chunk_len, ..*self }

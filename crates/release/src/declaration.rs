@@ -1,6 +1,6 @@
 //! Declarations: how the root adds a track to the fleet, or labels its boats.
 //!
-//! They are not amendments. A program that does not know tracks could not follow the chain of amendments past one, and
+//! Declarations are not amendments. A program that does not know tracks could not follow the chain of amendments past one, and
 //! would then miss every later rotation and the rollbacks signed under it. So declarations form a set, and a rotation
 //! lists those that it keeps, as it does stages.
 

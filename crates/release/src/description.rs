@@ -19,7 +19,7 @@ pub struct Description {
 }
 
 impl Description {
-    /// It is printed on terminals, where a control character could rewrite what else is shown.
+    /// A description is printed on terminals, where a control character could rewrite what else is shown.
     pub fn validate(&self) -> Result<(), VerifyError> {
         let fits = |text: &str, most| text.len() <= most && !text.chars().any(char::is_control);
         (fits(&self.label, MAX_LABEL) && fits(&self.note, MAX_NOTE)).then_some(()).ok_or(

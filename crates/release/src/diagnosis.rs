@@ -27,7 +27,7 @@ pub struct Diagnosis {
 pub enum DiskTrouble {
     Full,
     ReadOnly,
-    /// It gives other errors.
+    /// The disk gives other errors.
     Failing,
 }
 

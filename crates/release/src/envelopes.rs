@@ -53,7 +53,7 @@ impl Envelopes {
     }
 }
 
-/// Its own inverse.
+/// Encrypts or decrypts a frame key for one station: masking twice gives the key back.
 fn mask(
     key: [u8; 32],
     shared: [u8; 32],

@@ -68,7 +68,7 @@ impl Index {
 
     /// `files` must have passed [`block_count`], and `blocks` be that many.
     pub(crate) fn new(files: Vec<ModelFile>, blocks: Vec<Hash>) -> Result<Self, ModelError> {
-        // The same bytes as `(files, blocks)`, whose hashes serde would write a byte at a time.
+        // This writes the encoding of `(files, blocks)`, whose hashes serde would write a byte at a time.
         let mut bytes =
             postcard::to_extend(&(&files, blocks.len()), vec![FORMAT]).expect("a Vec always has room");
         blocks.iter().for_each(|hash| bytes.extend_from_slice(&hash.0));

@@ -189,7 +189,7 @@ impl Release {
     }
 
     /// The base of a track's first delta, which every station has because [`MemoryModel::blank`] is part of the program.
-    /// It lets a new track's factory version travel as any other release does.
+    /// This base lets a new track's factory version travel as any other release does.
     pub fn blank() -> &'static Self {
         static BLANK: LazyLock<Release> = LazyLock::new(|| {
             let manifest = Manifest {

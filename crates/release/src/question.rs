@@ -1,6 +1,6 @@
 //! What a shore without the rollout key signs, in place of a missing-report list, to learn which start of a boat is running.
 //!
-//! It is signed by shore's own station key. All that it can draw from a boat is one more report.
+//! A question is signed by shore's own station key. All that it can draw from a boat is one more report.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};

@@ -19,7 +19,7 @@ pub struct RecordId(pub Hash);
 
 /// Forbids a version for good, whatever any stage says.
 ///
-/// It names a number and no manifest. So a key can sign only one for each version, and a rotation can let them all
+/// A rollback names a number and no manifest. So a key can sign only one for each version, and a rotation can let them all
 /// stand without having seen them.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Rollback {

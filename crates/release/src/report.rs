@@ -68,15 +68,15 @@ pub enum Waiting {
     Repairing,
     /// A rollback found no fallback in time, so the detector was stopped. It has confirmed no version since.
     Stopped,
-    /// The same, but `stop` failed, so the rolled-back version may still run.
+    /// A rollback found no fallback in time and `stop` failed, so the rolled-back version may still run.
     StopFailed,
-    /// A stage includes it, but other boats are to switch first.
+    /// A stage includes the boat, but other boats are to switch first.
     Turn,
     /// The stage for everyone leaves it out for a while, so that shore has boats to compare the others with.
     HeldBack,
-    /// It has gone back to its previous version, as the stage allows.
+    /// The boat has gone back to its previous version, as the stage allows.
     SteppedBack,
-    /// It is changing its program or config, and asks for [an answer](crate::MissingList::answered) from shore.
+    /// The boat is changing its program or config, and asks for [an answer](crate::MissingList::answered) from shore.
     Shore,
 }
 

@@ -42,8 +42,8 @@ impl Summary {
         trust.keys_of(self.epoch).is_some_and(|keys| keys.rollout == trust.keys().rollout)
     }
 
-    /// As a rollback does, it speaks of every release with such a number, but for those of a later epoch.
-    /// It names neither the factory version, nor one of another track than the default.
+    /// Like a rollback, a summary forbids every release with one of its numbers, except those of a later epoch.
+    /// A summary never covers the factory version, or any track but the default one.
     pub fn forbids(&self, release: &Release) -> bool {
         let mut oldest = None;
         let has_it = |run: &Run| {

@@ -17,7 +17,7 @@ use crate::{
 pub struct Volume {
     pub number: u32,
     pub notes: Vec<Bytes>,
-    /// The same notes, as people are to read them: one a line.
+    /// The notes as text for people, one on each line.
     pub text: Bytes,
     /// Volumes before this one are removed.
     pub oldest_kept: u32,

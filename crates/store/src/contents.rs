@@ -130,16 +130,16 @@ impl Contents {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Mark {
     Loaded,
-    /// It failed `check` or `activate`. This mark outlives the version's folder.
+    /// The version failed `check` or `activate`. This mark outlives the version's folder.
     Failed,
-    /// It has been given to the detector in this many runs of the daemon, and none lived to hear the answer.
+    /// The version was given to the detector in this many runs of the daemon, and none lived to hear the answer.
     Tried(u8),
-    /// The same as `Failed`, but since this order to try again, so only a later order counts.
+    /// The version failed after this order to try again, so only a later order counts.
     FailedAfter(RetryOrder),
-    /// It has loaded, but the boat has since fallen past it, so a restart does not begin with it. The number is as
+    /// The version has loaded, but the boat has since fallen past it, so a restart does not begin with it. The number is as
     /// for `Tried`.
     PassedOver(u8),
-    /// It has loaded, and the boat fell past it only because it was damaged. A restart begins with it if it is sound.
+    /// The version has loaded, and the boat fell past it only because it was damaged. A restart begins with it if it is sound.
     LeftDamaged,
 }
 
@@ -154,7 +154,7 @@ impl Mark {
 pub struct Checkpoint {
     /// How long it had run the version when it first ended a soak in good health, or zero.
     pub soaked_s: u32,
-    /// Its mean score on an older version, and how many samples that was of.
+    /// The boat's mean score on an older version, and how many samples that was of.
     pub baseline: Score,
     pub samples: u8,
     /// Which version that was, if it is known.

@@ -21,13 +21,13 @@ pub enum Kind {
 /// What a name itself stands for, where a [`Kind`] is what it leads to.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Entry {
-    /// It is `sealed` if its owner can read it, nobody can write it, and it has no special bits.
+    /// A file is `sealed` if its owner can read it, nobody can write it, and it has no special bits.
     File {
         len: u64,
         executable: bool,
         sealed: bool,
     },
-    /// It is `usable` if its owner can look inside, and it is not open to everyone's writing.
+    /// A folder is `usable` if its owner can look inside, and it is not open to everyone's writing.
     Folder {
         usable: bool,
     },
@@ -45,7 +45,7 @@ pub trait Disk: Send + Sync {
     fn kind(&self, path: &Path) -> io::Result<Kind>;
     /// The names in a folder, in order.
     fn list(&self, folder: &Path) -> io::Result<Vec<String>>;
-    /// The same with what each is, and with names that are not text left as they are.
+    /// The names in a folder, each with its kind. Names that are not text are left as they are.
     fn entries(&self, folder: &Path) -> io::Result<Vec<(OsString, Entry)>>;
     /// Exactly these bytes, or [`ErrorKind::UnexpectedEof`].
     fn read(&self, file: &Path, range: Range<u64>) -> io::Result<Bytes>;
@@ -54,12 +54,12 @@ pub trait Disk: Send + Sync {
     fn drop_cached(&self, _file: &Path) -> io::Result<()> {
         Ok(())
     }
-    /// The same for a file that was synced long ago, so it waits for no write. Pages that a process has mapped stay.
+    /// Drops the cached pages of a file that was synced long ago, without waiting for any write. Pages that a process has mapped stay.
     fn evict(&self, _file: &Path) {}
 
     /// A new, empty file. It is an error if the name is taken.
     fn create(&self, file: &Path) -> io::Result<()>;
-    /// Its group can read a new one. If the folder exists, this only sees to it that its owner can change it, and that not everyone can.
+    /// Makes a folder that its group can read. An existing folder is only made writable by its owner, and not by everyone.
     fn create_folder(&self, folder: &Path) -> io::Result<()>;
     fn write(&self, file: &Path, offset: u64, bytes: &Bytes) -> io::Result<()>;
     /// Makes a file read-only.
@@ -92,7 +92,7 @@ impl RealDisk {
         Self { root: data_folder.into(), may_change: true }
     }
 
-    /// It behaves as a disk that is read-only, so a store on it needs no lock.
+    /// Opens the folder as a read-only disk, so a store on it needs no lock.
     pub fn only_to_read(data_folder: impl Into<PathBuf>) -> Self {
         Self { root: data_folder.into(), may_change: false }
     }

@@ -59,7 +59,7 @@ pub(crate) fn tidy(disk: &dyn Disk, folder: &Path) -> io::Result<Vec<String>> {
     Ok(tidy_leaving(disk, folder)?.0)
 }
 
-/// The same, and the drafts that could not be removed.
+/// Does what [`tidy`] does, and also returns the drafts that could not be removed.
 pub(crate) fn tidy_leaving(disk: &dyn Disk, folder: &Path) -> io::Result<(Vec<String>, Vec<String>)> {
     let names = match disk.list(folder) {
         // What it held is lost, but the boat can fetch that again.

@@ -31,7 +31,7 @@ impl From<Verified<Record>> for Noted {
 pub enum Job {
     /// Needs no new space, within a generous reserve.
     SaveRecords(Vec<Verified<Record>>),
-    /// The same for records and notes. If it fails with [`Fate::TakenBack`], the `refusable` ones will never be found.
+    /// Saves records and notes, from that reserve too. If the job fails with [`Fate::TakenBack`], the `refusable` ones will never be found.
     /// Whatever else a save could not write, the next one does.
     SaveOrders {
         sure: Vec<Noted>,
@@ -60,7 +60,7 @@ pub enum Job {
     },
     /// Reads the whole version and checks it. Whatever has been added to its folder is removed.
     Verify(Release),
-    /// The same for the factory version, and repairs it on the spot if this disk has the means. It is a revert's
+    /// Verifies the factory version, and repairs it at once if this disk has the means. That version is a revert's
     /// last resort, and cannot wait for a build.
     VerifyFactory(Release),
     /// Notes in the log that the detector may have this version. Needs no new space.
@@ -73,7 +73,7 @@ pub enum Job {
     Mark(Release, Mark),
     /// See [`Contents::short_starts`](crate::Contents::short_starts). No record or revert waits for it.
     SaveStarts(TrackName, u32),
-    /// The same for [`Contents::slowest_load_s`](crate::Contents::slowest_load_s).
+    /// Replaces [`Contents::slowest_load_s`](crate::Contents::slowest_load_s). No record or revert waits for it.
     SaveSlowestLoad(TrackName, u32),
     /// Replaces [`Contents::measurements`](crate::Contents::measurements). No record or revert waits for it.
     SaveMeasurements(TrackName, Bytes),
@@ -93,7 +93,7 @@ pub enum Job {
     SaveSecond(SecondChange),
     /// Makes a delta whole in both places. [`JobError::Damaged`] means that neither has some chunk.
     SpareDelta(SpareDelta),
-    /// The same for the newest so many of the audit log's files.
+    /// Makes this many of the audit log's newest files whole in both places.
     SpareAudit(u32),
 }
 
@@ -104,7 +104,7 @@ pub enum Scrub {
     Chunks(Release, Part, BitSet),
     /// Both copies of the log and of the charter, which are repaired from memory.
     Records,
-    /// That `current` leads to this version.
+    /// Checks that `current` leads to this version.
     Current(Release),
     /// The factory version's parity and both copies of its index, which are made again if need be.
     Parity(Release),
@@ -126,7 +126,7 @@ pub enum Lane {
     Builds,
     /// The only one that is not on the data folder's disk.
     Second,
-    /// It uses both disks, so nothing else may wait behind it.
+    /// This lane uses both disks, so nothing else may wait behind it.
     Spares,
 }
 
@@ -257,11 +257,11 @@ pub enum JobError {
 /// What has become of the entries of a save that failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
-    /// They are synced there.
+    /// The entries are synced in one copy of the log.
     InOneCopy,
-    /// They are synced in neither, but a start may find them.
+    /// The entries are synced in neither copy, but a start may find them.
     Unsure,
-    /// The same, except that those which could be refused are nowhere, and stay so.
+    /// The entries are synced in neither copy, and no start will ever find those that could be refused.
     TakenBack,
 }
 

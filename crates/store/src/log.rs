@@ -55,11 +55,11 @@ struct LogFile {
     /// Where the next entry goes.
     end: u64,
     lacks: Vec<Bytes>,
-    /// It could not be read at the start, so it may hold entries that nothing else does.
+    /// This copy could not be read at the start, so it may hold entries that nothing else does.
     unread: bool,
-    /// None of it could, nor has been since.
+    /// No part of this copy has been read, at the start or since.
     is_opaque: bool,
-    /// It was read from the page cache, so the disk may lack any of it.
+    /// This copy was read from the page cache, so the disk may lack any of it.
     cached: bool,
     /// How many scrubs in a row could not read all of it.
     bad_scrubs: u32,

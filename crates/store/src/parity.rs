@@ -62,7 +62,7 @@ pub(crate) fn make(model: &dyn ModelSource) -> io::Result<Bytes> {
     encode(model, |_, _| {})
 }
 
-/// The same, or `None` unless the very bytes that went into it have these `hashes`. A block may be corrupted, or
+/// Makes the parity file, or returns `None` unless the bytes that went into it have these `hashes`. A block may be corrupted, or
 /// repaired, at any moment.
 pub(crate) fn make_checked(model: &dyn ModelSource, hashes: &[Hash]) -> io::Result<Option<Bytes>> {
     let mut hashers = vec![blake3::Hasher::new(); hashes.len()];

@@ -49,7 +49,7 @@ impl Store {
         Ok(finish(disk, factory, &index)?)
     }
 
-    /// The same, by hard links to the files in `original`.
+    /// Installs a track's factory version by hard links to the files in `original`.
     pub fn provision_track_linked(
         disk: &dyn Disk,
         factory: &Release,

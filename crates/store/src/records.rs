@@ -50,7 +50,7 @@ enum Entry {
     /// Version 0.1.0 wrote summaries as either of these. They are kept for good.
     Summary(Bytes),
     Proof(Bytes),
-    /// The same as `Offered`, for a track other than the default one.
+    /// Like `Offered`, for a track other than the default one.
     TrackOffered(TrackName, Offered),
 }
 
@@ -300,7 +300,7 @@ impl Records {
     /// One copy is enough, since a start reads both. Otherwise one bad file would keep a boat on its version for good.
     pub fn offer(&mut self, release: &Release) -> io::Result<()> {
         let state = self.track_of(release);
-        // It is written even if it is not new, since the last write may have failed.
+        // The entry is written even if it is not new, since the last write may have failed.
         state.offered.serial += u64::from(state.offered.releases.insert(release.id()));
         let entry = encode(state.entry(release.track()));
         let [first, second] = self.log.append_to_each(&[entry]);
@@ -321,7 +321,7 @@ impl Records {
 
     fn set_mark(&mut self, release: ReleaseId, mark: Option<Mark>) -> io::Result<()> {
         let serial = match self.marks.get(&release) {
-            // The same entry again, so that retrying on a failing disk does not pile entries up.
+            // Reuse the entry, so that retrying on a failing disk does not pile entries up.
             Some((serial, last)) if *last == mark => *serial,
             Some((serial, _)) => serial + 1,
             None => 0,

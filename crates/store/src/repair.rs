@@ -46,7 +46,7 @@ impl Store {
         Ok(repairs)
     }
 
-    /// It is read back, since the disk has already failed once in this place.
+    /// The block is read back, since the disk has already failed once in this place.
     fn replace(&self, files: &ModelFiles, index: &Index, number: u16, block: Bytes) -> Result<(), JobError> {
         let hash = index.blocks()[usize::from(number)];
         files.overwrite(number, &self.check(Ok(block), hash)?)?;

@@ -1,6 +1,6 @@
 //! Reads what nothing else reads, so that corruption is found before the bytes are needed.
 //!
-//! It reads the disk itself. The page cache could go on giving sound bytes until the next boot.
+//! The scrub reads the disk itself. The page cache could go on giving sound bytes until the next boot.
 
 use std::{io, path::Path};
 
@@ -63,7 +63,7 @@ impl Store {
         self.mend_parity(release, &index)
     }
 
-    /// It outlives its version until here, so that no removal, and so no build, waits for it.
+    /// A parity file outlives its version until here, so that no removal, and so no build, waits for it.
     fn sweep_parity(&self) -> io::Result<()> {
         let (folders, chunks) = (self.disk.list(Path::new(VERSIONS))?, Path::new(CHUNKS));
         let is_spent = |file: &&String| spared_by(file).is_some_and(|of| folders.iter().all(|it| it != of));

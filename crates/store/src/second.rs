@@ -67,7 +67,7 @@ pub struct Remembered {
     pub charter: Option<Trust>,
     pub entries: Vec<Kept>,
     pub is_unread: bool,
-    /// It is not the place that the station last used. Only the driver can tell.
+    /// This is not the second place that the station last used. Only the driver can tell.
     pub is_another: bool,
 }
 

@@ -57,7 +57,7 @@ impl Store {
         Self::open_with(disk, math, None, Remembered::default())
     }
 
-    /// The same, for a station with a `second` place. That is not touched here, since it may hang: `remembered` is
+    /// Opens the store of a station with a `second` place. That place is not touched here, since it may hang: `remembered` is
     /// what the caller could read of it in time.
     pub fn open_with(
         disk: Arc<dyn Disk>,
@@ -149,7 +149,7 @@ impl Store {
         self.run_paced(job, || Ok(()))
     }
 
-    /// The same, and calls `pace` before each read or write. It may make the job wait, or end it by failing with
+    /// Runs a job, and calls `pace` before each read or write. `pace` may make the job wait, or end it by failing with
     /// [`io::ErrorKind::Interrupted`] from then on.
     pub fn run_paced(&self, job: Job, pace: impl Fn() -> io::Result<()> + Send + Sync + 'static) -> Done {
         let disk = Arc::new(Watched::new(self.disk.clone(), pace));
@@ -180,7 +180,7 @@ impl Store {
         self.on(Arc::new(Watched::new(self.disk.clone(), pace))).assemble(chunks.collect())
     }
 
-    /// The same store, reaching its disk through `disk`.
+    /// Returns a handle on this store that reaches its disk through `disk`.
     fn on(&self, disk: Arc<dyn Disk>) -> Self {
         Self {
             disk,

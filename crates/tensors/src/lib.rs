@@ -74,7 +74,7 @@ pub fn unparsed(model: &dyn ModelSource) -> Vec<Unparsed> {
     find(model).unparsed
 }
 
-/// The same model, but with every float that can be fitted at a fixed place, so that it can be overwritten.
+/// Returns the model with every float that can be fitted at a fixed place, so that it can be overwritten.
 pub fn with_fixed_widths(model: &dyn ModelSource) -> Result<Edited<'_>, Defect> {
     let (tensors, mut edits) = (find(model).tensors, Vec::new());
     for (number, (file, place)) in places(model.files()).enumerate() {

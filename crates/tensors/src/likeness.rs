@@ -1,6 +1,6 @@
 //! Tells whether one tensor was made from another, by the numbers in their first rows and columns.
 //!
-//! That corner stays where it is when a tensor grows, shrinks or is transposed.
+//! The corner stays where it is when a tensor grows, shrinks or is transposed.
 
 use driftnet_release::{ModelSource, Width};
 

@@ -1,6 +1,6 @@
 //! The note that `fit` leaves in the metadata of each file that it changes.
 //!
-//! Its fields are parted by spaces. They are the hash of the base's index, the hash of the base's weights, and the
+//! The note's fields are separated by spaces. They are the hash of the base's index, the hash of the base's weights, and the
 //! budget. Then each tensor with low-rank factors has four more: a hash of its name, the rank, the exponent and the text.
 
 use std::{collections::BTreeMap, fmt::Write, ops::Range};

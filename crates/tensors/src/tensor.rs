@@ -8,7 +8,7 @@ use crate::{Parsed, float::Float};
 
 pub struct Tensor {
     pub name: String,
-    /// Its place in the model.
+    /// The tensor's bytes in the model.
     pub range: Range<u64>,
     /// The number of the file that describes it. The data of an ONNX file may lie in another.
     pub file: usize,
@@ -43,7 +43,7 @@ impl Tensor {
         self.varints.unwrap_or(self.range.end - self.range.start) / self.width.bytes() as u64
     }
 
-    /// Its rows and columns, with every inner axis counted as columns. A vector is one row.
+    /// The tensor's rows and columns, with every inner axis counted as columns. A vector is one row.
     pub(crate) fn matrix(&self) -> Option<[u32; 2]> {
         let can_be_viewed = self.varints.is_none() || self.precision().is_some();
         let count = Some(self.count()).filter(|&count| count > 0 && can_be_viewed)?;

@@ -138,7 +138,7 @@ pub const LOST_AFTER_S: u32 = 120;
 /// A boat is away once it has missed two heartbeats, which come about every ten minutes.
 pub const AWAY_AFTER_S: u32 = 1500;
 /// How long shore waits for an overdue answer before it draws more boats, and again before it alerts.
-pub const PATIENCE_S: u32 = 180;
+pub const ANSWER_TIMEOUT_S: u32 = 180;
 /// A watched group reports unasked for this long after it has heard of its stage and the delta has passed.
 pub const WATCH_S: u32 = 600;
 /// `health` may fail for this long after a start without blame, until it first succeeds. A guess at a slow boot.

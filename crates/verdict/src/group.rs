@@ -41,7 +41,7 @@ struct Member<'a> {
 #[derive(Clone, Copy)]
 enum Word<'a> {
     Heard(&'a Measurements),
-    /// Its neighbours have signed that they no longer hear it.
+    /// The boat's neighbours have signed that they no longer hear it.
     Silent,
     /// Shore has no recent report, and cannot tell why.
     Missing,

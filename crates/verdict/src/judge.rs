@@ -6,8 +6,8 @@ use crate::{
     Alert, Boat, Case, Evidence, Fault, Finding, Lots, Reason, Rule, Runs, Tally, Verdict, Widening,
     case::Scene,
     constants::{
-        ASK_AFTER_S, ASK_WATCHED_AFTER_S, AWAY_AFTER_S, FEWEST_ACCUSING, FRESH_S, MOST_ADDED,
-        MOST_EXTRA_DRAWS, MOST_WANTED, PATIENCE_S, SOONEST_ASK_S,
+        ANSWER_TIMEOUT_S, ASK_AFTER_S, ASK_WATCHED_AFTER_S, AWAY_AFTER_S, FEWEST_ACCUSING, FRESH_S,
+        MOST_ADDED, MOST_EXTRA_DRAWS, MOST_WANTED, SOONEST_ASK_S,
     },
     lots::Tosses,
     plain::is_nearly_all,
@@ -92,7 +92,7 @@ impl<'a> Judge<'a, '_> {
                     Reason::Unmeasured(_) => false,
                     // A wait can turn low scores into a recall, but it never mends an unlucky baseline.
                     Reason::Inconclusive if !self.standings.most_are_low() => {
-                        self.late_s() > self.scene.plan.soak_s.min(PATIENCE_S)
+                        self.late_s() > self.scene.plan.soak_s.min(ANSWER_TIMEOUT_S)
                     }
                     _ => is_overdue,
                 };
@@ -209,7 +209,7 @@ impl<'a> Judge<'a, '_> {
     }
 
     fn overdue_s(&self) -> u32 {
-        self.late_s().saturating_sub(PATIENCE_S)
+        self.late_s().saturating_sub(ANSWER_TIMEOUT_S)
     }
 
     /// How long ago the newest stage should have passed, counted from when half of its boats that are heard switched.
@@ -258,7 +258,7 @@ impl<'a> Judge<'a, '_> {
     fn alert(&self, verdict: &Verdict) -> Option<Alert> {
         let overdue_s = self.overdue_s();
         if let Verdict::Wait(reason) = verdict
-            && overdue_s > PATIENCE_S
+            && overdue_s > ANSWER_TIMEOUT_S
         {
             return Some(Alert::Stuck(reason.clone()));
         }

@@ -183,7 +183,7 @@ impl Measurements {
         self.end() - i64::from(slots) * self.slot_s()..self.end()
     }
 
-    /// The same, but without slots from before the running version had settled.
+    /// The span of the newest few slots, without those from before the running version had settled.
     pub(crate) fn current(&self, slots: u32) -> Range<i64> {
         self.last(slots.min(self.current_slots.into()))
     }

@@ -10,7 +10,7 @@ use crate::{
 
 /// Seconds within which a station tries again to save a record.
 const SAVES_AGAIN: f64 = 11.0;
-/// It acts on a rollback at once, and says that it has heard it only after a sync.
+/// A boat acts on a rollback at once, and says that it has heard it only after a sync.
 pub(crate) const SAYS_WITHIN: f64 = 1.0;
 
 impl<'a> Log<'a> {

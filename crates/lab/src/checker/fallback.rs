@@ -1,6 +1,6 @@
 //! Promise 3: a boat always has a verified model to fall back to, and restarts into a runnable one.
 //!
-//! That it restarts into the right one is checked with every other step back, in `staging`.
+//! The module `staging` checks that a boat restarts into the right version, as it checks every other step back.
 
 use super::{Breach, Log};
 use crate::history::Happening;

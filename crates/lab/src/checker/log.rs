@@ -20,7 +20,7 @@ pub(crate) struct Signed<'a> {
     pub models: BTreeMap<Version, (f64, &'a str)>,
     /// For each version, the boats that its stages include.
     pub stages: BTreeMap<Version, BTreeMap<&'a str, f64>>,
-    /// The same, for the stages that let a boat step back.
+    /// For each version, the boats that its stages allow to step back.
     pub licences: BTreeMap<Version, BTreeMap<&'a str, f64>>,
     pub rollbacks: BTreeMap<Version, f64>,
 }
@@ -46,7 +46,7 @@ pub(crate) struct Entry<'a> {
     pub t: f64,
     /// A clock that runs only while the boat is up and not paused.
     pub awake: f64,
-    /// Its state once this has happened.
+    /// The station's state once this has happened.
     pub life: Life,
     /// Whether it starts here from a data folder that may have lost records. Promise 4 then begins afresh.
     pub forgets: bool,

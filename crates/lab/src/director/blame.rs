@@ -15,7 +15,7 @@ pub(crate) struct Blame {
     misbehaviour: Misbehaviour,
     /// What the command under way may have begun under. It can outlast that.
     since_last_answer: Vec<Misbehaviour>,
-    /// It has failed, and the old version has yet to be tried.
+    /// A version that has failed, while the old version has yet to be tried.
     suspect: Option<Version>,
     refuses_old: bool,
     retries: BTreeMap<Version, u32>,

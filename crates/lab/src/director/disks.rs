@@ -89,7 +89,7 @@ impl Director<'_> {
     ) -> Result<()> {
         let (state, name) = (&self.knowledge.stations[station], self.scenario.chart.name(station));
         if state.life.is_hostile() {
-            // Its disk no longer matters, but its power does.
+            // The station's disk no longer matters, but its power does.
             self.inflict(now, &event, &[station], fleet);
             return Ok(());
         }

@@ -21,7 +21,7 @@ use crate::{
 const WHEN_EVERY: Micros = 20 * MILLISECOND;
 
 /// The longest that an event waits for shore to name the canaries. Shore gives up on a stage sooner.
-const STAGE_PATIENCE: Micros = 40 * SECOND;
+const STAGE_TIMEOUT: Micros = 40 * SECOND;
 
 /// How far one of the scenario's events has come.
 #[derive(Clone, Default)]
@@ -72,7 +72,7 @@ impl Director<'_> {
     }
 
     pub(super) fn is_staging(&self, now: Micros) -> bool {
-        self.staging_since.is_some_and(|since| now < since + STAGE_PATIENCE)
+        self.staging_since.is_some_and(|since| now < since + STAGE_TIMEOUT)
     }
 
     pub(super) fn next_due(&self, now: Micros) -> Micros {

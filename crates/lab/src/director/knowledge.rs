@@ -192,7 +192,7 @@ impl Knowledge {
             .and_modify(|release| release.stages.retain(|&(percent, _)| percent <= widest));
     }
 
-    /// It clears away the deltas that no live release needs, so a later release that does cannot count on them.
+    /// A station clears away the deltas that no live release needs, so a later release that does cannot count on them.
     fn hear_rollback(&mut self, station: Station, version: Version) {
         self.stations[station].rollbacks.insert(version);
         let live = self.releases.keys().filter(|version| !self.stations[station].rollbacks.contains(version));

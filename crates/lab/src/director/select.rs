@@ -14,7 +14,7 @@ impl Director<'_> {
         chosen.collect::<BTreeSet<_>>().into_iter().collect()
     }
 
-    /// The same for a `when`, which asks again and again and must not draw new boats each time.
+    /// Selects the boats of a `when`, which asks again and again and must not draw new boats each time.
     pub(super) fn watched(&mut self, index: usize, boats: &Boats, fleet: &mut impl Fleet) -> Vec<Station> {
         let is_random =
             |selector: &Selector| matches!(selector, Selector::Random(_) | Selector::RandomPercent(_));

@@ -213,7 +213,7 @@ struct Branch {
 }
 
 impl Tree {
-    /// It has fewer branches than asked for if there is no room for more.
+    /// The fleet has fewer branches than asked for if there is no room for more.
     fn grow(&self, dice: &mut Dice) -> Vec<Branch> {
         let mut places = vec![(ORIGIN, 0)];
         let attempts = (0..1000 * self.branches).filter_map(|_| {

@@ -42,7 +42,7 @@ pub struct Group {
     pub name: String,
     area: Area,
     boats: usize,
-    /// Its weight when the boats that are left over are shared out.
+    /// This group's weight when the boats that are left over are shared out.
     weight: f64,
 }
 

@@ -44,7 +44,7 @@ impl Lure {
         self.receipts.pop_front()
     }
 
-    /// It is shore; or next to shore; or an honest `neighbour` that has lost its way. Or it replays something.
+    /// The liar claims to be shore, or next to shore, or an honest `neighbour` that has lost its route. Or it replays a message.
     pub fn lie(&self, own: BoatId, neighbour: BoatId, dice: &mut Dice) -> Option<(BoatId, Message)> {
         let (name, hops) = match dice.random_range(0..5) {
             0 | 1 => (BoatId::SHORE, 0),

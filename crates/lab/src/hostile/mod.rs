@@ -2,7 +2,7 @@
 //! only what was on its disk and what it hears.
 //!
 //! A `puppet` speaks the real protocol for it, so that it stays a plausible neighbour as the protocol changes.
-//! Its [`Tactic`] decides which of the puppet's frames go out, and which `tricks` are played besides.
+//! The attacker's [`Tactic`] decides which of the puppet's frames go out, and which `tricks` are played besides.
 
 mod edges;
 mod extremes;
@@ -112,9 +112,9 @@ pub struct Attacker {
     tactic: Tactic,
     puppet: Puppet,
     tricks: Tricks,
-    /// It takes the place of the tricks.
+    /// A schemer takes the place of the tricks.
     schemer: Option<Schemer>,
-    /// Its key and licence.
+    /// The captured boat's key and licence.
     credentials: (Secret<role::Boat>, Bytes),
     /// Whether it has heard that its neighbours heed only signed talk.
     signs_its_talk: bool,

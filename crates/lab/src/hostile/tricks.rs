@@ -242,7 +242,7 @@ impl Tricks {
         })
     }
 
-    /// Its own flooded reports always contradict the missing-report list, so that every boat must pass them on and
+    /// The attacker's flooded reports always contradict the missing-report list, so that every boat must pass them on and
     /// shore sign another.
     fn play_shore(&mut self, now: Time, ledger: &Ledger, to: BoatId) -> Option<Shot> {
         if self.dice.random_ratio(1, 16) {

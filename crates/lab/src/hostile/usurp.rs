@@ -1,6 +1,6 @@
 //! Takes over a schedule, with beacons that are made up with care: they agree with each other, and with the clock.
 //!
-//! It settles on one lie and keeps to it. The lie may be far outside what any boat would accept, or just inside.
+//! The attacker settles on one lie and keeps to it. The lie may be far outside what any boat would accept, or just inside.
 
 use driftnet_node::{
     Time,

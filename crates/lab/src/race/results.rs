@@ -23,12 +23,12 @@ const HARD_FLEET: f64 = 800.0;
 #[serde(rename_all = "lowercase")]
 pub enum Verdict {
     Met,
-    /// It missed a deadline that was only an aim, and did what is required.
+    /// The run missed a deadline that was only an aim, and did what is required.
     Near,
     Missed,
     /// Some boat never got the release.
     Unfinished,
-    /// It broke a promise, or gave no report.
+    /// The run broke a promise, or gave no report.
     Failed,
 }
 

@@ -107,7 +107,7 @@ impl<'a> Entry<'a> {
         cache.path(self.question, "scenario.toml")
     }
 
-    /// It is left as JSON, since another build's report may have other fields.
+    /// The report is left as JSON, since another build's report may have other fields.
     pub fn report(&self, cache: &Cache) -> Result<serde_json::Value> {
         cache.remember(self.question, "report.json", || {
             cache.write(self.question, "scenario.toml", self.text.as_bytes())?;

@@ -249,7 +249,7 @@ impl Action {
         }
     }
 
-    /// Its own `boats` key, if it has one.
+    /// The action's own `boats` key, if it has one.
     pub fn boats(&self) -> Option<&Boats> {
         match self {
             Self::Publish(_)

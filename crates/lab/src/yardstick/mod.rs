@@ -1,10 +1,10 @@
 //! The time that a central scheduler, which knows everything for free, takes to bring a release to the last boat.
 //!
-//! It tells a hard fleet from a weak protocol. It is no lower bound: it is what one good scheduler achieves. Time
+//! The yardstick tells a hard fleet from a weak protocol. It is no lower bound: it is what one good scheduler achieves. Time
 //! passes in slots long enough for one chunk. Before each slot the scheduler works out the `demand`, has a
 //! `search` pick the senders, and then plays the slot frame by frame with random losses.
 //!
-//! It always moves 45 MB, and scales the time to the scenario's delta. It knows nothing of fades, drift, shadowing,
+//! The yardstick always moves 45 MB, and scales the time to the scenario's delta. It knows nothing of fades, drift, shadowing,
 //! latency, a cap or events. Deadlines are set from it, so its constants are part of its definition: do not tune them.
 
 mod demand;

@@ -385,7 +385,7 @@ fn a_recall_alerts_below_the_version_on_trial() {
     assert_eq!(shore.view().alerts, []);
 }
 
-/// L4. The thief runs a shore of their own, which comes to lead.
+/// A known limit: the thief runs a shore of their own, which comes to lead.
 #[test]
 #[should_panic(expected = "the thief held up a recall")]
 fn a_thief_of_the_rollout_key_holds_up_no_recall() {
@@ -399,7 +399,7 @@ fn a_thief_of_the_rollout_key_holds_up_no_recall() {
     assert!(shore.is_rolled_back(), "the thief held up a recall");
 }
 
-/// So it never has to ask which of two starts is the later (X2). Its rows only age.
+/// A standby shore thus never has to ask which of a boat's two starts is the later. Its rows only age.
 #[test]
 fn a_shore_that_stands_by_takes_no_report() {
     let [_, mut standby] = two_with_one_rollout();

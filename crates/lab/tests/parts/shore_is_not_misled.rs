@@ -226,7 +226,6 @@ fn a_captured_boat_cannot_make_itself_the_canary() {
     assert!((2..10).filter(was_the_canary).count() <= 1);
 }
 
-/// J1.
 #[test]
 fn a_boat_that_draws_the_number_of_an_earlier_start_is_still_heard() {
     let mut shore = ShoreAlone::new();
@@ -292,7 +291,7 @@ fn a_shore_that_signs_no_lists_does_not_keep_to_a_wrong_guess() {
     assert_eq!(shown(&shore, 7), Some(Version::FACTORY));
 }
 
-/// J3. A relay holds the report until the lists under the new key have reached the number that it names.
+/// A relay holds the report until the lists under the new key have reached the number that it names.
 fn assert_a_rotation_dates_nothing_anew(is_used_up: bool) {
     let (mut shore, next) = (ShoreAlone::new(), Secret::from_seed([9; 32]));
     shore.restart_with_the_next_key(next.clone());

@@ -98,7 +98,7 @@ fn and_its_parity() {
     assert_it_is_repaired(|shore| shore.disk.remove(&parity_file(&RELEASE.release)).unwrap());
 }
 
-/// Z37. It is what the rest of the fleet is to run, and the canaries too if theirs is recalled.
+/// The lost version is what the rest of the fleet is to run, and the canaries too if theirs is recalled.
 #[test]
 fn a_lost_version_that_is_staged_for_all_raises_the_alert_while_a_later_one_is_on_trial() {
     let (mut shore, lost) = (ShoreAlone::new(), FLEET.publish(&RELEASE, one_file(&noise(2, 2000))));

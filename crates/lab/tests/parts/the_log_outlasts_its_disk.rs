@@ -84,7 +84,7 @@ enum Fault {
     PageAt(u64),
     Unreadable,
     Unmeasurable,
-    /// Its pages cannot be dropped, as when syncs hang.
+    /// The log's pages cannot be dropped, as when syncs hang.
     Cached,
     /// No file grows beyond this.
     FullAt(u64),

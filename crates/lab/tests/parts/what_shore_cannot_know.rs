@@ -14,7 +14,7 @@ fn rolling_out(stages: &[f64]) -> ShoreAlone {
     shore
 }
 
-/// K1. This shore has one disk, so to put that back is to lose both places.
+/// This shore has one disk, so to put that back is to lose both places.
 #[test]
 #[should_panic(expected = "the audit entry was lost")]
 fn an_audit_entry_outlives_both_places() {

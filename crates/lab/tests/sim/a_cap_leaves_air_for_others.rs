@@ -68,7 +68,7 @@ fn a_cap_holds_while_a_slow_radio_is_probed() {
     capped("kind = 'channel'\nrate = '200kbps'", 2, 0.3, &[small_release("150kB")]);
 }
 
-/// They used to take the long wait for a lost delta, and fill the air with blocks of the model.
+/// Far boats must not mistake the long wait for a lost delta, or they would fill the air with blocks of the model.
 #[test]
 fn far_boats_wait_for_a_capped_release() {
     let report = capped_for_longer(

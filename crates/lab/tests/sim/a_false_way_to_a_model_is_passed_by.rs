@@ -36,7 +36,7 @@ fn play(scheme: &str) {
     (1..=3).for_each(|seed| _ = play_once(scheme, seed));
 }
 
-/// It takes about 330 s to find the liar out. If the first boat does not tell the others, one run in four takes that twice or more.
+/// Finding the liar out takes about 330 s. If the first boat does not tell the others, one run in four takes that twice or more.
 #[test]
 fn its_neighbours_seldom_find_it_out_one_after_another() {
     let times = Vec::from_iter((1..=40).map(|seed| play_once("lies.route = 2", seed)));

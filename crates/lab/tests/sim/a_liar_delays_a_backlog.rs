@@ -41,7 +41,7 @@ fn and_beside_a_liar() {
     assert!(settles("do = 'hostile', tactic = 'spoil'", ""), "the liar held records back");
 }
 
-/// What is left of L8. Its repeats of a true record use up the air for reminders, and its names stretch each boat's own part.
+/// A known limit: the liar's repeats of a true record use up the air for reminders, and its names stretch each boat's own part.
 #[test]
 #[should_panic(expected = "the liar held records back")]
 fn and_beside_one_that_also_makes_up_a_crowd_and_repeats_a_record() {

@@ -89,7 +89,7 @@ fn both_places_lost_on_a_boat_that_is_alone() {
     play(&restored(BOTH), true);
 }
 
-/// The same known issue.
+/// A true limit: a lone boat that could save the rollback nowhere cannot know of it after a restart.
 #[test]
 #[should_panic(expected = "it ran the rolled-back version again")]
 fn both_places_read_only_on_a_boat_that_is_alone() {

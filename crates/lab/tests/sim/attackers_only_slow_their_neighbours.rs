@@ -83,7 +83,7 @@ fn a_polluter_cannot_cut_a_boat_off_from_its_only_provider() {
     }
 }
 
-/// Its vouchers used to drown shore's, and its first frames every short turn. One release in six then took over 80 s.
+/// A polluter that keeps time with shore could drown shore's vouchers, and the first frames of every short turn.
 #[test]
 fn a_hidden_polluter_gains_nothing_by_keeping_time_with_a_sender() {
     let mut events = vec![event("at = '0s'", "hostile", "boats = 'boat3'\ntactic = 'pollute'")];
@@ -98,7 +98,7 @@ fn a_hidden_polluter_gains_nothing_by_keeping_time_with_a_sender() {
     }
 }
 
-/// It used to be shunned for 20 s whenever a voucher was lost, which made this three times as slow as in peace.
+/// Shunning a provider for 20 s whenever a voucher is lost would make this three times as slow as in peace.
 #[test]
 fn an_honest_provider_is_not_taken_for_slow_beside_a_polluter() {
     let last_s = |tactic| {

@@ -174,7 +174,7 @@ fn the_bytes_of_a_rolled_back_version_stop_at_the_first_contact() {
             sent(None).into_iter().fold(0.0, f64::max)
         });
         assert!(last_sent.mean() < 916.0, "{radio}: {last_sent:?}");
-        // They meet at 906 s, so the worst run may take twice as long as is allowed on average.
+        // The boats meet at 906 s, so the worst run may take twice as long as is allowed on average.
         assert!(last_sent.worst() < 926.0, "{radio}: {last_sent:?}");
     }
 }

@@ -109,7 +109,7 @@ fn behind_a_boat_whose_disk_is_full() {
     assert_delivered_within(560.0, &boats, &format!("kind = 'channel'\n{events}"));
 }
 
-/// That fleet, with one more boat beside boat 3, which does this. Whether the crowd is kept waiting.
+/// Whether the crowd of the fleet above is kept waiting, when one more boat beside boat 3 does `action`.
 fn is_kept_waiting_by(action: &str, keys: &str) -> bool {
     let relays = vec![[0.5, 0.75], [0.5, -0.75], [1.7, 0.0]];
     let boats = [relays, crowd(30, [1.3, 0.8]), crowd(30, [1.3, -0.8]), vec![[1.72, 0.0]]].concat();

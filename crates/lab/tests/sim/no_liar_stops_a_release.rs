@@ -153,7 +153,7 @@ fn nor_do_the_offers_that_its_pleas_draw_break_the_cap_of_a_slow_radio() {
     assert!(report.passed() && report.releases[0].delivered == 99, "{report}");
 }
 
-/// They would, if the pings could use up the time that holders leave to probes.
+/// Holders would probe together if the pings could use up the time that holders leave to probes.
 #[test]
 fn nor_do_endless_pings_make_holders_probe_together() {
     let mut boats = Vec::from_iter((0..6).map(|n| [0.5 + 0.03 * f64::from(n), 0.1]));

@@ -1,4 +1,4 @@
-//! A version that no boat has built is at shore alone, however few deltas the fleet keeps (Z37).
+//! A version that no boat has built is at shore alone, however few deltas the fleet keeps.
 
 use driftnet_lab::{scenario::Scenario, sim};
 

@@ -20,7 +20,7 @@ fn harbour(boats: usize, release: &str, events: &str, expect: &str) -> Outcome {
     play(&points, release, events, expect)
 }
 
-/// The same for twelve boats, of which only the first can hear shore.
+/// Plays half an hour with twelve boats, of which only the first can hear shore.
 #[track_caller]
 fn beyond_a_relay(release: &str, events: &str, expect: &str) -> Outcome {
     let far = (0..11).map(|at| [1.2 + f64::from(at / 4) * 0.2, f64::from(at % 4) * 0.1]);

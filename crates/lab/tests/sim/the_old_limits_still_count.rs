@@ -41,7 +41,7 @@ fn none_of_the_best_attacks_stops_a_release_on_the_default_config() {
     }
 }
 
-/// An open bug, what is left of D5. It ends at the first attack that is over the limit.
+/// A known limit: some attacks still slow a fleet. The test ends at the first attack that is over the limit.
 #[test]
 #[should_panic(expected = "one liar slowed a fleet on the default config")]
 fn the_best_attacks_stay_mended_on_the_default_config() {

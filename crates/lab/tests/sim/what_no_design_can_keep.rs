@@ -61,7 +61,6 @@ fn a_rollback_that_no_boat_heard_outlives_shores_data_folder() {
     assert_the_rollback_outlives(", place = 'data'");
 }
 
-/// K1.
 #[test]
 #[should_panic(expected = "the rollback was lost")]
 fn a_rollback_that_no_boat_heard_outlives_both_of_shores_places() {
@@ -90,7 +89,6 @@ fn a_rollback_that_was_signed_aboard_outlives_either_of_the_boats_places() {
     assert_the_crews_rollback_outlives(", place = 'second'");
 }
 
-/// K1, on a boat.
 #[test]
 #[should_panic(expected = "the rollback was lost")]
 fn a_rollback_that_was_signed_aboard_outlives_both_of_the_boats_places() {
@@ -112,7 +110,7 @@ fn a_release_that_no_boat_heard_outlives_shores_data_folder() {
     assert_the_release_outlives(", place = 'data'");
 }
 
-/// K1, and N2: a second place that had no room for it is as good as lost.
+/// A second place that had no room for the release is as good as lost.
 #[test]
 #[should_panic(expected = "the release was lost")]
 fn a_release_that_no_boat_heard_outlives_both_of_shores_places() {
@@ -144,7 +142,6 @@ fn on_a_read_only_disk_with_no_activate_folder() -> u32 {
     after_a_revert(SMALL, faults)
 }
 
-/// K2.
 #[test]
 #[should_panic(expected = "no revert in 30 s")]
 fn a_boat_reverts_in_time_on_a_read_only_disk_with_a_detector_that_loads_only_current() {
@@ -158,14 +155,13 @@ fn a_rolled_back_model_is_off_in_time_though_no_other_can_be_loaded() {
     assert_eq!([on_a_slow_disk(), with_a_detector_that_loads_nothing()], [STOPPED; 2]);
 }
 
-/// K2. The case with no sound model is in the node's `what_a_boat_still_gets_wrong`.
+/// The case with no sound model is in the node's `what_a_boat_still_gets_wrong`.
 #[test]
 #[should_panic(expected = "no revert in 30 s")]
 fn a_boat_reverts_in_time_on_a_disk_that_cannot_read_a_model_in_that_time() {
     assert!(on_a_slow_disk() == 1, "no revert in 30 s");
 }
 
-/// K2.
 #[test]
 #[should_panic(expected = "no revert in 30 s")]
 fn a_boat_reverts_in_time_with_a_detector_that_loads_nothing() {
@@ -190,14 +186,12 @@ fn a_boat_whose_data_folder_is_older_than_its_model_fetches_that_again() {
     assert_eq!(after_an_old_data_folder().last(), Some(&2));
 }
 
-/// K4.
 #[test]
 #[should_panic(expected = "it stepped back with no rollback")]
 fn a_boat_whose_data_folder_is_older_than_its_model_does_not_step_back() {
     assert!(!after_an_old_data_folder().contains(&1), "it stepped back with no rollback");
 }
 
-/// K4.
 #[test]
 #[should_panic(expected = "it stepped back with no rollback")]
 fn nor_does_one_whose_model_and_delta_are_both_corrupt() {

@@ -1,6 +1,6 @@
 //! A delta makes one model from another, a block at a time, in a few MB of memory.
 //!
-//! It is `format ‖ head length ‖ head ‖ recipes`. The head says how the new index differs from the base's,
+//! A delta is `format ‖ head length ‖ head ‖ recipes`. The head says how the new index differs from the base's,
 //! and each block that changed has a recipe. The publisher may find recipes in any way it likes: boats only
 //! follow them, and check each block against the index.
 

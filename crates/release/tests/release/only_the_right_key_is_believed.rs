@@ -48,7 +48,7 @@ fn a_record_means_nothing_in_another_fleet_with_the_same_keys() {
 
 #[test]
 fn a_stage_cannot_pass_for_a_rollback() {
-    // The same key signs both, and this stage's body begins with a rollback's: version 2, epoch 1.
+    // One key signs both, and this stage's body begins with a rollback's: version 2, epoch 1.
     let (fleet, second) = fleet();
     let [_, stage, rollback] = one_of_each(&fleet, &second);
     let Content::Stage(stage) = stage.content.clone() else { unreachable!() };

@@ -87,7 +87,7 @@ fn with_every_version_corrupt_the_factory_one_comes_back_from_parity() {
         let mut boat = Boat::new();
         boat.run_all(upgrade(&SECOND, &FLEET.factory));
         if !has_delta {
-            // It shares some blocks with the factory version, and those alone could be repaired.
+            // The version shares some blocks with the factory version, and those alone could be repaired.
             (0..4)
                 .filter(|block| !blocks.contains(block))
                 .for_each(|block| boat.corrupt_block(&SECOND, block));

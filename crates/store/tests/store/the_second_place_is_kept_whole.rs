@@ -65,7 +65,7 @@ fn what_could_not_be_removed_is_not_told_as_news() {
     let boat = Boat::new();
     let store = start(&boat);
     save(&store, &[1, 2], &[]);
-    // It then fails after it has read the records, since the charter cannot be put back.
+    // The save then fails after it has read the records, since the charter cannot be put back.
     let charter = boat.path("second").join(SECOND_CHARTER);
     fs::remove_file(&charter).and_then(|()| fs::create_dir(&charter)).unwrap();
     for remove in [notes(&[1]), vec![]] {

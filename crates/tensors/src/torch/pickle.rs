@@ -25,7 +25,7 @@ pub struct Axis {
 }
 
 pub struct Described<'a> {
-    /// Its key in the first dictionary that holds it.
+    /// The tensor's key in the first dictionary that holds it.
     pub name: &'a str,
     pub storage: Storage<'a>,
     pub offset: u64,

@@ -44,7 +44,7 @@ pub struct Logbook {
     clock: ShoreClock,
     role: Role,
     voice: Voice,
-    /// Its `ran_s` is as of `loaded_at`.
+    /// The saved `ran_s` is as of `loaded_at`.
     saved: Saved,
     has_changed: bool,
     saved_at: Time,
@@ -284,12 +284,6 @@ impl Logbook {
     pub fn report_due(&self, now: Time, radio: Radio) -> Option<Urgency> {
         let (at, urgency) = self.voice.next(now, radio, &self.clock, self.slot_s())?;
         (at <= now).then_some(urgency)
-    }
-
-    /// The next moment after `now` at which a report may fall due.
-    pub fn next_wake(&self, now: Time, radio: Radio) -> Time {
-        let next = self.voice.next(now, radio, &self.clock, self.slot_s());
-        next.map(|(at, _)| at).filter(|&at| at > now).unwrap_or(Time::NEVER)
     }
 
     /// Whether the logbook is about another version than this one, as it is while a boat loads the version it reverts to.

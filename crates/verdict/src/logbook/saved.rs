@@ -28,7 +28,7 @@ pub(super) struct Baseline {
     pub means: Vec<(Tag, f32)>,
     /// How many samples those are of.
     pub samples: u8,
-    /// The same two as this start found them, so that a boat that keeps restarting adds up its samples.
+    /// `means` and `samples` as this start found them, so that a boat that keeps restarting adds up its samples.
     #[serde(skip)]
     pub earlier: (Vec<(Tag, f32)>, u8),
     /// The version that the boat then ran.

@@ -101,7 +101,7 @@ pub struct ShoreAlone {
     pub jobs_until_cut: usize,
     /// While this is set, no job ends.
     pub disk_hangs: bool,
-    /// It begins to when it is next given a stage.
+    /// The disk begins to hang when it is next given a stage.
     pub disk_hangs_from_a_stage: bool,
     /// The records that shore has sent a piece of.
     pub sent: BTreeSet<RecordTag>,
@@ -124,7 +124,7 @@ pub struct ShoreAlone {
 }
 
 impl ShoreAlone {
-    /// It holds the release, and has heard nobody.
+    /// Makes a shore that holds the release, and has heard nobody.
     pub fn new() -> Self {
         let disk = Arc::new(MemoryDisk::new(Arc::default(), 100_000_000));
         Store::provision(&*disk, &FLEET.trust, &FLEET.factory.model).unwrap();
