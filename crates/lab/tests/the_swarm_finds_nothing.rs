@@ -13,7 +13,7 @@ use rayon::prelude::*;
 ///
 /// A few stories in a thousand show one on any dice, and which they are changes with the protocol. So one of these that
 /// passes is only pointed out.
-const EXPECTED_TO_FAIL: &[(&str, OpenBug)] = &[];
+const EXPECTED_TO_FAIL: &[(&str, OpenBug)] = &[("3000000039", OpenBug::SettlesLate)];
 
 /// Only these can be expected. A broken promise about what a boat runs never is.
 #[derive(Clone, Copy, Debug)]

@@ -1,27 +1,33 @@
 //! Adds storms to a drawn scenario. A storm lowers the scores of some boats, whichever version they run.
+//!
+//! The storms end with the other faults. A story's last release goes straight to every boat, and with no boats to
+//! compare with, no verdict could tell a storm from a sick release.
 
 use rand::RngExt;
 
 use super::fleet::pick;
 use crate::seed::Dice;
 
-/// Most stories give their orders within this time of their start.
-const LATEST_START_MILLIS: u64 = 180_000;
+/// The weather changes before one event in so many.
+const CHANGES_ONE_IN: u32 = 5;
 
 pub fn add(scenario: &str, mut dice: Dice) -> String {
-    let mut storms = String::new();
-    for _ in 0..dice.random_range(1..=3) {
-        let boats = pick(&mut dice, &["all", "all", "group:near", "group:far", "boat1"]);
-        let begins = dice.random_range(0..LATEST_START_MILLIS);
-        let ends = begins + pick(&mut dice, &[20_000, 60_000, 180_000]);
-        let ramp = pick(&mut dice, &[0, 5, 20]);
-        for (at, by) in [(begins, pick(&mut dice, &[-0.1, -0.3, -0.6])), (ends, 0.0)] {
-            storms += &format!(
-                "    {{ at = '{at}ms', do = 'weather', boats = '{boats}', by = {by:?}, over = '{ramp}s' }},\n"
-            );
+    let lines: Vec<_> = scenario.split_inclusive('\n').collect();
+    let ends_the_faults = |line: &&str| line.contains("'destroy'") || line.contains("['all', 'shore']");
+    let last_fault = lines.iter().rposition(ends_the_faults).expect("every story ends its faults");
+    let (stormy, calm) = lines.split_at(last_fault + 1);
+    let mut text = String::new();
+    for line in stormy {
+        // `same` names the boats of the event just before, so nothing may come between the two.
+        if line.contains("do = ") && !line.contains("'same'") && dice.random_ratio(1, CHANGES_ONE_IN) {
+            let boats = pick(&mut dice, &["all", "all", "group:near", "group:far", "boat1"]);
+            text += &change(boats, pick(&mut dice, &[0.0, -0.1, -0.3, -0.6]), pick(&mut dice, &[0, 5, 20]));
         }
+        text += line;
     }
-    let (events, rest) =
-        scenario.split_once("]\nexpect").expect("a story's events end before its expectations");
-    format!("{events}{storms}]\nexpect{rest}")
+    text + &change("all", 0.0, 0) + &calm.concat()
+}
+
+fn change(boats: &str, by: f64, ramp_s: u32) -> String {
+    format!("    {{ after = '0s', do = 'weather', boats = '{boats}', by = {by:?}, over = '{ramp_s}s' }},\n")
 }
