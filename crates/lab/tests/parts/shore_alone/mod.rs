@@ -124,7 +124,7 @@ pub struct ShoreAlone {
 }
 
 impl ShoreAlone {
-    /// Shore holds the release, and has heard nobody.
+    /// Makes a shore that holds the release, and has heard nobody.
     pub fn new() -> Self {
         let disk = Arc::new(MemoryDisk::new(Arc::default(), 100_000_000));
         Store::provision(&*disk, &FLEET.trust, &FLEET.factory.model).unwrap();
