@@ -23,4 +23,4 @@ That bug shows the weakness of `Shore::on_track`. It swaps one track's reports, 
 That kept the change small while several shores were being built in the same files, but nothing makes a caller say whether it means one track or all.
 Those fields should become a type that is passed in, as the node's `Track` is.
 
-[The limits](../docs/tracks.md#limits) list what tracks cannot do.
+[The limits](../docs/limits.md#tracks) list what tracks cannot do.
