@@ -94,7 +94,7 @@ impl Config {
         Self::from_text(text, path)
     }
 
-    /// As if the file at `path` said this.
+    /// Parses `text` as if the file at `path` held it.
     pub fn from_text(text: String, path: &Path) -> Result<Self> {
         let mut config = Self::parse(&text).with_context(|| format!("correct {}", path.display()))?;
         let path = std::path::absolute(path)?;
@@ -105,7 +105,7 @@ impl Config {
         Ok(Self { file: path, text, ..config })
     }
 
-    /// The same config, for code that deals with one track.
+    /// A copy of the config, for code that deals with one track.
     pub fn on_track(&self, track: TrackName) -> Self {
         Self { track, detector: self.tracks.get(&track).cloned().unwrap_or_default(), ..self.clone() }
     }
@@ -253,11 +253,11 @@ pub struct Detector {
     pub health: Option<CommandLine>,
     pub stop: Option<CommandLine>,
     #[serde(deserialize_with = "duration")]
-    pub check_limit: Duration,
+    check_limit: Duration,
     #[serde(deserialize_with = "duration")]
     pub activate_limit: Duration,
     #[serde(deserialize_with = "duration")]
-    pub health_limit: Duration,
+    health_limit: Duration,
     #[serde(deserialize_with = "duration")]
     pub health_every: Duration,
 }

@@ -16,12 +16,11 @@ use rustix::{
     process::{Pid, Signal, WaitOptions, kill_process, wait},
 };
 
-use crate::protocol::{BRIEFING, Briefing, ToDaemon, ToLauncher};
+use crate::{
+    protocol::{BRIEFING, Briefing, ToDaemon, ToLauncher},
+    timers,
+};
 
-/// A killed process that a hung disk holds up will never run again, so the launcher goes on without it.
-const KILL_LIMIT: Duration = Duration::from_secs(2);
-/// How often to look for the end of a daemon that has closed its socket.
-const EXIT_POLL: Duration = Duration::from_millis(10);
 /// A longer line is dropped. A handover must fit in the next daemon's environment.
 const LONGEST_LINE: usize = 16 << 10;
 /// More than a socket holds, so one reading gets all that a daemon said before it ended.
@@ -53,7 +52,7 @@ impl Daemon {
     /// Returns early if the daemon speaks or ends, or a signal comes.
     pub fn sleep(&self, timeout: Duration) {
         if self.has_hung_up {
-            return thread::sleep(timeout.min(EXIT_POLL));
+            return thread::sleep(timeout.min(timers::EXIT_POLL));
         }
         let _ =
             poll(&mut [PollFd::new(&self.socket, PollFlags::IN)], Timespec::try_from(timeout).ok().as_ref());
@@ -89,7 +88,7 @@ impl Daemon {
                 return Some(ExitStatus::from_raw(status.as_raw()));
             }
         }
-        let is_stuck = self.killed_at.is_some_and(|at| at.elapsed() >= KILL_LIMIT);
+        let is_stuck = self.killed_at.is_some_and(|at| at.elapsed() >= timers::KILL_TIMEOUT);
         is_stuck.then(|| ExitStatus::from_raw(Signal::KILL.as_raw()))
     }
 }

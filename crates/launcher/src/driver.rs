@@ -11,7 +11,7 @@ use std::{
         atomic::{AtomicBool, Ordering},
         mpsc::Receiver,
     },
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use clap::Parser;
@@ -25,13 +25,10 @@ use crate::{
     packaged::Packaged,
     protocol::{Briefing, ToDaemon, ToLauncher},
     slots_file::SlotsFile,
-    systemd,
+    systemd, timers,
 };
 
-/// Time is counted in ticks, and never made up for. So a pause of the whole computer is not held against the daemon.
-const TICK: Duration = Duration::from_secs(1);
-
-struct Launcher {
+struct Driver {
     packaged: Packaged,
     machine: Machine,
     /// Both are `None` if the packaged program could not find the data folder. No slot is used then.
@@ -43,13 +40,13 @@ struct Launcher {
 }
 
 pub fn main() -> ExitCode {
-    Launcher::new(Packaged::parse()).and_then(Launcher::run).unwrap_or_else(|error| {
+    Driver::new(Packaged::parse()).and_then(Driver::run).unwrap_or_else(|error| {
         let _ = writeln!(io::stderr(), "driftnet-launcher: {error}");
         ExitCode::FAILURE
     })
 }
 
-impl Launcher {
+impl Driver {
     fn new(packaged: Packaged) -> io::Result<Self> {
         let is_told_to_stop = Arc::default();
         for signal in [SIGINT, SIGTERM] {
@@ -117,7 +114,7 @@ impl Launcher {
         self.commit = None;
         daemon.tell(ToDaemon::Ping);
         loop {
-            daemon.sleep(TICK.saturating_sub(ticked_at.elapsed()));
+            daemon.sleep(timers::TICK.saturating_sub(ticked_at.elapsed()));
             // The status is taken first, so that the daemon's last words are heard before its end.
             let status = daemon.exit_status();
             for message in daemon.listen() {
@@ -132,7 +129,7 @@ impl Launcher {
             if self.is_told_to_stop.swap(false, Ordering::Relaxed) {
                 self.handle(&mut daemon, Event::Stop);
             }
-            if ticked_at.elapsed() >= TICK {
+            if ticked_at.elapsed() >= timers::TICK {
                 ticked_at = Instant::now();
                 systemd::feed_watchdog();
                 self.handle(&mut daemon, Event::Waited(1));

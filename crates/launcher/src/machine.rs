@@ -10,18 +10,11 @@
 use crate::{
     Slot, Slots,
     protocol::{Launch, LookBack, ToDaemon, ToLauncher, Trial},
+    timers,
 };
 
-/// A daemon that is silent for this many seconds has hung. That leaves its successor time to hear of a model's rollback
-/// and to revert, within the rollback's 30 seconds.
-pub const SILENCE_S: u32 = 10;
-/// A daemon that is not on trial may take longer to start. It gives a slow disk 20 seconds, and then runs `stop`.
-pub const START_S: u32 = 30;
-/// A daemon that has said that it will end may first spend 35 seconds on a revert.
-pub const LEAVING_S: u32 = 45;
-/// A kept slot is left after this many failed runs in a row, each shorter than [`STEADY_S`].
+/// A kept slot is left after this many failed runs in a row, each shorter than [`timers::STEADY_S`].
 pub const MOST_CRASHES: u8 = 3;
-pub const STEADY_S: u32 = 60;
 
 /// Call [`begin`](Self::begin) and start the daemon that it names. Pass each event to [`handle`](Self::handle) while that
 /// daemon runs, and then call [`end`](Self::end).
@@ -122,10 +115,10 @@ impl Machine {
             on_trial,
             left_out,
             to_look_back: look_back.as_ref().map(|it| it.limit_s),
-            to_answer: Some(if trial.is_some() { SILENCE_S } else { START_S }),
+            to_answer: Some(if trial.is_some() { timers::SILENCE_S } else { timers::START_S }),
             to_make_contact: trial.as_ref().map(|trial| trial.contact_s),
             to_be_kept: trial.as_ref().map(|trial| trial.limit_s),
-            to_be_steady: Some(STEADY_S),
+            to_be_steady: Some(timers::STEADY_S),
             ..Run::default()
         };
         Launch { slots, trial, look_back }
@@ -144,7 +137,7 @@ impl Machine {
             Event::Committed(Err(error)) => self.run.kill(format!("cannot save the slots: {error}")),
             Event::Stop => {
                 self.is_stopping = true;
-                self.run.to_leave.get_or_insert(LEAVING_S);
+                self.run.to_leave.get_or_insert(timers::LEAVING_S);
                 vec![Action::Terminate]
             }
         }
@@ -168,7 +161,7 @@ impl Machine {
         } else if runs_out(&mut run.to_leave) {
             "the daemon would not end"
         } else if runs_out(&mut run.to_look_back) && run.to_leave.is_none() {
-            run.to_leave = Some(LEAVING_S);
+            run.to_leave = Some(timers::LEAVING_S);
             return vec![Action::Terminate];
         } else {
             return vec![Action::Tell(ToDaemon::Ping)];
@@ -180,12 +173,12 @@ impl Machine {
         let Self { slots, run, .. } = self;
         let is_staying = run.to_leave.is_none() && run.failure.is_none();
         match message {
-            ToLauncher::Alive => run.to_answer = Some(SILENCE_S),
+            ToLauncher::Alive => run.to_answer = Some(timers::SILENCE_S),
             ToLauncher::InContact => run.to_make_contact = None,
             ToLauncher::Lacking(what) => run.lacking = Some(what),
             ToLauncher::Failing(error) => _ = run.failure.get_or_insert(error),
             ToLauncher::Try(trial) if is_staying && run.on_trial.is_none() => {
-                run.to_leave = Some(LEAVING_S);
+                run.to_leave = Some(timers::LEAVING_S);
                 // Shore has answered this daemon, so whatever a look back left out must prove itself again.
                 slots.kept.retain(|slot| !run.left_out.contains(slot));
                 if !slots.attempts_on(&trial.slot).is_some_and(|it| it.are_used_up()) {
@@ -195,7 +188,7 @@ impl Machine {
                 }
             }
             ToLauncher::LookBack(look_back) if is_staying && run.on_trial.is_none() => {
-                run.to_leave = Some(LEAVING_S);
+                run.to_leave = Some(timers::LEAVING_S);
                 self.next_look_back = Some(look_back);
             }
             ToLauncher::Keep => {
@@ -256,7 +249,7 @@ impl Run {
     /// Has the run end soon, if it uses this slot.
     fn leave(&mut self, slot: &Slot) {
         if self.slots.contains(slot) {
-            self.to_leave.get_or_insert(LEAVING_S);
+            self.to_leave.get_or_insert(timers::LEAVING_S);
             self.end_trial();
         }
     }

@@ -15,10 +15,8 @@ use serde::de::DeserializeOwned;
 use crate::{
     Slot,
     protocol::{Station, Verified},
+    timers,
 };
-
-/// Ten times what the slowest supported disk needs to read a release of the program.
-const LIMIT: Duration = Duration::from_secs(20);
 
 /// Runs a boat's daemon, and upgrades its program and config when the fleet releases new ones.
 #[derive(clap::Parser)]
@@ -63,7 +61,7 @@ impl Packaged {
             command.spawn().map_err(|error| format!("cannot run {}: {error}", self.program.display()))?;
         let (pid, (done, result)) = (Pid::from_child(&child), mpsc::channel());
         thread::spawn(move || done.send(child.wait_with_output()));
-        let output = (0..LIMIT.as_secs()).find_map(|_| {
+        let output = (0..timers::QUERY_TIMEOUT.as_secs()).find_map(|_| {
             crate::systemd::feed_watchdog();
             result.recv_timeout(Duration::from_secs(1)).ok()
         });

@@ -7,14 +7,12 @@ use std::{
     path::{Path, PathBuf},
     sync::mpsc::{self, Receiver, Sender},
     thread,
-    time::Duration,
 };
 
-use crate::Slots;
+use crate::{Slots, timers};
 
 const NAME: &str = "slots.json";
 const DRAFT: &str = "slots.json.new";
-const READ_LIMIT: Duration = Duration::from_secs(5);
 
 pub struct SlotsFile(Sender<(Slots, Sender<io::Result<()>>)>);
 
@@ -29,7 +27,7 @@ impl SlotsFile {
             let _ = found.send(serde_json::from_slice(&bytes).unwrap_or_default());
             queue.into_iter().for_each(|(slots, done)| _ = done.send(write(&data, &slots)));
         });
-        (Self(writes), reading.recv_timeout(READ_LIMIT).unwrap_or_default())
+        (Self(writes), reading.recv_timeout(timers::SLOTS_READ_TIMEOUT).unwrap_or_default())
     }
 
     /// Returns where the result will come, once the file is synced.

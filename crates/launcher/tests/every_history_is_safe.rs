@@ -7,8 +7,9 @@ use std::collections::HashSet;
 
 use driftnet_launcher::{
     Kind, Slot, Slots,
-    machine::{Action, Event, MOST_CRASHES, Machine, STEADY_S},
+    machine::{Action, Event, MOST_CRASHES, Machine},
     protocol::{Launch, LookBack, ToDaemon, ToLauncher, Trial},
+    timers::STEADY_S,
 };
 
 fn releases() -> Vec<Slot> {

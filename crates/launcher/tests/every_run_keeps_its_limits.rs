@@ -4,8 +4,9 @@ use std::collections::HashSet;
 
 use driftnet_launcher::{
     Kind, Slot, Slots,
-    machine::{Action, Event, LEAVING_S, Machine, SILENCE_S, START_S},
+    machine::{Action, Event, Machine},
     protocol::{LookBack, ToDaemon, ToLauncher, Trial},
+    timers::{LEAVING_S, SILENCE_S, START_S},
 };
 
 const STEP_S: u32 = 5;

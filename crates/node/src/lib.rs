@@ -2,13 +2,15 @@
 //!
 //! Each module uses only those above it in this list, and a test checks that they form no cycle.
 //!
-//! - `output`, `retention`: what a node asks of the world, and how much it keeps on its disk.
+//! - `timers`, `retention`, `cut`: how long a node waits, how much it keeps on its disk, and how large a chunk is.
 //! - `wire`, `link`: frames and messages, who is in range, and the way onto the air.
+//! - `output`: what a node asks of the world.
 //! - `ledger`, `saves`, `submissions`: the signed records, their way to the disk, and those that an operator hands in.
 //! - `chunks`: which chunks this boat holds and wants, and the symbols on their way in and out.
 //! - `install`: building, activating and reverting versions, and the slow search for corruption.
 //! - `sync`: how neighbours come to hold the same records.
 //! - `routing`, `reports`: how a report gets to shore, and what a boat says in it.
+//! - `instructions`: holds and requests for logs, which come from shore.
 //! - `track`: one line of versions, from its builds to its health reports.
 //! - `node`: all of these, wired together.
 //!
@@ -29,6 +31,7 @@ mod routing;
 mod saves;
 mod submissions;
 mod sync;
+mod timers;
 mod track;
 pub mod wire;
 

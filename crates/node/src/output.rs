@@ -35,7 +35,7 @@ impl<E: From<Event>> Outputs<E> {
         self.queue.push_back(Queued::Output(output));
     }
 
-    /// Has all that `act` asks for, and tells of, be about this track.
+    /// Attributes every output of `act` to this track.
     pub(crate) fn on_track<T>(&mut self, track: TrackName, act: impl FnOnce(&mut Self) -> T) -> T {
         let before = std::mem::replace(&mut self.track, track);
         let result = act(self);
@@ -87,7 +87,7 @@ impl<E: From<Event>> Outputs<E> {
 /// How an order ends, if it is not done and synced.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Unconfirmed {
-    /// It has no effect, and never will.
+    /// The order has no effect, and never will.
     #[error("{0}")]
     Refused(String),
     #[error("it is in force, but synced nowhere, so a restart may undo it; see to the disk: {0}")]
@@ -123,17 +123,17 @@ pub enum Notice {
     Saving(Vec<Verified<Record>>, Option<Ticket>),
     /// The first save of a stage has ended, or it was on the disk at the start. [`Event::HeardStage`] follows.
     StageSaved(Box<Stage>),
-    /// What this note of shore's tells of has taken effect.
+    /// The order in this note of shore's has taken effect.
     InForce(Bytes),
     /// The end of a job that only shore asks for.
     Archived(Result<(), JobError>),
     /// A save in the second place has ended, or the read that was too slow for the start.
     SecondAnswered {
-        /// Notes that it held, and that may not have been known at the start.
+        /// Notes that the second place held, and that may not have been known at the start.
         found: Vec<Bytes>,
-        /// All that it holds is now known.
+        /// All that the second place holds is now known.
         was_read: bool,
-        /// At the start, no station had used it.
+        /// At the start, no station had used the second place.
         was_blank: bool,
     },
     /// The node has acted on all that it knows. This comes at least once a second.
@@ -147,9 +147,9 @@ pub enum Notice {
 /// `E` is for code that wraps a node and has events of its own.
 #[derive(Debug)]
 pub enum Output<E = Event> {
-    /// Seal it and send it, to one neighbour or to all in range.
+    /// Seal the frame and send it, to one neighbour or to all in range.
     Send { to: Option<BoatId>, datagram: Unsealed },
-    /// Run it on its lane, then call [`Node::handle_done`](crate::Node::handle_done).
+    /// Run the job on its lane, then call [`Node::handle_done`](crate::Node::handle_done).
     Job(Job),
     /// Run the command, then call [`Node::handle_detector`](crate::Node::handle_detector). One at a time on each track.
     Detector(DetectorCall),
@@ -192,19 +192,19 @@ pub struct DetectorCall {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Answer {
     Passed,
-    /// It ran, and said no or overran its limit.
+    /// The command ran, and said no or overran its limit.
     Failed,
-    /// It is not set, could not be started, or was cut off from outside. That says nothing of the version.
+    /// The command is not set, could not be started, or was cut off from outside. That says nothing of the version.
     DidNotRun,
 }
 
 impl Answer {
-    /// Of a command that ran.
+    /// The answer of a command that ran.
     pub fn of(passed: bool) -> Self {
         if passed { Self::Passed } else { Self::Failed }
     }
 
-    /// Of a command that is not set.
+    /// The answer of a command that is not set.
     pub fn unset(hook: Hook) -> Self {
         if hook.passes_unset() { Self::Passed } else { Self::DidNotRun }
     }
@@ -294,7 +294,8 @@ pub enum Event {
     NothingToRun {
         version: Version,
     },
-    /// The same, but `stop` failed too, so the detector may still run this version. The boat keeps trying both.
+    /// This version is rolled back or corrupt, and `stop` has failed, so the detector may still run it. The boat keeps
+    /// trying both to stop and to replace it.
     StopFailed {
         version: Version,
     },

@@ -1,10 +1,10 @@
 //! The queue of what is on its way to the log: records, shore's notes, and the operator's orders.
 //!
-//! Each save has an [`Effect`] on the station and makes [`Progress`] on the disk. The two are apart because a disk may hang:
+//! Each save has an [`Effect`] on the station and a [`WriteState`] on the disk. The two are apart because a disk may hang:
 //!
 //! ```text
-//! Effect:    Undecided ──► Accepted ──► InForce           when its write has ended, or it has waited long enough
-//! Progress:  Waiting ──► Saving ──► Synced | Failed       Refused, from either of the first two, only while Undecided
+//! Effect:      Undecided ──► Accepted ──► InForce           when its write has ended, or it has waited long enough
+//! WriteState:  Waiting ──► Saving ──► Synced | Failed       Refused, from either of the first two, only while Undecided
 //! ```
 //!
 //! Invariants:
@@ -13,22 +13,15 @@
 //! - A save is refused only if none of it can be on the disk. Any other takes effect, so memory and disk never disagree.
 //! - While something is synced nowhere in the log, nothing that can be refused is written.
 
-use std::{mem, time::Duration};
+use std::mem;
 
 use bytes::Bytes;
-use driftnet_base::{Time, seconds};
+use driftnet_base::Time;
 use driftnet_release::{Content, Record, Release, Verified};
 use driftnet_store::{Fate, Job, JobError, Noted};
 
-use crate::output::Ticket;
+use crate::{output::Ticket, timers};
 
-/// How long a save waits for a disk that hangs, before it takes effect or is refused.
-const URGENT_PATIENCE: Duration = seconds(2);
-const PATIENCE: Duration = seconds(15);
-/// How much longer its caller waits for it to be synced.
-const ANSWER_PATIENCE: Duration = seconds(8);
-/// How long to wait after the disk has failed.
-const TRY_AGAIN: Duration = seconds(10);
 /// With this much unsaved, a station takes only urgent records from the air. Its neighbours offer the others again.
 const MOST_BACKLOG: usize = 16 << 20;
 /// A record counts as at least this large, so that the backlog is of 2,048 at most.
@@ -36,33 +29,35 @@ const LEAST_SIZE: usize = 8 << 10;
 
 pub(crate) const SILENT: &str = "the disk does not answer";
 
+/// What becomes of a save if the disk fails or hangs.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {
-    /// It makes the fleet safer, so it takes effect whatever the disk does.
+    /// The save makes the fleet safer, so it takes effect whatever the disk does.
     Urgent,
-    /// It has happened already, and only remains to be saved.
+    /// The save only records something that has happened already.
     Routine,
     /// An order that can be given again.
     Refusable,
-    /// The same, but nobody can be told that it is unsynced. So it takes no effect until it is synced in some place.
+    /// An order that can be given again, and of which nobody can be told that it is unsynced. So it takes no effect
+    /// until it is synced in some place.
     Guarded,
-    /// Its entry in the audit log is synced already, so it takes effect at once.
+    /// The order's entry in the audit log is synced already, so the order takes effect at once.
     Committed,
 }
 
 pub(crate) struct Save {
     pub entries: Vec<Noted>,
-    /// Records that came with them, and that the ledger had already.
+    /// Records that came with the entries, and that the ledger had already.
     pub known: Vec<Verified<Record>>,
-    /// Until its caller is answered.
+    /// `None` once the caller has been answered.
     pub ticket: Option<Ticket>,
     /// The release whose delta is whole once this takes effect.
     pub delta: Option<Release>,
-    /// The records that it has brought into the ledger, and whether that has been told.
+    /// The records that the save has brought into the ledger, and whether they have been logged as heard.
     pub news: Vec<Verified<Record>>,
     pub announced: bool,
     pub effect: Effect,
-    pub progress: Progress,
+    pub write: WriteState,
     pub urgency: Urgency,
     since: Time,
 }
@@ -78,14 +73,14 @@ pub(crate) enum Effect {
 }
 
 #[derive(Clone, PartialEq, Eq)]
-pub(crate) enum Progress {
+pub(crate) enum WriteState {
     Waiting,
     /// If the write fails, the log takes back what was `on_offer`, and keeps the rest.
     Saving {
         on_offer: bool,
     },
     Synced,
-    /// The log keeps it, and writes it with the next save.
+    /// The log keeps the entries, and writes them with the next save.
     Failed(String),
     Refused(String),
 }
@@ -100,7 +95,7 @@ impl Save {
             news: Vec::new(),
             announced: false,
             effect: Effect::Undecided,
-            progress: Progress::Waiting,
+            write: WriteState::Waiting,
             urgency,
             since: now,
         }
@@ -115,7 +110,7 @@ impl Save {
     }
 
     pub fn has_ended(&self) -> bool {
-        !matches!(self.progress, Progress::Waiting | Progress::Saving { .. })
+        !matches!(self.write, WriteState::Waiting | WriteState::Saving { .. })
     }
 
     pub fn is_in_force(&self) -> bool {
@@ -123,7 +118,7 @@ impl Save {
     }
 
     pub fn has_waited_for_answer(&self, now: Time) -> bool {
-        matches!(self.effect, Effect::InForce { since } if now - since >= ANSWER_PATIENCE)
+        matches!(self.effect, Effect::InForce { since } if now - since >= timers::SYNC_TIMEOUT)
     }
 
     fn is_refusable(&self) -> bool {
@@ -131,8 +126,9 @@ impl Save {
     }
 
     fn is_overdue(&self, now: Time) -> bool {
-        let patience = if self.urgency == Urgency::Urgent { URGENT_PATIENCE } else { PATIENCE };
-        self.effect == Effect::Undecided && now - self.since >= patience
+        let timeout =
+            if self.urgency == Urgency::Urgent { timers::URGENT_SAVE_TIMEOUT } else { timers::SAVE_TIMEOUT };
+        self.effect == Effect::Undecided && now - self.since >= timeout
     }
 
     fn size(&self) -> usize {
@@ -143,9 +139,9 @@ impl Save {
 #[derive(Default)]
 pub(crate) struct Saves {
     pub queue: Vec<Save>,
-    /// Of the job under way.
+    /// When the job under way began.
     began_at: Option<Time>,
-    /// When to write what the log still owes a copy.
+    /// When to write again what one of the log's copies still lacks.
     retry_at: Option<Time>,
     /// Why the last job left neither copy synced.
     failure: Option<String>,
@@ -164,11 +160,11 @@ impl Saves {
     }
 
     pub fn failure(&self, now: Time) -> Option<&str> {
-        let hangs = self.began_at.is_some_and(|at| now - at >= PATIENCE);
+        let hangs = self.began_at.is_some_and(|at| now - at >= timers::SAVE_TIMEOUT);
         self.failure.as_deref().or(hangs.then_some(SILENT))
     }
 
-    /// Those that have not yet taken effect.
+    /// The saves that have not yet taken effect.
     pub fn undecided(&self) -> impl Iterator<Item = &Save> {
         self.queue.iter().filter(|save| !save.is_in_force())
     }
@@ -184,7 +180,7 @@ impl Saves {
         self.first_saves().next().is_some()
     }
 
-    /// Those rollbacks, with when each came.
+    /// The rollbacks whose first save has not ended, each with the time when it came.
     pub fn unsaved_rollbacks(&self) -> impl Iterator<Item = (&Verified<Record>, Time)> {
         let news = self.first_saves().flat_map(|save| save.news.iter().map(|record| (record, save.since)));
         news.filter(|(record, _)| matches!(record.content, Content::Rollback(_)))
@@ -195,11 +191,11 @@ impl Saves {
     }
 
     pub fn annotate(&mut self, ticket: Option<Ticket>, notes: Vec<(Verified<Record>, Bytes)>) {
-        let is_it = |save: &&mut Save| {
+        let is_wanted = |save: &&mut Save| {
             save.ticket == ticket
                 && notes.first().is_some_and(|(it, _)| save.records().any(|own| own.id == it.id))
         };
-        let Some(save) = self.queue.iter_mut().rfind(is_it) else { return };
+        let Some(save) = self.queue.iter_mut().rfind(is_wanted) else { return };
         let mut entries = save.entries.iter_mut();
         for (record, note) in notes {
             let entry = entries.find(|entry| entry.record.as_ref().is_some_and(|own| own.id == record.id));
@@ -210,20 +206,21 @@ impl Saves {
     pub fn next_job(&mut self, now: Time) -> Option<Job> {
         let is_due = self.retry_at.is_some_and(|at| now >= at);
         if self.began_at.is_some()
-            || !is_due && self.queue.iter().all(|save| save.progress != Progress::Waiting)
+            || !is_due && self.queue.iter().all(|save| save.write != WriteState::Waiting)
         {
             return None;
         }
-        (self.began_at, self.retry_at) = (Some(now), None);
+        self.began_at = Some(now);
+        self.retry_at = None;
         let (mut sure, mut refusable) = (Vec::new(), Vec::new());
-        for save in self.queue.iter_mut().filter(|save| save.progress == Progress::Waiting) {
+        for save in self.queue.iter_mut().filter(|save| save.write == WriteState::Waiting) {
             // The job then shows whether the disk works again.
             if save.is_refusable() && self.failure.is_some() {
                 break;
             }
             let on_offer = save.is_refusable();
             if on_offer { &mut refusable } else { &mut sure }.extend(save.entries.iter().cloned());
-            save.progress = Progress::Saving { on_offer };
+            save.write = WriteState::Saving { on_offer };
         }
         Some(if refusable.is_empty() && sure.iter().all(|entry| entry.note.is_none()) {
             Job::SaveRecords(sure.into_iter().flat_map(|entry| entry.record).collect())
@@ -233,7 +230,8 @@ impl Saves {
     }
 
     pub fn handle_done(&mut self, now: Time, result: Result<(), JobError>) {
-        (self.began_at, self.retry_at) = (None, result.is_err().then_some(now + TRY_AGAIN));
+        self.began_at = None;
+        self.retry_at = result.is_err().then_some(now + timers::SAVE_RETRY);
         let is_taken_back = matches!(result, Err(JobError::Unsaved(Fate::TakenBack, _)));
         let was_failing = self.failure.is_some();
         self.failure = match result {
@@ -242,16 +240,16 @@ impl Saves {
             Err(error) => Some(error.to_string()),
         };
         for save in &mut self.queue {
-            save.progress = match (&save.progress, self.failure.clone()) {
-                (Progress::Saving { .. } | Progress::Failed(_), None) => Progress::Synced,
-                (Progress::Saving { .. }, Some(error)) if is_taken_back && save.is_refusable() => {
-                    Progress::Refused(error)
+            save.write = match (&save.write, self.failure.clone()) {
+                (WriteState::Saving { .. } | WriteState::Failed(_), None) => WriteState::Synced,
+                (WriteState::Saving { .. }, Some(error)) if is_taken_back && save.is_refusable() => {
+                    WriteState::Refused(error)
                 }
-                // It was accepted while the disk hung, so it must be written after all.
-                (Progress::Saving { on_offer: true }, _) if is_taken_back => Progress::Waiting,
-                (Progress::Saving { .. }, Some(error)) => Progress::Failed(error),
-                (Progress::Waiting, Some(error)) if was_failing && save.is_refusable() => {
-                    Progress::Refused(error)
+                // The save was accepted while the disk hung, so it must be written after all.
+                (WriteState::Saving { on_offer: true }, _) if is_taken_back => WriteState::Waiting,
+                (WriteState::Saving { .. }, Some(error)) => WriteState::Failed(error),
+                (WriteState::Waiting, Some(error)) if was_failing && save.is_refusable() => {
+                    WriteState::Refused(error)
                 }
                 _ => continue,
             };
@@ -265,10 +263,10 @@ impl Saves {
     pub fn take(&mut self, now: Time) -> Vec<(Save, bool)> {
         let overdue = self.queue.iter().rposition(|save| save.is_overdue(now)).map_or(0, |last| last + 1);
         let decide = |(at, mut save): (usize, Save)| {
-            if at < overdue && save.is_refusable() && save.progress == Progress::Waiting {
-                save.progress = Progress::Refused(SILENT.into());
+            if at < overdue && save.is_refusable() && save.write == WriteState::Waiting {
+                save.write = WriteState::Refused(SILENT.into());
             }
-            let is_refused = matches!(save.progress, Progress::Refused(_));
+            let is_refused = matches!(save.write, WriteState::Refused(_));
             self.backlog = self.backlog.saturating_sub(if is_refused { save.size() } else { 0 });
             let is_ready = at < overdue || save.has_ended() || save.urgency == Urgency::Committed;
             let is_due = save.effect == Effect::Undecided && !is_refused && is_ready;

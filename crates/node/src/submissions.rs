@@ -1,20 +1,19 @@
 //! Records and deltas that an operator hands to this node. A delta is saved before the manifest that comes with it.
 
-use std::{collections::VecDeque, time::Duration};
+use std::collections::VecDeque;
 
-use driftnet_base::{Recent, Time, seconds};
+use driftnet_base::{Recent, Time};
 use driftnet_release::{BitSet, Chunk, Part, Record, Release, Verified};
 use driftnet_store::{Job, JobError};
 
 use crate::{
     output::{Outputs, Ticket},
     saves::SILENT,
+    timers,
 };
 
-/// More than can be handed over at once. It bounds what abandoned imports leave in memory.
+/// Bounds what abandoned imports leave in memory. Fewer deltas than this can be handed in at once.
 pub(crate) const MAX_PARTIAL: usize = 8;
-/// A few megabytes that are not saved by then are refused, so that no release goes out after its command has given up.
-const PATIENCE: Duration = seconds(120);
 
 /// Records alone, or a manifest with chunks of its delta.
 ///
@@ -68,7 +67,7 @@ impl Submissions {
         self.saving_delta.iter().flat_map(|(submission, ..)| submission).flat_map(|it| &it.delta)
     }
 
-    /// They are being removed from the disk.
+    /// Call when the release's chunks are being removed from the disk.
     pub fn forget_chunks(&mut self, release: &Release) {
         self.partial.retain(|(other, _)| other != release);
     }
@@ -113,7 +112,7 @@ impl Submissions {
 
     pub fn refuse_overdue(&mut self, now: Time, out: &mut Outputs) {
         for (submission, _, since) in &mut self.saving_delta {
-            if let Some(submission) = submission.take_if(|_| now - *since >= PATIENCE) {
+            if let Some(submission) = submission.take_if(|_| now - *since >= timers::DELTA_SAVE_TIMEOUT) {
                 out.answer(submission.ticket, Err(format!("could not save the delta: {SILENT}")));
             }
         }

@@ -11,21 +11,14 @@
 use std::{
     collections::BTreeMap,
     net::{SocketAddr, SocketAddrV4},
-    time::Duration,
 };
 
 use driftnet_node::Time;
 use driftnet_release::{BoatId, Generation};
 
-/// An address keeps its claim for as long as a silent neighbour is remembered.
-const CLAIM_LASTS: Duration = Duration::from_secs(60);
-/// Three of the slowest hellos.
-const FORGET_AFTER: Duration = Duration::from_secs(540);
-/// For two hellos after a frame, a copy of it from elsewhere is surely a replay.
-const COPY_IGNORED_FOR: Duration = Duration::from_secs(10);
-/// Several chunks fit in one turn.
-const TURN: Duration = Duration::from_secs(20);
-/// Enough to know that there are more than two.
+use super::timers;
+
+/// Three equal claims are enough to know that there are more than two.
 const EQUAL_CLAIMS_KEPT: usize = 3;
 
 pub struct Addresses {
@@ -59,10 +52,10 @@ impl Addresses {
         let (SocketAddr::V4(from), Some(&tag)) = (from, datagram.last_chunk()) else { return };
         let new = Claim { from, is_listed: self.listed.contains(&from), generation, at: now, tag };
         let claims = self.claims.entry(name).or_default();
-        if !new.is_listed && claims.iter().any(|old| old.tag == tag && now - old.at < COPY_IGNORED_FOR) {
+        if !new.is_listed && claims.iter().any(|old| old.tag == tag && now - old.at < timers::REPLAY_WINDOW) {
             return;
         }
-        claims.retain(|old| now - old.at < FORGET_AFTER && !new.replaces(old));
+        claims.retain(|old| now - old.at < timers::ADDRESS_EXPIRY && !new.replaces(old));
         if claims.iter().filter(|old| old.is_equal_to(&new)).count() == EQUAL_CLAIMS_KEPT {
             let stalest = claims.iter().position(|old| old.is_equal_to(&new));
             claims.remove(stalest.expect("some are equal"));
@@ -72,7 +65,7 @@ impl Addresses {
 
     /// For a frame under the key of that `generation`. `None` means everyone.
     pub fn of(&self, now: Time, name: BoatId, generation: Generation) -> Option<SocketAddr> {
-        let is_live = |claim: &Claim| now - claim.at < CLAIM_LASTS;
+        let is_live = |claim: &Claim| now - claim.at < timers::ADDRESS_CLAIM_LIFETIME;
         // Gossip must also reach a boat that has lost its disk, and with it the newest key. Its old frames can be replayed.
         let rank = |it: &Claim| (it.generation.min(generation), it.is_listed, is_live(it));
         let claims = self.claims.get(&name)?;
@@ -83,7 +76,7 @@ impl Addresses {
         match (rival, rivals.find(|&other| Some(other) != rival)) {
             (None, _) => Some(best.from.into()),
             (Some(rival), None) => {
-                let turn = now.0 / TURN.as_micros() as u64;
+                let turn = now.0 / timers::ADDRESS_TURN.as_micros() as u64;
                 Some([best.from.min(rival), best.from.max(rival)][turn as usize % 2].into())
             }
             _ => None,
@@ -104,6 +97,8 @@ impl Claim {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use super::*;
 
     const BOAT: BoatId = BoatId(1);
@@ -142,7 +137,7 @@ mod tests {
         assert_eq!([1, 2, 50].map(|ports| seconds_served(&[], OLD, OLD, ports)), [100, 200, 200]);
     }
 
-    /// Its frames from before it lost its disk are replayed.
+    /// The boat's frames from before it lost its disk are replayed.
     #[test]
     fn so_does_one_that_has_lost_the_newest_key() {
         assert_eq!([1, 2, 50].map(|ports| seconds_served(&[], OLD, NEW, ports)), [100, 200, 200]);

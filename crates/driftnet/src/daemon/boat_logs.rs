@@ -1,18 +1,18 @@
 //! The latest log that each boat has sent to shore. A boat can be asked again, so these files are not synced.
 
-use std::{collections::BTreeSet, fs, io, time::Duration};
+use std::{collections::BTreeSet, fs, io};
 
 use anyhow::{Context, Result};
 use driftnet_release::BoatId;
 use driftnet_shore::{BoatLog, Refusal};
 
+use super::timers;
 use crate::{
     config::Config,
     replica::{Queue, Replica},
 };
 
 const FOLDER: &str = "logs";
-const PATIENCE: Duration = Duration::from_secs(30);
 
 /// `None` on a boat.
 #[derive(Clone)]
@@ -47,7 +47,7 @@ impl BoatLogs {
             .as_ref()
             .context(Refusal::NotShore)?
             .run(read)
-            .recv_timeout(PATIENCE)
+            .recv_timeout(timers::BOAT_LOGS_TIMEOUT)
             .ok()
             .context("the disk does not answer")
     }

@@ -10,7 +10,7 @@
 
 use std::{
     collections::BTreeMap, fs, io, net::Shutdown, os::unix::net::UnixStream, path::PathBuf, process,
-    sync::mpsc, thread, time::Duration,
+    sync::mpsc, time::Duration,
 };
 
 use driftnet_launcher::{protocol::BRIEFING, systemd};
@@ -18,7 +18,10 @@ use driftnet_node::{Answer, DetectorCall, Hook};
 use driftnet_release::{TrackName, Version};
 use driftnet_store::{current_link, version_in};
 
-use super::inbox::{Input, Post};
+use super::{
+    inbox::{Input, Post},
+    spawn_thread, timers,
+};
 use crate::{
     config::{self, CommandLine, Config},
     doctor::why_unrunnable,
@@ -26,25 +29,23 @@ use crate::{
     supervisor::{Brand, Failure, Supervisor, kill_tagged},
 };
 
-/// Killing takes milliseconds, unless a process is stuck on the disk.
-const ABORT_LIMIT: Duration = Duration::from_secs(2);
-
-pub struct Detector {
+/// The protocol loop's handle on the thread that runs the commands.
+pub struct HookRunner {
     commands: config::Detector,
-    tasks: mpsc::Sender<(Task, mpsc::Sender<()>)>,
+    tasks: mpsc::Sender<(HookTask, mpsc::Sender<()>)>,
     /// Counts calls, so that the exit of an aborted command is not taken for its successor's.
     serial: u64,
     running: Option<Running>,
 }
 
 struct Running {
-    /// To the supervisor of each of the task's runs.
+    /// The sockets to the supervisor of each of the task's runs.
     sockets: Vec<UnixStream>,
     /// Hangs up once all of the command's processes are gone.
     ended: mpsc::Receiver<()>,
 }
 
-struct Task {
+struct HookTask {
     call: DetectorCall,
     serial: u64,
     line: CommandLine,
@@ -53,8 +54,8 @@ struct Task {
     sockets: Vec<(UnixStream, UnixStream)>,
 }
 
-impl Task {
-    /// Shutting down the sockets that come with it aborts the task.
+impl HookTask {
+    /// Returns the task, and the sockets whose shutdown aborts it.
     fn new(
         call: DetectorCall,
         serial: u64,
@@ -71,28 +72,29 @@ impl Task {
 pub struct Exit {
     pub call: DetectorCall,
     serial: u64,
-    /// Why it failed, or else the end of what `health` printed.
+    /// Why the command failed, or else the end of what `health` printed.
     pub result: Result<String, Failure>,
 }
 
-impl Detector {
+impl HookRunner {
     pub fn new(config: &Config, boat: &str, post: Post) -> io::Result<Self> {
         let (tasks, queue) = mpsc::channel();
-        let runner = Runner::new(config, boat);
-        thread::Builder::new().name("detector".into()).spawn(move || runner.serve(queue, &post))?;
+        let runner = HookThread::new(config, boat);
+        spawn_thread("detector", move || runner.serve(queue, &post))?;
         Ok(Self { commands: config.detector.clone(), tasks, serial: 0, running: None })
     }
 
-    /// Returns the answer if it is known at once. Otherwise an [`Exit`] comes by post.
+    /// Returns the answer if it is known at once. Otherwise an [`Exit`] comes to the inbox.
     pub fn start(&mut self, call: DetectorCall) -> Option<Answer> {
         assert!(self.running.is_none(), "the node makes one call at a time");
         let Some((line, limit)) = self.commands.command(call.hook) else {
             return Some(Answer::unset(call.hook));
         };
-        match Task::new(call.clone(), self.serial + 1, line, limit) {
+        match HookTask::new(call.clone(), self.serial + 1, line, limit) {
             Ok((task, sockets)) => {
                 let (alive, ended) = mpsc::channel();
-                (self.serial, self.running) = (task.serial, Some(Running { sockets, ended }));
+                self.serial = task.serial;
+                self.running = Some(Running { sockets, ended });
                 self.tasks.send((task, alive)).expect("the thread lives as long as the daemon");
                 None
             }
@@ -108,7 +110,7 @@ impl Detector {
         if let Some(Running { sockets, ended }) = self.running.take() {
             // This fails only if the command has ended already.
             sockets.iter().for_each(|socket| _ = socket.shutdown(Shutdown::Both));
-            let _ = ended.recv_timeout(ABORT_LIMIT);
+            let _ = ended.recv_timeout(timers::ABORT_TIMEOUT);
         }
     }
 
@@ -146,7 +148,7 @@ pub fn stop(config: &Config, boat: &str) -> bool {
         version: Version::UNKNOWN,
         folder: current_link(config.track),
     };
-    Task::new(call, 1, line, limit).is_ok_and(|(task, _)| Runner::new(config, boat).run(task).is_ok())
+    HookTask::new(call, 1, line, limit).is_ok_and(|(task, _)| HookThread::new(config, boat).run(task).is_ok())
 }
 
 /// Runs `check` or `health` for the doctor. `None` if the command is not set.
@@ -156,23 +158,23 @@ pub fn try_on_current(
     hook: Hook,
     limit: Duration,
 ) -> Option<Result<String, Failure>> {
-    let (line, mut runner) = (config.detector.command(hook)?.0, Runner::new(config, boat));
+    let (line, mut runner) = (config.detector.command(hook)?.0, HookThread::new(config, boat));
     runner.is_quiet = true;
-    let task = Task::new(runner.call_on_current(hook), 0, line, limit);
+    let task = HookTask::new(runner.call_on_current(hook), 0, line, limit);
     Some(task.map_err(|error| error.to_string().into()).and_then(|(task, _)| runner.run(task)))
 }
 
-/// The thread's side.
-struct Runner {
+/// The state of the thread that runs the commands.
+struct HookThread {
     track: TrackName,
     boat: String,
     working_folder: PathBuf,
     data: PathBuf,
-    /// Of the last `activate`, if it left something running.
+    /// The supervisor of the last `activate`, if that left something running.
     spared: Option<Supervisor>,
     /// Whether what earlier daemons left running has been killed. Until a model is loaded or stopped, that may be the detector.
     has_cleared: bool,
-    /// Those that were told to end, and have not.
+    /// The supervisors that were told to end, and have not.
     unkilled: Vec<Supervisor>,
     /// The last call for which the shell could run its command, of each hook that has had one.
     last_run: Vec<DetectorCall>,
@@ -180,7 +182,7 @@ struct Runner {
     is_quiet: bool,
 }
 
-impl Runner {
+impl HookThread {
     fn new(config: &Config, boat: &str) -> Self {
         let (working_folder, data) = (config.folder.clone(), config.data.clone());
         Self {
@@ -196,7 +198,7 @@ impl Runner {
         }
     }
 
-    fn serve(mut self, queue: mpsc::Receiver<(Task, mpsc::Sender<()>)>, post: &Post) {
+    fn serve(mut self, queue: mpsc::Receiver<(HookTask, mpsc::Sender<()>)>, post: &Post) {
         for (task, alive) in queue {
             let (call, serial) = (task.call.clone(), task.serial);
             let result = self.run(task);
@@ -205,7 +207,7 @@ impl Runner {
         }
     }
 
-    fn run(&mut self, mut task: Task) -> Result<String, Failure> {
+    fn run(&mut self, mut task: HookTask) -> Result<String, Failure> {
         let call = task.call.clone();
         match self.run_once(&mut task) {
             Err(failure) if failure.is_shells() => {
@@ -219,8 +221,9 @@ impl Runner {
         }
     }
 
-    /// If so, what the shell could not run is part of the version, such as a program in its folder.
-    fn runs_for_another_version(&mut self, mut task: Task) -> bool {
+    /// Whether the shell can run this hook for another version. If it can, what it could not run is part of this
+    /// version, such as a program in its folder.
+    fn runs_for_another_version(&mut self, mut task: HookTask) -> bool {
         let DetectorCall { hook, version, .. } = task.call;
         if hook == Hook::Check {
             task.call = self.call_on_current(hook);
@@ -241,7 +244,7 @@ impl Runner {
 
     fn run_once(
         &mut self,
-        Task { call, serial, line, limit, sockets }: &mut Task,
+        HookTask { call, serial, line, limit, sockets }: &mut HookTask,
     ) -> Result<String, Failure> {
         let (serial, sockets) = (*serial, sockets.pop().expect("a task has sockets for each run"));
         let station = format!("{}{} in {}, run ", self.boat, self.track.flag(), self.data.display());

@@ -4,8 +4,7 @@ use std::{
     fs, io,
     path::{Path, PathBuf},
     sync::mpsc,
-    thread,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use driftnet_node::{DetectorCall, Hook};
@@ -14,15 +13,13 @@ use driftnet_store::of_track;
 use rustix::fs::{StatVfsMountFlags, statvfs};
 use serde::{Deserialize, Serialize};
 
-use super::inbox::{Input, Post};
+use super::{
+    inbox::{Input, Post},
+    spawn_thread, timers,
+};
 use crate::{config::Config, files, supervisor::Failure};
 
 const FILE: &str = "diagnosis";
-const LOOK_EVERY: Duration = Duration::from_secs(10);
-/// A run of the daemon that ends sooner is short. Shore's own count of restarts uses the same.
-const STEADY: Duration = Duration::from_secs(900);
-/// How long a disk's error is reported. Whatever met it is tried again well within this.
-const ERROR_LASTS: Duration = Duration::from_secs(900);
 /// A disk with fewer bytes free has no room for a chunk.
 const FULL: u64 = 1 << 20;
 
@@ -37,7 +34,7 @@ pub enum Symptom {
 
 /// What outlasts a restart.
 #[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
-struct Saved {
+struct SavedDiagnosis {
     /// How many runs in a row have been short, should this one end now.
     short_runs: u8,
     failure: Option<HookFailure>,
@@ -53,9 +50,7 @@ impl Symptoms {
             no_health: takes_commands && config.detector.health.is_none(),
             ..Diagnosis::default()
         };
-        thread::Builder::new()
-            .name("diagnosis".into())
-            .spawn(move || serve(data, track, is_planned_start, &fixed, &symptoms, &post))?;
+        spawn_thread("diagnosis", move || serve(data, track, is_planned_start, &fixed, &symptoms, &post))?;
         Ok(Self(Some(sender)))
     }
 
@@ -74,13 +69,15 @@ fn serve(
     post: &Post,
 ) {
     let (file, started) = (data.join(of_track(FILE, track) + ".json"), Instant::now());
-    let mut saved: Saved = serde_json::from_slice(&fs::read(&file).unwrap_or_default()).unwrap_or_default();
-    let Saved { short_runs, mut failure } = saved.clone();
+    let mut saved: SavedDiagnosis =
+        serde_json::from_slice(&fs::read(&file).unwrap_or_default()).unwrap_or_default();
+    let SavedDiagnosis { short_runs, mut failure } = saved.clone();
     let short_runs = short_runs.saturating_sub(is_planned_start.into());
     let (mut error, mut posted) = (None::<(DiskTrouble, Instant)>, None);
     loop {
-        let is_young = started.elapsed() < STEADY;
-        let lately = error.filter(|(_, at)| at.elapsed() < ERROR_LASTS).map(|(trouble, _)| trouble);
+        let is_young = started.elapsed() < timers::STEADY_RUN;
+        let lately =
+            error.filter(|(_, at)| at.elapsed() < timers::DISK_ERROR_LIFETIME).map(|(trouble, _)| trouble);
         let diagnosis = Diagnosis {
             short_runs: if is_young { short_runs } else { 0 },
             disk: look_at_disk(&data).or(lately),
@@ -91,7 +88,7 @@ fn serve(
             post.send(Input::Diagnosis(track, diagnosis));
         }
         // `health` soon fails again if it is going to, and saving that each time would wear the disk.
-        let latest = Saved {
+        let latest = SavedDiagnosis {
             short_runs: if is_young { short_runs.saturating_add(1) } else { 0 },
             failure: failure.clone().filter(|failure| failure.hook != Hook::Health),
         };
@@ -99,7 +96,7 @@ fn serve(
         {
             saved = latest;
         }
-        match symptoms.recv_timeout(LOOK_EVERY) {
+        match symptoms.recv_timeout(timers::DIAGNOSIS_INTERVAL) {
             Ok(Symptom::Ended(call, failed)) => failure = after(failure, &call, failed),
             Ok(Symptom::DiskError(text)) => error = Some((trouble(&text), Instant::now())),
             Err(mpsc::RecvTimeoutError::Timeout) => {}

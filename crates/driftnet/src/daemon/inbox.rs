@@ -15,7 +15,7 @@ use rustix::{
     io::Errno,
 };
 
-use super::{detector::Exit, server::Call};
+use super::{detector::Exit, server::VerifiedCall};
 
 /// One turn of the loop takes at most this many inputs, and a sender that finds the inbox full waits.
 const CAPACITY: usize = 64;
@@ -26,12 +26,12 @@ pub enum Input {
     Detector(Exit),
     Diagnosis(TrackName, Diagnosis),
     Launcher(driftnet_launcher::protocol::ToDaemon),
-    Operator(Call),
+    Operator(VerifiedCall),
     Position(Position),
     Remembered(Box<Remembered>),
     Signature(driftnet_shore::SigningRequest, Result<Signature, String>),
     /// How much of the time until `stop` had gone before this run began to suspect the detector.
-    Suspected(TrackName, Duration),
+    StopOwedFor(TrackName, Duration),
     Stop,
 }
 
@@ -40,6 +40,7 @@ pub struct Inbox {
     bell: Arc<OwnedFd>,
 }
 
+/// The sending end of the [`Inbox`].
 #[derive(Clone)]
 pub struct Post {
     inputs: mpsc::SyncSender<Input>,

@@ -8,8 +8,7 @@ use std::{
     io,
     os::fd::AsFd,
     sync::Arc,
-    thread,
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    time::{SystemTime, UNIX_EPOCH},
 };
 
 use driftnet_release::TrackName;
@@ -29,21 +28,18 @@ use tracing_subscriber::{
     registry::LookupSpan,
 };
 
-use super::{log_tail::Source, spool::Spool};
+use super::{log_tail::Source, spawn_thread, spool::Spool, timers};
 use crate::config::{Log, LogFormat, LogLevel};
 
 /// `tracing` fixes field names when it is compiled, so an event travels as one JSON object under this name.
 const FLATTEN: &str = "flatten";
 
-/// How long a daemon that is ending waits for its last lines to be written.
-const LAST_LINES: Duration = Duration::from_secs(1);
-
-/// Keep it until the daemon ends.
+/// Writes out the last lines when it is dropped, so keep it until the daemon ends.
 pub struct Guard(Arc<Spool>);
 
 impl Drop for Guard {
     fn drop(&mut self) {
-        self.0.drain(LAST_LINES);
+        self.0.drain(timers::LOG_DRAIN_TIMEOUT);
     }
 }
 
@@ -57,7 +53,7 @@ pub fn start(config: &Log) -> io::Result<Guard> {
     tracing_subscriber::fmt()
         .with_max_level(level)
         .with_writer(spool.clone().and(|| Source::Daemon))
-        .event_format(Lines { format: config.format, with_priority: is_journal() })
+        .event_format(LineFormat { format: config.format, with_priority: is_journal() })
         .init();
     spool_stdout()?;
     Ok(Guard(spool))
@@ -68,10 +64,7 @@ fn spool_stdout() -> io::Result<()> {
     let spool = Spool::start(File::from(io::stdout().as_fd().try_clone_to_owned()?))?;
     let (mut printed, stdout) = io::pipe()?;
     rustix::stdio::dup2_stdout(stdout)?;
-    thread::Builder::new()
-        .name("stdout".into())
-        .spawn(move || io::copy(&mut printed, &mut spool.and(|| Source::Command).make_writer()))?;
-    Ok(())
+    spawn_thread("stdout", move || io::copy(&mut printed, &mut spool.and(|| Source::Command).make_writer()))
 }
 
 /// `event` must serialise to an object with an `event` field.
@@ -79,7 +72,7 @@ pub fn event(track: TrackName, event: &impl Serialize) {
     tracing::info!({ FLATTEN } = json(track, event));
 }
 
-/// The same, as a warning.
+/// Logs an [`event`] as a warning.
 pub fn alert(track: TrackName, event: &impl Serialize) {
     tracing::warn!({ FLATTEN } = json(track, event));
 }
@@ -101,13 +94,13 @@ fn is_journal() -> bool {
     stream.is_ok_and(|stream| env::var("JOURNAL_STREAM").is_ok_and(|journal| journal == stream))
 }
 
-struct Lines {
+struct LineFormat {
     format: LogFormat,
     /// Journald takes a prefix such as `<4>` off each line, and keeps it as the line's priority.
     with_priority: bool,
 }
 
-/// As syslog numbers them.
+/// The level's number in syslog.
 fn priority(level: Level) -> u8 {
     match level {
         Level::ERROR => 3,
@@ -117,7 +110,7 @@ fn priority(level: Level) -> u8 {
     }
 }
 
-impl<S, N> FormatEvent<S, N> for Lines
+impl<S, N> FormatEvent<S, N> for LineFormat
 where
     S: Subscriber + for<'a> LookupSpan<'a>,
     N: for<'a> FormatFields<'a> + 'static,

@@ -6,15 +6,15 @@ use std::{
     io::{self, Write},
     sync::{Mutex, MutexGuard},
     thread,
-    time::{Duration, SystemTime},
+    time::SystemTime,
 };
 
 use driftnet_release::MAX_LOG_SIZE;
 
+use super::{spawn_thread, timers};
 use crate::replica::Replica;
 
 const FILE: &str = "log-tail";
-const SAVE_EVERY: Duration = Duration::from_secs(2);
 /// One byte more than is sent shows that the first line is cut.
 const KEPT: usize = MAX_LOG_SIZE + 1;
 
@@ -23,7 +23,7 @@ static TAIL: Mutex<Vec<u8>> = Mutex::new(Vec::new());
 /// Adds to the tail.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Source {
-    /// It writes whole lines.
+    /// The daemon writes whole lines.
     Daemon,
     /// Each line of a command's output is dated and marked.
     Command,
@@ -71,10 +71,10 @@ pub fn keep_in(data: Replica) -> io::Result<()> {
             if latest != saved && data.write_unsynced(FILE, &latest).is_ok() {
                 saved = latest;
             }
-            thread::sleep(SAVE_EVERY);
+            thread::sleep(timers::LOG_TAIL_INTERVAL);
         }
     };
-    thread::Builder::new().name("log-tail".into()).spawn(keep).map(drop)
+    spawn_thread("log-tail", keep)
 }
 
 fn trim(tail: &mut Vec<u8>) {

@@ -26,6 +26,7 @@ mod spool;
 mod starting;
 mod station;
 mod stop_deadline;
+mod timers;
 mod tracks;
 pub mod udp;
 mod upgrade;
@@ -34,14 +35,13 @@ mod workers;
 
 use std::{
     collections::BTreeSet,
-    fs, mem,
+    fs, io, mem,
     os::unix::fs::MetadataExt,
     panic,
     path::{Path, PathBuf},
     process,
     sync::{Mutex, mpsc::Receiver},
     thread,
-    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -62,7 +62,7 @@ use self::{
     inbox::{Inbox, Input, Post},
     operator::Operator,
     signers::Signers,
-    station::{Clock, Station},
+    station::{Clock, ProtocolLoop},
     tracks::Tracks,
     udp::Udp,
     upgrade::{Handover, Launcher, Upgrader},
@@ -126,13 +126,18 @@ fn run_under(launcher: Option<&Launcher>, config_file: &Path, role: Role) -> Res
     no_data.map(|no_data| end_once_mounted(no_data, config.data.clone(), tracks)).transpose()?;
     let result = station.run(&inbox);
     let sockets = Sockets::of(config);
-    // One that is left does no harm.
+    // A socket file that is left behind does no harm.
     let _ = timed::briefly(move || Ok(sockets.remove_from_disk()?));
     tracing::info!(event = "stopped");
     result
 }
 
-fn start(config: &Config, role: Role, launcher: Option<&Launcher>, data: Data) -> Result<(Station, Inbox)> {
+fn start(
+    config: &Config,
+    role: Role,
+    launcher: Option<&Launcher>,
+    data: Data,
+) -> Result<(ProtocolLoop, Inbox)> {
     let Data { lock, store, mut contents, late } = data;
     // A worker may still be writing when the daemon stops, so the lock must last until the process is gone.
     mem::forget(lock);
@@ -145,8 +150,8 @@ fn start(config: &Config, role: Role, launcher: Option<&Launcher>, data: Data) -
     let signers = Signers { keys, post: post.clone() };
     let (name, settings, credentials) = settings(config, role, &contents.trust, &signers)?;
     let (replicas, charter) = (Replicas::of(config), contents.trust.bytes().clone());
-    let (id, probes) =
-        (settings.id, Listener::new(ProbeKey::new(&settings.frame_key), settings.id, charter.clone()));
+    let id = settings.id;
+    let probes = Listener::new(ProbeKey::new(&settings.frame_key), id, charter.clone());
     let udp = match role {
         Role::Boat => Udp::open_when_possible(&config.radio),
         Role::Shore => Udp::open(&config.radio)?,
@@ -156,7 +161,7 @@ fn start(config: &Config, role: Role, launcher: Option<&Launcher>, data: Data) -
     let dashboard = web::start(config, role == Role::Shore, &access);
     let note = (role == Role::Shore).then(|| Note::read(&replicas));
     let tracks = Vec::from_iter(contents.trust.tracks());
-    let leases = lease::Keeper::start(&replicas, &tracks)?;
+    let leases = lease::LeaseWriter::start(&replicas, &tracks)?;
     let boat_logs = server::open(config, about, access.clone(), leases, dashboard, note.clone(), &post)
         .context("cannot make the control socket")?;
     config.position.map(|source| position::start(source, post.clone())).transpose()?;
@@ -176,7 +181,8 @@ fn start(config: &Config, role: Role, launcher: Option<&Launcher>, data: Data) -
     let unix_s = station::unix_s();
     let mut node = driftnet_shore::Station::new(settings, credentials, contents, clock.now(), unix_s);
     holds.into_iter().for_each(|(track, left)| node.resume_hold(track, left));
-    let station = Station {
+    let is_planned = launcher.is_some_and(|it| it.briefing.is_planned);
+    let station = ProtocolLoop {
         handover: launcher.map(|launcher| Handover::new(launcher.clone(), config, &mut node)),
         upgrader,
         node,
@@ -186,14 +192,7 @@ fn start(config: &Config, role: Role, launcher: Option<&Launcher>, data: Data) -
         backhaul,
         addresses: Addresses::new(config.radio.neighbours.clone()),
         workers: Workers::start(store, &post)?,
-        tracks: Tracks::start(
-            config,
-            role,
-            launcher.is_some_and(|it| it.briefing.is_planned),
-            &name,
-            &tracks,
-            post,
-        )?,
+        tracks: Tracks::start(config, role, is_planned, &name, &tracks, post)?,
         operator: Operator::new(name.clone(), access),
         signers,
         boat_logs,
@@ -224,7 +223,7 @@ fn settings(
             )
         }
     };
-    // It can still keep its model running, and may hear a rollback.
+    // A station with faulty keys can still keep its model running, and may hear a rollback.
     if let Err(error) = identity::check(folder, number, trust) {
         tracing::warn!(error = format!("{error:#}"), "this station's keys are not in order");
     }
@@ -247,6 +246,11 @@ fn settings(
     Ok((name, settings, credentials))
 }
 
+/// Starts a named thread that nothing joins.
+fn spawn_thread<T>(name: &str, work: impl FnOnce() -> T + Send + 'static) -> io::Result<()> {
+    thread::Builder::new().name(name.into()).spawn(|| drop(work())).map(drop)
+}
+
 /// A daemon that had lost a worker would look alive and never finish a job.
 fn die_with_any_thread() {
     let report = panic::take_hook();
@@ -256,15 +260,15 @@ fn die_with_any_thread() {
     }));
 }
 
-fn pass_on(late: Mutex<Receiver<Remembered>>, post: Post) -> Result<()> {
+/// Posts what the second place held at the start, once that has been read.
+fn pass_on(late: Mutex<Receiver<Remembered>>, post: Post) -> io::Result<()> {
     let late = late.into_inner().expect("nobody locks it");
     let wait = move || late.into_iter().for_each(|it| post.send(Input::Remembered(Box::new(it))));
-    thread::Builder::new().name("second-place".into()).spawn(wait)?;
-    Ok(())
+    spawn_thread("second-place", wait)
 }
 
 /// The detector may read the folder that the config names, so once that is there the daemon must be started again.
-fn end_once_mounted(no_data: NoData, last: PathBuf, tracks: BTreeSet<TrackName>) -> Result<()> {
+fn end_once_mounted(no_data: NoData, last: PathBuf, tracks: BTreeSet<TrackName>) -> io::Result<()> {
     let watch = move || {
         let named = no_data.wait_out();
         let carry = move || tracks.into_iter().try_for_each(|track| lease::carry(&last, &named, track));
@@ -274,29 +278,25 @@ fn end_once_mounted(no_data: NoData, last: PathBuf, tracks: BTreeSet<TrackName>)
         tracing::warn!("the data folder that the config names is there now; ending, to be started on it");
         raise(SIGTERM).expect("it is a valid signal");
     };
-    thread::Builder::new().name("data-folder".into()).spawn(watch)?;
-    Ok(())
+    spawn_thread("data-folder", watch)
 }
 
 /// Shore may have started on an empty mount point. It must not go on writing its log over that of the disk that then comes.
-fn end_if_replaced(data: PathBuf) -> Result<()> {
-    const LOOK_EVERY: Duration = Duration::from_millis(100);
+fn end_if_replaced(data: PathBuf) -> io::Result<()> {
     let look = move || fs::metadata(&data).map(|folder| (folder.dev(), folder.ino()));
     let watch = move || {
         let mut first = None;
         while look().ok().is_none_or(|folder| *first.get_or_insert(folder) == folder) {
-            thread::sleep(LOOK_EVERY);
+            thread::sleep(timers::DATA_FOLDER_POLL);
         }
         tracing::warn!("another data folder has taken the place of this one; ending, to be started on it");
         raise(SIGTERM).expect("it is a valid signal");
     };
-    thread::Builder::new().name("data-folder".into()).spawn(watch)?;
-    Ok(())
+    spawn_thread("data-folder", watch)
 }
 
-fn stop_on_signal(post: Post) -> Result<()> {
+fn stop_on_signal(post: Post) -> io::Result<()> {
     let mut signals = Signals::new([SIGINT, SIGTERM])?;
     let watch = move || signals.forever().for_each(|_| post.send(Input::Stop));
-    thread::Builder::new().name("signals".into()).spawn(watch)?;
-    Ok(())
+    spawn_thread("signals", watch)
 }

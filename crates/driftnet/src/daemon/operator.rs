@@ -7,7 +7,7 @@ use driftnet_node::{Ledgers, Ticket, Time, Unconfirmed};
 use driftnet_release::{Record, TrackName, Verified};
 use driftnet_shore::Station;
 
-use super::server::{Answer, Call, VerifiedRequest};
+use super::server::{ReplySender, VerifiedCall, VerifiedRequest};
 use crate::{
     api::Access,
     control::{About, Reply, Traffic},
@@ -17,7 +17,7 @@ pub struct Operator {
     name: String,
     access: Access,
     /// At most one for each of the server's threads, with the track to show in the reply, if it is to an order.
-    waiting: BTreeMap<Ticket, (Answer, Option<TrackName>)>,
+    waiting: BTreeMap<Ticket, (ReplySender, Option<TrackName>)>,
 }
 
 impl Operator {
@@ -32,7 +32,7 @@ impl Operator {
 
     pub fn serve(
         &mut self,
-        Call { track, request, answer }: Call,
+        VerifiedCall { track, request, answer }: VerifiedCall,
         node: &mut Station,
         traffic: Traffic,
         now: Time,

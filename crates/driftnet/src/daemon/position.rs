@@ -6,25 +6,22 @@ use std::{
     io::{self, BufRead, BufReader, ErrorKind, Read, Write},
     net::{SocketAddr, TcpStream},
     thread,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use driftnet_node::{Coordinates, Position};
 use serde::Deserialize;
 
-use super::inbox::{Input, Post};
+use super::{
+    inbox::{Input, Post},
+    spawn_thread, timers,
+};
 use crate::config::PositionSource;
 
-/// How often a fixed position is renewed, and gpsd is tried again.
-const AGAIN: Duration = Duration::from_secs(1);
-/// With a receiver, gpsd says something each second. A connection that is silent for this long is given up.
-const PATIENCE: Duration = Duration::from_secs(10);
-/// Fixes that come faster than this are dropped, so that no flood of them can crowd the loop.
-const LEAST_GAP: Duration = Duration::from_millis(200);
 /// A fix takes a few hundred bytes. A longer line is read in pieces of this size, which mean nothing.
 const LONGEST_LINE: u64 = 16 << 10;
 const WATCH: &[u8] = b"?WATCH={\"enable\":true,\"json\":true};\n";
-/// Of a report: 0 and 1 mean that there is no fix, and 2 and 3 give its dimensions.
+/// In a report's mode, 0 and 1 mean that there is no fix, and 2 and 3 give its dimensions.
 const LEAST_MODE: u8 = 2;
 
 pub fn start(source: PositionSource, post: Post) -> io::Result<()> {
@@ -33,13 +30,13 @@ pub fn start(source: PositionSource, post: Post) -> io::Result<()> {
         PositionSource::Gpsd(address) => follow(address, tell),
         PositionSource::Fixed(position) => loop {
             tell(position);
-            thread::sleep(AGAIN);
+            thread::sleep(timers::POSITION_INTERVAL);
         },
     };
-    thread::Builder::new().name("position".into()).spawn(run).map(drop)
+    spawn_thread("position", run)
 }
 
-/// While there is no fix it says nothing, and the node lets the last one lapse.
+/// Passes on gpsd's fixes for ever. While there is none, the node lets the last one lapse.
 fn follow(address: SocketAddr, tell: impl Fn(Position)) {
     let mut has_warned = false;
     loop {
@@ -50,13 +47,13 @@ fn follow(address: SocketAddr, tell: impl Fn(Position)) {
         if !std::mem::replace(&mut has_warned, true) {
             tracing::warn!(%address, %error, "no position from gpsd; trying again each second");
         }
-        thread::sleep(AGAIN);
+        thread::sleep(timers::POSITION_INTERVAL);
     }
 }
 
 fn watch(address: SocketAddr, mut tell: impl FnMut(Position)) -> io::Result<Infallible> {
-    let mut stream = TcpStream::connect_timeout(&address, PATIENCE)?;
-    stream.set_read_timeout(Some(PATIENCE))?;
+    let mut stream = TcpStream::connect_timeout(&address, timers::GPSD_TIMEOUT)?;
+    stream.set_read_timeout(Some(timers::GPSD_TIMEOUT))?;
     stream.write_all(WATCH)?;
     let (mut reader, mut line, mut next) = (BufReader::new(stream), Vec::new(), Instant::now());
     loop {
@@ -65,7 +62,7 @@ fn watch(address: SocketAddr, mut tell: impl FnMut(Position)) -> io::Result<Infa
             return Err(ErrorKind::UnexpectedEof.into());
         }
         if let Some(position) = parse(&line).filter(|_| Instant::now() >= next) {
-            next = Instant::now() + LEAST_GAP;
+            next = Instant::now() + timers::MIN_FIX_INTERVAL;
             tell(position);
         }
     }
@@ -73,7 +70,7 @@ fn watch(address: SocketAddr, mut tell: impl FnMut(Position)) -> io::Result<Infa
 
 /// What matters of gpsd's time-position-velocity report.
 #[derive(Deserialize)]
-struct Report<'a> {
+struct GpsdReport<'a> {
     class: &'a str,
     mode: u8,
     lat: f64,
@@ -81,7 +78,7 @@ struct Report<'a> {
 }
 
 fn parse(line: &[u8]) -> Option<Position> {
-    let Report { class, mode, lat, lon } = serde_json::from_slice(line).ok()?;
+    let GpsdReport { class, mode, lat, lon } = serde_json::from_slice(line).ok()?;
     Position::new(Coordinates { latitude: lat, longitude: lon })
         .filter(|_| class == "TPV" && mode >= LEAST_MODE)
 }

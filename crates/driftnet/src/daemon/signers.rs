@@ -1,11 +1,12 @@
 //! Has shore's outside rollout key sign. Each request has a thread of its own, so a recall never waits behind a call that hangs.
 
-use std::thread;
-
 use driftnet_release::{Roster, SigningKey, Verified, role};
 use driftnet_shore::{Credentials, SigningRequest};
 
-use super::inbox::{Input, Post};
+use super::{
+    inbox::{Input, Post},
+    spawn_thread,
+};
 use crate::{identity::random_seed, keys::Key};
 
 pub struct Signers {
@@ -36,7 +37,7 @@ impl Signers {
                 key.sign_name(request.name).map_err(|error| format!("{error:#}")),
             ))
         };
-        let started = thread::Builder::new().name("signer".into()).spawn(sign);
+        let started = spawn_thread("signer", sign);
         started.map(drop).map_err(|error| format!("cannot start a thread for the signer: {error}"))
     }
 }

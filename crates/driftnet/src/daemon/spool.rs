@@ -7,13 +7,12 @@ use std::{
     collections::VecDeque,
     io::{self, Write},
     sync::{Arc, Condvar, Mutex, MutexGuard},
-    thread,
     time::Duration,
 };
 
-/// The longest that a write waits.
-const PATIENCE: Duration = Duration::from_millis(50);
-/// In bytes. It holds some thousands of lines.
+use super::{spawn_thread, timers};
+
+/// The most bytes that are queued, which is some thousands of lines.
 const CAPACITY: usize = 1 << 20;
 
 #[derive(Default)]
@@ -25,9 +24,9 @@ pub struct Spool {
 #[derive(Default)]
 struct State {
     queue: VecDeque<Vec<u8>>,
-    /// Of the queue, and of what the thread is writing.
+    /// The bytes in the queue, and those that the thread is writing.
     bytes: usize,
-    /// From a write that waited in vain until all is written.
+    /// True from a write that timed out until all is written.
     is_behind: bool,
 }
 
@@ -35,7 +34,7 @@ impl Spool {
     pub fn start(output: impl Write + Send + 'static) -> io::Result<Arc<Self>> {
         let spool = Arc::<Self>::default();
         let shared = spool.clone();
-        thread::Builder::new().name("spool".into()).spawn(move || shared.serve(output))?;
+        spawn_thread("spool", move || shared.serve(output))?;
         Ok(spool)
     }
 
@@ -74,7 +73,7 @@ impl Write for &Spool {
         }
         if !state.is_behind {
             drop(state);
-            self.drain(PATIENCE);
+            self.drain(timers::LOG_WRITE_TIMEOUT);
         }
         Ok(bytes.len())
     }

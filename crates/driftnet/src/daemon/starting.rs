@@ -2,20 +2,19 @@
 //!
 //! An earlier run may have heard a rollback and been killed before it could revert. So the detector is left alone only
 //! if the data folder shows that it has nothing that is rolled back, or another daemon holds that folder and answers.
-//! Nor does a user stop it who is not the station's.
+//! A daemon that is started by some other user than the station's leaves it alone too.
 
 use std::{
     io,
     sync::{OnceLock, mpsc},
     thread,
-    time::Duration,
 };
 
 use anyhow::Result;
 use driftnet_release::TrackName;
 use driftnet_store::Contents;
 
-use super::{Role, detector};
+use super::{Role, detector, timers};
 use crate::{
     config::Config,
     control::Client,
@@ -23,11 +22,6 @@ use crate::{
     identity::{self, Nameplate},
     lock::Taken,
 };
-
-/// Starting reads only names and records, and takes well under a second on any disk that works.
-const LIMIT: Duration = Duration::from_secs(20);
-/// Half of what its watchdog allows.
-const OTHER_DAEMON: Duration = Duration::from_secs(5);
 
 /// Opens the data folder, and hands it to `start`, which must do all else that can fail or hang.
 pub fn guard<T>(config: &Config, role: Role, start: impl FnOnce(Data) -> Result<T>) -> Result<T> {
@@ -39,7 +33,7 @@ pub fn guard<T>(config: &Config, role: Role, start: impl FnOnce(Data) -> Result<
     thread::scope(|scope| {
         let (tell, started) = mpsc::channel();
         scope.spawn(move || {
-            if started.recv_timeout(LIMIT) != Ok(true) {
+            if started.recv_timeout(timers::START_TIMEOUT) != Ok(true) {
                 let is_unsafe =
                     |track: &&TrackName| safe_tracks.get().is_none_or(|safe| !safe.contains(*track));
                 stop_all(config, &boat, config.tracks.keys().filter(is_unsafe).copied().collect());
@@ -54,7 +48,7 @@ pub fn guard<T>(config: &Config, role: Role, start: impl FnOnce(Data) -> Result<
     })
 }
 
-/// All at once, so that one `stop` that hangs holds up no other.
+/// Stops all the tracks at once, so that one `stop` that hangs holds up no other.
 fn stop_all(config: &Config, boat: &str, tracks: Vec<TrackName>) {
     thread::scope(|scope| {
         for track in tracks {
@@ -80,11 +74,13 @@ fn need_no_stop(config: &Config, data: &Result<Data>) -> Vec<TrackName> {
     };
     match data {
         Ok(data) => clear_in(&data.contents),
-        // One that is killed keeps its lock for as long as a thread of its is stuck on the disk.
-        Err(error) if error.is::<Taken>() => match Client::new(config).with_patience(OTHER_DAEMON).status() {
-            Ok(_) => all_if(true),
-            Err(_) => glance(config).as_ref().map(clear_in).unwrap_or_default(),
-        },
+        // A daemon that is killed keeps its lock for as long as one of its threads is stuck on the disk.
+        Err(error) if error.is::<Taken>() => {
+            match Client::new(config).with_patience(timers::OTHER_DAEMON_TIMEOUT).status() {
+                Ok(_) => all_if(true),
+                Err(_) => glance(config).as_ref().map(clear_in).unwrap_or_default(),
+            }
+        }
         Err(error) => all_if(is_denied(error) && is_a_stranger(config)),
     }
 }

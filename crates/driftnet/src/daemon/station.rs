@@ -1,6 +1,6 @@
 //! The protocol loop. It feeds the node datagrams, inputs and time, and carries out its outputs in order.
 //!
-//! It never waits for anything but the next of those. A frame costs it one `ppoll` and two `recvfrom`s at most.
+//! The loop never waits for anything but the next of those. A frame costs it one `ppoll` and two `recvfrom`s at most.
 
 use std::{
     net::SocketAddr,
@@ -23,15 +23,16 @@ use super::{
     tracks::Tracks,
     udp::Udp,
     upgrade::{self, Handover, Upgrader},
-    watchdog::Watchdog,
+    watchdog::SystemdWatchdog,
     workers::Workers,
 };
 use crate::{own_tracks::kind_of, probe::Listener};
 
-/// One turn of the loop reads at most this many, so that neither slow reviews nor a flood can shut out the other.
+/// One turn of the loop reads at most this many datagrams, so that neither slow reviews nor a flood can shut out the
+/// other.
 const DATAGRAMS_A_TURN: usize = 64;
 
-pub struct Station {
+pub struct ProtocolLoop {
     pub node: shore::Station,
     pub id: BoatId,
     pub clock: Clock,
@@ -53,10 +54,10 @@ pub struct Station {
     pub note_second: Option<Sender<()>>,
 }
 
-impl Station {
+impl ProtocolLoop {
     /// Returns when a signal has asked it to, and the node has nothing left that it must finish.
     pub fn run(mut self, inbox: &Inbox) -> Result<()> {
-        let mut watchdog = Watchdog::ready();
+        let mut watchdog = SystemdWatchdog::ready();
         self.upgrader.tell_of_returns(&self.node, &mut self.tracks);
         self.carry_out();
         while !self.node.may_end() {
@@ -74,34 +75,7 @@ impl Station {
                 self.receive_waiting();
             }
             for input in if ready.inputs { inbox.collect()? } else { Vec::new() } {
-                match input {
-                    Input::Backhaul(input) => self.node.handle_backhaul(self.clock.now(), input),
-                    Input::Done(done) => self.node.handle_done(self.clock.now(), done),
-                    Input::Detector(exit) => {
-                        self.upgrader.note_exit(self.clock.now(), &mut self.node, &exit);
-                        self.tracks.of(exit.call.track).finish_command(self.clock.now(), &mut self.node, exit)
-                    }
-                    Input::Diagnosis(track, diagnosis) => self.node.set_diagnosis(track, diagnosis),
-                    Input::Launcher(message) => self.upgrader.handle_launcher(
-                        self.clock.now(),
-                        &mut self.node,
-                        &mut self.tracks,
-                        message,
-                    ),
-                    Input::Operator(call) => {
-                        self.operator.serve(call, &mut self.node, self.udp.traffic, self.clock.now())
-                    }
-                    Input::Position(fix) => self.node.handle_position(self.clock.now(), Some(fix)),
-                    Input::Remembered(late) => {
-                        self.awaits_second = false;
-                        self.node.handle_remembered(self.clock.now(), *late)
-                    }
-                    Input::Signature(request, answer) => {
-                        self.node.handle_signature(self.clock.now(), request, answer)
-                    }
-                    Input::Suspected(track, spent) => self.node.resume_suspicion(track, spent),
-                    Input::Stop => self.upgrader.end(self.clock.now(), &mut self.node),
-                }
+                self.handle_input(input);
                 self.carry_out();
             }
             let now = self.clock.now();
@@ -112,6 +86,29 @@ impl Station {
         }
         self.tracks.finish();
         Ok(())
+    }
+
+    fn handle_input(&mut self, input: Input) {
+        let (now, node) = (self.clock.now(), &mut self.node);
+        match input {
+            Input::Backhaul(input) => node.handle_backhaul(now, input),
+            Input::Done(done) => node.handle_done(now, done),
+            Input::Detector(exit) => {
+                self.upgrader.note_exit(now, node, &exit);
+                self.tracks.of(exit.call.track).finish_command(now, node, exit)
+            }
+            Input::Diagnosis(track, diagnosis) => node.set_diagnosis(track, diagnosis),
+            Input::Launcher(message) => self.upgrader.handle_launcher(now, node, &mut self.tracks, message),
+            Input::Operator(call) => self.operator.serve(call, node, self.udp.traffic, now),
+            Input::Position(fix) => node.handle_position(now, Some(fix)),
+            Input::Remembered(late) => {
+                self.awaits_second = false;
+                node.handle_remembered(now, *late)
+            }
+            Input::Signature(request, answer) => node.handle_signature(now, request, answer),
+            Input::StopOwedFor(track, spent) => node.resume_suspicion(track, spent),
+            Input::Stop => self.upgrader.end(now, node),
+        }
     }
 
     fn receive_waiting(&mut self) {
@@ -154,50 +151,8 @@ impl Station {
 
     fn carry_out(&mut self) {
         while let Some(output) = self.node.poll_output() {
-            self.handover.iter_mut().for_each(|handover| handover.observe(&output));
-            match &output {
-                Output::Event(_, shore::Event::Node(Event::DiskError { error })) => {
-                    self.tracks.note_disk_error(error)
-                }
-                Output::Event(track, shore::Event::Node(Event::Activated { .. })) => {
-                    self.tracks.of(*track).stop_deadline.end()
-                }
-                Output::Event(_, shore::Event::Node(Event::HeardRollback { .. })) => {
-                    self.upgrader.note_rollback(self.clock.now())
-                }
-                Output::Event(_, shore::Event::Node(Event::HeardLogRequest)) => {
-                    self.node.send_log(&log_tail::read())
-                }
-                _ => {}
-            }
-            match output {
-                Output::Send { to, datagram } => {
-                    let now = self.clock.now();
-                    let address = to.and_then(|boat| self.addresses.of(now, boat, datagram.generation()));
-                    let datagram = datagram.seal();
-                    self.udp.send(address, &datagram);
-                    if to.is_some() && address.is_none() {
-                        self.node.note_sent_to_everyone(now, datagram.len(), self.udp.everyone().len());
-                    }
-                }
-                Output::Job(job) => self.workers.run(job),
-                Output::Detector(call) => self.start_command(call),
-                Output::Sample(call) if kind_of(call.track).is_some() => {
-                    upgrade::sample(self.clock.now(), &mut self.node, call.track)
-                }
-                Output::Sample(call) => {
-                    self.tracks.of(call.track).start_sample(self.clock.now(), &mut self.node, call)
-                }
-                Output::AbortDetector(track) if kind_of(track).is_some() => {
-                    self.upgrader.abort(&mut self.node, track)
-                }
-                Output::AbortDetector(track) => self.tracks.of(track).detector.abort(),
-                Output::Submitted { ticket, result } => {
-                    self.operator.confirm(ticket, result, &mut self.node, self.clock.now())
-                }
-                Output::Event(track, event) if needs_operator(&event) => log::alert(track, &event),
-                Output::Event(track, event) => log::event(track, &event),
-            }
+            self.observe(&output);
+            self.perform(output);
         }
         if let Some(backhaul) = &self.backhaul {
             std::iter::from_fn(|| self.node.poll_backhaul()).for_each(|output| backhaul.send(output));
@@ -210,6 +165,50 @@ impl Station {
         }
         self.tracks.follow_stop_deadlines(&self.node);
         self.workers.set_reverting(self.node.is_reverting());
+    }
+
+    /// Tells the parts of the daemon that follow what the node does.
+    fn observe(&mut self, output: &Output<shore::Event>) {
+        self.handover.iter_mut().for_each(|handover| handover.observe(output));
+        let Output::Event(track, shore::Event::Node(event)) = output else { return };
+        match event {
+            Event::DiskError { error } => self.tracks.note_disk_error(error),
+            Event::Activated { .. } => self.tracks.of(*track).stop_deadline.end(),
+            Event::HeardRollback { .. } => self.upgrader.note_rollback(self.clock.now()),
+            Event::HeardLogRequest => self.node.send_log(&log_tail::read()),
+            _ => {}
+        }
+    }
+
+    fn perform(&mut self, output: Output<shore::Event>) {
+        match output {
+            Output::Send { to, datagram } => {
+                let now = self.clock.now();
+                let address = to.and_then(|boat| self.addresses.of(now, boat, datagram.generation()));
+                let datagram = datagram.seal();
+                self.udp.send(address, &datagram);
+                if to.is_some() && address.is_none() {
+                    self.node.note_sent_to_everyone(now, datagram.len(), self.udp.everyone().len());
+                }
+            }
+            Output::Job(job) => self.workers.run(job),
+            Output::Detector(call) => self.start_command(call),
+            Output::Sample(call) if kind_of(call.track).is_some() => {
+                upgrade::sample(self.clock.now(), &mut self.node, call.track)
+            }
+            Output::Sample(call) => {
+                self.tracks.of(call.track).start_sample(self.clock.now(), &mut self.node, call)
+            }
+            Output::AbortDetector(track) if kind_of(track).is_some() => {
+                self.upgrader.abort(&mut self.node, track)
+            }
+            Output::AbortDetector(track) => self.tracks.of(track).detector.abort(),
+            Output::Submitted { ticket, result } => {
+                self.operator.confirm(ticket, result, &mut self.node, self.clock.now())
+            }
+            Output::Event(track, event) if needs_operator(&event) => log::alert(track, &event),
+            Output::Event(track, event) => log::event(track, &event),
+        }
     }
 }
 

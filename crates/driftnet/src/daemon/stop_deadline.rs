@@ -6,7 +6,6 @@
 use std::{
     io, iter,
     sync::mpsc::{self, Receiver, Sender},
-    thread,
     time::Duration,
 };
 
@@ -16,7 +15,10 @@ use driftnet_release::TrackName;
 use driftnet_store::of_track;
 use serde::{Deserialize, Serialize};
 
-use super::inbox::{Input, Post};
+use super::{
+    inbox::{Input, Post},
+    spawn_thread, timers,
+};
 use crate::{
     replica::{
         Mirror, Replica, Replicas,
@@ -26,11 +28,9 @@ use crate::{
 };
 
 const FILE: &str = "suspicion";
-/// A place that has not taken the note by then counts as hung.
-const PATIENCE: Duration = Duration::from_secs(2);
 
 #[derive(Serialize, Deserialize)]
-struct Note {
+struct DeadlineNote {
     boot: String,
     since: Duration,
 }
@@ -51,7 +51,7 @@ impl StopDeadline {
     pub fn start(replicas: &Replicas, track: TrackName, post: Post) -> io::Result<Self> {
         let (first, begun) = mpsc::channel();
         let wait = move || begun.recv().map(|(since, answers)| post_time_spent(track, since, answers, &post));
-        thread::Builder::new().name("stop-deadline".into()).spawn(wait)?;
+        spawn_thread("stop-deadline", wait)?;
         Ok(Self {
             track,
             mirror: Mirror::start("stop-deadline", replicas)?,
@@ -101,16 +101,16 @@ impl StopDeadline {
 
 /// The earliest note counts. With none, the next start could not tell how much time is left.
 fn post_time_spent(track: TrackName, since: Duration, answers: Answers, post: &Post) {
-    let give_up_at = since_boot() + PATIENCE;
+    let give_up_at = since_boot() + timers::STOP_NOTE_TIMEOUT;
     let mut in_time = iter::from_fn(|| answers.recv_timeout(give_up_at.saturating_sub(since_boot())).ok());
     let Some(first) = in_time.find_map(|noted| noted) else {
-        return post.send(Input::Suspected(track, LOADED_BY));
+        return post.send(Input::StopOwedFor(track, LOADED_BY));
     };
     let mut earliest = since;
     for noted in iter::once(first).chain(answers.into_iter().flatten()) {
         if noted < earliest {
             earliest = noted;
-            post.send(Input::Suspected(track, since - noted));
+            post.send(Input::StopOwedFor(track, since - noted));
         }
     }
 }
@@ -118,10 +118,10 @@ fn post_time_spent(track: TrackName, since: Duration, answers: Answers, post: &P
 /// A note that cannot be read is not written over, since it may be the earlier.
 fn earlier_or_new(replica: &Replica, file: &str, since: Duration) -> Result<Duration> {
     let boot = this_boot()?;
-    let earlier = replica.read(file)?.and_then(|bytes| serde_json::from_slice::<Note>(&bytes).ok());
+    let earlier = replica.read(file)?.and_then(|bytes| serde_json::from_slice::<DeadlineNote>(&bytes).ok());
     if let Some(note) = earlier.filter(|note| note.boot == boot) {
         return Ok(note.since);
     }
-    replica.write_unsynced(file, &serde_json::to_vec(&Note { boot, since })?)?;
+    replica.write_unsynced(file, &serde_json::to_vec(&DeadlineNote { boot, since })?)?;
     Ok(since)
 }

@@ -7,7 +7,7 @@ use driftnet_release::TrackName;
 
 use super::{
     Role,
-    detector::{Detector, Exit},
+    detector::{Exit, HookRunner},
     diagnosis::{Symptom, Symptoms},
     inbox::Post,
     stop_deadline::StopDeadline,
@@ -15,7 +15,12 @@ use super::{
 use crate::{config::Config, replica::Replicas, supervisor::Failure};
 
 pub struct Tracks {
-    all: BTreeMap<TrackName, Track>,
+    all: BTreeMap<TrackName, TrackThreads>,
+    setup: TrackSetup,
+}
+
+/// What is needed to start a track's threads.
+struct TrackSetup {
     config: Config,
     role: Role,
     is_planned_start: bool,
@@ -23,10 +28,10 @@ pub struct Tracks {
     post: Post,
 }
 
-pub struct Track {
-    pub detector: Detector,
-    /// For the `health` command, which must never stand in a revert's way.
-    sampler: Detector,
+pub struct TrackThreads {
+    pub detector: HookRunner,
+    /// Runs the `health` command, which must never stand in a revert's way.
+    sampler: HookRunner,
     symptoms: Symptoms,
     pub stop_deadline: StopDeadline,
 }
@@ -40,25 +45,16 @@ impl Tracks {
         known: &[TrackName],
         post: Post,
     ) -> io::Result<Self> {
-        let start = |&track: &TrackName| {
-            Ok((track, Track::start(&config.on_track(track), role, is_planned_start, station, &post)?))
-        };
-        let all = known.iter().map(start).collect::<io::Result<_>>()?;
-        Ok(Self { all, config: config.clone(), role, is_planned_start, station: station.to_owned(), post })
+        let (config, station) = (config.clone(), station.to_owned());
+        let setup = TrackSetup { config, role, is_planned_start, station, post };
+        let all = known.iter().map(|&track| Ok((track, setup.start(track)?))).collect::<io::Result<_>>()?;
+        Ok(Self { all, setup })
     }
 
     /// Starts the track's threads if it has been declared since the daemon started.
-    pub fn of(&mut self, track: TrackName) -> &mut Track {
-        self.all.entry(track).or_insert_with(|| {
-            Track::start(
-                &self.config.on_track(track),
-                self.role,
-                self.is_planned_start,
-                &self.station,
-                &self.post,
-            )
-            .expect("a daemon that can start no thread must start again")
-        })
+    pub fn of(&mut self, track: TrackName) -> &mut TrackThreads {
+        let start = || self.setup.start(track).expect("a daemon that can start no thread must start again");
+        self.all.entry(track).or_insert_with(start)
     }
 
     /// The tracks share one disk.
@@ -75,31 +71,29 @@ impl Tracks {
     }
 }
 
-impl Track {
-    fn start(
-        config: &Config,
-        role: Role,
-        is_planned_start: bool,
-        station: &str,
-        post: &Post,
-    ) -> io::Result<Self> {
-        Ok(Self {
-            stop_deadline: StopDeadline::start(&Replicas::of(config), config.track, post.clone())?,
-            symptoms: match role {
-                Role::Boat => Symptoms::start(config, is_planned_start, post.clone())?,
+impl TrackSetup {
+    fn start(&self, track: TrackName) -> io::Result<TrackThreads> {
+        let Self { station, post, .. } = self;
+        let config = &self.config.on_track(track);
+        Ok(TrackThreads {
+            stop_deadline: StopDeadline::start(&Replicas::of(config), track, post.clone())?,
+            symptoms: match self.role {
+                Role::Boat => Symptoms::start(config, self.is_planned_start, post.clone())?,
                 Role::Shore => Symptoms::default(),
             },
-            detector: Detector::new(config, station, post.clone())?,
-            sampler: Detector::new(config, station, post.clone())?,
+            detector: HookRunner::new(config, station, post.clone())?,
+            sampler: HookRunner::new(config, station, post.clone())?,
         })
     }
+}
 
+impl TrackThreads {
     pub fn start_command(&mut self, now: Time, node: &mut Node, call: DetectorCall) {
         if let Some(answer) = self.detector.start(call.clone()) {
             node.handle_detector(now, call.track, call.hook, answer);
             let failure = (answer != Answer::Passed)
                 .then(|| "it is not set, or could not be started".to_owned().into());
-            self.symptoms.note(Symptom::Ended(call, failure));
+            self.note(call, failure);
         }
     }
 
@@ -123,7 +117,7 @@ impl Track {
         if self.sampler.start(call.clone()).is_some() {
             node.handle_no_sample(now, call.track);
             let failure = "it could not be started".to_owned().into();
-            self.symptoms.note(Symptom::Ended(call, Some(failure)));
+            self.note(call, Some(failure));
         }
     }
 
@@ -144,6 +138,6 @@ impl Track {
         } else {
             return;
         };
-        self.symptoms.note(Symptom::Ended(call, failure));
+        self.note(call, failure);
     }
 }

@@ -6,20 +6,19 @@ use std::{
     io,
     net::{Ipv4Addr, SocketAddr, SocketAddrV4, UdpSocket},
     os::fd::{AsFd, BorrowedFd},
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use anyhow::{Context, Result, ensure};
 use socket2::{Domain, InterfaceIndexOrAddress, Socket, Type};
 
+use super::timers;
 use crate::{config, control::Traffic};
 
 /// About two seconds of a 2 Mbps radio, the kernel's bookkeeping included. The kernel may grant less.
 const RECEIVE_BUFFER: usize = 1 << 20;
-/// More than is ever sent between two readings of the socket.
+/// Fewer datagrams than this are sent between two readings of the socket.
 const MAX_ECHOES: usize = 256;
-/// Soon enough for a rollback, and seldom enough for the log.
-const RECOVER_EVERY: Duration = Duration::from_secs(5);
 
 pub struct Udp {
     pub traffic: Traffic,
@@ -89,7 +88,7 @@ impl Udp {
         place.and_then(|at| self.sent.remove(at)).is_some()
     }
 
-    /// To one address, or to everyone.
+    /// Sends the datagram to one address, or to everyone.
     pub fn send(&mut self, to: Option<SocketAddr>, datagram: &[u8]) {
         if self.socket.is_none() {
             self.socket = bind(&self.radio, self.radio.bind).ok();
@@ -122,7 +121,7 @@ impl Udp {
 
     fn recover(&mut self, error: &io::Error) {
         self.traffic.errors += 1;
-        if self.failed.is_some_and(|at| at.elapsed() < RECOVER_EVERY) {
+        if self.failed.is_some_and(|at| at.elapsed() < timers::RADIO_RETRY) {
             return;
         }
         self.failed = Some(Instant::now());

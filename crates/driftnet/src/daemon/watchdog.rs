@@ -10,13 +10,13 @@ use sd_notify::NotifyState;
 /// How many signs of life are sent within systemd's limit, so that a late one does no harm.
 const SIGNS_A_LIMIT: u32 = 3;
 
-pub struct Watchdog {
+pub struct SystemdWatchdog {
     /// `Duration::MAX` if nobody watches.
     every: Duration,
     last: Instant,
 }
 
-impl Watchdog {
+impl SystemdWatchdog {
     /// Call this once the sockets listen.
     pub fn ready() -> Self {
         tell(NotifyState::Ready);

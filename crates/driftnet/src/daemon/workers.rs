@@ -7,13 +7,15 @@ use std::{
     collections::BTreeMap,
     io::{self, ErrorKind},
     sync::{Arc, Condvar, Mutex, MutexGuard, mpsc},
-    thread,
 };
 
 use driftnet_release::TrackName;
 use driftnet_store::{Job, Lane, Store};
 
-use super::inbox::{Input, Post};
+use super::{
+    inbox::{Input, Post},
+    spawn_thread,
+};
 
 /// The node bounds these queues, by how many jobs it lets be under way. A second bound here could only block
 /// the protocol or lose a job.
@@ -45,7 +47,7 @@ impl Workers {
             let (queue, jobs) = mpsc::channel();
             let (store, gate, post) = (store.clone(), gate.clone(), post.clone());
             let work = move || serve(lane, &jobs, &store, &gate, &post);
-            thread::Builder::new().name(format!("{lane:?}").to_lowercase()).spawn(work)?;
+            spawn_thread(&format!("{lane:?}").to_lowercase(), work)?;
             queues.push((lane, queue));
         }
         Ok(Self { queues, gate })
@@ -105,7 +107,7 @@ impl Gate {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Duration;
+    use std::{thread, time::Duration};
 
     use super::*;
 

@@ -17,15 +17,15 @@ use rustix::{
 /// Of a longer line, only so many of the last bytes are kept, since an error ends with its cause.
 const KEPT: usize = 256;
 /// How long to wait for the end of the output. A process that the command left behind may hold the pipe open.
-const PATIENCE: Duration = Duration::from_millis(200);
+const DRAIN_TIMEOUT: Duration = Duration::from_millis(200);
 
 pub struct LastLine {
-    output: Arc<Output>,
+    output: Arc<Forwarder>,
     /// Hangs up once the output has ended.
     ended: mpsc::Receiver<()>,
 }
 
-struct Output {
+struct Forwarder {
     pipe: PipeReader,
     /// Held from reading the pipe until those bytes are passed on.
     turn: Mutex<()>,
@@ -34,7 +34,7 @@ struct Output {
 
 #[derive(Default)]
 struct Lines {
-    /// The last that was not blank.
+    /// The last line that was not blank.
     last: Vec<u8>,
     is_whole: bool,
 }
@@ -42,7 +42,7 @@ struct Lines {
 impl LastLine {
     pub fn start() -> io::Result<(Self, PipeWriter)> {
         let ((pipe, writer), (alive, ended)) = (io::pipe()?, mpsc::channel());
-        let output = Arc::new(Output { pipe, turn: Mutex::default(), lines: Mutex::default() });
+        let output = Arc::new(Forwarder { pipe, turn: Mutex::default(), lines: Mutex::default() });
         let shared = output.clone();
         thread::Builder::new().spawn(move || {
             let _alive = alive;
@@ -54,7 +54,7 @@ impl LastLine {
 
     /// Waits briefly until all is passed on.
     pub fn wait(&self) -> String {
-        let _ = self.ended.recv_timeout(PATIENCE);
+        let _ = self.ended.recv_timeout(DRAIN_TIMEOUT);
         String::from_utf8_lossy(&self.output.lines.lock().expect("nothing here panics").last)
             .trim()
             .to_owned()
@@ -66,7 +66,7 @@ impl LastLine {
     }
 }
 
-impl Output {
+impl Forwarder {
     /// Takes what is in the pipe now. Returns whether there was anything.
     fn pass_on(&self) -> bool {
         let _turn = self.turn.lock().expect("nothing here panics");

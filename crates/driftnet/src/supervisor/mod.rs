@@ -45,7 +45,7 @@ use crate::config::CommandLine;
 
 /// Killing takes milliseconds. A supervisor is waited for this long, and what it leaves for half as long again. That
 /// leaves `stop` time to run.
-const PATIENCE: Duration = Duration::from_millis(1300);
+const KILL_TIMEOUT: Duration = Duration::from_millis(1300);
 
 static LAUNCHER: OnceLock<u32> = OnceLock::new();
 
@@ -65,9 +65,9 @@ pub struct Outcome {
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Failure {
-    /// As a shell gives it. `None` if the command hung, or could not be run.
+    /// The exit status as a shell gives it. `None` if the command hung, or could not be run.
     pub exit_status: Option<u8>,
-    /// The last that it printed, or else why it has no exit status.
+    /// The last line that the command printed, or else why it has no exit status.
     pub line: String,
     /// Whether the failure is the command's own: it ran, and exited or overran its limit.
     pub ran: bool,
@@ -115,7 +115,8 @@ impl Supervisor {
         command.args(capture.then_some("--capture")).args(spare.then_some("--spare"));
         command.args(LAUNCHER.get().map(|pid| format!("--launcher={pid}")));
         command.arg("--").arg(&line.program).args(&line.arguments);
-        // A signal to the daemon's group must not reach it. Stderr is the daemon's log, which programs read.
+        // A signal to the daemon's group must not reach the supervisor. Stderr is the daemon's log, which programs
+        // read.
         command.process_group(0).stderr(io::stdout());
         command
     }
@@ -156,14 +157,15 @@ impl Supervisor {
             // A supervisor that outlives the daemon no longer watches its socket.
             let _ = kill_process(Pid::from_child(&self.process), Signal::TERM);
         }
-        if !wait_until(PATIENCE, || !matches!(self.process.try_wait(), Ok(None))) {
-            // It may be paused. The daemon adopts whatever it leaves.
+        if !wait_until(KILL_TIMEOUT, || !matches!(self.process.try_wait(), Ok(None))) {
+            // The supervisor may be paused. The daemon adopts whatever it leaves.
             let _ = self.process.kill();
         }
-        wait_until(PATIENCE / 2, || self.has_ended())
+        wait_until(KILL_TIMEOUT / 2, || self.has_ended())
     }
 
-    /// After [`end`](Self::end). One that has not is stuck, or has a process that is stuck or may not be killed.
+    /// Call after [`end`](Self::end). A supervisor that has not ended is stuck, or has a process that is stuck or may
+    /// not be killed.
     pub fn has_ended(&mut self) -> bool {
         let status = self.process.try_wait().ok().flatten();
         if status.is_some_and(|status| status.success()) {
@@ -174,10 +176,10 @@ impl Supervisor {
     }
 }
 
-fn wait_until(patience: Duration, mut is_done: impl FnMut() -> bool) -> bool {
+fn wait_until(timeout: Duration, mut is_done: impl FnMut() -> bool) -> bool {
     let began = Instant::now();
     while !is_done() {
-        if began.elapsed() >= patience {
+        if began.elapsed() >= timeout {
             return false;
         }
         thread::sleep(Duration::from_millis(1).max(began.elapsed() / 4));

@@ -29,7 +29,7 @@ fn keep_exit_statuses() {
 }
 
 pub fn spawn(command: &mut Command) -> io::Result<Child> {
-    // It is locked first, or another thread could take the new child for an orphan.
+    // The set is locked first, or another thread could take the new child for an orphan.
     let mut own = own();
     command.spawn().inspect(|child| _ = own.insert(child.id() as i32))
 }
@@ -38,7 +38,7 @@ pub fn disown(child: &Child) {
     own().remove(&(child.id() as i32));
 }
 
-/// Kills them, and reaps those that have died. Returns whether there were none.
+/// Kills the orphans, and reaps those that have died. Returns whether there were none.
 pub fn kill() -> bool {
     let own = own();
     let orphans = || children().filter(|pid| !own.contains(pid)).collect::<Vec<_>>();

@@ -31,16 +31,16 @@ impl Brand {
     pub fn new(station: &str, daemon: u32) -> Self {
         let hash = blake3::hash(station.as_bytes());
         let number = u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer"));
-        // Above every process's number, and short of "unlimited".
+        // The station's number lies above every process's number, and short of "unlimited".
         Self { station: number >> 2 | 1 << 62, run: daemon.into() }
     }
 
-    /// As the supervisor's argument.
+    /// The brand as arguments for the supervisor.
     pub fn words(self) -> [String; 2] {
         [format!("--station={}", self.station), format!("--run={}", self.run)]
     }
 
-    /// Every descendant of this process inherits it. If it cannot be set, the tag must do.
+    /// Brands this process and all its descendants. If the limit cannot be set, the tag must do.
     pub fn wear(self) {
         let limit = Rlimit { current: Some(self.run), maximum: Some(self.station) };
         let _ = setrlimit(Resource::Locks, limit);
@@ -54,12 +54,12 @@ impl Brand {
         let found: Vec<_> = earlier().collect();
         if !found.is_empty() {
             kill_families(|| earlier().collect());
-            super::wait_until(super::PATIENCE * 3 / 2, || !found.iter().copied().any(is_earlier));
+            super::wait_until(super::KILL_TIMEOUT * 3 / 2, || !found.iter().copied().any(is_earlier));
         }
     }
 }
 
-/// Returns false if one of them belongs to another user, and lives on.
+/// Returns false if a descendant belongs to another user, and lives on.
 pub fn kill_descendants() -> bool {
     kill_all(|| descendants(vec![process::id() as i32]))
 }
@@ -77,7 +77,8 @@ pub fn kill_families(find: impl Fn() -> Vec<i32>) {
     });
 }
 
-/// Of this process. The kernel says at once if there are none, where a search of `/proc` can take a busy computer seconds.
+/// The children of this process. The kernel says at once if there are none, where a search of `/proc` can take a busy
+/// computer seconds.
 pub fn children() -> impl Iterator<Item = i32> {
     let only_look = WaitIdOptions::EXITED | WaitIdOptions::NOHANG | WaitIdOptions::NOWAIT;
     let candidates = waitid(WaitId::All, only_look).is_ok().then(all).into_iter().flatten();

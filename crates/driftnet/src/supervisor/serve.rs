@@ -212,11 +212,11 @@ fn kill_group(group: Pid) {
     };
     // Once a group is empty, its number may pass to a stranger.
     if has_member() && kill_process_group(group, Signal::KILL).is_ok() {
-        super::wait_until(super::PATIENCE / 2, || !has_member());
+        super::wait_until(super::KILL_TIMEOUT / 2, || !has_member());
     }
 }
 
-/// Reaps those that have ended.
+/// Reaps the children that have ended, and returns whether any is left.
 fn has_children() -> bool {
     loop {
         match wait(WaitOptions::NOHANG) {

@@ -1,32 +1,22 @@
-//! Builds each version that should be installed, by way of its [`Upgrade`], and says which chunks that needs.
+//! Builds each version that should be installed, by way of its [`UpgradePath`], and says which chunks that needs.
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
-use driftnet_base::{Radio, Time, seconds};
+use driftnet_base::{Radio, Time};
 use driftnet_release::{BitSet, BoatId, Part, Release, ReleaseId};
 use driftnet_store::{ChunkRef, Job, JobError, Lacks};
 
 use super::{
-    Goals, Installed, LASTING, ReadErrors, Search,
+    Goals, Installed, ReadErrors, Search,
     relay_set::RelaySet,
-    upgrade::{Upgrade, oldest_base},
+    timers,
+    upgrade::{UpgradePath, oldest_base},
 };
 use crate::{
     chunks::{ChunkTable, Want},
     ledger::Ledger,
     output::{Event, Outputs},
 };
-
-/// A boat is starving once nothing that it needs has arrived for this long. Perhaps no neighbour has the delta, so it
-/// then also asks for the blocks of a whole model, and will settle for an older version.
-const STARVED_AFTER: Duration = seconds(180);
-/// A build that lacked blocks may only have failed to read them. With none arriving for this long, look again.
-const LOOK_AGAIN: Duration = seconds(180);
-/// Proxy fetches wait this long after each chunk of a delta that is due, so that they cannot slow a release that is
-/// moving.
-const PROXY_FETCH_WAIT: Duration = seconds(30);
-/// How long to wait after the disk fails a build.
-const RETRY: Duration = seconds(30);
 
 #[derive(Default)]
 pub(crate) struct Builder {
@@ -36,22 +26,23 @@ pub(crate) struct Builder {
     /// A version has become sound since that build began.
     is_overtaken: bool,
     /// What earlier builds could not find, less what has arrived since.
-    lacks: BTreeMap<ReleaseId, Shortfall>,
+    lacks: BTreeMap<ReleaseId, MissingChunks>,
     /// The releases that this station's own goals need next, and when a chunk of one last arrived. Only these count
     /// against starving, since other releases may go on arriving while these are nowhere to be had.
     awaited: Vec<ReleaseId>,
-    fed_at: Time,
+    progress_at: Time,
     /// The releases that this boat or another may be waiting for. Proxy fetches give way to their deltas.
     due: Vec<ReleaseId>,
     proxy_fetch_at: Time,
-    /// Whether it has waited in vain since a chunk of an awaited delta last arrived.
+    /// Whether the builder has timed out since a chunk of an awaited delta last arrived.
     starving: bool,
     retry_at: Time,
     read_errors: ReadErrors,
 }
 
+/// What one build could not find on the disk.
 #[derive(Clone)]
-struct Shortfall {
+struct MissingChunks {
     part: Part,
     chunks: BitSet,
     /// The blocks that have arrived, and lie loose on the disk.
@@ -61,7 +52,7 @@ struct Shortfall {
     stale_at: Time,
 }
 
-pub(crate) struct Plan {
+pub(crate) struct BuildPlan {
     /// Most urgent first.
     pub wants: Vec<Want>,
     /// Versions that should stay installed, most urgent first.
@@ -79,14 +70,15 @@ pub(crate) enum Damage {
 }
 
 /// What a plan is made from.
-pub(crate) struct Stock<'a> {
+pub(crate) struct BuildInputs<'a> {
     pub now: Time,
     pub boat: BoatId,
     pub ledger: &'a Ledger,
     pub table: &'a ChunkTable,
     pub search: &'a Search,
     pub in_demand: &'a [&'a Release],
-    /// One of those whose delta may be nowhere. It is asked for, but not counted on until a chunk has come.
+    /// A release in demand whose delta may be gone everywhere. The boat asks for that delta, but does not count on it
+    /// until a chunk has come.
     pub unseen: Option<&'a Release>,
     /// What a byte of a whole model costs to fetch, in bytes of a delta.
     pub model_cost: u64,
@@ -96,53 +88,61 @@ pub(crate) struct Stock<'a> {
 
 impl Builder {
     pub fn new(now: Time, radio: &Radio) -> Self {
-        Self { starved_after: radio.patience_for_a_release(STARVED_AFTER), fed_at: now, ..Self::default() }
+        Self {
+            starved_after: radio.patience_for_a_release(timers::STARVATION_TIMEOUT),
+            progress_at: now,
+            ..Self::default()
+        }
     }
 
     pub fn is_starving(&self) -> bool {
         self.starving
     }
 
-    /// Starts the next build towards `goals`, or a neighbour's, if it can. Says what they need.
+    /// Starts the next build towards this station's `goals` or a neighbour's, if one can start. Returns what those
+    /// goals need.
     pub fn plan(
         &mut self,
         out: &mut Outputs,
         installed: &mut Installed,
-        stock: &Stock,
+        inputs: &BuildInputs,
         goals: Goals,
-    ) -> Plan {
+    ) -> BuildPlan {
         let was_idle = self.building.is_none();
         if goals.to_build.iter().all(|goal| installed.has(goal)) {
-            (self.fed_at, self.starving) = (stock.now, false);
-        } else if stock.now - self.fed_at >= self.starved_after {
+            self.progress_at = inputs.now;
+            self.starving = false;
+        } else if inputs.now - self.progress_at >= self.starved_after {
             self.starving = true;
         }
-        let mut plan = Plan { wants: Vec::new(), ingredients: goals.to_build.clone(), sought: goals.to_find };
+        let mut plan =
+            BuildPlan { wants: Vec::new(), ingredients: goals.to_build.clone(), sought: goals.to_find };
         let mut last_resort = Vec::new();
         for goal in &goals.to_build {
-            last_resort.extend(self.pursue(installed, stock, goal, &mut plan));
-            if self.building.is_none() && !installed.is_clearing() && !self.awaits_a_base(stock) {
+            last_resort.extend(self.pursue(installed, inputs, goal, &mut plan));
+            if self.building.is_none() && !installed.is_clearing() && !self.awaits_a_base(inputs) {
                 installed.note_stalled(goal);
             }
         }
         let next_delta = plan.wants.iter().find(|want| want.part == Part::Delta && !want.chunks.is_empty());
         let blocks = plan.wants.iter().chain(&last_resort).filter(|want| want.part != Part::Delta);
         self.awaited = blocks.chain(next_delta).map(|want| want.release.id()).collect();
-        let is_on_its_way = |want: &Want| want.part != Part::Delta && stock.search.is_promised(&want.release);
+        let is_on_its_way =
+            |want: &Want| want.part != Part::Delta && inputs.search.is_promised(&want.release);
         let expects_blocks = plan.wants.iter().any(is_on_its_way);
 
-        let RelaySet { due, spare } = RelaySet::of(installed, stock);
-        plan.wants.extend(due.iter().map(|release| delta(stock.table, release)));
-        self.fetch_by_proxy(installed, stock, &mut plan);
+        let RelaySet { due, spare } = RelaySet::of(installed, inputs);
+        plan.wants.extend(due.iter().map(|release| delta(inputs.table, release)));
+        self.fetch_by_proxy(installed, inputs, &mut plan);
         self.due = plan.wants.iter().map(|want| want.release.id()).collect();
         plan.wants.extend(last_resort);
         // A spare delta would take the air from those blocks before the first of them came. It is only kept meanwhile.
         plan.wants.extend(spare.iter().map(|release| {
-            let chunks = if expects_blocks { BitSet::default() } else { stock.table.lacking(release) };
-            Want { chunks, can_wait: true, ..delta(stock.table, release) }
+            let chunks = if expects_blocks { BitSet::default() } else { inputs.table.lacking(release) };
+            Want { chunks, can_wait: true, ..delta(inputs.table, release) }
         }));
 
-        plan.ingredients.extend(installed.runner_up(stock.ledger, stock.boat, &goals.to_build).cloned());
+        plan.ingredients.extend(installed.runner_up(inputs.ledger, inputs.boat, &goals.to_build).cloned());
         let in_hand = self.building.iter().flat_map(|(release, base)| base.iter().chain([release]));
         plan.ingredients.splice(..0, in_hand.cloned());
         // The loose blocks of any other release are removed.
@@ -154,69 +154,69 @@ impl Builder {
     }
 
     /// Whether the base of a build that failed is being verified. Its repair may give that build another try.
-    fn awaits_a_base(&self, stock: &Stock) -> bool {
-        self.lacks.values().filter_map(|lacks| lacks.base).any(|base| stock.doubted.contains(&base))
+    fn awaits_a_base(&self, inputs: &BuildInputs) -> bool {
+        self.lacks.values().filter_map(|lacks| lacks.base).any(|base| inputs.doubted.contains(&base))
     }
 
     /// Returns the blocks to ask for as a last resort, if the goal's deltas are not coming.
     fn pursue(
         &mut self,
         installed: &mut Installed,
-        stock: &Stock,
+        inputs: &BuildInputs,
         goal: &Release,
-        plan: &mut Plan,
+        plan: &mut BuildPlan,
     ) -> Option<Want> {
-        let upgrade = Upgrade::to(goal, installed, stock);
-        self.build_from_delta(installed, stock, &upgrade, plan);
-        let model = self.choose(stock.search, &upgrade.shortcuts);
+        let upgrade = UpgradePath::to(goal, installed, inputs);
+        self.build_from_delta(installed, inputs, &upgrade, plan);
+        let model = self.choose(inputs.search, &upgrade.shortcuts);
         let begun = upgrade.shortcuts.iter().copied().max_by_key(|model| self.fetched(model));
         plan.ingredients
-            .extend([model, begun, oldest_base(goal, installed, stock)].into_iter().flatten().cloned());
+            .extend([model, begun, oldest_base(goal, installed, inputs)].into_iter().flatten().cloned());
         if !upgrade.by_blocks {
-            plan.wants.extend(upgrade.chain.iter().map(|(release, _)| delta(stock.table, release)));
-        } else if stock.unseen == Some(goal) {
+            plan.wants.extend(upgrade.chain.iter().map(|(release, _)| delta(inputs.table, release)));
+        } else if inputs.unseen == Some(goal) {
             // Ahead of the blocks, since shore may have kept it.
-            plan.wants.push(delta(stock.table, goal));
+            plan.wants.push(delta(inputs.table, goal));
         }
         let model = model.filter(|_| upgrade.by_blocks || self.starving)?;
         plan.sought.extend(upgrade.shortcuts.iter().copied().cloned());
         // A version that the detector refused has most of the blocks of the one before.
         plan.ingredients.extend(installed.sound().find(|built| installed.did_not_load(built)).cloned());
-        let mut blocks = self.fetch_blocks(stock.now, installed, model);
+        let mut blocks = self.fetch_blocks(inputs.now, installed, model);
         plan.wants.extend(blocks.take_if(|_| upgrade.by_blocks));
         blocks
     }
 
     /// Fetches the models that neighbours ask for, one at a time. What has come of another is kept meanwhile, since its
     /// neighbour may have nearly all of it.
-    fn fetch_by_proxy(&mut self, installed: &mut Installed, stock: &Stock, plan: &mut Plan) {
+    fn fetch_by_proxy(&mut self, installed: &mut Installed, inputs: &BuildInputs, plan: &mut BuildPlan) {
         // Nothing repairs a model that nobody asks for any more.
-        let is_asked_for = |model: &Release| stock.search.proxy_fetches().any(|it| it == model);
-        let kept = stock.search.kept(stock.now);
+        let is_asked_for = |model: &Release| inputs.search.proxy_fetches().any(|it| it == model);
+        let kept = inputs.search.kept(inputs.now);
         plan.ingredients.extend(kept.filter(|it| !installed.is_damaged(it) || is_asked_for(it)).cloned());
-        let Some(model) = stock.search.proxy_fetches().find(|model| !installed.has(model)) else {
+        let Some(model) = inputs.search.proxy_fetches().find(|model| !installed.has(model)) else {
             return;
         };
-        let upgrade = Upgrade::to(model, installed, stock);
-        self.build_from_delta(installed, stock, &upgrade, plan);
-        if !upgrade.shortcuts.is_empty() && stock.now >= self.proxy_fetch_at {
-            plan.wants.extend(self.fetch_blocks(stock.now, installed, model));
+        let upgrade = UpgradePath::to(model, installed, inputs);
+        self.build_from_delta(installed, inputs, &upgrade, plan);
+        if !upgrade.shortcuts.is_empty() && inputs.now >= self.proxy_fetch_at {
+            plan.wants.extend(self.fetch_blocks(inputs.now, installed, model));
         }
-        plan.wants.extend(upgrade.chain.iter().map(|(release, _)| delta(stock.table, release)));
+        plan.wants.extend(upgrade.chain.iter().map(|(release, _)| delta(inputs.table, release)));
     }
 
     /// Takes the upgrade's first step, if its delta is here.
     fn build_from_delta(
         &mut self,
         installed: &mut Installed,
-        stock: &Stock,
-        upgrade: &Upgrade,
-        plan: &mut Plan,
+        inputs: &BuildInputs,
+        upgrade: &UpgradePath,
+        plan: &mut BuildPlan,
     ) {
         let Some(&(first, base)) = upgrade.chain.first() else { return };
         plan.ingredients.extend([base.clone(), first.clone()]);
-        if stock.table.lacking(first).is_empty() {
-            self.build(stock.now, installed, first, Some(base));
+        if inputs.table.lacking(first).is_empty() {
+            self.build(inputs.now, installed, first, Some(base));
             plan.wants.extend(self.want(first));
         }
     }
@@ -244,18 +244,18 @@ impl Builder {
     pub fn handle_fetched(&mut self, now: Time, chunk: &ChunkRef) {
         let id = chunk.release.id();
         if self.awaited.contains(&id) {
-            self.fed_at = now;
+            self.progress_at = now;
             self.starving &= chunk.part != Part::Delta;
         }
         if chunk.part == Part::Delta && self.due.contains(&id) {
-            self.proxy_fetch_at = now + PROXY_FETCH_WAIT;
+            self.proxy_fetch_at = now + timers::PROXY_FETCH_DELAY;
         }
         if let Some(lacks) = self.lacks.get_mut(&id).filter(|lacks| lacks.part == chunk.part) {
             lacks.chunks.remove(chunk.number);
             if chunk.part == Part::Model {
                 lacks.fetched.insert(chunk.number);
             }
-            lacks.stale_at = now + LOOK_AGAIN;
+            lacks.stale_at = now + timers::MISSING_BLOCKS_RECHECK;
         }
     }
 
@@ -278,8 +278,9 @@ impl Builder {
         result: Result<(), JobError>,
     ) -> Option<Damage> {
         let (release, base) = self.building.take().expect("a build is never abandoned");
-        let stale_at = if std::mem::take(&mut self.is_overtaken) { now } else { now + LOOK_AGAIN };
-        let (part, chunks) = match self.read_errors.judge(now, LASTING, &release, result) {
+        let stale_at =
+            if std::mem::take(&mut self.is_overtaken) { now } else { now + timers::MISSING_BLOCKS_RECHECK };
+        let (part, chunks) = match self.read_errors.judge(now, timers::READ_ERROR_TIMEOUT, &release, result) {
             Ok(()) => {
                 installed.add(&release, now);
                 self.lacks.remove(&release.id());
@@ -291,7 +292,7 @@ impl Builder {
             Err(JobError::Lacks(Lacks::Index)) => (Part::Index, BitSet::full(1)),
             Err(JobError::Lacks(Lacks::Blocks(blocks))) => (Part::Model, blocks),
             Err(error) => {
-                self.retry_at = now + RETRY;
+                self.retry_at = now + timers::BUILD_RETRY;
                 out.disk_error(&error);
                 return None;
             }
@@ -299,7 +300,7 @@ impl Builder {
         let built_on = base.as_ref().map(|base| base.id());
         let earlier = self.lacks.get(&release.id()).filter(|earlier| earlier.part == part);
         let fetched = earlier.iter().flat_map(|earlier| earlier.fetched.without(&chunks)).collect();
-        self.lacks.insert(release.id(), Shortfall { part, chunks, fetched, base: built_on, stale_at });
+        self.lacks.insert(release.id(), MissingChunks { part, chunks, fetched, base: built_on, stale_at });
         // A whole delta on a sound base lacks nothing, so the base is probably corrupt.
         base.filter(|base| !base.is_blank()).map(Damage::Base)
     }
@@ -316,7 +317,7 @@ impl Builder {
     }
 
     fn want(&self, release: &Release) -> Option<Want> {
-        let Shortfall { part, chunks, fetched, .. } = self.lacks.get(&release.id())?.clone();
+        let MissingChunks { part, chunks, fetched, .. } = self.lacks.get(&release.id())?.clone();
         Some(Want { release: release.clone(), part, chunks, fetched, can_wait: false })
     }
 }

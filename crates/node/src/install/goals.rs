@@ -4,10 +4,11 @@ use std::{cmp::Reverse, collections::BTreeSet, iter::successors};
 
 use driftnet_release::Release;
 
-use super::{Installed, Stock, upgrade};
+use super::{BuildInputs, Installed, upgrade};
 use crate::{chunks::ChunkTable, ledger::Ledger, retention::Retention};
 
-/// More older versions than a window of the usual length holds. A thief can stage thousands.
+/// Bounds the older versions that a starving boat considers, since a thief can stage thousands. A window of the usual
+/// length holds fewer.
 const MOST_OLDER: usize = 128;
 
 #[derive(Default)]
@@ -44,8 +45,8 @@ impl Goals {
         Self { to_build, ..Self::default() }
     }
 
-    pub fn of(installed: &Installed, stock: &Stock, starving: bool) -> Self {
-        let Stock { now, boat, ledger, table, search, in_demand, .. } = *stock;
+    pub fn of(installed: &Installed, inputs: &BuildInputs, starving: bool) -> Self {
+        let BuildInputs { now, boat, ledger, table, search, in_demand, .. } = *inputs;
         let mut targets = installed.targets(ledger, boat);
         let target = targets.next();
         // The newest may be out of reach for good. So a boat that starves takes the best that it can build, and

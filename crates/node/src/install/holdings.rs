@@ -6,10 +6,10 @@ use super::Installed;
 use crate::ledger::Ledger;
 
 #[derive(Clone, Default)]
-pub(super) struct Holdings(Vec<Held>);
+pub(super) struct Holdings(Vec<Holding>);
 
 #[derive(Clone)]
-struct Held {
+struct Holding {
     release: Release,
     rolled_back: bool,
     corrupt: bool,
@@ -20,7 +20,7 @@ impl Holdings {
         Self(
             releases
                 .into_iter()
-                .map(|release| Held { release, rolled_back: false, corrupt: false })
+                .map(|release| Holding { release, rolled_back: false, corrupt: false })
                 .collect(),
         )
     }
@@ -35,16 +35,17 @@ impl Holdings {
         self.0.retain(|held| keep(&held.release));
     }
 
-    /// For the link, which leads to whatever is on the disk now.
+    /// Updates the set for the `current` link, which leads to whatever is on the disk now, so that a repair counts.
     pub fn follow(&mut self, ledger: &Ledger, installed: &Installed) {
         self.0.iter_mut().for_each(|held| held.corrupt = false);
         self.notice(ledger, installed);
     }
 
-    /// For the detector: a repair of the disk does not reach what it has already read. Returns whether there is news.
+    /// Updates the set for the detector, whose copy no repair of the disk can reach. Returns whether a model has just
+    /// been found rolled back or corrupt.
     pub fn notice(&mut self, ledger: &Ledger, installed: &Installed) -> bool {
         let mut is_news = false;
-        for Held { release, rolled_back, corrupt } in &mut self.0 {
+        for Holding { release, rolled_back, corrupt } in &mut self.0 {
             let before = (*rolled_back, *corrupt);
             *rolled_back |= ledger.is_rolled_back(release);
             *corrupt |= installed.is_damaged(release);
@@ -62,7 +63,7 @@ impl Holdings {
         self.0.iter().filter(|held| held.rolled_back).map(|held| &held.release)
     }
 
-    /// Those that must not run: rolled back, or corrupt.
+    /// The models that must not run, because they are rolled back or corrupt.
     pub fn forbidden(&self) -> impl Iterator<Item = &Release> {
         self.0.iter().filter(|held| held.rolled_back || held.corrupt).map(|held| &held.release)
     }

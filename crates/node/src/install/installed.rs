@@ -45,7 +45,7 @@ pub(crate) struct Installed {
 
 #[derive(Default)]
 struct Failed {
-    /// The latest order to try again that was known when it failed. Only a later one gives it another try.
+    /// The latest order to try again that was known when the version failed. Only a later one gives it another try.
     after: Option<RetryOrder>,
     /// The detector was down at the time, so the version may be tried again.
     excused: bool,
@@ -57,11 +57,11 @@ struct Built {
     release: Release,
     loaded: bool,
     damaged: bool,
-    /// It is damaged, and this disk has had its try at a repair.
+    /// The version is damaged, and this disk alone cannot repair it.
     needs_help: bool,
-    /// The boat has fallen past it. It stays a fallback, but going back to it is a move forward.
+    /// The boat has fallen past the version. It stays a fallback, but going back to it is a move forward.
     passed_over: Option<Passed>,
-    /// When a build last read or wrote all of it.
+    /// When a build last read or wrote the whole model.
     made_at: Option<Time>,
 }
 
@@ -91,7 +91,7 @@ impl Installed {
         installed
     }
 
-    /// Built, and not known to be damaged.
+    /// Whether the version is built, and not known to be damaged.
     pub fn has(&self, release: &Release) -> bool {
         release.is_blank() || self.built.get(&key(release)).is_some_and(|built| !built.damaged)
     }
@@ -100,12 +100,12 @@ impl Installed {
         self.built.get(&key(release)).is_some_and(|built| built.damaged)
     }
 
-    /// Its last try failed, and it is to blame. It may yet have another.
+    /// Whether the version's last try failed through its own fault. It may yet have another try.
     pub fn has_failed(&self, release: &Release) -> bool {
         self.failed.get(&release.id()).is_some_and(|failed| failed.blamed)
     }
 
-    /// Its last try failed, whoever is to blame.
+    /// Whether the version's last try failed, whoever is to blame.
     pub fn did_not_load(&self, release: &Release) -> bool {
         self.failed.contains_key(&release.id())
     }
@@ -115,7 +115,8 @@ impl Installed {
         self.failed.get(&release.id()).is_some_and(|failed| !failed.excused && failed.after >= order)
     }
 
-    /// It is not tried again in this run of the daemon, unless it is excused or there is an order.
+    /// Keeps the version from being tried again in this run of the daemon, unless it is excused or the operator orders
+    /// a retry.
     pub fn give_up(&mut self, release: Release) {
         let (after, blamed) = (self.orders.get(&release.id()).copied(), self.has_failed(&release));
         self.failed.insert(release.id(), Failed { after, excused: false, blamed });
@@ -125,7 +126,8 @@ impl Installed {
         self.latest_failure = Some(release);
     }
 
-    /// Makes that last. A version that has loaded here is never to blame, and stays a fallback.
+    /// Saves a failure as the version's own, so that it outlasts a restart. A version that has loaded here is never to
+    /// blame, and stays a fallback.
     pub fn blame(&mut self, out: &mut Outputs, release: &Release) {
         let has_loaded = self.has_loaded(release);
         if let Some(failed) = self.failed.get_mut(&release.id()).filter(|_| !has_loaded) {
@@ -153,7 +155,7 @@ impl Installed {
         out.job(Job::Mark(release.clone(), mark));
     }
 
-    /// For any mark but `Loaded`, which is the activator's.
+    /// Call when any mark but `Loaded` has been saved. The activator handles that one.
     pub fn handle_marked(&mut self) {
         self.marking -= 1;
     }
@@ -277,12 +279,13 @@ impl Installed {
         self.sound().filter(|release| !ledger.is_rolled_back(release)).collect()
     }
 
-    /// Returns whether there is a place to build it. One that is to be repaired has its own.
+    /// Returns whether there is a place in which to build the version. A version that is to be repaired has one
+    /// already.
     pub fn begin(&mut self, release: &Release) -> bool {
         if self.built.contains_key(&key(release)) {
             return true;
         }
-        if self.built.len() >= self.size() {
+        if self.built.len() >= self.capacity() {
             self.waiting.get_or_insert_with(|| release.clone());
             return false;
         }
@@ -299,7 +302,9 @@ impl Installed {
     pub fn add(&mut self, release: &Release, now: Time) {
         self.unfinished.retain(|other| other != release);
         let built = self.built.entry(key(release)).or_insert_with(|| Built::new(release, None));
-        (built.damaged, built.needs_help, built.made_at) = (false, false, Some(now));
+        built.damaged = false;
+        built.needs_help = false;
+        built.made_at = Some(now);
         // A factory version that has come over the air is a fallback from the start, as a provisioned one is.
         built.loaded |= release.is_factory();
     }
@@ -345,12 +350,13 @@ impl Installed {
     pub fn take_back_damaged(&mut self) -> Option<Version> {
         let mut newest = None;
         for built in self.built.values_mut().filter(|built| built.passed_over == Some(Passed::Damaged)) {
-            (built.passed_over, newest) = (None, Some(built.release.version));
+            built.passed_over = None;
+            newest = Some(built.release.version);
         }
         newest
     }
 
-    /// The same, but only for those that have been repaired.
+    /// Makes the versions that were left only for damage plain fallbacks again, if they have been repaired.
     pub fn take_back_repaired(&mut self) {
         for built in self.built.values_mut().filter(|built| !built.damaged) {
             built.passed_over.take_if(|why| *why == Passed::Damaged);
@@ -369,7 +375,7 @@ impl Installed {
         hopeful.next().filter(|built| built.damaged).map(|built| &built.release)
     }
 
-    /// No build can be begun for it with what this disk has.
+    /// Call when no build of the version can begin with what this disk has.
     pub fn note_stalled(&mut self, release: &Release) {
         self.built.entry(key(release)).and_modify(|built| built.needs_help = built.damaged);
     }
@@ -401,7 +407,7 @@ impl Installed {
         for release in ingredients {
             let is_forbidden = self.has_loaded(release) && ledger.is_rolled_back(release);
             let takes_a_place = self.built.contains_key(&key(release)) || waiting.as_ref() == Some(release);
-            if takes_a_place && !is_forbidden && kept.len() < self.size() {
+            if takes_a_place && !is_forbidden && kept.len() < self.capacity() {
                 kept.insert(key(release));
             }
         }
@@ -430,7 +436,7 @@ impl Installed {
         self.removing > 0
     }
 
-    fn size(&self) -> usize {
+    fn capacity(&self) -> usize {
         self.kept + OTHER_PLACES
     }
 

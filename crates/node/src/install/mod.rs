@@ -1,4 +1,13 @@
 //! From records and chunks to a running model: promises 2, 3 and 4 are kept here.
+//!
+//! | Modules | Their job |
+//! |---|---|
+//! | `installed` | Knows which versions are on the disk, and which of them are fallbacks. |
+//! | `goals`, `upgrade`, `builder`, `relay_set` | Choose the versions to build, and the chunks to fetch. |
+//! | `search` | Finds a whole model when its deltas are gone. |
+//! | `activator`, `retries` | Give the detector one version after another. |
+//! | `detector`, `holdings`, `watchdog` | Track what the detector may have, and stop it if that is forbidden. |
+//! | `scrubber`, `parities`, `read_errors` | Find corruption. |
 
 mod activator;
 mod builder;
@@ -13,19 +22,19 @@ mod retries;
 mod scrubber;
 mod search;
 mod streak;
-mod timers;
+pub(crate) mod timers;
 mod upgrade;
 mod watchdog;
 
 pub(crate) use self::{
     activator::{Activator, Outlook, SUSPICIOUS_TRIES},
-    builder::{Builder, Damage, Stock},
+    builder::{BuildInputs, Builder, Damage},
     goals::{Goals, in_reserve, needed_again},
     installed::Installed,
     parities::Parities,
-    read_errors::{LASTING, ReadErrors},
+    read_errors::ReadErrors,
     retries::Retries,
-    scrubber::{BUSY_FOR, Scrubber},
+    scrubber::Scrubber,
     search::Search,
     upgrade::is_at_hand,
 };

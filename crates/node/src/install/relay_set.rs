@@ -4,23 +4,23 @@
 
 use driftnet_release::Release;
 
-use super::{Installed, Stock, upgrade::Upgrade};
+use super::{BuildInputs, Installed, upgrade::UpgradePath};
 
 pub(super) struct RelaySet<'a> {
     /// Most urgent first: the way to each version that some boat may be waiting to run, and the newest release.
     pub due: Vec<&'a Release>,
-    /// The rest, in case a rollback or a stage comes to need them.
+    /// The other deltas in demand, in case a rollback or a stage comes to need them.
     pub spare: Vec<&'a Release>,
 }
 
 impl<'a> RelaySet<'a> {
-    pub fn of(installed: &Installed, stock: &Stock<'a>) -> Self {
-        let Stock { ledger, in_demand, .. } = *stock;
+    pub fn of(installed: &Installed, inputs: &BuildInputs<'a>) -> Self {
+        let BuildInputs { ledger, in_demand, .. } = *inputs;
         let mut due = Vec::new();
         // The way to any other release has no delta that is in demand, and a thief can stage thousands.
         let live = in_demand.iter().filter(|release| !ledger.is_rolled_back(release));
         for staged in live.filter(|live| !ledger.stages(live).is_empty() && !installed.is_given_up(live)) {
-            let upgrade = Upgrade::to(staged, installed, stock);
+            let upgrade = UpgradePath::to(staged, installed, inputs);
             due.extend(upgrade.chain.iter().map(|&(release, _)| release).filter(|_| !upgrade.by_blocks));
             if ledger.is_staged_for_all(staged) {
                 break;

@@ -7,28 +7,24 @@
 
 use std::time::Duration;
 
-use driftnet_base::{Time, backoff, seconds};
+use driftnet_base::{Time, backoff};
 use driftnet_release::Release;
 
-use super::{Activator, Installed, streak::Streak};
+use super::{Activator, Installed, streak::Streak, timers};
 use crate::output::{Event, Outputs};
 
-/// How soon after the failure the detector must be seen to be down. It covers an `activate` that hangs.
-const WITHIN: Duration = seconds(60);
 const MOST_TRIES: u32 = 3;
-/// How long the detector must have been back. It doubles with each try.
-const BACK_FOR: Duration = seconds(10);
 
 #[derive(Default)]
 pub(crate) struct Retries {
     /// Whether the last `health` gave no score.
     pub unscored: bool,
-    latest: Option<Failure>,
+    latest: Option<LoadFailure>,
     /// How often a release has been tried again in this run of the daemon.
     tried: Streak,
 }
 
-struct Failure {
+struct LoadFailure {
     release: Release,
     at: Time,
     /// When the detector was last seen to be down.
@@ -47,14 +43,14 @@ enum Control {
 impl Retries {
     pub fn review(&mut self, now: Time, out: &mut Outputs, installed: &mut Installed, activator: &Activator) {
         if let Some(release) = installed.take_latest_failure() {
-            self.latest = Some(Failure { release, at: now, down_at: None, control: Control::Awaited });
+            self.latest = Some(LoadFailure { release, at: now, down_at: None, control: Control::Awaited });
         }
         self.judge(now, out, installed, activator);
         self.excuse(now, out, installed, activator);
     }
 
     fn judge(&mut self, now: Time, out: &mut Outputs, installed: &mut Installed, activator: &Activator) {
-        let Some(Failure { release, at, down_at, control }) = &mut self.latest else { return };
+        let Some(LoadFailure { release, at, down_at, control }) = &mut self.latest else { return };
         let tries = self.tried.of(release);
         if *control == Control::Awaited && activator.refuses_any() {
             *control = Control::Refused;
@@ -65,14 +61,14 @@ impl Retries {
             }
             *control = Control::Loaded;
         }
-        let is_final = tries == MOST_TRIES || down_at.is_none() && now - *at > WITHIN;
+        let is_final = tries == MOST_TRIES || down_at.is_none() && now - *at > timers::DETECTOR_DOWN_WINDOW;
         if !installed.is_given_up(release) || is_final && *control == Control::Loaded {
             self.latest = None;
         }
     }
 
     fn excuse(&mut self, now: Time, out: &mut Outputs, installed: &mut Installed, activator: &Activator) {
-        let Some(Failure { release, down_at, .. }) = &mut self.latest else { return };
+        let Some(LoadFailure { release, down_at, .. }) = &mut self.latest else { return };
         let tries = self.tried.of(release);
         if tries == MOST_TRIES {
             return;
@@ -85,7 +81,7 @@ impl Retries {
             if down_at.replace(now).is_none() {
                 installed.save_tries(out, release, false);
             }
-        } else if down_at.is_some_and(|at| now - at >= backoff(BACK_FOR, tries, Duration::MAX)) {
+        } else if down_at.is_some_and(|at| now - at >= backoff(timers::VERSION_RETRY, tries, Duration::MAX)) {
             out.event(Event::Retrying { version: release.version });
             installed.excuse(release);
             self.tried.add(release);

@@ -5,35 +5,29 @@
 
 use std::{collections::VecDeque, num::NonZero, time::Duration};
 
-use driftnet_base::{Time, seconds};
+use driftnet_base::Time;
 use driftnet_release::{BitSet, Part, Release, ReleaseId, TrackName};
 use driftnet_store::{Job, JobError, Repairs, Scrub};
 
-use super::{Installed, LASTING, ReadErrors};
+use super::{Installed, ReadErrors, timers};
 use crate::{chunks::ChunkTable, output::Outputs};
 
-/// The least time between rounds, so that a small disk is not read all the time. The first round waits as long, since
-/// a start has just verified the model.
-const SHORTEST_ROUND: Duration = seconds(60);
 /// The bytes that one job reads. That holds up a build for a sixth of a second, at 100 MB/s.
 const PIECE_BYTES: u32 = 15_000_000;
 /// How many pieces of everything else each round reads: a quarter of a 600 MB model.
 const STRETCH: usize = 10;
-/// For this long after each symbol the scrub leaves most of the disk to the transfer. It slows and does not stop, or a
-/// neighbour could stop it for good by sending symbols.
-pub(crate) const BUSY_FOR: Duration = seconds(10);
+/// During a transfer the scrub is this many times slower. If it stopped altogether, a neighbour could stop it for good
+/// by sending symbols.
 const BUSY_SLOWDOWN: u32 = 4;
-/// How long to wait after a piece could not be read.
-const READ_AGAIN: Duration = seconds(10);
 /// How many suspect pieces can wait to be read first. Any more are left for their turn in a round.
 const MOST_DOUBTS: usize = 8;
 
 #[derive(Default)]
 pub(crate) struct Scrubber {
     bytes_per_second: u64,
-    /// Shore's is checked with that of its other models.
+    /// Whether to scrub the factory version's parity. Shore checks that along with the parity of its other models.
     checks_parity: bool,
-    /// What there is cause to look at now. These go first, and as fast as the disk can.
+    /// The pieces that are suspected of corruption. They are read first, and as fast as the disk can.
     doubts: VecDeque<Scrub>,
     doubts_at: Time,
     read_errors: ReadErrors,
@@ -43,23 +37,28 @@ pub(crate) struct Scrubber {
     piece_at: Time,
     round_at: Time,
     reading: bool,
-    /// The doubt that is being read, if it is one.
+    /// The suspect piece that is being read, if any.
     in_hand: Option<Scrub>,
 }
 
 impl Scrubber {
     pub fn new(now: Time, bytes_per_second: NonZero<u64>, checks_parity: bool) -> Self {
-        let (bytes_per_second, round_at) = (bytes_per_second.get(), now + SHORTEST_ROUND);
+        let (bytes_per_second, round_at) = (bytes_per_second.get(), now + timers::SCRUB_ROUND_INTERVAL);
         Self { bytes_per_second, checks_parity, round_at, ..Self::default() }
     }
 
+    /// Has a suspect piece read now, ahead of its turn.
     pub fn doubt(&mut self, scrub: Scrub) {
         if self.doubts.len() < MOST_DOUBTS && !self.doubts.contains(&scrub) {
             self.doubts.push_back(scrub);
         }
     }
 
-    /// The releases whose models have yet to be read for some cause.
+    pub fn doubt_model(&mut self, release: &Release) {
+        self.doubt(Scrub::Chunks(release.clone(), Part::Model, release.layout(Part::Model).all()));
+    }
+
+    /// The releases whose models are suspected of corruption, and have yet to be read.
     pub fn doubted(&self) -> Vec<ReleaseId> {
         let model = |scrub: &Scrub| match scrub {
             Scrub::Chunks(release, Part::Model, _) => Some(release.id()),
@@ -68,7 +67,7 @@ impl Scrubber {
         self.doubts.iter().chain(&self.in_hand).filter_map(model).collect()
     }
 
-    /// `busy` says whether a symbol has been sent or heard within [`BUSY_FOR`].
+    /// `busy` says whether a symbol has been sent or heard within [`timers::SCRUB_YIELD`].
     pub fn poll(
         &mut self,
         now: Time,
@@ -84,7 +83,7 @@ impl Scrubber {
         }
         if self.round.is_empty() && now >= self.round_at {
             self.begin_round(out.track, installed, table, running);
-            self.round_at = now + SHORTEST_ROUND;
+            self.round_at = now + timers::SCRUB_ROUND_INTERVAL;
         }
         // What has left the disk since the round began would look damaged.
         let still_here = |scrub| match scrub {
@@ -96,7 +95,8 @@ impl Scrubber {
             other => Some(other),
         };
         if let Some(scrub) = std::iter::from_fn(|| self.doubts.pop_front()).find_map(still_here) {
-            (self.reading, self.in_hand) = (true, Some(scrub.clone()));
+            self.reading = true;
+            self.in_hand = Some(scrub.clone());
             return out.job(Job::Scrub(scrub));
         }
         let Some(scrub) = std::iter::from_fn(|| self.round.pop_front()).find_map(still_here) else { return };
@@ -113,12 +113,13 @@ impl Scrubber {
         scrub: &Scrub,
         result: Result<Repairs, JobError>,
     ) -> Result<Repairs, JobError> {
-        (self.reading, self.in_hand) = (false, None);
+        self.reading = false;
+        self.in_hand = None;
         let Scrub::Chunks(release, ..) = scrub else { return result };
-        let result = self.read_errors.judge(now, LASTING, release, result);
+        let result = self.read_errors.judge(now, timers::READ_ERROR_TIMEOUT, release, result);
         if let Err(JobError::Unreadable { .. }) = result {
             self.doubts.push_front(scrub.clone());
-            self.doubts_at = now + READ_AGAIN;
+            self.doubts_at = now + timers::SCRUB_READ_RETRY;
         }
         result
     }

@@ -1,4 +1,4 @@
-//! Every timer of activation.
+//! Every timer of building, activating and scrubbing versions. The search for a model has a table of its own.
 //!
 //! Promise 2 gives a revert 30 seconds from the rollback, and they are spent as follows:
 //!
@@ -109,3 +109,42 @@ pub(super) const FIRST_LOAD: Duration = seconds(20);
 pub(super) const STAY_FOR_A_REVERT: Duration = seconds(35);
 /// The longest that such a daemon stays for a write.
 pub(super) const STAY_FOR_THE_DISK: Duration = seconds(2);
+
+// A version that failed while the detector was down.
+
+/// How soon after the failure the detector must be seen to be down. That covers an `activate` that hangs.
+pub(super) const DETECTOR_DOWN_WINDOW: Duration = seconds(60);
+/// How long the detector must have been back before the version is tried again. The wait doubles with each try.
+pub(super) const VERSION_RETRY: Duration = seconds(10);
+
+// Builds.
+
+/// A boat is starving once nothing that it needs has arrived for this long. Perhaps no neighbour has the delta, so the
+/// boat then also asks for the blocks of a whole model, and will settle for an older version.
+pub(super) const STARVATION_TIMEOUT: Duration = seconds(180);
+/// A build that lacked blocks may only have failed to read them. It is tried again if none arrives for this long.
+pub(super) const MISSING_BLOCKS_RECHECK: Duration = seconds(180);
+/// Proxy fetches wait this long after each chunk of a delta that is due, so that they cannot slow a release that is moving.
+pub(super) const PROXY_FETCH_DELAY: Duration = seconds(30);
+/// The wait after the disk fails a build.
+pub(super) const BUILD_RETRY: Duration = seconds(30);
+
+// The search for corruption.
+
+/// The least time between two rounds of the scrub, so that a small disk is not read all the time. The first round waits
+/// as long, since a start has just verified the model.
+pub(super) const SCRUB_ROUND_INTERVAL: Duration = seconds(60);
+/// For this long after each symbol, the scrub leaves most of the disk to the transfer.
+pub(crate) const SCRUB_YIELD: Duration = seconds(10);
+/// The wait after the scrub could not read a piece.
+pub(super) const SCRUB_READ_RETRY: Duration = seconds(10);
+/// Shore checks a model's parity at a start, and once the model is built or repaired. Then its models take turns, this
+/// far apart.
+pub(super) const PARITY_INTERVAL: Duration = seconds(60);
+/// How long something must stay unreadable to count as corrupt. This is a guess, well above the time that a disk's
+/// controller takes to reset.
+pub(crate) const READ_ERROR_TIMEOUT: Duration = seconds(120);
+/// A revert waits only this long for a fallback that is unreadable. The boat returns to it once it can be read.
+pub(crate) const REVERT_READ_ERROR_TIMEOUT: Duration = seconds(5);
+/// No job waits this long for its next try, so an older read error belongs to a job that has been given up.
+pub(super) const READ_ERROR_EXPIRY: Duration = seconds(600);

@@ -8,7 +8,7 @@ use std::iter::successors;
 
 use driftnet_release::{Part, Release};
 
-use super::{Installed, Stock};
+use super::{BuildInputs, Installed};
 use crate::{chunks::ChunkTable, ledger::Ledger};
 
 /// A delta that changes every byte is longer than its model, by far less than one part in this many. Blocks would
@@ -16,7 +16,7 @@ use crate::{chunks::ChunkTable, ledger::Ledger};
 const FRAMING: u64 = 32;
 
 #[derive(Default)]
-pub(super) struct Upgrade<'a> {
+pub(super) struct UpgradePath<'a> {
     /// Each release to build on the way, with its base, oldest first. Empty if a delta that it needs is gone.
     pub chain: Vec<(&'a Release, &'a Release)>,
     /// Whether to ask for blocks from the start, and not only when no delta comes.
@@ -25,9 +25,9 @@ pub(super) struct Upgrade<'a> {
     pub shortcuts: Vec<&'a Release>,
 }
 
-impl<'a> Upgrade<'a> {
-    pub fn to(goal: &'a Release, installed: &Installed, stock: &Stock<'a>) -> Self {
-        let Stock { ledger, table, in_demand, unseen, model_cost, .. } = *stock;
+impl<'a> UpgradePath<'a> {
+    pub fn to(goal: &'a Release, installed: &Installed, inputs: &BuildInputs<'a>) -> Self {
+        let BuildInputs { ledger, table, in_demand, unseen, model_cost, .. } = *inputs;
         if installed.has(goal) {
             return Self::default();
         }
@@ -60,10 +60,10 @@ impl<'a> Upgrade<'a> {
 pub(super) fn oldest_base<'a>(
     goal: &'a Release,
     installed: &Installed,
-    stock: &Stock<'a>,
+    inputs: &BuildInputs<'a>,
 ) -> Option<&'a Release> {
     let base =
-        |release: &&Release| stock.ledger.base_of(release).filter(|_| stock.in_demand.contains(release));
+        |release: &&Release| inputs.ledger.base_of(release).filter(|_| inputs.in_demand.contains(release));
     successors(Some(goal), base).filter(|model| installed.has(model)).last()
 }
 
@@ -75,7 +75,7 @@ fn is_cheaper(model: &Release, chain: &[(&Release, &Release)], table: &ChunkTabl
     deltas > blocks + blocks / FRAMING
 }
 
-/// Whether it is built, or can be with nothing more from the air.
+/// Whether the release is built, or can be built with nothing more from the air.
 pub(crate) fn is_at_hand(
     release: &Release,
     ledger: &Ledger,
@@ -87,8 +87,8 @@ pub(crate) fn is_at_hand(
     installed.has(release) || is_rooted(&chain, installed) && is_here(chain[0].0)
 }
 
-/// Back to a version that is built, or as far as manifests are known, or to the first delta that cannot be had. So it is
-/// at most one longer than the deltas that are kept, whatever has been signed.
+/// Follows the bases from `goal` back to a built version, an unknown manifest, or a delta that cannot be had. So the
+/// chain is at most one longer than the deltas that are kept, whatever has been signed.
 fn chain<'a>(
     ledger: &'a Ledger,
     installed: &Installed,

@@ -5,40 +5,35 @@
 //! - The time left is saved as it runs down. A boat cannot tell how long it was off, so it goes on from there.
 //! - Reports name the order only once it is saved, and no move to a newer version is under way.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use driftnet_base::{Time, seconds};
 use driftnet_release::{BoatId, Hash, Hold, MissingList, Public, Task, role};
 use driftnet_store::Job;
 use serde::{Deserialize, Serialize};
 
-use super::Repeats;
+use super::AnswerTimer;
 use crate::{
     ledger::Ledger,
     output::{Event, Outputs},
+    timers,
 };
 
-/// The time left is saved whenever a tenth of it has run, within these limits.
-const SAVES_APART: (Duration, Duration) = (seconds(2), seconds(600));
-const RETRY_SAVE: Duration = seconds(30);
-
 #[derive(Default)]
-pub(crate) struct ShoreHold(Option<Box<Taken>>);
+pub(crate) struct ShoreHold(Option<Box<TakenHold>>);
 
-struct Taken {
-    order: Order,
+struct TakenHold {
+    order: HoldOrder,
     ends_at: Time,
     save_at: Time,
     /// The order that the disk has, and the one that it is being given.
-    saved: Option<Order>,
-    saving: Option<Order>,
+    saved: Option<HoldOrder>,
+    saving: Option<HoldOrder>,
     is_in_force: bool,
-    repeats: Repeats,
+    answer_timer: AnswerTimer,
 }
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
-struct Order {
+struct HoldOrder {
     /// The rollout key that was in force. Numbers begin again under the next, since a thief may have used them up.
     key: Public<role::Rollout>,
     number: u32,
@@ -48,8 +43,9 @@ struct Order {
 impl ShoreHold {
     /// Takes up what an earlier run saved. If that is lost, the boat's reports show it, and shore sends the order again.
     pub fn resume(now: Time, saved: Option<&Bytes>) -> Self {
-        let resume =
-            |(order, left_s)| Box::new(Taken { saved: Some(order), ..Taken::new(now, order, left_s) });
+        let resume = |(order, left_s)| {
+            Box::new(TakenHold { saved: Some(order), ..TakenHold::new(now, order, left_s) })
+        };
         Self(saved.and_then(decode).map(resume))
     }
 
@@ -63,7 +59,7 @@ impl ShoreHold {
         (taken.is_in_force && taken.saved == Some(taken.order)).then_some(taken.order.number)
     }
 
-    /// Follows shore's latest list. Returns whether that shows that shore lacks this boat's confirmation.
+    /// Follows shore's latest list. Returns whether the list shows that shore lacks this boat's confirmation.
     pub fn follow(
         &mut self,
         now: Time,
@@ -81,23 +77,25 @@ impl ShoreHold {
             self.take(
                 now,
                 out,
-                Order { key: ledger.trust().keys().rollout, number: instruction.number, hold },
+                HoldOrder { key: ledger.trust().keys().rollout, number: instruction.number, hold },
                 list.clock,
             );
         }
         let Some(taken) = &mut self.0 else { return false };
         let by_shores_clock = now + seconds(taken.order.hold.left_s(list.clock).into());
-        if by_shores_clock + SAVES_APART.0 < taken.ends_at {
+        if by_shores_clock + timers::MIN_HOLD_SAVE_INTERVAL < taken.ends_at {
             taken.save_at = now;
         }
         taken.ends_at = taken.ends_at.min(by_shores_clock);
-        latest.is_some_and(|(it, _)| it.number == taken.order.number && taken.repeats.is_due(now, it, list))
+        latest.is_some_and(|(it, _)| {
+            it.number == taken.order.number && taken.answer_timer.is_due(now, it, list)
+        })
     }
 
-    fn take(&mut self, now: Time, out: &mut Outputs, order: Order, clock: u32) {
+    fn take(&mut self, now: Time, out: &mut Outputs, order: HoldOrder, clock: u32) {
         if self.0.as_ref().is_none_or(|it| it.order.key != order.key || it.order.number < order.number) {
             let (left_s, saving) = (order.hold.left_s(clock), self.0.as_ref().and_then(|it| it.saving));
-            self.0 = Some(Box::new(Taken { saving, ..Taken::new(now, order, left_s) }));
+            self.0 = Some(Box::new(TakenHold { saving, ..TakenHold::new(now, order, left_s) }));
             out.event(Event::HeardHold { seconds: left_s });
         }
     }
@@ -112,7 +110,7 @@ impl ShoreHold {
             taken.save_at = if left.is_zero() {
                 Time::NEVER
             } else {
-                now + (left / 10).clamp(SAVES_APART.0, SAVES_APART.1)
+                now + (left / 10).clamp(timers::MIN_HOLD_SAVE_INTERVAL, timers::MAX_HOLD_SAVE_INTERVAL)
             };
             out.job(Job::SaveHold(out.track, encode(taken.order, left.as_secs_f64().ceil() as u32)));
         }
@@ -122,13 +120,13 @@ impl ShoreHold {
         let Some(taken) = &mut self.0 else { return };
         match (taken.saving.take(), is_saved) {
             (order, true) => taken.saved = order,
-            (_, false) => taken.save_at = now + RETRY_SAVE,
+            (_, false) => taken.save_at = now + timers::HOLD_SAVE_RETRY,
         }
     }
 }
 
-impl Taken {
-    fn new(now: Time, order: Order, left_s: u32) -> Self {
+impl TakenHold {
+    fn new(now: Time, order: HoldOrder, left_s: u32) -> Self {
         let ends_at = now + seconds(left_s.into());
         Self {
             order,
@@ -137,18 +135,18 @@ impl Taken {
             saved: None,
             saving: None,
             is_in_force: false,
-            repeats: Repeats::default(),
+            answer_timer: AnswerTimer::default(),
         }
     }
 }
 
 /// A hash follows, since a number that rot had raised would make the boat refuse every later hold.
-fn encode(order: Order, left_s: u32) -> Bytes {
+fn encode(order: HoldOrder, left_s: u32) -> Bytes {
     let body = postcard::to_stdvec(&(order, left_s)).expect("a Vec always has room");
     [&body[..], &Hash::of(&body).0].concat().into()
 }
 
-fn decode(bytes: &Bytes) -> Option<(Order, u32)> {
+fn decode(bytes: &Bytes) -> Option<(HoldOrder, u32)> {
     let (body, _) = bytes.split_last_chunk().filter(|(body, hash)| Hash::of(body).0 == **hash)?;
     postcard::from_bytes(body).ok()
 }

@@ -2,7 +2,7 @@
 
 use driftnet_release::{Instruction, LogPiece, Secret, Task, Trust, role};
 
-use super::Repeats;
+use super::AnswerTimer;
 use crate::{
     link::Link,
     output::{Event, Outputs},
@@ -14,7 +14,7 @@ use crate::{
 const PRIORITY: Priority = Priority::Soon;
 
 #[derive(Default)]
-pub(crate) struct LogSender(Repeats);
+pub(crate) struct LogSender(AnswerTimer);
 
 impl LogSender {
     pub fn review(&mut self, link: &Link, out: &mut Outputs, router: &Router) {

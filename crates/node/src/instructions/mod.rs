@@ -6,20 +6,16 @@
 mod hold;
 mod log;
 
-use std::time::Duration;
-
-use driftnet_base::{Time, backoff, seconds};
+use driftnet_base::{Time, backoff};
 use driftnet_release::{Instruction, MissingList, Stamp};
 
 pub(crate) use self::{hold::ShoreHold, log::LogSender};
+use crate::timers;
 
-const FIRST_REPEAT: Duration = seconds(60);
-const LONGEST_REPEAT: Duration = seconds(240);
-
-/// Shore lists a boat until its answer has come. So a list that is much later than the answer, and still names the boat, shows
-/// that the answer was lost.
+/// Says when to answer an instruction again. Shore lists a boat until its answer has come, so a much later list that
+/// still names the boat shows that the answer was lost.
 #[derive(Default)]
-struct Repeats {
+struct AnswerTimer {
     number: u32,
     answers: u32,
     /// A list that was heard before this time may have crossed the last answer on its way.
@@ -27,7 +23,7 @@ struct Repeats {
     seen: Stamp,
 }
 
-impl Repeats {
+impl AnswerTimer {
     /// Returns whether to answer now.
     fn is_due(&mut self, now: Time, instruction: &Instruction, list: &MissingList) -> bool {
         if instruction.number != self.number {
@@ -35,7 +31,7 @@ impl Repeats {
         }
         let is_due = std::mem::replace(&mut self.seen, list.stamp) != list.stamp && now >= self.again_from;
         if is_due {
-            self.again_from = now + backoff(FIRST_REPEAT, self.answers, LONGEST_REPEAT);
+            self.again_from = now + backoff(timers::MIN_ANSWER_RETRY, self.answers, timers::MAX_ANSWER_RETRY);
             self.answers += 1;
         }
         is_due

@@ -51,7 +51,7 @@ impl Ledgers {
         self.all[0].heed_stored(summary);
     }
 
-    /// The default track's.
+    /// The default track's ledger.
     pub fn main(&self) -> &Ledger {
         &self.all[0]
     }
@@ -90,7 +90,7 @@ impl Ledgers {
         self.iter().find_map(|ledger| ledger.record(tag))
     }
 
-    /// Each record once.
+    /// The records of all tracks, each once.
     pub fn records(&self) -> impl Iterator<Item = &Verified<Record>> {
         self.each_once(Ledger::records)
     }
@@ -113,7 +113,7 @@ impl Ledgers {
         self.main().amendments()
     }
 
-    /// Those of every track.
+    /// The releases of every track.
     pub fn releases(&self) -> impl Iterator<Item = &Release> {
         self.iter().flat_map(Ledger::releases)
     }

@@ -15,7 +15,7 @@ use super::{Ledger, LedgerError, Ledgers, window::Window};
 /// At 37 and 32 bytes each, these leave a rotation well within the largest record.
 const MOST_RELEASES: usize = 5000;
 const MOST_STAGES: usize = 2000;
-/// Entries of every kind and of all tracks, which leaves room for the declarations.
+/// The limit on entries of every kind and of all tracks, which leaves room for the declarations.
 const MOST_IN_ALL: usize = 7500;
 /// Each of shore's stages includes the earlier ones, so the widest would do.
 const STAGES_OF_A_RELEASE: usize = 16;
@@ -24,12 +24,14 @@ const STAGES_OF_A_RELEASE: usize = 16;
 #[derive(Clone, Debug, PartialEq)]
 pub enum Withdrawal {
     Versions(RangeInclusive<Version>),
-    /// Those that have no stage and are no base of one that has. A thief of the release key alone can make no other.
+    /// The releases that have no stage, and are no base of one that has. A thief of the release key alone can make no
+    /// other.
     Unstaged,
 }
 
 impl Ledgers {
-    /// A rotation that keeps what [`Ledger::closing`] would of each track, given what is `withdrawn` from that track.
+    /// A rotation that keeps each track's releases of this epoch, but for those `withdrawn`, and the widest stages of
+    /// every recent release that stands. The rotation names the keys in force: replace some, and sign it.
     pub fn closing(&self, withdrawn: impl Fn(TrackName) -> Vec<Withdrawal>) -> Result<Rotation, LedgerError> {
         let mut rotation = self.main().keeping_only_declarations();
         let most_stages = MOST_STAGES / self.iter().len();
@@ -39,15 +41,6 @@ impl Ledgers {
 }
 
 impl Ledger {
-    /// A rotation that keeps this epoch's releases, but for those `withdrawn`, and the widest stages of every recent
-    /// release that stands. It names the keys in force: replace some, and sign it.
-    ///
-    /// It keeps no release of any other track.
-    pub fn closing(&self, withdrawn: &[Withdrawal]) -> Result<Rotation, LedgerError> {
-        let mut rotation = self.keeping_only_declarations();
-        self.close_into(&mut rotation, withdrawn, MOST_STAGES).map(|()| rotation)
-    }
-
     fn keeping_only_declarations(&self) -> Rotation {
         let is_open = |record: &Content| matches!(record, Content::Declaration(it) if it.declaration.epoch == self.trust().epoch());
         let stages =
@@ -88,7 +81,8 @@ impl Ledger {
 
     /// The numbers that releases of this epoch may have, which a boat has forgotten. A rotation would withdraw those.
     ///
-    /// They are the gaps before the window, but for what is `withdrawn` anyway. Nothing tells them from unused numbers.
+    /// Those numbers are the gaps before the window, but for what is `withdrawn` anyway. Nothing tells them from unused
+    /// numbers.
     pub fn may_have_forgotten(&self, withdrawn: &[Withdrawal]) -> Vec<RangeInclusive<Version>> {
         let rotations = self.records().filter_map(|record| match &record.content {
             Content::Amendment(amendment) => amendment.change.rotation(),

@@ -35,21 +35,17 @@ pub struct Ledger {
     quota: Quota,
     digest: Digest,
     releases: BTreeMap<ReleaseId, Release>,
-    /// The same releases, oldest first.
+    /// Every release again, in order of version.
     by_version: BTreeMap<(Version, ReleaseId), Release>,
     stages: BTreeMap<ReleaseId, Vec<Stage>>,
-    /// For each version, that of the latest epoch, which forbids all that the others do.
+    /// For each version, the rollback of the latest epoch, which forbids all that the others do.
     rollbacks: BTreeMap<Version, (Rollback, RecordTag)>,
-    /// Only on a boat that once ran version 0.1.0. These are no records: no digest counts them, and none is sent.
+    /// The summaries of rollbacks that version 0.1.0 stored on this boat. They are not records: no digest counts them,
+    /// and none is sent.
     summaries: Vec<Verified<Summary>>,
 }
 
 impl Ledger {
-    /// Of the default track.
-    pub fn new(trust: Trust) -> Self {
-        Self::founded_on(trust.factory().clone(), trust)
-    }
-
     fn founded_on(factory: Release, trust: Trust) -> Self {
         Self {
             factory: factory.clone(),
@@ -66,9 +62,9 @@ impl Ledger {
         }
     }
 
-    /// Amendments must come in order, unless `trust` has followed them already.
+    /// The default track's ledger. Amendments must come in order, unless `trust` has followed them already.
     pub fn with_records(trust: Trust, records: impl IntoIterator<Item = Verified<Record>>) -> Self {
-        Self::new(trust).filled(records)
+        Self::founded_on(trust.factory().clone(), trust).filled(records)
     }
 
     fn filled(mut self, records: impl IntoIterator<Item = Verified<Record>>) -> Self {
@@ -237,7 +233,7 @@ impl Ledger {
         self.releases.get(&release.base()?).filter(|base| base.version < release.version)
     }
 
-    /// By the rollout key, or by a rotation that did not keep it.
+    /// Whether the rollout key has rolled the release back, or a rotation did not keep it.
     pub fn is_rolled_back(&self, release: &Release) -> bool {
         self.rollbacks.get(&release.version).is_some_and(|(rollback, _)| rollback.forbids(release))
             || !self.trust.upholds_release(release)
@@ -276,7 +272,7 @@ impl Ledger {
         self.stages(release).iter().map(|stage| stage.percent).fold(0.0, f64::max)
     }
 
-    /// Whether it is staged to 100%, and not only of the boats with certain labels.
+    /// Whether the release is staged to 100%, and not only of the boats with certain labels.
     pub fn is_staged_for_all(&self, release: &Release) -> bool {
         self.stages(release).iter().any(|stage| stage.percent == 100.0 && stage.audience.is_none())
     }
@@ -290,13 +286,13 @@ impl Ledger {
             .filter_map(move |release| Some((release, self.stages(release).iter().max_by_key(|s| rank(s))?)))
     }
 
-    /// The newest of those.
+    /// The newest live release that has a stage.
     pub fn on_trial(&self) -> Option<(&Release, &Stage)> {
         self.staged().next()
     }
 
-    /// The newest of those whose labels do not leave this boat out.
-    pub fn on_trial_for(&self, boat: BoatId) -> Option<(&Release, &Stage)> {
+    /// The newest live release that has a stage, and whose labels do not leave this boat out.
+    pub(crate) fn on_trial_for(&self, boat: BoatId) -> Option<(&Release, &Stage)> {
         self.staged().find(|(_, stage)| stage.is_meant_for(boat))
     }
 
@@ -326,7 +322,7 @@ impl Ledger {
     }
 
     /// The newest live release, if only rollbacks have put it in demand again. Its delta may have been cleared away everywhere.
-    pub fn back_in_demand(&self, newest: usize) -> Option<&Release> {
+    pub(crate) fn back_in_demand(&self, newest: usize) -> Option<&Release> {
         let live = self.newest_live();
         let was_out = self.by_version.values().rev().take(newest).all(|it| it != live);
         (was_out && live.delta.is_some()).then_some(live)

@@ -5,44 +5,44 @@
 
 use driftnet_release::{Content, Epoch, Record};
 
-/// More than a rotation can keep.
+/// This is more manifests than a rotation can keep.
 const MOST_MANIFESTS: usize = 8192;
-/// Over two hundred for each recent release.
+/// This allows over two hundred stages for each recent release.
 const MOST_STAGES: usize = 16_384;
 const MOST_ROLLBACKS: usize = 8192;
-/// Of each kind. A window of the largest manifests takes 19 MB.
+/// The limit on the bytes of each kind of record. A window of the largest manifests takes 19 MB.
 const MOST_BYTES: usize = 32 << 20;
 
 #[derive(Default)]
 pub(super) struct Quota {
-    manifests: Held,
-    stages: Held,
-    rollbacks: Held,
+    manifests: Usage,
+    stages: Usage,
+    rollbacks: Usage,
 }
 
 #[derive(Default)]
-struct Held {
+struct Usage {
     count: usize,
     bytes: usize,
 }
 
 impl Quota {
     pub fn note(&mut self, record: &Record, open: Epoch) {
-        let held = match &record.content {
+        let usage = match &record.content {
             Content::Release(release) if release.epoch == open => &mut self.manifests,
             Content::Stage(stage) if stage.epoch == open => &mut self.stages,
             Content::Rollback(rollback) if rollback.epoch == open => &mut self.rollbacks,
             _ => return,
         };
-        held.count += 1;
-        held.bytes += record.bytes.len();
+        usage.count += 1;
+        usage.bytes += record.bytes.len();
     }
 
     /// The records of a closed epoch are bounded by its rotation.
     pub fn has_room_for(&self, record: &Content, open: Epoch) -> bool {
         let takes_rollbacks = self.rollbacks.is_under(MOST_ROLLBACKS);
         match record {
-            // Its rollback may be one that was refused.
+            // A station that refuses rollbacks takes no manifest, since it may have refused that release's rollback.
             Content::Release(release) if release.epoch == open => {
                 takes_rollbacks && self.manifests.is_under(MOST_MANIFESTS)
             }
@@ -53,7 +53,7 @@ impl Quota {
     }
 }
 
-impl Held {
+impl Usage {
     fn is_under(&self, most: usize) -> bool {
         self.count < most && self.bytes < MOST_BYTES
     }

@@ -1,7 +1,7 @@
 //! Which releases are recent. Only their manifests and stages are compared between stations, and kept by boats.
 //!
-//! It depends on the set of records alone, and nothing outside it bears on it. So stations that have forgotten
-//! different things still agree on it. Rollbacks and amendments are never outside.
+//! The window depends on the set of records alone, and no record outside the window affects it. So stations that have
+//! forgotten different things still agree on it. Rollbacks and amendments are never outside.
 
 use std::collections::BTreeSet;
 
@@ -9,8 +9,8 @@ use driftnet_release::{Content, Version};
 
 use crate::retention::Retention;
 
-/// However many releases nobody was given, a wiped boat must still find the one that its neighbours run. As many
-/// as shore keeps built, in case some of them are rolled back.
+/// This many of the newest releases that are staged for all stay recent, so that a wiped boat finds the one that its
+/// neighbours run, however many have followed. Shore keeps as many built, in case some are rolled back.
 const STAGED_FOR_ALL: usize = Retention::SHORE.versions;
 
 #[derive(Clone, PartialEq)]

@@ -47,17 +47,17 @@ impl Node {
         self.link.radio
     }
 
-    /// Whether it is built here, or can be with nothing more from the air.
+    /// Whether the release is built here, or can be built with nothing more from the air.
     pub fn has_at_hand(&self, release: &Release) -> bool {
         self.track(release.track()).has_at_hand(release, self.ledger_of(release.track()), &self.table)
     }
 
-    /// Whether it was built here, and has been found corrupt.
+    /// Whether the release was built here, and has been found corrupt.
     pub fn is_damaged(&self, release: &Release) -> bool {
         self.track(release.track()).installed().is_damaged(release)
     }
 
-    /// Whether stations still keep and fetch its delta.
+    /// Whether stations still keep and fetch the release's delta.
     pub fn is_in_demand(&self, release: &Release) -> bool {
         self.ledger_of(release.track()).in_demand(self.retention.deltas).contains(&release)
     }

@@ -1,27 +1,25 @@
 //! Clears away the chunks of a release that was being handed in, and was refused or abandoned. They are saved before
 //! their manifest, so nothing else knows of them.
 
-use std::time::Duration;
-
-use driftnet_base::{Recent, Time, seconds};
+use driftnet_base::{Recent, Time};
 use driftnet_release::{Part, Release};
 use driftnet_store::Job;
 
 use super::Node;
-use crate::submissions::{BundlePart, MAX_PARTIAL};
-
-/// Well beyond the time that the daemon waits for a command's next bytes.
-const ABANDONED_AFTER: Duration = seconds(30);
+use crate::{
+    submissions::{BundlePart, MAX_PARTIAL},
+    timers,
+};
 
 /// Releases that the ledger lacks, and when each one's chunks go. `None` once they have.
 #[derive(Default)]
 pub(super) struct Leftovers(Recent<(Release, Option<Time>), MAX_PARTIAL>);
 
 impl Leftovers {
-    /// Call when a save of its chunks has ended. If that failed, the disk may be full of them.
+    /// Call when a save of the release's chunks has ended. If that failed, the disk may be full of them.
     pub fn handle_saved(&mut self, now: Time, release: &Release, is_saved: bool) {
         self.0.take(|(other, _)| other == release);
-        self.0.push((release.clone(), Some(if is_saved { now + ABANDONED_AFTER } else { now })));
+        self.0.push((release.clone(), Some(if is_saved { now + timers::UPLOAD_EXPIRY } else { now })));
     }
 
     /// Keeps a whole delta whose manifest may yet come from the log that shores share.

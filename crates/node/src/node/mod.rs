@@ -14,13 +14,13 @@ mod tracks;
 use std::{collections::BTreeMap, time::Duration};
 
 use bytes::Bytes;
-use driftnet_base::{Position, Radio, Time, seconds};
+use driftnet_base::{Position, Radio, Time};
 use driftnet_release::{BoatId, FrameKey, Part, Record, Release, Secret, TrackName, Verified, role};
 use driftnet_store::{Contents, Done, JobError};
 use driftnet_transfer::{Input, Strategy, SymbolId};
 
 pub use self::status::{ReleaseStatus, Status};
-use self::{records::announce, second::Second, spares::Spares};
+use self::{records::announce, second::SecondPlace, spares::Spares};
 use crate::{
     chunks::{ChunkTable, Transfer, Vouching},
     instructions::LogSender,
@@ -33,12 +33,10 @@ use crate::{
     saves::{Save, Saves, Urgency},
     submissions::Submissions,
     sync::{Gossip, Witnesses},
+    timers,
     track::Track,
     wire::{self, Body, Frame, Keyring, Message},
 };
-
-/// Everything slower than the radio (retries, bounded waits) is looked at this often.
-const REVIEW: Duration = seconds(1);
 
 pub struct Settings {
     pub id: BoatId,
@@ -53,7 +51,7 @@ pub struct Settings {
     /// How often to run the `health` command of each track that has one.
     pub sample_every: BTreeMap<TrackName, Duration>,
     pub retention: Retention,
-    /// It must differ at every start.
+    /// The seed must differ at every start.
     pub seed: u64,
 }
 
@@ -86,10 +84,10 @@ pub struct Node {
     saves: Saves,
     /// Models and deltas that the disk would not remove, and when to try again.
     unremoved: Vec<(Release, Part)>,
-    disk_retry_at: Time,
+    removal_retry_at: Time,
     /// Records that a rotation did not keep, and that are still on the disk. A thief may have signed any number.
     lapsed: Vec<Verified<Record>>,
-    second: Second,
+    second: SecondPlace,
     spares: Spares,
     review_at: Time,
 }
@@ -106,7 +104,7 @@ impl Node {
             Link::new(settings.id, settings.radio, &settings.frame_key, prover, settings.seed, now);
         let at_shore = settings.id.is_shore();
         let boot = if at_shore { link.rng.u32(1..) } else { link.rng.u16(..).into() };
-        let second = Second::new(&contents, at_shore);
+        let second = SecondPlace::new(&contents, at_shore);
         let mut ledgers = Ledgers::with_records(contents.trust.clone(), &contents.records);
         if !at_shore {
             contents.summaries.iter().for_each(|summary| ledgers.heed_stored(summary.clone()));
@@ -127,7 +125,7 @@ impl Node {
             boot,
             saves: Saves::default(),
             unremoved: Vec::new(),
-            disk_retry_at: now,
+            removal_retry_at: now,
             lapsed: Vec::new(),
             leftovers: Default::default(),
             second,
@@ -141,7 +139,7 @@ impl Node {
             table,
         };
         contents.of_each_track().for_each(|contents| node.add_track(contents));
-        // A kill may have come between the save and the saying so.
+        // The last run may have been killed after it saved a record, and before it logged that.
         contents.records.iter().for_each(|record| announce(&mut node.out, settings.id, record));
         for (release, chunks) in contents.of_each_track().flat_map(|contents| &contents.deltas) {
             node.table.add(&mut node.out, release, chunks.iter());
@@ -158,7 +156,7 @@ impl Node {
         node
     }
 
-    /// For each frame from the air.
+    /// Call for each frame from the air.
     pub fn handle_frame(&mut self, now: Time, frame: &Frame) {
         self.link.now = now;
         let from = frame.sender;
@@ -190,7 +188,7 @@ impl Node {
                     .for_each(|message| self.handle_message(from, proven, message));
                 if self.tracks.iter().any(Track::is_in_a_hurry) && Reporter::has_way(&self.link, &self.router)
                 {
-                    // The boats behind it may be as short of time, and need its way to shore.
+                    // The boats behind this one may be as short of time, and need its way to shore.
                     self.gossip.greet_soon(&mut self.link);
                     self.review_at = now;
                 }
@@ -300,7 +298,7 @@ impl Node {
             }
             Done::Forget(result) => result.unwrap_or_else(|error| out.disk_error(&error)),
             done => {
-                if !self.with_track(Track::behind(&done), |track, shared| track.handle_done(shared, done)) {
+                if !self.with_track(Track::owner_of(&done), |track, shared| track.handle_done(shared, done)) {
                     return;
                 }
             }
@@ -308,7 +306,7 @@ impl Node {
         self.review();
     }
 
-    /// For each fix of the station's own position, about once a second. One that is not renewed lapses after ten
+    /// Call for each fix of the station's own position, about once a second. A fix that is not renewed lapses after ten
     /// seconds, and `None` ends it at once. This causes no output and moves no deadline.
     pub fn handle_position(&mut self, now: Time, position: Option<Position>) {
         self.link.fix = position.map(|position| (now, position));
@@ -355,7 +353,7 @@ impl Node {
         self.tracks.iter().any(Track::is_reverting)
     }
 
-    /// The default track's.
+    /// The default track's ledger.
     pub fn ledger(&self) -> &Ledger {
         self.ledgers.main()
     }
@@ -364,7 +362,7 @@ impl Node {
         &self.ledgers
     }
 
-    /// For [`Frame::open`].
+    /// The keys to give [`Frame::open`].
     pub fn keyring(&self) -> &Keyring {
         &self.link.egress.sealer.keyring
     }
@@ -376,12 +374,12 @@ impl Node {
 
     /// Brings what the node does into line with what it knows.
     fn review(&mut self) {
-        self.review_at = self.link.now + REVIEW;
-        self.try_the_disk_again();
+        self.review_at = self.link.now + timers::REVIEW_INTERVAL;
+        self.retry_removals();
         self.clear_leftovers();
         self.review_saves();
-        self.tend_second();
-        self.tend_spares();
+        self.review_second();
+        self.review_spares();
         self.gossip.try_to_wake(&self.link, &self.ledgers);
         let mut wake_at = self.review_at;
         self.with_each_track(|track, shared| wake_at = wake_at.min(track.command_detector(shared)));

@@ -1,8 +1,6 @@
 //! How a record enters a node, from a neighbour or the operator, and reaches the disk.
 
-use std::time::Duration;
-
-use driftnet_base::{Time, seconds};
+use driftnet_base::Time;
 use driftnet_release::{BoatId, Content, Part, Record, Release, TrackName, Verified, Version};
 use driftnet_store::{Contents, Job, JobError, Past};
 
@@ -12,11 +10,9 @@ use crate::{
     output::{Event, Notice, Outputs, Ticket},
     saves::{Save, Urgency},
     submissions::{BundlePart, Submission},
+    timers,
     track::Track,
 };
-
-/// How long to wait after the disk refuses a removal.
-const REMOVE_AGAIN: Duration = seconds(10);
 
 impl Node {
     /// Takes signed records from the operator. [`Output::Submitted`](crate::Output::Submitted) answers.
@@ -89,7 +85,9 @@ impl Node {
             return self.out.notice(Notice::Held(ticket));
         }
         let mut save = Save::new(self.link.now, urgency, new.iter().cloned().map(Into::into).collect());
-        (save.known, save.ticket, save.delta) = (known, Some(ticket), delta);
+        save.known = known;
+        save.ticket = Some(ticket);
+        save.delta = delta;
         // A boat's disk may hang, and the time for a revert runs from now.
         if !self.link.id.is_shore() {
             save.news = new.iter().filter(|it| is_urgent(it) && self.admit(it)).cloned().collect();
@@ -103,7 +101,7 @@ impl Node {
         self.take_in(record, true);
     }
 
-    /// One from the second place needs no note, since its own is there too.
+    /// Admits and saves a record. One from the second place needs no audit note, since its note is there too.
     pub(super) fn take_in(&mut self, record: Verified<Record>, needs_note: bool) {
         let urgency = if is_urgent(&record) { Urgency::Urgent } else { Urgency::Routine };
         let needs_note = needs_note && !self.is_a_repeat(&record);
@@ -117,7 +115,8 @@ impl Node {
         }
     }
 
-    /// Whether it rolls back only what an earlier record did. After a rotation, the same order makes another record.
+    /// Whether the record rolls back only what an earlier one did. After a rotation, the same order makes another
+    /// record.
     fn is_a_repeat(&self, record: &Record) -> bool {
         let Content::Rollback(rollback) = &record.content else { return false };
         let is_known = |ledger: &Ledger| ledger.release(rollback.version).is_some();
@@ -213,15 +212,16 @@ impl Node {
         if let Err(error) = result {
             self.out.disk_error(&error);
             self.unremoved.push((release, part));
-            self.disk_retry_at = self.link.now + REMOVE_AGAIN;
+            self.removal_retry_at = self.link.now + timers::REMOVAL_RETRY;
         }
     }
 
-    pub(super) fn try_the_disk_again(&mut self) {
-        if self.link.now < self.disk_retry_at {
+    pub(super) fn retry_removals(&mut self) {
+        if self.link.now < self.removal_retry_at {
             return;
         }
-        // It may be wanted again by now. So it is only counted as begun, and the review clears it away if it is not.
+        // The release may be wanted again by now. So it is only counted as begun, and the review clears it away if it
+        // is not.
         for (release, part) in std::mem::take(&mut self.unremoved) {
             match part {
                 Part::Delta => self.table.add(&mut self.out, &release, []),
@@ -237,7 +237,7 @@ fn is_urgent(record: &Record) -> bool {
     matches!(record.content, Content::Rollback(_) | Content::Amendment(_))
 }
 
-/// Says that a record is heard.
+/// Logs that a record has been heard.
 pub(super) fn announce(out: &mut Outputs, boat: BoatId, record: &Record) {
     let event = match &record.content {
         Content::Release(release) => Event::HeardRelease { version: release.version },

@@ -1,20 +1,16 @@
 //! How each save ends: done and synced, refused for good, or in force and synced nowhere.
 
-use std::time::Duration;
-
-use driftnet_base::{Time, seconds};
+use driftnet_base::Time;
 use driftnet_release::{Part, TrackName};
 use driftnet_store::{JobError, Kept};
 
 use super::{Node, records::announce};
 use crate::{
     output::{Notice, Output, Unconfirmed},
-    saves::{Effect, Progress, SILENT, Save, Urgency},
+    saves::{Effect, SILENT, Save, Urgency, WriteState},
+    timers,
     track::Track,
 };
-
-/// A revert gives its own rollback this long to be synced, so that a power cut does not bring the version back.
-const HEAD_START: Duration = seconds(1);
 
 impl Node {
     pub(super) fn handle_saved(&mut self, result: Result<(), JobError>) {
@@ -59,23 +55,23 @@ impl Node {
         save.notes().for_each(|note| self.out.notice(Notice::InForce(note.clone())));
     }
 
-    /// In either place.
+    /// Whether the save is synced in the data folder or the second place.
     fn is_synced(&self, save: &Save) -> bool {
         let records = save.records().chain(&save.known).map(|record| Kept::Record(record.bytes.clone()));
         let mut entries = records.chain(save.notes().cloned().map(Kept::Note));
-        save.progress == Progress::Synced || entries.all(|entry| self.is_synced_in_second(&entry))
+        save.write == WriteState::Synced || entries.all(|entry| self.is_synced_in_second(&entry))
     }
 
     /// `None` while it is too soon to say.
     fn outcome(&self, save: &Save) -> Option<Result<(), Unconfirmed>> {
         let has_waited = save.has_waited_for_answer(self.link.now);
-        Some(match &save.progress {
-            Progress::Refused(error) => {
+        Some(match &save.write {
+            WriteState::Refused(error) => {
                 Err(Unconfirmed::Refused(format!("could not save it, so nothing was done: {error}")))
             }
             _ if !save.is_in_force() => return None,
             _ if self.is_synced(save) => Ok(()),
-            Progress::Failed(error) if has_waited || !self.is_saving_second() => {
+            WriteState::Failed(error) if has_waited || !self.is_saving_second() => {
                 Err(Unconfirmed::Unsynced(error.clone()))
             }
             _ if has_waited => Err(Unconfirmed::Unsynced(SILENT.into())),
@@ -83,7 +79,7 @@ impl Node {
         })
     }
 
-    /// For while records wait for the disk. Nothing then moves forward or is cleared away, but a detector that has no
+    /// Call while records wait for the disk. Nothing then moves forward or is cleared away, but a detector that has no
     /// sound, live model gets one.
     pub(super) fn fall_back_if_need_be(&mut self) {
         let in_need = self.tracks_with_ledgers().filter(|(track, ledger)| track.needs_a_fallback(ledger));
@@ -96,7 +92,8 @@ impl Node {
         }
     }
 
-    /// When it ends, if the rollback of a version that the track's detector may have is synced in neither place.
+    /// Until when the revert waits, if the rollback of a version that the track's detector may have is synced in
+    /// neither place.
     fn head_start(&self, track: TrackName) -> Option<Time> {
         let in_use = self.track(track).in_use(self.ledger_of(track));
         let in_use: Vec<_> = in_use.map(|release| (Some(track), Some(release.version))).collect();
@@ -104,6 +101,6 @@ impl Node {
             in_use.contains(&(rollback.content.track(), rollback.content.version()))
                 && !self.is_synced_in_second(&Kept::Record(rollback.bytes.clone()))
         });
-        unsaved.map(|(_, since)| since + HEAD_START).min()
+        unsaved.map(|(_, since)| since + timers::ROLLBACK_HEAD_START).min()
     }
 }

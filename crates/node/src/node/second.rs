@@ -2,40 +2,37 @@
 //!
 //! One job is under way at a time, so a place that hangs costs no more memory than what it should hold.
 
-use std::{collections::BTreeSet, mem, time::Duration};
+use std::{collections::BTreeSet, mem};
 
 use bytes::Bytes;
-use driftnet_base::{Time, seconds};
+use driftnet_base::Time;
 use driftnet_release::{Record, RecordId, Release, Summary, Verified, VerifyError};
 use driftnet_store::{Contents, Job, JobError, Kept, Remembered, SecondChange};
 
 use super::Node;
-use crate::output::{Event, Notice};
-
-/// How long to wait after a failure, and between two looks at a place that works. It may be emptied at any time.
-const TRY_AGAIN: Duration = seconds(5);
-const LOOK_AGAIN: Duration = seconds(60);
-/// A save that takes this long is told of as a failure, though it may yet end.
-const HUNG_AFTER: Duration = seconds(30);
+use crate::{
+    output::{Event, Notice},
+    timers,
+};
 
 #[derive(Default)]
-pub(super) struct Second {
-    /// False if the driver gave this station none.
+pub(super) struct SecondPlace {
+    /// False if the driver gave this station no second place.
     exists: bool,
     /// Shore keeps every record here, so that no note tells of one that an old data folder lacks.
     keeps_all: bool,
     waiting: SecondChange,
     /// What the job under way adds, and when it began.
     saving: Option<(Vec<Kept>, Time)>,
-    /// Added by jobs that failed. The store remembers them.
+    /// The entries of the jobs that failed. The store remembers them, and writes them with the next.
     unsynced: Vec<Kept>,
     synced: BTreeSet<Kept>,
-    look_at: Time,
+    check_at: Time,
     pub was_read: bool,
-    pub trouble: Option<String>,
+    pub error: Option<String>,
 }
 
-impl Second {
+impl SecondPlace {
     pub fn new(contents: &Contents, keeps_all: bool) -> Self {
         let mut second = Self { exists: contents.from_second.is_some(), keeps_all, ..Self::default() };
         contents.records.iter().for_each(|record| second.add_record(record));
@@ -82,7 +79,7 @@ impl Node {
         if self.second.keeps_all {
             records.for_each(|record| self.second.add_record(record));
             notes.for_each(|note| self.second.add(Kept::Note(note.clone())));
-            self.tend_second();
+            self.review_second();
         }
     }
 
@@ -109,15 +106,17 @@ impl Node {
         self.second.add_record(record);
         let spent: Vec<_> = lapsed.iter().filter_map(|record| self.second.entry_for(record)).collect();
         self.second.remove(spent);
-        self.tend_second();
+        self.review_second();
     }
 
-    pub(super) fn tend_second(&mut self) {
+    pub(super) fn review_second(&mut self) {
         let (now, second) = (self.link.now, &mut self.second);
         let has_news = !second.waiting.add.is_empty() || !second.waiting.remove.is_empty();
         match &second.saving {
-            Some((_, since)) if now - *since >= HUNG_AFTER => self.note_trouble("it does not answer".into()),
-            None if second.exists && (has_news || now >= second.look_at) => {
+            Some((_, since)) if now - *since >= timers::SECOND_PLACE_TIMEOUT => {
+                self.note_second_error("it does not answer".into())
+            }
+            None if second.exists && (has_news || now >= second.check_at) => {
                 let change = mem::take(&mut second.waiting);
                 second.saving = Some((change.add.clone(), now));
                 self.out.job(Job::SaveSecond(change));
@@ -133,20 +132,21 @@ impl Node {
         let second = &mut self.second;
         second.was_read |= was_read;
         second.unsynced.extend(second.saving.take().expect("it was sent from here").0);
-        second.look_at = self.link.now + if result.is_ok() { LOOK_AGAIN } else { TRY_AGAIN };
+        second.check_at = self.link.now
+            + if result.is_ok() { timers::SECOND_PLACE_INTERVAL } else { timers::SECOND_PLACE_RETRY };
         match result {
             Ok(()) => {
                 second.synced.extend(second.unsynced.drain(..));
-                second.trouble = None;
+                second.error = None;
             }
-            Err(error) => self.note_trouble(error.to_string()),
+            Err(error) => self.note_second_error(error.to_string()),
         }
-        self.tend_second();
+        self.review_second();
         self.out.notice(Notice::SecondAnswered { found: notes, was_read, was_blank: false });
     }
 
-    /// For what the second place held at the start, if it was too slow to say so then. The first save finds that too,
-    /// but tells only once it has written, which a slow place may never do.
+    /// Takes what the second place held at the start, if it was too slow to answer then. The first save finds the same
+    /// entries, but reports them only once it has written, which a slow place may never do.
     pub fn handle_remembered(&mut self, now: Time, remembered: Remembered) {
         self.link.now = now;
         let (was_read, was_blank) = (!remembered.is_unread, remembered.is_blank());
@@ -180,9 +180,9 @@ impl Node {
         notes
     }
 
-    /// Says so once, and not at every try.
-    fn note_trouble(&mut self, error: String) {
-        if self.second.trouble.replace(error.clone()).is_none() {
+    /// Logs the first failure, and not every try.
+    fn note_second_error(&mut self, error: String) {
+        if self.second.error.replace(error.clone()).is_none() {
             self.out.event(Event::SecondPlaceFailed { error });
         }
     }

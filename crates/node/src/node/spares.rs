@@ -1,4 +1,5 @@
-//! Has shore's deltas, and the audit log's files, copied to its second place, and back if the data folder loses them.
+//! Copies shore's deltas and the audit log's files to its second place, and back if the data folder loses them. Such a
+//! copy is called a spare.
 //!
 //! A new release is nowhere else until it has spread, and an old one once boats have cleared it away. What boats say
 //! that they hold plays no part, since they may lie. One job is under way at a time, on a lane that no order uses.
@@ -6,20 +7,13 @@
 use std::{collections::BTreeMap, mem, time::Duration};
 
 use bytes::Bytes;
-use driftnet_base::{Time, seconds};
+use driftnet_base::Time;
 use driftnet_release::{Part, Release, ReleaseId, TrackName};
 use driftnet_store::{Job, JobError, Lacks, SpareDelta, Spared};
 
 use super::Node;
+use crate::timers;
 
-/// Between two looks at what is cheap to look at, or shows first that the place was emptied: the newest delta, one that
-/// is lacking, and the audit log's files.
-const OFTEN: Duration = seconds(60);
-const SELDOM: Duration = seconds(6 * 3600);
-/// After a failure. It doubles, since each try may fill the place before it fails.
-const TRY_AGAIN: Duration = seconds(10);
-/// How long after a start the rest of shore reckons with what the second place may give back.
-const PATIENCE: Duration = seconds(30);
 /// Archived notes wait for their file's copy, but no more than this many.
 const MOST_ARCHIVED: usize = 2000;
 
@@ -29,7 +23,7 @@ pub(super) struct Spares {
     is_busy: bool,
     /// The delta that the job under way is about. It is not cleared away meanwhile, since that runs in another lane.
     pub at_work_on: Option<Release>,
-    looks: BTreeMap<ReleaseId, Look>,
+    checks: BTreeMap<ReleaseId, SpareCheck>,
     /// How many chunks the data folder lacked when the job under way began.
     was_lacking: usize,
     /// `None` until the audit log's files have been compared once.
@@ -39,12 +33,12 @@ pub(super) struct Spares {
     covered: usize,
 }
 
-/// The last look at a delta.
-struct Look {
+/// The outcome of the last check of a delta's spare.
+struct SpareCheck {
     track: TrackName,
     /// Whether the data folder then had all of it.
     was_whole: bool,
-    trouble: Option<String>,
+    error: Option<String>,
     wait: Duration,
     again_at: Time,
 }
@@ -56,12 +50,12 @@ impl Spares {
 
     /// Whether the second place has the delta, or why not. `None` until that is known.
     pub fn state(&self, release: &Release) -> Option<Result<(), String>> {
-        Some(self.looks.get(&release.id())?.trouble.clone().map_or(Ok(()), Err))
+        Some(self.checks.get(&release.id())?.error.clone().map_or(Ok(()), Err))
     }
 }
 
 impl Node {
-    /// For notes that are archived. They leave the second place once their file is there.
+    /// Call for notes that have been archived. They leave the second place once their file is there.
     pub fn drop_notes(&mut self, notes: Vec<Bytes>) {
         if !self.second.takes_spares() {
             return self.drop_from_second(notes);
@@ -78,10 +72,10 @@ impl Node {
     /// Whether the second place has yet to be asked for the audit log's files, or for a delta that is lacking.
     pub fn awaits_spares(&self) -> bool {
         let is_unasked = |release: &&Release| {
-            !self.is_whole(release) && self.spares.looks.get(&release.id()).is_none_or(|it| it.was_whole)
+            !self.is_whole(release) && self.spares.checks.get(&release.id()).is_none_or(|it| it.was_whole)
         };
         self.second.takes_spares()
-            && self.link.now - self.spares.started < PATIENCE
+            && self.link.now - self.spares.started < timers::SPARE_RESTORE_TIMEOUT
             && (self.spares.audit_at.is_none() || self.spared().iter().any(is_unasked))
     }
 
@@ -94,18 +88,18 @@ impl Node {
         self.table.lacking(release).is_empty()
     }
 
-    pub(super) fn tend_spares(&mut self) {
+    pub(super) fn review_spares(&mut self) {
         // Until the place is read, the ledger may lack the manifests of what it holds.
         if !self.second.takes_spares() || !self.second.was_read || self.spares.is_busy {
             return;
         }
         let job = if self.spares.audit_at.is_none_or(|at| self.link.now >= at) {
-            (self.spares.audit_at, self.spares.covered) =
-                (self.spares.audit_at.map(|_| Time::NEVER), self.spares.archived.len());
+            self.spares.audit_at = self.spares.audit_at.map(|_| Time::NEVER);
+            self.spares.covered = self.spares.archived.len();
             Job::SpareAudit(self.retention.audit_volumes.get())
         } else if let Some(delta) = self.next_delta() {
-            self.spares.looks.retain(|id, look| {
-                look.track != delta.release.track() || delta.kept.iter().any(|kept| kept.id() == *id)
+            self.spares.checks.retain(|id, check| {
+                check.track != delta.release.track() || delta.kept.iter().any(|kept| kept.id() == *id)
             });
             self.spares.was_lacking = delta.lacking.len();
             self.spares.at_work_on = Some(delta.release.clone());
@@ -121,8 +115,8 @@ impl Node {
     fn next_delta(&self) -> Option<SpareDelta> {
         let spared = self.spared();
         let is_due = |release: &&&Release| {
-            let look = self.spares.looks.get(&release.id());
-            look.is_none_or(|it| it.was_whole != self.is_whole(release) || self.link.now >= it.again_at)
+            let check = self.spares.checks.get(&release.id());
+            check.is_none_or(|it| it.was_whole != self.is_whole(release) || self.link.now >= it.again_at)
         };
         let due = spared.iter().filter(is_due).filter(|release| !self.table.is_removing(release));
         let release = *due.min_by_key(|release| self.is_whole(release))?;
@@ -142,14 +136,14 @@ impl Node {
 
     pub(super) fn handle_audit_spared(&mut self, result: Result<(), JobError>) {
         let spares = &mut self.spares;
-        let again_at = self.link.now + OFTEN;
-        (spares.is_busy, spares.audit_at) =
-            (false, Some(spares.audit_at.map_or(again_at, |at| at.min(again_at))));
+        let again_at = self.link.now + timers::SPARE_CHECK_INTERVAL;
+        spares.is_busy = false;
+        spares.audit_at = Some(spares.audit_at.map_or(again_at, |at| at.min(again_at)));
         if result.is_ok() {
             let spent = spares.archived.drain(..mem::take(&mut spares.covered)).collect();
             self.drop_from_second(spent);
         }
-        self.tend_spares();
+        self.review_spares();
     }
 
     pub(super) fn handle_delta_spared(
@@ -160,30 +154,33 @@ impl Node {
     ) {
         let is_newest = self.spared().into_iter().find(|it| it.track() == release.track()) == Some(&release);
         let Self { link, out, table, spares, .. } = self;
-        let last = spares.looks.remove(&release.id());
-        if spared.was_absent && last.as_ref().is_some_and(|it| it.trouble.is_none()) {
-            spares.looks.clear();
+        let last = spares.checks.remove(&release.id());
+        if spared.was_absent && last.as_ref().is_some_and(|it| it.error.is_none()) {
+            spares.checks.clear();
         }
-        spared.gone.iter().for_each(|other| _ = spares.looks.remove(&other.id()));
+        spared.gone.iter().for_each(|other| _ = spares.checks.remove(&other.id()));
         if !spared.restored.is_empty() {
             table.add(out, &release, spared.restored.iter());
         }
         let was_whole = spared.restored.len() == spares.was_lacking;
         let wait = match &result {
-            Ok(()) if is_newest => OFTEN,
-            Ok(()) => SELDOM,
-            Err(_) if !was_whole => OFTEN,
-            Err(_) => last.filter(|it| it.trouble.is_some()).map_or(TRY_AGAIN, |it| SELDOM.min(2 * it.wait)),
+            Ok(()) if is_newest => timers::SPARE_CHECK_INTERVAL,
+            Ok(()) => timers::OLD_SPARE_CHECK_INTERVAL,
+            Err(_) if !was_whole => timers::SPARE_CHECK_INTERVAL,
+            Err(_) => last
+                .filter(|it| it.error.is_some())
+                .map_or(timers::SPARE_RETRY, |it| timers::OLD_SPARE_CHECK_INTERVAL.min(2 * it.wait)),
         };
         if let Err(JobError::Lacks(Lacks::Delta(chunks))) = &result {
             table.lose(out, &release, Part::Delta, chunks.iter());
         }
-        let trouble = result.err().map(|error| error.to_string());
-        spares.looks.insert(
+        let error = result.err().map(|error| error.to_string());
+        spares.checks.insert(
             release.id(),
-            Look { track: release.track(), was_whole, trouble, wait, again_at: link.now + wait },
+            SpareCheck { track: release.track(), was_whole, error, wait, again_at: link.now + wait },
         );
-        (spares.is_busy, spares.at_work_on) = (false, None);
-        self.tend_spares();
+        spares.is_busy = false;
+        spares.at_work_on = None;
+        self.review_spares();
     }
 }

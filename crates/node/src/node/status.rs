@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::Node;
 use crate::install::Stop;
 
-/// What is said of versions and of the detector is about one track.
+/// A station's status. The fields about versions and the detector describe one track.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     pub id: BoatId,
@@ -30,17 +30,17 @@ pub struct Status {
     /// Why the second place cannot be used, while it cannot.
     pub second_place_error: Option<String>,
     pub neighbours: u32,
-    /// How many of them have said that they hold the same records as this station.
+    /// How many neighbours have said that they hold the same records as this station.
     pub neighbours_in_step: u32,
     /// `None` without a recent fix.
     pub position: Option<Coordinates>,
     pub records: usize,
-    /// How many of them are amendments.
+    /// How many of the records are amendments.
     pub amendments: usize,
     pub epoch: Epoch,
     /// The fleet's frame key has been replaced, and this station was not sent the new one.
     pub shut_out: bool,
-    /// Seconds left of its hold on activation, rounded up.
+    /// The seconds that are left of any hold on activation, rounded up.
     pub held_for_s: u64,
     /// How often the transfer strategy has noted each event, as `event` or `event.reason`. See docs/transfer.md.
     pub transfer: BTreeMap<String, u64>,
@@ -51,7 +51,7 @@ pub struct Status {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct ReleaseStatus {
     pub version: Version,
-    /// The hash of its manifest.
+    /// The hash of the release's manifest.
     pub id: String,
     pub description: Description,
     pub base: Option<Version>,
@@ -63,17 +63,17 @@ pub struct ReleaseStatus {
     pub spared: bool,
     pub spare_error: Option<String>,
     pub staged_percent: f64,
-    /// Whether the records let this boat run it.
+    /// Whether the records let this boat run the release.
     pub allowed: bool,
     pub rolled_back: bool,
     pub built: bool,
     pub damaged: bool,
-    /// The detector would not load it.
+    /// The detector would not load the release.
     pub failed: bool,
 }
 
 impl Node {
-    /// Of the default track.
+    /// The status of the default track.
     pub fn status(&self) -> Status {
         self.status_of(TrackName::DEFAULT)
     }
@@ -95,7 +95,7 @@ impl Node {
             current: track.current(),
             stop: track.stop(),
             awake: self.gossip.awake(),
-            second_place_error: self.second.trouble.clone(),
+            second_place_error: self.second.error.clone(),
             neighbours: self.link.neighbours.count() as u32,
             neighbours_in_step: self.link.neighbours.iter().filter(|(_, it)| it.digest == digest).count()
                 as u32,

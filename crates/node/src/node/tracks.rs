@@ -54,29 +54,31 @@ impl Node {
         self.with_track(track, |track, _| track.set_diagnosis(diagnosis));
     }
 
-    /// For a version that someone else has found corrupt. It is read now, and not when the scrub comes round.
+    /// Call for a version that someone else has found corrupt. The node reads it now, and not when the scrub comes
+    /// round.
     pub fn doubt(&mut self, track: TrackName, version: Version) {
         self.with_track(track, |track, shared| track.doubt(shared.ledger, version));
     }
 
-    /// Keeps the track from moving forward for this long, in place of any earlier hold. A rollback is not held.
-    /// It is too late if the detector is already being given a version, which is then the error.
+    /// Keeps the track from moving forward for this long, in place of any earlier hold. A rollback is not held. The
+    /// hold comes too late if the detector is already being given a version, which is then the error.
     pub fn hold(&mut self, now: Time, track: TrackName, lease: Duration) -> Result<(), Version> {
         self.link.now = now;
         self.with_track(track, |track, shared| track.hold(now, shared.out, lease))
     }
 
-    /// For a hold that an earlier run granted. Call it as soon as the track is known.
+    /// Takes up a hold that an earlier run granted. Call this as soon as the track is known.
     pub fn resume_hold(&mut self, track: TrackName, left: Duration) {
         self.with_track(track, |track, shared| track.resume_hold(shared.link.now + left));
     }
 
-    /// For how long the track's detector has been suspected of a rolled-back version.
+    /// How long the track's detector has been owed a `stop` for a rolled-back version that it may have. The driver
+    /// notes when that began, so that a restart does not put off the `stop`.
     pub fn suspicion(&self, track: TrackName) -> Option<Duration> {
         self.track(track).suspicion(self.link.now)
     }
 
-    /// For one that an earlier run began, this long before this run took it up.
+    /// Takes off the time until `stop` what earlier runs of the daemon have `spent` of it.
     pub fn resume_suspicion(&mut self, track: TrackName, spent: Duration) {
         self.with_track(track, |track, _| track.resume_suspicion(spent));
         self.review();

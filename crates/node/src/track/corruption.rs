@@ -3,31 +3,21 @@
 //! An error from the disk is not corruption. The job is tried again, and nothing is given up unless one place stays
 //! unreadable while the rest of the disk works.
 
-use std::time::Duration;
-
-use driftnet_base::seconds;
 use driftnet_release::{Part, Release, Version};
 use driftnet_store::{ChunkRef, JobError, Lacks, Repairs, Scrub};
 
 use super::{Shared, Track};
 use crate::{
-    install::{LASTING, Parities},
+    install::{Parities, timers},
     ledger::Ledger,
     output::{Event, Outputs},
 };
-
-/// A revert cannot wait long for a fallback that will not be read. The boat returns to it once it can be.
-const LASTING_IN_A_REVERT: Duration = seconds(5);
 
 impl Track {
     /// Reads the version now, and not when the scrub comes round.
     pub fn doubt(&mut self, ledger: &Ledger, version: Version) {
         if let Some(release) = ledger.release(version) {
-            self.scrubber.doubt(Scrub::Chunks(
-                release.clone(),
-                Part::Model,
-                release.layout(Part::Model).all(),
-            ));
+            self.scrubber.doubt_model(release);
         }
     }
 
@@ -60,8 +50,9 @@ impl Track {
         result: Result<Repairs, JobError>,
     ) {
         let Shared { link, out, ledger, .. } = shared;
-        let patience = if self.is_reverting() { LASTING_IN_A_REVERT } else { LASTING };
-        match self.read_errors.judge(link.now, patience, release, result) {
+        let timeout =
+            if self.is_reverting() { timers::REVERT_READ_ERROR_TIMEOUT } else { timers::READ_ERROR_TIMEOUT };
+        match self.read_errors.judge(link.now, timeout, release, result) {
             Ok(repairs) => note_repairs(out, release, repairs),
             Err(error @ (JobError::Disk(_) | JobError::Unreadable { .. })) => {
                 return self.activator.handle_unverified(link.now, out, &error);
@@ -114,7 +105,7 @@ impl Track {
         match result {
             Ok(()) => {}
             Err(error @ JobError::Disk(_)) => shared.out.disk_error(&error),
-            // A repair may have run beside it, so the scrub is the judge.
+            // A repair may have run beside the parity check, so only the scrub can tell whether the model is corrupt.
             Err(_) => self.doubt(shared.ledger, release.version),
         }
     }

@@ -9,7 +9,7 @@ use crate::install::Damage;
 
 impl Track {
     /// The track that gave out this job.
-    pub fn behind(done: &Done) -> TrackName {
+    pub fn owner_of(done: &Done) -> TrackName {
         match done {
             Done::Build(release, _)
             | Done::Verify(release, _)
@@ -31,8 +31,8 @@ impl Track {
         }
     }
 
-    /// For the jobs that a track gave out: those on its versions, its `current` link and its measurements. Returns
-    /// whether anything waits for this one, so that a review should follow.
+    /// Takes the end of a job on the track's versions, its `current` link or its measurements. Returns whether anything
+    /// waits for that job, so that a review should follow.
     pub fn handle_done(&mut self, shared: &mut Shared, done: Done) -> bool {
         let Self { installed, builder, activator, .. } = self;
         let (now, out) = (shared.link.now, &mut *shared.out);
@@ -104,10 +104,7 @@ impl Track {
             Damage::Delta(release, chunks) => {
                 shared.table.lose(shared.out, &release, Part::Delta, chunks.iter())
             }
-            Damage::Base(base) => {
-                let blocks = base.layout(Part::Model).all();
-                self.scrubber.doubt(Scrub::Chunks(base, Part::Model, blocks));
-            }
+            Damage::Base(base) => self.scrubber.doubt_model(&base),
         }
     }
 }

@@ -35,7 +35,7 @@ pub(crate) struct Shared<'a, 'ledger> {
     pub link: &'a mut Link,
     pub out: &'a mut Outputs,
     pub ledgers: &'ledger Ledgers,
-    /// The track's own.
+    /// The ledger of the track that is being called.
     pub ledger: &'ledger Ledger,
     pub gossip: &'a mut Gossip,
     pub table: &'a mut ChunkTable,
@@ -50,7 +50,7 @@ pub(crate) struct Track {
     retention: Retention,
     installed: Installed,
     builder: Builder,
-    /// The station passes it the neighbours' adverts, and polls it.
+    /// The station gives the search its neighbours' adverts, and polls it.
     pub search: Search,
     activator: Activator,
     shore_hold: ShoreHold,
@@ -60,7 +60,7 @@ pub(crate) struct Track {
     parities: Option<Parities>,
     /// Errors that the disk gave while the activator verified a version.
     read_errors: ReadErrors,
-    /// Shore has neither.
+    /// Shore has neither a monitor nor a reporter.
     monitor: Option<Monitor>,
     reporter: Option<Reporter>,
     /// While the boat asks shore for an answer: the latest list that it had when it began to.
@@ -161,7 +161,8 @@ impl Track {
         self.activator.handle_detector(link.now, out, ledger, &mut self.installed, hook, answer);
     }
 
-    /// The error is the version that the detector is already being given.
+    /// Holds the track for the length of the `lease`. The error names a version that the detector is already being
+    /// given.
     pub fn hold(&mut self, now: Time, out: &mut Outputs, lease: Duration) -> Result<(), Version> {
         if !lease.is_zero() {
             self.activator.halt(out, &mut self.installed)?;

@@ -5,7 +5,7 @@ use driftnet_release::{Part, Release};
 use super::{Shared, Track};
 use crate::{
     chunks::{ChunkTable, Want},
-    install::{BUSY_FOR, Goals, Outlook, Stock, in_reserve, is_at_hand, needed_again},
+    install::{BuildInputs, Goals, Outlook, in_reserve, is_at_hand, needed_again, timers},
     ledger::Ledger,
 };
 
@@ -18,8 +18,8 @@ pub(crate) struct Demand<'a> {
 }
 
 impl<'a> Demand<'a> {
-    /// Those of all tracks as one. Each track's wants keep their order, and otherwise the smaller goes first, so a small
-    /// release passes a large one. Whole sizes decide, and not what is left, so that neighbours agree.
+    /// Merges the demands of all tracks. Each track's wants keep their order, and otherwise the smaller goes first, so
+    /// a small release passes a large one. Whole sizes decide, and not what is left, so that neighbours agree.
     pub fn merge(demands: Vec<Self>) -> Self {
         let (mut ranked, mut on_disk) = (Vec::new(), Vec::new());
         for demand in demands {
@@ -44,7 +44,7 @@ impl Track {
         let (link, out, ledger, table) = (&mut *shared.link, &mut *shared.out, shared.ledger, &*shared.table);
         self.retries.review(link.now, out, installed, activator);
         self.monitor.iter_mut().for_each(|monitor| monitor.steer(link.now, ledger, table, installed));
-        let stock = Stock {
+        let inputs = BuildInputs {
             now: link.now,
             boat: link.id,
             ledger,
@@ -67,7 +67,7 @@ impl Track {
             if builder.is_starving() {
                 installed.give_up_on_forgotten(ledger);
             }
-            let goals = Goals::of(installed, &stock, builder.is_starving());
+            let goals = Goals::of(installed, &inputs, builder.is_starving());
             let gossip = &mut *shared.gossip;
             // Neither a boat whose detector is stopped, nor one that returns to a version, waits for a turn.
             let is_delayed = |next: &Release| {
@@ -89,7 +89,7 @@ impl Track {
             activator.poll(link.now, out, ledger, installed, Outlook { next, in_doubt, is_behind });
             goals
         };
-        let mut plan = builder.plan(out, installed, &stock, goals);
+        let mut plan = builder.plan(out, installed, &inputs, goals);
         search
             .review(link, ledger, &plan, installed, |release| is_at_hand(release, ledger, installed, table));
         if activator.lets_versions_go() {
@@ -104,7 +104,7 @@ impl Track {
     /// Takes the next step of the slow search for corruption.
     pub fn scrub(&mut self, shared: &mut Shared) {
         let Shared { link, out, table, .. } = shared;
-        let busy = link.symbols_within(BUSY_FOR);
+        let busy = link.symbols_within(timers::SCRUB_YIELD);
         self.scrubber.poll(link.now, out, &self.installed, table, self.activator.running(), busy);
         self.parities.iter_mut().for_each(|it| it.poll(link.now, out, &self.installed));
     }
@@ -142,7 +142,7 @@ impl Track {
         in_reserve(ledger, &self.retention)
     }
 
-    /// For a version that the disk would not remove. The next review clears it away, unless it is wanted again.
+    /// Call for a version that the disk would not remove. The next review clears it away, unless it is wanted again.
     pub fn note_unremoved(&mut self, release: &Release) {
         self.installed.note_unfinished(release);
     }

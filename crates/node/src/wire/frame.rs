@@ -21,10 +21,10 @@ const FLOOR_SYMBOL: u8 = 2;
 #[derive(Clone, Debug, PartialEq)]
 pub struct Frame {
     pub sender: BoatId,
-    /// Of the key that opened it.
+    /// The generation of the key that opened the frame.
     pub generation: Generation,
     pub body: Body,
-    /// Whether it is a symbol that the transfer's [floor](driftnet_transfer::floor) sent.
+    /// Whether the frame is a symbol that the transfer's [floor](driftnet_transfer::floor) sent.
     pub is_floor: bool,
 }
 
@@ -105,7 +105,7 @@ pub fn fits(messages: &[Message]) -> bool {
     size(messages) <= MAX_DATAGRAM
 }
 
-/// Of their frame, at most.
+/// The most bytes that a frame of these messages takes.
 pub fn size(messages: &[Message]) -> usize {
     let size =
         |message| postcard::experimental::serialized_size(message).map_or(MAX_DATAGRAM, |size| size + 2);
@@ -175,7 +175,7 @@ impl Unsealed {
         self.front.len() + self.symbol.len() + TAG_SIZE
     }
 
-    /// Of the key that it is to be sealed under.
+    /// The generation of the key that the frame is to be sealed under.
     pub fn generation(&self) -> Generation {
         self.seal.generation
     }

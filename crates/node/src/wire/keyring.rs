@@ -47,7 +47,7 @@ impl Keyring {
         frame.generation == self.generation()
     }
 
-    /// Those of the frame's messages that its key is good for.
+    /// The messages that the frame's key is good for.
     pub(crate) fn heeded<'a>(
         &self,
         frame: &Frame,

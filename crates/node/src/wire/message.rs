@@ -50,7 +50,7 @@ pub enum Message {
     Piece(Piece),
     /// A message of the transfer strategy, which alone reads it.
     Transfer(Payload),
-    /// With every `Hello` that is not part of an exchange of records.
+    /// My distance from shore. This goes with every `Hello` that is not part of an exchange of records.
     GradientAdvert(GradientAdvert),
     Reports(Batch),
     /// `from`, I have the first `count` envelopes of your batch. Send no routine reports for `rest_ms`.
@@ -94,7 +94,7 @@ pub enum Message {
     Challenge(#[serde(with = "postcard::fixint::le")] u64),
     /// A signed [`Testimony`](driftnet_release::Testimony), in answer.
     Testimony(Bytes),
-    /// The same as `Installed`, for tracks other than the default one.
+    /// The versions that I run or might on tracks other than the default one, and know no rollback of.
     InstalledOnTracks(Vec<(TrackName, Vec<Version>)>),
 }
 

@@ -24,12 +24,12 @@ pub struct Batch {
 }
 
 impl Batch {
-    /// That of its most urgent envelope.
+    /// The priority of the most urgent envelope.
     pub(crate) fn priority(&self) -> Priority {
         self.envelopes.iter().map(|envelope| envelope.priority).fold(Priority::Whenever, Priority::min)
     }
 
-    /// Of its envelopes on the air, at most.
+    /// The most bytes that the envelopes take on the air.
     pub(crate) fn size(&self) -> usize {
         self.envelopes.iter().map(Envelope::size).sum()
     }
@@ -43,7 +43,7 @@ pub struct Envelope {
 }
 
 impl Envelope {
-    /// On the air, at most.
+    /// The most bytes that this takes on the air.
     pub(crate) fn size(&self) -> usize {
         self.report.len() + 3
     }
@@ -58,7 +58,7 @@ pub struct FloodedReport {
 }
 
 impl FloodedReport {
-    /// On the air, at most.
+    /// The most bytes that this takes on the air.
     pub(crate) fn size(&self) -> usize {
         self.licence.len() + self.report.len() + 7
     }
@@ -72,6 +72,6 @@ pub enum Priority {
     Urgent,
     /// Something has changed.
     Soon,
-    /// Nothing has.
+    /// Nothing has changed.
     Whenever,
 }

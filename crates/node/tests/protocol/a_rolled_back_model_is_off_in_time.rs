@@ -2,20 +2,12 @@
 
 use std::{collections::BTreeMap, env, fs};
 
-use crate::bench::{Bench, FLEET, fleet::Published, publish};
+use crate::bench::{Bench, FLEET, on_second, publish};
 use crate::office::Office;
 use driftnet_node::{BundlePart, DetectorCall, Hook, Time};
 use driftnet_release::BoatId;
 use driftnet_store::{Lane, version_folder};
 use fastrand::Rng;
-
-fn on_second() -> (Bench, Published) {
-    let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
-    bench.deliver(&second);
-    bench.pass(30);
-    assert!(bench.runs(&second));
-    (bench, second)
-}
 
 fn hook(bench: &Bench) -> Option<Hook> {
     bench.call.as_ref().map(|call| call.hook)

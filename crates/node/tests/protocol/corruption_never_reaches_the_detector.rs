@@ -2,7 +2,7 @@
 
 use std::{fs, os::unix::fs::PermissionsExt, time::Duration};
 
-use crate::bench::{Bench, FLEET, fleet::Published, publish};
+use crate::bench::{Bench, FLEET, fleet::Published, on_second, publish};
 use driftnet_node::{Event, Hook};
 use driftnet_release::{BoatId, Part, TrackName, Version};
 use driftnet_store::{CURRENT, Lane, chunk_file, version_folder};
@@ -17,14 +17,6 @@ fn corrupt(bench: &Bench, version: &Published) {
 
 fn hook(bench: &Bench) -> Option<(Hook, u32)> {
     bench.call.as_ref().map(|call| (call.hook, call.version.0))
-}
-
-fn running_second() -> (Bench, Published) {
-    let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
-    bench.deliver(&second);
-    bench.pass(30);
-    assert!(bench.runs(&second));
-    (bench, second)
 }
 
 #[test]
@@ -73,7 +65,7 @@ fn a_reading_from_before_the_check_ended_does_not_count_as_the_one_after_it() {
 #[test]
 fn a_revert_repairs_the_factory_version_without_waiting_for_a_build() {
     for known in [false, true] {
-        let (mut bench, second) = running_second();
+        let (mut bench, second) = on_second();
         corrupt(&bench, &FLEET.factory);
         while known && !bench.events.contains(&Event::Damaged { version: Version::FACTORY }) {
             bench.wait(1.0);
@@ -90,7 +82,7 @@ fn a_revert_repairs_the_factory_version_without_waiting_for_a_build() {
 
 #[test]
 fn with_nothing_sound_to_revert_to_the_detector_is_stopped_until_a_neighbour_helps() {
-    let (mut bench, second) = running_second();
+    let (mut bench, second) = on_second();
     corrupt(&bench, &FLEET.factory);
     fs::remove_file(bench.path("factory.parity")).unwrap();
     bench.hear(&FLEET.rollback(&second.release));
@@ -131,7 +123,7 @@ fn an_unsigned_file_is_gone_before_a_check_and_before_a_revert() {
 /// Nothing can see corruption that comes after the last read, so no other work may lengthen that time.
 #[test]
 fn measurements_do_not_come_between_a_verification_and_the_load() {
-    let (bench, second) = running_second();
+    let (bench, second) = on_second();
     let mut bench = bench.restart_sampling(Duration::from_secs(60));
     bench.pass(30);
     bench.node.handle_sample(bench.now, TrackName::DEFAULT, &[("score", 0.9)]);
@@ -226,7 +218,7 @@ fn a_newer_version_does_not_wait_for_one_that_keeps_being_altered() {
 
 #[test]
 fn a_failed_read_long_after_another_is_not_taken_for_a_bad_sector() {
-    let (bench, _) = running_second();
+    let (bench, _) = on_second();
     let mut bench = bench.restart().woken_by(BoatId::SHORE);
     for pause in [1.0, 86_400.0] {
         bench.wait(pause);

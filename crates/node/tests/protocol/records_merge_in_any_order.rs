@@ -33,7 +33,7 @@ fn history(steps: &[(u8, Index, Index)]) -> Vec<Bytes> {
 
 /// Like gossip, offers again whatever was refused, until nothing more is taken.
 fn merge(offered: &[Bytes]) -> Ledger {
-    let mut ledger = Ledger::new(FLEET.trust.clone());
+    let mut ledger = Ledger::with_records(FLEET.trust.clone(), []);
     let mut offer = |bytes: &&Bytes| {
         let forbidden: Vec<_> =
             ledger.releases().into_iter().filter(|r| ledger.is_rolled_back(r)).cloned().collect();

@@ -3,7 +3,7 @@
 
 use std::{env, fs, ops::Range, sync::LazyLock};
 
-use crate::bench::{Bench, FLEET, fleet::Published, publish};
+use crate::bench::{Bench, FLEET, fleet::Published, on_second, publish};
 use crate::meeting::meet;
 use driftnet_node::wire::*;
 use driftnet_release::*;
@@ -39,20 +39,13 @@ fn live_through(bench: &mut Bench, numbers: Range<u32>) {
     (bench.sent, bench.events) = Default::default();
 }
 
-fn running_second() -> (Bench, Published) {
-    let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
-    bench.deliver(&second);
-    bench.pass(30);
-    (bench, second)
-}
-
 fn agree(a: &Bench, b: &Bench, _: f64) -> bool {
     a.node.ledger().digest() == b.node.ledger().digest()
 }
 
 /// It ran version 2 before that was rolled back, and has heard of every release since.
 fn veteran() -> (Bench, Published) {
-    let (mut bench, second) = running_second();
+    let (mut bench, second) = on_second();
     bench.hear(&FLEET.rollback(&second.release));
     live_through(&mut bench, 3..*RELEASES + 3);
     (bench.restart(), second)
@@ -74,7 +67,7 @@ fn only_rollbacks_add_up_and_none_is_forgotten() {
 
 #[test]
 fn a_fallback_keeps_its_manifest_however_old_it_is() {
-    let (mut bench, second) = running_second();
+    let (mut bench, second) = on_second();
     live_through(&mut bench, 3..100);
     let mut bench = bench.restart().woken_by(BoatId::SHORE);
     bench.pass(1);
@@ -99,7 +92,7 @@ fn comparing_costs_what_is_lacking_of_the_window() {
 
 #[test]
 fn a_boat_that_missed_it_all_hears_its_own_rollback_first() {
-    let ((mut veteran, second), (mut stale, _)) = (veteran(), running_second());
+    let ((mut veteran, second), (mut stale, _)) = (veteran(), on_second());
     let heard =
         meet([&mut veteran, &mut stale], |_, stale, _| stale.node.ledger().is_rolled_back(&second.release));
     println!("seconds and bytes: {heard:.1?}");
@@ -109,7 +102,7 @@ fn a_boat_that_missed_it_all_hears_its_own_rollback_first() {
 
 #[test]
 fn a_corrupt_fallback_that_the_fleet_has_forgotten_is_not_sought_for_ever() {
-    let (mut bench, second) = running_second();
+    let (mut bench, second) = on_second();
     let third = publish(3, &second);
     bench.deliver(&third);
     bench.pass(30);

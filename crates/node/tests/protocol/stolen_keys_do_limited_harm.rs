@@ -99,7 +99,11 @@ fn withdrawn_versions_do_not_crowd_honest_stages_out_of_a_rotation() {
         office.stage(&published);
     }
     assert_eq!(
-        office.ledger().closing(&[Withdrawal::Versions(Version(3)..=Version(u32::MAX))]).unwrap().stages,
+        office
+            .ledgers()
+            .closing(|_| vec![Withdrawal::Versions(Version(3)..=Version(u32::MAX))])
+            .unwrap()
+            .stages,
         [stage.id].into()
     );
 }
@@ -191,12 +195,13 @@ fn a_rotation_can_leave_out_any_number_of_releases_and_twins() {
         let model = Model { len: 30_000 + u64::from(serial), ..honest.release.model };
         office.records.push(office.keys.sign(&Manifest { version, model, ..(*honest.release).clone() }).1);
     }
-    let ledger = office.ledger();
-    assert_eq!(ledger.closing(&[]), Err(LedgerError::TooManyToKeep(9001)));
-    let kept = |withdrawal| ledger.closing(&[withdrawal]).unwrap().releases;
+    let ledgers = office.ledgers();
+    assert_eq!(ledgers.closing(|_| Vec::new()), Err(LedgerError::TooManyToKeep(9001)));
+    let kept = |withdrawal: Withdrawal| ledgers.closing(|_| vec![withdrawal.clone()]).unwrap().releases;
     assert_eq!(kept(Withdrawal::Unstaged), [(Version(2), honest.release.id())].into());
     assert_eq!(kept(Withdrawal::Versions(Version(3)..=Version(u32::MAX))).len(), 3);
-    let largest = ledger.closing(&[Withdrawal::Versions(Version(3)..=Version(2001 * 900_000 + 2))]).unwrap();
+    let largest =
+        ledgers.closing(|_| vec![Withdrawal::Versions(Version(3)..=Version(2001 * 900_000 + 2))]).unwrap();
     assert_eq!(largest.releases.len(), 4999);
     let stages = (0..2000_u32).map(|serial| RecordId(Hash::of(&serial.to_le_bytes()))).collect();
     assert!(

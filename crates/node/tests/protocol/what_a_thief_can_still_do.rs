@@ -98,7 +98,7 @@ fn a_rotation_from_a_boats_export_keeps_a_release_that_the_boat_has_forgotten() 
         bench.hear(record);
         bench.pass(1);
     }
-    let kept = bench.node.ledger().closing(&[]).unwrap().releases;
+    let kept = bench.node.ledgers().closing(|_| Vec::new()).unwrap().releases;
     assert!(kept.len() >= Charter::HISTORY.into());
     assert_eq!(bench.node.ledger().may_have_forgotten(&[]), [Version(2)..=Version(2)]);
     assert_eq!(office.ledger().may_have_forgotten(&[]), []);

@@ -26,7 +26,7 @@ use rustix::event::{PollFd, PollFlags, Timespec, poll};
 use super::{
     boat_logs::BoatLogs,
     inbox::{Input, Post},
-    lease,
+    lease, spawn_thread, timers,
 };
 use crate::{
     api::Access,
@@ -40,28 +40,16 @@ use crate::{
     timed,
 };
 
-/// How often a thread that waits for an answer looks whether its command is still there.
-const LOOK_EVERY: Duration = Duration::from_millis(500);
-/// A command whose request stalls for this long is dropped, and a hold that does is said to be unsynced.
-const PATIENCE: Duration = Duration::from_secs(10);
-/// An upload or a download may stall for longer, since it crosses a network or goes to a slow disk.
-const PATIENCE_IN_TRANSFER: Duration = Duration::from_secs(40);
-/// Accepting fails when descriptors run out, which takes time to pass.
-const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(1);
-
-/// As long as the node waits for a disk that hangs, before it answers that an order is unsynced.
-const NOTED_WITHIN: Duration = Duration::from_secs(8);
-
 const NO_TOKENS: &str = "only shore has tokens, and one of several needs a few seconds after its start";
 const UNNOTED: &str = "the second place does not count until the data folder has noted that it is in use";
 
 /// A request that the protocol loop can believe.
 pub enum VerifiedRequest {
-    /// The loop completes this.
+    /// The loop fills in the fields that only the node knows.
     About(About),
     Status,
     Records,
-    /// Of the records, only these.
+    /// Only the records in the [outline](driftnet_node::Ledgers::outline).
     Outline,
     /// The amendments and the declarations.
     RootsRecords,
@@ -73,16 +61,16 @@ pub enum VerifiedRequest {
     IsSaved,
 }
 
-pub struct Call {
+pub struct VerifiedCall {
     pub track: TrackName,
     pub request: VerifiedRequest,
-    pub answer: Answer,
+    pub answer: ReplySender,
 }
 
 /// Where the one reply to a call goes.
-pub struct Answer(mpsc::SyncSender<Reply>);
+pub struct ReplySender(mpsc::SyncSender<Reply>);
 
-impl Answer {
+impl ReplySender {
     pub fn send(self, reply: Reply) {
         // Never blocks, since there is room for the one reply.
         let _ = self.0.send(reply);
@@ -95,7 +83,7 @@ pub fn open(
     config: &Config,
     about: About,
     access: Access,
-    leases: lease::Keeper,
+    leases: lease::LeaseWriter,
     dashboard: Option<String>,
     note: Option<Note>,
     post: &Post,
@@ -121,13 +109,13 @@ pub fn open(
 
 struct Server {
     /// Locked, so that holds are noted in the order that they took effect.
-    leases: Mutex<lease::Keeper>,
+    leases: Mutex<lease::LeaseWriter>,
     boat_logs: BoatLogs,
     config: Config,
     about: About,
     access: Access,
     dashboard: Option<String>,
-    /// Only shore has one.
+    /// Shore's note of which second place it uses.
     note: Option<Note>,
     routes: Vec<Route>,
     post: Post,
@@ -138,11 +126,11 @@ impl Server {
         let accept = move || {
             for stream in listener.incoming() {
                 if stream.and_then(|stream| self.clone().admit(stream)).is_err() {
-                    thread::sleep(PAUSE_AFTER_ERROR);
+                    thread::sleep(timers::ACCEPT_RETRY);
                 }
             }
         };
-        thread::Builder::new().name("control".into()).spawn(accept).map(drop)
+        spawn_thread("control", accept)
     }
 
     fn admit(self: Arc<Self>, stream: UnixStream) -> io::Result<()> {
@@ -163,15 +151,15 @@ impl Server {
             }
         };
         // With no thread to be had, commands take turns. A rollback must still get in.
-        if thread::Builder::new().name("command".into()).spawn(answer.clone()).is_err() {
+        if spawn_thread("command", answer.clone()).is_err() {
             answer();
         }
         Ok(())
     }
 
     fn serve(&self, mut stream: &UnixStream) -> Result<Reply> {
-        stream.set_read_timeout(Some(PATIENCE))?;
-        stream.set_write_timeout(Some(PATIENCE_IN_TRANSFER))?;
+        stream.set_read_timeout(Some(timers::REQUEST_TIMEOUT))?;
+        stream.set_write_timeout(Some(timers::TRANSFER_TIMEOUT))?;
         let call: control::Call = wire::receive(&mut stream, wire::LARGEST_CALL)?;
         let (caller, track) = (self.access.permit(&call.who, call.request.role())?, call.track);
         let ask = |request| self.ask_about(track, stream, request);
@@ -210,21 +198,24 @@ impl Server {
         while let Reply::Unsynced(reason) = self.ask(stream, VerifiedRequest::IsSaved)?
             && note.may_be_of_another()
         {
-            if since.elapsed() >= NOTED_WITHIN {
+            if since.elapsed() >= timers::SECOND_PLACE_NOTE_TIMEOUT {
                 return Ok(Reply::Unsynced(format!("{UNNOTED}: {reason}")));
             }
-            thread::sleep(LOOK_EVERY);
+            thread::sleep(timers::REPLY_POLL);
         }
         Ok(reply)
     }
 
     fn hold(&self, stream: &UnixStream, track: TrackName, length: Duration) -> Result<Reply> {
-        ensure!(length <= lease::LONGEST, "a hold lasts 12 hours at most; take a shorter one, and renew it");
+        ensure!(
+            length <= timers::MAX_HOLD,
+            "a hold lasts 12 hours at most; take a shorter one, and renew it"
+        );
         let leases = self.leases.lock().expect("a panic ends the daemon");
         self.ask_about(track, stream, VerifiedRequest::Hold(length))?;
         let saving = leases.save(track, length);
         drop(leases);
-        Ok(saving.wait(PATIENCE).map_or_else(Reply::Unsynced, |()| Reply::Done))
+        Ok(saving.wait(timers::REQUEST_TIMEOUT).map_or_else(Reply::Unsynced, |()| Reply::Done))
     }
 
     fn ask(&self, stream: &UnixStream, request: VerifiedRequest) -> Result<Reply> {
@@ -233,7 +224,7 @@ impl Server {
 
     fn ask_about(&self, track: TrackName, stream: &UnixStream, request: VerifiedRequest) -> Result<Reply> {
         let (answer, reply) = mpsc::sync_channel(1);
-        self.post.send(Input::Operator(Call { track, request, answer: Answer(answer) }));
+        self.post.send(Input::Operator(VerifiedCall { track, request, answer: ReplySender(answer) }));
         match wait(stream, &reply)? {
             Reply::Refused(reason) => Err(anyhow!(reason)),
             reply => Ok(reply),
@@ -243,7 +234,7 @@ impl Server {
 
 fn wait<T>(command: &UnixStream, answer: &Receiver<T>) -> Result<T> {
     loop {
-        match answer.recv_timeout(LOOK_EVERY) {
+        match answer.recv_timeout(timers::REPLY_POLL) {
             Ok(answer) => return Ok(answer),
             Err(RecvTimeoutError::Timeout) => ensure!(!has_left(command), "the command has left"),
             Err(RecvTimeoutError::Disconnected) => bail!(Unanswered),
@@ -251,7 +242,7 @@ fn wait<T>(command: &UnixStream, answer: &Receiver<T>) -> Result<T> {
     }
 }
 
-/// A command that has only finished sending has not.
+/// Whether the command has closed its socket. One that has only finished sending is still there.
 fn has_left(command: &UnixStream) -> bool {
     let mut fds = [PollFd::new(command, PollFlags::empty())];
     poll(&mut fds, Some(&Timespec::default())).is_ok() && fds[0].revents().contains(PollFlags::HUP)

@@ -5,10 +5,11 @@ use std::{collections::BTreeSet, os::unix::net::UnixStream};
 use anyhow::{Result, ensure};
 use driftnet_release::ReleaseId;
 
-use super::{PATIENCE_IN_TRANSFER, Server, VerifiedRequest};
+use super::{Server, VerifiedRequest};
 use crate::{
     BundleReader,
     control::{self, Reply, Request, Unanswered},
+    daemon::timers,
 };
 
 const NOT_AMENDING: &str =
@@ -18,7 +19,7 @@ const PARTLY_DONE: &str =
 
 impl Server {
     pub(super) fn submit(&self, stream: &UnixStream, call: &control::Call) -> Result<Reply> {
-        stream.set_read_timeout(Some(PATIENCE_IN_TRANSFER))?;
+        stream.set_read_timeout(Some(timers::TRANSFER_TIMEOUT))?;
         let mut has_begun = false;
         match self.submit_parts(stream, call, &mut has_begun) {
             Err(error) if has_begun && !error.is::<Unanswered>() => {
@@ -60,8 +61,8 @@ impl Server {
         Ok(reply)
     }
 
-    /// A part that leaves its delta unfinished is confirmed too. So is the last, if another command's failure has had the
-    /// first ones cleared away.
+    /// Fails unless the ledger now has each of the `releases`. The node also confirms a part that leaves its delta
+    /// unfinished, as the last part does if another command's failure has cleared the first ones away.
     fn ensure_taken(&self, stream: &UnixStream, releases: &BTreeSet<ReleaseId>) -> Result<()> {
         let ledgers = control::ledgers_from(self.ask(stream, VerifiedRequest::Outline)?)?;
         let known = ledgers.releases().map(|release| release.id()).collect();

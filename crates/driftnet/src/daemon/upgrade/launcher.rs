@@ -6,7 +6,6 @@ use std::{
     os::{fd::AsFd, unix::net::UnixStream},
     process,
     sync::Arc,
-    thread,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -19,7 +18,10 @@ use driftnet_store::FORMAT;
 
 use crate::{
     config::Config,
-    daemon::inbox::{Input, Post},
+    daemon::{
+        inbox::{Input, Post},
+        spawn_thread,
+    },
     doctor::why_unrunnable,
     overlay::Overlay,
 };
@@ -61,7 +63,7 @@ impl Launcher {
             messages.for_each(|message| post.send(Input::Launcher(message)));
             process::exit(1)
         };
-        thread::Builder::new().name("launcher".into()).spawn(listen).map(drop)
+        spawn_thread("launcher", listen)
     }
 
     /// This fails only if the launcher is gone, and the daemon is then about to end.

@@ -15,7 +15,7 @@ mod launcher;
 mod proof;
 mod silence;
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use driftnet_launcher::{
     Attempts, Kind, Slot,
@@ -26,22 +26,14 @@ use driftnet_release::{Release, TrackName};
 use driftnet_store::{Contents, Mark, version_folder};
 
 pub use self::{handover::Handover, launcher::Launcher};
-use self::{proof::Proof, silence::Silence};
-use super::{detector::Exit, tracks::Tracks};
+use self::{proof::SlotProof, silence::ShoreSilence};
+use super::{detector::Exit, timers, tracks::Tracks};
 use crate::{
     config::Config,
     own_tracks::{kind_of, slot_of, track_of},
     supervisor::Failure,
 };
 
-/// A daemon on trial hears no rollback of a model until it has a way to shore. This leaves its fallback half of the
-/// rollback's 30 seconds.
-const CONTACT: Duration = Duration::from_secs(15);
-/// Time to ask shore six times, and for the detector to load and give a score.
-const TRIAL: Duration = Duration::from_secs(90);
-/// No trial begins for this long after a start or a rollback. A boat on a bad trial relays nothing, and the boats behind
-/// it must have their chance to hear what it has heard.
-const REST: Duration = Duration::from_secs(20);
 const NO_LAUNCHER: &str = "the daemon was not started by driftnet-launcher";
 
 pub struct Upgrader {
@@ -49,10 +41,10 @@ pub struct Upgrader {
     /// The releases in the launcher's slots, whether running or fallbacks.
     in_slots: Vec<Release>,
     /// Set until the launcher has kept the slot on trial.
-    proof: Option<Proof>,
+    proof: Option<SlotProof>,
     /// The calls that have yet to be answered.
     calls: BTreeMap<Kind, DetectorCall>,
-    silence: Silence,
+    silence: ShoreSilence,
     rests_until: Time,
     is_ending: bool,
 }
@@ -72,14 +64,14 @@ impl Upgrader {
             let release = track.built.iter().find(|it| among(running, it)).unwrap_or(&track.factory).clone();
             start_from(track, release, |release| among(kept, release));
         }
-        let proof = briefing.launch.trial.map(|trial| Proof::new(track_of(trial.slot.kind), config));
+        let proof = briefing.launch.trial.map(|trial| SlotProof::new(track_of(trial.slot.kind), config));
         Self {
             launcher,
             in_slots,
             proof,
             calls: BTreeMap::new(),
-            silence: Silence::new(config.upgrade.look_back_after),
-            rests_until: Time(0) + REST,
+            silence: ShoreSilence::new(config.upgrade.look_back_after),
+            rests_until: Time(0) + timers::TRIAL_DELAY,
             is_ending: false,
         }
     }
@@ -145,7 +137,7 @@ impl Upgrader {
     }
 
     pub fn note_rollback(&mut self, now: Time) {
-        self.rests_until = now + REST;
+        self.rests_until = now + timers::TRIAL_DELAY;
     }
 
     /// The node finishes any revert of a model first.
@@ -204,8 +196,8 @@ impl Upgrader {
     fn try_when_ready(&mut self, now: Time, node: &mut Node, call: &DetectorCall) {
         node.ask_shore(call.track, self.may_switch(now, node) && node.hops_to_shore().is_some());
         if node.has_answer(call.track) {
-            let [contact_s, limit_s] =
-                [CONTACT, TRIAL].map(|usual| node.radio().patience(usual).as_secs() as u32);
+            let [contact_s, limit_s] = [timers::TRIAL_CONTACT_TIMEOUT, timers::TRIAL_TIMEOUT]
+                .map(|usual| node.radio().patience(usual).as_secs() as u32);
             tracing::info!(event = "switching", track = call.track.as_str(), version = call.version.0);
             self.tell(ToLauncher::Try(Trial { slot: slot_for(call), contact_s, limit_s }));
             self.end(now, node);

@@ -9,7 +9,7 @@ use driftnet_release::TrackName;
 use super::{Launcher, model_tracks};
 use crate::{config::Config, daemon::detector::Exit, health_output::HealthOutput};
 
-pub struct Proof {
+pub struct SlotProof {
     pub track: TrackName,
     is_in_contact: bool,
     hops: Option<u8>,
@@ -19,7 +19,7 @@ pub struct Proof {
     last_said: Option<ToLauncher>,
 }
 
-impl Proof {
+impl SlotProof {
     pub fn new(track: TrackName, config: &Config) -> Self {
         let scored = config.tracks.iter().filter(|(_, detector)| detector.health.is_some());
         let unscored = scored.map(|(&track, _)| track).collect();

@@ -7,17 +7,16 @@ use driftnet_launcher::{Slot, protocol::LookBack};
 use driftnet_node::{Node, Time};
 use driftnet_release::Stamp;
 
-/// Time for a daemon to compare its records with its neighbours', and to ask shore three times.
-const LOOK_BACK: Duration = Duration::from_secs(120);
+use crate::daemon::timers;
 
-pub struct Silence {
+pub struct ShoreSilence {
     limit: Duration,
     /// Shore's latest list, and when it came. Shore signs one at least every ten minutes.
     latest: Option<Stamp>,
     since: Time,
 }
 
-impl Silence {
+impl ShoreSilence {
     pub fn new(limit: Duration) -> Self {
         Self { limit, latest: None, since: Time(0) }
     }
@@ -31,7 +30,7 @@ impl Silence {
         }
         (now - self.since >= self.limit && !kept.is_empty()).then(|| LookBack {
             without: kept[..node.rng().usize(1..=kept.len())].to_vec(),
-            limit_s: node.radio().patience(LOOK_BACK).as_secs() as u32,
+            limit_s: node.radio().patience(timers::LOOK_BACK_TIMEOUT).as_secs() as u32,
         })
     }
 }

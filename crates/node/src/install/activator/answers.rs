@@ -9,7 +9,7 @@ use driftnet_base::Time;
 use driftnet_release::Version;
 use driftnet_store::Job;
 
-use super::{Activator, Change, Installed, Standing, Step};
+use super::{Activator, Change, Installed, LoadState, Step};
 use crate::{
     install::{
         installed::Passed,
@@ -38,7 +38,7 @@ impl Activator {
         match change.step {
             // The swap may only be slow.
             Step::Activate { swapped: false } if answer == Answer::DidNotRun && self.hung.swaps > 0 => {
-                self.go_on(now, out, Change { is_patient: true, ..change }, Step::Swap)
+                self.begin_step(now, out, Change { waits_for_swap: true, ..change }, Step::Swap)
             }
             _ if answer == Answer::DidNotRun => self.put_off(now, out, installed, change),
             _ if !ok && self.ending.is_some() => {
@@ -47,7 +47,7 @@ impl Activator {
             }
             Step::Activate { .. } if ok => self.accept(now, out, ledger, installed, change),
             Step::Activate { .. } => self.refuse(now, out, installed, change, hook),
-            _ => self.go_on(now, out, change, Step::VerifyAgain { passed: ok }),
+            _ => self.begin_step(now, out, change, Step::VerifyAgain { passed: ok }),
         }
     }
 
@@ -75,9 +75,9 @@ impl Activator {
             installed.pass_over_newer(out, ledger, &change.release);
         }
         if change.step == (Step::Activate { swapped: true }) {
-            return self.go_on(now, out, change, Step::Mark);
+            return self.begin_step(now, out, change, Step::Mark);
         }
-        self.finish(now, out, change.release, Standing::Unswapped);
+        self.finish(now, out, change.release, LoadState::Unswapped);
         if self.detector.watchdog.is_repeating() {
             self.waits.fall_back_at = change.began + RELOAD_PERIOD;
         }
@@ -88,7 +88,7 @@ impl Activator {
             installed.save_tries(out, &change.release, false);
             return self.waits.note_unanswered(now);
         }
-        self.finish(now, out, change.release, Standing::Unloaded);
+        self.finish(now, out, change.release, LoadState::Unloaded);
         if change.step == (Step::Activate { swapped: false }) {
             // Most likely there is no such command.
             self.detector.watchdog.stop_now(now);
@@ -129,7 +129,7 @@ impl Activator {
         } else {
             self.refuses = Some(release.version);
             self.detector.watchdog.stop_now(now);
-            self.finish(now, out, release, Standing::Unloaded);
+            self.finish(now, out, release, LoadState::Unloaded);
         }
     }
 }

@@ -16,7 +16,7 @@ use driftnet_base::Time;
 use driftnet_release::{Release, Version};
 use driftnet_store::{Job, JobError, Mark};
 
-use super::{Activator, Installed, Standing};
+use super::{Activator, Installed, LoadState};
 use crate::{
     install::timers::{VERIFICATION_EXPIRES, VERIFY_RETRY},
     ledger::Ledger,
@@ -30,7 +30,7 @@ pub(super) struct Change {
     pub began: Time,
     pub step_began: Time,
     /// The change waits for its swap however long that takes, since the detector can load only `current`.
-    pub is_patient: bool,
+    pub waits_for_swap: bool,
     pub verified_at: Time,
     /// Whether its swap succeeded, once that has ended.
     pub swapped: Option<bool>,
@@ -44,7 +44,7 @@ impl Change {
             step,
             began: now,
             step_began: now,
-            is_patient: false,
+            waits_for_swap: false,
             verified_at: now,
             swapped: None,
         }
@@ -96,7 +96,7 @@ impl Step {
 
 impl Activator {
     /// Queues the step's job. A step that is a command waits for [`command`](Self::command).
-    pub(super) fn go_on(&mut self, now: Time, out: &mut Outputs, change: Change, step: Step) {
+    pub(super) fn begin_step(&mut self, now: Time, out: &mut Outputs, change: Change, step: Step) {
         let release = change.release.clone();
         match step {
             Step::Verify | Step::VerifyAgain { .. } => {
@@ -110,13 +110,13 @@ impl Activator {
                 out.job(verification(&release));
             }
             Step::Offer => out.job(Job::Offer(release)),
-            Step::Swap if self.hung.swaps > 0 && !change.is_patient => {
-                return self.go_on(now, out, change, Step::Activate { swapped: false });
+            Step::Swap if self.hung.swaps > 0 && !change.waits_for_swap => {
+                return self.begin_step(now, out, change, Step::Activate { swapped: false });
             }
             Step::Swap => {
                 if self.chosen.as_ref() != Some(&release) {
                     // Should this change be abandoned, `current` must go back at once, before its folder is cleared out.
-                    self.standing = self.standing.min(Standing::Unswapped);
+                    self.load_state = self.load_state.min(LoadState::Unswapped);
                     self.waits.fall_back_at = now;
                 }
                 self.detector.offer(&release);
@@ -125,7 +125,7 @@ impl Activator {
             Step::Mark => out.job(Job::Mark(release, Mark::Loaded)),
             Step::Activate { .. } if now - change.verified_at >= VERIFICATION_EXPIRES => {
                 let step = if change.forward { Step::VerifyAgain { passed: true } } else { Step::Verify };
-                return self.go_on(now, out, change, step);
+                return self.begin_step(now, out, change, step);
             }
             Step::Check | Step::Activate { .. } => {}
         }
@@ -196,7 +196,7 @@ impl Activator {
             && let Some(change) = self.change.take_if(|change| change.step.verifies())
         {
             let step = change.step;
-            self.go_on(now, out, change, step);
+            self.begin_step(now, out, change, step);
         }
     }
 
@@ -234,7 +234,7 @@ impl Activator {
         }
         if let Some(repaired) = self.overtaker(now, ledger, installed, &change) {
             let change = Change { began: change.began, ..Change::new(now, repaired, false, Step::Verify) };
-            return self.go_on(now, out, change, Step::Verify);
+            return self.begin_step(now, out, change, Step::Verify);
         }
         match change.step {
             Step::VerifyAgain { passed: false } => self.refuse(now, out, installed, change, Hook::Check),
@@ -243,11 +243,11 @@ impl Activator {
             }
             // The version is verified once more when the wait has ended.
             Step::VerifyAgain { .. } if !self.waits.may_swap(now) => self.change = Some(change),
-            Step::Verify if change.forward => self.go_on(now, out, change, Step::Check),
+            Step::Verify if change.forward => self.begin_step(now, out, change, Step::Check),
             _ => {
                 let first = if change.forward { Step::Offer } else { Step::Swap };
                 let step = change.swapped.map_or(first, |swapped| Step::Activate { swapped });
-                self.go_on(now, out, Change { verified_at: now, ..change }, step)
+                self.begin_step(now, out, Change { verified_at: now, ..change }, step)
             }
         }
     }
@@ -301,7 +301,7 @@ impl Activator {
     ) {
         let is_noted = result.inspect_err(|error| out.disk_error(error)).is_ok();
         match self.change.take_if(|change| change.step == Step::Offer && change.release == *release) {
-            Some(change) if is_noted => self.go_on(now, out, change, Step::Swap),
+            Some(change) if is_noted => self.begin_step(now, out, change, Step::Swap),
             Some(change) => self.fail_to_swap(now, out, installed, &change),
             None => {}
         }
@@ -325,15 +325,18 @@ impl Activator {
             self.detector.handle_swapped(&change.release);
             self.swapped = Some(change.release.clone());
         }
-        let is_loaded = self.standing != Standing::Unloaded && self.detector.surely_runs(&change.release);
+        let is_loaded = self.load_state != LoadState::Unloaded && self.detector.surely_runs(&change.release);
         match (swapped, is_loaded) {
             (false, _) if change.forward => self.fail_to_swap(now, out, installed, &change),
             (false, true) => self.waits.fall_back_at = self.waits.after_failure(now),
-            (true, true) => self.go_on(now, out, change, Step::Mark),
+            (true, true) => self.begin_step(now, out, change, Step::Mark),
             (_, false) if self.may_be_rolled_back_too(now, &change) => self.await_records(now, change),
-            (_, false) => {
-                self.go_on(now, out, Change { swapped: Some(swapped), ..change }, Step::Activate { swapped })
-            }
+            (_, false) => self.begin_step(
+                now,
+                out,
+                Change { swapped: Some(swapped), ..change },
+                Step::Activate { swapped },
+            ),
         }
     }
 
@@ -347,22 +350,22 @@ impl Activator {
         let change = self.change.take().expect("a mark is never abandoned");
         // Stepping back because the disk failed would break promise 4, so the detector keeps what it loaded.
         installed.mark(&change.release, Mark::Loaded);
-        let standing = match result.inspect_err(|error| out.disk_error(error)) {
-            Err(_) => Standing::Unmarked,
-            Ok(()) => Standing::Settled,
+        let load_state = match result.inspect_err(|error| out.disk_error(error)) {
+            Err(_) => LoadState::Unmarked,
+            Ok(()) => LoadState::Settled,
         };
-        self.finish(now, out, change.release, standing);
+        self.finish(now, out, change.release, load_state);
     }
 
-    pub(super) fn finish(&mut self, now: Time, out: &mut Outputs, release: Release, standing: Standing) {
-        if standing == Standing::Settled {
+    pub(super) fn finish(&mut self, now: Time, out: &mut Outputs, release: Release, load_state: LoadState) {
+        if load_state == LoadState::Settled {
             out.event(Event::Activated { version: release.version });
             self.relapses.note_loaded(now);
         } else {
             self.waits.fall_back_at = self.waits.after_failure(now);
         }
         self.chosen = Some(release);
-        self.standing = standing;
+        self.load_state = load_state;
         self.waits.ready_since = None;
     }
 }

@@ -4,14 +4,14 @@
 //! - A boat moves forward only to a version that a stage allows.
 //! - A hold stops a boat from moving to a new version, and stops nothing else.
 
-use super::{Standing, change::Step};
+use super::{LoadState, change::Step};
 
 /// `V` stands for a version.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Facts<V> {
     /// The version that the last change ended on.
     pub chosen: Option<V>,
-    pub standing: Standing,
+    pub load_state: LoadState,
     pub last_known_good: Option<V>,
     pub factory: V,
     /// A better fallback is being repaired, and there is time to wait for it.
@@ -60,10 +60,10 @@ fn fallback<V: Copy + PartialEq>(facts: &Facts<V>) -> Option<(V, Step)> {
         _ if facts.awaits_repair => None,
         Some(good) if facts.chosen != Some(good) => Some((good, Step::Verify)),
         _ if !facts.may_retry_fallback => None,
-        Some(good) => match facts.standing {
-            Standing::Unloaded | Standing::Unswapped => Some((good, Step::Verify)),
-            Standing::Unmarked => Some((good, Step::Mark)),
-            Standing::Settled => None,
+        Some(good) => match facts.load_state {
+            LoadState::Unloaded | LoadState::Unswapped => Some((good, Step::Verify)),
+            LoadState::Unmarked => Some((good, Step::Mark)),
+            LoadState::Settled => None,
         },
         // Verifying the factory version may repair it, long before a build would have its turn.
         None => facts.is_counting_down.then_some((facts.factory, Step::Verify)),
@@ -82,10 +82,11 @@ mod tests {
     fn every_case() -> impl Iterator<Item = Facts<&'static str>> {
         (0..1_usize << 15).map(|number| {
             let bit = |place: usize| number >> place & 1 == 1;
-            let standings = [Standing::Unloaded, Standing::Unswapped, Standing::Unmarked, Standing::Settled];
+            let standings =
+                [LoadState::Unloaded, LoadState::Unswapped, LoadState::Unmarked, LoadState::Settled];
             Facts {
                 chosen: [None, Some("factory"), Some("good"), Some("bad")][number % 4],
-                standing: standings[number / 4 % 4],
+                load_state: standings[number / 4 % 4],
                 last_known_good: bit(4).then_some("good"),
                 factory: "factory",
                 awaits_repair: bit(5),
@@ -122,7 +123,7 @@ mod tests {
     fn only_a_version_that_has_loaded_skips_its_verification() {
         for facts in every_case() {
             if let Choice::Fallback(version, step) = choose(&facts) {
-                let has_loaded = facts.chosen == Some(version) && facts.standing >= Standing::Unmarked;
+                let has_loaded = facts.chosen == Some(version) && facts.load_state >= LoadState::Unmarked;
                 assert!(step == Step::Verify || has_loaded, "{facts:?}");
             }
         }

@@ -6,7 +6,7 @@ use driftnet_base::Time;
 use driftnet_release::Release;
 use driftnet_store::{JobError, Mark};
 
-use super::{Activator, Change, Installed, Standing, Step};
+use super::{Activator, Change, Installed, LoadState, Step};
 use crate::{install::timers::WRITE_TIMEOUT, output::Outputs};
 
 /// The writes that are still queued, and that no change waits for any more.
@@ -14,34 +14,36 @@ use crate::{install::timers::WRITE_TIMEOUT, output::Outputs};
 pub(super) struct HungWrites {
     pub swaps: u32,
     marks: u32,
-    /// The last of one kind has just been answered, so a fallback need not wait to try its swap again.
+    /// The last hung swap, or the last hung mark, has just been answered, so a fallback need not wait to try its swap
+    /// again.
     pub has_just_ended: bool,
 }
 
 impl Activator {
     pub(super) fn leave_overdue_write(&mut self, now: Time, out: &mut Outputs, installed: &mut Installed) {
-        let is_pressed = !self.detector.watchdog.is_idle();
+        let is_armed = !self.detector.watchdog.is_idle();
         let is_overdue = |change: &mut Change| {
-            is_pressed
+            is_armed
                 && !change.step.can_be_abandoned()
-                && !change.is_patient
+                && !change.waits_for_swap
                 && now - change.step_began >= WRITE_TIMEOUT
         };
         let Some(change) = self.change.take_if(is_overdue) else { return };
         if change.step == Step::Mark {
             self.hung.marks += 1;
             installed.mark(&change.release, Mark::Loaded);
-            self.finish(now, out, change.release, Standing::Unmarked);
+            self.finish(now, out, change.release, LoadState::Unmarked);
             self.waits.fall_back_at = now;
             return;
         }
         self.hung.swaps += 1;
         if !change.forward {
-            self.go_on(now, out, change, Step::Activate { swapped: false });
+            self.begin_step(now, out, change, Step::Activate { swapped: false });
         }
     }
 
-    /// Takes the answer to any swap or `Loaded` mark. Returns whether no change is waiting for it. Each kind comes in order.
+    /// Takes the answer to any swap or `Loaded` mark, and returns whether its change has given up waiting for it. The
+    /// answers of each kind come in order.
     pub fn is_answered_late(
         &mut self,
         out: &mut Outputs,

@@ -49,7 +49,7 @@ pub(crate) struct Activator {
     detector: Detector,
     /// The version that the last change ended on. The detector may have refused it.
     chosen: Option<Release>,
-    standing: Standing,
+    load_state: LoadState,
     change: Option<Change>,
     /// The version of the last swap that succeeded.
     swapped: Option<Release>,
@@ -65,7 +65,7 @@ pub(crate) struct Activator {
     owes_a_try: bool,
     /// The first load may go back up to this version, which an earlier run left for damage.
     returns_to: Option<Version>,
-    /// When `current` may next be removed, if it is forbidden. Never, while that is under way.
+    /// When `current` may next be removed, if it is forbidden. `NEVER` while a removal is under way.
     unlink_at: Time,
     /// Since when the daemon has been waiting to end.
     ending: Option<Time>,
@@ -89,14 +89,14 @@ pub(crate) struct Outlook<'a> {
     pub is_behind: bool,
 }
 
-/// How far `chosen` has taken hold, from the least to the most.
+/// How far the change to `chosen` has got, from the least to the most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Standing {
-    /// The detector must load it.
+enum LoadState {
+    /// The detector has yet to load the version.
     Unloaded,
-    /// The detector has it, but `current` may point at another.
+    /// The detector has the version, but `current` may point at another.
     Unswapped,
-    /// Only its mark has yet to be saved.
+    /// Only the version's mark has yet to be saved.
     Unmarked,
     Settled,
 }
@@ -114,7 +114,7 @@ impl Activator {
             boat,
             detector: Detector::new(now, ledger, installed, may_have, current),
             chosen: None,
-            standing: Standing::Unloaded,
+            load_state: LoadState::Unloaded,
             change: None,
             swapped: None,
             verifying: VecDeque::new(),
@@ -193,13 +193,13 @@ impl Activator {
         if self.change.is_some() || is_done || !self.may_load() && !self.must_load_early(now) {
             return;
         }
-        self.take_stock(now, ledger, installed);
+        self.note_damage(now, ledger, installed);
         let facts = self.facts(now, ledger, installed, next);
         let is_revert_open = facts.passed_over.is_some() || self.detector.is_reverting();
         let awaits_repair = facts.awaits_repair;
         match choose(&facts) {
             Choice::Fallback(release, step) => {
-                self.go_on(now, out, Change::new(now, release, false, step), step)
+                self.begin_step(now, out, Change::new(now, release, false, step), step)
             }
             Choice::Forward(release) => {
                 self.advance(now, out, installed, &release.clone());
@@ -217,7 +217,7 @@ impl Activator {
     }
 
     /// Takes note of damage and repairs since the last choice.
-    fn take_stock(&mut self, now: Time, ledger: &Ledger, installed: &mut Installed) {
+    fn note_damage(&mut self, now: Time, ledger: &Ledger, installed: &mut Installed) {
         // A start begins with the last-known-good, which may have been repaired.
         if self.chosen.is_none() && self.held_for(now).is_zero() {
             self.returns_to = self.returns_to.or(installed.take_back_damaged());
@@ -226,7 +226,7 @@ impl Activator {
             self.relapses.note_damaged_while_running(now, chosen);
         }
         if !self.chosen.as_ref().is_some_and(|chosen| self.detector.surely_runs(chosen)) {
-            self.standing = Standing::Unloaded;
+            self.load_state = LoadState::Unloaded;
         }
         let awaited = installed.awaited_repair(ledger);
         self.waits.repair_since = awaited.map(|_| self.waits.repair_since.unwrap_or(now));
@@ -241,7 +241,7 @@ impl Activator {
     ) -> Facts<&'a Release> {
         Facts {
             chosen: self.chosen.as_ref(),
-            standing: self.standing,
+            load_state: self.load_state,
             last_known_good: installed.last_known_good(ledger),
             factory: ledger.factory(),
             awaits_repair: installed.awaited_repair(ledger).is_some_and(|it| self.may_await_repair(now, it)),
@@ -281,7 +281,7 @@ impl Activator {
             installed.save_tries(out, target, true);
             let fresh = installed.made_at(target).is_some_and(|at| now - at < BUILD_IS_FRESH);
             let step = if fresh { Step::Check } else { Step::Verify };
-            self.go_on(now, out, Change::new(now, target, true, step), step);
+            self.begin_step(now, out, Change::new(now, target, true, step), step);
         }
     }
 
@@ -307,7 +307,7 @@ impl Activator {
     ) {
         self.unlink_at = now;
         match result {
-            // A swap that is queued behind it may lead there again.
+            // A swap that is queued behind the removal may point `current` at the version again.
             Ok(()) if self.has_swap_queued() => {}
             Ok(()) => self.detector.handle_unlinked(release),
             Err(error) => {

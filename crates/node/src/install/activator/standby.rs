@@ -1,5 +1,6 @@
-//! The running version is forbidden, and its successor is loading. To break in is a step back if that has loaded and is
-//! only slow to say so. So the load goes on while the fallback is verified, and for as long after as that can spare.
+//! Handles a running version that becomes forbidden while its successor is loading. To interrupt would be a step back
+//! if the successor has loaded and is only slow to say so. So the load goes on while the fallback is verified, and then
+//! for as long as the fallback can spare.
 
 use driftnet_base::Time;
 use driftnet_release::Release;
@@ -14,7 +15,7 @@ pub(super) struct Standby {
 }
 
 impl Activator {
-    /// Begins that verification once the time to spare is gone.
+    /// Begins to verify the fallback, once the load has used up the time that a revert can spare.
     pub(super) fn stand_by(&mut self, now: Time, out: &mut Outputs, ledger: &Ledger, installed: &Installed) {
         if self.standby.is_none()
             && now >= self.verify_again_at
@@ -27,7 +28,7 @@ impl Activator {
         }
     }
 
-    /// Whether the load must end without waiting for that.
+    /// Whether the load must end without waiting for the fallback's verification.
     pub(super) fn is_out_of_time(&self, now: Time, ledger: &Ledger, installed: &Installed) -> bool {
         self.detector.watchdog.elapsed(now).is_some_and(|gone| {
             gone >= STOP_AFTER || gone >= self.speeds.slack() && ready_fallback(ledger, installed).is_none()

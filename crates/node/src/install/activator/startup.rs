@@ -67,8 +67,9 @@ impl Activator {
         self.startup.woke_at.is_some()
     }
 
-    /// Whether the first load cannot wait for that: the detector may have a forbidden model, or has been stopped for one.
-    /// If that model is only suspected, the neighbours are asked for a moment first.
+    /// Whether the first load cannot wait until the boat is sure of its records, because the detector may have a
+    /// forbidden model or has been stopped for one. If that model is only suspected, the neighbours are asked for a
+    /// moment first.
     pub(super) fn must_load_early(&self, now: Time) -> bool {
         match self.detector.suspected_for(now) {
             Some(elapsed) => elapsed >= USUAL_WAKING,

@@ -10,6 +10,7 @@
 //! - Whatever it is told, a station keeps two models for others at most, and only of live releases.
 
 mod route;
+mod timers;
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -17,26 +18,16 @@ use driftnet_base::{Promises, Time, Trickle, seconds};
 use driftnet_release::{BoatId, Part, Release, Version};
 
 use self::route::{AtHand, Route};
-use super::{Installed, builder::Plan};
+use super::{Installed, builder::BuildPlan};
 use crate::{
     ledger::Ledger,
     link::{Class, Link, Turn, Wait},
     wire::{Message, RouteAdvert, StreamId, stream_id},
 };
 
-/// The bounds of Trickle's interval between route adverts.
-const SHORTEST_GAP: Duration = seconds(2);
-const LONGEST_GAP: Duration = seconds(16);
-/// A search ends this long after it was last renewed. Each hop takes a gap or two to pass a renewal on, so that is
-/// enough for some thirty hops.
-const LASTS: Duration = seconds(600);
-/// When every model has been asked for in vain, each is tried again for this long in turn.
-const TURN: Duration = seconds(180);
 /// Bytes in a usual frame of route adverts, most of them its proof.
 const USUAL_FRAME: usize = 220;
-/// Made-up names can put off the first advert no longer than this.
-const LONGEST_SPREAD: Duration = seconds(120);
-/// Each takes a model's room on the disk.
+/// Each proxy fetch takes a model's room on the disk.
 const MAX_PROXY_FETCHES: usize = 2;
 /// This many route adverts take under 1,000 bytes.
 const MAX_ADVERTS: usize = 64;
@@ -57,7 +48,7 @@ impl Default for Search {
         Self {
             routes: BTreeMap::new(),
             promises: Promises::default(),
-            trickle: Trickle::new(SHORTEST_GAP, LONGEST_GAP, u32::MAX),
+            trickle: Trickle::new(timers::MIN_ADVERT_INTERVAL, timers::MAX_ADVERT_INTERVAL, u32::MAX),
             turn: None,
         }
     }
@@ -69,12 +60,12 @@ impl Search {
         self.routes.get(&key(release))?.hops()
     }
 
-    /// Whether it was said to be found, and asking for it has brought nothing.
+    /// Whether the model was said to be found, and asking for it has brought nothing.
     pub fn is_in_vain(&self, release: &Release) -> bool {
         self.routes.get(&key(release)).is_some_and(|route| route.in_vain)
     }
 
-    /// Whether it has been found, and not asked for in vain.
+    /// Whether the model has been found, and not asked for in vain.
     pub fn is_promised(&self, release: &Release) -> bool {
         self.hops_to(release).is_some() && !self.is_in_vain(release)
     }
@@ -88,7 +79,7 @@ impl Search {
         models: impl Iterator<Item = &'a Release>,
     ) -> Vec<&'a Release> {
         let found: Vec<_> = models.filter(|model| self.hops_to(model).is_some()).collect();
-        let turn = (now.0 / TURN.as_micros() as u64) as usize % found.len().max(1);
+        let turn = (now.0 / timers::MODEL_TURN.as_micros() as u64) as usize % found.len().max(1);
         let next = found.iter().position(|model| !self.is_in_vain(model)).unwrap_or(turn);
         found.into_iter().take(next + 1).skip(next.saturating_sub(1)).collect()
     }
@@ -125,7 +116,11 @@ impl Search {
                 continue;
             }
             // A second is taken off, for the time that the frame took.
-            self.prolong(link, release, seconds(advert.lasts_s.saturating_sub(1).into()).min(LASTS));
+            self.prolong(
+                link,
+                release,
+                seconds(advert.lasts_s.saturating_sub(1).into()).min(timers::SEARCH_LIFETIME),
+            );
             if self
                 .routes
                 .get_mut(&key(release))
@@ -141,11 +136,11 @@ impl Search {
         &mut self,
         link: &mut Link,
         ledger: &Ledger,
-        plan: &Plan,
+        plan: &BuildPlan,
         installed: &Installed,
         is_at_hand: impl Fn(&Release) -> bool,
     ) {
-        plan.sought.iter().for_each(|release| self.prolong(link, release, LASTS));
+        plan.sought.iter().for_each(|release| self.prolong(link, release, timers::SEARCH_LIFETIME));
         self.routes.retain(|_, route| link.now < route.ends_at && !ledger.is_rolled_back(&route.release));
         for route in self.routes.values_mut() {
             // The fleet has forgotten it, so no other boat will come to ask.
@@ -190,7 +185,10 @@ impl Search {
         } else if !lasts.is_zero() {
             // A crowd hears of a search in one frame, so its first adverts must be as far apart as its later ones.
             if self.routes.is_empty() {
-                let spread = link.egress.period(link.now, Class::Search, USUAL_FRAME).min(LONGEST_SPREAD);
+                let spread = link
+                    .egress
+                    .period(link.now, Class::Search, USUAL_FRAME)
+                    .min(timers::MAX_FIRST_ADVERT_DELAY);
                 self.turn = Some(Turn::after(link.between(Duration::ZERO, spread)));
             }
             self.routes.insert(key(release), Route::new(release, link.now + lasts));

@@ -6,47 +6,24 @@
 
 use std::time::Duration;
 
-use driftnet_base::{Promises, Recent, Time, UNREACHABLE, backoff, seconds};
+use driftnet_base::{Promises, Recent, Time, UNREACHABLE, backoff};
 use driftnet_release::{BoatId, Part, Release};
 
-use super::{LASTS, LONGEST_GAP, USUAL_FRAME};
+use super::{USUAL_FRAME, timers};
 use crate::{
     link::{Class, Link},
     wire::{RouteAdvert, stream_id},
 };
 
-/// A route advert is believed for at least this long, in which about nine should come.
-const ADVERT_LASTS: Duration = seconds(110);
-/// A next hop breaks its promise if no chunk comes for this long. Blocks may only be slow here, so each time doubles it.
-const FIRST_PATIENCE: Duration = seconds(40);
-const LONGEST_PATIENCE: Duration = seconds(180);
-/// A model is in vain once a promise has been broken, and no chunk has come for this long. The boat then turns to another
-/// model, which is too costly to do for a fade.
-const IN_VAIN_AFTER: Duration = seconds(180);
-/// It is no fade if a next hop that says it has the model is heard saying so. Two broken promises, which take this long, are then enough.
-const REFUSED_AFTER: Duration = seconds(120);
-/// A next hop that has yet to build or fetch the model is excused while it says that it is being asked. A liar can say
-/// that for ever, so it has only this long in all. Each hop adds time for a block on a bad radio, and so the boat
-/// beside the liar is the first to look elsewhere.
-const TO_BUILD: Duration = seconds(180);
-const TO_FETCH: Duration = seconds(300);
-const TO_FETCH_A_HOP: Duration = seconds(30);
-/// Any next hop is excused while the air is in use, since its blocks may be waiting their turn. That is for no longer than
-/// it could claim to be building.
-const IN_USE_FOR: Duration = seconds(5);
-/// How long a broken promise is held against a neighbour.
-const AVOIDED_FOR: Duration = seconds(900);
-/// A route by such a neighbour is advertised as at least this long, which few true ones are. Otherwise the boats on a
-/// true route would go on pointing at this one, and never offer their own.
+/// A route through a neighbour that has broken a promise is advertised as at least this long, which few true routes
+/// are. Otherwise the boats on a true route would go on pointing at this one, and never offer their own.
 const AVOIDED_HOPS: u8 = 16;
-/// What such an advert counts for against this boat's own next hop. Each of a liar's neighbours would otherwise take
-/// minutes to find it out, one after another. It may be a lie too, so it counts for less than a broken promise.
+/// The weight of a neighbour's advert of [`AVOIDED_HOPS`] against this boat's own next hop. Without it, each of a
+/// liar's neighbours in turn would take minutes to find the liar out. The advert may be a lie too, so it weighs less
+/// than a broken promise.
 const HEARSAY: f64 = 0.5;
-/// Only that advert names the culprit. So a boat that has just come to doubt its next hop takes no other route through it
-/// for this long, in which a few adverts go.
-const ACCUSES_FOR: Duration = LONGEST_GAP;
-/// A route this long may be this boat's own such advert, come back round a circle, whose counts then keep rising. So it counts
-/// as one broken promise, and as another for each so many hops more.
+/// A route this long may be this boat's own advert of [`AVOIDED_HOPS`], come back round a loop in which the counts keep
+/// rising. So it counts as one broken promise, and as another for every [`HOPS_TO_A_STRIKE`] further hops.
 const CIRCLE_HOPS: u8 = AVOIDED_HOPS + 2;
 const HOPS_TO_A_STRIKE: f64 = 4.0;
 /// An asker that is crowded out soon asks again.
@@ -59,13 +36,13 @@ pub(super) struct Route {
     next_hop: Option<NextHop>,
     /// Whether the next hop is used only for want of another.
     is_doubted: bool,
-    accuses_until: Time,
+    hold_down_until: Time,
     broken_promises: u32,
     /// Whether asking has brought nothing for long, since a block last came.
     pub in_vain: bool,
     /// While this boat asks for the model: when that was last reviewed, and how many blocks were lacking.
     asking: Option<(Time, usize)>,
-    wait: Wait,
+    wait: AskingTime,
     /// The neighbours that ask this boat for it, and when each last said so.
     askers: Recent<(BoatId, Time), MAX_ASKERS>,
     pub asked_at: Time,
@@ -84,7 +61,7 @@ pub(super) enum AtHand {
 /// The time spent asking since any chunk came. It only pauses with the asking, or a boat that wavers between two models
 /// would never find either in vain.
 #[derive(Default)]
-struct Wait {
+struct AskingTime {
     length: Duration,
     /// What `length` was when a promise was last broken, and when the next hop was last excused or given up.
     at_break: Duration,
@@ -95,13 +72,13 @@ struct Wait {
 struct NextHop {
     boat: BoatId,
     hops: u8,
-    /// Its own next hop.
+    /// The neighbour's own next hop.
     via: Option<BoatId>,
     heard_at: Time,
 }
 
 impl NextHop {
-    /// What its count says against the rest of the way, in units of [`HEARSAY`].
+    /// What the hop count says against the rest of the route, in units of [`HEARSAY`].
     fn strikes_beyond(&self) -> u32 {
         let beyond = self.hops.checked_sub(CIRCLE_HOPS);
         beyond.map_or(0, |hops| ((1.0 + f64::from(hops) / HOPS_TO_A_STRIKE) / HEARSAY) as u32)
@@ -116,11 +93,11 @@ impl Route {
             at_hand: None,
             next_hop: None,
             is_doubted: false,
-            accuses_until: Time::default(),
+            hold_down_until: Time::default(),
             broken_promises: 0,
             in_vain: false,
             asking: None,
-            wait: Wait::default(),
+            wait: AskingTime::default(),
             askers: Recent::default(),
             asked_at: Time::default(),
             kept_until: Time::default(),
@@ -147,7 +124,7 @@ impl Route {
             self.asked_at = now;
         }
         if through_us && advert.asks || advert.lasts_s > 0 && now < self.kept_until {
-            self.kept_until = now + ADVERT_LASTS;
+            self.kept_until = now + timers::ADVERT_LIFETIME;
         }
         let is_accused = |next: &NextHop| {
             advert.next_hop == Some(next.boat)
@@ -156,12 +133,12 @@ impl Route {
         };
         if let Some(next) = self.next_hop.filter(|next| is_accused(next) && promises.is_clean(now, next.boat))
         {
-            promises.broken(now, next.boat, HEARSAY, AVOIDED_FOR);
+            promises.broken(now, next.boat, HEARSAY, timers::STRIKE_LIFETIME);
         }
         self.doubt(now, promises);
         let present = self.next_hop.filter(|next| next.boat != sender);
         let through_the_accused =
-            now < self.accuses_until && present.is_some_and(|next| advert.next_hop == Some(next.boat));
+            now < self.hold_down_until && present.is_some_and(|next| advert.next_hop == Some(next.boat));
         let offer = advert.hops.filter(|&hops| hops < UNREACHABLE && !through_us && !through_the_accused);
         let offer = offer.map(|hops| NextHop { boat: sender, hops, via: advert.next_hop, heard_at: now });
         // The boats on the way to a liar break promises too, so it is the count that tells them from it.
@@ -180,7 +157,11 @@ impl Route {
             let is_building = next.via == Some(next.boat);
             self.excuse(
                 link,
-                if is_building { TO_BUILD } else { TO_FETCH + TO_FETCH_A_HOP * next.hops.into() },
+                if is_building {
+                    timers::BUILD_GRACE
+                } else {
+                    timers::FETCH_GRACE + timers::FETCH_GRACE_PER_HOP * next.hops.into()
+                },
             );
         }
         self.news() != before
@@ -206,24 +187,26 @@ impl Route {
             self.in_vain = false;
             self.next_hop.iter().for_each(|next| promises.kept(next.boat));
         }
-        if link.symbols_within(IN_USE_FOR) {
-            self.excuse(link, TO_BUILD);
+        if link.symbols_within(timers::AIR_BUSY_WINDOW) {
+            self.excuse(link, timers::BUILD_GRACE);
         }
         self.wait.length += self.asking.map_or(Duration::ZERO, |(reviewed_at, _)| now - reviewed_at);
         self.asking = self.next_hop.and(lacking).map(|lacking| (now, lacking));
-        let Wait { length, at_break, at_excuse } = self.wait;
+        let AskingTime { length, at_break, at_excuse } = self.wait;
         if let Some(next) =
-            self.next_hop.filter(|_| length - at_excuse > link.radio.patience(self.patience()))
+            self.next_hop.filter(|_| length - at_excuse > link.radio.patience(self.chunk_timeout()))
         {
-            promises.broken(now, next.boat, 1.0, AVOIDED_FOR);
+            promises.broken(now, next.boat, 1.0, timers::STRIKE_LIFETIME);
             self.broken_promises += 1;
-            self.wait = Wait { length, at_break: length, at_excuse: length };
+            self.wait = AskingTime { length, at_break: length, at_excuse: length };
         }
         self.doubt(now, promises);
-        let is_refused =
-            self.next_hop.is_some_and(|next| next.hops == 0 && now - next.heard_at < LONGEST_GAP);
-        let patience = link.radio.patience(if is_refused { REFUSED_AFTER } else { IN_VAIN_AFTER });
-        self.in_vain |= !at_break.is_zero() && length > patience;
+        let is_refused = self
+            .next_hop
+            .is_some_and(|next| next.hops == 0 && now - next.heard_at < timers::MAX_ADVERT_INTERVAL);
+        let timeout =
+            link.radio.patience(if is_refused { timers::REFUSAL_TIMEOUT } else { timers::MODEL_TIMEOUT });
+        self.in_vain |= !at_break.is_zero() && length > timeout;
         // The blocks themselves drown most frames, and a proxy fetch that lapsed would lose those that it has.
         self.news() != before || self.asking.is_some() || self.is_asked()
     }
@@ -231,7 +214,7 @@ impl Route {
     /// The wait so far is not held against the next hop, unless it would then have more than is `allowed`.
     fn excuse(&mut self, link: &Link, allowed: Duration) {
         if self.wait.length - self.wait.at_break
-            < link.radio.patience(allowed.saturating_sub(self.patience()))
+            < link.radio.patience(allowed.saturating_sub(self.chunk_timeout()))
         {
             self.wait.at_excuse = self.wait.length;
         }
@@ -240,18 +223,18 @@ impl Route {
     fn doubt(&mut self, now: Time, promises: &Promises) {
         let is_avoided = |boat| !promises.is_clean(now, boat);
         if !self.is_doubted && self.next_hop.is_some_and(|next| is_avoided(next.boat)) {
-            self.accuses_until = now + ACCUSES_FOR;
+            self.hold_down_until = now + timers::HOLD_DOWN;
         }
         self.is_doubted =
             self.next_hop.is_some_and(|next| is_avoided(next.boat) || next.via.is_some_and(is_avoided));
     }
 
-    fn patience(&self) -> Duration {
-        backoff(FIRST_PATIENCE, self.broken_promises, LONGEST_PATIENCE)
+    fn chunk_timeout(&self) -> Duration {
+        backoff(timers::MIN_CHUNK_TIMEOUT, self.broken_promises, timers::MAX_CHUNK_TIMEOUT)
     }
 
     pub fn wait_afresh(&mut self) {
-        self.wait = Wait::default();
+        self.wait = AskingTime::default();
     }
 
     pub fn is_asked(&self) -> bool {
@@ -288,5 +271,6 @@ impl Route {
 /// new proxy begins again at the first block. So it stands while its sender is a neighbour, or until nine should have come.
 fn still_stands(link: &Link, boat: BoatId, heard_at: Time) -> bool {
     let nine_come_in = link.egress.period(link.now, Class::Search, USUAL_FRAME) * 9;
-    link.now - heard_at < nine_come_in.clamp(ADVERT_LASTS, LASTS) || link.neighbours.contains(boat)
+    link.now - heard_at < nine_come_in.clamp(timers::ADVERT_LIFETIME, timers::SEARCH_LIFETIME)
+        || link.neighbours.contains(boat)
 }

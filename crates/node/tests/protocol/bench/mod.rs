@@ -406,3 +406,12 @@ impl Bench {
 fn shift() -> u64 {
     std::env::var("DRIFTNET_SHIFT").map_or(0, |it| it.parse().unwrap())
 }
+
+/// A boat that runs version 2.
+pub fn on_second() -> (Bench, Published) {
+    let (mut bench, second) = (Bench::new(), publish(2, &FLEET.factory));
+    bench.deliver(&second);
+    bench.pass(30);
+    assert!(bench.runs(&second));
+    (bench, second)
+}

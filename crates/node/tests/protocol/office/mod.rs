@@ -2,7 +2,7 @@
 
 #![allow(dead_code, reason = "each test file uses its own share")]
 
-use driftnet_node::Ledger;
+use driftnet_node::{Ledger, Ledgers};
 use driftnet_release::*;
 
 use crate::bench::{
@@ -28,6 +28,10 @@ impl Office {
 
     pub fn ledger(&self) -> Ledger {
         Ledger::with_records(self.keys.trust.clone(), self.records.clone())
+    }
+
+    pub fn ledgers(&self) -> Ledgers {
+        Ledgers::with_records(self.keys.trust.clone(), &self.records)
     }
 
     /// On the factory version.
@@ -66,7 +70,8 @@ impl Office {
             (Secret::from_seed(seed("release")), Secret::from_seed(seed("rollout")));
         let (release, rollout) = (self.keys.release_key.public(), self.keys.rollout_key.public());
         let keys = Keys { root: root.public(), release, rollout };
-        let record = self.amend(Change::Rotate(Rotation { keys, ..self.ledger().closing(&[]).unwrap() }));
+        let record =
+            self.amend(Change::Rotate(Rotation { keys, ..self.ledgers().closing(|_| Vec::new()).unwrap() }));
         self.keys.root = root;
         record
     }

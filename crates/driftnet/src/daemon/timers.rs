@@ -1,0 +1,88 @@
+//! Every timer of the daemon's own threads. The protocol's timers are in the crate `driftnet-node`.
+
+use std::time::Duration;
+
+// The start.
+
+/// A start that takes longer has hung, and stops the detector. Starting takes well under a second on any disk that works.
+pub const START_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long a daemon that holds the data folder has to answer. Its own watchdog allows twice as long.
+pub const OTHER_DAEMON_TIMEOUT: Duration = Duration::from_secs(5);
+/// How often shore looks whether another folder has been mounted over its data folder.
+pub const DATA_FOLDER_POLL: Duration = Duration::from_millis(100);
+
+// The detector.
+
+/// The longest wait for an aborted command to die. Killing takes milliseconds, unless a process is stuck on the disk.
+pub const ABORT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A place that has not taken the note of when `stop` is due by this time counts as hung.
+pub const STOP_NOTE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The longest hold by the crew. It outlasts any survey line, and a forgotten hold costs less than a day.
+pub const MAX_HOLD: Duration = Duration::from_secs(12 * 3600);
+/// The longest that a hold or a start waits for the second place's copy of a lease.
+pub const SECOND_PLACE_LEASE_TIMEOUT: Duration = Duration::from_secs(1);
+
+// The control socket.
+
+/// A command whose request stalls for this long is dropped, and a hold whose save does is said to be unsynced.
+pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+/// An upload or a download may stall for longer, since it crosses a network or goes to a slow disk.
+pub const TRANSFER_TIMEOUT: Duration = Duration::from_secs(40);
+/// How often a thread that waits for a reply looks whether its command is still there.
+pub const REPLY_POLL: Duration = Duration::from_millis(500);
+/// The wait after `accept` fails. It fails when descriptors run out, which takes time to pass.
+pub const ACCEPT_RETRY: Duration = Duration::from_secs(1);
+/// How long an order waits for the data folder to name the second place. The node waits as long for a disk that hangs.
+pub const SECOND_PLACE_NOTE_TIMEOUT: Duration = Duration::from_secs(8);
+/// How long shore's disk has to read the logs that boats have sent.
+pub const BOAT_LOGS_TIMEOUT: Duration = Duration::from_secs(30);
+
+// The radio.
+
+/// How often a socket that fails is opened again. That is soon enough for a rollback, and seldom enough for the log.
+pub const RADIO_RETRY: Duration = Duration::from_secs(5);
+/// An address keeps its claim to a boat's name for as long as a silent neighbour is remembered.
+pub const ADDRESS_CLAIM_LIFETIME: Duration = Duration::from_secs(60);
+/// An address is forgotten after three of the slowest hellos.
+pub const ADDRESS_EXPIRY: Duration = Duration::from_secs(540);
+/// For two hellos after a frame, a copy of it from elsewhere is surely a replay.
+pub const REPLAY_WINDOW: Duration = Duration::from_secs(10);
+/// Two addresses with an equal claim take turns of this length, in which several chunks fit.
+pub const ADDRESS_TURN: Duration = Duration::from_secs(20);
+
+// The position.
+
+/// How often a fixed position is renewed, and gpsd is tried again.
+pub const POSITION_INTERVAL: Duration = Duration::from_secs(1);
+/// With a receiver, gpsd says something each second. A connection that is silent for this long is given up.
+pub const GPSD_TIMEOUT: Duration = Duration::from_secs(10);
+/// Fixes that come faster than this are dropped, so that no flood of them can crowd the loop.
+pub const MIN_FIX_INTERVAL: Duration = Duration::from_millis(200);
+
+// The log and the diagnosis.
+
+/// The longest that a line of the log holds up the thread that writes it.
+pub const LOG_WRITE_TIMEOUT: Duration = Duration::from_millis(50);
+/// How long a daemon that is ending waits for its last lines to be written.
+pub const LOG_DRAIN_TIMEOUT: Duration = Duration::from_secs(1);
+/// How often the end of the log is saved, and so how much of it a kill can lose.
+pub const LOG_TAIL_INTERVAL: Duration = Duration::from_secs(2);
+/// How often a boat looks whether its disk is full or read-only.
+pub const DIAGNOSIS_INTERVAL: Duration = Duration::from_secs(10);
+/// A run of the daemon that ends sooner counts as short. Shore counts restarts by the same limit.
+pub const STEADY_RUN: Duration = Duration::from_secs(900);
+/// How long a disk's error is reported. Whatever met the error is tried again well within this.
+pub const DISK_ERROR_LIFETIME: Duration = Duration::from_secs(900);
+
+// Upgrades of the program and the config.
+
+/// A daemon on trial hears no rollback of a model until it has a way to shore. This limit leaves its fallback half of the
+/// rollback's 30 seconds.
+pub const TRIAL_CONTACT_TIMEOUT: Duration = Duration::from_secs(15);
+/// A trial has time to ask shore six times, and for the detector to load and give a score.
+pub const TRIAL_TIMEOUT: Duration = Duration::from_secs(90);
+/// No trial begins for this long after a start or a rollback. A boat on a bad trial relays nothing, and the boats behind
+/// it must have their chance to hear what it has heard.
+pub const TRIAL_DELAY: Duration = Duration::from_secs(20);
+/// A look back has time to compare records with the neighbours, and to ask shore three times.
+pub const LOOK_BACK_TIMEOUT: Duration = Duration::from_secs(120);
