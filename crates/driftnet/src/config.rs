@@ -335,6 +335,17 @@ impl CommandLine {
     }
 }
 
+/// For a command whose success is taken for proof. The shell runs a blank script, and says that it succeeded.
+pub fn non_blank_command<'de, D: serde::Deserializer<'de>>(
+    value: D,
+) -> Result<Option<CommandLine>, D::Error> {
+    let line = CommandLine::deserialize(value)?;
+    if line.script().is_some_and(|script| script.trim().is_empty()) {
+        return Err(serde::de::Error::custom("the command is blank; write one, or remove this key"));
+    }
+    Ok(Some(line))
+}
+
 impl TryFrom<toml::Value> for CommandLine {
     type Error = &'static str;
 

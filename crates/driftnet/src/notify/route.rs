@@ -23,6 +23,7 @@ const HOW_TO_WAIVE: &str = "If something else watches shore, set `required = fal
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Settings {
+    #[serde(deserialize_with = "crate::config::non_blank_command")]
     command: Option<CommandLine>,
     webhook: Option<Webhook>,
     /// Whether it is a fault to have no route.

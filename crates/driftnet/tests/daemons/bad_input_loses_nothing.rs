@@ -28,6 +28,15 @@ fn a_wrong_config_names_its_line() {
 }
 
 #[test]
+fn a_blank_command_is_no_route_for_alerts() {
+    let harbour = Harbour::new(&["auk"]);
+    for blank in ["", "  "] {
+        harbour.configure("shore", &format!("[notify]\ncommand = '{blank}'"));
+        harbour.refused(&format!("test-notify {SHORE}"), &["the command is blank"]);
+    }
+}
+
+#[test]
 fn a_wrong_or_missing_key_signs_nothing() {
     let harbour = Harbour::running(&["auk"]);
     harbour.ok("new-fleet other --model model1");
