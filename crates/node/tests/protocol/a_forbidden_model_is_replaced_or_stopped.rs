@@ -562,3 +562,15 @@ fn and_a_rotation_that_is_imported() {
     boat.pass(27, |hook, _| Some(Answer::of(hook == Hook::Stop)));
     assert_eq!(boat.has, None, "it is left running");
 }
+
+/// The disk says that version 3 loaded last, and `current` leads there, exactly as on a boat that never left it.
+#[test]
+fn a_fallback_whose_load_left_no_trace_on_the_disk_is_stopped_in_time() {
+    let mut boat = Aboard { writes_hang: true, ..Aboard::on(3) };
+    boat.roll_back(3);
+    boat.pass_until(obeys, |boat| boat.has == Some(2));
+    boat = boat.restart();
+    boat.roll_back(2);
+    boat.pass(30, |hook, _| (hook == Hook::Stop).then_some(Answer::Passed));
+    assert_eq!(boat.has, None, "it is left running");
+}
