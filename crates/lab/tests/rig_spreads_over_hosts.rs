@@ -2,6 +2,8 @@
 
 use std::{
     fs::{self, File},
+    io::Write,
+    path::Path,
     process::{self, Child, Command},
     sync::atomic::{AtomicU8, Ordering},
     thread,
@@ -9,8 +11,9 @@ use std::{
 };
 
 use driftnet_lab::{
-    history::{self, Happening},
+    history::{self, Answer, Happening},
     report::Report,
+    rig::isolate,
 };
 use nix::{
     sys::signal::{Signal, kill},
@@ -66,6 +69,16 @@ impl Hosts {
         fs::write(folder.path().join("line.csv"), positions).unwrap();
         fs::write(folder.path().join("line.toml"), scenario).unwrap();
         Self { folder, addresses: unused_addresses() }
+    }
+
+    /// Adds two shores. The run then goes on for a while after the last event, so that a shore can catch up.
+    fn with_three_shores(self) -> Self {
+        let positions = self.read("line.csv") + "shore-middle,1.2,0.8,shore\nshore-east,3.2,0,shore\n";
+        let scenario = self.read("line.toml").replace("warm_up = '1s'", "warm_up = '15s'");
+        let scenario = scenario.replace("settled_for = '1s'", "settled_for = '12s'");
+        fs::write(self.folder.path().join("line.csv"), positions).unwrap();
+        fs::write(self.folder.path().join("line.toml"), scenario).unwrap();
+        self
     }
 
     fn start(&self, index: usize) -> Process {
@@ -167,6 +180,58 @@ fn a_host_that_comes_back_with_an_empty_disk_has_wiped_its_boats() {
     let wiped =
         history.iter().filter(|line| matches!(line.event, Happening::Wipe { .. })).map(|line| &line.boat);
     assert_eq!(Vec::from_iter(wiped), ["c", "d"]);
+}
+
+/// Syncs one byte to a new file in the folder, and appends more without a sync until some of those are lost.
+fn await_loss_of_unsynced_writes(folder: &Path) {
+    let path = folder.join("probe");
+    fs::write(&path, "s").unwrap();
+    [&path, folder].into_iter().for_each(|it| File::open(it).unwrap().sync_all().unwrap());
+    let append = || {
+        let mut file = File::options().append(true).open(&path)?;
+        file.write_all(b"u")?;
+        file.metadata().map(|about| about.len())
+    };
+    let (start, mut longest) = (Instant::now(), 0);
+    loop {
+        match append() {
+            Ok(length) if length <= longest => break,
+            Ok(length) => longest = length,
+            // The file is out of reach while its volume is mounted again.
+            Err(_) => {}
+        }
+        assert!(start.elapsed() < PATIENCE, "{} lost nothing", folder.display());
+        thread::sleep(Duration::from_millis(10));
+    }
+    assert!(fs::read(&path).unwrap().starts_with(b"s"));
+}
+
+#[test]
+fn one_of_three_shores_loses_its_power_and_its_unsynced_writes() {
+    if let Err(error) = thread::spawn(isolate).join().unwrap() {
+        return eprintln!("skipped: {error:#}");
+    }
+    let events = r#"{ after = "1s", do = "power-cut", boats = "shore" },
+        { after = "0s", do = "publish", version = 3, base = 1, delta = "100kB", via = "shore-east" },
+        { after = "0s", do = "start", boats = "shore" },
+        { after = "15s", do = "stage", version = 3, percent = 100, via = "shore" },"#;
+    let hosts = Hosts::new("channel", events).with_three_shores();
+    let processes = [0, 1, 2].map(|index| hosts.start(index));
+    hosts.wait_for("0/stations/shore", "started");
+    // The volumes are mounted only in the hub's own namespace.
+    let shore = format!("/proc/{}/cwd/0/stations/shore", processes[0].0.id());
+    thread::scope(|scope| {
+        for folder in ["data", "second", "etcd"].map(|name| Path::new(&shore).join(name)) {
+            scope.spawn(move || await_loss_of_unsynced_writes(&folder));
+        }
+    });
+
+    assert_eq!(hosts.finish(processes).running, [(3, 4)].into());
+    let history = history::read(&hosts.read("history.jsonl")).unwrap();
+    for order in [1, 2, 4, 6] {
+        let confirmed = Happening::Answered { order, answer: Answer::Confirmed };
+        assert!(history.iter().any(|line| line.event == confirmed), "event {order}");
+    }
 }
 
 #[test]

@@ -49,12 +49,11 @@ impl<'a> Crew<'a> {
     ) -> Result<(Self, Arc<Antennas>)> {
         let chart = &scenario.chart;
         let antennas = Antennas::raise(chart.stations().len()).context("cannot open the radio's sockets")?;
-        let gpsd =
-            Gpsd::start(scenario, operator.stations.clone()).context("cannot open the sockets for gpsd")?;
+        let gpsd = Gpsd::start(scenario, &operator.stations).context("cannot open the sockets for gpsd")?;
         operator.configure(scenario, &antennas, &gpsd, &StandIn::command_line(scenario)?)?;
         let daemon =
             |station| Ok((station, Daemon::new(station, &logs.join(STATIONS).join(chart.name(station)))?));
-        let daemons = operator.stations.clone().map(daemon).collect::<Result<_>>()?;
+        let daemons = operator.stations.iter().copied().map(daemon).collect::<Result<_>>()?;
         let inspector = Inspector::start(chart.stations().map(|station| operator.data(station)).collect())?;
         inspector.publish(Truth::new(operator.trust()?.factory(), Vec::new(), factory)?);
         let idles_workers = operator.has_part_of_a_crowd();

@@ -11,6 +11,7 @@ use std::{
 use anyhow::{Result, bail};
 
 use super::{
+    etcd,
     operator::Operator,
     room,
     volume::{self, FILLER, Volume},
@@ -21,12 +22,23 @@ use crate::{
     scenario::{Scenario, Site, Station},
 };
 
+/// A station's default second place, beside its data folder.
+const SECOND: &str = "second";
+/// The size of a shore's other two volumes. An etcd member reserves 128 MB for its log, and an image is sparse.
+const SHORE_VOLUME_SIZE: u64 = 512 << 20;
+
 pub struct Disks {
     data: Vec<PathBuf>,
     /// A data folder as it was provisioned.
     provisioned: PathBuf,
-    /// For every station if the scenario needs them, or else why there are none.
-    volumes: Result<BTreeMap<Station, Volume>>,
+    /// The volumes of this machine's stations if the scenario needs any, or else why they could not be made.
+    volumes: Result<BTreeMap<Station, Volumes>>,
+}
+
+struct Volumes {
+    data: Volume,
+    /// A shore's second place and its etcd member, which lose their power with it.
+    others: Vec<Volume>,
 }
 
 impl Disks {
@@ -34,13 +46,17 @@ impl Disks {
     pub fn new(scenario: &Scenario, operator: &Operator) -> Self {
         let data: Vec<_> = scenario.chart.stations().map(|station| operator.data(station)).collect();
         let provisioned = operator.factory();
-        let mount = |(station, folder): (Station, &PathBuf)| {
-            let volume = Volume::new(folder, room::volume_size(scenario))?;
+        let mount = |&station: &Station| {
+            let folder = &data[station];
+            let data = Volume::new(folder, room::volume_size(scenario))?;
             replace(folder, &provisioned)?;
-            Ok((station, volume))
+            let names = if scenario.chart.is_shore(station) { &[SECOND, etcd::DATA][..] } else { &[] };
+            let others =
+                names.iter().map(|name| Volume::new(&folder.with_file_name(name), SHORE_VOLUME_SIZE));
+            Ok((station, Volumes { data, others: others.collect::<Result<_>>()? }))
         };
         let volumes = if room::needs_volumes(scenario) {
-            volume::isolate().and_then(|()| data.iter().enumerate().map(mount).collect())
+            volume::isolate().and_then(|()| operator.stations.iter().map(mount).collect())
         } else {
             Ok(BTreeMap::new())
         };
@@ -65,8 +81,9 @@ impl Disks {
 
     pub fn tamper(&self, station: Station, tamper: Tamper) -> Result<()> {
         let (data, snapshot) = (&self.data[station], self.data[station].with_file_name("snapshot"));
-        let [second, old_second] = ["second", "second.snapshot"].map(|name| data.with_file_name(name));
-        let volume = self.volumes.as_ref().ok().and_then(|volumes| volumes.get(&station));
+        let [second, old_second] = [SECOND, "second.snapshot"].map(|name| data.with_file_name(name));
+        let volumes = self.volumes.as_ref().ok().and_then(|volumes| volumes.get(&station));
+        let volume = volumes.map(|volumes| &volumes.data);
         let put_back = |copy: &Path| {
             let full = volume.filter(|volume| volume.is_full());
             full.map_or(Ok(()), Volume::free)?;
@@ -74,7 +91,9 @@ impl Disks {
             full.map_or(Ok(()), Volume::fill)
         };
         match tamper {
-            Tamper::CutPower => volume.map_or(Ok(()), Volume::cut_power),
+            Tamper::CutPower => {
+                volumes.iter().flat_map(|it| &it.others).chain(volume).try_for_each(Volume::cut_power)
+            }
             Tamper::Fill => volume.map_or(Ok(()), Volume::fill),
             Tamper::Free => volume.map_or(Ok(()), Volume::free),
             Tamper::Fail(..) | Tamper::Strike(Mishap::ReadOnly | Mishap::Writable, _) => {

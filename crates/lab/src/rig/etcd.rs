@@ -31,6 +31,8 @@ use super::{
 };
 use crate::{history::Life, scenario::Station};
 
+/// A member's data folder, in its shore's folder.
+pub const DATA: &str = "etcd";
 const MEND_EVERY: Duration = Duration::from_millis(500);
 const START_PATIENCE: Duration = Duration::from_secs(120);
 
@@ -131,8 +133,8 @@ impl Etcd {
     fn erase(&self, shore: Station, state: &mut State) {
         state.end();
         state.is_stale = true;
-        // The member may never have run.
-        let _ = fs::remove_dir_all(self.members[&shore].folder.join("etcd"));
+        // The member may never have run. A folder that is a volume is emptied, and then cannot be removed.
+        let _ = fs::remove_dir_all(self.members[&shore].folder.join(DATA));
     }
 
     /// Brings the member's process into line with its state.
@@ -152,7 +154,7 @@ impl Etcd {
         let Member { name, folder, client, peer } = &self.members[&shore];
         let cluster = Vec::from_iter(self.members.values().map(Member::entry));
         let mut etcd = Command::new("etcd");
-        etcd.args(["--name", name, "--data-dir", "etcd", "--logger", "zap"])
+        etcd.args(["--name", name, "--data-dir", DATA, "--logger", "zap"])
             .args(["--pre-vote", "--max-request-bytes=10485760"])
             .args(["--initial-cluster", &cluster.join(",")])
             .args(options)

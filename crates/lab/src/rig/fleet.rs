@@ -91,7 +91,9 @@ impl<'a> Processes<'a> {
     }
 
     pub fn start_all(&mut self) {
-        self.operator.stations.clone().for_each(|station| self.set_life(station, Life::Down, Life::Awake));
+        for station in self.operator.stations.clone() {
+            self.set_life(station, Life::Down, Life::Awake);
+        }
     }
 
     /// Moves the stations' receivers to where the radio has the stations.
@@ -110,7 +112,7 @@ impl<'a> Processes<'a> {
 
     pub fn held_share(&self, station: Station, version: Version) -> f64 {
         match self.air.hub() {
-            Some(hub) if station != SHORE => hub.held_share(station, version),
+            Some(hub) if !self.scenario.chart.is_shore(station) => hub.held_share(station, version),
             _ => self.crew[station].holds(version),
         }
     }

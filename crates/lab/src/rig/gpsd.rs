@@ -4,7 +4,6 @@ use std::{
     collections::BTreeMap,
     io::{self, Write},
     net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream},
-    ops::Range,
     sync::{Arc, Mutex, MutexGuard},
     thread,
     time::{Duration, Instant},
@@ -40,9 +39,11 @@ struct Receiver {
 
 impl Gpsd {
     /// It serves nothing if the scenario's stations have no receivers.
-    pub fn start(scenario: &Scenario, stations: Range<Station>) -> io::Result<Self> {
+    pub fn start(scenario: &Scenario, stations: &[Station]) -> io::Result<Self> {
         let (mut addresses, mut receivers) = (BTreeMap::new(), Vec::new());
-        for (station, gnss) in stations.filter_map(|station| Some((station, Gnss::new(scenario, station)?))) {
+        for (station, gnss) in
+            stations.iter().filter_map(|&station| Some((station, Gnss::new(scenario, station)?)))
+        {
             let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
             listener.set_nonblocking(true)?;
             addresses.insert(station, listener.local_addr()?);

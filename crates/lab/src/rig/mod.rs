@@ -114,7 +114,7 @@ pub fn watch(
     mut watcher: impl FnMut(&View) -> Result<()>,
 ) -> Result<Outcome> {
     let port = (!hosts.is_empty()).then(|| Port::open(scenario, hosts, hosts::HUB)).transpose()?;
-    let stations = port.as_ref().map_or(scenario.chart.stations(), Port::stations);
+    let stations = port.as_ref().map_or_else(|| scenario.chart.stations().collect(), Port::stations);
     room::raise_file_limit(scenario)?;
     let binary = options.driftnet.clone().map_or_else(binary::find, Ok)?;
     let interrupted = catch_signals()?;
@@ -126,10 +126,10 @@ pub fn watch(
             temporary.path()
         }
     };
-    room::check_space(scenario, stations.len() - 1, root)?;
+    let operator = Operator::new(&binary, root, &scenario.chart, stations)?;
+    room::check_space(scenario, &operator)?;
 
     let mut director = Director::new(scenario);
-    let operator = Operator::new(&binary, root, &scenario.chart, stations)?;
     let mut fleet = Processes::new(scenario, operator, director.factory(), port)?;
     fleet.start_all();
     prepare_first_release(scenario, &director, &mut fleet);

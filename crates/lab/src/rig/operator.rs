@@ -3,7 +3,6 @@
 use std::{
     fs::{self, File},
     io::Write,
-    ops::Range,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     sync::Arc,
@@ -25,11 +24,11 @@ use crate::{
     sickness::{self, Sickness},
 };
 
-const FLEET: &str = "fleet";
+pub const FLEET: &str = "fleet";
 pub const FRAME_KEY: &str = "fleet/frame.key";
 pub const STATIONS: &str = "stations";
-pub const RELEASE_KEY: &str = "fleet/release.key";
-pub const ROLLOUT_KEY: &str = "fleet/rollout.key";
+const RELEASE_KEY: &str = "fleet/release.key";
+const ROLLOUT_KEY: &str = "fleet/rollout.key";
 
 /// In a larger fleet the daemons run in the kernel's idle class, or the radio's threads would queue behind
 /// hundreds of them (see the journal). A small fleet has no such need, and other programs could starve it there.
@@ -42,15 +41,20 @@ pub struct Operator<'a> {
     pub root: PathBuf,
     pub chart: &'a Chart,
     /// Those on this machine.
-    pub stations: Range<Station>,
+    pub stations: Vec<Station>,
     /// Every process is in this group, which is killed when it is dropped or the rig dies, by whatever means.
     group: Group,
 }
 
 impl<'a> Operator<'a> {
-    pub fn new(binary: &Path, root: &Path, chart: &'a Chart, stations: Range<Station>) -> Result<Self> {
+    pub fn new(binary: &Path, root: &Path, chart: &'a Chart, stations: Vec<Station>) -> Result<Self> {
         let binary = binary.canonicalize().with_context(|| format!("cannot find {}", binary.display()))?;
         Ok(Self { binary, root: root.canonicalize()?, chart, stations, group: Group::new()? })
+    }
+
+    /// The boats on this machine.
+    pub fn boats(&self) -> impl Iterator<Item = Station> {
+        self.stations.iter().copied().filter(|&station| !self.chart.is_shore(station))
     }
 
     pub fn trust(&self) -> Result<Trust> {
@@ -87,6 +91,10 @@ impl<'a> Operator<'a> {
         self.with_file(factory, |file| self.run(&["new-fleet", FLEET, "--model", file]))?;
         scenario.other_tracks().try_for_each(|track| self.add_track(scenario, track))?;
         self.enrol(scenario)?;
+        self.provision_shores()
+    }
+
+    pub fn provision_shores(&self) -> Result<()> {
         self.chart.shores().map(|shore| self.chart.name(shore)).try_for_each(|name| {
             self.run(&[
                 "new-shore",
@@ -148,7 +156,7 @@ impl<'a> Operator<'a> {
             RadioKind::Channel => "channel",
             RadioKind::Links => "links",
         };
-        for station in self.stations.clone() {
+        for &station in &self.stations {
             let (rate, activate) = (scenario.radio.nominal_rate().to_string(), activate.to_vec());
             let share = scenario.radio.as_told().share;
             let bind = antennas.daemon_address(station).to_string();

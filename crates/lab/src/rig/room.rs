@@ -1,6 +1,6 @@
 //! Whether this machine can hold a scenario. Found out before anything starts, not an hour into the run.
 
-use std::{collections::BTreeMap, path::Path};
+use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use driftnet_node::Retention;
@@ -9,6 +9,7 @@ use nix::sys::{
     statvfs::statvfs,
 };
 
+use super::operator::Operator;
 use crate::scenario::{Action, Publish, Scenario};
 
 /// A station's keys, log and folders, and the room that its store reserves for records.
@@ -22,10 +23,11 @@ const STATION_FILES: u64 = 4;
 /// For the radio's threads and the operator's commands.
 const SPARE_FILES: u64 = 256;
 
-pub fn check_space(scenario: &Scenario, boats: usize, folder: &Path) -> Result<()> {
+pub fn check_space(scenario: &Scenario, operator: &Operator) -> Result<()> {
+    let folder = &operator.root;
     let disk = statvfs(folder)?;
-    let (free, needed) =
-        (disk.blocks_available() as f64 * disk.fragment_size() as f64, space(scenario, boats as u64));
+    let free = disk.blocks_available() as f64 * disk.fragment_size() as f64;
+    let needed = space(scenario, operator.stations.len() as u64, operator.boats().count() as u64);
     ensure!(
         needed <= free,
         "not enough space: this scenario may need {:.1} GB, and {} has {:.1} GB free; \
@@ -37,8 +39,8 @@ pub fn check_space(scenario: &Scenario, boats: usize, folder: &Path) -> Result<(
     Ok(())
 }
 
-/// An upper bound for this many of the boats, in bytes. Stations share the factory model by hard link.
-fn space(scenario: &Scenario, boats: u64) -> f64 {
+/// An upper bound in bytes for so many stations, of which so many are boats. Stations share the factory model by hard link.
+fn space(scenario: &Scenario, stations: u64, boats: u64) -> f64 {
     let (fleet, model) = (scenario.chart.boats().len() as f64, scenario.fleet.model.0 as f64);
     let mut staged = BTreeMap::new();
     for event in &scenario.events {
@@ -53,14 +55,14 @@ fn space(scenario: &Scenario, boats: u64) -> f64 {
         }
     }
     let on_boats = staged.values().sum::<u64>().min(boats * MOST_BUILT);
-    // Shore builds every release. The factory model, its parity and the file being published make three more.
-    let mut models = on_boats + staged.len() as u64 + 3;
+    // Each shore builds every release. The factory model, its parity and the file being published make three more.
+    let mut models = on_boats + (stations - boats) * staged.len() as u64 + 3;
     if needs_volumes(scenario) {
         // Nothing can be shared between file systems.
-        models += boats + 1;
+        models += stations;
     }
     // Every station holds each delta, and so does the bundle that brings it to shore.
-    models as f64 * model + (boats + 2) as f64 * (scenario.total_delta() + STATION_OVERHEAD) as f64
+    models as f64 * model + (stations + 1) as f64 * (scenario.total_delta() + STATION_OVERHEAD) as f64
 }
 
 /// Whether each station needs a file system of its own.

@@ -81,11 +81,12 @@ pub fn host(scenario: &Scenario, options: &HostOptions) -> Result<()> {
     let earlier = fs::read_to_string(data.join(RUN_FILE)).ok();
     if earlier.is_none() {
         claim(logs)?;
-        room::check_space(scenario, port.stations().len(), claim(data)?)?;
+        claim(data)?;
     }
     let operator = Operator::new(&binary, data, &scenario.chart, port.stations())?;
     let factory = Model::factory(scenario.seed, scenario.fleet.model.0);
     if earlier.is_none() {
+        room::check_space(scenario, &operator)?;
         seeded::provision(scenario, &operator, &factory)?;
     }
     let (crew, antennas) = Crew::new(scenario, &operator, logs, &factory)?;
@@ -139,7 +140,7 @@ impl Watch<'_> {
                 self.log_for_all(wall_clock(), &Happening::Heal)?;
             }
         }
-        self.operator.stations.clone().for_each(|boat| self.crew.start(boat, &self.operator, Clock::Wall));
+        self.operator.boats().for_each(|boat| self.crew.start(boat, &self.operator, Clock::Wall));
         Ok(())
     }
 
@@ -188,14 +189,14 @@ impl Watch<'_> {
         self.reporter.lines.extend(self.crew.take_logged(Clock::Wall)?);
         for release in self.scenario.releases() {
             let held = |boat| ((boat, release.version), self.crew[boat].holds(release.version));
-            self.reporter.held.extend(self.operator.stations.clone().map(held));
+            self.reporter.held.extend(self.operator.boats().map(held));
         }
         Ok(())
     }
 
     fn log_for_all(&self, time_us: Micros, what: &Happening) -> Result<()> {
         let entry = Entry { track: Default::default(), time_us, said: Said::Seen { what: what.clone() } };
-        Ok(self.operator.stations.clone().try_for_each(|boat| self.crew[boat].add_entry(&entry))?)
+        Ok(self.operator.boats().try_for_each(|boat| self.crew[boat].add_entry(&entry))?)
     }
 
     /// A host may be cut off for any time, but no run is longer than this.

@@ -2,10 +2,10 @@
 
 use anyhow::{Result, bail, ensure};
 
-use crate::scenario::{Action, Boats, Event, Scenario, Selector, Trigger};
+use crate::scenario::{Action, Boats, Chart, Event, Scenario, Selector, Trigger};
 
 pub fn check(scenario: &Scenario) -> Result<()> {
-    ensure!(scenario.on_backhaul().is_empty(), "several shores, or gateways, can be played only on one host");
+    ensure!(scenario.backhaul.gateways.is_empty(), "gateways can be played only on one host");
     ensure!(scenario.fleet.tracks.is_empty(), "tracks can be played only on one host");
     let first_release = scenario.releases().next().map(|release| release.version);
     for (event, number) in scenario.events.iter().zip(1..) {
@@ -21,8 +21,8 @@ pub fn check(scenario: &Scenario) -> Result<()> {
             {
                 "every host makes each release before the run; name its `base`"
             }
-            Event { action, .. } if !is_done_at_hub(action) => {
-                "only shore and the radio are on the hub; stop, pause or cut off a whole host instead"
+            Event { action, .. } if !is_done_at_hub(action, &scenario.chart) => {
+                "only the shores and the radio are on the hub; stop, pause or cut off a whole host instead"
             }
             _ => continue,
         };
@@ -31,16 +31,21 @@ pub fn check(scenario: &Scenario) -> Result<()> {
     Ok(())
 }
 
-fn is_done_at_hub(action: &Action) -> bool {
-    let is_shore = |Boats(selectors): &Boats| *selectors == [Selector::Name("shore".into())];
+fn is_done_at_hub(action: &Action, chart: &Chart) -> bool {
+    let is_shore = |selector: &Selector| match selector {
+        Selector::Name(name) => chart.find(name).is_some_and(|station| chart.is_shore(station)),
+        other => *other == Selector::Shores,
+    };
+    let are_shores = |Boats(selectors): &Boats| selectors.iter().all(is_shore);
     match action {
         Action::Publish(_) | Action::Stage { .. } | Action::Rollout { .. } => true,
         Action::Cut { .. } | Action::Heal { .. } | Action::Move { .. } | Action::Radio { .. } => true,
-        Action::Rollback { via, .. } => via.as_ref().is_none_or(is_shore),
+        Action::Rollback { via, .. } => via.as_ref().is_none_or(are_shores),
         Action::Kill { boats }
+        | Action::PowerCut { boats }
         | Action::Start { boats }
         | Action::Pause { boats }
-        | Action::Resume { boats } => is_shore(boats),
+        | Action::Resume { boats } => are_shores(boats),
         _ => false,
     }
 }

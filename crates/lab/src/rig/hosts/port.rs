@@ -11,7 +11,7 @@ use anyhow::{Context, Result, ensure};
 use nix::sys::socket::{setsockopt, sockopt};
 
 use super::{HUB, Host, packet::Packet, playable};
-use crate::scenario::{SHORE, Scenario, Station};
+use crate::scenario::{Scenario, Station};
 
 /// The longest that `receive` waits.
 const WAIT: Duration = Duration::from_millis(100);
@@ -28,8 +28,8 @@ pub struct Port {
     socket: UdpSocket,
     fingerprint: Fingerprint,
     addresses: Vec<SocketAddr>,
-    /// Each host's first station, and then the end of the chart.
-    bounds: Vec<Station>,
+    /// Each station's host.
+    placement: Vec<Host>,
     pub own: Host,
 }
 
@@ -53,14 +53,16 @@ impl Port {
         let hash = blake3::hash(format!("{scenario:?} {hosts:?}").as_bytes());
         let fingerprint = *hash.as_bytes().first_chunk().expect("a hash is longer");
         // Boats that are together in the positions file are usually neighbours, so most frames stay on their host.
-        let bounds = [SHORE].into_iter().chain((0..=others).map(|host| 1 + host * boats / others)).collect();
-        Ok(Self { socket, fingerprint, addresses, bounds, own })
+        let place =
+            |station| if scenario.chart.is_shore(station) { HUB } else { (station * others).div_ceil(boats) };
+        let placement = scenario.chart.stations().map(place).collect();
+        Ok(Self { socket, fingerprint, addresses, placement, own })
     }
 
     /// The same, on a socket that only answers come to.
     pub fn aside(&self) -> io::Result<Self> {
         let socket = bind(SocketAddr::new(self.addresses[self.own].ip(), 0))?;
-        Ok(Self { socket, addresses: self.addresses.clone(), bounds: self.bounds.clone(), ..*self })
+        Ok(Self { socket, addresses: self.addresses.clone(), placement: self.placement.clone(), ..*self })
     }
 
     /// All but the hub.
@@ -68,12 +70,12 @@ impl Port {
         HUB + 1..self.addresses.len()
     }
 
-    pub fn stations(&self) -> Range<Station> {
-        self.bounds[self.own]..self.bounds[self.own + 1]
+    pub fn stations(&self) -> Vec<Station> {
+        (0..self.placement.len()).filter(|&station| self.host_of(station) == self.own).collect()
     }
 
     pub fn host_of(&self, station: Station) -> Host {
-        self.bounds.partition_point(|&first| first <= station) - 1
+        self.placement[station]
     }
 
     pub fn send(&self, host: Host, packet: &Packet) {

@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, fs};
 
 use anyhow::{Context, Result};
+use driftnet::Nameplate;
 use driftnet_node::transfer::USUAL_HOPS;
 use driftnet_release::{Direct, TrackName, Version, role};
 use driftnet_store::{RealDisk, Store};
@@ -11,44 +12,39 @@ use crate::{
     model::Model,
     rig::{
         inspector::{Inspector, Truth},
-        operator::{FRAME_KEY, Operator, RELEASE_KEY, ROLLOUT_KEY},
+        operator::{FLEET, FRAME_KEY, Operator},
     },
     scenario::{FACTORY, SHORE, Scenario},
     sickness::Sickness,
     signer::{self, Signer},
 };
 
-/// Leaves the folders that `new-fleet`, `enrol` and `new-shore` would, if they took a seed.
+/// Makes the folders that `new-fleet` and `enrol` would, if they took a seed. The hub then runs the real `new-shore`.
 pub fn provision(scenario: &Scenario, operator: &Operator, factory: &Model) -> Result<()> {
     let signer = Signer::new(scenario, factory, &Direct)?;
-    let (frame_key, rollout_key) =
-        (signer::frame_key(scenario.seed).to_text(), signer.key::<role::Rollout>().to_text());
+    let frame_key = signer::frame_key(scenario.seed).to_text();
+    let station_key = |station| signer::key(scenario.seed, operator.chart.id(station)).to_text();
     fs::create_dir_all(operator.factory())?;
     Store::provision(&RealDisk::new(operator.factory()), signer.trust(), &factory.as_file())?;
     fs::write(operator.root.join(FRAME_KEY), &frame_key)?;
-    for station in operator.stations.clone() {
-        let identity = operator.folder(station).join("identity");
+    for boat in operator.boats() {
+        let identity = operator.folder(boat).join("identity");
         fs::create_dir_all(&identity)?;
-        Store::provision_linked(&RealDisk::new(operator.data(station)), signer.trust(), &operator.factory())?;
+        Store::provision_linked(&RealDisk::new(operator.data(boat)), signer.trust(), &operator.factory())?;
+        let plate = Nameplate { number: operator.chart.id(boat), name: operator.chart.name(boat).into() };
         fs::write(identity.join("frame.key"), &frame_key)?;
-        fs::write(
-            identity.join("boat.key"),
-            signer::key(scenario.seed, operator.chart.id(station)).to_text(),
-        )?;
-        fs::write(identity.join("licence"), signer.licence(operator.chart.id(station)))?;
-        if station == SHORE {
-            fs::write(identity.join("roster"), signer.roster())?;
-            fs::write(identity.join("rollout.key"), &rollout_key)?;
-            fs::write(operator.root.join(ROLLOUT_KEY), &rollout_key)?;
-            fs::write(operator.root.join(RELEASE_KEY), signer.key::<role::Release>().to_text())?;
-        } else {
-            let (number, name) = (station as i64, operator.chart.name(station));
-            let plate = toml::toml! {
-                number = number
-                name = name
-            };
-            fs::write(identity.join("boat.toml"), plate.to_string())?;
-        }
+        fs::write(identity.join("boat.key"), station_key(boat))?;
+        fs::write(identity.join("licence"), signer.licence(plate.number))?;
+        plate.write(&identity)?;
+    }
+    if operator.stations.contains(&SHORE) {
+        let fleet = operator.root.join(FLEET);
+        fs::write(fleet.join("root.key"), signer.key::<role::Root>().to_text())?;
+        fs::write(fleet.join("release.key"), signer.key::<role::Release>().to_text())?;
+        fs::write(fleet.join("rollout.key"), signer.key::<role::Rollout>().to_text())?;
+        fs::write(fleet.join("boat.key"), station_key(SHORE))?;
+        fs::write(fleet.join("roster"), signer.roster())?;
+        operator.provision_shores()?;
     }
     Ok(())
 }
@@ -80,7 +76,7 @@ pub fn foresee(
             bundle.chunks.iter().map(|chunk| chunk.bytes.clone()).collect(),
             &model,
         )?);
-        operator.sicken(version, &Sickness::of(publish, operator.stations.clone()))?;
+        operator.sicken(version, &Sickness::of(publish, operator.boats()))?;
         models.insert(version, model);
     }
     Ok(())
