@@ -77,6 +77,11 @@ impl Radio {
         }
     }
 
+    /// A wait for frames that are paced by [`airtime`](Self::airtime), made as much longer as a cap makes that.
+    pub fn slowed(&self, wait: Duration) -> Duration {
+        wait.mul_f64(self.slowdown())
+    }
+
     /// The share of the time in which stations may send, if they all rest together.
     pub fn duty(&self) -> Fraction {
         if !self.is_capped() {

@@ -21,15 +21,14 @@ impl TokenBucket {
     pub fn take(&mut self, now: Time, cost: Duration) -> bool {
         let allowed = now >= self.ready_at();
         if allowed {
-            self.full_at = self.full_at.max(now) + cost;
+            self.overdraw(now, cost);
         }
         allowed
     }
 
-    /// Spends `cost` whatever is left, and returns when there will be something again.
-    pub fn overdraw(&mut self, now: Time, cost: Duration) -> Time {
+    /// Spends `cost` whatever is left.
+    pub fn overdraw(&mut self, now: Time, cost: Duration) {
         self.full_at = self.full_at.max(now) + cost;
-        self.ready_at().max(now)
     }
 
     /// When something will next be left.

@@ -7,6 +7,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+use driftnet_base::BitSet;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 /// A frame's header and authentication tag, and the bytes that say what a payload is.
@@ -58,5 +59,20 @@ impl PartialEq for Payload {
 impl fmt::Debug for Payload {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Payload({}, {:02x?})", self.protocol, self.bytes)
+    }
+}
+
+/// The bytes that are left in a frame which is being filled.
+pub(crate) struct Room(pub usize);
+
+impl Room {
+    /// Takes so many bytes, and returns whether they fit.
+    pub fn take(&mut self, bytes: usize) -> bool {
+        self.0.checked_sub(bytes).inspect(|&left| self.0 = left).is_some()
+    }
+
+    /// Takes about as many bytes as the set's bitmap has.
+    pub fn take_for(&mut self, chunks: &BitSet) -> bool {
+        self.take(chunks.iter().last().map_or(0, |last| usize::from(last / 8)))
     }
 }

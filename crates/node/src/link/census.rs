@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use driftnet_base::{Radio, RadioKind, Rng, Time};
+use driftnet_base::{Radio, Rng, Time};
 
 use super::egress::SMALL_FRAME;
 
@@ -22,12 +22,10 @@ pub(crate) struct Census {
 }
 
 impl Census {
-    /// `None` where there is no call for one.
-    pub(super) fn new(now: Time, radio: &Radio, rng: &mut Rng) -> Option<Self> {
-        (radio.kind == RadioKind::Channel && radio.is_capped()).then(|| {
-            let (hellos_take, place) = (radio.airtime(SMALL_FRAME) * CROWD, rng.f64());
-            Self { hellos_take, ends_at: now + hellos_take.mul_f64(1.0 + place / 2.0), place }
-        })
+    pub(super) fn new(now: Time, radio: &Radio, rng: &mut Rng) -> Self {
+        let hellos_take = radio.airtime(SMALL_FRAME) * CROWD;
+        let place = rng.f64();
+        Self { hellos_take, ends_at: now + hellos_take.mul_f64(1.0 + place / 2.0), place }
     }
 
     /// When this station's equal part of a share first comes round, if that takes `period`.

@@ -70,7 +70,8 @@ pub(crate) struct Egress {
 
 impl Egress {
     pub fn new(now: Time, radio: Radio, sealer: Sealer, prover: Prover, mut rng: Rng) -> Self {
-        let census = Census::new(now, &radio, &mut rng);
+        let needs_a_census = radio.kind == RadioKind::Channel && radio.is_capped();
+        let census = needs_a_census.then(|| Census::new(now, &radio, &mut rng));
         Self {
             sealer,
             prover,
@@ -249,7 +250,7 @@ impl Egress {
     }
 
     fn longest_hello_period(&self) -> Duration {
-        LONGEST_HELLO_PERIOD.mul_f64(self.radio.slowdown()).min(LONGEST_PERIOD)
+        self.radio.slowed(LONGEST_HELLO_PERIOD).min(LONGEST_PERIOD)
     }
 
     /// Whether there is a cap, and hellos this long can slow down no further. Longer ones would then take more of it.
@@ -305,18 +306,16 @@ impl Egress {
 
     fn share(&self, now: Time, class: Class) -> f64 {
         let share = class.share();
-        match () {
+        let usual = if self.is_busy(now) { share.busy } else { share.idle };
+        if !self.radio.is_capped() {
+            usual
+        } else if self.slots.is_some() && share.capped != ANY {
             // A schedule's spells fill the cap, so talk has only its usual share of what that allows.
-            _ if self.radio.is_capped() && self.slots.is_some() && share.capped != ANY => {
-                let usual = if self.is_busy(now) { share.busy } else { share.idle };
-                share.capped.min(usual * self.radio.slowdown() * self.radio.share).min(MOST_BESIDE_SPELLS)
-            }
-            _ if self.radio.is_capped() && self.is_busy(now) => {
-                share.capped.min(share.busy * self.radio.slowdown())
-            }
-            _ if self.radio.is_capped() => share.capped,
-            _ if self.is_busy(now) => share.busy,
-            _ => share.idle,
+            share.capped.min(usual * self.radio.slowdown() * self.radio.share).min(MOST_BESIDE_SPELLS)
+        } else if self.is_busy(now) {
+            share.capped.min(usual * self.radio.slowdown())
+        } else {
+            share.capped
         }
     }
 }

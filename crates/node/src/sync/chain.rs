@@ -1,16 +1,11 @@
 //! Amendments can be verified only in order, and a revocation is as large as 30 frames. So they are left out of
 //! inventories and listed apart, with their places, and a boat fetches only the one that it needs next.
 
-use super::fetches::Fetches;
 use crate::{
     ledger::Ledgers,
     link::Link,
     wire::{Message, RecordTag},
 };
-
-/// Kept apart from the rest, since a boat that is behind is offered any number of records that it cannot verify yet.
-/// Only one is honest at a time, and the other places are for liars to waste.
-pub(super) type AmendmentFetches = Fetches<4>;
 
 /// What fits in a frame beside a full inventory.
 const LISTED: usize = 100;

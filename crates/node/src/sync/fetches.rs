@@ -26,6 +26,57 @@ const SAME_PROVIDER_TRIES: u8 = 3;
 /// How often in a row another's want can take the place of ours.
 const DEFERRALS: u8 = 4;
 
+/// How many records are fetched at once.
+const MAX_FETCHES: usize = 16;
+/// Only one amendment can be verified at a time. The other places are there for liars to waste.
+const MAX_AMENDMENT_FETCHES: usize = 4;
+
+/// Every record that is being fetched. Each kind has places of its own, which offers of another kind cannot take.
+#[derive(Default)]
+pub(super) struct Fetcher {
+    /// Records that a neighbour has only listed, and that may not exist.
+    pub listed: Fetches<MAX_FETCHES>,
+    /// The next amendment. A boat that is behind is offered any number of records that it cannot verify without it.
+    pub amendments: Fetches<MAX_AMENDMENT_FETCHES>,
+    /// Records of which a true piece has come. They are known to exist, so they also have their own share of the air.
+    pub begun: Fetches<MAX_FETCHES>,
+}
+
+impl Fetcher {
+    pub fn is_idle(&self) -> bool {
+        self.listed.is_empty() && self.amendments.is_empty() && self.begun.is_empty()
+    }
+
+    pub fn abandon(&mut self, record: RecordTag) {
+        self.listed.abandon(record);
+        self.amendments.abandon(record);
+        self.begun.abandon(record);
+    }
+
+    pub fn overheard_want(&mut self, link: &mut Link, record: RecordTag) {
+        self.listed.overheard_want(link, record);
+        self.amendments.overheard_want(link, record);
+        self.begun.overheard_want(link, record);
+    }
+
+    /// Call for each true piece that is new, and does not complete its record.
+    pub fn progressed(&mut self, link: &mut Link, sender: BoatId, record: RecordTag) {
+        self.listed.abandon(record);
+        self.amendments.abandon(record);
+        self.begun.progressed(link, sender, record);
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.begun.deadline().min(self.amendments.deadline()).min(self.listed.deadline())
+    }
+
+    pub fn poll(&mut self, link: &mut Link, partials: &Partials) {
+        self.begun.poll(link, Class::WantRest, partials);
+        self.amendments.poll(link, Class::Want, partials);
+        self.listed.poll(link, Class::Want, partials);
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Fetches<const PLACES: usize> {
     open: BTreeMap<RecordTag, Fetch>,
@@ -41,11 +92,11 @@ struct Fetch {
 }
 
 impl<const PLACES: usize> Fetches<PLACES> {
-    pub fn is_empty(&self) -> bool {
+    fn is_empty(&self) -> bool {
         self.open.is_empty()
     }
 
-    pub fn abandon(&mut self, record: RecordTag) {
+    fn abandon(&mut self, record: RecordTag) {
         self.open.remove(&record);
     }
 
@@ -59,7 +110,7 @@ impl<const PLACES: usize> Fetches<PLACES> {
     }
 
     /// Someone else asked, and the answer may reach us too.
-    pub fn overheard_want(&mut self, link: &mut Link, record: RecordTag) {
+    fn overheard_want(&mut self, link: &mut Link, record: RecordTag) {
         if let Some(fetch) = self.open.get_mut(&record).filter(|fetch| fetch.deferrals < DEFERRALS) {
             fetch.deferrals += 1;
             fetch.ask_at = link.between(SPREAD, PATIENCE + link.egress.spacing(link.now));
@@ -68,18 +119,18 @@ impl<const PLACES: usize> Fetches<PLACES> {
     }
 
     /// `sender` has sent a true piece that was not here, and more are probably on their way.
-    pub fn progressed(&mut self, link: &mut Link, sender: BoatId, record: RecordTag) {
+    fn progressed(&mut self, link: &mut Link, sender: BoatId, record: RecordTag) {
         if let Some(fetch) = self.entry(link, sender, record) {
             let ask_at = link.between(SPREAD / 2, PATIENCE / 2 + link.egress.spacing(link.now));
             *fetch = Fetch { provider: sender, ask_at, tries: 0, deferrals: 0 };
         }
     }
 
-    pub fn deadline(&self) -> Time {
+    fn deadline(&self) -> Time {
         self.ask_at.unwrap_or(Time::NEVER)
     }
 
-    pub fn poll(&mut self, link: &mut Link, class: Class, partials: &Partials) {
+    fn poll(&mut self, link: &mut Link, class: Class, partials: &Partials) {
         if link.now < self.deadline() {
             return;
         }

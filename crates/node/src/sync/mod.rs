@@ -8,7 +8,9 @@
 //! or wait is bounded, and no claim is the only way for a record to get through. docs/wire.md goes through the fields.
 
 mod chain;
+mod doubt;
 mod fetches;
+mod inventory;
 mod partials;
 mod reminders;
 mod replies;
@@ -17,17 +19,16 @@ mod swarm;
 mod waking;
 mod witnesses;
 
-use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
 use driftnet_base::{RadioKind, Recent, Time, Trickle, UNREACHABLE, millis, seconds};
-use driftnet_release::{
-    BitSet, BoatId, Content, Epoch, Generation, Record, Release, TrackName, Verified, Version,
-};
+use driftnet_release::{BitSet, BoatId, Content, Generation, Record, Release, TrackName, Verified, Version};
 
 pub(crate) use self::witnesses::Witnesses;
 use self::{
-    chain::AmendmentFetches,
-    fetches::Fetches,
+    doubt::Doubt,
+    fetches::Fetcher,
+    inventory::Inventory,
     partials::{Gain, Partials},
     reminders::Reminders,
     replies::Replies,
@@ -44,8 +45,6 @@ use crate::{
 
 /// Short enough that a passing boat is noticed within seconds. In a crowd the egress allows fewer.
 const HELLO_PERIOD: Duration = seconds(4);
-/// With no more neighbours than these, no share of the air holds a station's talk back.
-const FEW_NEIGHBOURS: usize = 4;
 
 /// Trickle's settings. The shortest interval is a few radio latencies; a guess.
 const SHORTEST: Duration = millis(200);
@@ -61,34 +60,16 @@ const MOST_ABREAST: usize = 32;
 /// So they wait for a control slot, except for this long after a new record.
 const URGENT_FOR: Duration = seconds(10);
 
-/// A digest unlike ours that is not heard again stops counting after this long.
-const DOUBT_FOR: Duration = seconds(15);
 /// A neighbour whose digest is older than this may be in a fade itself.
 const JUST_NOW: Duration = seconds(2);
-const DIGESTS_KEPT: usize = 16;
-/// A rollback that is new to a boat proves that it was behind, and more may be on their way. So each is worth this much
-/// more patience with a neighbour that still differs, up to the second figure.
-const BEHIND_FOR: Duration = seconds(20);
-const LONGEST_BEHIND: Duration = seconds(300);
-
-const MAX_FETCHES: usize = 16;
 
 /// How long a record is pushed unasked, and how many are at once.
 const NEWS_FOR: Duration = seconds(3);
 const MAX_NEWS: usize = 4;
 
-/// An inventory lists the records of the newest versions, and a few of the rest in turn.
-const NEWEST_LISTED: usize = 12;
-const OLDER_LISTED: usize = 48;
-
 pub(crate) struct Gossip {
-    /// Our own recent digests. A neighbour with one of them knows nothing that we do not.
-    digests: Recent<Digest, DIGESTS_KEPT>,
-    fetches: Fetches<MAX_FETCHES>,
-    amendments: AmendmentFetches,
-    /// Fetches of the records in `partials`. Those are known to exist, so they have places and air of their own, which
-    /// offers of made-up records cannot take.
-    begun: Fetches<MAX_FETCHES>,
+    doubt: Doubt,
+    fetcher: Fetcher,
     partials: Partials,
     reminders: Reminders,
     replies: Replies,
@@ -97,11 +78,9 @@ pub(crate) struct Gossip {
     /// `Some` while an inventory waits for its turn.
     listing: Option<Turn>,
     urgent_until: Time,
-    /// By the track and the epoch of the rollbacks. A retired key can still sign some, and must have no hold on a later release.
-    behind_until: BTreeMap<(TrackName, Epoch), Time>,
     news: Recent<(RecordTag, Time), MAX_NEWS>,
     burst: Burst,
-    next_listed: usize,
+    inventory: Inventory,
     hello_at: Time,
     hello: Turn,
     in_hellos: InHellos,
@@ -125,15 +104,10 @@ impl Gossip {
     pub fn new(link: &mut Link, ledgers: &Ledgers, witnesses: Witnesses) -> Self {
         let mut trickle = Trickle::new(SHORTEST, LONGEST, ENOUGH);
         trickle.disagree(link.now, &mut link.rng);
-        let mut digests = Recent::default();
-        digests.push(Digest::default());
-        digests.push(ledgers.digest());
         let census = link.egress.census.map_or(Duration::ZERO, |census| census.hellos_take);
         Self {
-            digests,
-            fetches: Fetches::default(),
-            amendments: Fetches::default(),
-            begun: Fetches::default(),
+            doubt: Doubt::new(ledgers),
+            fetcher: Fetcher::default(),
             partials: Partials::default(),
             reminders: Reminders::new(),
             replies: Replies::default(),
@@ -141,10 +115,9 @@ impl Gossip {
             trickle,
             listing: None,
             urgent_until: link.now,
-            behind_until: BTreeMap::new(),
             news: Recent::default(),
             burst: Burst::default(),
-            next_listed: 0,
+            inventory: Inventory::default(),
             hello_at: link.between(Duration::ZERO, HELLO_PERIOD.max(census)),
             hello: Turn::default(),
             in_hellos: InHellos::new(link),
@@ -165,36 +138,25 @@ impl Gossip {
 
     /// Whether some neighbour may hold a record that we lack. Only a claim: never wait on it for long.
     pub fn in_doubt(&self, link: &Link) -> bool {
-        let is_fetching = !self.fetches.is_empty() || !self.amendments.is_empty() || !self.begun.is_empty();
-        let mut recent = link.neighbours.iter().filter(|(_, it)| link.now - it.greeted_at < DOUBT_FOR);
-        is_fetching || recent.any(|(_, neighbour)| !self.digests.contains(&Digest(neighbour.digest)))
+        !self.fetcher.is_idle() || self.doubt.any_differs_lately(link)
     }
 
     /// Whether a neighbour may be in the midst of telling this boat of the rollbacks that it has missed, such as that of `next`.
     pub fn is_behind(&self, link: &Link, next: &Release) -> bool {
-        link.now < self.patient_until(link, next.track(), next.epoch)
-            && link.neighbours.iter().any(|(_, neighbour)| !self.digests.contains(&Digest(neighbour.digest)))
-    }
-
-    fn patient_until(&self, link: &Link, track: TrackName, epoch: Epoch) -> Time {
-        let since = self.behind_until.range((track, epoch)..).take_while(|((of, _), _)| *of == track);
-        since.map(|(_, &until)| until).fold(link.now, Time::max)
+        self.doubt.is_behind(link, next)
     }
 
     /// Call once the ledger holds the record.
     pub fn learnt(&mut self, link: &mut Link, ledgers: &Ledgers, record: &Verified<Record>) {
-        self.digests.push(ledgers.digest());
-        self.abandon(record.id.into());
+        self.doubt.learnt(link.now, ledgers, record);
+        self.fetcher.abandon(record.id.into());
         self.partials.forget(record.id);
         self.reminders.learnt(link.now);
         for class in [Class::WantRest, Class::Want, Class::Reply, Class::Inventory] {
             link.egress.refill(class);
         }
         self.urgent_until = link.now + URGENT_FOR;
-        if let Content::Rollback(rollback) = &record.content {
-            let until = self.patient_until(link, rollback.track, rollback.epoch) + BEHIND_FOR;
-            self.behind_until.retain(|_, until| *until > link.now);
-            self.behind_until.insert((rollback.track, rollback.epoch), until.min(link.now + LONGEST_BEHIND));
+        if is_rollback(record) {
             self.burst.begin(link, replies::piece(ledgers, record, 0));
         } else if record.bytes.len() <= PIECE_SIZE {
             self.news.push((record.id.into(), link.now + NEWS_FOR));
@@ -223,21 +185,7 @@ impl Gossip {
         match message {
             Message::Hello(digest) => self.greeted(link, ledgers, *digest),
             Message::GradientAdvert(_) => self.burst.hear_hello(link, sender),
-            Message::Inventory(tags) => {
-                if link.neighbours.get(sender).is_some_and(|it| Digest(it.digest) == ledgers.digest())
-                    && !must_pass_on_a_release(link, ledgers)
-                {
-                    self.trickle.agree();
-                }
-                let mut has_room = true;
-                for &tag in tags.iter().filter(|&&tag| ledgers.record(tag).is_none()) {
-                    if self.partials.has_begun(tag) {
-                        self.begun.offered(link, sender, tag);
-                    } else if has_room {
-                        has_room = self.fetches.offered(link, sender, tag);
-                    }
-                }
-            }
+            Message::Inventory(tags) => self.hear_inventory(link, ledgers, sender, tags),
             Message::Installed(versions) => {
                 self.answer_installed(link, ledgers, sender, TrackName::DEFAULT, versions)
             }
@@ -251,8 +199,10 @@ impl Gossip {
             }
             Message::Testimony(signed) => self.witnesses.hear(link, ledgers, signed),
             Message::Chain { first, tags } => match chain::next(ledgers, *first, tags) {
-                Some(tag) if self.partials.has_begun(tag) => _ = self.begun.offered(link, sender, tag),
-                Some(tag) => _ = self.amendments.offered(link, sender, tag),
+                Some(tag) if self.partials.has_begun(tag) => {
+                    _ = self.fetcher.begun.offered(link, sender, tag)
+                }
+                Some(tag) => _ = self.fetcher.amendments.offered(link, sender, tag),
                 None => {}
             },
             Message::WantRecord { from, record, have } => {
@@ -268,6 +218,22 @@ impl Gossip {
             _ => {}
         }
         None
+    }
+
+    fn hear_inventory(&mut self, link: &mut Link, ledgers: &Ledgers, sender: BoatId, tags: &[RecordTag]) {
+        if link.neighbours.get(sender).is_some_and(|it| Digest(it.digest) == ledgers.digest())
+            && !must_pass_on_a_release(link, ledgers)
+        {
+            self.trickle.agree();
+        }
+        let mut has_room = true;
+        for &tag in tags.iter().filter(|&&tag| ledgers.record(tag).is_none()) {
+            if self.partials.has_begun(tag) {
+                self.fetcher.begun.offered(link, sender, tag);
+            } else if has_room {
+                has_room = self.fetcher.listed.offered(link, sender, tag);
+            }
+        }
     }
 
     fn hear_want(
@@ -293,14 +259,10 @@ impl Gossip {
             // Nobody overhears an answer on links, but the asker may be in a swarm whose invitations missed this boat.
             None if link.radio.kind == RadioKind::Links => {
                 if have.contains(0) && !self.partials.has_begun(tag) {
-                    self.fetches.offered(link, asker, tag);
+                    self.fetcher.listed.offered(link, asker, tag);
                 }
             }
-            None => {
-                self.fetches.overheard_want(link, tag);
-                self.amendments.overheard_want(link, tag);
-                self.begun.overheard_want(link, tag);
-            }
+            None => self.fetcher.overheard_want(link, tag),
         }
     }
 
@@ -351,8 +313,8 @@ impl Gossip {
         };
         match gain {
             Gain::Record(record) if ledgers.is_worth_having(&record) => return Some(record),
-            Gain::Record(record) => self.abandon(record.id.into()),
-            Gain::Refused(tag) => self.abandon(tag),
+            Gain::Record(record) => self.fetcher.abandon(record.id.into()),
+            Gain::Refused(tag) => self.fetcher.abandon(tag),
             Gain::Piece(slice) => {
                 let tag = piece.record;
                 if let Some(swarm) = self.swarm.as_mut().filter(|swarm| swarm.record() == tag) {
@@ -360,18 +322,10 @@ impl Gossip {
                 } else if swarm::starts_with(&slice, ledgers) {
                     self.swarm = Swarm::join(link, piece.clone());
                 }
-                self.fetches.abandon(tag);
-                self.amendments.abandon(tag);
-                self.begun.progressed(link, sender, tag);
+                self.fetcher.progressed(link, sender, tag);
             }
         }
         None
-    }
-
-    fn abandon(&mut self, record: RecordTag) {
-        self.fetches.abandon(record);
-        self.amendments.abandon(record);
-        self.begun.abandon(record);
     }
 
     fn greeted(&mut self, link: &mut Link, ledgers: &Ledgers, digest: Digest) {
@@ -390,10 +344,8 @@ impl Gossip {
             .min(self.reminders.deadline())
             .min(self.burst.deadline())
             .min(self.witnesses.deadline())
-            .min(self.begun.deadline())
             .min(self.trickle.deadline())
-            .min(self.fetches.deadline())
-            .min(self.amendments.deadline())
+            .min(self.fetcher.deadline())
             .min(self.replies.deadline())
             .min(self.swarm.as_ref().map_or(Time::NEVER, Swarm::deadline))
     }
@@ -437,9 +389,7 @@ impl Gossip {
         if link.now >= self.hello_at && self.hello.has_come(link, Class::Hello, Wait::No) {
             self.say_hello(link, ledgers, installed, greetings);
         }
-        self.begun.poll(link, Class::WantRest, &self.partials);
-        self.amendments.poll(link, Class::Want, &self.partials);
-        self.fetches.poll(link, Class::Want, &self.partials);
+        self.fetcher.poll(link, &self.partials);
         if let Some(swarm) = &mut self.swarm {
             swarm.poll(link, &self.partials);
         }
@@ -492,7 +442,7 @@ impl Gossip {
         let mut lists = vec![Message::Hello(ledgers.digest())];
         lists.extend(chain::listing(link, ledgers));
         lists.extend(rollbacks::name_installed(ledgers, installed));
-        lists.push(self.inventory(link, ledgers));
+        lists.push(self.inventory.next_message(link, ledgers));
         rollbacks::name_installed_on_tracks(link, ledgers, installed, &mut lists);
         InHellos::add_newest(ledgers, &mut lists);
         lists
@@ -509,7 +459,7 @@ impl Gossip {
     pub fn may_be_in_a_fade(&self, link: &Link) -> bool {
         link.neighbours.iter().filter(|&(boat, _)| !boat.is_shore()).all(|(_, it)| {
             let has_a_way = it.hops < UNREACHABLE && it.hops <= link.neighbours.hops();
-            let differs = link.now - it.greeted_at < JUST_NOW && !self.digests.contains(&Digest(it.digest));
+            let differs = link.now - it.greeted_at < JUST_NOW && self.doubt.differs(it);
             !has_a_way && !differs
         })
     }
@@ -517,41 +467,11 @@ impl Gossip {
     pub fn try_to_wake(&mut self, link: &Link, ledgers: &Ledgers) {
         if !self.waking.may_advance() {
             let agrees = link.neighbours.count() > 0 && !self.in_doubt(link);
-            let has_witnesses = self.witnesses.bear_out(ledgers)
-                && !self.witnesses.any_differs(|it| self.digests.contains(it));
+            let has_witnesses =
+                self.witnesses.bear_out(ledgers) && !self.witnesses.any_differs(|it| self.doubt.is_own(it));
             self.waking.review(link.now, agrees, link.neighbours.get(BoatId::SHORE).is_some(), has_witnesses);
         }
     }
-
-    fn inventory(&mut self, link: &Link, ledgers: &Ledgers) -> Message {
-        let listed = if is_level(link, ledgers) { OLDER_LISTED / 8 } else { OLDER_LISTED };
-        let records = newest_first(ledgers);
-        let (newest, older) = records.split_at(records.len().min(NEWEST_LISTED));
-        let turn = older.iter().cycle().skip(self.next_listed).take(listed.min(older.len()));
-        self.next_listed = (self.next_listed + listed) % older.len().max(1);
-        Message::Inventory(newest.iter().chain(turn).map(|record| record.id.into()).collect())
-    }
-}
-
-/// Whether this is one of a few stations that all agree. They may sail together for weeks, and so say less.
-fn is_level(link: &Link, ledgers: &Ledgers) -> bool {
-    (1..=FEW_NEIGHBOURS).contains(&link.neighbours.count())
-        && link.neighbours.iter().all(|(_, it)| Digest(it.digest) == ledgers.digest())
-}
-
-/// The records that are compared, but for the amendments. Each track's newest comes before any track's second newest, and
-/// the declarations count as one more track.
-fn newest_first(ledgers: &Ledgers) -> Vec<&Verified<Record>> {
-    let number = |record: &Record| match &record.content {
-        Content::Declaration(declared) => Some(declared.declaration.serial),
-        other => other.version().map(|version| version.0),
-    };
-    let mut records: Vec<_> = ledgers.compared().filter(|record| number(record).is_some()).collect();
-    records.sort_by_cached_key(|record| (record.content.track(), Reverse(number(record))));
-    let tracks = records.chunk_by(|one, other| one.content.track() == other.content.track());
-    let mut ranked: Vec<_> = tracks.flat_map(|records| records.iter().enumerate()).collect();
-    ranked.sort_by_key(|&(rank, _)| rank);
-    ranked.into_iter().map(|(_, &record)| record).collect()
 }
 
 fn is_rollback(record: &Record) -> bool {

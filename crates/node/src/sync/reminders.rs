@@ -10,7 +10,7 @@ use std::time::Duration;
 use driftnet_base::{Time, TokenBucket, seconds};
 use driftnet_release::{Record, Verified};
 
-use super::{chain, is_rollback, newest_first, replies, rollbacks};
+use super::{chain, inventory::newest_first, is_rollback, replies, rollbacks};
 use crate::{
     install::Installed,
     ledger::Ledgers,

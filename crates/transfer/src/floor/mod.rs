@@ -151,21 +151,8 @@ impl<S: Strategy> Strategy for Floor<S> {
             Some(chunk)
         });
         if cx.now >= self.turns.holds_the_radio_until {
-            let Context { now, id, radio, position, is_wary, neighbours, chunks, .. } = *cx;
-            let (rng, counters) = (&mut *cx.rng, &mut *cx.counters);
-            let air = &mut Sparing { air: cx.air, chunks, wear: &mut self.wear };
-            self.strategy.poll(&mut Context {
-                now,
-                id,
-                radio,
-                position,
-                is_wary,
-                rng,
-                neighbours,
-                chunks,
-                air,
-                counters,
-            });
+            let air = &mut Sparing { air: cx.air, chunks: cx.chunks, wear: &mut self.wear };
+            self.strategy.poll(&mut Context { air, rng: cx.rng, counters: cx.counters, ..*cx });
         }
     }
 

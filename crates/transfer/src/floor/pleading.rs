@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use driftnet_base::{BitSet, BoatId, MAX_DATAGRAM, Recent, StreamId, Time, UNREACHABLE, seconds};
 
 use super::{MAX_STREAMS, Message, Plea, stretched, turns};
-use crate::{Context, SymbolId};
+use crate::{Context, SymbolId, payload::Room};
 
 /// A stream's first chunk may take this long, or so many times its airtime for each hop from shore.
 const FIRST_CHUNK: Duration = seconds(40);
@@ -203,13 +203,9 @@ impl Pleading {
     fn needs(&self, cx: &Context) -> Vec<(StreamId, BitSet)> {
         let starves = |id: &&StreamId| self.hungers.get(id).is_some_and(|it| cx.now >= it.starves_at);
         let starved = cx.chunks.wanted().iter().filter(starves);
-        let mut room = ROOM;
-        let fits = |(_, lacks): &(_, BitSet)| {
-            let size = lacks.iter().last().map_or(0, |last| usize::from(last / 8));
-            room.checked_sub(size).inspect(|&left| room = left).is_some()
-        };
+        let mut room = Room(ROOM);
         let needs = starved.filter_map(|&id| Some((id, cx.chunks.stream(id)?.want.clone())));
-        needs.filter(fits).take(MAX_STREAMS).collect()
+        needs.filter(|(_, lacks)| room.take_for(lacks)).take(MAX_STREAMS).collect()
     }
 }
 

@@ -6,7 +6,7 @@ use std::{collections::BTreeMap, time::Duration};
 use driftnet_base::{BoatId, StreamId, Time, TokenBucket, Trickle, millis, seconds};
 
 use super::{Advert, Config, Message, Shared, time_for_all};
-use crate::{Class, Context, Payload};
+use crate::{Class, Context, Payload, payload::Room};
 
 /// Longer than the gap between a wanting neighbour's adverts, with a few lost.
 const DEMAND_LASTS: Duration = seconds(20);
@@ -111,11 +111,7 @@ impl Adverts {
         if wanted.len() + offers.len() > MAX_ADVERTS {
             cx.rng.shuffle(&mut offers);
         }
-        let mut room = ROOM;
-        let fits = |advert: &Advert| {
-            let size = advert.have.iter().last().map_or(0, |last| usize::from(last / 8));
-            room.checked_sub(size).inspect(|&left| room = left).is_some()
-        };
-        wants.chain(offers).take(MAX_ADVERTS).filter(fits).collect()
+        let mut room = Room(ROOM);
+        wants.chain(offers).take(MAX_ADVERTS).filter(|advert| room.take_for(&advert.have)).collect()
     }
 }

@@ -219,8 +219,7 @@ impl Pull {
         let mut on_offer = own.want.common(&advert.have).map(|number| advert.stream.chunk(number));
         let next = on_offer.find(|&chunk| cx.chunks.missing(chunk) > 0);
         self.adverts.hear(cx, from, advert, next.is_some());
-        let gives_way =
-            cx.now - self.earlier_at <= millis(self.config.give_way_ms).mul_f64(cx.radio.slowdown());
+        let gives_way = cx.now - self.earlier_at <= cx.radio.slowed(millis(self.config.give_way_ms));
         let may_ask = cx.chunks.wanted().contains(&advert.stream) && !cx.chunks.is_banned(from);
         if let Some(chunk) = next.filter(|_| may_ask && !gives_way && self.answer.is_none()) {
             self.ask_for(cx, from, chunk);
@@ -295,7 +294,7 @@ impl Pull {
         let Some(request) = self.request.as_mut().filter(|request| cx.now >= request.ask_at) else { return };
         let over = millis(self.config.answer_over_ms);
         request.ask_at = cx.between(over, over + ask_spread(cx, &self.config));
-        if cx.now - self.busy_at <= over.mul_f64(cx.radio.slowdown()) || self.answer.is_some() {
+        if cx.now - self.busy_at <= cx.radio.slowed(over) || self.answer.is_some() {
             return;
         }
         let (provider, chunk, missing) = (request.provider, request.chunk, cx.chunks.missing(request.chunk));

@@ -10,7 +10,7 @@ use super::{
     Beacon, Config, GuestNeeds, Needs, Params, arrivals::Arrivals, delegates, guard, peer::Peer, plan::Plan,
     prediction::Prediction, slow_disk::SlowDisk, timing::Timing, topology::Topology, utility::Utility,
 };
-use crate::{Context, Stream};
+use crate::{Context, Stream, payload::Room};
 
 /// A boat names this many guests at most, and their sets of chunks take no more than so many bytes.
 const MOST_NAMED: usize = 3;
@@ -44,11 +44,8 @@ pub(super) fn needs(cx: &Context, arrivals: &Arrivals, timing: &Timing) -> Vec<G
         let needs = Prediction::new(cx, arrivals, timing, id, stream.layout.usual.needed).needs;
         Some(GuestNeeds { stream: id, can_wait: stream.can_wait, needs, queued: own_queued(cx, stream) })
     };
-    let mut room = ROOM;
-    let fits = |GuestNeeds { needs, .. }: &GuestNeeds| {
-        let size = needs.chunks.iter().last().map(|last| usize::from(last / 8));
-        size.and_then(|size| room.checked_sub(size)).inspect(|&left| room = left).is_some()
-    };
+    let mut room = Room(ROOM);
+    let fits = |it: &GuestNeeds| !it.needs.chunks.is_empty() && room.take_for(&it.needs.chunks);
     cx.chunks.wanted().iter().filter_map(predict).filter(fits).take(MOST_NAMED).collect()
 }
 
@@ -145,12 +142,11 @@ impl Guest {
             } else {
                 MODEL_SPAN / chunks
             }),
-            phase_lag: 0.0,
             xor_coding: host.config.xor_coding && stream.is_delta,
             ..host.config
         };
         let frames = (f64::from(host.params.frames) / f64::from(host.symbols) * symbols) as u16;
-        let utility = Utility::new(host.now, config, stream, Params { frames, ..host.params });
+        let utility = Utility::new(host.now, config, stream, Params { frames, phase: None, ..host.params });
         let scale = match stream.is_delta {
             true => (-MODEL_SPAN - DELTA_SPAN * if can_wait { 2.0 } else { 1.0 }).exp(),
             false => utility.weight(chunks).recip(),

@@ -10,7 +10,7 @@
 
 use driftnet_base::{BoatId, Recent};
 
-use super::{Gap, samples::quantile};
+use super::{Gap, arrivals::Arrivals, guard, samples::quantile};
 
 /// About as many rounds. The limit is then learnt again, so a wrong one does not last.
 const TRIALS_KEPT: usize = 96;
@@ -37,6 +37,25 @@ pub(super) struct Interferer {
     pub boat: BoatId,
     pub gap: Gap,
     pub is_stronger: bool,
+}
+
+/// What this round has shown so far of senders that slow each other.
+#[derive(Default)]
+pub(super) struct Slowdowns {
+    /// The winner that is likeliest to slow this boat's turn.
+    pub suspect: Option<Interferer>,
+    /// Whether this boat's turn has been slowed.
+    pub is_slowed: bool,
+    /// A neighbour that has a turn, and its gap to the nearest other winner.
+    pub trial: Option<(BoatId, Gap)>,
+    /// The first neighbour whose turn was heard to be slowed.
+    pub slow_sender: Option<BoatId>,
+}
+
+impl Slowdowns {
+    pub fn hear_turn(&mut self, sender: BoatId, is_slowed: bool) {
+        self.slow_sender = self.slow_sender.or(is_slowed.then_some(sender));
+    }
 }
 
 #[derive(Default)]
@@ -94,6 +113,20 @@ impl Interferers {
             ..FEWEST_FIGURES => self.limits[1],
             _ => quantile(found.into_iter(), BELIEVED).unwrap_or(0.0),
         };
+    }
+
+    /// Learns from the turn that this boat heard, and from its own if it `has_won` the round.
+    pub fn end_round(&mut self, round: &Slowdowns, has_won: bool, arrivals: &Arrivals) {
+        let &Slowdowns { suspect, is_slowed, trial, slow_sender } = round;
+        if let Some((sender, gap)) = trial
+            && (slow_sender == Some(sender) || guard::showed(arrivals, sender))
+        {
+            self.learn(gap, slow_sender == Some(sender));
+        }
+        if has_won {
+            suspect.iter().for_each(|it| self.learn(it.gap, is_slowed));
+            self.end_turn(suspect.filter(|_| is_slowed).map(|it| it.boat));
+        }
     }
 
     /// Call after each of this boat's turns, with the sender that seems to have slowed it.

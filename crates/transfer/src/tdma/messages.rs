@@ -1,5 +1,7 @@
 //! What boats say to keep a schedule and elect its senders. Times are in microseconds. New kinds go at the end.
 
+use std::time::Duration;
+
 use driftnet_base::{BitSet, BoatId, Fraction, Position, StreamId, XorSet};
 use serde::{Deserialize, Serialize};
 
@@ -243,4 +245,15 @@ pub struct Params {
     pub has_long_steps: bool,
     /// The hops from shore, modulo three, of the senders that the first of these rounds favours.
     pub phase: Option<u8>,
+}
+
+impl Params {
+    pub(super) fn frame_duration(&self) -> Duration {
+        Duration::from_micros(self.frame_time.into())
+    }
+
+    /// Whether the schedule keeps a cap by common [rests](super::rests).
+    pub(super) fn has_rests(&self) -> bool {
+        self.duty < Fraction::ONE
+    }
 }

@@ -30,7 +30,7 @@ impl Prediction {
         let round = &timing.round;
         let arriving =
             round.slot_at(timing.clock.read(cx.now).saturating_sub(timing.schedule.latency.into()));
-        let lost = RUN_LOST.mul_f64(cx.radio.slowdown());
+        let lost = cx.radio.slowed(RUN_LOST);
         let live =
             || arrivals.all().iter().filter(|run| run.heard > FEWEST_HEARD && cx.now - run.heard_at < lost);
         let (mut needs, mut have) = (Needs::default(), cx.chunks.offered(stream).cloned());

@@ -12,14 +12,6 @@ use std::ops::Range;
 
 use driftnet_base::Fraction;
 
-use super::Params;
-
-impl Params {
-    pub(super) fn has_rests(&self) -> bool {
-        self.duty < Fraction::ONE
-    }
-}
-
 /// Rounds are laid out in *air time*: the schedule's clock, less all the rests so far. Both are in microseconds.
 #[derive(Clone, Copy)]
 pub(super) struct Rests {

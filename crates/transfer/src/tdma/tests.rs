@@ -1,6 +1,6 @@
 //! What one boat does when it hears its neighbours.
 
-use driftnet_base::{Fraction, Radio};
+use driftnet_base::{Fraction, Radio, millis, seconds};
 
 use super::{
     testing::{RADIO, SCHEDULE, SYMBOLS, TWIN, World},
@@ -251,7 +251,7 @@ fn under_a_cap_a_pace_that_is_far_too_slow_must_be_found_twice() {
     let probes_needed = |share, frame_time| {
         let mut boat = Boat::holder(Radio { share, ..RADIO });
         (1..=3).find(|_| {
-            boat.world.now += PROBE_AGAIN.end;
+            boat.world.now += prober::PROBE_AGAIN.end;
             boat.probe(Some(frame_time));
             boat.count("schedule", "started") > 0
         })

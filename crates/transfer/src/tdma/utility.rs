@@ -16,6 +16,8 @@ const CHANCE: f64 = 1.03;
 /// so its weights are up to this many times as steep.
 const USUAL_CHUNKS: f64 = 42.0;
 const MOST_STEEPER: f64 = 1.6;
+/// The least `lag` in a fleet with lone relays, where a boat that falls behind cannot catch up.
+const PHASE_LAG: f64 = 1.0;
 
 /// The terms on which needs are weighed in one round.
 pub(super) struct Utility {
@@ -58,7 +60,7 @@ impl Utility {
 
     /// The weight of a boat that lacks so many chunks.
     pub fn weight(&self, lack: f64) -> f64 {
-        let lag = self.config.lag.max(self.params.phase.map_or(0.0, |_| self.config.phase_lag));
+        let lag = self.config.lag.max(self.params.phase.map_or(0.0, |_| PHASE_LAG));
         let lag = lag.min(LARGEST_EXPONENT / f64::from(self.layout.chunks));
         (lag * lack).exp() * (1.0 + lack)
     }

@@ -12,7 +12,7 @@ use driftnet_release::{Content, Epoch, Record, Verified, Version};
 use crate::{
     ledger::{Ledger, Ledgers},
     link::{Class, Link},
-    sync::{HELLO_PERIOD, is_level, replies},
+    sync::{HELLO_PERIOD, inventory::is_level, replies},
     wire::{self, Message, Piece, RecordTag},
 };
 

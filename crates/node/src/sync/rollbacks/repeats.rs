@@ -45,7 +45,7 @@ impl Repeats {
         Self {
             rollback,
             began_at: now,
-            period: PERIOD.mul_f64(radio.slowdown()).max(airtime.mul_f64(hops * SPEAKERS / MOST_AIR)),
+            period: radio.slowed(PERIOD).max(airtime.mul_f64(hops * SPEAKERS / MOST_AIR)),
             repeat_at: link.between(Duration::ZERO, PERIOD / 2),
             slot_at: now,
             overheard: 0,

@@ -16,7 +16,7 @@ use crate::tdma::{
     prediction::Prediction,
     topology::Topology,
 };
-use crate::{Class, Context, Payload};
+use crate::{Class, Context, Payload, payload::Room};
 
 /// About this many beacons describe the schedule, for newcomers: in step 0, and in a later step while it is news.
 const DESCRIPTIONS: f64 = 8.0;
@@ -30,6 +30,12 @@ const ROOM: usize = 64;
 const BLIND_CLAIMS: f64 = 2.0;
 /// A volunteer goes on for this many elections, and so does a delegate that steps down, so that the rest know.
 const VOLUNTEER_FOR: u8 = 2;
+/// The share of a delegate's beacons in step 0 that also say whom it hears and feeds.
+const INTRODUCTIONS: f64 = 0.5;
+/// The bonus for a sender that is being fed in this round. Chunks then move on at once, and relays fall into step.
+const RELAY_POINTS: u16 = 22;
+/// The bonus for a sender at the distance from shore that the round's [phase](crate::tdma::phase) favours.
+const PHASE_POINTS: u16 = 108;
 /// The phase favours a plan only if this share of its utility is for boats further from shore.
 const LEAST_OUTWARD: f64 = 0.25;
 /// Bytes that a beacon's frame leaves for its signature.
@@ -168,8 +174,8 @@ impl Member {
         // A boat that would only mend a hole at the relay beside it must not take that relay's round.
         let is_in_phase = self.timing.round.phase_after(1) == Some(hops % PHASES)
             && outward.map(|(_, gain)| gain).sum::<f64>() >= LEAST_OUTWARD * self.plan.total();
-        let for_relaying = if self.since.fed == 0 { self.config.relay_points } else { 0 };
-        for_relaying.saturating_add(if is_in_phase { self.config.phase_points } else { 0 })
+        let for_relaying = if self.since.fed == 0 { RELAY_POINTS } else { 0 };
+        for_relaying + if is_in_phase { PHASE_POINTS } else { 0 }
     }
 
     /// For the host or for a guest.
@@ -183,7 +189,7 @@ impl Member {
         guest.filter(|it| it.total() > host.total()).unwrap_or(host)
     }
 
-    pub(super) fn send_beacon(&mut self, cx: &mut Context, topology: &Topology) {
+    fn beacon(&self, cx: &mut Context, topology: &Topology) -> Beacon {
         let (is_first_step, own) = (self.election.step == 0, self.election.own);
         // One strait that misses a change of parameters cuts off all that is behind it.
         let warns = self.timing.schedule.next.is_some() && (is_first_step || own.state.is_claimed);
@@ -192,23 +198,32 @@ impl Member {
         let describes =
             self.timing.is_news() || warns || is_first_step && (invites || topology.speaks(cx, DESCRIPTIONS));
         let [one_hop, two_hop] = self.election.claims_to_repeat(&self.config, topology);
-        let beacon = Beacon {
+        Beacon {
             tag: self.timing.schedule.tag(),
             clock: self.timing.clock.read(cx.now) / Beacon::TICK,
             is_delegate: topology.role.is_delegate,
             ttl: if self.since.gave <= 1 { 2 } else { u8::from(self.since.neighbour_gave <= 1) },
             idle: self.since.anyone_gave,
             // A sender that shares the air leaves slots empty, which would pass for loss.
-            delivery: if self.slow_sender.is_some() { Fraction::ZERO } else { self.prediction.delivery },
+            delivery: if self.slowdowns.slow_sender.is_some() {
+                Fraction::ZERO
+            } else {
+                self.prediction.delivery
+            },
             worst_delivery: self.worst_delivery.get(),
             needs: self.prediction.needs.clone(),
             own,
             one_hop,
             two_hop,
-            gap: self.suspect.map(|it| it.gap),
+            gap: self.slowdowns.suspect.map(|it| it.gap),
             schedule: describes.then_some(self.timing.schedule),
-        };
-        (self.needs_changed, self.election.bid) = (false, own.score);
+        }
+    }
+
+    pub(super) fn send_beacon(&mut self, cx: &mut Context, topology: &Topology) {
+        let is_first_step = self.election.step == 0;
+        let beacon = self.beacon(cx, topology);
+        (self.needs_changed, self.election.bid) = (false, self.election.own.score);
         let class = if is_first_step { Class::Beacon } else { Class::Control };
         let beacon = Payload::new(&Message::Beacon(Box::new(beacon)));
         note!(
@@ -220,15 +235,14 @@ impl Member {
             speakers = topology.speakers().count()
         );
         // Nobody has a volunteer's list beforehand. Without it, senders that are hidden from each other would aim at it at once.
-        let chance =
-            if topology.role.is_delegate { self.config.introductions } else { f64::from(self.speaks) };
+        let chance = if topology.role.is_delegate { INTRODUCTIONS } else { f64::from(self.speaks) };
         let introduces = is_first_step && cx.rng.f64() < chance;
         let introduction = introduces.then(|| topology.introduction(&self.config, cx.neighbours));
         let guests =
             (!self.guest_needs.is_empty()).then(|| Payload::new(&Message::Guests(self.guest_needs.clone())));
-        let mut room = (MAX_DATAGRAM - ROOM_TO_SIGN).saturating_sub(beacon.frame_len());
-        let fits = |it: &Payload| room.checked_sub(it.frame_len()).inspect(|&left| room = left).is_some();
-        let others = guests.into_iter().chain(introduction.into_iter().flatten()).filter(fits);
+        let mut room = Room((MAX_DATAGRAM - ROOM_TO_SIGN).saturating_sub(beacon.frame_len()));
+        let others = guests.into_iter().chain(introduction.into_iter().flatten());
+        let others = others.filter(|it| room.take(it.frame_len()));
         cx.air.send(class, None, [beacon].into_iter().chain(others).collect());
     }
 

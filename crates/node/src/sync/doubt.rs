@@ -1,0 +1,68 @@
+//! Whether the neighbours' digests suggest that this station lacks some record. Activation waits while they do. A digest is
+//! only a claim, so every such wait is bounded.
+
+use std::{collections::BTreeMap, time::Duration};
+
+use driftnet_base::{Neighbour, Recent, Time, seconds};
+use driftnet_release::{Content, Epoch, Record, Release, TrackName};
+
+use crate::{ledger::Ledgers, link::Link, wire::Digest};
+
+/// A digest unlike ours that is not heard again stops counting after this long.
+const DOUBT_FOR: Duration = seconds(15);
+const DIGESTS_KEPT: usize = 16;
+/// A rollback that is new to a boat proves that it was behind, and more may be on their way. So each is worth this much
+/// more patience with a neighbour that still differs, up to the second figure.
+const BEHIND_FOR: Duration = seconds(20);
+const LONGEST_BEHIND: Duration = seconds(300);
+
+pub(super) struct Doubt {
+    /// This station's recent digests. A neighbour with one of them has no record that this station lacks.
+    own_digests: Recent<Digest, DIGESTS_KEPT>,
+    /// Until when more rollbacks are expected, for each track and epoch. A retired key can still sign rollbacks, and must not
+    /// delay a later key's release.
+    behind_until: BTreeMap<(TrackName, Epoch), Time>,
+}
+
+impl Doubt {
+    pub fn new(ledgers: &Ledgers) -> Self {
+        let mut own_digests = Recent::default();
+        own_digests.push(Digest::default());
+        own_digests.push(ledgers.digest());
+        Self { own_digests, behind_until: BTreeMap::new() }
+    }
+
+    /// Call once the ledger holds the record.
+    pub fn learnt(&mut self, now: Time, ledgers: &Ledgers, record: &Record) {
+        self.own_digests.push(ledgers.digest());
+        if let Content::Rollback(rollback) = &record.content {
+            let until = self.expects_rollbacks_until(now, rollback.track, rollback.epoch) + BEHIND_FOR;
+            self.behind_until.retain(|_, until| *until > now);
+            self.behind_until.insert((rollback.track, rollback.epoch), until.min(now + LONGEST_BEHIND));
+        }
+    }
+
+    pub fn is_own(&self, digest: &Digest) -> bool {
+        self.own_digests.contains(digest)
+    }
+
+    /// Whether the neighbour's last hello suggests a record that this station lacks.
+    pub fn differs(&self, neighbour: &Neighbour) -> bool {
+        !self.is_own(&Digest(neighbour.digest))
+    }
+
+    pub fn any_differs_lately(&self, link: &Link) -> bool {
+        link.neighbours.iter().any(|(_, it)| link.now - it.greeted_at < DOUBT_FOR && self.differs(it))
+    }
+
+    /// Whether new rollbacks arrived recently and a neighbour still differs, so that the rollback of `next` may be missing.
+    pub fn is_behind(&self, link: &Link, next: &Release) -> bool {
+        link.now < self.expects_rollbacks_until(link.now, next.track(), next.epoch)
+            && link.neighbours.iter().any(|(_, neighbour)| self.differs(neighbour))
+    }
+
+    fn expects_rollbacks_until(&self, now: Time, track: TrackName, epoch: Epoch) -> Time {
+        let since = self.behind_until.range((track, epoch)..).take_while(|((of, _), _)| *of == track);
+        since.map(|(_, &until)| until).fold(now, Time::max)
+    }
+}

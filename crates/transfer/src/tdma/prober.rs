@@ -1,0 +1,177 @@
+//! When a boat may run a [`Probe`], and how it helps with its neighbours' probes and keeps out of their way.
+
+use std::{ops::Range, time::Duration};
+
+use driftnet_base::{BoatId, ChunkId, Fraction, MAX_DATAGRAM, Time, TokenBucket, millis, seconds};
+
+use super::{
+    Config, Message, Schedule,
+    arrivals::Arrivals,
+    probe::{BATCH, NEAR_THE_NOMINAL, Probe, TIMERS},
+    timing::Timing,
+    topology::Topology,
+};
+use crate::{Class, Context, Payload};
+
+const PROBE_LASTS: Duration = millis(600);
+const PROBES_SAVED: Duration = seconds(60);
+pub(super) const PROBE_AGAIN: Range<Duration> = seconds(10)..seconds(60);
+const ANSWER_EVERY: Duration = millis(50);
+const ANSWERS_SAVED: Duration = seconds(60);
+const CACHED_FOR: Duration = seconds(600);
+/// If a neighbour's probe starts no schedule, all who heard it hold its chunk and may probe at once, hidden from each other.
+/// Three would break a cap. So they go at half the pace, for as long as the rests of this many symbols.
+const HALF_PACE_RESTS: u32 = 3000;
+/// A measured frame time above this multiple of the nominal is doubted.
+const FAR_TOO_SLOW: f64 = 1.3;
+
+pub(super) struct Prober {
+    config: Config,
+    probe: Option<Probe>,
+    /// No probe of this boat's begins before this.
+    retry_at: Time,
+    /// What this boat's last probe measured.
+    last_frame_time: Option<Duration>,
+    pub cached: CachedEstimate,
+    /// Until when the air is left to a neighbour's probe.
+    quiet_until: Time,
+    /// Until when boats that this one cannot hear may be probing.
+    others_probe_until: Time,
+    air_for_probes: TokenBucket,
+    air_for_answers: TokenBucket,
+}
+
+impl Prober {
+    pub fn new(config: Config) -> Self {
+        Self {
+            config,
+            probe: None,
+            retry_at: Time::default(),
+            last_frame_time: None,
+            cached: CachedEstimate::default(),
+            quiet_until: Time::default(),
+            others_probe_until: Time::default(),
+            air_for_probes: TokenBucket::new(PROBES_SAVED),
+            air_for_answers: TokenBucket::new(ANSWERS_SAVED),
+        }
+    }
+
+    pub fn may_start(&self, now: Time) -> bool {
+        now >= self.retry_at
+    }
+
+    /// Starts a probe with the chunk that `asker` has asked for.
+    pub fn start(&mut self, cx: &Context, asker: BoatId, chunk: ChunkId) {
+        let cached = self.cached.get(cx.now).filter(|_| self.config.cached_estimate);
+        self.probe = Probe::new(cx, self.config, asker, chunk, cached);
+        if let Some(probe) = &mut self.probe {
+            probe.shares_the_air = cx.now < self.others_probe_until;
+        }
+    }
+
+    /// Ends this boat's probe, and its wait for any neighbour's.
+    pub fn stop(&mut self, now: Time) {
+        self.probe = None;
+        self.quiet_until = now;
+    }
+
+    /// Whether this boat or a neighbour is probing.
+    pub fn needs_quiet(&self, now: Time) -> bool {
+        self.probe.is_some() || now < self.quiet_until
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.probe.as_ref().map_or(Time::NEVER, |probe| probe.wake_at)
+    }
+
+    /// Returns the schedule to start, once a probe has succeeded. The schedule rests when the `earlier` one does.
+    pub fn poll(
+        &mut self,
+        cx: &mut Context,
+        earlier: Option<&Timing>,
+        has_lone_relay: bool,
+    ) -> Option<Timing> {
+        let probe = self.probe.take_if(|probe| !probe.poll(cx))?;
+        let timing =
+            probe.finish(cx, self.config, earlier, has_lone_relay).filter(|it| self.believes_pace(cx, it));
+        if timing.is_none() {
+            note!(cx, "schedule", "probe_failed");
+            self.retry_at = cx.between(PROBE_AGAIN.start, PROBE_AGAIN.end);
+        }
+        timing
+    }
+
+    /// A schedule with rests is never timed again. So a probe that finds the radio far too slow counts only if the last probe
+    /// found the same.
+    fn believes_pace(&mut self, cx: &Context, timing: &Timing) -> bool {
+        let frame_time = timing.round.params.frame_duration();
+        let earlier = self.last_frame_time.replace(frame_time);
+        !timing.round.params.has_rests()
+            || frame_time <= cx.radio.bare_airtime(MAX_DATAGRAM).mul_f64(FAR_TOO_SLOW)
+            || earlier.is_some_and(|earlier| frame_time <= earlier.mul_f64(NEAR_THE_NOMINAL))
+    }
+
+    /// Leaves the air to a neighbour that is probing.
+    pub fn give_way(&mut self, cx: &Context, neighbour: BoatId) {
+        let lasts = cx.radio.patience(PROBE_LASTS);
+        let more = cx.now + lasts - self.quiet_until.max(cx.now);
+        self.others_probe_until = cx.now + cx.radio.rest(MAX_DATAGRAM) * HALF_PACE_RESTS;
+        if self.air_for_probes.take(cx.now, PROBE_LASTS.mul_f64(2.0 * more.div_duration_f64(lasts))) {
+            self.quiet_until = cx.now + lasts;
+            // Two probes would measure each other.
+            self.probe.take_if(|_| neighbour < cx.id);
+        }
+    }
+
+    /// Answers a neighbour's pings and batches, and takes the answers to this boat's own.
+    pub fn hear(
+        &mut self,
+        cx: &mut Context,
+        topology: &Topology,
+        arrivals: &Arrivals,
+        from: BoatId,
+        message: &Message,
+    ) {
+        match *message {
+            Message::Ping { to, sent } if to == cx.id && self.may_answer(cx) => {
+                cx.broadcast(&Message::Pong { to: from, sent, heard: cx.now.0 as u32 });
+            }
+            Message::TimeBatch { last } if topology.speaks(cx, TIMERS) && self.may_answer(cx) => {
+                if let Some(run) = arrivals.of(from)
+                    && let Some(spacing) = run.spacing(last, BATCH)
+                {
+                    let delivery = Fraction::floor(run.delivery());
+                    let timing = Message::Timing { to: from, frame_time: spacing as u32, delivery };
+                    cx.air.send(Class::Advert, None, vec![Payload::new(&timing)]);
+                }
+            }
+            _ => self.probe.iter_mut().for_each(|probe| probe.hear(cx, from, message)),
+        }
+    }
+
+    fn may_answer(&mut self, cx: &Context) -> bool {
+        self.air_for_answers.take(cx.now, cx.radio.slowed(ANSWER_EVERY))
+    }
+}
+
+/// The quickest of the last schedules, and until when it holds. Noise only ever adds time.
+#[derive(Default)]
+pub(super) struct CachedEstimate(Option<(Schedule, Time)>);
+
+impl CachedEstimate {
+    /// For a schedule that is doing some good here.
+    pub fn note(&mut self, now: Time, mut schedule: Schedule) {
+        // A schedule that has slowed down since may only have met noise, which the next need not.
+        if let Some(Schedule { params, .. }) = self.get(now).filter(|old| old.tag() == schedule.tag()) {
+            schedule.params.frame_time = schedule.params.frame_time.min(params.frame_time);
+        }
+        let symbol_time = |it: &Schedule| f64::from(it.params.frame_time) / it.params.delivery.get();
+        let is_quicker =
+            |old: &Schedule| symbol_time(old) < symbol_time(&schedule) && old.tag() != schedule.tag();
+        self.0 = Some((self.get(now).filter(is_quicker).unwrap_or(schedule), now + CACHED_FOR));
+    }
+
+    pub fn get(&self, now: Time) -> Option<Schedule> {
+        self.0.filter(|&(_, until)| now < until).map(|(schedule, _)| schedule)
+    }
+}
