@@ -124,7 +124,8 @@ impl Neighbours {
     /// For a frame under the newest key.
     pub fn heard(&mut self, now: Time, boat: BoatId) {
         if let Some(neighbour) = self.table.get_mut(boat) {
-            (neighbour.heard_at, neighbour.has_key) = (now, true);
+            neighbour.heard_at = now;
+            neighbour.has_key = true;
         }
     }
 
@@ -140,7 +141,8 @@ impl Neighbours {
         if has_key || others_without < MAX_WITHOUT_KEY {
             self.enter(now, boat, digest, has_key);
         } else if let Some(neighbour) = self.table.get_mut(boat) {
-            (neighbour.greeted_at, neighbour.digest) = (now, digest);
+            neighbour.greeted_at = now;
+            neighbour.digest = digest;
         }
     }
 

@@ -55,7 +55,9 @@ impl Trickle {
     }
 
     fn begin(&mut self, now: Time, rng: &mut Rng, interval: Duration) {
-        (self.interval, self.agreed) = (interval, 0);
-        (self.speak_at, self.ends_at) = (now.between(rng, interval / 2, interval), now + interval);
+        self.interval = interval;
+        self.agreed = 0;
+        self.speak_at = now.between(rng, interval / 2, interval);
+        self.ends_at = now + interval;
     }
 }

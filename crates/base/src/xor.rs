@@ -38,7 +38,8 @@ impl FromIterator<u16> for XorSet {
     fn from_iter<I: IntoIterator<Item = u16>>(chunks: I) -> Self {
         let mut set = Self::NONE;
         for (place, chunk) in set.chunks.iter_mut().zip(chunks) {
-            (*place, set.len) = (chunk, set.len + 1);
+            *place = chunk;
+            set.len += 1;
         }
         set
     }

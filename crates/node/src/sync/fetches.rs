@@ -147,7 +147,8 @@ impl<const PLACES: usize> Fetches<PLACES> {
                 link.send(class, to, &[Message::WantRecord { from: to.unwrap_or(link.id), record, have }]);
             }
             fetch.ask_at = ask_between(link, PATIENCE, PATIENCE + SPREAD);
-            (fetch.tries, fetch.deferrals) = (fetch.tries + 1, 0);
+            fetch.tries += 1;
+            fetch.deferrals = 0;
         }
         self.open.retain(|_, fetch| fetch.tries <= TRIES);
         self.ask_at = self.open.values().map(|fetch| fetch.ask_at).min();

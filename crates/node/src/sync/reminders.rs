@@ -54,7 +54,9 @@ impl Reminders {
 
     pub fn learnt(&mut self, now: Time) {
         if self.next_at.is_some() && self.put_offs.take(now, PUT_OFF_EVERY) {
-            (self.next_at, self.turn, self.age) = (None, None, 0);
+            self.next_at = None;
+            self.turn = None;
+            self.age = 0;
         }
     }
 

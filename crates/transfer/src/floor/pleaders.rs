@@ -55,7 +55,8 @@ impl Pleaders {
         if pleader.plea.provider != plea.provider {
             pleader.named_at = cx.now;
         }
-        (pleader.plea, pleader.heard_at) = (plea.clone(), cx.now);
+        pleader.plea = plea.clone();
+        pleader.heard_at = cx.now;
         if plea.provider != Some(cx.id)
             && cx.now >= pleader.next_lot_at
             && plea.held(cx.chunks).any(|chunk| may_serve(chunk.stream))
@@ -136,7 +137,9 @@ impl Pleader {
     }
 
     fn has_offers(&mut self) {
-        (self.unanswered, self.offers, self.offer_at) = (0, Recent::default(), Time::NEVER);
+        self.unanswered = 0;
+        self.offers = Recent::default();
+        self.offer_at = Time::NEVER;
     }
 
     fn owed(&self, cx: &Context, may_serve: impl Fn(StreamId) -> bool) -> Option<ChunkId> {

@@ -193,7 +193,8 @@ impl Pleading {
         let patience = turns::first_wait(cx, period) + period * PERIODS_IN_VAIN;
         if let Some((boat, _)) = self.provider.take_if(|(_, since)| cx.now - *since > patience) {
             for offer in self.offers.iter_mut().filter(|offer| offer.boat == boat) {
-                (offer.failures, offer.stands) = (offer.failures + 1, false);
+                offer.failures += 1;
+                offer.stands = false;
             }
         }
         let best = self.offers.iter().filter(|offer| offer.stands).min_by_key(|offer| offer.failures);

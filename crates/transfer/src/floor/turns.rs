@@ -153,7 +153,8 @@ impl Turns {
             // The pause is random, or two hidden senders that collided would go on colliding.
             turn.pace.overdraw(cx.now, airtime + (pause(&cx.radio) * frames).mul_f64(0.5 + cx.rng.f64()));
             turn.held_until = turn.pace.ready_at().max(cx.now) + LONGEST_HELD;
-            (turn.next, turn.sent) = ((turn.next + 1) % code.length, sent + 1);
+            turn.next = (turn.next + 1) % code.length;
+            turn.sent = sent + 1;
             self.holds_the_radio_until = self.holds_the_radio_until.max(cx.now + LEAD) + airtime;
         }
     }

@@ -1,30 +1,30 @@
 //! Pull's tuning.
 
 tuning! {
-    /// The shortest and longest gap between a boat's adverts, under Trickle (journal 8).
+    /// The shortest and longest gap between a boat's adverts, under Trickle.
     shortest_advert_ms: u64 = 300,
     longest_advert_ms: u64 = 8000,
-    /// An ask waits at random up to this long, so that one boat asks for all (journal 8).
+    /// An ask waits at random up to this long, so that one boat asks for all.
     ask_spread_ms: u64 = 200,
-    /// An answer is over when nothing of it has been heard for this long (journal 8).
+    /// An answer is over when nothing of it has been heard for this long.
     answer_over_ms: u64 = 200,
-    /// After traffic for an earlier chunk, how long a boat does not begin to ask (journal 8).
+    /// After traffic for an earlier chunk, how long a boat does not begin to ask.
     give_way_ms: u64 = 120,
-    /// A boat that has gained nothing for this long stops giving way, or a liar could keep it waiting for ever (journal 27).
+    /// A boat that has gained nothing for this long stops giving way, or a liar could keep it waiting for ever.
     patience_s: u64 = 30,
-    /// Asks of one provider for one chunk, while no symbol comes (journal 8).
+    /// Asks of one provider for one chunk, while no symbol comes.
     tries: u8 = 2,
-    /// Symbols sent for each one that is missing (journal 8).
+    /// Symbols sent for each one that is missing.
     margin: f64 = 1.3,
 
-    /// Whether a boat that keeps asking and gets no further is answered ever more rarely (journal 27).
+    /// Whether a boat that keeps asking and gets no further is answered ever more rarely.
     progress_check: bool = true,
-    /// The answers that it gets first: more than loss or a busy provider usually explains (journal 27).
+    /// The answers that it gets first: more than loss or a busy provider usually explains.
     free_answers: f64 = 12.0,
 
     /// Pulls keep no common time, so under a cap the frames of all the senders that a radio senses add up. Each rests this many
-    /// times as long as the cap's own margin demands, which leaves room for about eight (journal 200).
+    /// times as long as the cap's own margin demands, which leaves room for about eight.
     slowdown_under_a_cap: f64 = 4.0,
-    /// Beside a TDMA schedule a pull has only what the spells leave of the cap (journal 69).
+    /// Beside a TDMA schedule a pull has only what the spells leave of the cap.
     slowdown_beside_schedule: f64 = 10.0,
 }

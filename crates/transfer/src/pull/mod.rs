@@ -191,7 +191,8 @@ impl Pull {
     }
 
     pub fn stop(&mut self) {
-        (self.request, self.answer) = (None, None);
+        self.request = None;
+        self.answer = None;
     }
 
     pub fn is_answering(&self) -> bool {
@@ -286,7 +287,8 @@ impl Pull {
         } else if chunk.number < next
             && cx.now - self.changed_at <= cx.radio.patience(seconds(self.config.patience_s))
         {
-            (self.busy_at, self.earlier_at) = (cx.now, cx.now);
+            self.busy_at = cx.now;
+            self.earlier_at = cx.now;
         }
     }
 
@@ -325,7 +327,8 @@ impl Pull {
             if cx.air.send_symbol(None, SymbolId::plain(answer.chunk, answer.next)) == 0 {
                 return;
             }
-            (answer.next, answer.left) = ((answer.next + 1) % code.length, answer.left - 1);
+            answer.next = (answer.next + 1) % code.length;
+            answer.left -= 1;
             self.count_symbol(cx);
             let Config { slowdown_under_a_cap, slowdown_beside_schedule, .. } = self.config;
             let slowdown = if shared.is_busy { slowdown_beside_schedule } else { slowdown_under_a_cap };

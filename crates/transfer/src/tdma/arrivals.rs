@@ -62,9 +62,11 @@ impl Arrivals {
         let run = &mut self.0[at];
         let place = run.furthest.1 + leap(run);
         if place > run.furthest.1 {
-            (run.furthest, run.chunk) = ((number, place), chunk);
+            run.furthest = (number, place);
+            run.chunk = chunk;
         }
-        (run.heard, run.heard_at) = (run.heard + 1, now);
+        run.heard += 1;
+        run.heard_at = now;
         run.arrivals.push((place, now));
         place == run.furthest.1 && run.is_steady()
     }

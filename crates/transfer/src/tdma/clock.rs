@@ -83,7 +83,8 @@ impl Clock {
             Some(_) => 0,
             None => lead,
         };
-        (self.offset, self.slew_left) = (self.offset.wrapping_add(lead), self.slew_left.saturating_sub(lead));
+        self.offset = self.offset.wrapping_add(lead);
+        self.slew_left = self.slew_left.saturating_sub(lead);
         true
     }
 

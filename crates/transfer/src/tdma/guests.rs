@@ -172,7 +172,8 @@ impl Guest {
             at
         });
         let (listener, delivery) = (&mut self.listeners[at], peer.delivery.this_round().unwrap_or_default());
-        (listener.subtree, listener.unproven) = (peer.subtree, peer.unproven);
+        listener.subtree = peer.subtree;
+        listener.unproven = peer.unproven;
         listener.queued = queued;
         let beacon =
             Beacon { needs: needs.clone(), is_delegate: peer.is_delegate, delivery, ..Beacon::default() };

@@ -147,7 +147,8 @@ impl Interferers {
             if gain > best {
                 let (width, next) =
                     (f64::from(gap.width), trials.get(at + 1).map_or(u32::MAX, |it| it.0.width));
-                (best, limit) = (gain, width.midpoint(next.into()).min(width * MARGIN) + 0.5);
+                best = gain;
+                limit = width.midpoint(next.into()).min(width * MARGIN) + 0.5;
             }
         }
         self.limits[usize::from(gap.is_in_metres)] = limit;

@@ -153,7 +153,8 @@ impl Peer {
             names_us: self.names_us,
             ..Self::new(self.id)
         };
-        (self.needs.chunks, self.is_presumed) = (lacks.clone(), true);
+        self.needs.chunks = lacks.clone();
+        self.is_presumed = true;
         self.weigh(utility);
     }
 
@@ -167,7 +168,8 @@ impl Peer {
             self.needs.partial = beacon.needs.partial.iter().take(Needs::MOST_PARTIAL).copied().collect();
         }
         self.progress.hear(self.needs.chunks.len(), utility);
-        (self.silent, self.is_presumed) = (0, false);
+        self.silent = 0;
+        self.is_presumed = false;
         self.weigh(utility);
     }
 
@@ -201,12 +203,15 @@ impl Peer {
         self.delivery.end_round();
         self.unproven =
             self.unproven.saturating_add((utility.own_lack < utility.layout.chunks.into()).into());
-        (self.bid, self.silent) = (0, self.silent.saturating_add(1));
+        self.bid = 0;
+        self.silent = self.silent.saturating_add(1);
         // Old needs have usually been met unseen, and a round that is sent for them jams others. Few boats know whom
         // a volunteer hears, so its needs cannot be followed at all.
         let needs_last = if self.is_presumed { GONE_AFTER } else { utility.config.needs_last_rounds };
         if !self.is_delegate || self.silent > needs_last {
-            (self.needs, self.weight, self.wants_a_guest) = (Needs::default(), 0.0, false);
+            self.needs = Needs::default();
+            self.weight = 0.0;
+            self.wants_a_guest = false;
         }
     }
 

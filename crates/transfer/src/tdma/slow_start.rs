@@ -44,13 +44,16 @@ impl SlowStart {
     }
 
     pub fn start_again(&mut self) {
-        (self.is_over, self.left, self.tries) = (false, 0, self.tries.saturating_sub(2));
+        self.is_over = false;
+        self.left = 0;
+        self.tries = self.tries.saturating_sub(2);
     }
 
     /// Whether the slot may be used.
     pub fn allows(&mut self, round: &Round, slot: u32) -> bool {
         if !self.is_over && self.left == 0 && self.tries > 0 && self.may_burst(round, slot) {
-            (self.left, self.tries) = (self.burst, self.tries - 1);
+            self.left = self.burst;
+            self.tries -= 1;
         }
         self.is_over || self.left > 0
     }

@@ -215,7 +215,8 @@ impl Timing {
         self.clock.end_round(self.schedule.params.delay.into(), self.schedule.params.duty);
         let reads = self.clock.read(now);
         self.out_of_step = self.out_of_step.saturating_sub(1);
-        (self.new_for, self.leapt) = (self.new_for.saturating_sub(1), 0);
+        self.new_for = self.new_for.saturating_sub(1);
+        self.leapt = 0;
         if let Some(next) = self.schedule.next.take_if(|next| reads >= next.from) {
             self.schedule.params = next;
         }

@@ -139,9 +139,11 @@ impl Topology {
             }
             (Message::Greeting { delegate: Some(delegate), reach }, _) => {
                 let peer = self.entry(from);
-                (peer.is_delegate, peer.subtree, peer.hops) = (true, delegate.subtree, delegate.hops);
-                (peer.has_lone_relay, peer.has_one_feeder) =
-                    (delegate.has_lone_relay, delegate.has_one_feeder);
+                peer.is_delegate = true;
+                peer.subtree = delegate.subtree;
+                peer.hops = delegate.hops;
+                peer.has_lone_relay = delegate.has_lone_relay;
+                peer.has_one_feeder = delegate.has_one_feeder;
                 peer.is_relay = *reach > 0;
                 peer.names_us = delegate.parents.len() <= config.parents && delegate.parents.contains(&cx.id);
                 if peer.names_us {
@@ -199,8 +201,8 @@ impl Topology {
         let delegates: Vec<_> = self.delegates().collect();
         let has_lone_relay = delegates.iter().any(|peer| peer.hops > hops && peer.has_lone_relay)
             || self.role.is_delegate && phase::is_lone_relay(hops, &delegates);
-        (self.subtree, self.has_lone_relay) =
-            (Subtree::count(hops, &delegates, self.is_new()), has_lone_relay);
+        self.subtree = Subtree::count(hops, &delegates, self.is_new());
+        self.has_lone_relay = has_lone_relay;
     }
 
     /// This boat's greeting and its list, which together are all that a neighbour needs in order to plan for it.
@@ -220,7 +222,9 @@ impl Topology {
     fn speak_while_idle(&mut self, cx: &mut Context, config: &Config, list: BitSet) {
         let changes = list.without(&self.listed).chain(self.listed.without(&list)).count();
         if changes * CHANGE > list.len() || self.subtree.differs_from(self.told) {
-            (self.listed, self.told, self.age) = (list.clone(), self.subtree, 0);
+            self.listed = list.clone();
+            self.told = self.subtree;
+            self.age = 0;
         }
         let [greeting, neighbours] = self.introduction(config, cx.neighbours);
         // The share of the air is reckoned for the whole crowd, of which only the delegates send lists.

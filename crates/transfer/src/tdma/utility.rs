@@ -55,7 +55,9 @@ impl Utility {
     }
 
     pub fn begin_round(&mut self, now: Time, stream: &Stream, timing: &Timing) {
-        (self.now, self.params, self.own_lack) = (now, timing.round.params, stream.want.len() as f64);
+        self.now = now;
+        self.params = timing.round.params;
+        self.own_lack = stream.want.len() as f64;
     }
 
     /// The weight of a boat that lacks so many chunks.

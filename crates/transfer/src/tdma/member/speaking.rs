@@ -46,7 +46,8 @@ const SIGNED_BEACON_COST: f64 = 1.8;
 
 impl Member {
     pub(super) fn open_election(&mut self, cx: &mut Context) {
-        (self.election, self.rumours) = (Election::new(cx.id, cx.position), Rumours::default());
+        self.election = Election::new(cx.id, cx.position);
+        self.rumours = Rumours::default();
         self.timer.await_step(cx.rng, &self.timing.round, self.timing.clock.read(cx.now), 0);
         cx.air.set_control_slots(Some(self.timing.control_slots(cx.now)));
     }
@@ -59,7 +60,8 @@ impl Member {
         step: usize,
     ) {
         let steps = self.timing.round.steps().count();
-        (self.election.step, self.election.steps_left) = (step, steps.saturating_sub(step + 1));
+        self.election.step = step;
+        self.election.steps_left = steps.saturating_sub(step + 1);
         let is_delegate = topology.role.is_delegate || self.timing.coordinator.is_some();
         self.speaks = is_delegate || self.volunteers_for > 0;
         if step > 0 && !self.speaks && !self.election.own.state.is_claimed {
@@ -160,7 +162,8 @@ impl Member {
             return self.since.anyone_gave = self.since.anyone_gave.min(IDLE_BUT_FOR_GUESTS);
         }
         for (peer, _) in topology.peers.iter().zip(&plan.gains).filter(|&(_, &gain)| gain > 0.0) {
-            (self.since.gave, self.since.anyone_gave) = (0, 0);
+            self.since.gave = 0;
+            self.since.anyone_gave = 0;
             if !peer.is_deaf(utility) {
                 self.since.served = 0;
             }
@@ -223,7 +226,8 @@ impl Member {
     pub(super) fn send_beacon(&mut self, cx: &mut Context, topology: &Topology) {
         let is_first_step = self.election.step == 0;
         let beacon = self.beacon(cx, topology);
-        (self.needs_changed, self.election.bid) = (false, self.election.own.score);
+        self.needs_changed = false;
+        self.election.bid = self.election.own.score;
         let class = if is_first_step { Class::Beacon } else { Class::Control };
         let beacon = Payload::new(&Message::Beacon(Box::new(beacon)));
         note!(
