@@ -40,7 +40,7 @@ impl<T> BoatMap<T> {
         self.entries.iter().map(|(boat, value)| (*boat, value))
     }
 
-    /// The same, for a caller that will read only a few.
+    /// The entries as a slice, for a caller that will read only a few.
     pub fn entries(&self) -> &[(BoatId, T)] {
         &self.entries
     }

@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-/// So many steps out of 255.
+/// A fraction in steps of 1/255.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Fraction(pub u8);
 

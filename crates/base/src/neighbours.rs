@@ -19,7 +19,7 @@ const MAX_NEIGHBOURS: usize = 1024;
 const FORGOTTEN_AT_ONCE: usize = 32;
 /// Neighbours that lack the newest key get it within seconds, so there are seldom many.
 const MAX_WITHOUT_KEY: usize = 8;
-/// A few hellos in a row, even in a crowd.
+/// A neighbour is forgotten after this long a silence, which is a few hellos in a row even in a crowd.
 const FORGET_AFTER: Duration = seconds(60);
 /// With the slowest hellos, a third of a crowd speaks in that time. If under one in this many do, it has gone or was made up.
 const HEARD_OF_A_CROWD: usize = 8;
@@ -37,12 +37,12 @@ pub struct Neighbours {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Neighbour {
-    /// When any control frame last came from it.
+    /// When any control frame last came from the neighbour.
     pub heard_at: Time,
     /// When its last hello came, and the digest of its records in that hello.
     pub greeted_at: Time,
     pub digest: u64,
-    /// Its hops to shore.
+    /// The neighbour's hops to shore.
     pub hops: u8,
     /// Whether it has been heard under the newest frame key.
     has_key: bool,
@@ -121,7 +121,7 @@ impl Neighbours {
         self.get(boat).is_some_and(|neighbour| neighbour.hops > self.hops)
     }
 
-    /// For a frame under the newest key.
+    /// Call for a frame under the newest key.
     pub fn heard(&mut self, now: Time, boat: BoatId) {
         if let Some(neighbour) = self.table.get_mut(boat) {
             neighbour.heard_at = now;
@@ -129,12 +129,12 @@ impl Neighbours {
         }
     }
 
-    /// For a hello under the newest key.
+    /// Call for a hello under the newest key.
     pub fn greeted(&mut self, now: Time, boat: BoatId, digest: u64) {
         self.enter(now, boat, digest, true);
     }
 
-    /// For a hello under the founding key, once that has been replaced.
+    /// Call for a hello under the founding key, once that has been replaced.
     pub fn greeted_under_old_key(&mut self, now: Time, boat: BoatId, digest: u64) {
         let has_key = self.get(boat).is_some_and(|neighbour| neighbour.has_key);
         let others_without = self.iter().filter(|&(other, it)| other != boat && !it.has_key).count();

@@ -9,10 +9,10 @@ use std::time::Duration;
 use crate::{Time, backoff, seconds};
 
 /// No peer is passed over for longer, since a liar can make an honest boat seem greedy.
-const LONGEST_REST: Duration = seconds(90);
-/// A peer that keeps lacking this many chunks more than its best, for this long, starts afresh. Its best was
-/// forged, or it has lost chunks since.
+const MAX_REST: Duration = seconds(90);
+/// A peer has had a setback if it lacks more than this many chunks beyond its best.
 const SETBACK: f64 = 1.0;
+/// A peer whose setback lasts this long starts afresh. Either its best was forged, or it has lost chunks since.
 const START_AFRESH_AFTER: Duration = seconds(45);
 
 /// Service is counted in whatever unit suits the caller: answers, or chunks sent.
@@ -22,13 +22,13 @@ pub struct ProgressRule {
     pub free: f64,
     /// The waste that each chunk of progress makes up for.
     pub credit: f64,
-    /// How long it is passed over at first. That doubles with each further unit of waste.
+    /// How long a peer is passed over at first. The time doubles with each further unit of waste.
     pub first_rest: Duration,
 }
 
 #[derive(Default)]
 pub struct Progress {
-    /// The fewest chunks that it has said it lacks, and when it was last near that.
+    /// The fewest chunks that the peer has said it lacks, and when it was last near that.
     least: Option<(f64, Time)>,
     wasted: f64,
     rests_until: Time,
@@ -58,8 +58,8 @@ impl Progress {
     pub fn serve(&mut self, now: Time, amount: f64, rule: ProgressRule) {
         self.wasted += amount;
         if self.wasted > rule.free {
-            let rest = backoff(rule.first_rest, (self.wasted - rule.free) as u32, LONGEST_REST);
-            self.rests_until = (self.rests_until.max(now) + rest.mul_f64(amount)).min(now + LONGEST_REST);
+            let rest = backoff(rule.first_rest, (self.wasted - rule.free) as u32, MAX_REST);
+            self.rests_until = (self.rests_until.max(now) + rest.mul_f64(amount)).min(now + MAX_REST);
         }
     }
 

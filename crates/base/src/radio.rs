@@ -16,28 +16,31 @@ pub const MAX_DATAGRAM: usize = 1472;
 const DATAGRAM_OVERHEAD: u64 = 28;
 /// A guess at the preamble and the wait for a free channel.
 const FRAME_GAP: Duration = Duration::from_micros(100);
-/// As long as 802.11b's. On a quick radio that doubles a small frame, which is more than the headroom on links.
-const LONGEST_GAP: Duration = Duration::from_micros(400);
+/// The gap that a cap on links allows for, which is 802.11b's. On a quick radio it doubles a small frame, and the
+/// headroom would not cover that.
+const MAX_FRAME_GAP: Duration = Duration::from_micros(400);
 const MEAN_BACKOFF: Duration = Duration::from_micros(150);
 
-/// The radio of promise 5.
+/// The rate that waits are tuned for, and at which a release is promised within 15 minutes.
 const USUAL_BITS_PER_SECOND: f64 = 2e6;
 
-/// A cap of 0.1 did not hold among 200 neighbours.
+/// The lowest cap that is accepted. A cap of 0.1 did not hold among 200 neighbours.
 pub const LEAST_SHARE: f64 = 0.2;
-/// Under a cap, room for what a boat cannot pace: talk from its neighbours, and on a channel a second, hidden sender
-/// whose frames miss the first one's. journal/31 has the measurements.
+/// Under a cap, senders go this many times slower again, to leave room for the neighbours' talk, which they cannot
+/// pace.
 const LINKS_HEADROOM: f64 = 1.3;
+/// A channel also needs room for a second, hidden sender whose frames miss the first one's.
 const CHANNEL_HEADROOM: f64 = 2.4;
-/// A cap that leaves fewer bits a second than this needs that much more room: talk takes more of it, and ten
-/// seconds hold too few symbols to even out.
+/// Below this many bits a second, talk takes more of a cap, and ten seconds hold too few symbols to even out.
 const SCANT: f64 = 400e3;
+/// The further headroom that such a cap needs.
 const SCANT_HEADROOM: f64 = 1.2;
 /// A cap holds over any span this long.
 pub const CAP_WINDOW: Duration = Duration::from_secs(10);
-/// Of what a cap allows in that span, a schedule leaves this long or so many frames unused, whichever is more. The spare air
-/// is for talk in the rests, for clocks that differ, and for senders that defer to each other until one stops.
+/// A schedule leaves at least this much of what a cap allows in that span unused. The spare air is for talk in the
+/// rests, for clocks that differ, and for senders that defer to each other until one stops.
 const SPARE: Duration = Duration::from_millis(500);
+/// On a slow radio, a schedule leaves the time of this many frames.
 const SPARE_FRAMES: u32 = 80;
 /// However slow the radio is, a schedule may use this much of the cap.
 const LEAST_FILL: f64 = 0.35;
@@ -67,7 +70,7 @@ impl Radio {
         self.share < 1.0
     }
 
-    /// A cap works by making the radio seem this many times slower, to all that paces itself by it.
+    /// How many times slower a cap makes the radio seem, to everything that paces itself by it.
     pub fn slowdown(&self) -> f64 {
         let more = if self.share * (self.bits_per_second as f64) < SCANT { SCANT_HEADROOM } else { 1.0 };
         match self.kind {
@@ -97,8 +100,8 @@ impl Radio {
         if self.is_capped() { usual.mul_f64(slower.max(1.0)) } else { usual }
     }
 
-    /// The same for a release that is on its way. On a channel that comes by a schedule, which needs no room for a hidden
-    /// sender, and so no more than links do.
+    /// Stretches a wait for a release that is on its way. On a channel a release comes by a schedule, which needs no
+    /// room for a hidden sender, and so no more headroom than links do.
     pub fn patience_for_a_release(&self, usual: Duration) -> Duration {
         Self { kind: RadioKind::Links, ..*self }.patience(usual)
     }
@@ -109,7 +112,7 @@ impl Radio {
         let bare = self.bare_airtime(len);
         match self.kind {
             _ if !self.is_capped() => bare,
-            RadioKind::Links => (bare + LONGEST_GAP - FRAME_GAP).mul_f64(self.slowdown()),
+            RadioKind::Links => (bare + MAX_FRAME_GAP - FRAME_GAP).mul_f64(self.slowdown()),
             RadioKind::Channel => bare.mul_f64(self.slowdown()),
         }
     }

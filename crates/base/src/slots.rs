@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 use crate::{Rng, Time, seconds};
 
 /// The schedule is a neighbour's word, so no frame waits longer than this for a slot.
-const LONGEST_WAIT: Duration = seconds(30);
+const MAX_WAIT: Duration = seconds(30);
 
 /// The moments in which no neighbour sends symbols, so that a small frame gets past hidden senders.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -21,7 +21,7 @@ impl ControlSlots {
     pub fn next(&self, now: Time, rng: &mut Rng, may_be_reserved: bool) -> Option<Time> {
         let is_open = |slot: &&Range<Time>| may_be_reserved || !self.reserved.contains(&slot.start);
         let slot = self.slots.iter().filter(is_open).find(|slot| slot.start > now)?;
-        Some(Time(rng.u64(slot.start.0..=slot.end.0)).min(now + LONGEST_WAIT))
+        Some(Time(rng.u64(slot.start.0..=slot.end.0)).min(now + MAX_WAIT))
     }
 
     /// When a frame that takes this long can next be queued without running into a slot.

@@ -36,7 +36,7 @@ impl AddAssign<Duration> for Time {
     }
 }
 
-/// Zero if `earlier` is not.
+/// The difference is zero if `earlier` is in fact later.
 impl Sub for Time {
     type Output = Duration;
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crate::Time;
 
-/// It begins full. With a capacity of zero, it only spaces things out.
+/// A bucket begins full. With a capacity of zero, it only spaces things out.
 #[derive(Default)]
 pub struct TokenBucket {
     capacity: Duration,

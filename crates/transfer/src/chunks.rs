@@ -2,9 +2,10 @@
 
 use driftnet_base::{BitSet, BoatId, ChunkId, StreamId, XorSet};
 
-const FEWEST_SYMBOLS: u16 = 50;
-/// In chunks: about 7 MB on a channel.
-const SMALL_DELTA: u16 = 16;
+/// A chunk of fewer source symbols than this is not worth a round of TDMA.
+const MIN_ROUND_SYMBOLS: u16 = 50;
+/// A delta of up to this many chunks is small. On a channel that is about 7 MB.
+const SMALL_DELTA_CHUNKS: u16 = 16;
 
 /// The node's chunk table, read-only.
 pub trait Chunks {
@@ -61,14 +62,14 @@ pub struct Stream {
     /// The chunks that are verified and on disk.
     pub have: BitSet,
     pub want: BitSet,
-    /// Whether it is wanted only in case some other boat needs it.
+    /// Whether the stream is wanted only in case some other boat needs it.
     pub can_wait: bool,
 }
 
 impl Stream {
     /// Whether its chunks are long enough to be worth a round, and to time the radio with.
     pub(crate) fn fills_a_round(&self) -> bool {
-        self.layout.usual.needed >= FEWEST_SYMBOLS
+        self.layout.usual.needed >= MIN_ROUND_SYMBOLS
     }
 
     /// Whether it can do without a TDMA schedule of its own, and ride in any other.
@@ -77,7 +78,7 @@ impl Stream {
     }
 
     pub(crate) fn is_large_delta(&self) -> bool {
-        self.is_delta && self.layout.chunks > SMALL_DELTA
+        self.is_delta && self.layout.chunks > SMALL_DELTA_CHUNKS
     }
 }
 

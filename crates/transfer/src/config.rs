@@ -8,14 +8,14 @@ const WIDEST_FACTOR: f64 = 100.0;
 /// Keys that make no sense below a value of their own. A relay cannot have less of a say than a usual boat.
 const FLOORS: [(&str, &str, f64); 1] = [("tdma", "loudest_voice", 1.0)];
 /// A cap must leave this many bits a second. With fewer, the talk that cannot be paced breaks it alone.
-const LEAST_UNDER_A_CAP: f64 = 20e3;
+const MIN_CAPPED_RATE: f64 = 20e3;
 
 /// Declares a strategy's `Config`, with each field's default beside it. Any field can then be set in the table
 /// `[transfer.NAME]`, in a boat's config or in a scenario. Keys that are `retired` are read and ignored, so that a stored
 /// config still opens.
 macro_rules! tuning {
     ($($(#[$doc:meta])* $field:ident: $type:ty = $default:expr,)* $(; retired: $($retired:ident),+)?) => {
-        /// This strategy's tuning. Each field names the journal entry that set it.
+        /// This strategy's tuning.
         #[derive(Clone, Copy, Debug, PartialEq, serde::Serialize, serde::Deserialize)]
         #[serde(default, deny_unknown_fields)]
         pub struct Config {
@@ -68,8 +68,8 @@ impl crate::Config {
             Err(format!(
                 "the strategy `{name}` cannot keep a cap on the air: leave out `strategy` or `share`"
             ))
-        } else if left < LEAST_UNDER_A_CAP {
-            let [left, least] = [left, LEAST_UNDER_A_CAP].map(|bits| (bits / 1e3) as f32);
+        } else if left < MIN_CAPPED_RATE {
+            let [left, least] = [left, MIN_CAPPED_RATE].map(|bits| (bits / 1e3) as f32);
             Err(format!(
                 "`share` leaves {left} kbps of `rate`, and a cap under {least} kbps cannot be kept: raise `share`"
             ))

@@ -11,19 +11,18 @@
 
 use std::time::Duration;
 
-use driftnet_base::{Time, TokenBucket, seconds};
+use driftnet_base::{Time, TokenBucket};
 
-/// A pool that is this far in debt is charged no further, so that it recovers soon after a liar stops.
-const LONGEST_DEBT: Duration = seconds(30);
+use super::timers;
 
 pub(super) struct Budget {
     pool: Option<TokenBucket>,
     /// The wait for the equal part is worked out from this each time, so it ends sooner if the crowd shrinks.
-    pub last: Option<Sent>,
+    pub last: Option<LastFrame>,
 }
 
 #[derive(Clone, Copy)]
-pub(super) struct Sent {
+pub(super) struct LastFrame {
     pub at: Time,
     pub len: usize,
     /// Multiplies the wait, so that neighbours do not fall into step.
@@ -40,7 +39,7 @@ impl Budget {
     }
 
     pub fn charge(&mut self, now: Time, cost: Duration) {
-        if let Some(pool) = self.pool.as_mut().filter(|pool| pool.ready_at() < now + LONGEST_DEBT) {
+        if let Some(pool) = self.pool.as_mut().filter(|pool| pool.ready_at() < now + timers::MAX_POOL_DEBT) {
             pool.overdraw(now, cost);
         }
     }

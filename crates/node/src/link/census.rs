@@ -9,13 +9,15 @@ use driftnet_base::{Radio, Rng, Time};
 
 use super::egress::SMALL_FRAME;
 
-/// So many hellos go at a cap's pace. Its headroom has room for those of 900, and for the first reports.
+/// First hellos are spread over the time that this many take at a cap's pace. The headroom has room for those of 900,
+/// and for the first reports.
 const CROWD: u32 = 700;
 
 #[derive(Clone, Copy)]
 pub(crate) struct Census {
     pub hellos_take: Duration,
-    /// No two stations have the same, or all would go for a pool before any could overhear that it is spent.
+    /// When this station stops counting. The moment is random, or all would go for a pool before any could overhear
+    /// that it is spent.
     pub(super) ends_at: Time,
     /// This station's place in its crowd, from 0 to 1.
     place: f64,

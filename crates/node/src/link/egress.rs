@@ -5,45 +5,25 @@
 
 use std::{collections::VecDeque, time::Duration};
 
-use driftnet_base::{
-    BoatId, ChunkId, ControlSlots, MAX_DATAGRAM, Neighbours, Radio, RadioKind, Rng, Time, millis, seconds,
-};
+use driftnet_base::{BoatId, ChunkId, ControlSlots, MAX_DATAGRAM, Neighbours, Radio, RadioKind, Rng, Time};
 use driftnet_release::{Symbol, Verified};
 
 use super::{
-    budget::{Budget, Sent},
+    budget::{Budget, LastFrame},
     census::Census,
     paced::Paced,
     prover::Prover,
     shares::{ANY, CLASSES, Class},
+    timers,
 };
 use crate::wire::{self, Message, Sealer, Unsealed};
 
-/// Frames that a radio can hold.
-const LONGEST_QUEUE: u32 = 64;
-/// No radio's queue lasts longer, however many copies of each broadcast made-up names seem to call for.
-const LONGEST_BACKLOG: Duration = seconds(30);
-/// Under a cap on links, talk runs at most this far ahead of the cap's pace. Its headroom allows for twice as much.
-const MOST_AHEAD: Duration = millis(1500);
+/// How many frames a radio can hold.
+const RADIO_QUEUE_FRAMES: u32 = 64;
 /// Bytes in a usual offer, advert or inventory.
 pub(super) const SMALL_FRAME: usize = 64;
-/// Made-up names cannot stretch a boat's wait for its equal part beyond this, or as much longer as a cap demands.
-const LONGEST_PERIOD: Duration = seconds(180);
-/// A neighbour that is silent for a minute is forgotten. So hellos slow down no further than this, and the largest
-/// crowd takes five times their share. A cap stretches both.
-const LONGEST_HELLO_PERIOD: Duration = seconds(30);
-/// Neighbours that wait for the same moment spread out over this long at most, so that the later overhear the earlier.
-const LONGEST_SPREAD: Duration = seconds(1);
-/// A waiting sender asks again at least this often, since the crowd may have shrunk.
-const ASK_EVERY: Duration = seconds(4);
-/// The air is idle when no symbol has been sent or heard for this long: a few of the longest rounds.
-const IDLE_AFTER: Duration = seconds(15);
-/// Longer than any release should take. The air then counts as idle, or a greedy boat could keep all shares low.
-const LONGEST_BUSY: Duration = seconds(1800);
-/// On a channel, a station sends no symbols for this long after it learns of a rollback. Two control slots fit in it.
-const QUIET_PERIOD: Duration = seconds(3);
-/// No class has more of what a cap allows, while a schedule runs under it.
-const MOST_BESIDE_SPELLS: f64 = 0.07;
+/// While a schedule runs under a cap, no class has more than this share of what the cap allows.
+const MAX_SHARE_BESIDE_SPELLS: f64 = 0.07;
 
 pub(crate) struct Egress {
     pub sealer: Sealer,
@@ -54,7 +34,7 @@ pub(crate) struct Egress {
     crowd: usize,
     pub census: Option<Census>,
     budgets: [Budget; CLASSES],
-    /// Ready for the radio, most urgent first.
+    /// The frames that are ready for the radio, most urgent first.
     frames: VecDeque<(Class, Option<BoatId>, Unsealed)>,
     idle_at: Time,
     /// When the latest unbroken run of symbols, sent or heard, began and ended.
@@ -101,7 +81,7 @@ impl Egress {
         // A crowd that started together would otherwise fall silent together, for so long that it was forgotten.
         let is_in_step = class == Class::Hello && budget.last.is_none() && self.census.is_some();
         let jitter = if is_in_step { self.rng.f64() } else { 0.75 + self.rng.f64() / 2.0 };
-        budget.last = Some(Sent { at: now, len, jitter });
+        budget.last = Some(LastFrame { at: now, len, jitter });
         if class.is_piggybacked() && self.slots.is_some() {
             self.piggybacked.retain(|old| messages.iter().all(|new| !old.is_same_kind(new)));
             return self.piggybacked.extend_from_slice(messages);
@@ -138,23 +118,23 @@ impl Egress {
         let datagram = self.sealer.symbol(chunk, symbol, is_floor);
         self.transmit(now, Class::Control, to, datagram);
         // A radio that is faster than it says would otherwise seem to fall behind without end.
-        self.idle_at = self.idle_at.min(now + self.radio.airtime(MAX_DATAGRAM) * LONGEST_QUEUE);
+        self.idle_at = self.idle_at.min(now + self.radio.airtime(MAX_DATAGRAM) * RADIO_QUEUE_FRAMES);
     }
 
     /// Clears the air for a rollback that is news, where symbols could drown it.
     pub fn clear_the_way(&mut self, now: Time) {
         self.paced.allow_haste();
         if self.radio.kind == RadioKind::Channel {
-            self.quiet_until = now + QUIET_PERIOD;
+            self.quiet_until = now + timers::QUIET_PERIOD;
         }
     }
 
-    /// A frame for one neighbour went to all, at so many `addresses`. A cap must hold all the same.
+    /// Call when a frame for one neighbour had to go to all, at so many `addresses`. A cap must hold all the same.
     pub fn went_to_everyone(&mut self, now: Time, len: usize, addresses: usize) {
         if self.radio.is_capped() {
             let extra = self.copies(None).max(addresses as u32) - 1;
             self.idle_at =
-                (self.idle_at.max(now) + self.radio.airtime(len) * extra).min(now + LONGEST_BACKLOG);
+                (self.idle_at.max(now) + self.radio.airtime(len) * extra).min(now + timers::MAX_BACKLOG);
         }
     }
 
@@ -187,7 +167,7 @@ impl Egress {
 
     /// When talk may go on, whatever its classes have saved up.
     fn has_room_at(&self) -> Time {
-        let ahead = self.idle_at.0.saturating_sub(MOST_AHEAD.as_micros() as u64);
+        let ahead = self.idle_at.0.saturating_sub(timers::MAX_AHEAD_OF_CAP.as_micros() as u64);
         Time(if self.is_metered() { ahead } else { 0 })
     }
 
@@ -199,7 +179,7 @@ impl Egress {
 
     fn transmit(&mut self, now: Time, class: Class, to: Option<BoatId>, datagram: Unsealed) {
         let airtime = self.radio.airtime(datagram.datagram_size()) * self.copies(to);
-        self.idle_at = (self.idle_at.max(now) + airtime).min(now + LONGEST_BACKLOG);
+        self.idle_at = (self.idle_at.max(now) + airtime).min(now + timers::MAX_BACKLOG);
         let place = self.frames.partition_point(|&(other, ..)| other <= class);
         self.frames.insert(place, (class, to.filter(|_| self.radio.kind == RadioKind::Links), datagram));
     }
@@ -226,7 +206,8 @@ impl Egress {
         self.budgets[class as usize].charge(now, cost);
     }
 
-    /// The same, for a frame that is to be ignored unless the pool has air for it. Returns whether it has.
+    /// Charges the class for a neighbour's frame only if the pool has air for it, and returns whether it has. The
+    /// caller ignores any other frame.
     pub fn admit(&mut self, now: Time, class: Class, len: usize) -> bool {
         let has_air = now >= self.budgets[class as usize].pool_ready_at();
         if has_air {
@@ -244,13 +225,13 @@ impl Egress {
     pub fn period(&self, now: Time, class: Class, len: usize) -> Duration {
         let longest = match class {
             Class::Hello => self.longest_hello_period(),
-            _ => self.radio.patience(LONGEST_PERIOD),
+            _ => self.radio.patience(timers::MAX_PERIOD),
         };
         (self.cost(now, class, len) * self.crowd.max(1) as u32).min(longest)
     }
 
     fn longest_hello_period(&self) -> Duration {
-        self.radio.slowed(LONGEST_HELLO_PERIOD).min(LONGEST_PERIOD)
+        self.radio.slowed(timers::MAX_HELLO_PERIOD).min(timers::MAX_PERIOD)
     }
 
     /// Whether there is a cap, and hellos this long can slow down no further. Longer ones would then take more of it.
@@ -258,20 +239,20 @@ impl Egress {
         self.radio.is_capped() && self.period(now, Class::Hello, len) >= self.longest_hello_period()
     }
 
-    /// Time for every neighbour to send one small frame within a cap. It is zero without one.
+    /// The time in which every neighbour can send one small frame within a cap, or zero with no cap.
     pub fn spacing(&self, now: Time) -> Duration {
         self.period(now, Class::Advert, SMALL_FRAME)
     }
 
     /// A moment soon after `at`, for a frame that every neighbour has the same reason to send then.
     pub fn spread(&mut self, at: Time, class: Class) -> Time {
-        let spread = self.period(at, class, 0).min(self.radio.patience(LONGEST_SPREAD));
+        let spread = self.period(at, class, 0).min(self.radio.patience(timers::MAX_SPREAD));
         at.between(&mut self.rng, Duration::ZERO, spread)
     }
 
-    /// For a class that is not ready. It is always after `now`.
+    /// When a sender whose class is not ready should ask again. The moment is always after `now`.
     pub(super) fn ask_again_at(&mut self, now: Time, class: Class) -> Time {
-        let latest = now.between(&mut self.rng, ASK_EVERY / 2, ASK_EVERY);
+        let latest = now.between(&mut self.rng, timers::RECHECK_INTERVAL / 2, timers::RECHECK_INTERVAL);
         let pool_ready_at = self.budgets[class as usize].pool_ready_at();
         let pool = self.spread(pool_ready_at.min(latest), class);
         let ready = self.equal_part_at(now, class).min(pool).max(self.spaced_at(now, class));
@@ -301,7 +282,7 @@ impl Egress {
     /// The time in which the class earns a frame of so many bytes.
     fn cost(&self, now: Time, class: Class, len: usize) -> Duration {
         let seconds = self.radio.airtime(len).as_secs_f64() / self.share(now, class);
-        Duration::try_from_secs_f64(seconds).unwrap_or(LONGEST_PERIOD)
+        Duration::try_from_secs_f64(seconds).unwrap_or(timers::MAX_PERIOD)
     }
 
     fn share(&self, now: Time, class: Class) -> f64 {
@@ -311,7 +292,7 @@ impl Egress {
             usual
         } else if self.slots.is_some() && share.capped != ANY {
             // A schedule's spells fill the cap, so talk has only its usual share of what that allows.
-            share.capped.min(usual * self.radio.slowdown() * self.radio.share).min(MOST_BESIDE_SPELLS)
+            share.capped.min(usual * self.radio.slowdown() * self.radio.share).min(MAX_SHARE_BESIDE_SPELLS)
         } else if self.is_busy(now) {
             share.capped.min(usual * self.radio.slowdown())
         } else {
@@ -329,7 +310,7 @@ impl Egress {
 
     /// Call for each symbol that is heard.
     pub fn saw_symbol(&mut self, now: Time) {
-        let run = self.symbols.filter(|_| self.symbols_within(now, IDLE_AFTER));
+        let run = self.symbols.filter(|_| self.symbols_within(now, timers::IDLE_AFTER));
         self.symbols = Some((run.map_or(now, |(first, _)| first), now));
     }
 
@@ -340,7 +321,8 @@ impl Egress {
 
     /// Whether a release is moving nearby.
     pub fn is_busy(&self, now: Time) -> bool {
-        self.symbols.is_some_and(|(first, last)| now - last < IDLE_AFTER && now - first < LONGEST_BUSY)
+        self.symbols
+            .is_some_and(|(first, last)| now - last < timers::IDLE_AFTER && now - first < timers::MAX_BUSY)
     }
 
     /// When the radio's queue, which nobody can see, should be empty. Symbols wait for it, so that a rollback never

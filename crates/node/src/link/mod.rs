@@ -12,11 +12,12 @@ mod egress;
 mod paced;
 mod prover;
 mod shares;
+mod timers;
 mod turn;
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, Neighbours, Position, Radio, Rng, Time, crowd, seconds};
+use driftnet_base::{BoatId, Neighbours, Position, Radio, Rng, Time, crowd};
 use driftnet_release::FrameKey;
 
 pub(crate) use self::{
@@ -27,12 +28,8 @@ pub(crate) use self::{
 };
 use crate::wire::{Frame, Keyring, Message, Sealer};
 
-/// How often the neighbours that have fallen silent are looked for.
-const SWEEP: Duration = seconds(15);
-/// In bytes, with its greetings.
-const USUAL_HELLO: usize = 64;
-/// Receivers give a fix each second. This rides out a few lost ones, in which a survey boat goes some tens of metres.
-const FIX_LASTS: Duration = seconds(10);
+/// The bytes in a usual hello, with its greetings.
+const USUAL_HELLO_SIZE: usize = 64;
 
 pub(crate) struct Link {
     pub now: Time,
@@ -43,7 +40,7 @@ pub(crate) struct Link {
     pub egress: Egress,
     /// When this station last gained a manifest, or a verified chunk.
     pub gained_at: Option<Time>,
-    /// Whether it is trying to fetch any chunk.
+    /// Whether this station is trying to fetch any chunk.
     pub lacks_chunks: bool,
     /// The last position that this station was told, and when.
     pub fix: Option<(Time, Position)>,
@@ -75,20 +72,20 @@ impl Link {
     /// Call at the deadline, and about once a second.
     pub fn poll(&mut self) {
         if self.now >= self.sweep_at {
-            self.sweep_at = self.now + SWEEP;
+            self.sweep_at = self.now + timers::SWEEP_INTERVAL;
             self.neighbours.forget_the_silent(self.now, self.hellos_apart(), self.egress.has_control_slots());
             self.egress.set_crowd(self.now, self.neighbours.crowd());
         }
         self.egress.poll(self.now, &self.neighbours);
     }
 
-    /// As far as their share of the air demands, in this crowd.
+    /// How far apart a station's hellos must be in this crowd, to keep to their share of the air.
     pub fn hellos_apart(&self) -> Duration {
-        self.egress.period(self.now, Class::Hello, USUAL_HELLO)
+        self.egress.period(self.now, Class::Hello, USUAL_HELLO_SIZE)
     }
 
     pub fn position(&self) -> Option<Position> {
-        self.fix.filter(|&(at, _)| self.now < at + FIX_LASTS).map(|(_, position)| position)
+        self.fix.filter(|&(at, _)| self.now < at + timers::FIX_LIFETIME).map(|(_, position)| position)
     }
 
     /// Call for each frame of messages, before they are handled.

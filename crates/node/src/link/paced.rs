@@ -4,38 +4,32 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, Neighbours, Radio, Rng, Time, TokenBucket, seconds};
+use driftnet_base::{BoatId, Neighbours, Radio, Rng, Time, TokenBucket};
 
-use super::Class;
+use super::{Class, timers};
 use crate::wire::Unsealed;
 
-/// Every kind is sent again if it is still needed, so the oldest of the commonest can be dropped.
-const MOST_WAITING: usize = 8;
-/// Paced broadcasts take one part in this many of what the cap allows, and those that are spared take one in that many.
+/// With more broadcasts waiting than this, the oldest of the commonest class is dropped. Every kind is sent again if it
+/// is still needed.
+const MAX_WAITING: usize = 8;
+/// Paced broadcasts take one part in this many of what the cap allows.
 const PARTS: u32 = 2;
+/// Urgent broadcasts that go at once take one part in this many.
 const HASTY_PARTS: u32 = 4;
-/// In a small crowd, that lets all the repeats of a rollback go at once.
-const HASTE_SAVED: Duration = seconds(2);
-/// At the cap's pace. Its headroom has no room for an alarm whose copies take longer.
-const LONGEST_HASTY_ALARM: Duration = seconds(3);
-/// A boat that has just come may have counted ten neighbours of hundreds. So for this long after its count has grown, a
-/// broadcast that is spared is reckoned to take the second figure at least.
-const COUNTING_FOR: Duration = seconds(3);
-const LEAST_WHILE_COUNTING: Duration = seconds(2);
-/// As many new records as are pushed together.
-const MOST_OWED: u8 = 4;
+/// At most this many broadcasts are owed haste, which is as many new records as are pushed together.
+const MAX_OWED: u8 = 4;
 
 pub(super) struct Paced {
     /// Oldest first.
-    waiting: Vec<Waiting>,
+    waiting: Vec<Broadcast>,
     next_at: Time,
     haste: TokenBucket,
-    /// So many go at once whatever has gone before.
+    /// This many broadcasts may go at once, whatever has gone before.
     owed: u8,
     counting_until: Time,
 }
 
-struct Waiting {
+struct Broadcast {
     class: Class,
     datagram: Unsealed,
     /// The neighbours that have yet to get it, or `None` before its first copy.
@@ -45,14 +39,15 @@ struct Waiting {
 impl Paced {
     pub fn new() -> Self {
         let (waiting, next_at, owed, counting_until) = Default::default();
-        Self { waiting, next_at, haste: TokenBucket::new(HASTE_SAVED), owed, counting_until }
+        Self { waiting, next_at, haste: TokenBucket::new(timers::HASTE_BURST), owed, counting_until }
     }
 
     /// Whether an urgent broadcast, whose copies take so long, may go to all at once.
     pub fn hastens(&mut self, now: Time, class: Class, airtime: Duration) -> bool {
-        let airtime = if now < self.counting_until { airtime.max(LEAST_WHILE_COUNTING) } else { airtime };
+        let airtime =
+            if now < self.counting_until { airtime.max(timers::MIN_COST_WHILE_COUNTING) } else { airtime };
         if class == Class::Alarm {
-            return airtime <= LONGEST_HASTY_ALARM && self.haste.take(now, airtime * HASTY_PARTS);
+            return airtime <= timers::MAX_HASTY_ALARM && self.haste.take(now, airtime * HASTY_PARTS);
         }
         let is_owed = self.owed > 0;
         self.owed -= u8::from(is_owed);
@@ -61,17 +56,17 @@ impl Paced {
 
     /// Call when the count of neighbours has grown.
     pub fn met_a_neighbour(&mut self, now: Time) {
-        self.counting_until = now + COUNTING_FOR;
+        self.counting_until = now + timers::COUNTING_TIME;
     }
 
-    /// One more may. Call it only for a reason that a liar cannot fake.
+    /// Lets one more urgent broadcast go at once. Call this only for a reason that a liar cannot fake.
     pub fn allow_haste(&mut self) {
-        self.owed = MOST_OWED.min(self.owed + 1);
+        self.owed = MAX_OWED.min(self.owed + 1);
     }
 
     pub fn add(&mut self, class: Class, datagram: Unsealed) {
-        self.waiting.push(Waiting { class, datagram, left: None });
-        if self.waiting.len() > MOST_WAITING {
+        self.waiting.push(Broadcast { class, datagram, left: None });
+        if self.waiting.len() > MAX_WAITING {
             let alike =
                 |&at: &usize| self.waiting.iter().filter(|it| it.class == self.waiting[at].class).count();
             self.waiting.remove((0..self.waiting.len()).rev().max_by_key(alike).expect("some are waiting"));
@@ -94,7 +89,7 @@ impl Paced {
         let count = Some(self.waiting.len()).filter(|_| now >= self.deadline())?;
         let urgent = Vec::from_iter((0..count).filter(|&at| self.waiting[at].class.is_urgent()));
         let at = rng.choice(urgent).filter(|_| rng.bool()).unwrap_or_else(|| rng.usize(..count));
-        let Waiting { datagram, left, .. } = &mut self.waiting[at];
+        let Broadcast { datagram, left, .. } = &mut self.waiting[at];
         let left = left.get_or_insert_with(|| neighbours.iter().map(|(boat, _)| boat).collect());
         // Made-up names must not hold up a broadcast once they are forgotten.
         let mut draws = std::iter::from_fn(|| rng.choice(0..left.len()).map(|at| left.swap_remove(at)));
@@ -107,7 +102,7 @@ impl Paced {
 
 #[cfg(test)]
 mod tests {
-    use driftnet_base::RadioKind;
+    use driftnet_base::{RadioKind, seconds};
     use driftnet_release::FrameKey;
 
     use super::*;
@@ -117,13 +112,13 @@ mod tests {
     fn each_new_rollback_is_spared_once_however_large_the_crowd() {
         let mut paced = Paced::new();
         (0..2).for_each(|_| paced.allow_haste());
-        let hastens = |()| paced.hastens(Time(0) + HASTE_SAVED, Class::Rollback, seconds(5));
+        let hastens = |()| paced.hastens(Time(0) + timers::HASTE_BURST, Class::Rollback, seconds(5));
         assert_eq!([(); 3].map(hastens), [true, true, false]);
     }
 
     #[test]
     fn and_neither_alarms_nor_new_names_take_that_from_it() {
-        let (mut paced, now) = (Paced::new(), Time(0) + HASTE_SAVED);
+        let (mut paced, now) = (Paced::new(), Time(0) + timers::HASTE_BURST);
         paced.allow_haste();
         paced.met_a_neighbour(now);
         let classes = [Class::Alarm, Class::Alarm, Class::Rollback];
@@ -139,12 +134,12 @@ mod tests {
         (2..1002).for_each(|boat| neighbours.greeted(Time(0), BoatId(boat), 0));
         for class in [Class::Rollback, Class::MissedRollback, Class::Alarm] {
             let (mut paced, mut rng, urgent) = (Paced::new(), Rng::with_seed(1), sealer.messages(&[]));
-            (1..MOST_WAITING).for_each(|_| paced.add(Class::Hello, sealer.messages(&[])));
+            (1..MAX_WAITING).for_each(|_| paced.add(Class::Hello, sealer.messages(&[])));
             paced.add(class, urgent.clone());
             let copies =
                 (0..1000).map(|_| paced.poll(paced.deadline(), &radio, &mut rng, &neighbours).unwrap());
             let turns = copies.filter(|(_, copy)| copy.seal() == urgent.seal()).count();
-            assert!((500..700).contains(&turns), "E17: {class:?} had {turns} turns of 1,000");
+            assert!((500..700).contains(&turns), "{class:?} had {turns} turns of 1,000");
         }
     }
 }

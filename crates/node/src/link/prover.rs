@@ -13,25 +13,22 @@ use bytes::Bytes;
 use driftnet_base::{RadioKind, Recent, Rng, Time, TokenBucket, seconds};
 use driftnet_release::{BoatId, FleetId, Public, Secret, Trust, role};
 
+use super::timers;
 use crate::wire::{self, Message, Proof};
 
-/// In fades some honest boat nearly always starves as a release begins, so a first alarm soon ends.
-const FIRST_ALARM: Duration = seconds(120);
-/// An alarm that comes back once the signing has stopped lasts as long as a large release takes.
-const WARY_FOR: Duration = seconds(900);
-/// About the bytes of a proof, with and without a licence.
+/// About how many bytes a proof has with a licence.
 const LONG_PROOF: usize = 190;
+/// About how many bytes a proof has without one.
 const SHORT_PROOF: usize = 73;
-/// Anyone can ask for a licence, so it goes only this often, once what can be saved is used up.
-const LICENCE_EVERY: Duration = seconds(12);
-const LICENCES_SAVED: Duration = seconds(60);
-const MOST_ASKED: usize = 12;
-/// Twice the largest crowd. A station whose key has been displaced is asked for its licence again.
-const MOST_KEYS: usize = 2048;
+/// The most stations whose licences one frame asks for.
+const MAX_ASKED: usize = 12;
+/// This many keys are kept, which is twice the largest crowd. A station whose key has been displaced is asked for its
+/// licence again.
+const MAX_KEYS: usize = 2048;
 const STARTS_KEPT: usize = 32;
 /// Serial numbers that are further apart than this are from different starts.
 const ONE_START: u64 = 1 << 38;
-/// Below this, a serial number is a list's tag.
+/// Serial numbers rise in steps of this much. The bits below hold the tag of the missing-report list.
 const STEP: u64 = 1 << u16::BITS;
 
 pub(crate) struct Prover {
@@ -41,21 +38,21 @@ pub(crate) struct Prover {
     serial: Option<u64>,
     /// The tag of this station's missing-report list.
     pub list: Option<u16>,
-    /// Zero on links, where no boat steers any transfer but its own.
+    /// The longest that this station stays wary. It is zero on links, where no boat steers any transfer but its own.
     wary_for: Duration,
     wary_until: Time,
-    /// Only licensed stations can be here.
+    /// The neighbours' keys. Only licensed stations can be here.
     keys: BTreeMap<BoatId, Public<role::Boat>>,
     /// The latest serial number from each start of each neighbour, so that its old words cannot be said again. Only licensed
     /// stations can be here, and none can push out another's.
-    starts: BTreeMap<BoatId, Recent<Start, STARTS_KEPT>>,
+    starts: BTreeMap<BoatId, Recent<NeighbourStart, STARTS_KEPT>>,
     /// The stations whose proofs could not be checked, since this one last spoke.
-    strangers: Recent<BoatId, MOST_ASKED>,
+    strangers: Recent<BoatId, MAX_ASKED>,
     is_asked_for_licence: bool,
     air_for_licence: TokenBucket,
 }
 
-struct Start {
+struct NeighbourStart {
     serial: u64,
     /// Another start has shown this station's list since this one was first heard, and since it last did so itself.
     is_over: bool,
@@ -78,13 +75,13 @@ impl Prover {
             fleet,
             serial: None,
             list: None,
-            wary_for: if radio == RadioKind::Channel { WARY_FOR } else { Duration::ZERO },
+            wary_for: if radio == RadioKind::Channel { timers::WARY_TIME } else { Duration::ZERO },
             wary_until: Time::default(),
             keys: BTreeMap::new(),
             starts: BTreeMap::new(),
             strangers: Recent::default(),
             is_asked_for_licence: false,
-            air_for_licence: TokenBucket::new(LICENCES_SAVED),
+            air_for_licence: TokenBucket::new(timers::LICENCE_BURST),
         }
     }
 
@@ -93,9 +90,9 @@ impl Prover {
     }
 
     pub fn turn_wary(&mut self, now: Time) {
-        let has_come_back =
-            self.wary_until > Time::default() && (self.wary_until..self.wary_until + WARY_FOR).contains(&now);
-        let lasts = if has_come_back { self.wary_for } else { self.wary_for.min(FIRST_ALARM) };
+        let has_come_back = self.wary_until > Time::default()
+            && (self.wary_until..self.wary_until + timers::WARY_TIME).contains(&now);
+        let lasts = if has_come_back { self.wary_for } else { self.wary_for.min(timers::FIRST_WARY_TIME) };
         self.wary_until = self.wary_until.max(now + lasts);
     }
 
@@ -126,7 +123,7 @@ impl Prover {
         // A stranger probably lacks this station's licence too.
         let is_wanted = take(&mut self.is_asked_for_licence) || !strangers.is_empty() && !is_air_scarce;
         let shows_licence = messages.iter().any(Message::needs_a_proof)
-            || is_wanted && self.air_for_licence.take(now, LICENCE_EVERY);
+            || is_wanted && self.air_for_licence.take(now, timers::LICENCE_INTERVAL);
         let licence = if shows_licence { self.licence.clone() } else { Bytes::new() };
         if self.is_wary(now) {
             // Each hop takes off a second, or the time in flight would keep a fleet wary for ever.
@@ -169,7 +166,7 @@ impl Prover {
         }
         // A licence is shown seldom, so it is kept even if nothing needs a proof yet.
         if let Some(licence) = proof.licence(trust).filter(|licence| licence.station == from) {
-            if self.keys.len() >= MOST_KEYS {
+            if self.keys.len() >= MAX_KEYS {
                 self.keys.pop_last();
             }
             self.keys.insert(from, licence.key);
@@ -203,7 +200,7 @@ impl Prover {
         let is_current = is_new && self.list == Some(serial as u16);
         starts.iter_mut().for_each(|other| other.is_over |= is_current);
         let is_over = !is_current && last.as_ref().is_some_and(|last| last.is_over);
-        starts.push(Start { serial: last.map_or(serial, |last| last.serial.max(serial)), is_over });
+        starts.push(NeighbourStart { serial: last.map_or(serial, |last| last.serial.max(serial)), is_over });
         is_new && !is_over
     }
 }

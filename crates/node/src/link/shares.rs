@@ -56,18 +56,19 @@ pub(super) const CLASSES: usize = Class::Background as usize + 1;
 pub(super) const ANY: f64 = f64::INFINITY;
 
 pub(super) struct Share {
-    /// While no symbols are heard.
+    /// The share while no symbols are heard.
     pub idle: f64,
-    /// While a release is moving.
+    /// The share while a release is moving.
     pub busy: f64,
-    /// Under a cap, in place of both. It is a fraction of what the cap allows.
+    /// The share under a cap, as a fraction of what the cap allows.
     pub capped: f64,
     /// How long the neighbourhood's unused share can be saved up. With `None`, each boat has only its equal part.
     pub savings: Option<Duration>,
 }
 
 impl Class {
-    /// journal/55 says where the numbers come from.
+    /// Shares are smaller while a release moves, because each frame then spoils symbols. journal/55-one-egress.md has
+    /// the measurements.
     pub(super) fn share(self) -> Share {
         let (idle, busy, capped, savings_s) = match self {
             Self::Rollback | Self::Control | Self::Beacon => (ANY, ANY, ANY, None),
@@ -92,29 +93,30 @@ impl Class {
         Share { idle, busy, capped, savings: savings_s.map(seconds) }
     }
 
-    /// While there are control slots, these wait for the next beacon, where they jam nobody.
+    /// Whether the class waits for the next beacon while there are control slots. Its frames jam nobody there.
     pub(super) fn is_piggybacked(self) -> bool {
         matches!(self, Self::Hello | Self::Advert | Self::Background)
     }
 
-    /// These are held back for the few seconds in which a release's first chunk has no control slots to protect it.
+    /// Whether the class is held back for the few seconds in which a release's first chunk has no control slots to
+    /// protect it.
     pub(super) fn can_wait(self) -> bool {
         matches!(self, Self::Urgent | Self::Flood | Self::Routine | Self::Hello)
     }
 
-    /// These do not wait for a cap.
+    /// Whether the class goes without waiting for a cap.
     pub(super) fn is_urgent(self) -> bool {
         self <= Self::Alarm
     }
 
-    /// Many neighbours send these at the same moment, sooner than they could overhear each other. So under a cap
-    /// each boat also leaves a gap after one, in which all of its neighbours could send a small frame.
+    /// Whether, under a cap, a boat leaves a gap after each frame in which all of its neighbours could send a small
+    /// one. Many neighbours send these classes at the same moment, sooner than they could overhear each other.
     pub(super) fn is_spaced_under_a_cap(self) -> bool {
         matches!(self, Self::WantRest | Self::Want | Self::Inventory | Self::Urgent | Self::Routine)
     }
 
-    /// A whole crowd has these to send as it starts, before any boat of it knows how small its part is. A canary's reports do
-    /// not wait, since a model may restart it sooner.
+    /// Whether the class waits until the crowd is counted. A whole crowd has such frames to send as it starts, before
+    /// any boat knows how small its part is. A canary's reports do not wait, since a model may restart the boat sooner.
     pub(super) fn waits_for_a_census(self) -> bool {
         matches!(self, Self::Witness | Self::Flood | Self::Routine)
     }

@@ -7,11 +7,11 @@ use super::{Class, Link};
 /// Whether a frame waits for a control slot, while there are any.
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) enum Wait {
-    /// It goes as soon as its class has air, though that may spoil a symbol or two nearby.
+    /// The frame goes as soon as its class has air, though that may spoil a symbol or two nearby.
     No,
-    /// It waits for the next slot, even one that the transfer has reserved. Only alarms do.
+    /// The frame waits for the next slot, even one that the transfer has reserved. Only alarms do.
     ForAnySlot,
-    /// It waits for the next slot that is not reserved.
+    /// The frame waits for the next slot that is not reserved.
     ForSlot,
 }
 

@@ -7,7 +7,7 @@ use crate::{
     wire::{Message, RecordTag},
 };
 
-/// What fits in a frame beside a full inventory.
+/// How many amendments fit in a frame beside a full inventory.
 const LISTED: usize = 100;
 
 /// A longer chain is listed a stretch at a time. With no amendments there is nothing to say.
@@ -20,7 +20,7 @@ pub(super) fn listing(link: &mut Link, ledgers: &Ledgers) -> Option<Message> {
     })
 }
 
-/// The same for the end of the chain alone.
+/// Lists only the last `count` amendments.
 pub(super) fn latest(ledgers: &Ledgers, count: usize) -> Option<Message> {
     let amendments = ledgers.amendments();
     let first = amendments.len().saturating_sub(count);

@@ -1,20 +1,15 @@
 //! Whether the neighbours' digests suggest that this station lacks some record. Activation waits while they do. A digest is
 //! only a claim, so every such wait is bounded.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
-use driftnet_base::{Neighbour, Recent, Time, seconds};
+use driftnet_base::{Neighbour, Recent, Time};
 use driftnet_release::{Content, Epoch, Record, Release, TrackName};
 
+use super::timers;
 use crate::{ledger::Ledgers, link::Link, wire::Digest};
 
-/// A digest unlike ours that is not heard again stops counting after this long.
-const DOUBT_FOR: Duration = seconds(15);
 const DIGESTS_KEPT: usize = 16;
-/// A rollback that is new to a boat proves that it was behind, and more may be on their way. So each is worth this much
-/// more patience with a neighbour that still differs, up to the second figure.
-const BEHIND_FOR: Duration = seconds(20);
-const LONGEST_BEHIND: Duration = seconds(300);
 
 pub(super) struct Doubt {
     /// This station's recent digests. A neighbour with one of them has no record that this station lacks.
@@ -36,9 +31,10 @@ impl Doubt {
     pub fn learnt(&mut self, now: Time, ledgers: &Ledgers, record: &Record) {
         self.own_digests.push(ledgers.digest());
         if let Content::Rollback(rollback) = &record.content {
-            let until = self.expects_rollbacks_until(now, rollback.track, rollback.epoch) + BEHIND_FOR;
+            let until = self.expects_rollbacks_until(now, rollback.track, rollback.epoch)
+                + timers::BEHIND_PER_ROLLBACK;
             self.behind_until.retain(|_, until| *until > now);
-            self.behind_until.insert((rollback.track, rollback.epoch), until.min(now + LONGEST_BEHIND));
+            self.behind_until.insert((rollback.track, rollback.epoch), until.min(now + timers::MAX_BEHIND));
         }
     }
 
@@ -52,7 +48,9 @@ impl Doubt {
     }
 
     pub fn any_differs_lately(&self, link: &Link) -> bool {
-        link.neighbours.iter().any(|(_, it)| link.now - it.greeted_at < DOUBT_FOR && self.differs(it))
+        link.neighbours
+            .iter()
+            .any(|(_, it)| link.now - it.greeted_at < timers::DOUBT_TIMEOUT && self.differs(it))
     }
 
     /// Whether new rollbacks arrived recently and a neighbour still differs, so that the rollback of `next` may be missing.

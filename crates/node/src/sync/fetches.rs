@@ -1,27 +1,23 @@
-//! Records that a neighbour says it has and we lack: asking for them.
+//! Asks for the records that a neighbour says it has, and that this station lacks.
 //!
 //! A liar can offer any number that do not exist. So both the places for fetches and the air for wants go first
 //! to the neighbours that have the fewest places. It can use any name and choose its tags, so ties are broken at random.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use driftnet_base::{Time, millis};
+use driftnet_base::Time;
 use driftnet_release::BoatId;
 
-use super::partials::Partials;
+use super::{partials::Partials, timers};
 use crate::{
     link::{Class, Link},
     wire::{Message, RecordTag},
 };
 
-/// Spreads out the boats that heard the same inventory, so that one asks for all. Under a cap every wait also has
-/// time for the whole crowd to ask, since wants that collide silence nobody.
-const SPREAD: Duration = millis(100);
-/// How long to wait for pieces before asking again: a round trip on a slow radio.
-const PATIENCE: Duration = millis(250);
-/// Unanswered wants before giving up, until the record is offered again.
+/// How many wants go unanswered before a fetch is given up, until the record is offered again.
 const TRIES: u8 = 8;
-/// After this many, a record that has begun to come is asked of anyone: a liar may have sent the last piece.
+/// After this many tries, a record that has begun to come is asked of anyone, since a liar may have sent the last
+/// piece.
 const SAME_PROVIDER_TRIES: u8 = 3;
 /// How often in a row another's want can take the place of ours.
 const DEFERRALS: u8 = 4;
@@ -80,7 +76,7 @@ impl Fetcher {
 #[derive(Default)]
 pub(super) struct Fetches<const PLACES: usize> {
     open: BTreeMap<RecordTag, Fetch>,
-    /// No later than any fetch's own.
+    /// When to poll next, which is no later than any fetch is due.
     ask_at: Option<Time>,
 }
 
@@ -100,7 +96,7 @@ impl<const PLACES: usize> Fetches<PLACES> {
         self.open.remove(&record);
     }
 
-    /// Returns whether there was a place for it.
+    /// Starts or updates the fetch of a record that `provider` has listed. Returns whether there was a place for it.
     pub fn offered(&mut self, link: &mut Link, provider: BoatId, record: RecordTag) -> bool {
         let Some(fetch) = self.entry(link, provider, record) else { return false };
         if fetch.tries > 0 {
@@ -113,7 +109,8 @@ impl<const PLACES: usize> Fetches<PLACES> {
     fn overheard_want(&mut self, link: &mut Link, record: RecordTag) {
         if let Some(fetch) = self.open.get_mut(&record).filter(|fetch| fetch.deferrals < DEFERRALS) {
             fetch.deferrals += 1;
-            fetch.ask_at = link.between(SPREAD, PATIENCE + link.egress.spacing(link.now));
+            fetch.ask_at =
+                link.between(timers::WANT_JITTER, timers::WANT_TIMEOUT + link.egress.spacing(link.now));
             self.ask_at = self.ask_at.min(Some(fetch.ask_at));
         }
     }
@@ -121,7 +118,8 @@ impl<const PLACES: usize> Fetches<PLACES> {
     /// `sender` has sent a true piece that was not here, and more are probably on their way.
     fn progressed(&mut self, link: &mut Link, sender: BoatId, record: RecordTag) {
         if let Some(fetch) = self.entry(link, sender, record) {
-            let ask_at = link.between(SPREAD / 2, PATIENCE / 2 + link.egress.spacing(link.now));
+            let ask_at = link
+                .between(timers::WANT_JITTER / 2, timers::WANT_TIMEOUT / 2 + link.egress.spacing(link.now));
             *fetch = Fetch { provider: sender, ask_at, tries: 0, deferrals: 0 };
         }
     }
@@ -146,7 +144,8 @@ impl<const PLACES: usize> Fetches<PLACES> {
                     Some(fetch.provider).filter(|_| have.is_empty() || fetch.tries < SAME_PROVIDER_TRIES);
                 link.send(class, to, &[Message::WantRecord { from: to.unwrap_or(link.id), record, have }]);
             }
-            fetch.ask_at = ask_between(link, PATIENCE, PATIENCE + SPREAD);
+            fetch.ask_at =
+                ask_between(link, timers::WANT_TIMEOUT, timers::WANT_TIMEOUT + timers::WANT_JITTER);
             fetch.tries += 1;
             fetch.deferrals = 0;
         }
@@ -173,7 +172,7 @@ impl<const PLACES: usize> Fetches<PLACES> {
         self.ask_at = Some(link.now);
         Some(self.open.entry(record).or_insert_with(|| Fetch {
             provider,
-            ask_at: ask_between(link, Duration::ZERO, SPREAD),
+            ask_at: ask_between(link, Duration::ZERO, timers::WANT_JITTER),
             tries: 0,
             deferrals: 0,
         }))

@@ -10,10 +10,11 @@ use crate::{
     wire::{Digest, Message},
 };
 
-/// With no more neighbours than these, no share of the air holds a station's talk back.
+/// With no more neighbours than this, no share of the air holds a station's talk back.
 const FEW_NEIGHBOURS: usize = 4;
-/// An inventory lists the records of the newest versions, and a few of the rest in turn.
+/// An inventory lists this many of the newest records.
 const NEWEST_LISTED: usize = 12;
+/// An inventory also lists this many of the rest, in turn.
 const OLDER_LISTED: usize = 48;
 
 #[derive(Default)]

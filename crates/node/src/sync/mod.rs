@@ -16,12 +16,13 @@ mod reminders;
 mod replies;
 mod rollbacks;
 mod swarm;
+mod timers;
 mod waking;
 mod witnesses;
 
 use std::time::Duration;
 
-use driftnet_base::{RadioKind, Recent, Time, Trickle, UNREACHABLE, millis, seconds};
+use driftnet_base::{RadioKind, Recent, Time, Trickle, UNREACHABLE};
 use driftnet_release::{BitSet, BoatId, Content, Generation, Record, Release, TrackName, Verified, Version};
 
 pub(crate) use self::witnesses::Witnesses;
@@ -33,7 +34,7 @@ use self::{
     reminders::Reminders,
     replies::Replies,
     rollbacks::{Burst, InHellos},
-    swarm::Swarm,
+    swarm::ManifestSwarm,
     waking::Waking,
 };
 use crate::{
@@ -43,28 +44,15 @@ use crate::{
     wire::{self, Digest, Message, PIECE_SIZE, Piece, RecordTag},
 };
 
-/// Short enough that a passing boat is noticed within seconds. In a crowd the egress allows fewer.
-const HELLO_PERIOD: Duration = seconds(4);
-
-/// Trickle's settings. The shortest interval is a few radio latencies; a guess.
-const SHORTEST: Duration = millis(200);
-const LONGEST: Duration = seconds(120);
-const ENOUGH: u32 = 2;
+/// A boat skips its inventory once it has heard this many, in one interval, from neighbours that agree with it.
+const TRICKLE_REDUNDANCY: u32 = 2;
 /// One inventory serves all who hear it. So of the boats that hear a digest unlike their own, only about this many
 /// reset Trickle.
 const ANSWERERS: f64 = 8.0;
 /// Among more boats than this at one distance from shore, none takes itself for the only relay.
-const MOST_ABREAST: usize = 32;
+const MAX_ABREAST: usize = 32;
 
-/// Anyone can provoke inventories and replies, and each spoils a symbol or two for every boat under a hidden sender.
-/// So they wait for a control slot, except for this long after a new record.
-const URGENT_FOR: Duration = seconds(10);
-
-/// A neighbour whose digest is older than this may be in a fade itself.
-const JUST_NOW: Duration = seconds(2);
-
-/// How long a record is pushed unasked, and how many are at once.
-const NEWS_FOR: Duration = seconds(3);
+/// How many new records are pushed at once.
 const MAX_NEWS: usize = 4;
 
 pub(crate) struct Gossip {
@@ -73,7 +61,7 @@ pub(crate) struct Gossip {
     partials: Partials,
     reminders: Reminders,
     replies: Replies,
-    swarm: Option<Swarm>,
+    swarm: Option<ManifestSwarm>,
     trickle: Trickle,
     /// `Some` while an inventory waits for its turn.
     listing: Option<Turn>,
@@ -94,7 +82,7 @@ fn must_pass_on_a_release(link: &Link, ledgers: &Ledgers) -> bool {
     let Link { now, neighbours, egress, .. } = link;
     *now < egress.hushed_until
         && !egress.is_busy(*now)
-        && neighbours.abreast() <= MOST_ABREAST
+        && neighbours.abreast() <= MAX_ABREAST
         && neighbours
             .iter()
             .any(|(_, it)| it.hops > neighbours.hops() && Digest(it.digest) != ledgers.digest())
@@ -102,7 +90,8 @@ fn must_pass_on_a_release(link: &Link, ledgers: &Ledgers) -> bool {
 
 impl Gossip {
     pub fn new(link: &mut Link, ledgers: &Ledgers, witnesses: Witnesses) -> Self {
-        let mut trickle = Trickle::new(SHORTEST, LONGEST, ENOUGH);
+        let mut trickle =
+            Trickle::new(timers::MIN_INVENTORY_INTERVAL, timers::MAX_INVENTORY_INTERVAL, TRICKLE_REDUNDANCY);
         trickle.disagree(link.now, &mut link.rng);
         let census = link.egress.census.map_or(Duration::ZERO, |census| census.hellos_take);
         Self {
@@ -118,7 +107,7 @@ impl Gossip {
             news: Recent::default(),
             burst: Burst::default(),
             inventory: Inventory::default(),
-            hello_at: link.between(Duration::ZERO, HELLO_PERIOD.max(census)),
+            hello_at: link.between(Duration::ZERO, timers::HELLO_INTERVAL.max(census)),
             hello: Turn::default(),
             in_hellos: InHellos::new(link),
             witnesses,
@@ -128,7 +117,7 @@ impl Gossip {
 
     /// Brings the next hello forward. It still waits for its share of the air.
     pub fn greet_soon(&mut self, link: &mut Link) {
-        self.hello_at = self.hello_at.min(link.between(Duration::ZERO, SHORTEST));
+        self.hello_at = self.hello_at.min(link.between(Duration::ZERO, timers::MIN_INVENTORY_INTERVAL));
     }
 
     /// A boat cannot tell that its disk is old, so until this holds it serves nothing, and loads a model only in a revert.
@@ -136,7 +125,7 @@ impl Gossip {
         self.waking.is_awake()
     }
 
-    /// Whether some neighbour may hold a record that we lack. Only a claim: never wait on it for long.
+    /// Whether some neighbour may hold a record that we lack. This rests on claims, so never wait on it for long.
     pub fn in_doubt(&self, link: &Link) -> bool {
         !self.fetcher.is_idle() || self.doubt.any_differs_lately(link)
     }
@@ -155,15 +144,15 @@ impl Gossip {
         for class in [Class::WantRest, Class::Want, Class::Reply, Class::Inventory] {
             link.egress.refill(class);
         }
-        self.urgent_until = link.now + URGENT_FOR;
+        self.urgent_until = link.now + timers::URGENT_TIME;
         if is_rollback(record) {
             self.burst.begin(link, replies::piece(ledgers, record, 0));
         } else if record.bytes.len() <= PIECE_SIZE {
-            self.news.push((record.id.into(), link.now + NEWS_FOR));
+            self.news.push((record.id.into(), link.now + timers::NEWS_LIFETIME));
         } else if ledgers.iter().any(|ledger| record.content.release() == Some(ledger.newest()))
             && self.swarm.as_ref().is_none_or(|swarm| !swarm.is_active(link.now))
         {
-            self.swarm = Swarm::join(link, Piece::of(record, ledgers.trust().fleet(), 0));
+            self.swarm = ManifestSwarm::join(link, Piece::of(record, ledgers.trust().fleet(), 0));
         }
         // A channel has little room for a crowd's inventories beside a burst. Hellos bring out any other difference.
         if !(is_rollback(record) && link.radio.kind == RadioKind::Channel) {
@@ -276,7 +265,7 @@ impl Gossip {
         versions: &[Version],
     ) {
         let Ok(ledger) = ledgers.of(track) else { return };
-        for &version in versions.iter().take(rollbacks::MOST_NAMED) {
+        for &version in versions.iter().take(rollbacks::MAX_NAMED) {
             let Some(record) = ledger.rollback_of(version) else { continue };
             self.in_hellos.note_asked(record.id.into());
             // Anyone can ask, and every neighbour answers, so the share is charged for all of their answers.
@@ -320,7 +309,7 @@ impl Gossip {
                 if let Some(swarm) = self.swarm.as_mut().filter(|swarm| swarm.record() == tag) {
                     swarm.note_new_piece(link.now);
                 } else if swarm::starts_with(&slice, ledgers) {
-                    self.swarm = Swarm::join(link, piece.clone());
+                    self.swarm = ManifestSwarm::join(link, piece.clone());
                 }
                 self.fetcher.progressed(link, sender, tag);
             }
@@ -347,7 +336,7 @@ impl Gossip {
             .min(self.trickle.deadline())
             .min(self.fetcher.deadline())
             .min(self.replies.deadline())
-            .min(self.swarm.as_ref().map_or(Time::NEVER, Swarm::deadline))
+            .min(self.swarm.as_ref().map_or(Time::NEVER, ManifestSwarm::deadline))
     }
 
     /// `greetings` share the regular hello's frame.
@@ -419,10 +408,10 @@ impl Gossip {
         if !starved.is_empty() {
             link.send(Class::Rollback, None, &starved);
         }
-        self.hello_at = link.between(HELLO_PERIOD * 3 / 4, HELLO_PERIOD * 5 / 4);
+        self.hello_at = link.between(timers::HELLO_INTERVAL * 3 / 4, timers::HELLO_INTERVAL * 5 / 4);
     }
 
-    /// In as few frames as it fits.
+    /// Sends the lists and some pieces unasked, in as few frames as they fit.
     fn remind(&mut self, link: &mut Link, ledgers: &Ledgers, installed: &[&Installed]) {
         let mut frame = self.lists(link, ledgers, installed);
         for piece in reminders::sample(link, ledgers).into_iter().chain(self.reminders.in_turn(link, ledgers))
@@ -454,12 +443,12 @@ impl Gossip {
         link.id.is_shore() || is_safe || self.waking.may_load()
     }
 
-    /// Whether only shore could tell it more, and may be in range. No boat that it hears has a way to shore of its own,
-    /// and none is withholding its agreement.
+    /// Whether only shore could tell this boat more, and may be in range. No boat that it hears has a way to shore of
+    /// its own, and none is withholding its agreement.
     pub fn may_be_in_a_fade(&self, link: &Link) -> bool {
         link.neighbours.iter().filter(|&(boat, _)| !boat.is_shore()).all(|(_, it)| {
             let has_a_way = it.hops < UNREACHABLE && it.hops <= link.neighbours.hops();
-            let differs = link.now - it.greeted_at < JUST_NOW && self.doubt.differs(it);
+            let differs = link.now - it.greeted_at < timers::FRESH_DIGEST && self.doubt.differs(it);
             !has_a_way && !differs
         })
     }

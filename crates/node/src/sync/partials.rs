@@ -10,10 +10,11 @@ use driftnet_release::{BitSet, Record, RecordId, Signature, Slice, Trust, Verifi
 
 use crate::wire::{Piece, RecordTag};
 
-/// About 4 MB. To push a record out, a liar must send this many true pieces of others between two of its own.
-const MOST_PIECES: usize = 3000;
+/// This many pieces take about 4 MB. To push a record out, a liar must send as many true pieces of others between two
+/// of its own.
+const MAX_PIECES: usize = 3000;
 
-/// The one that last gained a piece is first.
+/// The record that last gained a piece is first.
 #[derive(Default)]
 pub(super) struct Partials(VecDeque<Partial>);
 
@@ -21,9 +22,9 @@ struct Partial {
     record: RecordId,
     /// Each piece as it came, so that it can be passed on, and the part of it that is the record's.
     pieces: BTreeMap<u16, (Piece, Bytes)>,
-    /// Known once the last piece is here.
+    /// How many pieces the record has, which is known once the last is here.
     count: Option<usize>,
-    /// By signer. A thief of one key can sign the name of another key's record, so each is tried.
+    /// The signatures, by signer. A thief of one key can sign the name of another key's record, so each is tried.
     signatures: BTreeMap<[u8; 32], Signature>,
 }
 
@@ -69,7 +70,7 @@ impl Partials {
             return Some(verified.map_or(Gain::Refused(tag), Gain::Record));
         }
         self.0.make_contiguous()[..=at].rotate_right(1);
-        while self.0.iter().map(|partial| partial.pieces.len()).sum::<usize>() > MOST_PIECES {
+        while self.0.iter().map(|partial| partial.pieces.len()).sum::<usize>() > MAX_PIECES {
             self.0.pop_back();
         }
         Some(Gain::Piece(slice))

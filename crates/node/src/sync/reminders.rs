@@ -7,10 +7,10 @@
 
 use std::time::Duration;
 
-use driftnet_base::{Time, TokenBucket, seconds};
+use driftnet_base::{Time, TokenBucket};
 use driftnet_release::{Record, Verified};
 
-use super::{chain, inventory::newest_first, is_rollback, replies, rollbacks};
+use super::{chain, inventory::newest_first, is_rollback, replies, rollbacks, timers};
 use crate::{
     install::Installed,
     ledger::Ledgers,
@@ -18,21 +18,13 @@ use crate::{
     wire::{self, Message, Piece},
 };
 
-/// A difference must last this long before the first reminder, and between two. In a crowd the egress allows fewer.
-const PERIOD: Duration = seconds(8);
-/// A difference has passed if it is not heard of again for this long: three of the slowest hellos.
-const PASSED_AFTER: Duration = seconds(540);
-
-/// A new record shows that gossip is working, and starts the wait afresh. A thief can sign one every second, so that
-/// happens only this often, after the first few.
-const PUT_OFF_EVERY: Duration = seconds(60);
-const PUT_OFFS_SAVED: Duration = seconds(180);
-/// Once a difference has outlasted so many, they may not be getting through. Each hello then goes with a short one.
+/// Once a difference has outlasted this many reminders, they may not be getting through. Each hello then goes with a
+/// short one.
 const OVERDUE: u32 = 2;
-/// A short one names so many of the newest amendments, and of the newest manifests and stages.
+/// A short reminder names this many of the newest amendments, and of the newest manifests and stages.
 const NAMED: usize = 2;
-/// Once a difference has lasted for more than so many, each has a frame of records in turn as well.
-const YOUNG_FOR: u32 = 2;
+/// Once a difference has outlasted more than this many reminders, each also has a frame of records in turn.
+const YOUNG_REMINDERS: u32 = 2;
 
 pub(super) struct Reminders {
     /// `None` while no difference has been heard of since the last new record.
@@ -40,20 +32,21 @@ pub(super) struct Reminders {
     /// `Some` while a reminder waits for its turn.
     turn: Option<Turn>,
     is_overdue: bool,
-    put_offs: TokenBucket,
-    /// How many have been due for this difference, and the place of the next record to go in turn.
+    resets: TokenBucket,
+    /// How many reminders have been due for this difference.
     age: u32,
+    /// The place of the next record to go in turn.
     next_in_turn: usize,
 }
 
 impl Reminders {
     pub fn new() -> Self {
-        let put_offs = TokenBucket::new(PUT_OFFS_SAVED);
-        Self { next_at: None, turn: None, is_overdue: false, put_offs, age: 0, next_in_turn: 0 }
+        let resets = TokenBucket::new(timers::REMINDER_RESET_BURST);
+        Self { next_at: None, turn: None, is_overdue: false, resets, age: 0, next_in_turn: 0 }
     }
 
     pub fn learnt(&mut self, now: Time) {
-        if self.next_at.is_some() && self.put_offs.take(now, PUT_OFF_EVERY) {
+        if self.next_at.is_some() && self.resets.take(now, timers::REMINDER_RESET_INTERVAL) {
             self.next_at = None;
             self.turn = None;
             self.age = 0;
@@ -62,7 +55,7 @@ impl Reminders {
 
     /// Call for each digest that is unlike this boat's.
     pub fn heard_a_difference(&mut self, link: &mut Link) {
-        let next_at = self.next_at.filter(|&at| link.now - at < PASSED_AFTER);
+        let next_at = self.next_at.filter(|&at| link.now - at < timers::DIFFERENCE_TIMEOUT);
         if next_at.is_none_or(|at| link.now >= at) {
             self.next_at = Some(link.between(period(link), period(link) * 3 / 2));
             self.age = if next_at.is_some() { self.age + 1 } else { 0 };
@@ -103,7 +96,7 @@ impl Reminders {
     /// A piece each of the next records in turn, as many as fit in a frame. There are none while the difference is young.
     pub fn in_turn(&mut self, link: &mut Link, ledgers: &Ledgers) -> Vec<Message> {
         let mut frame = Vec::new();
-        if self.age <= YOUNG_FOR {
+        if self.age <= YOUNG_REMINDERS {
             return frame;
         }
         let records = newest_first(ledgers);
@@ -121,7 +114,7 @@ impl Reminders {
 
 /// A cap stretches a reminder's waits, but by no more than four times.
 fn period(link: &Link) -> Duration {
-    link.radio.patience(PERIOD).min(PERIOD * 4)
+    link.radio.patience(timers::REMINDER_INTERVAL).min(timers::REMINDER_INTERVAL * 4)
 }
 
 /// Newest first.

@@ -11,7 +11,7 @@ use driftnet_release::{BitSet, BoatId, Content, Record, Verified};
 use super::{
     is_rollback,
     partials::Partials,
-    swarm::{Swarm, handful},
+    swarm::{ManifestSwarm, handful},
 };
 use crate::{
     ledger::Ledgers,
@@ -28,10 +28,10 @@ const DISPLACED: usize = 4;
 /// Of those who hear a want that is for anyone, about this many answer.
 const VOLUNTEERS: f64 = 4.0;
 
-/// On a channel, providers who cannot hear each other would collide all through a record of more pieces than this.
-/// So they leave random gaps, of up to this many frames.
-const LONG: u16 = 11;
-const SPACING: u32 = 8;
+/// On a channel, providers that cannot hear each other would collide all through a record of more pieces than this.
+const LONG_RECORD_PIECES: u16 = 11;
+/// Providers leave random gaps between such a record's pieces, of up to this many frames.
+const MAX_GAP_FRAMES: u32 = 8;
 
 #[derive(Default)]
 pub(super) struct Replies {
@@ -92,7 +92,7 @@ impl Replies {
         &mut self,
         link: &Link,
         asker: BoatId,
-        swarm: &mut Swarm,
+        swarm: &mut ManifestSwarm,
         held: &BitSet,
         have: &BitSet,
     ) {
@@ -146,7 +146,8 @@ impl Replies {
             && let Some(piece) = reply.piece(ledgers, partials)
         {
             let airtime = link.radio.airtime(if piece.count == 1 { piece.bytes.len() } else { MAX_DATAGRAM });
-            let frames = if reply.to.is_none() && piece.count > LONG { SPACING } else { 1 };
+            let frames =
+                if reply.to.is_none() && piece.count > LONG_RECORD_PIECES { MAX_GAP_FRAMES } else { 1 };
             link.send(Class::Reply, reply.to, &[Message::Piece(piece), Message::Hello(ledgers.digest())]);
             self.next_at = link.between(airtime, airtime * frames);
         }

@@ -6,10 +6,10 @@
 
 use std::{mem, time::Duration};
 
-use driftnet_base::{MAX_DATAGRAM, RadioKind, Time, millis, seconds};
+use driftnet_base::{MAX_DATAGRAM, RadioKind, Time};
 use driftnet_release::{BitSet, Slice};
 
-use super::partials::Partials;
+use super::{partials::Partials, timers};
 use crate::{
     ledger::Ledgers,
     link::{Class, Link},
@@ -18,13 +18,10 @@ use crate::{
 
 /// A station that joins sends the first piece to this many neighbours, so that they join too.
 const INVITATIONS: usize = 5;
-/// A handful is this many pieces, or as many as the radio sends in the second figure if that is more.
-const FEWEST: u32 = 2;
-const SHORTEST_GAP: Duration = millis(15);
-/// A station leaves the swarm this long after its last new piece.
-const LASTS: Duration = seconds(2);
+/// A *handful* is as many pieces as the radio sends between two wants, and at least this many.
+const MIN_HANDFUL: u32 = 2;
 
-pub(super) struct Swarm {
+pub(super) struct ManifestSwarm {
     /// The piece that names the track and the version.
     first: Piece,
     has_invited: bool,
@@ -34,12 +31,18 @@ pub(super) struct Swarm {
     next: u16,
 }
 
-impl Swarm {
+impl ManifestSwarm {
     /// `None` where one copy serves every neighbour, or where there is no air for spreading news unasked.
     pub fn join(link: &mut Link, first: Piece) -> Option<Self> {
         let pays = link.radio.kind == RadioKind::Links && link.egress.is_ready(link.now, Class::News);
         let next = pays.then(|| link.rng.u16(..first.count))?;
-        Some(Self { first, has_invited: false, ends_at: link.now + LASTS, ask_at: link.now, next })
+        Some(Self {
+            first,
+            has_invited: false,
+            ends_at: link.now + timers::SWARM_TIMEOUT,
+            ask_at: link.now,
+            next,
+        })
     }
 
     pub fn record(&self) -> RecordTag {
@@ -47,7 +50,7 @@ impl Swarm {
     }
 
     pub fn note_new_piece(&mut self, now: Time) {
-        self.ends_at = now + LASTS;
+        self.ends_at = now + timers::SWARM_TIMEOUT;
         if self.ask_at == Time::NEVER {
             self.ask_at = now;
         }
@@ -109,7 +112,7 @@ pub(super) fn starts_with(slice: &Slice, ledgers: &Ledgers) -> bool {
 
 /// The time between two wants. A full answer to each would just fill the radio.
 fn gap(link: &Link) -> Duration {
-    SHORTEST_GAP.max(link.radio.airtime(MAX_DATAGRAM) * FEWEST)
+    timers::MIN_SWARM_INTERVAL.max(link.radio.airtime(MAX_DATAGRAM) * MIN_HANDFUL)
 }
 
 pub(super) fn handful(link: &Link) -> usize {

@@ -1,24 +1,19 @@
-//! What a station may do after a start. It cannot tell that its disks are old, so it asks others before it trusts them.
+//! What a station may do after a start. A station cannot tell that its disks are old, so it asks others before it
+//! trusts them.
 //!
-//! A boat that is alone must still run a model, so that wait ends. It need not run a newer one, so that wait does not.
+//! A boat that is alone must still run a model, so its wait to load one has a timeout. Its wait to move to a newer one
+//! has none.
 
-use std::time::Duration;
+use driftnet_base::Time;
 
-use driftnet_base::{Time, seconds};
-
-/// How long to listen before trusting that the records agree: the first to answer may know least.
-const LISTEN: Duration = seconds(2);
-/// How long to listen for a station that differs, before neighbours' signed word will do for shore's.
-const LISTEN_BEYOND_WITNESSES: Duration = seconds(5);
-/// How long to wait for agreement. A liar can withhold it for ever.
-const GIVE_UP: Duration = seconds(20);
+use super::timers;
 
 pub(crate) struct Waking {
     started: Time,
     first_heard: Option<Time>,
-    /// Whether the crew has handed it stages. Their bundle speaks for the fleet where no radio does.
+    /// Whether the crew has imported stages. Their bundle speaks for the fleet where no radio does.
     has_imported: bool,
-    phase: Phase,
+    phase: WakePhase,
     /// Whether shore has agreed, or the whole time has passed. A neighbour that agrees may have lost as much.
     is_sure: bool,
     /// Whether [witnesses](super::witnesses) have agreed. That is enough to load a model, but not to move forward.
@@ -26,9 +21,9 @@ pub(crate) struct Waking {
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Phase {
+enum WakePhase {
     Listening,
-    /// It serves, reports and runs what it has, but no station has borne out its stages.
+    /// The station serves, reports and runs what it has, but no other has confirmed its stages.
     Alone,
     Met,
 }
@@ -39,14 +34,14 @@ impl Waking {
             started: now,
             first_heard: None,
             has_imported: false,
-            phase: Phase::Listening,
+            phase: WakePhase::Listening,
             is_sure: false,
             is_borne_out: false,
         }
     }
 
     pub fn is_awake(&self) -> bool {
-        self.phase >= Phase::Alone
+        self.phase >= WakePhase::Alone
     }
 
     pub fn is_sure(&self) -> bool {
@@ -58,7 +53,7 @@ impl Waking {
     }
 
     pub fn may_advance(&self) -> bool {
-        self.phase == Phase::Met && self.is_sure
+        self.phase == WakePhase::Met && self.is_sure
     }
 
     pub fn heard_a_station(&mut self, now: Time) {
@@ -68,25 +63,28 @@ impl Waking {
     /// For a daemon that takes over from another on a running boat, whose disks are therefore not old.
     pub fn resume(&mut self) {
         self.is_borne_out = true;
-        self.phase = self.phase.max(Phase::Alone);
+        self.phase = self.phase.max(WakePhase::Alone);
     }
 
     pub fn note_import(&mut self) {
         self.has_imported = true;
     }
 
-    /// `agrees` says that it has a neighbour, and that none seems to hold a record that it lacks.
+    /// `agrees` says that the station has a neighbour, and that none seems to hold a record that it lacks.
     pub fn review(&mut self, now: Time, agrees: bool, hears_shore: bool, has_witnesses: bool) {
         let has_passed = |since: Option<Time>, span| since.is_some_and(|since| now - since >= span);
-        let has_given_up = has_passed(Some(self.started), GIVE_UP);
-        let agrees = agrees && has_passed(Some(self.started), LISTEN);
+        let has_given_up = has_passed(Some(self.started), timers::AGREEMENT_TIMEOUT);
+        let agrees = agrees && has_passed(Some(self.started), timers::LISTEN_TIME);
         self.is_sure |= agrees && hears_shore || has_given_up;
         self.is_borne_out |=
-            agrees && has_witnesses && has_passed(Some(self.started), LISTEN_BEYOND_WITNESSES);
-        if agrees || has_passed(self.first_heard, GIVE_UP) || self.has_imported && has_given_up {
-            self.phase = Phase::Met;
+            agrees && has_witnesses && has_passed(Some(self.started), timers::WITNESS_LISTEN_TIME);
+        if agrees
+            || has_passed(self.first_heard, timers::AGREEMENT_TIMEOUT)
+            || self.has_imported && has_given_up
+        {
+            self.phase = WakePhase::Met;
         } else if has_given_up {
-            self.phase = self.phase.max(Phase::Alone);
+            self.phase = self.phase.max(WakePhase::Alone);
         }
     }
 }

@@ -3,24 +3,23 @@
 //! A hello proves nothing: it may be a recording, and one captured boat can send it under any number of names. So the boat
 //! draws a challenge, and counts the distinct stations that sign it together with the boat's own digest.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use driftnet_base::{Time, UNREACHABLE, crowd, millis};
+use driftnet_base::{Time, UNREACHABLE, crowd};
 use driftnet_release::{BoatId, Secret, Testimony, role};
 
+use super::timers;
 use crate::{
     ledger::Ledgers,
     link::{Class, Link},
     wire::{Digest, Message},
 };
 
-/// So two captured boats are not enough, even where they can drown out all others.
+/// How many witnesses must agree. Two captured boats are then not enough, even where they can drown out all others.
 const NEEDED: usize = 3;
 /// About this many of a crowd answer each challenge.
 const ANSWERERS: f64 = 6.0;
-/// A boat asks about this often, so several times in the five seconds that it waits anyway.
-const ASK_EVERY: Duration = millis(800);
 
 pub(crate) struct Witnesses {
     key: Secret<role::Boat>,
@@ -34,7 +33,7 @@ pub(crate) struct Witnesses {
 
 impl Witnesses {
     pub fn new(link: &mut Link, key: Secret<role::Boat>, licence: Bytes) -> Self {
-        let ask_at = Some(link.between(ASK_EVERY / 4, ASK_EVERY));
+        let ask_at = Some(link.between(timers::CHALLENGE_INTERVAL / 4, timers::CHALLENGE_INTERVAL));
         Self { key, licence, challenge: link.rng.u64(..), ask_at, digests: BTreeMap::new() }
     }
 
@@ -62,7 +61,8 @@ impl Witnesses {
                 &[Message::Hello(ledgers.digest()), Message::Challenge(self.challenge)],
             );
         }
-        self.ask_at = Some(link.between(ASK_EVERY * 3 / 4, ASK_EVERY * 5 / 4));
+        self.ask_at =
+            Some(link.between(timers::CHALLENGE_INTERVAL * 3 / 4, timers::CHALLENGE_INTERVAL * 5 / 4));
     }
 
     /// Call only if this station is sure of its own records.

@@ -11,6 +11,7 @@
 
 mod pleaders;
 mod pleading;
+mod timers;
 mod turns;
 mod wear;
 
@@ -29,8 +30,8 @@ use crate::{Chunks, Context, Input, Payload, Protocol, Strategy};
 
 /// The most streams that one plea names.
 const MAX_STREAMS: usize = 4;
-/// About what the least cap does to a wait for a release at 1 Mbps.
-const MOST_STRETCH: u32 = 16;
+/// A cap stretches a wait by this factor at most, which is about what the least cap does at 1 Mbps.
+const MAX_STRETCH: u32 = 16;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
@@ -54,7 +55,7 @@ impl Plea {
         self.held(chunks).next().is_some()
     }
 
-    /// The chunks that it lacks and this boat can send, in order.
+    /// The chunks that the pleader lacks and this boat can send, in order.
     fn held<'a>(&'a self, chunks: &'a dyn Chunks) -> impl Iterator<Item = ChunkId> {
         let needs = self.needs.iter().filter_map(|(id, lacks)| Some((id, lacks, chunks.offered(*id)?)));
         needs.flat_map(|(id, lacks, have)| have.common(lacks).map(|number| id.chunk(number)))
@@ -65,7 +66,7 @@ impl Protocol for Message {
     const ID: u8 = 4;
 }
 
-/// Whether this shows that the floor is at work nearby.
+/// Whether the input shows that the floor is at work nearby.
 pub(crate) fn is_shown_by(input: Input) -> bool {
     match input {
         Input::Message { payload, .. } => payload.decode::<Message>().is_some(),
@@ -76,7 +77,7 @@ pub(crate) fn is_shown_by(input: Input) -> bool {
 
 /// A wait for the strategy, as a cap stretches it. Each is also as long as some chunks take, which allows for a slow radio.
 fn stretched(radio: &Radio, wait: Duration) -> Duration {
-    radio.patience_for_a_release(wait).min(wait * MOST_STRETCH)
+    radio.patience_for_a_release(wait).min(wait * MAX_STRETCH)
 }
 
 pub(crate) fn under(strategy: impl Strategy + 'static) -> Box<dyn Strategy> {

@@ -5,18 +5,14 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, ChunkId, Recent, StreamId, Time, crowd, millis, seconds};
+use driftnet_base::{BoatId, ChunkId, Recent, StreamId, Time, crowd};
 
-use super::{Message, Plea, pleading::PLEA_EVERY, turns};
+use super::{Message, Plea, timers, turns};
 use crate::Context;
 
 const PLEADERS_KEPT: usize = 32;
-/// Few pleas get through to a holder that is among busy senders.
-const PLEA_LASTS: Duration = seconds(60);
 /// A pleader needs no more offers, for a while, once this many boats have made one.
 const ENOUGH_OFFERS: usize = 3;
-/// Or holders that are hidden from each other would always collide.
-const OFFER_SPREAD: Duration = millis(300);
 
 #[derive(Default)]
 pub(super) struct Pleaders(Recent<Pleader, PLEADERS_KEPT>);
@@ -25,12 +21,13 @@ struct Pleader {
     boat: BoatId,
     plea: Plea,
     heard_at: Time,
-    /// Since when it has named that provider.
+    /// Since when the pleader has named that provider.
     named_at: Time,
     /// The last chunk that this boat sent it, and when.
     served: Option<(Time, ChunkId)>,
-    /// Its pleas since it last had enough offers, and who has made one since. The odds of an offer double with each.
+    /// How many pleas have come since the pleader last had enough offers. The odds of an offer double with each.
     unanswered: u32,
+    /// The other boats that have made it an offer since.
     offers: Recent<BoatId, ENOUGH_OFFERS>,
     offer_at: Time,
     /// Until then its pleas draw no offer, so a liar's draw few more than an honest boat's.
@@ -46,7 +43,7 @@ impl Pleaders {
         plea: &Plea,
         may_serve: impl Fn(StreamId) -> bool,
     ) {
-        self.0.retain(|it| cx.now - it.heard_at < cx.radio.patience(PLEA_LASTS));
+        self.0.retain(|it| cx.now - it.heard_at < cx.radio.patience(timers::PLEA_LIFETIME));
         let known = self.0.take(|it| it.boat == boat);
         if known.is_none() && !plea.can_be_met(cx.chunks) && plea.provider != Some(cx.id) {
             return;
@@ -61,12 +58,12 @@ impl Pleaders {
             && cx.now >= pleader.next_lot_at
             && plea.held(cx.chunks).any(|chunk| may_serve(chunk.stream))
         {
-            pleader.next_lot_at = cx.now + cx.radio.patience(PLEA_EVERY) / 2;
+            pleader.next_lot_at = cx.now + cx.radio.patience(timers::PLEA_INTERVAL) / 2;
             // Made-up names lengthen the odds, but there is only one shore.
             if crowd::speaks(cx.rng, f64::from(pleader.unanswered).exp2(), cx.neighbours.crowd())
                 || cx.id.is_shore()
             {
-                let at = cx.between(Duration::ZERO, OFFER_SPREAD).max(cx.air.next_slot());
+                let at = cx.between(Duration::ZERO, timers::OFFER_JITTER).max(cx.air.next_slot());
                 pleader.offer_at = pleader.offer_at.min(at);
             }
             pleader.unanswered += 1;
@@ -79,7 +76,7 @@ impl Pleaders {
             pleader.offers.retain(|&boat| boat != from);
             pleader.offers.push(from);
             if pleader.offers.iter().count() == ENOUGH_OFFERS {
-                pleader.has_offers();
+                pleader.reset_offers();
             }
         }
     }
@@ -93,7 +90,7 @@ impl Pleaders {
         let is_any_due = cx.now >= self.deadline();
         for pleader in self.0.iter_mut() {
             if cx.now >= pleader.offer_at {
-                pleader.has_offers();
+                pleader.reset_offers();
                 cx.broadcast(&Message::Offer { to: pleader.boat });
             }
         }
@@ -133,10 +130,10 @@ impl Pleader {
     }
 
     fn is_pleading(&self, cx: &Context) -> bool {
-        cx.now - self.heard_at < cx.radio.patience(PLEA_LASTS)
+        cx.now - self.heard_at < cx.radio.patience(timers::PLEA_LIFETIME)
     }
 
-    fn has_offers(&mut self) {
+    fn reset_offers(&mut self) {
         self.unanswered = 0;
         self.offers = Recent::default();
         self.offer_at = Time::NEVER;
@@ -147,7 +144,7 @@ impl Pleader {
         let mut held =
             self.plea.held(cx.chunks).filter(|chunk| is_ours && may_serve(chunk.stream)).peekable();
         let first = *held.peek()?;
-        // Its plea may be older than the last chunk's end, and lost pleas need not hold up the next chunks.
+        // The plea may be older than the last chunk's end, and lost pleas need not hold up the next chunks.
         let chunk = match self.served {
             Some((at, last)) if self.heard_at < at + turns::period(cx, last) => {
                 held.find(|&chunk| chunk.stream != last.stream || chunk.number > last.number)

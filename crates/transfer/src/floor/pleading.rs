@@ -2,51 +2,41 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use driftnet_base::{BitSet, BoatId, MAX_DATAGRAM, Recent, StreamId, Time, UNREACHABLE, seconds};
+use driftnet_base::{BitSet, BoatId, MAX_DATAGRAM, Recent, StreamId, Time, UNREACHABLE};
 
-use super::{MAX_STREAMS, Message, Plea, stretched, turns};
+use super::{MAX_STREAMS, Message, Plea, stretched, timers, turns};
 use crate::{Context, SymbolId, payload::Room};
 
-/// A stream's first chunk may take this long, or so many times its airtime for each hop from shore.
-const FIRST_CHUNK: Duration = seconds(40);
-const HOP_TAKES: u32 = 2;
+/// A stream's first chunk may take this many times its airtime for each hop from shore.
+const AIRTIMES_PER_HOP: u32 = 2;
 /// Each chunk that the strategy brings puts starvation off by this many times its airtime, which is twice what it takes
-/// in peace, or by the second figure if that is more. A boat that gets ahead may then wait for the rest, up to the third.
-const CHUNK_FEEDS: u32 = 8;
-const LEAST_FED: Duration = seconds(10);
-const MOST_FED: Duration = seconds(180);
+/// in peace.
+const AIRTIMES_PER_CHUNK: u32 = 8;
 /// A model has only the rounds that other streams leave, and may come over many hops. So it waits this many times as long.
-const MODELS_WAIT: u32 = 8;
-/// A stream also waits its turn while the strategy has others on the air here. Each of their symbols is worth this many times
-/// its airtime, so a liar's own tenth of the air is not enough. But it can ask for them, so they are good for only so long.
-const OTHERS_FEED: u32 = 6;
-const LONGEST_QUEUE: Duration = seconds(1200);
-pub(super) const PLEA_EVERY: Duration = seconds(2);
-/// A boat leaves the pleading to this many others of lower number, if it has heard each within the second figure.
+const MODEL_WAIT_FACTOR: u32 = 8;
+/// A stream waits its turn while the strategy has others on the air here. Each of their symbols puts starvation off by
+/// this many times its airtime, so a liar's own tenth of the air is not enough.
+const AIRTIMES_PER_OTHER_SYMBOL: u32 = 6;
+/// A boat leaves the pleading to others once it has lately heard this many of a lower number.
 const SPEAKERS: usize = 3;
-const SPEAKS_FOR: Duration = seconds(10);
-/// They may be out of every holder's range. So it still pleads once in this long for each boat of the crowd, which made-up
-/// names can stretch only to the second figure.
-const OWN_PLEA_A_BOAT: Duration = seconds(1);
-const LONGEST_SILENCE: Duration = seconds(120);
 /// A provider is left for another once no chunk has come in this many of the floor's periods, after its first wait.
-const PERIODS_IN_VAIN: u32 = 4;
+const PROVIDER_TIMEOUT_PERIODS: u32 = 4;
 const OFFERS_KEPT: usize = 16;
 /// The bytes of chunk sets in one frame.
 const ROOM: usize = 1000;
 
 #[derive(Default)]
 pub(super) struct Pleading {
-    /// For each stream that is wanted.
+    /// One entry for each stream that is wanted.
     hungers: BTreeMap<StreamId, Hunger>,
-    /// While this boat starves.
+    /// `Some` while this boat starves.
     next: Option<NextPlea>,
     /// The neighbours that may speak for this boat, and when each last pleaded.
     speakers: Recent<(BoatId, Time), SPEAKERS>,
-    /// The holder that it names, and when it was chosen or a chunk last came.
+    /// The holder that this boat names, and when that was chosen or a chunk last came.
     provider: Option<(BoatId, Time)>,
-    /// Those that have offered, and how often each has been named in vain.
-    offers: Recent<Offer, OFFERS_KEPT>,
+    /// The holders that have offered, and how often each has been named in vain.
+    offers: Recent<KnownOffer, OFFERS_KEPT>,
 }
 
 struct Hunger {
@@ -55,28 +45,29 @@ struct Hunger {
     starves_at: Time,
     /// Since the last chunk came: the symbols from the strategy, less those from the floor.
     from_the_strategy: i64,
-    /// What other streams' symbols have earned, which counts once it is worth a pause in the pleas. And all that has counted.
+    /// The wait that other streams' symbols have earned. It counts once it is worth a pause in the pleas.
     queued: Duration,
+    /// All of that wait which has counted so far.
     queued_in_all: Duration,
 }
 
 #[derive(Clone, Copy)]
 struct NextPlea {
     at: Time,
-    /// Whether it has been moved to a control slot, where a holder can hear it and no symbol is spoilt.
+    /// Whether the plea has been moved to a control slot, where a holder can hear it and no symbol is spoilt.
     is_in_a_slot: bool,
 }
 
-struct Offer {
+struct KnownOffer {
     boat: BoatId,
     failures: u32,
-    /// Whether it has offered since it was last left.
+    /// Whether the holder has offered again since it last failed.
     stands: bool,
 }
 
 impl Pleading {
-    /// Which streams it may send by the floor. One that it is being fed is sign enough that the strategy works, so that waits
-    /// until this boat is done, or starves.
+    /// Which streams this boat may send by the floor. While it is being fed a stream, the strategy evidently works, so
+    /// the floor waits until this boat is done or starves.
     pub fn may_serve(&self, now: Time) -> impl Fn(StreamId) -> bool {
         move |stream| !self.is_fed(now, stream)
     }
@@ -106,10 +97,10 @@ impl Pleading {
         for (id, stream) in cx.chunks.wanted().iter().filter_map(|&id| Some((id, cx.chunks.stream(id)?))) {
             let (lacking, airtime) =
                 (stream.want.len(), radio.airtime(MAX_DATAGRAM) * stream.layout.usual.needed.into());
-            let (is_delta, slower) = (stream.is_delta, if stream.is_delta { 1 } else { MODELS_WAIT });
-            let feeds = (airtime * CHUNK_FEEDS).max(radio.patience(LEAST_FED)) * slower;
-            let first_wait = feeds + airtime * HOP_TAKES * hops.into();
-            let starves_at = now + (stretched(&radio, FIRST_CHUNK) * slower).max(first_wait);
+            let (is_delta, slower) = (stream.is_delta, if stream.is_delta { 1 } else { MODEL_WAIT_FACTOR });
+            let feeds = (airtime * AIRTIMES_PER_CHUNK).max(radio.patience(timers::MIN_FED)) * slower;
+            let first_wait = feeds + airtime * AIRTIMES_PER_HOP * hops.into();
+            let starves_at = now + (stretched(&radio, timers::FIRST_CHUNK_TIMEOUT) * slower).max(first_wait);
             let hunger = self.hungers.entry(id).or_insert(Hunger {
                 is_delta,
                 lacking,
@@ -123,7 +114,7 @@ impl Pleading {
                 self.provider.iter_mut().for_each(|(_, since)| *since = now);
                 // A boat that only the floor feeds must go on pleading.
                 if std::mem::take(&mut hunger.from_the_strategy) >= 0 {
-                    let latest = now + radio.patience(MOST_FED).max(feeds);
+                    let latest = now + radio.patience(timers::MAX_FED).max(feeds);
                     let until = (hunger.starves_at.max(now) + feeds * gained as u32).min(latest);
                     self.feed(until, is_delta);
                 }
@@ -158,7 +149,7 @@ impl Pleading {
 
     pub fn hear_offer(&mut self, boat: BoatId) {
         let failures = self.offers.take(|offer| offer.boat == boat).map_or(0, |offer| offer.failures);
-        self.offers.push(Offer { boat, failures, stands: true });
+        self.offers.push(KnownOffer { boat, failures, stands: true });
     }
 
     pub fn deadline(&self) -> Time {
@@ -182,16 +173,18 @@ impl Pleading {
     }
 
     fn speaks(&self, cx: &mut Context) -> bool {
-        let speakers = self.speakers.iter().filter(|&&(_, at)| cx.now - at < cx.radio.patience(SPEAKS_FOR));
-        let silence = (OWN_PLEA_A_BOAT * cx.neighbours.crowd() as u32).min(LONGEST_SILENCE);
-        speakers.count() < SPEAKERS || cx.rng.f64() < PLEA_EVERY.div_duration_f64(silence.max(SPEAKS_FOR))
+        let speakers =
+            self.speakers.iter().filter(|&&(_, at)| cx.now - at < cx.radio.patience(timers::SPEAKER_TIMEOUT));
+        let silence = (timers::SILENCE_PER_BOAT * cx.neighbours.crowd() as u32).min(timers::MAX_SILENCE);
+        speakers.count() < SPEAKERS
+            || cx.rng.f64() < timers::PLEA_INTERVAL.div_duration_f64(silence.max(timers::SPEAKER_TIMEOUT))
     }
 
     /// An offer may be a lie. So the boat that has failed least is named, and for as long as chunks come.
     fn choose_provider(&mut self, cx: &Context, needs: &[(StreamId, BitSet)]) {
         let period = needs.iter().map(|(id, _)| turns::period(cx, id.chunk(0))).max().unwrap_or_default();
-        let patience = turns::first_wait(cx, period) + period * PERIODS_IN_VAIN;
-        if let Some((boat, _)) = self.provider.take_if(|(_, since)| cx.now - *since > patience) {
+        let timeout = turns::first_wait(cx, period) + period * PROVIDER_TIMEOUT_PERIODS;
+        if let Some((boat, _)) = self.provider.take_if(|(_, since)| cx.now - *since > timeout) {
             for offer in self.offers.iter_mut().filter(|offer| offer.boat == boat) {
                 offer.failures += 1;
                 offer.stands = false;
@@ -213,10 +206,10 @@ impl Pleading {
 impl Hunger {
     /// Behind one symbol of another stream.
     fn queue(&mut self, Context { now, radio, .. }: &Context) {
-        self.queued += radio.bare_airtime(MAX_DATAGRAM) * OTHERS_FEED;
-        if self.queued >= LEAST_FED && self.queued_in_all < LONGEST_QUEUE {
+        self.queued += radio.bare_airtime(MAX_DATAGRAM) * AIRTIMES_PER_OTHER_SYMBOL;
+        if self.queued >= timers::MIN_FED && self.queued_in_all < timers::MAX_QUEUED {
             let from = self.starves_at.max(*now);
-            let until = (from + std::mem::take(&mut self.queued)).min(*now + radio.patience(MOST_FED));
+            let until = (from + std::mem::take(&mut self.queued)).min(*now + radio.patience(timers::MAX_FED));
             self.queued_in_all += until.max(from) - from;
             self.starves_at = self.starves_at.max(until);
         }
@@ -225,7 +218,7 @@ impl Hunger {
 
 impl NextPlea {
     fn new(cx: &mut Context) -> Self {
-        let every = cx.radio.patience(PLEA_EVERY);
+        let every = cx.radio.patience(timers::PLEA_INTERVAL);
         Self { at: cx.between(every / 2, every * 3 / 2), is_in_a_slot: false }
     }
 }

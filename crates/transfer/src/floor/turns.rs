@@ -3,39 +3,35 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, ChunkId, MAX_DATAGRAM, Radio, Time, TokenBucket, millis, seconds};
+use driftnet_base::{BoatId, ChunkId, MAX_DATAGRAM, Radio, Time, TokenBucket};
 
-use super::stretched;
+use super::{stretched, timers};
 use crate::{Context, SymbolId};
 
-/// The strategy has at least this long to meet a plea, once it has found a holder.
-const STRATEGY_FIRST: Duration = seconds(15);
-/// Symbols sent for each one that is needed, and a few more, since chance counts for most in a small chunk.
+/// The symbols that are sent for each one that is needed.
 const MARGIN: f64 = 1.4;
+/// This many more symbols are sent, since chance counts for most in a small chunk.
 const SPARE: u32 = 8;
 /// The floor has one part in this many of a neighbourhood's air.
 const PARTS: u32 = 4;
 /// Turns keep no common time. So each symbol is followed by this many of a cap's rests, which leaves room for six neighbourhoods.
 const RESTS: u32 = 3;
-/// A turn that was held up may skip this many such pauses, up to the second figure in all.
+/// A turn that was held up may skip this many such pauses.
 const PAUSES_MADE_UP: u32 = 20;
-const MOST_MADE_UP: Duration = seconds(1);
-/// On a slow radio no spell is long enough for a symbol and its margins. One that has waited this long goes as the next begins.
-const LONGEST_HELD: Duration = seconds(2);
-/// Timers fire late, so a frame is queued just before the one ahead of it ends.
-const LEAD: Duration = millis(2);
 /// Others' symbols may be a liar's. So they put a turn off by at most so many periods, or up to twice that by lot.
-const LONGEST_WAIT: u32 = 2;
-/// Nor is the cost of more than this many of them remembered.
-const LONGEST_DEBT: u32 = 2000;
-/// Another holder has a turn while its symbols come at this part of a turn's pace. That is plain after the second figure of
-/// them, and remembered for the third.
+const MAX_WAIT_PERIODS: u32 = 2;
+/// The share is charged for at most this many of others' symbols at a time.
+const MAX_DEBT_SYMBOLS: u32 = 2000;
+/// Another holder is taken to have a turn while its symbols come at no less than one part in this many of a turn's
+/// pace.
 const SLOWEST_TURN: u32 = 3;
-const PLAIN_AFTER: u32 = 2;
-const REMEMBERED: u32 = 8;
+/// Such a turn is evident after this many symbols.
+const EVIDENT_SYMBOLS: u32 = 2;
+/// Such a turn is remembered for the time of this many symbols.
+const REMEMBERED_SYMBOLS: u32 = 8;
 /// Holders that wait for the same moment spread out over the time of this many symbols.
 const SPREAD: u32 = 48;
-/// Of two that began together all the same, one gives way within this many.
+/// Of two holders that began together all the same, one gives way within this many symbols.
 const CLASH: u32 = 64;
 
 #[derive(Default)]
@@ -44,7 +40,7 @@ pub(super) struct Turns {
     share: TokenBucket,
     others_turn: TokenBucket,
     overdue_at: Time,
-    /// The strategy must wait, or the radio's queue would grow.
+    /// The strategy waits until then, or the radio's queue would grow.
     pub holds_the_radio_until: Time,
 }
 
@@ -55,10 +51,10 @@ enum State {
     Waiting {
         until: Time,
     },
-    Sending(Turn),
+    Sending(FloorTurn),
 }
 
-struct Turn {
+struct FloorTurn {
     chunk: ChunkId,
     next: u16,
     sent: u32,
@@ -75,25 +71,25 @@ impl Turns {
 
     /// Waits for a turn to send this chunk, or another like it.
     pub fn wait(&mut self, cx: &mut Context, chunk: ChunkId) {
-        let longest = period(cx, chunk) * LONGEST_WAIT;
+        let longest = period(cx, chunk) * MAX_WAIT_PERIODS;
         self.overdue_at = cx.between(longest, longest * 2);
         self.draw_lot(cx);
     }
 
-    /// For one of the floor's symbols.
+    /// Call for each of the floor's symbols that is heard.
     pub fn hear_symbol(&mut self, cx: &mut Context, from: BoatId) {
         let (now, step) = (cx.now, gap(&cx.radio) * SLOWEST_TURN);
-        if self.share.ready_at() < now + cost(&cx.radio) * LONGEST_DEBT {
+        if self.share.ready_at() < now + cost(&cx.radio) * MAX_DEBT_SYMBOLS {
             self.share.overdraw(now, cost(&cx.radio));
         }
-        if self.others_turn.ready_at() < now + step * REMEMBERED {
+        if self.others_turn.ready_at() < now + step * REMEMBERED_SYMBOLS {
             self.others_turn.overdraw(now, step);
         }
         if let State::Sending(turn) = &self.state
             && turn.may_give_way
             && turn.sent < CLASH
             && from < cx.id
-            && self.others_turn.ready_at() > now + step * PLAIN_AFTER
+            && self.others_turn.ready_at() > now + step * EVIDENT_SYMBOLS
         {
             self.draw_lot(cx);
         }
@@ -111,8 +107,8 @@ impl Turns {
     pub fn poll(&mut self, cx: &mut Context, next: impl FnOnce(&Context) -> Option<ChunkId>) {
         if matches!(self.state, State::Waiting { .. }) && cx.now >= self.deadline() {
             let is_overdue = cx.now >= self.overdue_at;
-            if is_overdue || self.free_at() <= cx.now + gap(&cx.radio) * SLOWEST_TURN * PLAIN_AFTER {
-                let turn = next(cx).and_then(|chunk| Turn::new(cx, chunk, !is_overdue));
+            if is_overdue || self.free_at() <= cx.now + gap(&cx.radio) * SLOWEST_TURN * EVIDENT_SYMBOLS {
+                let turn = next(cx).and_then(|chunk| FloorTurn::new(cx, chunk, !is_overdue));
                 self.state = turn.map_or(State::Idle, State::Sending);
             } else {
                 self.draw_lot(cx);
@@ -152,25 +148,28 @@ impl Turns {
             let airtime = cx.radio.bare_airtime(MAX_DATAGRAM) * frames;
             // The pause is random, or two hidden senders that collided would go on colliding.
             turn.pace.overdraw(cx.now, airtime + (pause(&cx.radio) * frames).mul_f64(0.5 + cx.rng.f64()));
-            turn.held_until = turn.pace.ready_at().max(cx.now) + LONGEST_HELD;
+            turn.held_until = turn.pace.ready_at().max(cx.now) + timers::MAX_SLOT_WAIT;
             turn.next = (turn.next + 1) % code.length;
             turn.sent = sent + 1;
-            self.holds_the_radio_until = self.holds_the_radio_until.max(cx.now + LEAD) + airtime;
+            self.holds_the_radio_until =
+                self.holds_the_radio_until.max(cx.now + timers::QUEUE_LEAD) + airtime;
         }
     }
 
     /// The rest is at random, for the sake of hidden senders, and long enough for other holders to draw first.
     fn end_turn(&mut self, cx: &mut Context, chunk: ChunkId, sent: u32) {
         let rest = ((cost(&cx.radio) - gap(&cx.radio)) * sent).mul_f64(0.5 + cx.rng.f64());
-        self.share.overdraw(cx.now, rest + gap(&cx.radio) * SLOWEST_TURN * REMEMBERED);
+        self.share.overdraw(cx.now, rest + gap(&cx.radio) * SLOWEST_TURN * REMEMBERED_SYMBOLS);
         self.wait(cx, chunk);
     }
 }
 
-impl Turn {
+impl FloorTurn {
     fn new(cx: &mut Context, chunk: ChunkId, may_give_way: bool) -> Option<Self> {
         note!(cx, "floor", "", stream = chunk.stream.0, chunk = chunk.number);
-        let pace = TokenBucket::new((pause(&cx.radio) * PAUSES_MADE_UP).clamp(LEAD, MOST_MADE_UP));
+        let pace = TokenBucket::new(
+            (pause(&cx.radio) * PAUSES_MADE_UP).clamp(timers::QUEUE_LEAD, timers::MAX_CATCH_UP),
+        );
         let next = cx.rng.u16(..cx.chunks.code(chunk)?.length);
         Some(Self {
             chunk,
@@ -178,7 +177,7 @@ impl Turn {
             sent: 0,
             may_give_way,
             pace,
-            held_until: cx.now + LONGEST_HELD,
+            held_until: cx.now + timers::MAX_SLOT_WAIT,
             send_at: cx.now,
         })
     }
@@ -191,10 +190,10 @@ pub(super) fn period(cx: &Context, chunk: ChunkId) -> Duration {
 
 /// How long a boat must have named a holder, to be served by it.
 pub(super) fn first_wait(cx: &Context, period: Duration) -> Duration {
-    period.max(stretched(&cx.radio, STRATEGY_FIRST))
+    period.max(stretched(&cx.radio, timers::STRATEGY_GRACE))
 }
 
-/// In one turn.
+/// How many symbols one turn has.
 fn symbols(cx: &Context, chunk: ChunkId) -> u32 {
     cx.chunks.code(chunk).map_or(0, |code| (f64::from(code.needed) * MARGIN) as u32 + SPARE)
 }
@@ -204,7 +203,7 @@ fn cost(radio: &Radio) -> Duration {
     radio.bare_airtime(MAX_DATAGRAM) * PARTS + pause(radio)
 }
 
-/// Between the symbols of a turn.
+/// The time from one symbol of a turn to the next.
 fn gap(radio: &Radio) -> Duration {
     radio.bare_airtime(MAX_DATAGRAM) + pause(radio)
 }

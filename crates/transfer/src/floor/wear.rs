@@ -7,8 +7,9 @@ use driftnet_base::{BoatId, ChunkId, ControlSlots, StreamId, Time};
 
 use crate::{Air, Chunks, Class, Payload, SymbolId};
 
-/// Copies that a boat has sent or heard. In peace it hears about four: from nearer to shore, abreast and further out.
-const WORN_AFTER: u32 = 6;
+/// A chunk is *worn* once a boat has sent or heard this many copies. In peace it hears about four: from nearer to
+/// shore, abreast and further out.
+const WORN_COPIES: u32 = 6;
 
 /// The symbols of each chunk that the strategy has had on the air here, for the streams that boats are starved of.
 #[derive(Default)]
@@ -27,7 +28,7 @@ impl Wear {
         };
         let count = counts.entry(chunk.number).or_default();
         *count = count.saturating_add(1);
-        chunks.code(chunk).is_some_and(|code| *count > u32::from(code.needed) * WORN_AFTER)
+        chunks.code(chunk).is_some_and(|code| *count > u32::from(code.needed) * WORN_COPIES)
     }
 }
 

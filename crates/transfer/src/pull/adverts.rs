@@ -1,17 +1,13 @@
 //! When to advertise, and which streams: those that this boat wants, and those that a neighbour lately wanted. When
 //! nobody wants anything, nothing is said.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
-use driftnet_base::{BoatId, StreamId, Time, TokenBucket, Trickle, millis, seconds};
+use driftnet_base::{BoatId, StreamId, Time, TokenBucket, Trickle, millis};
 
-use super::{Advert, Config, Message, Shared, time_for_all};
+use super::{Advert, Coexistence, Config, Message, time_for_all, timers};
 use crate::{Class, Context, Payload, payload::Room};
 
-/// Longer than the gap between a wanting neighbour's adverts, with a few lost.
-const DEMAND_LASTS: Duration = seconds(20);
-/// New names cost nothing to make up, so they hasten the adverts only this often.
-const MEET_EVERY: Duration = seconds(30);
 /// With no more neighbours than this, one that agrees with us cannot speak for us, since it hears different boats.
 const FEW: usize = 6;
 /// A boat that is far behind fetches a few streams at a time.
@@ -19,6 +15,7 @@ const MAX_WANTED: usize = 4;
 pub(super) const MAX_ADVERTS: usize = 8;
 /// The bytes of chunk sets in one frame. A boat's most urgent streams come first.
 const ROOM: usize = 1200;
+/// About how many bytes an advert has.
 const USUAL_SIZE: usize = 64;
 
 pub(super) struct Adverts {
@@ -36,7 +33,7 @@ impl Adverts {
         Self {
             trickle: Trickle::new(millis(config.shortest_advert_ms), millis(config.longest_advert_ms), 1),
             pace: TokenBucket::default(),
-            meetings: TokenBucket::new(MEET_EVERY),
+            meetings: TokenBucket::new(timers::NEWCOMER_INTERVAL),
             demand: BTreeMap::new(),
             withheld: None,
         }
@@ -49,14 +46,14 @@ impl Adverts {
 
     /// A boat that has just come into range may be passing, so it should soon hear what we want.
     pub fn meet(&mut self, cx: &mut Context) {
-        if self.meetings.take(cx.now, MEET_EVERY) {
+        if self.meetings.take(cx.now, timers::NEWCOMER_INTERVAL) {
             self.hasten(cx);
         }
     }
 
     pub fn note_demand(&mut self, cx: &Context, stream: StreamId) {
         if cx.chunks.stream(stream).is_some() {
-            self.demand.insert(stream, cx.now + DEMAND_LASTS);
+            self.demand.insert(stream, cx.now + timers::DEMAND_LIFETIME);
         }
     }
 
@@ -71,7 +68,7 @@ impl Adverts {
         } else if advert.have == own.have
             && advert.wants != own.want.is_empty()
             && cx.neighbours.count() > FEW
-            // Nor can a crowd speak for its relay.
+            // A crowd cannot speak for its relay.
             && !(cx.neighbours.is_further_out(from) || cx.neighbours.is_nearer(from))
         {
             self.trickle.agree();
@@ -82,7 +79,7 @@ impl Adverts {
         self.trickle.deadline()
     }
 
-    pub fn poll(&mut self, cx: &mut Context, shared: Shared, is_answering: bool) {
+    pub fn poll(&mut self, cx: &mut Context, shared: Coexistence, is_answering: bool) {
         if self.withheld.take_if(|stream| !shared.rests(cx, *stream)).is_some() {
             self.hasten(cx);
         }
@@ -107,7 +104,7 @@ impl Adverts {
         let wants = wanted.iter().map(|&stream| Advert { stream, have: have(stream), wants: true });
         let offers = demanded.map(|(&stream, _)| Advert { stream, have: have(stream), wants: false });
         let mut offers = Vec::from_iter(offers.filter(|advert| !advert.have.is_empty()));
-        // Or the same streams would be left out for as long as the others are wanted.
+        // Without a shuffle, the same streams would be left out for as long as the others are wanted.
         if wanted.len() + offers.len() > MAX_ADVERTS {
             cx.rng.shuffle(&mut offers);
         }

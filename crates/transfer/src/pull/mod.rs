@@ -7,6 +7,7 @@
 mod adverts;
 mod config;
 mod messages;
+mod timers;
 
 use std::time::Duration;
 
@@ -22,13 +23,11 @@ pub use self::{
 };
 use crate::{Class, Context, Input, Strategy, Stream, SymbolId};
 
-/// Timers fire late, so a frame is queued just before the one ahead of it ends.
-const LEAD: Duration = millis(2);
-/// Asks can keep a neighbourhood sending for ever, and no plea from behind it would then be heard. So once it has sent for
-/// more than this share of the time, by the second figure, it pauses for that long.
-const BUSIEST: f64 = 0.75;
-const PAUSE: Duration = seconds(4);
+/// The share of the time in which a neighbourhood may send answers. Asks could otherwise keep it sending for ever, and
+/// no plea from behind it would be heard.
+const MAX_BUSY_SHARE: f64 = 0.75;
 const MAX_ASKERS: usize = 64;
+/// About how many bytes an ask has.
 const ASK_SIZE: usize = 40;
 /// On a slow radio, a crowd's asks have one part of the air in about so many, and so have its adverts.
 const ROOM_FOR_EACH: u32 = 3;
@@ -70,14 +69,14 @@ struct Answer {
     send_at: Time,
 }
 
-/// What pull must know when it shares the air with another strategy. By default it has the air to itself.
+/// What pull must know of another strategy with which it shares the air. By default pull has the air to itself.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Shared {
+pub(crate) struct Coexistence {
     /// A stream that the other is moving. Pull neither advertises it nor asks for it.
     pub stream: Option<StreamId>,
-    /// Whether it moves all that [can be its guests](Stream::can_be_a_guest) too.
+    /// Whether the other also moves every stream that [can be its guest](Stream::can_be_a_guest).
     pub has_guests: bool,
-    /// Whether the other needs silence, so that the same holds for every stream.
+    /// Whether the other needs silence, so that pull advertises and asks for no stream at all.
     pub is_paused: bool,
     /// Whether the other takes most of the air here.
     pub is_busy: bool,
@@ -85,13 +84,14 @@ pub(crate) struct Shared {
     pub is_full: bool,
 }
 
-impl Shared {
+impl Coexistence {
     /// A stream that this boat does not know is most likely a model that others are passing on.
     pub fn is_moving(&self, cx: &Context, stream: StreamId) -> bool {
         self.stream == Some(stream)
             || self.has_guests && cx.chunks.stream(stream).is_none_or(Stream::can_be_a_guest)
     }
 
+    /// Whether pull must leave the stream alone for now.
     fn rests(&self, cx: &Context, stream: StreamId) -> bool {
         self.is_paused || self.is_moving(cx, stream)
     }
@@ -99,13 +99,13 @@ impl Shared {
 
 impl Strategy for Pull {
     fn handle(&mut self, cx: &mut Context, input: Input) {
-        if let Some((_, ask)) = self.observe(cx, input, Shared::default()) {
+        if let Some((_, ask)) = self.observe(cx, input, Coexistence::default()) {
             self.answer(cx, ask);
         }
     }
 
     fn poll(&mut self, cx: &mut Context) {
-        self.poll_beside(cx, Shared::default());
+        self.poll_beside(cx, Coexistence::default());
     }
 
     fn deadline(&self) -> Time {
@@ -125,7 +125,7 @@ impl Pull {
             config,
             adverts: Adverts::new(&config),
             rests_until: Time::default(),
-            air_for_answers: TokenBucket::new(PAUSE),
+            air_for_answers: TokenBucket::new(timers::BUSY_PAUSE),
             askers: Recent::default(),
             counts: (0, 0),
             changed_at: Time::default(),
@@ -137,7 +137,7 @@ impl Pull {
     }
 
     /// Takes note of the input. Returns an ask that deserves an [`answer`](Self::answer) from some boat, and its sender.
-    pub fn observe(&mut self, cx: &mut Context, input: Input, shared: Shared) -> Option<(BoatId, Ask)> {
+    pub fn observe(&mut self, cx: &mut Context, input: Input, shared: Coexistence) -> Option<(BoatId, Ask)> {
         match input {
             Input::Frame { from, is_symbol: false, .. } if from != cx.id && !cx.neighbours.contains(from) => {
                 self.adverts.meet(cx);
@@ -170,7 +170,7 @@ impl Pull {
         if answer.chunk != ask.chunk {
             return note!(cx, "not_sent", "answering_another", chunk = ask.chunk.number);
         }
-        // A few more, since chance counts for most in a short answer.
+        // A few spare symbols are added, since chance counts for most in a short answer.
         answer.left =
             answer.left.max((f64::from(ask.missing.min(code.needed)) * self.config.margin) as u32 + 3);
         note!(
@@ -199,7 +199,7 @@ impl Pull {
         self.answer.is_some()
     }
 
-    pub fn poll_beside(&mut self, cx: &mut Context, shared: Shared) {
+    pub fn poll_beside(&mut self, cx: &mut Context, shared: Coexistence) {
         self.adverts.poll(cx, shared, self.answer.is_some());
         self.ask(cx);
         self.send_symbols(cx, shared);
@@ -229,7 +229,7 @@ impl Pull {
 
     /// One small frame draws a whole chunk, which keeps the neighbourhood waiting. So every boat that hears an ask
     /// checks the asker's progress. Returns whether the ask counts.
-    fn hear_ask(&mut self, cx: &mut Context, from: BoatId, ask: Ask, shared: Shared) -> bool {
+    fn hear_ask(&mut self, cx: &mut Context, from: BoatId, ask: Ask, shared: Coexistence) -> bool {
         let Some(code) = cx.chunks.code(ask.chunk) else { return false };
         let (stream, needed) = (ask.chunk.stream, f64::from(code.needed));
         let free = self.config.free_answers;
@@ -255,7 +255,7 @@ impl Pull {
         counts
     }
 
-    fn hear_symbol(&mut self, cx: &mut Context, symbol: SymbolId, of: Option<ChunkId>, shared: Shared) {
+    fn hear_symbol(&mut self, cx: &mut Context, symbol: SymbolId, of: Option<ChunkId>, shared: Coexistence) {
         let is_pulled = !shared.rests(cx, symbol.chunk.stream);
         let Some(chunk) = of else { return };
         if is_pulled {
@@ -271,11 +271,11 @@ impl Pull {
         }
     }
 
-    /// For each that is pulled, whether this boat sends it or hears it.
+    /// Call for each symbol that is pulled, whether this boat sends it or hears it.
     fn count_symbol(&mut self, cx: &Context) {
-        if !self.air_for_answers.take(cx.now, cx.radio.bare_airtime(MAX_DATAGRAM).div_f64(BUSIEST)) {
+        if !self.air_for_answers.take(cx.now, cx.radio.bare_airtime(MAX_DATAGRAM).div_f64(MAX_BUSY_SHARE)) {
             self.air_for_answers.refill();
-            self.rests_until = self.rests_until.max(cx.now + PAUSE);
+            self.rests_until = self.rests_until.max(cx.now + timers::BUSY_PAUSE);
         }
     }
 
@@ -310,14 +310,14 @@ impl Pull {
         cx.broadcast(&Message::Ask(Ask { provider, chunk, missing, lacking }));
     }
 
-    fn send_symbols(&mut self, cx: &mut Context, shared: Shared) {
+    fn send_symbols(&mut self, cx: &mut Context, shared: Coexistence) {
         while let Some(answer) = &mut self.answer {
             let goes_on = answer.left > 0 && cx.chunks.offers(answer.chunk);
             let Some(code) = cx.chunks.code(answer.chunk).filter(|_| goes_on) else {
                 self.answer = None;
                 return;
             };
-            let queue_is_short_at = cx.now + (cx.air.idle_at() - cx.now).saturating_sub(LEAD);
+            let queue_is_short_at = cx.now + (cx.air.idle_at() - cx.now).saturating_sub(timers::QUEUE_LEAD);
             answer.send_at = queue_is_short_at.max(cx.air.clear_at()).max(self.rests_until);
             if answer.send_at > cx.now {
                 return;
@@ -332,7 +332,7 @@ impl Pull {
             self.count_symbol(cx);
             let Config { slowdown_under_a_cap, slowdown_beside_schedule, .. } = self.config;
             let slowdown = if shared.is_busy { slowdown_beside_schedule } else { slowdown_under_a_cap };
-            // At random, or two hidden senders that collided would go on colliding.
+            // The rest is random, or two hidden senders that collided would go on colliding.
             let rest = cx.radio.rest(MAX_DATAGRAM).mul_f64(slowdown);
             self.rests_until = self.rests_until.max(cx.between(rest / 2, rest * 3 / 2));
         }

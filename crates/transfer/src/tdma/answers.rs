@@ -13,34 +13,34 @@ use driftnet_base::{BoatId, Recent, Time, crowd};
 use super::{Message, timing::Timing, transmit::lateness};
 use crate::Context;
 
-/// About this many listeners answer each time that a sender asks. It asks twice in a burst.
+/// About this many listeners answer each time that a sender asks, which is twice in a burst.
 const ANSWERERS: f64 = 3.0;
 /// After a burst that nobody else answered, the lot is drawn among this many times fewer. So the four bursts of one turn
 /// find a lone listener beside 200 boats.
 const STEP: usize = 4;
-/// After one that more than this many answered, that is undone.
+/// After a burst that more than this many boats answered, the lot is widened again.
 const TOO_MANY: u8 = 8;
 const SENDERS_KEPT: usize = 16;
-const MOST_WAITING: usize = 4;
+const MAX_WAITING: usize = 4;
 
 #[derive(Default)]
-pub(super) struct Answers {
+pub(super) struct PaceAnswers {
     lots: Recent<Lot, SENDERS_KEPT>,
-    /// Each with when it is to go.
-    waiting: Recent<(Time, Message), MOST_WAITING>,
+    /// The answers that are still to be sent, and when each is due.
+    waiting: Recent<(Time, Message), MAX_WAITING>,
 }
 
 struct Lot {
     sender: BoatId,
-    /// Its listeners are taken to be one in this many of the crowd.
+    /// The sender's listeners are taken to be one in this many of the crowd.
     one_in: usize,
     /// When the last burst's first question came, and the answers that others have given since.
     asked_at: Time,
     answered: u8,
 }
 
-impl Answers {
-    /// Answers a sender that asks whether it is late, if the lot falls on this boat. Returns whether it is late.
+impl PaceAnswers {
+    /// PaceAnswers a sender that asks whether it is late, if the lot falls on this boat. Returns whether it is late.
     pub fn hear_question(&mut self, cx: &mut Context, timing: &Timing, sender: BoatId, slot: u16) -> bool {
         let (_, late) = lateness(cx, timing, slot.into());
         // The next burst waits twice this long for answers.
@@ -96,7 +96,7 @@ mod tests {
 
     #[test]
     fn the_lot_narrows_while_nobody_answers_and_widens_when_many_do() {
-        let (mut answers, mut world) = (Answers::default(), World::new(1));
+        let (mut answers, mut world) = (PaceAnswers::default(), World::new(1));
         (100..356).for_each(|boat| world.neighbours.greeted(world.now, BoatId(boat), 0));
         let listeners = [0, 0, 3, 20, 6].map(|answered| {
             world.now += seconds(1);

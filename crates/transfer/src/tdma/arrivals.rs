@@ -2,25 +2,24 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, ChunkId, Recent, Time, millis, seconds};
+use driftnet_base::{BoatId, ChunkId, Recent, Time};
 
-/// More senders than this at once, and none of them is being heard well.
+use super::timers;
+
+/// With more senders than this at once, none of them is heard well.
 const MAX_RUNS: usize = 4;
 /// A symbol this far from the last one belongs to another run.
 const MAX_LEAP: i32 = 600;
-const OVER_AFTER: Duration = seconds(4);
 /// A run is steady once this much of it is heard: more than a boat with a tenth of the air can send.
 const STEADY: u32 = 4;
 const STEADY_DELIVERY: f64 = 0.15;
-/// While a steady run is heard this often, a stray symbol in its sender's name does not end it.
-const LIVE: Duration = millis(100);
 /// Enough to time a batch.
 const ARRIVALS_KEPT: usize = 64;
 
 #[derive(Default)]
-pub(super) struct Arrivals(Vec<Run>);
+pub(super) struct Arrivals(Vec<SymbolRun>);
 
-pub(super) struct Run {
+pub(super) struct SymbolRun {
     pub sender: BoatId,
     /// The chunk that its latest symbol helps with. A symbol that XORs two chunks which this boat lacks helps with none.
     pub chunk: Option<ChunkId>,
@@ -42,13 +41,16 @@ impl Arrivals {
         code_length: u16,
     ) -> bool {
         let length = i32::from(code_length);
-        let leap = |run: &Run| {
+        let leap = |run: &SymbolRun| {
             (i32::from(number) - i32::from(run.furthest.0) + length / 2).rem_euclid(length) - length / 2
         };
-        let goes_on = |b: &Run| {
-            b.sender == sender && now - b.heard_at < OVER_AFTER && (-64..MAX_LEAP).contains(&leap(b))
+        let goes_on = |b: &SymbolRun| {
+            b.sender == sender && now - b.heard_at < timers::RUN_TIMEOUT && (-64..MAX_LEAP).contains(&leap(b))
         };
-        if self.of(sender).is_some_and(|b| b.is_steady() && now - b.heard_at < LIVE && !goes_on(b)) {
+        if self
+            .of(sender)
+            .is_some_and(|b| b.is_steady() && now - b.heard_at < timers::RUN_LIVE_GAP && !goes_on(b))
+        {
             return false;
         }
         let at = self.0.iter().position(goes_on).unwrap_or_else(|| {
@@ -56,7 +58,14 @@ impl Arrivals {
             self.0.sort_by_key(|run| std::cmp::Reverse(run.heard_at));
             self.0.truncate(MAX_RUNS - 1);
             let arrivals = Recent::default();
-            self.0.push(Run { sender, chunk, heard: 0, heard_at: now, furthest: (number, 0), arrivals });
+            self.0.push(SymbolRun {
+                sender,
+                chunk,
+                heard: 0,
+                heard_at: now,
+                furthest: (number, 0),
+                arrivals,
+            });
             self.0.len() - 1
         });
         let run = &mut self.0[at];
@@ -71,11 +80,11 @@ impl Arrivals {
         place == run.furthest.1 && run.is_steady()
     }
 
-    pub fn of(&self, sender: BoatId) -> Option<&Run> {
+    pub fn of(&self, sender: BoatId) -> Option<&SymbolRun> {
         self.0.iter().find(|run| run.sender == sender)
     }
 
-    pub fn all(&self) -> &[Run] {
+    pub fn all(&self) -> &[SymbolRun] {
         &self.0
     }
 
@@ -84,7 +93,7 @@ impl Arrivals {
     }
 }
 
-impl Run {
+impl SymbolRun {
     pub fn is_steady(&self) -> bool {
         self.heard >= STEADY && self.delivery() > STEADY_DELIVERY
     }

@@ -3,18 +3,16 @@
 
 use driftnet_base::Rng;
 
-use super::round::Round;
+use super::{round::Round, timers};
 
-/// From one boat in one step.
-const MOST_BEACONS: f64 = 3.0;
-/// A timer this late, in microseconds, has missed its control slot.
-const TOO_LATE: u64 = 1500;
+/// The most beacons that one boat sends in one step.
+const MAX_BEACONS: f64 = 3.0;
 
-/// Moments are on the schedule's clock.
+/// All moments are on the schedule's clock.
 #[derive(Default)]
 pub(super) struct BeaconTimer {
     next_step: Option<(usize, u64)>,
-    /// Latest first.
+    /// When to send each beacon, latest first.
     beacons: Vec<u64>,
 }
 
@@ -31,8 +29,8 @@ impl BeaconTimer {
 
     /// Takes the step that is due, with so many `beacons` on average.
     pub fn take_step(&mut self, rng: &mut Rng, round: &Round, now: u64, step: usize, beacons: f64) {
-        if let Some(span) = round.steps().nth(step).filter(|span| now < span.end + TOO_LATE) {
-            let count = (beacons.min(MOST_BEACONS) + rng.f64()) as usize;
+        if let Some(span) = round.steps().nth(step).filter(|span| now < span.end + timers::STEP_OVERRUN_US) {
+            let count = (beacons.min(MAX_BEACONS) + rng.f64()) as usize;
             let repeats = std::iter::repeat_with(|| rng.u64(now..=span.end.max(now)));
             self.send_at([now].into_iter().chain(repeats).take(count));
         }
@@ -46,7 +44,7 @@ impl BeaconTimer {
 
     /// Whether to send a beacon now.
     pub fn beacon_due(&mut self, now: u64) -> bool {
-        self.beacons.pop_if(|at| now >= *at).is_some_and(|at| now < at + 2 * TOO_LATE)
+        self.beacons.pop_if(|at| now >= *at).is_some_and(|at| now < at + 2 * timers::STEP_OVERRUN_US)
     }
 
     pub fn deadline(&self) -> Option<u64> {

@@ -1,23 +1,22 @@
 //! A schedule's clock, in microseconds, as one boat has it.
 //!
-//! No beacon is quicker than the radio's latency. So if one seems to be, our clock is behind and is put forward. That
-//! keeps every boat within a millisecond of the fastest clock nearby, with no leader to lose. The clock never goes
-//! back, so one false beacon could move the whole fleet for good, and that is why its slew is limited.
+//! No beacon is quicker than the radio's latency. So if one seems to be, our clock is behind and is put forward, or
+//! *slewed*. Every boat then stays within a millisecond of the fastest clock nearby, with no leader to lose. The clock
+//! never goes back, so one false beacon could move the whole fleet for good. The slew is therefore limited, and a
+//! larger *leap* takes several beacons that agree.
 
 use std::time::Duration;
 
 use driftnet_base::{BitSet, BoatId, Fraction, Time};
 
-/// The slew in one round, once a boat has settled in: several times what two clocks drift apart.
-const SETTLED_SLEW: u64 = 3000;
-/// What one boat that has not proven itself may use of that, so that the next hop can still keep up.
-const UNPROVEN_SLEW: u64 = SETTLED_SLEW / 2;
+use super::timers;
+
 /// Each hop joins a little behind the last, and the error is passed on for this many rounds before it is made up.
 const SETTLING_ROUNDS: u8 = 5;
 /// The clock leaps only if, in one round, more than one beacon in this many was too far ahead. Under a cap there is no such
 /// vote: a lone relay's would go to the boats behind it for good, and it would be busy in their spells and in the others'.
 const OUTVOTED: usize = 3;
-/// And only to where this many of them agree, which takes two boats or a proven one.
+/// The clock leaps only to where this many beacons agree, which takes two boats or a proven one.
 const AGREEING: usize = 3;
 const LEADS_KEPT: usize = 32;
 
@@ -26,7 +25,7 @@ pub(super) struct Clock {
     offset: u64,
     /// The slew that this round allows, and what is left of it.
     slew: u64,
-    /// Rounds until it has settled.
+    /// Rounds until the clock has settled.
     settles_in: u8,
     slew_left: u64,
     /// The boats that have not proven themselves, and have put it forward in this round.
@@ -44,7 +43,7 @@ impl Clock {
     }
 
     fn with_slew(offset: u64, slew: u64) -> Self {
-        let slew = slew.max(SETTLED_SLEW);
+        let slew = slew.max(timers::MAX_SLEW_US);
         Self {
             offset,
             slew,
@@ -66,8 +65,8 @@ impl Clock {
         now + Duration::from_micros(at.saturating_sub(self.read(now)))
     }
 
-    /// A beacon shows that the clock reads `at_least` so much. Returns whether that is believed. A `witness` cannot
-    /// make it leap alone.
+    /// A beacon shows that the clock reads `at_least` so much. Returns whether that is believed. `witness` is the
+    /// sender if it is unproven, and such a boat cannot make the clock leap alone.
     pub fn sync(&mut self, now: Time, witness: Option<BoatId>, at_least: u64) -> bool {
         let lead = at_least.saturating_sub(self.read(now));
         self.heard += 1;
@@ -79,7 +78,7 @@ impl Clock {
             return false;
         }
         let lead = match witness {
-            Some(boat) if lead > 0 && self.pushers.insert(boat.0) => lead.min(UNPROVEN_SLEW),
+            Some(boat) if lead > 0 && self.pushers.insert(boat.0) => lead.min(timers::UNPROVEN_SLEW_US),
             Some(_) => 0,
             None => lead,
         };
@@ -88,22 +87,22 @@ impl Clock {
         true
     }
 
-    /// How far ahead enough of this round's beacons agree that it should be, if they do.
+    /// How far the clock is behind, if enough of this round's beacons agree on that.
     pub fn agreed_lead(&mut self, delay: u64) -> Option<u64> {
         self.leads.sort_unstable();
         let agreed = self.leads.windows(AGREEING).find(|leads| leads[AGREEING - 1].0 - leads[0].0 <= delay);
         agreed.map(|leads| leads[0].0)
     }
 
-    /// It earns no more slew in this round, or a liar could move it for nothing between small leaps.
+    /// A leap earns no more slew in this round, or a liar could move the clock freely between small leaps.
     pub fn leap(&mut self, lead: u64, delay: u64) {
         *self = Self { slew_left: self.slew_left, ..Self::with_slew(self.offset.wrapping_add(lead), delay) };
     }
 
-    /// Leaps if the neighbours have outvoted it, as when an island comes back with a clock that ran faster.
-    /// Rests make a round longer, and the clocks drift further apart in it.
+    /// Leaps if the neighbours have outvoted this clock, as when an island comes back with one that ran faster. Rests
+    /// make a round longer, so a lower `duty` allows more slew.
     pub fn end_round(&mut self, delay: u64, duty: Fraction) {
-        let settled = (SETTLED_SLEW as f64 / duty.get()) as u64;
+        let settled = (timers::MAX_SLEW_US as f64 / duty.get()) as u64;
         *self = match self.agreed_lead(delay).filter(|_| self.refused * OUTVOTED > self.heard) {
             Some(lead) => Self::with_slew(self.offset.wrapping_add(lead), delay),
             None if self.settles_in > 1 => {
@@ -173,7 +172,7 @@ mod tests {
         for lead in [2000, 1000] {
             clock.sync(Time(0), Some(BoatId(1)), clock.read(Time(0)) + lead);
         }
-        assert_eq!(clock.read(Time(0)), SETTLED_SLEW / 2);
+        assert_eq!(clock.read(Time(0)), timers::MAX_SLEW_US / 2);
     }
 
     #[test]

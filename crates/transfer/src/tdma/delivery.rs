@@ -6,11 +6,12 @@
 
 use driftnet_base::{BoatId, Fraction};
 
-/// A round in which two senders met says little about the next, so this many are kept.
+/// A round in which two senders met says little about the next, so the figures of this many are kept.
 const ROUNDS: usize = 5;
-/// A place is as bad as it is for this share of the boats there, and for at least two. One deaf boat does not count.
+/// A place is as bad as it is for this share of the boats there.
 const UNLUCKY: f64 = 0.35;
-const FEWEST_BOATS: usize = 2;
+/// At least this many boats must hear badly, since one deaf boat says nothing of its place.
+const MIN_BOATS: usize = 2;
 /// A boat is out of reach after this many rounds. One or two can be lost beacons.
 const UNHEARD_ROUNDS: u8 = 3;
 
@@ -18,16 +19,16 @@ const UNHEARD_ROUNDS: u8 = 3;
 #[derive(Default)]
 pub(super) struct Delivery {
     this_round: Option<Fraction>,
-    /// Newest first.
+    /// The figures of the last rounds, newest first.
     earlier: [Option<Fraction>; ROUNDS],
-    /// The same, worst first. Rounds that are still to come are last.
+    /// The figures of `earlier`, worst first. Rounds that are still to come are last.
     ranked: [Option<Fraction>; ROUNDS],
-    /// Whether this boat alone is sending to it in this round, and at the full pace.
+    /// Whether this boat alone is sending to the neighbour in this round, and at the full pace.
     pub is_clear: bool,
     had_a_clear_round: bool,
-    /// Whether it has spoken late enough in this round to have had a figure.
+    /// Whether the neighbour has spoken late enough in this round to have had a figure.
     pub has_reported: bool,
-    /// Such rounds in a row of which it has reported nothing.
+    /// How many clear rounds in a row have brought the neighbour nothing.
     unheard: u8,
 }
 
@@ -44,7 +45,7 @@ impl Delivery {
         self.this_round.is_some()
     }
 
-    /// We hear it, and it does not hear us. The link may go one way, or a liar may be repeating its beacons.
+    /// Whether the neighbour does not hear us. The link may go one way, or a liar may be repeating its beacons.
     pub fn is_out_of_reach(&self) -> bool {
         self.unheard >= UNHEARD_ROUNDS
     }
@@ -53,8 +54,8 @@ impl Delivery {
         self.ranked[ROUNDS / 2].map(Fraction::get)
     }
 
-    /// The best of its last few rounds. A storm spoils them all, and two senders that meet spoil only some. Until
-    /// there are enough, it takes one that is known to have been clear.
+    /// The best figure of the last few rounds. A storm spoils them all, and two senders that meet spoil only some.
+    /// Until there are enough figures, they count only if one round is known to have been clear.
     pub fn best(&self) -> Fraction {
         let so_far = self.ranked.iter().flatten().max().filter(|_| self.had_a_clear_round);
         self.ranked[ROUNDS - 1].or(so_far.copied()).unwrap_or(Fraction::ONE)
@@ -81,7 +82,7 @@ pub(super) struct WorstDelivery {
     here: Option<Fraction>,
     /// The two worst figures from further out in this round. The second counts, since the first may be false.
     told: [Option<Fraction>; 2],
-    /// The boat that gave the worst, unless it has proven itself. It cannot give the second too.
+    /// The boat that gave the worst figure, if it is unproven. Such a boat cannot give the second too.
     teller: Option<BoatId>,
     /// What counted in the last round.
     earlier: Option<Fraction>,
@@ -92,7 +93,7 @@ impl WorstDelivery {
         [self.here, self.earlier, self.told[1]].into_iter().flatten().min().unwrap_or(Fraction::ONE)
     }
 
-    /// From a neighbour that is further from shore.
+    /// Takes the figure of a neighbour that is further from shore.
     pub fn hear(&mut self, witness: Option<BoatId>, figure: Fraction) {
         if witness.is_some() && witness == self.teller {
             return;
@@ -108,7 +109,7 @@ impl WorstDelivery {
     /// `here` is the [best](Delivery::best) figure of each neighbour that is waiting for chunks.
     pub fn end_round(&mut self, mut here: Vec<Fraction>) {
         here.sort_unstable();
-        let place = ((here.len() as f64 * UNLUCKY) as usize).max(FEWEST_BOATS - 1);
+        let place = ((here.len() as f64 * UNLUCKY) as usize).max(MIN_BOATS - 1);
         let earlier = match self.told {
             [Some(only), None] => self.earlier.map(|earlier| earlier.max(only)),
             [_, second] => second,

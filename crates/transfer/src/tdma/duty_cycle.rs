@@ -1,18 +1,18 @@
-//! No link may carry a delta twice, and once through costs 1.4. The election cares only for time,
-//! and on a thin fleet one relay can end up sending every chunk twice, once to each half of its listeners. So a boat
-//! that has repeated too many chunks waits for a round in which they can all hear it.
+//! No link may carry a delta twice, and sending each chunk once already costs 1.4 copies. The election cares only for
+//! time, and on a thin fleet one relay can end up sending every chunk twice, once to each half of its listeners. So a
+//! boat that has repeated too many chunks waits for a round in which they can all hear it.
 
 use driftnet_base::BitSet;
 
 use super::{peer::Peer, plan::Part, utility::Utility};
 
-/// In a delta of a few chunks, one unlucky round is no reason for a limit.
-const FEWEST_ALLOWED: f64 = 2.0;
+/// This many repeats are always allowed. In a delta of a few chunks, one unlucky round is no reason for a limit.
+const MIN_REPEATS: f64 = 2.0;
 
 /// The frames in a round for each symbol of a chunk, at the usual loss. Shorter rounds leave room for more repeats.
 const USUAL_FRAMES: f64 = 1.28;
 
-/// The most of its utility that other winners may jam once the limit holds, even weaker ones.
+/// Once the limit holds, other winners may jam at most this share of a plan's utility, even if they are weaker.
 const TOLERATED: f64 = 0.1;
 
 #[derive(Default)]
@@ -38,7 +38,7 @@ impl DutyCycle {
         let shorter = USUAL_FRAMES * f64::from(utility.symbols) / f64::from(utility.params.frames);
         let repeats_a_chunk = (1.0 + utility.config.repeats_a_chunk) * shorter.max(1.0) - 1.0;
         // The coming round may be jammed too, so one repeat is kept in hand for it.
-        let allowed = (repeats_a_chunk * f64::from(utility.layout.chunks) - 1.0).max(FEWEST_ALLOWED);
+        let allowed = (repeats_a_chunk * f64::from(utility.layout.chunks) - 1.0).max(MIN_REPEATS);
         (utility.config.duty_cycle && self.repeats + owed as f64 >= allowed).then_some(TOLERATED)
     }
 }

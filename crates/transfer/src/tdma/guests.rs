@@ -12,28 +12,32 @@ use super::{
 };
 use crate::{Context, Stream, payload::Room};
 
-/// A boat names this many guests at most, and their sets of chunks take no more than so many bytes.
-const MOST_NAMED: usize = 3;
+/// A boat names this many guests at most.
+const MAX_NAMED: usize = 3;
+/// The most bytes that their sets of chunks may take.
 const ROOM: usize = 1024;
-/// The weights of a guest's listeners span this many factors of e. A model's lie just below the host's, since a boat that
-/// needs one is furthest behind. A delta's lie below those, and one that can wait is a whole span lower again.
+/// The weights of a model's listeners span this many factors of e. They lie just below the host's, since a boat that
+/// needs a model is furthest behind.
 const MODEL_SPAN: f64 = 4.0;
+/// The span of a guest delta's weights, which lie below a model's. A delta that can wait is a whole span lower again.
 const DELTA_SPAN: f64 = 90.0;
 /// A delta's listener weighs by all the chunks that it lacks of any delta, up to this many. Otherwise a boat that had just
 /// begun the next delta would outbid all who were still finishing this one.
-const LONGEST_BACKLOG: u16 = 128;
+const MAX_BACKLOG: u16 = 128;
 /// However few listeners a plan suits, it counts as suiting this share of them, and so stays near its span.
-const LEAST_SUITED: f64 = 0.05;
+const MIN_SUITED: f64 = 0.05;
 
-/// By stream, and by whether it can wait. Only streams that this boat knows are here, and only its peers listen.
+/// The guests, by stream and by whether it can wait. Only streams that this boat knows are here, and only its peers
+/// listen.
 #[derive(Default)]
 pub(super) struct Guests(BTreeMap<(StreamId, bool), Guest>);
 
 struct Guest {
     utility: Utility,
-    /// Brings its weights to their place below the host's.
+    /// Brings the guest's weights to their place below the host's.
     scale: f64,
-    /// The neighbours that have named it, by rising number, with their needs and their progress in this stream alone.
+    /// The neighbours that have named the guest, by rising number, with their needs and their progress in this stream
+    /// alone.
     listeners: Vec<Peer>,
 }
 
@@ -46,7 +50,7 @@ pub(super) fn needs(cx: &Context, arrivals: &Arrivals, timing: &Timing) -> Vec<G
     };
     let mut room = Room(ROOM);
     let fits = |it: &GuestNeeds| !it.needs.chunks.is_empty() && room.take_for(&it.needs.chunks);
-    cx.chunks.wanted().iter().filter_map(predict).filter(fits).take(MOST_NAMED).collect()
+    cx.chunks.wanted().iter().filter_map(predict).filter(fits).take(MAX_NAMED).collect()
 }
 
 /// The chunks that this boat lacks of deltas other than this guest.
@@ -55,7 +59,7 @@ fn own_queued(cx: &Context, guest: &Stream) -> u16 {
 }
 
 fn most_queued(guest: &Stream) -> u16 {
-    if guest.is_delta { LONGEST_BACKLOG - guest.layout.chunks } else { 0 }
+    if guest.is_delta { MAX_BACKLOG - guest.layout.chunks } else { 0 }
 }
 
 impl Guests {
@@ -64,7 +68,7 @@ impl Guests {
         peer.wants_a_guest = !named.is_empty();
         let listeners = self.0.values_mut().flat_map(|guest| &mut guest.listeners);
         listeners.filter(|it| it.id == peer.id).for_each(|listener| listener.needs = Needs::default());
-        for &GuestNeeds { stream: id, can_wait, ref needs, queued } in named.iter().take(MOST_NAMED) {
+        for &GuestNeeds { stream: id, can_wait, ref needs, queued } in named.iter().take(MAX_NAMED) {
             let Some(stream) = cx.chunks.stream(id).filter(|it| it.can_be_a_guest()) else { continue };
             let guest = self.0.entry((id, can_wait)).or_insert_with(|| Guest::new(host, stream, can_wait));
             guest.utility.own_queued = own_queued(cx, stream);
@@ -96,7 +100,8 @@ impl Guests {
         plans.max_by(|a, b| a.total().total_cmp(&b.total()))
     }
 
-    /// As for the host. The boats that name the guest are few of the `speakers`, and so stand for as few of the crowd.
+    /// The chance to volunteer for a guest. The boats that name it are few of the `speakers`, and so stand for as few
+    /// of the crowd.
     pub fn chance_to_volunteer(
         &self,
         cx: &Context,
@@ -133,12 +138,13 @@ impl Guests {
 }
 
 impl Guest {
-    /// Its chunks take as many frames for each symbol as the host's do. Only a delta's can be XORed.
+    /// A guest's chunks take as many frames for each symbol as the host's do. Only a delta's can be XORed, and the
+    /// phase does not steepen its weights.
     fn new(host: &Utility, stream: &Stream, can_wait: bool) -> Self {
         let (chunks, symbols) = (f64::from(stream.layout.chunks), f64::from(stream.layout.usual.needed));
         let config = Config {
             lag: host.config.lag.min(if stream.is_delta {
-                DELTA_SPAN / f64::from(LONGEST_BACKLOG)
+                DELTA_SPAN / f64::from(MAX_BACKLOG)
             } else {
                 MODEL_SPAN / chunks
             }),
@@ -158,7 +164,7 @@ impl Guest {
     fn tidiness(&self, plan: &Plan, slots: u32) -> f64 {
         let weight: f64 =
             self.listeners.iter().filter(|it| !it.needs.chunks.is_empty()).map(|it| it.weight).sum();
-        (plan.total() / weight / f64::from(slots)).max(LEAST_SUITED).powf(self.utility.config.tidiness)
+        (plan.total() / weight / f64::from(slots)).max(MIN_SUITED).powf(self.utility.config.tidiness)
     }
 
     fn place(&self, boat: BoatId) -> Result<usize, usize> {

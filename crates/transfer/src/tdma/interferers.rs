@@ -12,7 +12,7 @@ use driftnet_base::{BoatId, Recent};
 
 use super::{Gap, arrivals::Arrivals, guard, samples::quantile};
 
-/// About as many rounds. The limit is then learnt again, so a wrong one does not last.
+/// Each round gives about one trial. Older trials are forgotten, so a wrong limit does not last.
 const TRIALS_KEPT: usize = 96;
 /// The clear turns that a boat's first, second and later slowed turns each outweigh. Real air has no sharp limit, and a
 /// gap that slows one turn in seven is worth avoiding. But one or two slowed turns may be the work of an unheard winner.
@@ -21,12 +21,13 @@ const CLASH_COSTS: [i32; 3] = [2, 2, 6];
 const MARGIN: f64 = 1.2;
 /// A boat also avoids the senders that slowed its own last few turns, however far off they seem.
 const TURNS_KEPT: usize = 4;
-/// The figures of this many winners are kept. They count once this share of them has found any interferer.
+/// The figures of this many winners are kept.
 const FIGURES_KEPT: usize = 24;
-const FEWEST_FINDERS: f64 = 0.3;
-/// With fewer than this, a liar's would weigh in the result, so a boat goes by its own.
-const FEWEST_FIGURES: usize = 4;
-/// A little above the median, since a limit is found from below.
+/// The figures count once this share of the winners has found any interferer.
+const MIN_FINDERS: f64 = 0.3;
+/// With fewer figures than this, a liar's would weigh in the result, so a boat goes by its own.
+const MIN_FIGURES: usize = 4;
+/// The quantile of the figures that is believed. It lies a little above the median, since a limit is found from below.
 const BELIEVED: f64 = 0.6;
 /// A pace that was this much too quick may have made turns late with no interferer at all.
 const TOO_QUICK: f64 = 1.3;
@@ -64,8 +65,9 @@ pub(super) struct Interferers {
     trials: Recent<(Gap, bool), TRIALS_KEPT>,
     /// The widest gap to avoid by those trials, by overlap and in metres.
     limits: [f64; 2],
-    /// What other boats make of the second, and what is believed of all that.
+    /// The limits in metres that other boats have found.
     figures: Recent<(BoatId, u16), FIGURES_KEPT>,
+    /// The limit in metres that is believed, from all the figures together.
     metres: f64,
     slowed_us: Recent<Option<BoatId>, TURNS_KEPT>,
     /// The shortest frame time at which any of this was learnt.
@@ -107,10 +109,10 @@ impl Interferers {
     fn pool(&mut self) {
         let all = self.figures.iter().map(|it| f64::from(it.1)).chain([self.limits[1]]);
         let found: Vec<_> = all.filter(|&it| it > 0.0).collect();
-        let are_enough = found.len() as f64 > FEWEST_FINDERS * (self.figures.len() + 1) as f64;
+        let are_enough = found.len() as f64 > MIN_FINDERS * (self.figures.len() + 1) as f64;
         self.metres = match found.len() {
             _ if !are_enough => 0.0,
-            ..FEWEST_FIGURES => self.limits[1],
+            ..MIN_FIGURES => self.limits[1],
             _ => quantile(found.into_iter(), BELIEVED).unwrap_or(0.0),
         };
     }

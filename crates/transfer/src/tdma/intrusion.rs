@@ -4,28 +4,20 @@
 
 use std::time::Duration;
 
-use driftnet_base::{Time, TokenBucket, seconds};
+use driftnet_base::{Time, TokenBucket};
 
+use super::timers;
 use crate::Context;
 
-/// Pulled symbols may take this share of the time. It is about what the spells leave of a cap.
+/// Pulled symbols may take this share of the time, which is about what the spells leave of a cap.
 const TOLERATED: f64 = 0.02;
-const TOLERATED_FOR: Duration = seconds(2);
-/// Until the next rest has shown whether it goes on.
-const FELT_FOR: Duration = seconds(1);
-/// Anyone can send symbols in a rest. So they are felt for a tenth of the time at most, after the first half minute.
-const FELT_EVERY: Duration = seconds(10);
-const FELT_SAVED: Duration = seconds(300);
-/// A boat cannot tell how many others feel it. So the lot is drawn for this many more askers with each symbol, until one has asked.
+/// A boat cannot tell how many others hear an intrusion. So the lot is drawn for this many more askers with each
+/// symbol, until one has asked.
 const MORE_ASKERS: f64 = 0.5;
-/// Anyone can ask for a pause, too. So a sender makes them for a tenth of the time at most, after the first minute.
-const PAUSE: Duration = seconds(2);
-const PAUSE_EVERY: Duration = seconds(20);
-const PAUSES_SAVED: Duration = seconds(600);
 
 pub(super) struct Intrusion {
     air: TokenBucket,
-    patience: TokenBucket,
+    intrusions: TokenBucket,
     felt_until: Time,
     askers: f64,
     pauses: TokenBucket,
@@ -34,10 +26,12 @@ pub(super) struct Intrusion {
 
 impl Intrusion {
     pub fn new() -> Self {
-        let [air, patience, pauses] = [TOLERATED_FOR, FELT_SAVED, PAUSES_SAVED].map(TokenBucket::new);
+        let [air, intrusions, pauses] =
+            [timers::TOLERATED_INTRUSION_BURST, timers::INTRUSION_BURST, timers::PAUSE_BURST]
+                .map(TokenBucket::new);
         Self {
             air,
-            patience,
+            intrusions,
             felt_until: Time::default(),
             askers: 0.0,
             pauses,
@@ -48,8 +42,8 @@ impl Intrusion {
     /// A symbol took so much of a rest.
     pub fn hear(&mut self, now: Time, airtime: Duration) {
         let is_tolerated = self.air.take(now, airtime.div_f64(TOLERATED));
-        if !is_tolerated && !self.is_felt(now) && self.patience.take(now, FELT_EVERY) {
-            self.felt_until = now + FELT_FOR;
+        if !is_tolerated && !self.is_felt(now) && self.intrusions.take(now, timers::INTRUSION_INTERVAL) {
+            self.felt_until = now + timers::INTRUSION_TIMEOUT;
         }
     }
 
@@ -57,7 +51,7 @@ impl Intrusion {
         now < self.felt_until
     }
 
-    /// For each symbol in a rest: whether this boat is to ask for a pause.
+    /// Call for each symbol in a rest. Returns whether this boat is to ask for a pause.
     pub fn asks(&mut self, cx: &mut Context) -> bool {
         let is_felt = self.is_felt(cx.now);
         self.askers = if is_felt { self.askers + MORE_ASKERS } else { 0.0 };
@@ -73,8 +67,8 @@ impl Intrusion {
     }
 
     pub fn pause(&mut self, now: Time) {
-        if !self.is_paused(now) && self.pauses.take(now, PAUSE_EVERY) {
-            self.paused_until = now + PAUSE;
+        if !self.is_paused(now) && self.pauses.take(now, timers::PAUSE_INTERVAL) {
+            self.paused_until = now + timers::PAUSE;
         }
     }
 
@@ -85,7 +79,7 @@ impl Intrusion {
 
 #[cfg(test)]
 mod tests {
-    use driftnet_base::millis;
+    use driftnet_base::{millis, seconds};
 
     use super::*;
 
@@ -96,7 +90,8 @@ mod tests {
             intrusion.hear(now, millis(6));
             intrusion.is_felt(now)
         };
-        let times = (0..1_000_000 / apart_ms).map(|count| Time(0) + FELT_SAVED + millis(count * apart_ms));
+        let times = (0..1_000_000 / apart_ms)
+            .map(|count| Time(0) + timers::INTRUSION_BURST + millis(count * apart_ms));
         times.filter(is_felt).count() as u64 * apart_ms / 1000
     }
 
@@ -107,7 +102,7 @@ mod tests {
             intrusion.pause(now);
             intrusion.is_paused(now)
         };
-        let paused = (0..1000).map(|count| Time(0) + PAUSES_SAVED + seconds(count)).filter(is_paused);
+        let paused = (0..1000).map(|count| Time(0) + timers::PAUSE_BURST + seconds(count)).filter(is_paused);
         assert!((150..170).contains(&paused.count()));
     }
 

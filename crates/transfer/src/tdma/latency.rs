@@ -4,12 +4,13 @@ use std::collections::BTreeSet;
 
 use driftnet_base::{BoatId, Time};
 
-use super::{Message, limits::LONGEST_LATENCY};
+use super::{Message, timers};
 
 /// With 10 ms of jitter, this many round trips give the least latency to within 0.3 ms.
 const PONGS: usize = 30;
 const MAX_PINGS: u32 = 300;
-/// An answer that a third boat has copied takes half as long again as the true one, and a usual trip less than this.
+/// Round trips above this multiple of the median are left out. An answer that a third boat has copied takes 1.5 times
+/// as long as the true one.
 const SLOWEST: f64 = 1.25;
 
 pub(super) struct Pings {
@@ -17,9 +18,9 @@ pub(super) struct Pings {
     /// The first answer starts the count afresh, since pings until then may have waited behind our own symbols.
     is_answered: bool,
     sent: u32,
-    /// When each was sent.
+    /// When each unanswered ping was sent.
     unanswered: BTreeSet<u32>,
-    /// Each one's way out and back, as the two clocks show them.
+    /// The time out and the time back of each round trip, as the two clocks show them.
     trips: Vec<(i32, i32)>,
 }
 
@@ -32,7 +33,7 @@ impl Pings {
         self.trips.len() >= PONGS || self.sent >= MAX_PINGS
     }
 
-    /// Whether the answers came too thick and fast for a liar to afford.
+    /// Whether more answers came than a liar could afford to send.
     pub fn are_credible(&self) -> bool {
         self.trips.len() >= PONGS * 2 / 3 && self.latency().is_some()
     }
@@ -47,14 +48,14 @@ impl Pings {
     /// Only the first answer to a ping counts. Any other is a copy.
     pub fn handle_pong(&mut self, now: Time, sender: BoatId, sent: u32, heard: u32) {
         let now = now.0 as u32;
-        // Once there are enough, symbols are sent again. On a slow radio many answers are still to come, and would wait for them.
+        // Once there are enough answers, symbols are sent again, and any later answer would have waited behind those.
         if sender != self.to || self.trips.len() >= PONGS || !self.unanswered.remove(&sent) {
             return;
         }
         if !self.is_answered {
             *self = Self { is_answered: true, ..Self::new(self.to) };
         // A longer trip has waited in a queue. A schedule on that figure would find every beacon early.
-        } else if now.wrapping_sub(sent) <= 2 * LONGEST_LATENCY {
+        } else if now.wrapping_sub(sent) <= 2 * timers::MAX_LATENCY_US {
             self.trips.push((heard.wrapping_sub(sent) as i32, now.wrapping_sub(heard) as i32));
         }
     }
@@ -77,7 +78,8 @@ impl Pings {
         Some((u32::try_from(least.max(0)).ok()?, u32::try_from(least.max(0) + jitter).ok()?))
     }
 
-    /// Quickest first. One altered figure among them would pass for the least.
+    /// The round trips without the slow outliers, quickest first. An altered time in an outlier would pass for the
+    /// least latency.
     fn usual_trips(&self) -> Option<Vec<(i32, i32)>> {
         let mut trips = self.trips.clone();
         trips.sort_by_key(round_trip);

@@ -12,7 +12,7 @@ pub enum Message {
     Beacon(Box<Beacon>),
     /// The delegates that I hear, as the gaps between their rising numbers.
     Neighbours(Vec<u16>),
-    /// With every hello. `reach` is the importance of all the delegates further from shore that I hear.
+    /// Goes with every hello. `reach` is the importance of all the delegates further from shore that I hear.
     Greeting {
         reach: u16,
         delegate: Option<Delegate>,
@@ -75,7 +75,7 @@ pub struct Beacon {
     pub idle: u8,
     /// The share of this round's symbols that has arrived. Zero if there is no clear figure.
     pub delivery: Fraction,
-    /// The same in the worst place that the sender knows of, there or further from shore.
+    /// The delivery ratio in the worst place that the sender knows of, there or further from shore.
     pub worst_delivery: Fraction,
     /// What the sender expects to lack when this round ends.
     pub needs: Needs,
@@ -85,7 +85,7 @@ pub struct Beacon {
     pub two_hop: Vec<(BoatId, Claim)>,
     /// If the sender has a turn in this round: how far off the nearest other winner is.
     pub gap: Option<Gap>,
-    /// Now and then, for boats that do not know it.
+    /// The schedule is described now and then, for boats that do not know it.
     pub schedule: Option<Schedule>,
 }
 
@@ -143,7 +143,7 @@ impl Claim {
     pub const GUEST: u16 = u16::MAX;
 }
 
-/// It takes one byte on the air.
+/// Whether a boat claims the round. The state takes one byte on the air.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(from = "u8", into = "u8")]
 pub struct ClaimState {
@@ -180,9 +180,9 @@ pub struct Delegate {
 /// The delegates that are fed through the sender, itself included. Both figures are in sixteenths.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Subtree {
-    /// How many of them fall to each of its neighbours that is nearer to shore.
+    /// How many of those delegates fall to each of the sender's neighbours that is nearer to shore.
     pub share: u16,
-    /// How much its needs count for their sake.
+    /// How much the sender's needs count for their sake.
     pub importance: u8,
 }
 
@@ -203,13 +203,14 @@ impl Gap {
 /// All that a boat must know to keep a schedule, besides its clock.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Schedule {
-    /// Its host: the delta that its rounds are fitted to. It is [`StreamId::NONE`] if it was begun for a model.
+    /// The host: the delta that the rounds are fitted to, or [`StreamId::NONE`] if the schedule was begun for a model.
     pub stream: StreamId,
-    /// The boat that began it, and alone sets its parameters.
+    /// The boat that began the schedule, and alone sets its parameters.
     pub coordinator: BoatId,
     /// The least time that a beacon takes to arrive.
     pub latency: u32,
-    /// When its lease ends at the coordinator, on its own clock. Of two descriptions, the one that ends later counts.
+    /// When the lease ends at the coordinator, on the schedule's clock. Of two descriptions, the one that ends later
+    /// counts.
     pub expires: u64,
     pub params: Params,
     /// A change, announced some rounds ahead.
@@ -227,7 +228,7 @@ impl Schedule {
 /// The shape of every round from a moment on.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Params {
-    /// On the schedule's clock.
+    /// When the first such round begins, on the schedule's clock.
     pub from: u64,
     /// How long a symbol holds the air.
     pub frame_time: u32,

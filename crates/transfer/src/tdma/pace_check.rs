@@ -10,15 +10,16 @@ use driftnet_base::{StreamId, Time};
 
 use crate::Context;
 
-// These are in units of one chunk's airtime.
+// All waits here are in units of one chunk's airtime.
 
-/// The wait for the first chunk, and what each hop from shore adds to that.
+/// The wait for the first chunk.
 const FIRST_CHUNK: f64 = 16.0;
+/// What each hop from shore adds to that wait.
 const EACH_HOP: f64 = 2.0;
 /// What each chunk earns. In peace one comes every 4 to 5.
 const EACH_CHUNK: f64 = 6.5;
 /// A boat that gets ahead can save up this much.
-const MOST_SAVED: f64 = 30.0;
+const MAX_SAVED: f64 = 30.0;
 
 #[derive(Default)]
 pub(super) struct PaceCheck {
@@ -44,7 +45,7 @@ impl PaceCheck {
         let credit = self.account.take().filter(|it| it.stream == stream).map_or(first_wait, |account| {
             let left = account.credit - elapsed.div_duration_f64(airtime);
             let earned = EACH_CHUNK * account.lacking.saturating_sub(lacking) as f64;
-            (left + earned).min(MOST_SAVED.max(left))
+            (left + earned).min(MAX_SAVED.max(left))
         });
         self.account = Some(Account { stream, lacking, credit: credit.max(0.0) });
         credit < 0.0

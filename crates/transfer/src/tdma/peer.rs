@@ -4,44 +4,45 @@ use driftnet_base::{BitSet, BoatId, UNREACHABLE, XorSet};
 
 use super::{Beacon, Needs, Subtree, delivery::Delivery, guard::ProgressCheck, utility::Utility};
 
-/// A boat is deaf if it hears less than this share of the usual, or gains too little. It may be lying. Either way its
-/// lag must not hold up the rest, so it weighs this share of a boat that is one chunk behind us.
+/// A boat is *deaf* if it hears less than this share of the usual, or gains too little.
 const DEAF_BELOW: f64 = 0.45;
+/// A deaf boat weighs this share of one that is a chunk behind us. Whether or not it is lying, it must not hold up the
+/// rest.
 const DEAF_WEIGHT: f64 = 0.3;
 /// A boat that does not hear us weighs this much less again, so that a sender which it does hear wins.
 const OUT_OF_REACH: f64 = 0.1;
 /// After this many rounds without a beacon, a delegate is taken to have gone.
-const GONE_AFTER: u8 = 6;
-/// A relay has had a turn within this many rounds.
-const LEAF_AFTER: u8 = 8;
+const GONE_ROUNDS: u8 = 6;
+/// A boat that has had no turn within this many rounds is a leaf, and no relay.
+const LEAF_ROUNDS: u8 = 8;
 
 pub(super) struct Peer {
     pub id: BoatId,
     pub is_delegate: bool,
-    /// The boats in its last two lists of neighbours, and any whose claims it has passed on since.
+    /// The boats in the peer's last two lists of neighbours, and any whose claims it has passed on since.
     pub hears: BitSet,
-    /// A set would take 8 kB for a single made-up name with a high number.
+    /// The last of those lists. As a set it would take 8 kB for a single made-up name with a high number.
     last_list: Box<[u16]>,
     pub subtree: Subtree,
-    /// Its hops from shore, as it said along with that subtree.
+    /// The peer's hops from shore, as it said along with that subtree.
     pub hops: u8,
     pub has_lone_relay: bool,
     pub has_one_feeder: bool,
-    /// Whether it hears a delegate that is further from shore.
+    /// Whether the peer hears a delegate that is further from shore.
     pub is_relay: bool,
     /// Whether its last greeting named this boat as a parent.
     pub names_us: bool,
-    /// At the end of this round: as it last said, less what it has been sent since.
+    /// What the peer will lack when this round ends: what it last said, less what it has been sent since.
     pub needs: Needs,
     pub weight: f64,
     pub wants_a_guest: bool,
     /// The chunks that it lacks of other deltas. They count towards its weight.
     pub queued: u16,
-    /// Its score in this election.
+    /// The peer's score in this election.
     pub bid: u16,
     /// Rounds since its last beacon.
     pub silent: u8,
-    /// It has not been heard in this schedule, and may not know of it.
+    /// Whether the peer has yet to be heard in this schedule, and so may not know of it.
     pub is_presumed: bool,
     /// Rounds in which chunks have been coming this far, and it has neither won one nor been [proven](super::guard) to send.
     pub unproven: u8,
@@ -124,11 +125,11 @@ impl Peer {
     }
 
     fn is_leaf(&self) -> bool {
-        self.unproven > LEAF_AFTER && !self.is_gone()
+        self.unproven > LEAF_ROUNDS && !self.is_gone()
     }
 
     pub fn is_gone(&self) -> bool {
-        self.silent > if self.is_delegate { GONE_AFTER } else { 1 }
+        self.silent > if self.is_delegate { GONE_ROUNDS } else { 1 }
     }
 
     pub fn is_waiting(&self, utility: &Utility) -> bool {
@@ -173,7 +174,8 @@ impl Peer {
         self.weigh(utility);
     }
 
-    /// It is being sent so many frames of the chunk, with nobody else in its range sending. `None` is by this boat.
+    /// Notes that the peer is being sent so many frames of the chunk, with nobody else in its range sending. `by` is
+    /// `None` for this boat.
     pub fn is_sent(&mut self, by: Option<BoatId>, chunk: u16, frames: u32, utility: &Utility) {
         let missing = self.missing(chunk, utility);
         let brought = missing.min((f64::from(frames) * self.delivery.median().unwrap_or(1.0)) as u16);
@@ -194,7 +196,8 @@ impl Peer {
         Some(self.needs.chunks.contains(chunk))
     }
 
-    /// It is held to what it was due only if the sender `showed`, or a liar's claims would make others seem greedy.
+    /// The peer is held to what it was due only if the sender `showed`, or a liar's claims would make others seem
+    /// greedy.
     pub fn end_round(&mut self, showed: impl Fn(BoatId) -> bool, utility: &Utility) {
         if let Some((_, chunks)) = self.due.take().filter(|(sender, _)| sender.is_none_or(&showed)) {
             self.progress.serve(chunks, utility);
@@ -207,7 +210,7 @@ impl Peer {
         self.silent = self.silent.saturating_add(1);
         // Old needs have usually been met unseen, and a round that is sent for them jams others. Few boats know whom
         // a volunteer hears, so its needs cannot be followed at all.
-        let needs_last = if self.is_presumed { GONE_AFTER } else { utility.config.needs_last_rounds };
+        let needs_last = if self.is_presumed { GONE_ROUNDS } else { utility.config.needs_last_rounds };
         if !self.is_delegate || self.silent > needs_last {
             self.needs = Needs::default();
             self.weight = 0.0;
@@ -215,7 +218,7 @@ impl Peer {
         }
     }
 
-    /// In chunks, with parts of those that it has begun.
+    /// How many chunks the peer lacks, counting only the missing part of those that it has begun.
     fn lack(&self, utility: &Utility) -> f64 {
         let partial = self.needs.partial.iter().filter(|partial| self.needs.chunks.contains(partial.0));
         let held: f64 = partial.map(|partial| f64::from(utility.symbols.saturating_sub(partial.1))).sum();
@@ -229,7 +232,8 @@ impl Peer {
         self.weight = if self.progress.is_greedy(utility) {
             0.0
         } else if self.is_leaf() && self.was_slow {
-            // It gets the rounds that nobody else wants. A liar would wipe out a milder verdict with each true gain.
+            // Such a peer gets the rounds that nobody else wants. A liar would wipe out a milder verdict with each true
+            // gain.
             DEAF_WEIGHT * utility.weight(0.0)
         } else if self.is_deaf(utility) {
             importance

@@ -15,7 +15,7 @@ const SHORTEST_PART: f64 = 1.0 / 6.0;
 /// A frame counts for up to this much more as its chunk nears completion, since only a whole chunk can be passed on.
 const FINISHING_BONUS: f64 = 0.3;
 
-/// So many frames of one chunk, with some others XORed into it.
+/// A stretch of a turn: some frames of one chunk, with other chunks XORed into it.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct Part {
     pub chunk: u16,
@@ -25,7 +25,7 @@ pub(super) struct Part {
 
 #[derive(Default)]
 pub(super) struct Plan {
-    /// The stream that it is for, unless that is the schedule's host.
+    /// The stream that the plan is for, unless that is the schedule's host.
     pub guest: Option<StreamId>,
     /// In the order of sending.
     pub parts: Vec<Part>,
@@ -105,7 +105,7 @@ impl Demand {
     }
 }
 
-/// In the order of the peers.
+/// Every listener's demands for the chunks that this boat will `have`, in the order of the peers.
 fn demands(peers: &[Peer], have: &BitSet, utility: &Utility) -> Vec<Demand> {
     let listeners = peers.iter().enumerate().filter(|(_, peer)| peer.weight > 0.0);
     let demands = listeners.flat_map(|(listener, peer)| {

@@ -1,17 +1,15 @@
 //! Where boats will stand when this round ends. The election runs on that, before it is so.
 
-use std::time::Duration;
-
-use driftnet_base::{BitSet, BoatId, Fraction, StreamId, millis};
+use driftnet_base::{BitSet, BoatId, Fraction, StreamId};
 
 use super::{
-    Claim, Needs, arrivals::Arrivals, plan::Plan, timing::Timing, topology::Topology, utility::Utility,
+    Claim, Needs, arrivals::Arrivals, plan::Plan, timers, timing::Timing, topology::Topology,
+    utility::Utility,
 };
 use crate::Context;
 
-/// A run of symbols is counted on once this much of it is heard, unless it has been silent for this long.
-const FEWEST_HEARD: u32 = 8;
-const RUN_LOST: Duration = millis(300);
+/// A run is counted on once more than this many of its symbols are heard.
+const MIN_HEARD: u32 = 8;
 /// With less than this share arriving, a run is being jammed, and says nothing about the link.
 const JAMMED: f64 = 0.15;
 
@@ -19,9 +17,9 @@ const JAMMED: f64 = 0.15;
 #[derive(Default)]
 pub(super) struct Prediction {
     pub needs: Needs,
-    /// What it will have to give.
+    /// The chunks that this boat will have to give.
     pub have: BitSet,
-    /// As in a beacon.
+    /// The share of this round's symbols that has arrived, or zero if there is no clear figure.
     pub delivery: Fraction,
 }
 
@@ -30,9 +28,9 @@ impl Prediction {
         let round = &timing.round;
         let arriving =
             round.slot_at(timing.clock.read(cx.now).saturating_sub(timing.schedule.latency.into()));
-        let lost = cx.radio.slowed(RUN_LOST);
+        let lost = cx.radio.slowed(timers::RUN_STALLED_AFTER);
         let live =
-            || arrivals.all().iter().filter(|run| run.heard > FEWEST_HEARD && cx.now - run.heard_at < lost);
+            || arrivals.all().iter().filter(|run| run.heard > MIN_HEARD && cx.now - run.heard_at < lost);
         let (mut needs, mut have) = (Needs::default(), cx.chunks.offered(stream).cloned());
         for chunk in cx.chunks.asked_for(stream).into_iter().flat_map(BitSet::iter).map(|n| stream.chunk(n)) {
             let pace =
@@ -80,7 +78,7 @@ pub(super) fn predict_peers(
             }
             (Some(plan), ..) if plan.guest.is_some() => {}
             (Some(plan), None, _) => plan.send_to(peer, utility),
-            // It will be jammed, but the round was for its sake.
+            // The peer will be jammed, but the round was for its sake.
             (Some(plan), Some(_), _) => peer.progress.serve(plan.gains[at] / total, utility),
             _ => {}
         }

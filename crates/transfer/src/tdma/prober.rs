@@ -1,24 +1,19 @@
 //! When a boat may run a [`Probe`], and how it helps with its neighbours' probes and keeps out of their way.
 
-use std::{ops::Range, time::Duration};
+use std::time::Duration;
 
-use driftnet_base::{BoatId, ChunkId, Fraction, MAX_DATAGRAM, Time, TokenBucket, millis, seconds};
+use driftnet_base::{BoatId, ChunkId, Fraction, MAX_DATAGRAM, Time, TokenBucket};
 
 use super::{
     Config, Message, Schedule,
     arrivals::Arrivals,
-    probe::{BATCH, NEAR_THE_NOMINAL, Probe, TIMERS},
+    probe::{BATCH, BATCH_LISTENERS, NEAR_THE_NOMINAL, Probe},
+    timers,
     timing::Timing,
     topology::Topology,
 };
 use crate::{Class, Context, Payload};
 
-const PROBE_LASTS: Duration = millis(600);
-const PROBES_SAVED: Duration = seconds(60);
-pub(super) const PROBE_AGAIN: Range<Duration> = seconds(10)..seconds(60);
-const ANSWER_EVERY: Duration = millis(50);
-const ANSWERS_SAVED: Duration = seconds(60);
-const CACHED_FOR: Duration = seconds(600);
 /// If a neighbour's probe starts no schedule, all who heard it hold its chunk and may probe at once, hidden from each other.
 /// Three would break a cap. So they go at half the pace, for as long as the rests of this many symbols.
 const HALF_PACE_RESTS: u32 = 3000;
@@ -51,8 +46,8 @@ impl Prober {
             cached: CachedEstimate::default(),
             quiet_until: Time::default(),
             others_probe_until: Time::default(),
-            air_for_probes: TokenBucket::new(PROBES_SAVED),
-            air_for_answers: TokenBucket::new(ANSWERS_SAVED),
+            air_for_probes: TokenBucket::new(timers::PROBE_QUIET_BURST),
+            air_for_answers: TokenBucket::new(timers::PROBE_ANSWER_BURST),
         }
     }
 
@@ -96,7 +91,7 @@ impl Prober {
             probe.finish(cx, self.config, earlier, has_lone_relay).filter(|it| self.believes_pace(cx, it));
         if timing.is_none() {
             note!(cx, "schedule", "probe_failed");
-            self.retry_at = cx.between(PROBE_AGAIN.start, PROBE_AGAIN.end);
+            self.retry_at = cx.between(timers::PROBE_RETRY.start, timers::PROBE_RETRY.end);
         }
         timing
     }
@@ -113,10 +108,10 @@ impl Prober {
 
     /// Leaves the air to a neighbour that is probing.
     pub fn give_way(&mut self, cx: &Context, neighbour: BoatId) {
-        let lasts = cx.radio.patience(PROBE_LASTS);
+        let lasts = cx.radio.patience(timers::PROBE_QUIET);
         let more = cx.now + lasts - self.quiet_until.max(cx.now);
         self.others_probe_until = cx.now + cx.radio.rest(MAX_DATAGRAM) * HALF_PACE_RESTS;
-        if self.air_for_probes.take(cx.now, PROBE_LASTS.mul_f64(2.0 * more.div_duration_f64(lasts))) {
+        if self.air_for_probes.take(cx.now, timers::PROBE_QUIET.mul_f64(2.0 * more.div_duration_f64(lasts))) {
             self.quiet_until = cx.now + lasts;
             // Two probes would measure each other.
             self.probe.take_if(|_| neighbour < cx.id);
@@ -136,7 +131,7 @@ impl Prober {
             Message::Ping { to, sent } if to == cx.id && self.may_answer(cx) => {
                 cx.broadcast(&Message::Pong { to: from, sent, heard: cx.now.0 as u32 });
             }
-            Message::TimeBatch { last } if topology.speaks(cx, TIMERS) && self.may_answer(cx) => {
+            Message::TimeBatch { last } if topology.speaks(cx, BATCH_LISTENERS) && self.may_answer(cx) => {
                 if let Some(run) = arrivals.of(from)
                     && let Some(spacing) = run.spacing(last, BATCH)
                 {
@@ -150,7 +145,7 @@ impl Prober {
     }
 
     fn may_answer(&mut self, cx: &Context) -> bool {
-        self.air_for_answers.take(cx.now, cx.radio.slowed(ANSWER_EVERY))
+        self.air_for_answers.take(cx.now, cx.radio.slowed(timers::PROBE_ANSWER_INTERVAL))
     }
 }
 
@@ -168,7 +163,8 @@ impl CachedEstimate {
         let symbol_time = |it: &Schedule| f64::from(it.params.frame_time) / it.params.delivery.get();
         let is_quicker =
             |old: &Schedule| symbol_time(old) < symbol_time(&schedule) && old.tag() != schedule.tag();
-        self.0 = Some((self.get(now).filter(is_quicker).unwrap_or(schedule), now + CACHED_FOR));
+        self.0 =
+            Some((self.get(now).filter(is_quicker).unwrap_or(schedule), now + timers::ESTIMATE_LIFETIME));
     }
 
     pub fn get(&self, now: Time) -> Option<Schedule> {

@@ -4,22 +4,17 @@
 //! at the second hop sends then destroys a symbol at the very relay that is to feed it, and a crowd's hellos and reports
 //! destroy a quarter of them. A relay that falls short passes the chunk on three rounds late, and never catches up.
 
-use std::time::Duration;
+use driftnet_base::{StreamId, Time};
 
-use driftnet_base::{StreamId, Time, seconds};
-
-use super::{Config, limits::Limits};
+use super::{Config, limits::Limits, timers};
 use crate::Context;
 
-/// A schedule should arrive within the time of this many chunks' source symbols, and this much more for the manifest.
+/// Once the manifest has spread, a schedule should arrive within the time of this many chunks' source symbols.
 const CHUNKS_AWAITED: u32 = 3;
-const MANIFEST_SPREADS: Duration = seconds(4);
-/// Neighbours forget a boat that is silent for much longer.
-const LONGEST: Duration = seconds(20);
 
 #[derive(Default)]
 pub(super) struct QuietStart {
-    /// The delta for which the boat last kept quiet. It does so only once, in case no schedule comes.
+    /// The delta for which the boat last kept quiet. A boat does so only once, in case no schedule comes.
     delta: Option<StreamId>,
     until: Time,
 }
@@ -31,7 +26,8 @@ impl QuietStart {
         if cx.chunks.stream(id).is_some_and(|delta| delta.is_large_delta() && delta.have.is_empty())
             && let Some(limits) = Limits::of_stream(cx, config, id)
         {
-            let lasts = (limits.chunk_airtime() * CHUNKS_AWAITED + MANIFEST_SPREADS).min(LONGEST);
+            let lasts = (limits.chunk_airtime() * CHUNKS_AWAITED + timers::MANIFEST_SPREAD_TIME)
+                .min(timers::MAX_QUIET_START);
             *self = Self { delta: Some(id), until: cx.now + lasts };
             cx.air.hush(self.until);
         }
@@ -44,6 +40,8 @@ impl QuietStart {
 
 #[cfg(test)]
 mod tests {
+    use std::time::Duration;
+
     use driftnet_base::BitSet;
 
     use super::*;
@@ -53,7 +51,7 @@ mod tests {
     fn is_quiet(chunks: u16, held: u16) -> [bool; 2] {
         let (mut start, mut world) = (QuietStart::default(), World::new(1));
         (world.delta.layout.chunks, world.delta.have) = (chunks, BitSet::full(held));
-        [Duration::ZERO, LONGEST].map(|wait| {
+        [Duration::ZERO, timers::MAX_QUIET_START].map(|wait| {
             world.now += wait;
             start.review(&mut world.cx(), &Config::default());
             start.is_quiet(world.now)

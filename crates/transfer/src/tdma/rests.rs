@@ -20,7 +20,7 @@ pub(super) struct Rests {
 }
 
 impl Rests {
-    /// With a `duty` of one there are none.
+    /// With a `duty` of one there are no rests.
     pub fn new(period_ms: u64, duty: Fraction) -> Self {
         let period = if duty < Fraction::ONE { period_ms * 1000 } else { 1 };
         Self { period, spell: ((period as f64 * duty.get()) as u64).max(1) }

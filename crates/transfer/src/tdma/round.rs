@@ -16,12 +16,13 @@ use super::{Config, Params, Schedule, phase::PHASES, rests::Rests};
 
 /// Beacons in one frame time. Each pays a frame's overhead, so where that is large, control slots must grow far more
 /// than symbols do.
-const BEACONS_A_FRAME: f64 = 9.0;
+const BEACONS_PER_FRAME: f64 = 9.0;
 /// The steps are tuned for rounds of this many frames. A shorter round loses less by a wrong choice, and has fewer and shorter ones.
 const USUAL_ROUND: f64 = 1000.0;
-const LEAST_SCALE: f64 = 0.75;
-/// A bid, a claim, its echo and a withdrawal, with one to spare. A round is lengthened to fit these.
-const FEWEST_STEPS: u32 = 5;
+/// The shortest round still has this share of the steps, and of their length.
+const MIN_SCALE: f64 = 0.75;
+/// Steps for a bid, a claim, its echo and a withdrawal, with one to spare. A round is lengthened to fit these.
+const MIN_STEPS: u32 = 5;
 
 pub struct Round {
     pub span: Range<u64>,
@@ -54,12 +55,12 @@ impl Round {
 
     fn new(config: &Config, params: Params, start: u64) -> Self {
         let frame = u64::from(params.frame_time);
-        let few = u64::from(params.delay).div_ceil(frame) as u32;
-        let scale = (f64::from(params.frames) / USUAL_ROUND).sqrt().clamp(LEAST_SCALE, 1.0);
+        let between_steps = u64::from(params.delay).div_ceil(frame) as u32;
+        let scale = (f64::from(params.frames) / USUAL_ROUND).sqrt().clamp(MIN_SCALE, 1.0);
         let usual_steps = (config.steps as f64 * scale).round() as u32;
-        let steps_that_fit = (f64::from(params.frames) * config.election_share) as u32 / few.max(1);
-        let steps = steps_that_fit.max(FEWEST_STEPS).min(usual_steps);
-        let body = u32::from(params.frames).saturating_sub(few * steps).max(few + 1);
+        let steps_that_fit = (f64::from(params.frames) * config.election_share) as u32 / between_steps.max(1);
+        let steps = steps_that_fit.max(MIN_STEPS).min(usual_steps);
+        let body = u32::from(params.frames).saturating_sub(between_steps * steps).max(between_steps + 1);
         let runs = (f64::from(body) * frame as f64 / (config.open_slot_every_ms as f64 * 1000.0)).ceil();
         let parts = if params.has_rests() { 1 } else { body.min(runs as u32) };
         let open = (1..parts).map(|part| (body * part / parts, config.open_slot_frames));
@@ -67,24 +68,24 @@ impl Round {
         let are_long = params.has_long_steps || steps < usual_steps;
         let scale = scale * if are_long { config.long_steps } else { 1.0 };
         let frames_of = |step| scale * if step == 0 { config.first_step_frames } else { config.step_frames };
-        let election = (0..steps).map(|step| (body + step * few, frames_of(step)));
+        let election = (0..steps).map(|step| (body + step * between_steps, frames_of(step)));
         let (mut control, mut silent) = (Vec::<ControlSlot>::new(), 0);
         for (slots_before, frames) in open.chain(election) {
             let begins = start + u64::from(slots_before) * frame + silent;
             let frames = frames * if config.signed_talk { config.signed_slots } else { 1.0 };
-            let air = frames * (frame as f64 + BEACONS_A_FRAME * f64::from(params.overhead));
+            let air = frames * (frame as f64 + BEACONS_PER_FRAME * f64::from(params.overhead));
             let length = air as u64 + 2 * config.guard_us;
             silent += length;
             control.push(ControlSlot { span: begins..begins + length, slots_before });
         }
-        let (slots, first_step) = (body + few * steps, parts as usize - 1);
+        let (slots, first_step) = (body + between_steps * steps, parts as usize - 1);
         let air = start..start + u64::from(slots) * frame + silent;
         let rests = Rests::new(config.capped_period_ms, params.duty);
         let span = rests.clock(air.start)..rests.clock(air.end);
         Self { span, params, slots, rests, air, control, first_step, guard: config.guard_us }
     }
 
-    /// On average, since one round may have a rest more than the next.
+    /// The mean length of a round. One may have a rest more than the next.
     pub fn length(&self) -> u64 {
         ((self.air.end - self.air.start) as f64 / self.params.duty.get()) as u64
     }
@@ -109,7 +110,7 @@ impl Round {
         slots.into_iter()
     }
 
-    /// The same for the steps of the election.
+    /// When it is safe to speak in each step of the election.
     pub fn steps(&self) -> impl Iterator<Item = Range<u64>> {
         self.control[self.first_step..].iter().map(|slot| self.safe_part(slot))
     }

@@ -46,8 +46,8 @@ impl Samples {
         self.0.keep_newest(count);
     }
 
-    /// Drops those over `age` that differ from the median of the rest by more than the share `tolerance`, if
-    /// the rest bear that out: one does, but if `fewest` is more, so many must be as near to it.
+    /// Drops the samples older than `age` that differ from the median of the recent ones by more than the share
+    /// `tolerance`. Nothing is dropped unless `fewest` recent samples are that near to their median.
     pub fn review(&mut self, now: Time, age: Duration, tolerance: f64, fewest: usize) {
         let is_recent = |sample: &Sample| now - sample.round < age;
         let recent = self.0.iter().filter(|sample| is_recent(sample)).map(|sample| sample.value);

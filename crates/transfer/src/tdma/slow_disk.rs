@@ -6,7 +6,8 @@ use driftnet_base::{BitSet, ChunkId, StreamId};
 
 use crate::Context;
 
-/// It keeps to the chunk until it has sent this many times the symbols that decode it, unless nobody needs it any more.
+/// The boat keeps to the chunk until it has sent this many times the symbols that decode it, unless nobody needs it any
+/// more.
 const COPIES: u32 = 2;
 
 #[derive(Default)]

@@ -3,15 +3,14 @@
 //! senders burst in the same slots. A turn goes back to that when a listener says that a symbol came late, and gives up
 //! after a few tries. So a lost message costs time, and never much air.
 
-use super::{Params, Schedule, round::Round};
+use super::{Params, Schedule, round::Round, timers};
 
-/// In microseconds. A frame that is this late has waited for another sender, and not for a little talk.
-const LATE: u32 = 26_000;
-/// So many senders' bursts fit between the start of one and the next.
+/// The bursts of this many senders fit between the start of one burst and the next.
 const SENDERS: u32 = 3;
-/// The sender asks after each of the last few symbols of a burst.
+/// The sender asks whether it is late after each of this many last symbols of a burst.
 const ASKS: u32 = 2;
-/// Each burst uses one, since it may spill into a rest, and a complaint uses two. Long bursts have half as many.
+/// The tries that a turn has, or half as many if its bursts are long. A burst uses one, since it may spill into a rest,
+/// and a complaint uses two.
 const TRIES: u8 = 4;
 
 pub(super) struct SlowStart {
@@ -24,15 +23,15 @@ pub(super) struct SlowStart {
     answered_at: u64,
 }
 
-/// By how many slots a frame is late if it has waited for another sender. A radio's queue holds twice the most.
+/// How many slots late a frame is if it has waited for another sender. The upper limit is half of a radio's queue.
 pub(super) fn late_slots(params: &Params) -> u32 {
-    (LATE / params.frame_time).clamp(1, 32)
+    (timers::DEFERRED_US / params.frame_time).clamp(1, 32)
 }
 
 impl SlowStart {
     /// A burst that takes turns with another ends late by its own length, of which jitter may hide some.
     pub fn new(Schedule { params, latency, .. }: &Schedule) -> Self {
-        let jitter = params.delay.saturating_sub(*latency).min(4 * LATE) / params.frame_time;
+        let jitter = params.delay.saturating_sub(*latency).min(4 * timers::DEFERRED_US) / params.frame_time;
         let burst = late_slots(params) * 5 / 4 + ASKS + jitter;
         Self {
             is_over: false,
@@ -59,7 +58,10 @@ impl SlowStart {
     }
 
     pub fn has_failed(&self, now: u64) -> bool {
-        !self.is_over && self.left == 0 && self.tries == 0 && now > self.answered_at + u64::from(4 * LATE)
+        !self.is_over
+            && self.left == 0
+            && self.tries == 0
+            && now > self.answered_at + u64::from(4 * timers::DEFERRED_US)
     }
 
     /// A rest would empty the queue in the middle of a burst, so one begins only where it has room, or has all there is.

@@ -7,14 +7,15 @@
 
 use super::{Subtree, peer::Peer};
 
-/// A boat counts for the root of its subtree. A leaf with this many neighbours counts for one.
+/// A boat's importance is the square root of its subtree's size. A leaf with this many neighbours has an importance of
+/// one.
 const USUAL_CROWD: f64 = 10.0;
 /// Among more neighbours a boat counts for less, by this power, so a whole crowd weighs little more than a few boats.
 const CROWD_POWER: f64 = 0.85;
 const SIXTEENTHS: f64 = 16.0;
 
 impl Subtree {
-    /// For a neighbour that has not said.
+    /// The subtree of a neighbour that has not told of one.
     pub(super) const LEAF: Self = Self { share: 0, importance: SIXTEENTHS as u8 };
 
     /// The subtree of a boat that is so many `hops` from shore. Each peer's share counts at the distance for which the

@@ -4,7 +4,7 @@ use driftnet_base::{Fraction, Radio, millis, seconds};
 
 use super::{
     testing::{RADIO, SCHEDULE, SYMBOLS, TWIN, World},
-    *,
+    timers, *,
 };
 
 const NEIGHBOUR: BoatId = BoatId::SHORE;
@@ -48,7 +48,7 @@ impl Boat {
         }
     }
 
-    /// It holds the delta, and has been up for long enough to have heard of any schedule.
+    /// A boat that holds the delta, and has been up for long enough to have heard of any schedule.
     fn holder(radio: Radio) -> Self {
         let mut boat = Self::new();
         boat.world.radio = radio;
@@ -222,7 +222,7 @@ fn so_they_do_under_a_cap() {
 
 fn assert_pings_get_half(share: f64) {
     let mut boat = Boat::holder(Radio { share, ..RADIO });
-    // It is for too little to start a probe. One asker would soon be passed over.
+    // The ask is for too little to start a probe. One asker would soon be passed over.
     let ask = Ask { provider: boat.world.id, chunk: SCHEDULE.stream.chunk(0), missing: 1, lacking: 0 };
     let refusals_in_an_hour = |boat: &mut Boat| {
         let before = boat.count("not_sent", "no_air_for_a_pull");
@@ -251,7 +251,7 @@ fn under_a_cap_a_pace_that_is_far_too_slow_must_be_found_twice() {
     let probes_needed = |share, frame_time| {
         let mut boat = Boat::holder(Radio { share, ..RADIO });
         (1..=3).find(|_| {
-            boat.world.now += prober::PROBE_AGAIN.end;
+            boat.world.now += timers::PROBE_RETRY.end;
             boat.probe(Some(frame_time));
             boat.count("schedule", "started") > 0
         })

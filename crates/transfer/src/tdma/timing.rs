@@ -10,42 +10,41 @@ use driftnet_base::{BoatId, Time};
 
 use super::{
     Beacon, Config, Params, Schedule, clock::Clock, coordinator::Coordinator, intrusion::Intrusion,
-    limits::Limits, round::Round,
+    limits::Limits, round::Round, timers,
 };
 use crate::ControlSlots;
 
 /// For this many steps of the election, a renewal or a newcomer makes the schedule worth describing.
-const NEWS_FOR: u8 = 4;
-/// A change of parameters is announced this many rounds ahead, and one more for every few rounds of the schedule's
-/// age. The schedule spreads by a hop a round, while news goes some four.
+const NEWS_STEPS: u8 = 4;
+/// A change of parameters is announced at least this many rounds ahead.
 const SHORTEST_NOTICE: u64 = 3;
 const LONGEST_NOTICE: u64 = 10;
+/// The notice grows by a round for this many rounds of the schedule's age. A schedule spreads by one hop a round, and
+/// news by about four.
 const ROUNDS_FOR_MORE_NOTICE: u64 = 4;
-/// But the notice is no more than this part of a lease, and a lease is renewed once this part of it has gone.
+/// A lease is renewed once one part in this many has gone. No notice is longer than that part.
 const LEASE_PARTS: u64 = 3;
-/// One change is under way at a time, so the first waits this many rounds for news from the second hop. It waits
-/// twice as long unless the rounds must grow by this much, since short rounds cost far more than long ones.
+/// One change is under way at a time, so the first waits this many rounds for news from the second hop, or twice as
+/// many if it is not urgent.
 const FIRST_CHANGE: u64 = 3;
+/// A change is urgent if rounds must grow by this factor, since short rounds cost far more than long ones.
 const URGENT: f64 = 1.04;
-/// A beacon this much later than usual, in microseconds, is taken for a replay.
-const STALE: u64 = 100_000;
-/// A leap of the clock moves the rests, and may take a round for each hop. If it moves them by more than this many microseconds,
-/// a boat sends nothing for so many rounds: until it has reached the far side of every station that senses this one.
-const LEAP_IN_STEP: u64 = 15_000;
-const LEAP_SPREADS: u8 = 4;
+/// After a larger leap of the clock than is harmless, a boat sends nothing for this many rounds. The leap may take a
+/// round for each hop, and must first reach the far side of every station that senses this one.
+const LEAP_SPREAD_ROUNDS: u8 = 4;
 /// Two clocks may drift apart by one part in this many. On a slow radio that is a leap in every round, and a boat that sat out each
 /// would never send.
 const DRIFT_PARTS: u64 = 5000;
-/// A boat joins on one beacon, which may have waited for seconds while its computer was paused. So under a cap, one that is
-/// further ahead is believed as readily, for this many rounds.
-const NEW_FOR: u8 = 4;
+/// A boat joins on one beacon, which may have waited for seconds while its computer was paused. So under a cap, one
+/// beacon that is further ahead is enough to move the clock for this many rounds.
+const NEWCOMER_ROUNDS: u8 = 4;
 
 pub(super) struct Timing {
     config: Config,
     pub schedule: Schedule,
     pub round: Round,
     pub clock: Clock,
-    /// If this boat began the schedule.
+    /// `Some` if this boat began the schedule.
     pub coordinator: Option<Coordinator>,
     pub intrusion: Intrusion,
     pub limits: Limits,
@@ -64,7 +63,7 @@ pub(super) struct Timing {
 /// What a beacon turned out to be.
 #[derive(PartialEq, Eq)]
 pub(super) enum Heard {
-    /// It is from another schedule, or from another time.
+    /// The beacon is from another schedule, or from another time.
     Foreign,
     InStep,
     /// We had missed a change of parameters, or our clock has leapt. We may now be in a different round.
@@ -72,7 +71,8 @@ pub(super) enum Heard {
 }
 
 impl Timing {
-    /// Begins just ahead of an election, with time for the neighbours to hear of it. It rests when the `earlier` one does.
+    /// Begins a schedule just ahead of an election, with time for the neighbours to hear of it. The schedule rests when
+    /// the `earlier` one does.
     pub fn coordinate(
         now: Time,
         config: Config,
@@ -121,9 +121,9 @@ impl Timing {
             intrusion: Intrusion::new(),
             lease_ends: limits.expiry(reads),
             limits,
-            news: NEWS_FOR,
+            news: NEWS_STEPS,
             out_of_step: 0,
-            new_for: NEW_FOR,
+            new_for: NEWCOMER_ROUNDS,
             leapt: 0,
         })
     }
@@ -139,7 +139,8 @@ impl Timing {
         let arrival = earliest_arrival(beacon, &self.schedule);
         let is_ours = beacon.tag == self.schedule.tag()
             && beacon.schedule.is_none_or(|other| name(&other) == name(&self.schedule))
-            && self.clock.read(now) <= arrival + STALE + u64::from(self.schedule.params.delay);
+            && self.clock.read(now)
+                <= arrival + timers::REPLAY_AFTER_US + u64::from(self.schedule.params.delay);
         let is_behind = arrival > self.clock.read(now) + self.config.guard_us;
         if !(is_ours && self.clock.sync(now, witness, arrival)) {
             self.news = self.news.max(1);
@@ -150,7 +151,7 @@ impl Timing {
         let Some(other) = beacon.schedule.filter(|other| other.expires != self.schedule.expires) else {
             return Heard::InStep;
         };
-        self.news = NEWS_FOR;
+        self.news = NEWS_STEPS;
         let reads = self.clock.read(now);
         let is_renewal = self.coordinator.is_none()
             && other.expires > self.schedule.expires
@@ -178,20 +179,21 @@ impl Timing {
         };
         let Some(leap) = lead.filter(|_| self.schedule.params.has_rests()) else { return Heard::Foreign };
         self.clock.leap(leap, delay);
-        self.news = NEWS_FOR;
+        self.news = NEWS_STEPS;
         self.leapt = self.leapt.saturating_add(leap);
-        if self.leapt <= LEAP_IN_STEP {
+        if self.leapt <= timers::HARMLESS_LEAP_US {
             return Heard::InStep;
         }
         let drift = self.round.length() / DRIFT_PARTS;
-        if self.round.rests.shift(std::mem::take(&mut self.leapt)) > LEAP_IN_STEP.max(drift) {
-            self.out_of_step = LEAP_SPREADS;
+        if self.round.rests.shift(std::mem::take(&mut self.leapt)) > timers::HARMLESS_LEAP_US.max(drift) {
+            self.out_of_step = LEAP_SPREAD_ROUNDS;
         }
         self.catch_up(now);
         Heard::Realigned
     }
 
-    /// Whether it is so for the round that is so many `ahead`. A station between two sets of spells would be busy in both.
+    /// Whether this boat must sit out the round that is so many `ahead`, because neighbours may still rest at the old
+    /// times. A station between two sets of spells would be busy in both.
     pub fn is_out_of_step(&self, ahead: u8) -> bool {
         self.out_of_step > ahead
     }
@@ -252,7 +254,7 @@ impl Timing {
             self.schedule.next = self.schedule.next.or(change);
             self.lease_ends = self.limits.expiry(self.clock.read(now));
             self.schedule.expires = self.lease_ends;
-            self.news = NEWS_FOR;
+            self.news = NEWS_STEPS;
         }
     }
 
@@ -269,8 +271,8 @@ impl Timing {
         self.news = self.news.saturating_sub(1);
     }
 
-    /// Whether a frame that arrives now can have taken no air from this round's symbols. It was then sent in the
-    /// last round, or is talk from a control slot.
+    /// Whether a frame that arrives now took no air from this round's symbols, because it was sent in the last round or
+    /// is talk from a control slot.
     pub fn was_out_of_the_way(&self, now: Time, is_symbol: bool) -> bool {
         let (reads, delay) = (self.clock.read(now), u64::from(self.round.params.delay));
         let arrivals =
@@ -300,7 +302,8 @@ impl Timing {
         // The last step is left open. It is the least missed, and a short round has no other open slot.
         let mut steps: Vec<_> = self.round.steps().collect();
         steps.pop();
-        // So are the rests between steps. An election can take half a minute, and all that waited for it would go at once.
+        // The rests between steps are open too. An election can take half a minute, and all that waited for it would go
+        // at once.
         let is_reserved =
             |slot: &&Range<u64>| steps.iter().any(|step| step.start <= slot.end && slot.start <= step.end);
         ControlSlots {

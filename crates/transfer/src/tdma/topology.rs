@@ -1,48 +1,43 @@
 //! The boats in range, and who among them hears whom. Each boat lists its neighbours while the air is idle, so that
 //! hearing of a claim once is enough to know whom that claim would reach.
 
-use std::time::Duration;
-
-use driftnet_base::{BitSet, BoatId, BoatMap, Neighbours, Time, crowd, seconds};
+use driftnet_base::{BitSet, BoatId, BoatMap, Neighbours, Time, crowd};
 
 use super::{
-    Config, Delegate, Message, Subtree, answers::Answers, delegates::Role, interferers::Interferers,
-    peer::Peer, phase,
+    Config, Delegate, Message, Subtree, answers::PaceAnswers, delegates::DelegateRole,
+    interferers::Interferers, peer::Peer, phase, timers,
 };
 use crate::{Class, Context, Payload};
 
-/// Several times the boats that should be speaking. It bounds a list's length.
-const MOST_PEERS: usize = 400;
+/// This bounds a list's length, at several times the boats that should be speaking.
+const MAX_PEERS: usize = 400;
 /// A boat that is no delegate is remembered for this many rounds, with whatever it has wasted.
-const FORGET_AFTER: u8 = 8;
-const REVIEW: Duration = seconds(1);
+const FORGET_ROUNDS: u8 = 8;
 /// After this many reviews, a boat that has started has heard most of the delegates around it.
-const NEW_FOR: u8 = 12;
-/// Once one part in this many of a list has changed, it is told a few times.
+const NEWCOMER_REVIEWS: u8 = 12;
+/// A list is news once one part in this many has changed.
 const CHANGE: usize = 20;
+/// How many times a changed list or a resignation is sent.
 const REPEATS: u8 = 4;
-/// Lists take half of the background's share of the air, within these periods.
-const SHORTEST_PERIOD: Duration = seconds(10);
-const LONGEST_PERIOD: Duration = seconds(30);
 /// Under a cap the period is also at least this many of the gaps between adverts, since a list is long in a crowd.
 const ADVERT_GAPS: u32 = 6;
 /// Any list is told again after this many periods, for boats that have restarted.
-const REFRESH_AFTER: u8 = 16;
+const REFRESH_PERIODS: u8 = 16;
 
 /// What the election knows of each neighbour that takes part in it.
 #[derive(Default)]
 pub(super) struct Topology {
-    pub role: Role,
+    pub role: DelegateRole,
     pub interferers: Interferers,
-    pub answers: Answers,
-    /// This boat's own.
+    pub answers: PaceAnswers,
+    /// This boat's own subtree.
     subtree: Subtree,
     pub has_lone_relay: bool,
     /// This boat's part of all that the speakers around it say.
     voice: f64,
-    /// By rising number.
+    /// Sorted by boat number.
     pub peers: Vec<Peer>,
-    /// The same boats. A search of the peers themselves would miss the processor's cache at every turn.
+    /// An index of `peers`. A search of the peers themselves would miss the processor's cache at every step.
     places: BoatMap<()>,
     /// Our own list and subtree when either last changed, and the periods since.
     listed: BitSet,
@@ -64,7 +59,7 @@ impl Topology {
 
     /// When there is no room, a newcomer takes the place of the peer that has been silent longest.
     pub fn entry(&mut self, boat: BoatId) -> &mut Peer {
-        if self.peers.len() >= MOST_PEERS && !self.places.contains(boat) {
+        if self.peers.len() >= MAX_PEERS && !self.places.contains(boat) {
             let quietest = self.peers.iter().max_by_key(|peer| peer.silent).map(|peer| peer.id);
             self.peers.retain(|peer| Some(peer.id) != quietest);
             self.places.retain(|boat, ()| Some(boat) != quietest);
@@ -114,7 +109,7 @@ impl Topology {
 
     /// Whether this boat has only just started, and may know few of its neighbours.
     pub fn is_new(&self) -> bool {
-        self.reviews < NEW_FOR
+        self.reviews < NEWCOMER_REVIEWS
     }
 
     /// Whether two boats are known to hear each other.
@@ -163,11 +158,11 @@ impl Topology {
         if cx.now < self.review_at {
             return;
         }
-        self.review_at = cx.now + REVIEW;
+        self.review_at = cx.now + timers::TOPOLOGY_REVIEW_INTERVAL;
         self.reviews = self.reviews.saturating_add(1);
         self.peers.retain_mut(|peer| {
             peer.silent = if in_schedule { peer.silent } else { 0 };
-            cx.neighbours.contains(peer.id) && peer.is_delegate || in_schedule && peer.silent < FORGET_AFTER
+            cx.neighbours.contains(peer.id) && peer.is_delegate || in_schedule && peer.silent < FORGET_ROUNDS
         });
         if self.peers.len() < self.places.len() {
             self.places.retain(|boat, ()| self.peers.binary_search_by_key(&boat, |peer| peer.id).is_ok());
@@ -231,15 +226,17 @@ impl Topology {
         let crowd = cx.neighbours.crowd().max(list.len()) + 1;
         let speakers = if self.role.is_delegate { list.len() + 1 } else { crowd };
         let period = cx.air.period(Class::Background, neighbours.frame_len()) * 2;
-        let period = period.mul_f64(speakers as f64 / crowd as f64).clamp(SHORTEST_PERIOD, LONGEST_PERIOD);
+        let period = period
+            .mul_f64(speakers as f64 / crowd as f64)
+            .clamp(timers::MIN_LIST_INTERVAL, timers::MAX_LIST_INTERVAL);
         let period = period.max(cx.air.period(Class::Advert, 64) * ADVERT_GAPS);
         if !self.role.is_delegate {
             self.resignations -= 1;
             cx.air.send(Class::Background, None, vec![greeting]);
-        } else if !list.is_empty() && (self.age < REPEATS || self.age.is_multiple_of(REFRESH_AFTER)) {
+        } else if !list.is_empty() && (self.age < REPEATS || self.age.is_multiple_of(REFRESH_PERIODS)) {
             cx.air.send(Class::Background, None, vec![greeting, neighbours]);
         }
-        self.age = self.age.checked_add(1).unwrap_or(REFRESH_AFTER);
+        self.age = self.age.checked_add(1).unwrap_or(REFRESH_PERIODS);
         self.list_at = cx.between(period / 2, period * 3 / 2);
     }
 }

@@ -7,15 +7,15 @@ use crate::{Layout, Stream};
 
 /// The largest exponent in a weight. The largest deltas would overflow without it.
 const LARGEST_EXPONENT: f64 = 600.0;
-/// A boat that hears worse than usual is planned for as it is, down to this share of the usual, but not for a
-/// difference that chance explains.
+/// A boat that hears worse than usual is planned for as it is, down to this share of the usual delivery ratio.
 const WORST_PLANNED: f64 = 0.6;
+/// A delivery ratio within this factor of the usual is put down to chance.
 const CHANCE: f64 = 1.03;
 
-/// `lag` is tuned for a delta of this many chunks. A shorter delta leaves a boat fewer rounds in which to catch up,
-/// so its weights are up to this many times as steep.
+/// `lag` is tuned for a delta of this many chunks.
 const USUAL_CHUNKS: f64 = 42.0;
-const MOST_STEEPER: f64 = 1.6;
+/// A shorter delta leaves a boat fewer rounds in which to catch up, so its weights are up to this many times as steep.
+const MAX_STEEPENING: f64 = 1.6;
 /// The least `lag` in a fleet with lone relays, where a boat that falls behind cannot catch up.
 const PHASE_LAG: f64 = 1.0;
 
@@ -50,7 +50,7 @@ impl Utility {
     }
 
     pub fn for_host(now: Time, config: Config, stream: &Stream, params: Params) -> Self {
-        let steeper = (USUAL_CHUNKS / f64::from(stream.layout.chunks)).sqrt().clamp(1.0, MOST_STEEPER);
+        let steeper = (USUAL_CHUNKS / f64::from(stream.layout.chunks)).sqrt().clamp(1.0, MAX_STEEPENING);
         Self::new(now, Config { lag: config.lag * steeper, ..config }, stream, params)
     }
 

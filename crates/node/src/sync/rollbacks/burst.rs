@@ -15,27 +15,25 @@ use std::time::Duration;
 use driftnet_base::{BoatId, RadioKind, Recent, Time, millis};
 
 use super::{outliers::Outliers, repeats::Repeats};
+use crate::sync::timers;
 use crate::{
     link::{Class, Link},
     wire::{self, Digest, Message},
 };
 
-/// Rollbacks that come together go together, up to so many.
-const FIRST_AFTER: Duration = millis(100);
-const MOST_TOGETHER: usize = 4;
+/// The most rollbacks in one volley's frame.
+const MAX_TOGETHER: usize = 4;
 /// A few boats' frames do not collide, and a radio also senses the next hop's. So each neighbour counts as so many frames.
 const ROOM_FOR_EACH: usize = 3;
 /// A volley takes as long as so many frames at most: one for each slot of the backoff, and as many again for the boats that
 /// learnt later. So made-up names can put volleys no further apart than that.
-const LONGEST_VOLLEY: usize = 48;
+const MAX_VOLLEY_FRAMES: usize = 48;
 /// Volleys take one part in so many of the air at most, and less with a cap's rests.
 const PARTS: u32 = 4;
-/// Symbols may fill all but the control slots. A liar can say where those are, so a volley waits no longer for one.
-const SLOT_WITHIN: Duration = millis(1600);
 
 struct Timetable {
     volleys: u8,
-    /// No whole number of seconds, or all could fall in a hidden sender's spells.
+    /// The least time between volleys. With a whole number of seconds, all could fall in a hidden sender's spells.
     least_apart: Duration,
 }
 
@@ -52,7 +50,7 @@ impl Timetable {
 #[derive(Default)]
 pub(in crate::sync) struct Burst {
     /// Each rollback, and how many more volleys it is to go in.
-    owed: Recent<(Message, u8), MOST_TOGETHER>,
+    owed: Recent<(Message, u8), MAX_TOGETHER>,
     volley_at: Option<Time>,
     halfway_at: Option<Time>,
     repeats: Option<Repeats>,
@@ -66,7 +64,8 @@ impl Burst {
             self.repeats = Some(Repeats::new(link, rollback.clone()));
         }
         self.owed.push((rollback, Timetable::of(link).volleys));
-        self.volley_at = Some(self.volley_at.unwrap_or(Time::NEVER).min(link.now + FIRST_AFTER));
+        self.volley_at =
+            Some(self.volley_at.unwrap_or(Time::NEVER).min(link.now + timers::FIRST_VOLLEY_DELAY));
     }
 
     /// Call for each regular hello.
@@ -104,10 +103,10 @@ impl Burst {
         self.owed.iter_mut().for_each(|(_, left)| *left -= 1);
         self.owed.retain(|&(_, left)| left > 0);
         let each = link.radio.bare_airtime(frame_len) * PARTS + link.radio.rest(frame_len);
-        let frames = (link.neighbours.crowd().max(1) * ROOM_FOR_EACH).min(LONGEST_VOLLEY) as u32;
+        let frames = (link.neighbours.crowd().max(1) * ROOM_FOR_EACH).min(MAX_VOLLEY_FRAMES) as u32;
         let soonest = link.now + Timetable::of(link).least_apart.max(each * frames);
         // Any earlier in a slot than its end, a true crowd would drown the repeats.
-        let is_soon = |&end: &Time| end < soonest + SLOT_WITHIN;
+        let is_soon = |&end: &Time| end < soonest + timers::MAX_VOLLEY_SLOT_WAIT;
         let next = link.egress.end_of_open_slot(soonest).filter(is_soon).unwrap_or(soonest);
         self.volley_at = (!self.owed.is_empty()).then_some(next);
         let may_be_the_relay = self.outliers.is_any_in_range(link.now);

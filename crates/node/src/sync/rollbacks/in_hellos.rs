@@ -12,15 +12,15 @@ use driftnet_release::{Content, Epoch, Record, Verified, Version};
 use crate::{
     ledger::{Ledger, Ledgers},
     link::{Class, Link},
-    sync::{HELLO_PERIOD, inventory::is_level, replies},
+    sync::{inventory::is_level, replies, timers},
     wire::{self, Message, Piece, RecordTag},
 };
 
 /// Where air is short, only one hello in so many has an older rollback. Each that is new to a boat makes it wait 20 s
 /// more before it moves forward, so the next comes in time.
 const HELLOS_TO_A_TURN: u8 = 3;
-/// A greeting and its signature need room in the frame too.
-const MOST: usize = 15;
+/// The most rollbacks in one hello. A greeting and its signature need room in the frame too.
+const MAX_PER_HELLO: usize = 15;
 /// How often a rollback that a neighbour has asked for is sent. At 20% loss, all are lost once in 600.
 const REPEATS: u8 = 4;
 /// A neighbourhood sends about this many pieces of amendments in each round of hellos.
@@ -63,13 +63,14 @@ impl InHellos {
         let wanted = if is_level(link, ledgers) {
             2 * ledgers.iter().map(since_the_last_rollout).sum::<usize>()
         } else {
-            MOST
+            MAX_PER_HELLO
         };
         let has_air = |&places: &usize| {
-            link.egress.period(link.now, Class::Hello, hello_len + places * rollback_len) <= HELLO_PERIOD / 2
+            link.egress.period(link.now, Class::Hello, hello_len + places * rollback_len)
+                <= timers::HELLO_INTERVAL / 2
         };
         // In a schedule hellos go with beacons, whose slots are short.
-        let most = if link.egress.has_control_slots() { 0 } else { wanted.min(MOST) };
+        let most = if link.egress.has_control_slots() { 0 } else { wanted.min(MAX_PER_HELLO) };
         let least = match self.hellos {
             0 => 2,
             _ if link.egress.hellos_strain_a_cap(link.now, hello_len) => 0,
@@ -78,8 +79,8 @@ impl InHellos {
         (least..=most).rfind(has_air).unwrap_or(least)
     }
 
-    /// For the hello that goes with an inventory. A neighbour under a hidden sender's symbols hears few frames, so one must
-    /// be enough, with no exchange.
+    /// Adds each track's newest rollback to an inventory's frame. A neighbour under a hidden sender's symbols hears few
+    /// frames, so one must be enough, with no exchange.
     pub fn add_newest(ledgers: &Ledgers, frame: &mut Vec<Message>) {
         for newest in ledgers.iter().filter_map(Ledger::newest_rollback) {
             add(frame, ledgers, newest);

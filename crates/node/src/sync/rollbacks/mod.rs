@@ -22,8 +22,8 @@ use crate::{
     wire::{self, Message},
 };
 
-/// The most versions in an `Installed` message. That is more than a boat keeps built by default.
-pub(super) const MOST_NAMED: usize = 8;
+/// The most versions in an `Installed` message, which is more than a boat keeps built by default.
+pub(super) const MAX_NAMED: usize = 8;
 
 /// Asks for the rollback of any version that this boat has. A boat that has been away for hundreds of releases takes
 /// minutes to fetch every record, and has 30 s to revert. With only the factory version there is nothing to ask.
@@ -32,7 +32,8 @@ pub(super) fn name_installed(ledgers: &Ledgers, installed: &[&Installed]) -> Opt
     (!versions.is_empty()).then_some(Message::Installed(versions))
 }
 
-/// Adds the same for the other tracks. If the frame has no room for them all, chance picks those that are left out.
+/// Names the versions that this boat has on the other tracks. If the frame has no room for them all, chance picks those
+/// that are left out.
 pub(super) fn name_installed_on_tracks(
     link: &mut Link,
     ledgers: &Ledgers,
@@ -54,5 +55,5 @@ pub(super) fn name_installed_on_tracks(
 fn live_versions(ledgers: &Ledgers, installed: &[&Installed], track: TrackName) -> Vec<Version> {
     let of_track = installed.iter().flat_map(|it| it.all()).filter(|it| it.track() == track);
     let live = of_track.filter(|it| !it.is_factory() && !ledgers.is_rolled_back(it));
-    live.rev().take(MOST_NAMED).map(|release| release.version).collect()
+    live.rev().take(MAX_NAMED).map(|release| release.version).collect()
 }

@@ -9,7 +9,7 @@ use crate::link::Link;
 
 /// An outlier's hellos come this many times as often.
 const QUICKER: u32 = 4;
-/// So many gaps in a row, since a station's first may be short by chance.
+/// An outlier must show this many short gaps in a row, since a station's first may be short by chance.
 const GAPS: u8 = 2;
 /// The largest crowd says so many hellos in about 25 s.
 const KEPT: usize = 128;

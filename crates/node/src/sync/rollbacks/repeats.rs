@@ -6,25 +6,23 @@
 
 use std::time::Duration;
 
-use driftnet_base::{Time, crowd, millis, seconds};
+use driftnet_base::{Time, crowd};
 
+use crate::sync::timers;
 use crate::{
     link::{Class, Link},
     wire::{self, Message},
 };
 
-/// Twice the quiet period.
-const REPEATED_FOR: Duration = seconds(6);
-/// A neighbourhood repeats it about this many times in each control slot, and in each period.
+/// A neighbourhood repeats the rollback about this many times in each control slot, and in each period.
 const SPEAKERS: f64 = 5.0;
-const PERIOD: Duration = millis(50);
 /// On a slow radio the period is longer, so that its repeats take no more of the air than this.
-const MOST_AIR: f64 = 0.5;
+const MAX_AIR: f64 = 0.5;
 /// Boats that are nearer to shore or further out draw lots of their own. Up to so many hops share that air.
 const HOPS_HEARD: f64 = 3.0;
-/// After so many periods, a crowd that has not been heard to repeat it once for each may be made up. A boat then believes
-/// in only a few rivals, and speaks in every control slot.
+/// After this many periods, a crowd that has not been heard to repeat the rollback once in each may be made up.
 const PERIODS_TO_PROVE: f64 = 10.0;
+/// A boat then believes in only this many rivals, and speaks in every control slot.
 const UNPROVEN_RIVALS: usize = 25;
 
 pub(super) struct Repeats {
@@ -45,8 +43,8 @@ impl Repeats {
         Self {
             rollback,
             began_at: now,
-            period: radio.slowed(PERIOD).max(airtime.mul_f64(hops * SPEAKERS / MOST_AIR)),
-            repeat_at: link.between(Duration::ZERO, PERIOD / 2),
+            period: radio.slowed(timers::REPEAT_INTERVAL).max(airtime.mul_f64(hops * SPEAKERS / MAX_AIR)),
+            repeat_at: link.between(Duration::ZERO, timers::REPEAT_INTERVAL / 2),
             slot_at: now,
             overheard: 0,
         }
@@ -68,7 +66,7 @@ impl Repeats {
         if self.is_drawn(link) {
             link.send(Class::Rollback, None, std::slice::from_ref(&self.rollback));
         }
-        link.now < self.began_at + REPEATED_FOR
+        link.now < self.began_at + timers::REPEAT_TIME
     }
 
     /// Whether the lot falls on this boat now. Plans the next draw.

@@ -38,7 +38,7 @@ impl Boat {
         self.election.beacons(&Config::default(), &self.topology, &BitSet::full(lacks))
     }
 
-    /// Its part of a neighbourhood's echo.
+    /// This boat's part of a neighbourhood's echo.
     fn echo(&self) -> f64 {
         self.topology.part_of(Config::default().echo_beacons)
     }

@@ -1,30 +1,28 @@
 //! Whose word counts, where it steers more boats than its speaker.
 
-use std::time::Duration;
+use driftnet_base::{BoatId, BoatMap, MAX_DATAGRAM, Radio, Recent, Time};
 
-use driftnet_base::{BoatId, BoatMap, MAX_DATAGRAM, Radio, Recent, Time, seconds};
-
-use crate::tdma::{Beacon, Claim, Schedule, arrivals::Run};
+use crate::tdma::{Beacon, Claim, Schedule, arrivals::SymbolRun, timers};
 
 const DESCRIPTIONS_KEPT: usize = 8;
 const RUMOURS_KEPT: usize = 64;
 /// A captured boat that is not simply jamming keeps to a tenth of the air. A run that takes this share proves its sender.
 const OUTRUN_SHARE: f64 = 0.25;
-/// A relay may be captured too, so it must prove itself again this often. It is judged once in so many symbols.
-const PROOF_LASTS: Duration = seconds(180);
-const JUDGED_EVERY: u32 = 64;
+/// A run's pace is checked once in this many symbols.
+const SYMBOLS_PER_CHECK: u32 = 64;
 
 /// Who described a schedule, and its clock less ours.
 type Description = (BoatId, Schedule, i64);
 
-/// Whose word counts, where it steers more than its speaker.
+/// Which neighbours have proven themselves, and what the others have said that still needs a second voice.
 #[derive(Default)]
 pub(in crate::tdma) struct Credibility {
-    /// A liar could then use up what is allowed to an honest name, so every name counts as proven.
+    /// Whether talk is unsigned. A liar could then use up what an honest name is allowed, so every name counts as
+    /// proven.
     pub names_are_free: bool,
-    /// Until when.
+    /// Until when each boat is proven.
     proven: BoatMap<Time>,
-    /// The latest from each boat.
+    /// The latest description from each boat.
     descriptions: Recent<Description, DESCRIPTIONS_KEPT>,
     last_complainer: Option<BoatId>,
 }
@@ -38,19 +36,20 @@ impl Credibility {
         self.proven.retain(|_, &until| now < until);
     }
 
-    /// For a boat whose turn we cannot hear. Where rounds fall into a pattern, we may hear none of a relay's for good.
+    /// Call for a boat whose turn we cannot hear. Where rounds fall into a pattern, we may never hear another turn of
+    /// that relay's.
     pub fn extend_proof(&mut self, now: Time, radio: &Radio, boat: BoatId) {
         if self.proven.contains(boat) {
-            self.proven.insert(boat, now + radio.patience(PROOF_LASTS));
+            self.proven.insert(boat, now + radio.patience(timers::PROOF_LIFETIME));
         }
     }
 
-    /// If the run has just proven its sender: a beacon that says again what that boat said of the schedule.
-    pub fn hear_run(&mut self, now: Time, radio: &Radio, run: &Run) -> Option<Beacon> {
-        let outruns = run.heard.is_multiple_of(JUDGED_EVERY)
+    /// If the run has just proven its sender, returns a beacon that repeats what the sender said of the schedule.
+    pub fn hear_run(&mut self, now: Time, radio: &Radio, run: &SymbolRun) -> Option<Beacon> {
+        let outruns = run.heard.is_multiple_of(SYMBOLS_PER_CHECK)
             && run.pace()? < radio.airtime(MAX_DATAGRAM).div_f64(OUTRUN_SHARE);
         let was_proven = outruns.then(|| self.is_proven(run.sender))?;
-        self.proven.insert(run.sender, now + radio.patience(PROOF_LASTS));
+        self.proven.insert(run.sender, now + radio.patience(timers::PROOF_LIFETIME));
         (!was_proven).then_some(())?;
         let (_, schedule, offset) = self.descriptions.take(|it| it.0 == run.sender)?;
         let clock = now.0.wrapping_add_signed(offset) / Beacon::TICK;
@@ -160,19 +159,19 @@ mod tests {
     #[test]
     fn a_turn_that_cannot_be_heard_keeps_a_proof_alive_and_makes_none() {
         let mut credibility = Credibility::default();
-        credibility.proven.insert(BoatId(1), Time(0) + PROOF_LASTS);
-        [1, 2]
-            .into_iter()
-            .for_each(|boat| credibility.extend_proof(Time(0) + PROOF_LASTS / 2, &RADIO, BoatId(boat)));
-        credibility.review(Time(0) + PROOF_LASTS);
+        credibility.proven.insert(BoatId(1), Time(0) + timers::PROOF_LIFETIME);
+        [1, 2].into_iter().for_each(|boat| {
+            credibility.extend_proof(Time(0) + timers::PROOF_LIFETIME / 2, &RADIO, BoatId(boat))
+        });
+        credibility.review(Time(0) + timers::PROOF_LIFETIME);
         assert_eq!([1, 2].map(|boat| credibility.is_proven(BoatId(boat))), [true, false]);
     }
 
     #[test]
     fn a_proof_lapses() {
         let mut credibility = Credibility::default();
-        credibility.proven.insert(BoatId(1), Time(0) + PROOF_LASTS);
-        let is_proven = [PROOF_LASTS / 2, PROOF_LASTS].map(|after| {
+        credibility.proven.insert(BoatId(1), Time(0) + timers::PROOF_LIFETIME);
+        let is_proven = [timers::PROOF_LIFETIME / 2, timers::PROOF_LIFETIME].map(|after| {
             credibility.review(Time(0) + after);
             credibility.is_proven(BoatId(1))
         });

@@ -7,7 +7,8 @@ use crate::tdma::{Config, utility::Utility};
 /// Each chunk that a listener gains makes up for this many that it wasted. With much more, a liar could keep step with
 /// its neighbours and still have most of the rounds.
 const CREDIT: f64 = 1.25;
-/// An honest boat needs more in fades, and while others can say in its name what it lacks.
+/// The credit while talk is unsigned. An honest boat needs more in fades, and while others can say in its name what it
+/// lacks.
 const CREDIT_IF_UNSIGNED: f64 = 3.0;
 /// A listener keeps up if it gains one chunk for this many that we do.
 const KEEPS_UP: f64 = 3.0;
@@ -17,10 +18,10 @@ const KEEPS_UP: f64 = 3.0;
 pub(in crate::tdma) struct ProgressCheck {
     progress: Progress,
     pub has_spoken: bool,
-    /// The chunks that it last said it lacks. Unsigned, a figure counts once it has been said twice running.
+    /// How many chunks the listener last said it lacks. Unsigned, a figure counts once it has been said twice running.
     said: Option<usize>,
-    /// What we lacked when it last kept up with us. In a crowd the election would always find a sender that has yet to
-    /// waste a round on it, so it is judged by that too.
+    /// How many chunks we lacked when the listener last kept up with us. In a crowd the election would always find a
+    /// sender that has yet to waste a round on it, so it is also judged by falling behind.
     kept_up_at: f64,
 }
 

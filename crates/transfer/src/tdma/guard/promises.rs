@@ -2,32 +2,33 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, Promises, Time, seconds};
+use driftnet_base::{BoatId, Promises, Time};
 
 use crate::tdma::{
-    arrivals::{Arrivals, Run},
+    arrivals::{Arrivals, SymbolRun},
     round::Round,
+    timers,
     topology::Topology,
     utility::Utility,
 };
 
-/// Strikes for a round that a winner left empty, and for one that another boat filled, to which it may have given way.
+/// The strikes for a round that a winner left empty.
 const NO_SHOW: f64 = 1.0;
+/// The strikes for a round that another boat filled, since the winner may have given way to that.
 const GAVE_WAY: f64 = 0.4;
 /// A winner may have withdrawn unheard, so this many strikes are excused.
 const EXCUSED: f64 = 1.0;
-/// Those are forgotten after this many rounds. A relay beside a crowd may be jammed there in every round that it wins,
-/// and so never be heard to keep its word.
-const EXCUSED_AFTER: u32 = 4;
-/// Neighbours begin together. So one that is this many chunks ahead before we have our first few begins with these
-/// strikes, which are excused only while the air is idle, and there is no round to lose.
+/// Excused strikes are forgotten after this many rounds. A relay beside a crowd may be jammed there in every round that
+/// it wins, and so never be heard to keep its word.
+const EXCUSED_ROUNDS: u32 = 4;
+/// Neighbours begin together, so one that is this many chunks ahead before we have our first few is probably boasting.
 const FAR_AHEAD: f64 = 4.0;
+/// The strikes for such a boast. They are excused only while the air is idle, and there is no round to lose.
 const BOAST: f64 = 1.5;
 /// Rounds in which no neighbour sends, before the air counts as idle: twice what a chunk usually takes.
-const IDLE_AFTER: u8 = 6;
-/// If more strikes lapsed as soon, some boat in a crowd would always have just forgiven a liar, and would repeat its claims.
-const STRIKES_LAST: Duration = seconds(900);
-/// More symbols than a boat with a tenth of the air can save up for.
+const IDLE_AIR_ROUNDS: u8 = 6;
+/// A winner has used its round once this many symbols are heard. A boat with a tenth of the air cannot save up for so
+/// many.
 const SHOWN: u32 = 20;
 /// A sender is taken to have sent if one witness in this many says so.
 const FEW_WITNESSES: u32 = 5;
@@ -44,14 +45,14 @@ pub(in crate::tdma) struct PromiseCheck {
 
 impl PromiseCheck {
     pub fn has_a_say(&self, boat: BoatId, utility: &Utility) -> bool {
-        let excused = if self.idle_rounds > IDLE_AFTER { BOAST } else { EXCUSED };
+        let excused = if self.idle_rounds > IDLE_AIR_ROUNDS { BOAST } else { EXCUSED };
         !utility.config.promise_check || self.promises.strikes(utility.now, boat) <= excused
     }
 
-    /// For the first beacon of a neighbour, which lacks so many chunks.
+    /// Call for a neighbour's first beacon, which says that it `lacks` so many chunks.
     pub fn meet(&mut self, boat: BoatId, lacks: usize, utility: &Utility) {
         if utility.first_lack - utility.own_lack < FAR_AHEAD && utility.own_lack - lacks as f64 > FAR_AHEAD {
-            self.promises.broken(utility.now, boat, BOAST, STRIKES_LAST);
+            self.promises.broken(utility.now, boat, BOAST, timers::STRIKE_LIFETIME);
         }
     }
 
@@ -61,14 +62,14 @@ impl PromiseCheck {
         let was_replaced = filler.is_some_and(|run| !self.expected.contains(&run.sender));
         let is_absent = |&&boat: &&BoatId| {
             topology.get(boat).is_some()
-                && !arrivals.of(boat).is_some_and(Run::is_steady)
+                && !arrivals.of(boat).is_some_and(SymbolRun::is_steady)
                 && (was_replaced || self.went_unheard(boat, topology))
         };
         for boat in self.expected.iter().filter(is_absent).copied().collect::<Vec<_>>() {
             let strikes = if filler.is_some() { GAVE_WAY } else { NO_SHOW };
             let is_excused = self.promises.strikes(now, boat) + strikes <= EXCUSED;
-            let soon = Duration::from_micros(round.length()) * EXCUSED_AFTER;
-            self.promises.broken(now, boat, strikes, if is_excused { soon } else { STRIKES_LAST });
+            let soon = Duration::from_micros(round.length()) * EXCUSED_ROUNDS;
+            self.promises.broken(now, boat, strikes, if is_excused { soon } else { timers::STRIKE_LIFETIME });
         }
         self.idle_rounds = self.idle_rounds.saturating_add(1);
         for run in arrivals.all().iter().filter(|run| showed(arrivals, run.sender)) {
@@ -195,7 +196,7 @@ mod tests {
         };
         assert!(met(16, 20.0).has_a_say(WINNER, &utility()) && met(0, 16.0).has_a_say(WINNER, &utility()));
         let mut check = met(15, 20.0);
-        for _ in 0..=IDLE_AFTER {
+        for _ in 0..=IDLE_AIR_ROUNDS {
             assert!(!check.has_a_say(WINNER, &utility()));
             play(&mut check, &Topology::default(), &[], &[]);
         }

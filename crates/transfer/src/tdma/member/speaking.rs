@@ -2,7 +2,7 @@
 
 use driftnet_base::{Fraction, MAX_DATAGRAM, crowd};
 
-use super::{DUTY_WAITS, IDLE_BUT_FOR_GUESTS, Member, STALLED_AFTER};
+use super::{DUTY_WAIT_ROUNDS, IDLE_BUT_FOR_GUESTS, Member, STALLED_ROUNDS};
 use crate::tdma::{
     Beacon, Message,
     arrivals::Arrivals,
@@ -18,18 +18,21 @@ use crate::tdma::{
 };
 use crate::{Class, Context, Payload, payload::Room};
 
-/// About this many beacons describe the schedule, for newcomers: in step 0, and in a later step while it is news.
+/// About this many beacons in step 0 describe the schedule, for newcomers.
 const DESCRIPTIONS: f64 = 8.0;
+/// About this many beacons describe it in a later step, while it is news.
 const NEWS_BEACONS: f64 = 2.0;
-/// News of a change must cross every strait before it is due, and a boat may need it from two others.
+/// The quota is this while a change is announced. The news must cross every strait before it is due, and a boat may
+/// need it from two others.
 const CHANGE_BEACONS: f64 = 6.0;
-/// Step 0 has failed if fewer than one in this many neighbours were heard, of at most as many as it has room for.
-/// Only a few boats then claim the round, or their symbols would jam the next election too.
+/// Step 0 has failed if fewer than one speaker in this many was heard.
 const FEW_HEARD: usize = 8;
-const ROOM: usize = 64;
+/// The most speakers that step 0 has room for.
+const FIRST_STEP_CAPACITY: usize = 64;
+/// About this many boats claim the round after step 0 has failed. The symbols of more would jam the next election too.
 const BLIND_CLAIMS: f64 = 2.0;
 /// A volunteer goes on for this many elections, and so does a delegate that steps down, so that the rest know.
-const VOLUNTEER_FOR: u8 = 2;
+const VOLUNTEER_ROUNDS: u8 = 2;
 /// The share of a delegate's beacons in step 0 that also say whom it hears and feeds.
 const INTRODUCTIONS: f64 = 0.5;
 /// The bonus for a sender that is being fed in this round. Chunks then move on at once, and relays fall into step.
@@ -37,7 +40,7 @@ const RELAY_POINTS: u16 = 22;
 /// The bonus for a sender at the distance from shore that the round's [phase](crate::tdma::phase) favours.
 const PHASE_POINTS: u16 = 108;
 /// The phase favours a plan only if this share of its utility is for boats further from shore.
-const LEAST_OUTWARD: f64 = 0.25;
+const MIN_OUTWARD_SHARE: f64 = 0.25;
 /// Bytes that a beacon's frame leaves for its signature.
 const ROOM_TO_SIGN: usize = 200;
 /// A signed beacon takes about as much air as this many plain ones, so a wary boat sends that many times fewer. A crowd
@@ -75,13 +78,13 @@ impl Member {
             );
         }
         let heard = topology.speakers().filter(|peer| peer.silent == 0).count();
-        let bids_were_heard = heard * FEW_HEARD >= topology.speakers().count().min(ROOM);
+        let bids_were_heard = heard * FEW_HEARD >= topology.speakers().count().min(FIRST_STEP_CAPACITY);
         // A boat that restarts during a release joins in the middle of an election, and knows no rival yet.
         let is_blind = topology.is_new() && self.since.joined == 0 && self.timing.coordinator.is_none();
         let may_claim = step > 0
             && !is_blind
             && (is_delegate
-                || self.speaks && (self.since.heard > STALLED_AFTER || self.plan.guest.is_some()))
+                || self.speaks && (self.since.heard > STALLED_ROUNDS || self.plan.guest.is_some()))
             && (bids_were_heard || cx.speaks(BLIND_CLAIMS / steps as f64));
         self.deliberate(cx, topology, arrivals, may_claim);
         // Only a fleet that always signs its talk has slots that are long enough for the proofs.
@@ -146,7 +149,7 @@ impl Member {
         let most_jammed = self
             .duty_cycle
             .most_jammed(&topology.peers, utility)
-            .filter(|_| self.since.heard.min(self.since.won) <= DUTY_WAITS);
+            .filter(|_| self.since.heard.min(self.since.won) <= DUTY_WAIT_ROUNDS);
         let had_claimed = self.election.own.state.is_claimed;
         let offered = if is_reading || self.timing.is_out_of_step(1) { &Plan::default() } else { plan };
         let bonus = self.bonus(cx, topology);
@@ -176,12 +179,12 @@ impl Member {
         let outward = topology.peers.iter().zip(&self.plan.gains).filter(|(peer, _)| peer.hops > hops);
         // A boat that would only mend a hole at the relay beside it must not take that relay's round.
         let is_in_phase = self.timing.round.phase_after(1) == Some(hops % PHASES)
-            && outward.map(|(_, gain)| gain).sum::<f64>() >= LEAST_OUTWARD * self.plan.total();
+            && outward.map(|(_, gain)| gain).sum::<f64>() >= MIN_OUTWARD_SHARE * self.plan.total();
         let for_relaying = if self.since.fed == 0 { RELAY_POINTS } else { 0 };
         for_relaying + if is_in_phase { PHASE_POINTS } else { 0 }
     }
 
-    /// For the host or for a guest.
+    /// The plan with the most utility, whether for the host or for a guest.
     fn best_plan(&self, cx: &Context, topology: &Topology, arrivals: &Arrivals) -> Plan {
         let have = self.slow_disk.allows(self.stream(), &self.prediction.have);
         let host = Plan::new(&topology.peers, &have, self.timing.round.slots, &self.utility);
@@ -268,10 +271,10 @@ impl Member {
         let chance = chance.or(is_needed.then(|| f64::from(self.since.heard).exp2() / crowd as f64));
         self.volunteers_for = self.volunteers_for.saturating_sub(1);
         if topology.role.is_delegate {
-            self.volunteers_for = VOLUNTEER_FOR;
+            self.volunteers_for = VOLUNTEER_ROUNDS;
         } else if chance.is_some_and(|chance| self.volunteers_for > 0 || cx.rng.f64() < chance) {
             note!(cx, "volunteer", "");
-            self.volunteers_for = VOLUNTEER_FOR;
+            self.volunteers_for = VOLUNTEER_ROUNDS;
         }
     }
 }
