@@ -22,10 +22,21 @@ pub(super) struct Links<F> {
     ports: Vec<Port<F>>,
     /// For each station, the sender whose frame it is receiving.
     receiving: Vec<Option<u16>>,
-    /// Whether each port has a frame on the air. Most contenders have, and this spares them a visit to the port.
-    is_sending: Vec<bool>,
+    /// Kept apart from the ports, so that a contender that is already sending costs no cache miss.
+    transmitters: Vec<Transmitter>,
     timers: BinaryHeap<Reverse<Timer>>,
+    /// Scratch space for a step: the senders that try again, and both ends of each frame that has ended.
     contenders: Vec<u16>,
+    freed: Vec<u16>,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Transmitter {
+    Sending,
+    /// Free, and yet to look through its queue.
+    Ready,
+    /// Free, and waiting on all of its addressees, which were in range at this count of [`Medium::placings`].
+    Blocked(u64),
 }
 
 /// When a frame on the air ends, and then its sender. One word compares faster than a pair.
@@ -48,71 +59,69 @@ impl Timer {
 
 #[repr(align(128))]
 struct Port<F> {
-    queue: VecDeque<(Destination, Queued<F>)>,
+    /// Each frame with its addressee, which is `None` for a broadcast.
+    queue: VecDeque<(Option<u16>, Queued<F>)>,
     on_air: Option<(Station, Queued<F>)>,
-    /// In rising order, the stations that the queue has frames for, and how many. In a crowd hundreds of senders wait on
-    /// one station, and each tries again after its every frame, so they look here and not through their queues.
+    /// The queue's addressees, each with its number of frames. A sender looks here first, since the list is much shorter.
     addressees: SmallVec<[(u16, u8); 6]>,
+    /// For each broadcast in the queue, the stations that have yet to be sent a copy, in random order. None is empty.
+    broadcasts: Vec<VecDeque<u16>>,
     /// The free senders that found this station busy. A sender may be here more than once.
     waiting: SmallVec<[u16; 16]>,
 }
 
-impl<F> Port<F> {
+impl<F: Clone> Port<F> {
     fn new() -> Self {
-        Self { queue: VecDeque::new(), on_air: None, addressees: SmallVec::new(), waiting: SmallVec::new() }
+        Self {
+            queue: VecDeque::new(),
+            on_air: None,
+            addressees: SmallVec::new(),
+            broadcasts: Vec::new(),
+            waiting: SmallVec::new(),
+        }
     }
 
-    fn find_addressee(&self, to: Station) -> Result<usize, usize> {
-        self.addressees.binary_search_by_key(&(to as u16), |&(station, _)| station)
+    /// Every station that the queue has a frame for, some perhaps twice.
+    fn destinations(&self) -> impl Iterator<Item = u16> {
+        self.addressees.iter().map(|&(to, _)| to).chain(self.broadcasts.iter().flatten().copied())
     }
 
-    fn push(&mut self, destination: Destination, frame: Queued<F>) {
-        for &to in destination.stations() {
-            match self.find_addressee(to) {
-                Ok(at) => self.addressees[at].1 += 1,
-                Err(at) => self.addressees.insert(at, (to as u16, 1)),
+    fn count_frame_for(&mut self, to: u16) {
+        match self.addressees.iter_mut().find(|(station, _)| *station == to) {
+            Some((_, frames)) => *frames += 1,
+            None => self.addressees.push((to, 1)),
+        }
+    }
+
+    /// Takes the oldest frame that can go, from the place `first` in the queue on. A broadcast gives up one copy.
+    fn take(&mut self, first: usize, can_go: impl Fn(u16) -> bool) -> Option<(u16, Queued<F>)> {
+        let mut broadcasts_passed = 0;
+        for (place, (to, frame)) in self.queue.iter().enumerate() {
+            let can_go = |to| place >= first && can_go(to);
+            match *to {
+                Some(to) if can_go(to) => {
+                    self.addressees.retain(|(station, frames)| {
+                        *frames -= u8::from(*station == to);
+                        *frames > 0
+                    });
+                    return Some((to, self.queue.remove(place)?.1));
+                }
+                Some(_) => {}
+                None => {
+                    let unsent = &mut self.broadcasts[broadcasts_passed];
+                    if let Some(at) = unsent.iter().position(|&to| can_go(to)) {
+                        let to = unsent.remove(at)?;
+                        if !unsent.is_empty() {
+                            return Some((to, frame.clone()));
+                        }
+                        self.broadcasts.remove(broadcasts_passed);
+                        return Some((to, self.queue.remove(place)?.1));
+                    }
+                    broadcasts_passed += 1;
+                }
             }
         }
-        self.queue.push_back((destination, frame));
-    }
-
-    /// Takes one station's copy of the frame at that place in the queue.
-    fn take(&mut self, to: Station, place: usize) -> Queued<F>
-    where
-        F: Clone,
-    {
-        let at = self.find_addressee(to).expect("the frame is queued");
-        self.addressees[at].1 -= 1;
-        if self.addressees[at].1 == 0 {
-            self.addressees.remove(at);
-            // A broadcast moves the list to the heap, and this brings it back.
-            if self.addressees.len() < self.addressees.inline_size() {
-                self.addressees.shrink_to_fit();
-            }
-        }
-        match &mut self.queue[place] {
-            (Destination::Each(rest), frame) if rest.len() > 1 => {
-                rest.remove(rest.iter().position(|&station| station == to).expect("the frame is for it"));
-                frame.clone()
-            }
-            _ => self.queue.remove(place).expect("the frame is queued").1,
-        }
-    }
-}
-
-enum Destination {
-    One(Station),
-    /// The stations that a broadcast has yet to be sent to, in random order. Never empty.
-    Each(Vec<Station>),
-}
-
-impl Destination {
-    #[inline]
-    fn stations(&self) -> &[Station] {
-        match self {
-            Self::One(station) => std::slice::from_ref(station),
-            Self::Each(stations) => stations,
-        }
+        None
     }
 }
 
@@ -121,34 +130,34 @@ impl<F: Clone> Links<F> {
         Self {
             ports: (0..stations).map(|_| Port::new()).collect(),
             receiving: vec![None; stations],
-            is_sending: vec![false; stations],
+            transmitters: vec![Transmitter::Ready; stations],
             timers: BinaryHeap::new(),
             contenders: Vec::new(),
+            freed: Vec::new(),
         }
     }
 
     pub fn send(&mut self, medium: &mut Medium, from: Station, to: Option<Station>, frame: Queued<F>) {
-        let destination = match to {
-            Some(to) => Destination::One(to),
+        let destinations: SmallVec<[u16; 8]> = match to {
+            Some(to) => (to < self.ports.len()).then_some(to as u16).into_iter().collect(),
             None => {
-                let mut stations = medium.hearers[from].clone();
-                stations.shuffle(&mut medium.dice);
-                Destination::Each(stations)
+                let mut hearers = SmallVec::from_slice(&medium.short_hearers[from]);
+                hearers.shuffle(&mut medium.dice);
+                hearers
             }
         };
         let port = &mut self.ports[from];
-        let exists = destination.stations().first().is_some_and(|&to| to < self.receiving.len());
-        if !exists || port.queue.len() >= QUEUE {
+        if destinations.is_empty() || port.queue.len() >= QUEUE {
             return;
         }
-        let is_free = port.on_air.is_none();
-        let goes_to = is_free.then(|| self.first_free(medium, from, &destination)).flatten();
-        if is_free && goes_to.is_none() {
-            destination.stations().iter().for_each(|&to| self.ports[to].waiting.push(from as u16));
+        match to {
+            Some(to) => port.count_frame_for(to as u16),
+            None => port.broadcasts.push(destinations.to_vec().into()),
         }
-        self.ports[from].push(destination, frame);
-        if let Some(to) = goes_to {
-            self.start(medium, from, to, self.ports[from].queue.len() - 1);
+        let newest = port.queue.len();
+        port.queue.push_back((to.map(|to| to as u16), frame));
+        if self.transmitters[from] != Transmitter::Sending {
+            self.start_or_wait(medium, from, &destinations, newest);
         }
     }
 
@@ -157,9 +166,9 @@ impl<F: Clone> Links<F> {
             black_box((port.waiting.len(), port.addressees.len()));
             port.queue.iter().for_each(|(_, frame)| _ = black_box(frame.length));
         }
-        let in_use = self.ports.iter().enumerate().filter(|(_, port)| !port.addressees.spilled());
+        let ports = self.ports.iter().enumerate();
         medium.prefetch(
-            in_use.flat_map(|(from, port)| port.addressees.iter().map(move |it| (from, it.0.into()))),
+            ports.flat_map(|(from, port)| port.addressees.iter().map(move |it| (from, it.0.into()))),
         );
     }
 
@@ -173,53 +182,58 @@ impl<F: Clone> Links<F> {
         while self.next_change().is_some_and(|at| at <= medium.now) {
             let from = self.timers.pop().expect("a frame is due").0.sender();
             let (to, frame) = self.ports[from].on_air.take().expect("only a frame on the air ends");
-            self.is_sending[from] = false;
+            self.transmitters[from] = Transmitter::Ready;
+            self.freed.extend([from as u16, to as u16]);
             let reached = self.receiving[to].take_if(|sender| *sender == from as u16).is_some();
-            contenders.extend_from_slice(&[from as u16, to as u16]);
             contenders.extend_from_slice(&std::mem::take(&mut self.ports[to].waiting));
             medium.carry(from, medium.towards(from, to), frame, |_| reached, arrive);
         }
+        contenders.extend_from_slice(&self.freed);
         contenders.sort_unstable();
         contenders.dedup();
         contenders.shuffle(&mut medium.dice);
         contenders.iter().for_each(|&from| self.try_again(medium, from.into()));
         contenders.clear();
         self.contenders = contenders;
+        self.freed.clear();
     }
 
-    /// Starts the sender's oldest frame that can go, or has it wait on every station that it has a frame for.
     fn try_again(&mut self, medium: &mut Medium, from: Station) {
-        if self.is_sending[from] {
-            return;
-        }
+        let blocked = Transmitter::Blocked(medium.placings);
         let port = &self.ports[from];
-        if port.addressees.iter().any(|&(to, _)| self.can_go(medium, from, to.into())) {
-            let mut queue = port.queue.iter().enumerate();
-            let oldest = queue.find_map(|(place, (to, _))| Some((self.first_free(medium, from, to)?, place)));
-            let (to, place) = oldest.expect("each addressee has a frame");
-            return self.start(medium, from, to, place);
+        let candidates: SmallVec<[u16; 32]> = match self.transmitters[from] {
+            Transmitter::Sending => return,
+            // Only the stations that this step has freed can have changed, and the sender still waits on all the others.
+            state if state == blocked => self
+                .freed
+                .iter()
+                .copied()
+                .filter(|&freed| port.destinations().any(|to| to == freed))
+                .collect(),
+            _ if port.destinations().any(|to| can_go(&self.receiving, medium, from, to)) => {
+                return self.start(medium, from, 0);
+            }
+            _ => port.destinations().collect(),
+        };
+        self.transmitters[from] = blocked;
+        self.start_or_wait(medium, from, &candidates, 0);
+    }
+
+    /// Starts a frame if one can go to any of these stations, and otherwise has the sender wait on each of them.
+    /// Frames before the place `first` in the queue are passed over.
+    fn start_or_wait(&mut self, medium: &mut Medium, from: Station, stations: &[u16], first: usize) {
+        if stations.iter().any(|&to| can_go(&self.receiving, medium, from, to)) {
+            self.start(medium, from, first);
+        } else {
+            stations.iter().for_each(|&to| self.ports[usize::from(to)].waiting.push(from as u16));
         }
-        for at in 0..port.addressees.len() {
-            let (to, _) = self.ports[from].addressees[at];
-            self.ports[usize::from(to)].waiting.push(from as u16);
-        }
     }
 
-    #[inline]
-    fn first_free(&self, medium: &Medium, from: Station, destination: &Destination) -> Option<Station> {
-        destination.stations().iter().copied().find(|&to| self.can_go(medium, from, to))
-    }
-
-    /// A frame for a station out of range can always go: it takes its sender's time and nobody else's.
-    #[inline]
-    fn can_go(&self, medium: &Medium, from: Station, to: Station) -> bool {
-        let free = self.receiving[to].is_none() && self.receiving[from] != Some(to as u16);
-        free || !medium.in_range(from, to)
-    }
-
-    fn start(&mut self, medium: &mut Medium, from: Station, to: Station, place: usize) {
+    fn start(&mut self, medium: &mut Medium, from: Station, first: usize) {
         let port = &mut self.ports[from];
-        let frame = port.take(to, place);
+        let (to, frame) =
+            port.take(first, |to| can_go(&self.receiving, medium, from, to)).expect("a frame can go");
+        let to = Station::from(to);
         if medium.in_range(from, to) {
             self.receiving[to] = Some(from as u16);
         }
@@ -229,7 +243,14 @@ impl<F: Clone> Links<F> {
             occupancy.note(from, to, Side::In, medium.now, until);
         }
         self.timers.push(Reverse(Timer::new(until, from)));
-        self.is_sending[from] = true;
+        self.transmitters[from] = Transmitter::Sending;
         port.on_air = Some((to, frame));
     }
+}
+
+/// A frame for a station out of range can always go: it takes its sender's time and nobody else's.
+#[inline]
+fn can_go(receiving: &[Option<u16>], medium: &Medium, from: Station, to: u16) -> bool {
+    let is_free = receiving[usize::from(to)].is_none() && receiving[from] != Some(to);
+    is_free || !medium.in_range(from, to.into())
 }

@@ -22,7 +22,7 @@ pub struct Medium {
     /// For each station, in rising order, those in range.
     pub(super) hearers: Vec<Vec<Station>>,
     /// A copy of `hearers` in a quarter of the space, for the work on every frame.
-    short_hearers: Vec<Box<[u16]>>,
+    pub(super) short_hearers: Vec<Box<[u16]>>,
     /// For each station, those within carrier-sense distance.
     pub(super) sensers: Vec<Vec<Station>>,
     /// In step with `hearers`.
