@@ -28,7 +28,7 @@ impl Puppet {
         while let Some(output) = self.node.poll_output() {
             match output {
                 Output::Send { to, datagram } => {
-                    frames.extend(datagram.into_frame().map(|frame| (to, frame)));
+                    frames.extend(datagram.to_frame().map(|frame| (to, frame)));
                 }
                 Output::Job(job) => {
                     pretend(job).into_iter().for_each(|done| self.node.handle_done(now, done))

@@ -487,7 +487,7 @@ impl Boat {
     /// Opening a datagram undoes its sealing, so both are left out unless the radio can flip its bits in between.
     /// Each boat checks that on a sample of its frames. Tests also check every frame but plain symbols, which are all alike.
     fn send(&mut self, to: Option<BoatId>, unsealed: Unsealed, daemon: &Daemon, world: &World) {
-        let mut frame = unsealed.clone().into_frame().expect("a node sends sound frames");
+        let mut frame = unsealed.to_frame().expect("a node sends sound frames");
         let is_plain_symbol = matches!(&frame.body, Body::Symbol(_, symbol) if symbol.xor.is_empty());
         self.frames_sent += 1;
         if self.frames_sent % SEALED_ONE_IN == 1 || cfg!(debug_assertions) && !is_plain_symbol {

@@ -19,7 +19,7 @@ const MOVING_FOR: Duration = seconds(30);
 
 #[derive(Default)]
 pub(super) struct Priority {
-    one_at_a_time: bool,
+    pub one_at_a_time: bool,
     overtaking: Overtaking,
     streams: Vec<StreamId>,
     /// When a wanted symbol of each stream last came, and when we last sent one.
@@ -47,7 +47,9 @@ impl Priority {
     }
 
     pub fn received(&mut self, now: Time, stream: StreamId) {
-        self.received_at.insert(stream, now);
+        if self.one_at_a_time {
+            self.received_at.insert(stream, now);
+        }
     }
 
     pub fn sent(&mut self, now: Time, stream: StreamId) {
@@ -57,7 +59,7 @@ impl Priority {
     /// Takes the streams most urgent first.
     pub fn set(&mut self, now: Time, items: &[Item]) {
         for moving in [&mut self.received_at, &mut self.sent_at] {
-            moving.retain(|_, at| now - *at < MOVING_FOR && self.one_at_a_time);
+            moving.retain(|_, at| now - *at < MOVING_FOR);
         }
         // While this boat sends a more urgent stream, it does not ask for those that can wait. A stream that it sends and
         // that is not among the items is a built model, which counts as more urgent than any.

@@ -141,7 +141,9 @@ impl Air for Sender<'_> {
             self.egress.send(self.now, Class::Control, to, std::slice::from_ref(voucher));
         }
         self.egress.send_symbol(self.now, to, id.chunk, &symbol, id.is_floor);
-        self.sent.push(id.chunk.stream);
+        if self.table.priority.one_at_a_time {
+            self.sent.push(id.chunk.stream);
+        }
         1 + u32::from(voucher.is_some())
     }
 

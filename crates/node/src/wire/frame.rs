@@ -158,7 +158,7 @@ impl Sealer {
 #[derive(Clone, Debug)]
 pub struct Unsealed {
     /// The header, and all of the body that comes before a symbol's bytes.
-    front: Bytes,
+    front: Vec<u8>,
     symbol: Bytes,
     seal: Seal,
 }
@@ -166,7 +166,7 @@ pub struct Unsealed {
 impl Unsealed {
     fn new(mut front: Vec<u8>, symbol: Bytes, seal: &Seal) -> Self {
         front[0] = seal.name();
-        let frame = Self { front: front.into(), symbol, seal: seal.clone() };
+        let frame = Self { front, symbol, seal: seal.clone() };
         assert!(frame.datagram_size() <= MAX_DATAGRAM);
         frame
     }
@@ -191,9 +191,9 @@ impl Unsealed {
     }
 
     /// What opening the datagram would give, for a driver whose receivers are in the same process.
-    pub fn into_frame(mut self) -> Result<Frame, BadFrame> {
-        let header = self.front.split_to(HEADER_SIZE);
-        Frame::parse(&header, self.seal.generation, self.front.chain(self.symbol))
+    pub fn to_frame(&self) -> Result<Frame, BadFrame> {
+        let (header, body) = self.front.split_at(HEADER_SIZE);
+        Frame::parse(header, self.seal.generation, body.chain(self.symbol.clone()))
     }
 }
 
