@@ -12,11 +12,15 @@ use std::{
     hint::black_box,
 };
 
+use driftnet_base::BitSet;
 use rand::seq::SliceRandom;
 use smallvec::SmallVec;
 
 use super::{Arrival, Medium, QUEUE, Queued, occupancy::Side};
 use crate::{scenario::Station, units::Micros};
+
+/// A longer list of stations is quicker to sort by way of a bit set.
+const MAX_SORTED_IN_PLACE: usize = 24;
 
 pub(super) struct Links<F> {
     ports: Vec<Port<F>>,
@@ -189,8 +193,7 @@ impl<F: Clone> Links<F> {
             medium.carry(from, medium.towards(from, to), frame, |_| reached, arrive);
         }
         contenders.extend_from_slice(&self.freed);
-        contenders.sort_unstable();
-        contenders.dedup();
+        sort_and_dedup(&mut contenders);
         contenders.shuffle(&mut medium.dice);
         contenders.iter().for_each(|&from| self.try_again(medium, from.into()));
         contenders.clear();
@@ -253,4 +256,14 @@ impl<F: Clone> Links<F> {
 fn can_go(receiving: &[Option<u16>], medium: &Medium, from: Station, to: u16) -> bool {
     let is_free = receiving[usize::from(to)].is_none() && receiving[from] != Some(to);
     is_free || !medium.in_range(from, to.into())
+}
+
+fn sort_and_dedup(stations: &mut Vec<u16>) {
+    if stations.len() <= MAX_SORTED_IN_PLACE {
+        stations.sort_unstable();
+        stations.dedup();
+    } else {
+        let set = BitSet::from_iter(stations.drain(..));
+        stations.extend(set.iter());
+    }
 }
