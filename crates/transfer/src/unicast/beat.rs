@@ -6,17 +6,18 @@
 
 use std::time::Duration;
 
-use driftnet_base::{MAX_DATAGRAM, Time, millis, seconds};
+use driftnet_base::{MAX_DATAGRAM, Time, millis};
 
-use super::Config;
+use super::{
+    Config,
+    timers::{BEAT_DRIFT_INTERVAL, MAX_BEAT_LAG},
+};
 use crate::Context;
 
 /// Between rests, the radio is given symbols at most so many airtimes early. With more, it would still be sending in the rest.
-const EARLY: u32 = 3;
-/// No offer waits this many milliseconds for the radio. A clock that seems further behind is another clock.
-const LONGEST_WAIT_MS: u32 = 2000;
-/// This clock drops back by a millisecond so often, in case the provider's runs slower.
-const DRIFT: Duration = seconds(10);
+const MAX_QUEUED_AIRTIMES: u32 = 3;
+/// Offers and receipts multiply the airtime of symbols by this much.
+const CONTROL_OVERHEAD: f64 = 1.01;
 
 #[derive(Default)]
 pub(super) struct Beat {
@@ -35,9 +36,11 @@ impl Beat {
 
     pub fn follow(&mut self, now: Time, clock: u32) {
         let heard = clock.wrapping_sub(in_millis(now));
-        match self.shift.filter(|(shift, _)| shift.wrapping_sub(heard) < LONGEST_WAIT_MS) {
+        match self.shift.filter(|(shift, _)| millis(shift.wrapping_sub(heard).into()) < MAX_BEAT_LAG) {
             None => self.shift = Some((heard, now)),
-            Some((shift, since)) if now - since > DRIFT => self.shift = Some((shift.wrapping_sub(1), now)),
+            Some((shift, since)) if now - since > BEAT_DRIFT_INTERVAL => {
+                self.shift = Some((shift.wrapping_sub(1), now))
+            }
             Some(_) => {}
         }
     }
@@ -48,18 +51,15 @@ impl Beat {
         let [rest, beat] = [config.rest_airtimes, config.beat_airtimes]
             .map(|count| airtime.mul_f64(count).as_millis() as u64);
         match rest.min(beat / 2).saturating_sub(u64::from(self.clock(cx.now, round_trip)) % beat.max(1)) {
-            0 => cx.now + (self.sent_by - cx.now).saturating_sub(airtime * EARLY),
+            0 => cx.now + (self.sent_by - cx.now).saturating_sub(airtime * MAX_QUEUED_AIRTIMES),
             left => self.sent_by.max(cx.now) + millis(left),
         }
     }
 
     pub fn count_symbol(&mut self, cx: &Context) {
-        self.sent_by = self.sent_by.max(cx.now) + cx.radio.airtime(MAX_DATAGRAM).mul_f64(WITH_TALK);
+        self.sent_by = self.sent_by.max(cx.now) + cx.radio.airtime(MAX_DATAGRAM).mul_f64(CONTROL_OVERHEAD);
     }
 }
-
-/// Offers and receipts add this much to the airtime of symbols.
-const WITH_TALK: f64 = 1.01;
 
 pub(super) fn in_millis(at: Time) -> u32 {
     (at.0 / 1000) as u32

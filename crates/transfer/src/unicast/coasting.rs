@@ -7,16 +7,15 @@
 
 use std::time::Duration;
 
-use driftnet_base::{MAX_DATAGRAM, Time, millis};
+use driftnet_base::{MAX_DATAGRAM, Time};
 
-use super::upload::Upload;
+use super::{timers::MIN_COASTING_INTERVAL, upload::Upload};
 use crate::Context;
 
 /// The most symbols that all feeds together are assumed to have delivered since their last receipts.
-const MOST_CREDIT: f64 = 80.0;
-/// The provider wakes once it has room for this many symbols, and no more often than the second figure.
-const STEP: f64 = 2.0;
-const SHORTEST_STEP: Duration = millis(1);
+const MAX_CREDIT: f64 = 80.0;
+/// The provider wakes once it has room for this many symbols.
+const SYMBOLS_PER_WAKE: f64 = 2.0;
 
 pub(super) struct Coasting {
     now: Time,
@@ -36,17 +35,17 @@ impl Coasting {
 
     /// The feed's symbols in flight, without those that are assumed to have arrived.
     pub fn in_flight(&self, feed: &Upload) -> f64 {
-        let credit = self.share(feed) * self.unreported(feed).min(MOST_CREDIT);
+        let credit = self.share(feed) * self.unreported(feed).min(MAX_CREDIT);
         (feed.window.in_flight() as f64 - credit).max(0.0)
     }
 
     pub fn frees_room_at(&self, feeds: &[Upload]) -> Time {
-        let coasting = feeds.iter().filter(|it| it.unsent() > 0 && self.unreported(it) < MOST_CREDIT);
+        let coasting = feeds.iter().filter(|it| it.unsent() > 0 && self.unreported(it) < MAX_CREDIT);
         let per_second: f64 = coasting.map(|it| self.share(it) * it.window.rate.per_second()).sum();
-        if per_second < STEP {
+        if per_second < SYMBOLS_PER_WAKE {
             return Time::NEVER;
         }
-        self.now + Duration::from_secs_f64(STEP / per_second).max(SHORTEST_STEP)
+        self.now + Duration::from_secs_f64(SYMBOLS_PER_WAKE / per_second).max(MIN_COASTING_INTERVAL)
     }
 
     fn share(&self, feed: &Upload) -> f64 {

@@ -2,18 +2,18 @@
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, ChunkId, StreamId, Time, millis, seconds};
+use driftnet_base::{BoatId, ChunkId, StreamId, Time, millis};
 
-use super::{Config, MAX_ORDERS, Order, Receipt, due_by, latest_end, pipe::JITTER};
+use super::{
+    Config, MAX_ORDERS, Order, Receipt, due_by, latest_end,
+    timers::{INITIAL_SYMBOL_GAP, JITTER, ORDER_HORIZON},
+};
 use crate::{Code, Context};
 
-/// However much a provider offers, it is trusted with only what it has been bringing in this long, or with so many symbols.
-const TRUSTED_FOR: Duration = seconds(1);
-const TRUSTED_WITH: usize = 24;
+/// Any provider may have this many symbols on order, however slow it has been.
+const MIN_ORDER_LIMIT: usize = 24;
 /// Symbols have paused when this many of the usual gaps between them have passed.
 const PAUSE_GAPS: u32 = 4;
-/// The gap that is assumed until symbols come.
-const FIRST_GAP: Duration = millis(40);
 
 pub(super) struct Download {
     pub provider: BoatId,
@@ -26,10 +26,10 @@ pub(super) struct Download {
     pub has_begun: bool,
     pub heard_at: Time,
     pub receipt_at: Time,
-    pub told_at: Time,
+    pub last_receipt_at: Time,
     latest: Option<(u16, u16)>,
     /// Symbols since the last receipt.
-    untold: u16,
+    unacknowledged: u16,
     /// The recent mean of the time between symbols.
     gap: Duration,
 }
@@ -54,10 +54,10 @@ impl Download {
             has_begun: false,
             heard_at: now,
             receipt_at: now,
-            told_at: now,
+            last_receipt_at: now,
             latest: None,
-            untold: 0,
-            gap: FIRST_GAP,
+            unacknowledged: 0,
+            gap: INITIAL_SYMBOL_GAP,
         }
     }
 
@@ -68,13 +68,13 @@ impl Download {
 
     /// Whether to order another chunk from a provider that would like so many `symbols` on order.
     pub fn has_room(&self, cx: &Context, symbols: u16, round_trip: Duration) -> bool {
-        let trusted = (TRUSTED_FOR + round_trip).div_duration_f64(self.gap) as usize;
-        self.orders.len() < MAX_ORDERS && self.missing(cx) < trusted.max(TRUSTED_WITH).min(symbols.into())
+        let trusted = (ORDER_HORIZON + round_trip).div_duration_f64(self.gap) as usize;
+        self.orders.len() < MAX_ORDERS && self.missing(cx) < trusted.max(MIN_ORDER_LIMIT).min(symbols.into())
     }
 
     pub fn order(&mut self, cx: &mut Context, chunk: ChunkId, code: Code, round_trip: Duration) {
         let missing = cx.chunks.missing(chunk);
-        let awaited = missing + self.missing(cx).min(TRUSTED_WITH) as u16;
+        let awaited = missing + self.missing(cx).min(MIN_ORDER_LIMIT) as u16;
         self.orders.push(Ordered {
             chunk,
             // A chunk begun with another provider goes on elsewhere in the code.
@@ -89,7 +89,7 @@ impl Download {
     pub fn count_symbol(&mut self, cx: &Context, config: &Config, chunk: ChunkId, number: u16) -> bool {
         let overdue = cx.now - self.receipt_at;
         if overdue >= millis(config.download_timeout_ms) {
-            // Our own timer is long overdue, so it is we who were held up.
+            // This boat's own timer is long overdue, so the delay is not the provider's fault.
             for order in &mut self.orders {
                 order.due_at += overdue;
                 order.ends_at += overdue;
@@ -108,16 +108,16 @@ impl Download {
             }
         }
         self.latest = Some((chunk.number, number));
-        self.untold = self.untold.saturating_add(1);
-        let is_due = self.untold >= config.receipt_symbols || self.orders.is_empty();
+        self.unacknowledged = self.unacknowledged.saturating_add(1);
+        let is_due = self.unacknowledged >= config.receipt_symbols || self.orders.is_empty();
         let pause = millis(config.receipt_pause_ms).min(self.gap * PAUSE_GAPS + JITTER);
         self.receipt_at = if is_due { cx.now } else { cx.now + pause };
         is_complete
     }
 
     pub fn receipt(&mut self, cx: &Context, config: &Config, serial: u16) -> Receipt {
-        self.untold = 0;
-        self.told_at = cx.now;
+        self.unacknowledged = 0;
+        self.last_receipt_at = cx.now;
         self.receipt_at = cx.now + millis(config.repeat_ms);
         let order = |it: &Ordered| Order {
             chunk: it.chunk.number,

@@ -1,10 +1,8 @@
 //! All the feeds that this boat takes: which offers to order from, and when to give a provider up.
 //!
-//! A chunk has one provider at a time. Anyone in the fleet can send under any name, so one that lets us down is
-//! never refused for long. One that is slow is not refused at all, since its link may be this boat's only one: it only
-//! gives way to others. Wrong symbols are the node's business.
-
-use std::time::Duration;
+//! A chunk has one provider at a time. Anyone in the fleet can send under any name, so a provider that fails is never
+//! refused for long. A slow provider is not refused at all, since its link may be this boat's only one: it only gives
+//! way to others. Wrong symbols are the node's business.
 
 use driftnet_base::{BoatId, ChunkId, Promises, Recent, StreamId, Time, TokenBucket, millis};
 
@@ -12,22 +10,19 @@ use super::{
     Config, Message, Offer,
     download::{Download, Ordered},
     round_trip::{RoundTrip, excess},
-    send,
+    scaled_to_chunk, send,
     shortfall::Shortfall,
-    to_read,
+    timers::{MAX_RECEIPT_DELAY, OVERLOAD_TOLERANCE},
 };
 use crate::Context;
 
-/// Of all streams, with those in their tail.
+/// The most feeds of all streams together, including those that are about to end.
 const MAX_DOWNLOADS: usize = 12;
 /// About one receipt in this many goes with the boat's needs, which keeps the provider's offers of use.
 const RECEIPTS_PER_NEEDS: u8 = 8;
-/// Under a cap, a provider cannot know how much else this boat is sent, as by a second crowd. So receipts wait while all that
-/// comes is this many times the cap's pace, which is within its headroom, once that has gone on for the second figure.
-const BUSIEST: f64 = 1.1;
-const BUSY_FOR: Duration = millis(500);
-/// Anyone can send frames. So a receipt waits no longer than this, which is too short for either end to give up.
-const LONGEST_HELD: Duration = millis(900);
+/// Under a cap, a provider cannot know how much else this boat is sent, as by a second crowd. So receipts wait while
+/// frames arrive at more than this many times the cap's pace, which is within the cap's headroom.
+const OVERLOAD_FACTOR: f64 = 1.1;
 
 #[derive(Default)]
 pub(super) struct Downloads {
@@ -37,7 +32,7 @@ pub(super) struct Downloads {
     /// Complete, but not yet verified.
     decoding: Vec<ChunkId>,
     /// The providers that have lately sent nothing, and those that have been too slow.
-    promises: Promises,
+    silent: Promises,
     slow: Promises,
     pub shortfall: Shortfall,
     /// From taking an offer to its first symbol.
@@ -45,14 +40,14 @@ pub(super) struct Downloads {
     /// Offers that brought nothing in time, and when they were taken.
     given_up: Recent<(BoatId, ChunkId, Time), MAX_DOWNLOADS>,
     /// A download has failed, and the neighbours still believe that its chunk is on the way.
-    let_down: bool,
-    /// Under a cap, it is charged for every frame that comes.
+    has_failed: bool,
+    /// Under a cap, this bucket is charged for every frame that arrives.
     air: TokenBucket,
 }
 
 impl Downloads {
     pub fn new(config: Config) -> Self {
-        Self { config, air: TokenBucket::new(BUSY_FOR), ..Self::default() }
+        Self { config, air: TokenBucket::new(OVERLOAD_TOLERANCE), ..Self::default() }
     }
 
     pub fn is_empty(&self) -> bool {
@@ -60,12 +55,12 @@ impl Downloads {
     }
 
     pub fn count_frame(&mut self, cx: &Context, len: usize) {
-        if cx.radio.is_capped() && self.air.ready_at() < cx.now + 2 * LONGEST_HELD {
-            self.air.overdraw(cx.now, cx.radio.airtime(len).div_f64(BUSIEST));
+        if cx.radio.is_capped() && self.air.ready_at() < cx.now + 2 * MAX_RECEIPT_DELAY {
+            self.air.overdraw(cx.now, cx.radio.airtime(len).div_f64(OVERLOAD_FACTOR));
         }
     }
 
-    /// What to tell one neighbour, or all.
+    /// This boat's needs, to tell to one neighbour or to all.
     pub fn needs(&self, cx: &Context, stream: StreamId, to: Option<BoatId>) -> Message {
         let mut chunks = cx.chunks.asked_for(stream).cloned().unwrap_or_default();
         // Other providers are to go on offering what comes only slowly.
@@ -77,13 +72,13 @@ impl Downloads {
         Message::Needs { stream, chunks, feeds }
     }
 
-    fn place(&self, provider: BoatId, stream: StreamId) -> Option<usize> {
+    fn index_of(&self, provider: BoatId, stream: StreamId) -> Option<usize> {
         self.active.iter().position(|it| (it.provider, it.stream) == (provider, stream))
     }
 
-    /// The place of the provider's feed. A new one has no orders yet.
+    /// Returns the index of the provider's feed. A new feed has no orders yet.
     fn open(&mut self, now: Time, provider: BoatId, stream: StreamId) -> usize {
-        self.place(provider, stream).unwrap_or_else(|| {
+        self.index_of(provider, stream).unwrap_or_else(|| {
             self.active.push(Download::new(now, provider, stream));
             self.active.len() - 1
         })
@@ -93,7 +88,7 @@ impl Downloads {
         let at = self.open(cx.now, provider, offer.stream);
         if cx.chunks.wanted().contains(&offer.stream)
             && self.has_place(cx, at)
-            && self.promises.is_clean(cx.now, provider)
+            && self.silent.is_clean(cx.now, provider)
             && !cx.chunks.is_banned(provider)
         {
             self.order(cx, at, offer);
@@ -140,7 +135,7 @@ impl Downloads {
     }
 
     /// Sends a receipt. One with no orders ends the feed.
-    fn tell(&mut self, cx: &mut Context, at: usize) {
+    fn send_receipt(&mut self, cx: &mut Context, at: usize) {
         self.serial = self.serial.wrapping_add(1);
         let receipt = self.active[at].receipt(cx, &self.config, self.serial);
         let Download { provider, stream, has_begun, .. } = self.active[at];
@@ -175,7 +170,7 @@ impl Downloads {
     pub fn handle_change(&mut self, cx: &Context) {
         for chunk in std::mem::take(&mut self.decoding) {
             if cx.chunks.missing(chunk) > 0 {
-                self.let_down = true;
+                self.has_failed = true;
             } else if cx.chunks.stream(chunk.stream).is_some_and(|stream| stream.want.contains(chunk.number))
             {
                 self.decoding.push(chunk);
@@ -184,8 +179,8 @@ impl Downloads {
     }
 
     /// True once, when a failure has left nothing coming.
-    pub fn stranded(&mut self) -> bool {
-        self.active.is_empty() && std::mem::take(&mut self.let_down)
+    pub fn take_stranded(&mut self) -> bool {
+        self.active.is_empty() && std::mem::take(&mut self.has_failed)
     }
 
     pub fn deadline(&self) -> Time {
@@ -196,11 +191,11 @@ impl Downloads {
         while let Some(at) = self.active.iter().position(|download| cx.now >= download.receipt_at) {
             self.review(cx, at);
             let download = &mut self.active[at];
-            let held_until = self.air.ready_at().min(download.told_at + LONGEST_HELD);
+            let held_until = self.air.ready_at().min(download.last_receipt_at + MAX_RECEIPT_DELAY);
             if !download.orders.is_empty() && download.has_begun && cx.now < held_until {
                 download.receipt_at = held_until;
             } else {
-                self.tell(cx, at);
+                self.send_receipt(cx, at);
             }
         }
     }
@@ -214,23 +209,23 @@ impl Downloads {
                 self.decoding.push(chunk);
                 return false;
             };
-            let patience =
-                to_read(millis(self.config.download_timeout_ms), code) + 2 * excess(self.round_trip.get());
-            let (silent, slow) = (cx.now - heard_at >= patience, cx.now >= ends_at);
+            let timeout = scaled_to_chunk(millis(self.config.download_timeout_ms), code)
+                + 2 * excess(self.round_trip.get());
+            let (silent, slow) = (cx.now - heard_at >= timeout, cx.now >= ends_at);
             if cx.now >= due_at && owed > 0 && !silent && self.config.promise_check {
                 self.slow.broken(cx.now, provider, 1.0, millis(self.config.refuse_slow_ms));
                 self.shortfall.note_overrun(cx, provider);
             }
             if silent || slow {
                 note!(cx, "download_failed", "", provider = provider.0, chunk = chunk.number);
-                self.let_down = true;
+                self.has_failed = true;
                 if !has_begun {
                     self.given_up.push((provider, chunk, heard_at));
                 }
                 // Beside a polluter, an honest provider's symbols can fall short: a voucher is lost, or others spoil.
                 let was_useless = if silent { !has_begun } else { owed == 0 };
                 if was_useless && self.config.promise_check {
-                    self.promises.broken(cx.now, provider, 1.0, millis(self.config.refuse_silent_ms));
+                    self.silent.broken(cx.now, provider, 1.0, millis(self.config.refuse_silent_ms));
                 }
             }
             !(silent || slow)

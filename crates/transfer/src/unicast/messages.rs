@@ -7,11 +7,11 @@ use crate::Protocol;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Message {
-    /// The chunks that I want and that nobody is sending me.
+    /// The chunks that the sender wants, and that nobody is sending it.
     Needs {
         stream: StreamId,
         chunks: BitSet,
-        /// How many others are feeding me.
+        /// How many other providers are feeding the sender.
         feeds: u8,
     },
     Offer(Offer),
@@ -22,7 +22,8 @@ impl Protocol for Message {
     const ID: u8 = 3;
 }
 
-/// I have time for you. Order from these chunks, best first, until `symbols` are on order with me.
+/// A provider has time for this receiver, which should order from these chunks, best first, until `symbols` are on
+/// order.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Offer {
     pub stream: StreamId,

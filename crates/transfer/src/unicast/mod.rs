@@ -30,44 +30,44 @@ mod pipe;
 mod prompts;
 mod round_trip;
 mod shortfall;
+mod timers;
 mod upload;
 mod uploads;
 mod window;
 
 use std::time::Duration;
 
-use driftnet_base::{BoatId, MAX_DATAGRAM, Time, millis};
+use driftnet_base::{BoatId, MAX_DATAGRAM, Time};
 
 pub use self::{
     config::Config,
     messages::{Message, Offer, Order, Receipt},
 };
 use self::{
-    downloads::Downloads, needs::Needs, offers::Offers, prompts::Prompts, round_trip::excess,
+    downloads::Downloads,
+    needs::Needs,
+    offers::Offers,
+    prompts::Prompts,
+    round_trip::excess,
+    timers::{CALL_INTERVAL, CALL_INTERVAL_WHILE_FED, CHUNK_BASE_TIMEOUT, MIN_TIME_PER_SYMBOL},
     uploads::Uploads,
 };
 use crate::{Class, Code, Context, Input, Payload, SlowLink, Strategy};
 
-/// Calling out our needs only has to get offers started, so it is background traffic, and at least this far apart.
-const SHORTEST_CALL: Duration = millis(200);
-const SHORTEST_CALL_WHILE_FED: Duration = millis(3000);
 /// A boat that is far behind calls for a few streams at a time.
 const MAX_CALLED: usize = 4;
 
-/// Neither end lets a chunk take longer than this, and this many airtimes for each symbol missing: enough for
-/// a quarter of a radio at 80% loss. So a neighbour that drips symbols or receipts holds nothing for long.
-const GRACE: Duration = millis(1500);
-const SLOWEST: u32 = 25;
-/// A link may be far slower than the configured rate. So however fast that is, each symbol is allowed this long.
-const LEAST_FOR_A_SYMBOL: Duration = millis(150);
+/// A chunk is late after this many airtimes for each missing symbol, which is enough for a quarter of a radio at 80% loss.
+/// So a neighbour that drips symbols or receipts holds nothing for long.
+const MAX_AIRTIMES_PER_SYMBOL: u32 = 25;
 /// Each round trip makes up for most of the last one's losses, so a chunk seldom takes more than this many.
-const MOST_TRIPS: u32 = 12;
+const MAX_TRIPS_PER_CHUNK: u32 = 12;
 
 /// The most chunks on order in one feed.
 const MAX_ORDERS: usize = 32;
 
-/// More than any chunk of a 45 MB delta, and a quarter of a block.
-const SYMBOLS_PER_PATIENCE: u16 = 174;
+/// A chunk gets one more timeout for this many symbols: more than any chunk of a 45 MB delta, and a quarter of a block.
+const SYMBOLS_PER_TIMEOUT: u16 = 174;
 
 pub fn new(config: &crate::Config) -> Box<dyn Strategy> {
     let config = config.unicast;
@@ -115,7 +115,7 @@ impl Strategy for Unicast {
 
     fn poll(&mut self, cx: &mut Context) {
         self.downloads.poll(cx);
-        if self.downloads.stranded() || cx.now >= self.call_at {
+        if self.downloads.take_stranded() || cx.now >= self.call_at {
             self.call(cx);
         }
         if let Some(to) = self.prompts.poll(cx, !self.downloads.is_empty()) {
@@ -171,7 +171,7 @@ impl Unicast {
             cx.air.send(Class::Control, None, vec![needs]);
         }
         let period =
-            period.max(if self.downloads.is_empty() { SHORTEST_CALL } else { SHORTEST_CALL_WHILE_FED });
+            period.max(if self.downloads.is_empty() { CALL_INTERVAL } else { CALL_INTERVAL_WHILE_FED });
         let is_done = cx.chunks.wanted().is_empty();
         self.call_at = if is_done { Time::NEVER } else { cx.between(period * 3 / 4, period * 5 / 4) };
     }
@@ -181,7 +181,7 @@ fn send(cx: &mut Context, to: BoatId, messages: &[Message]) {
     cx.air.send(Class::Control, Some(to), messages.iter().map(Payload::new).collect());
 }
 
-/// What an offer that is made then carries, to time its answer.
+/// The timestamp of an offer. Its answer echoes it, which times the round trip.
 fn stamp(at: Time) -> u16 {
     beat::in_millis(at) as u16
 }
@@ -189,18 +189,18 @@ fn stamp(at: Time) -> u16 {
 /// When a chunk is late, by the configured rate.
 fn due_by(cx: &Context, missing: u16, round_trip: Duration) -> Time {
     cx.now
-        + GRACE
-        + excess(round_trip) * MOST_TRIPS
-        + cx.radio.airtime(MAX_DATAGRAM) * SLOWEST * missing.into()
+        + CHUNK_BASE_TIMEOUT
+        + excess(round_trip) * MAX_TRIPS_PER_CHUNK
+        + cx.radio.airtime(MAX_DATAGRAM) * MAX_AIRTIMES_PER_SYMBOL * missing.into()
 }
 
-/// When it is given up.
+/// When both ends give a chunk up.
 fn latest_end(cx: &Context, missing: u16, round_trip: Duration) -> Time {
-    due_by(cx, missing, round_trip).max(cx.now + GRACE + LEAST_FOR_A_SYMBOL * missing.into())
+    due_by(cx, missing, round_trip).max(cx.now + CHUNK_BASE_TIMEOUT + MIN_TIME_PER_SYMBOL * missing.into())
 }
 
-/// A provider must read and encode a whole chunk before it can send any of it, so a large one, such as a block of a
-/// model, is given more `patience`. Asking again would only put another job in a slow disk's queue.
-fn to_read(patience: Duration, code: Code) -> Duration {
-    patience * u32::from(1 + code.needed / SYMBOLS_PER_PATIENCE)
+/// Lengthens a timeout for a large chunk, such as a block of a model, since a provider must read and encode all of it
+/// first. Asking again would only put another job in a slow disk's queue.
+fn scaled_to_chunk(timeout: Duration, code: Code) -> Duration {
+    timeout * u32::from(1 + code.needed / SYMBOLS_PER_TIMEOUT)
 }

@@ -4,32 +4,30 @@
 
 use std::{collections::BTreeMap, ops::Range, time::Duration};
 
-use driftnet_base::{BitSet, BoatId, BoatMap, ChunkId, Rng, StreamId, Time, backoff, seconds};
+use driftnet_base::{BitSet, BoatId, BoatMap, ChunkId, Rng, StreamId, Time, backoff};
 
-use super::Config;
+use super::{Config, timers::NEEDS_LIFETIME};
 use crate::Context;
 
-/// In a larger crowd, those heard most lately are sample enough.
+/// The most boats whose needs are kept for one stream. In a larger crowd, those heard most recently are a fair sample.
 const MAX_BOATS: usize = 256;
-/// Two calls, even in such a crowd.
-const FORGET_AFTER: Duration = seconds(60);
 /// A boat that has gone looks needier with every chunk, so it gets only this many offers until it speaks.
 const MAX_UNANSWERED: u8 = 5;
 /// Losses alone often leave this many offers in a row untaken, and a boat's only provider must not slow down for them.
-const CHANCE_UNTAKEN: u8 = 3;
+const UNTAKEN_BEFORE_BACKOFF: u8 = 3;
 /// A boat with this many providers depends on none of them.
 const WELL_FED: usize = 4;
 /// A boat that is level with this station, or ahead of it, has a lag of one for so many chunks that it could be sent.
 const CHUNKS_PER_LEVEL_LAG: usize = 7;
-/// A copy weighs the first figure, and one more for each chunk by which its receiver is behind this station. The second
-/// figure is the weight of a whole `copy_penalty`.
-const LIGHTEST_COPY: u16 = 2;
-const WHOLE_COPY: f64 = 16.0;
+/// A copy that is sent weighs this much, and one more for each chunk by which its receiver is behind this station.
+const BASE_COPY_WEIGHT: u16 = 2;
+/// The weight of copies that earns a whole `copy_penalty`.
+const FULL_PENALTY_WEIGHT: f64 = 16.0;
 
 #[derive(Default)]
 pub(super) struct Needs {
     crowds: BTreeMap<StreamId, Crowd>,
-    last_rest_ends_at: Time,
+    last_backoff_ends_at: Time,
 }
 
 struct Crowd {
@@ -43,17 +41,17 @@ struct Crowd {
 #[derive(Default)]
 struct Need {
     chunks: BitSet,
-    /// How many of the stream's chunks it does not need.
+    /// How many of the stream's chunks the boat does not need.
     held: usize,
     /// The chunks that the boat may order.
     offered: BitSet,
-    /// How many others are feeding it.
+    /// How many other providers are feeding the boat.
     feeds: u8,
     heard_at: Time,
     unanswered: u8,
-    /// Offers in a row that it has not taken, and when it may have another.
+    /// Offers in a row that the boat has not taken, and when it may have another.
     untaken: u8,
-    rests_until: Time,
+    next_offer_at: Time,
 }
 
 impl Needs {
@@ -91,23 +89,24 @@ impl Needs {
         self.crowds.get(&stream)?.boats.get(boat)
     }
 
-    /// The boat has been offered a new feed. It rests for a time within `rest`, which doubles with each that it does not take.
-    pub fn approached(&mut self, now: Time, boat: BoatId, stream: StreamId, rest: Range<Duration>) {
+    /// The boat has been offered a new feed. The `wait` for the next doubles, within that range, with each that it does
+    /// not take.
+    pub fn note_first_offer(&mut self, now: Time, boat: BoatId, stream: StreamId, wait: Range<Duration>) {
         if let Some(need) = self.crowds.get_mut(&stream).and_then(|crowd| crowd.boats.get_mut(boat)) {
-            need.rests_until =
-                now + backoff(rest.start, need.untaken.saturating_sub(CHANCE_UNTAKEN).into(), rest.end);
+            need.next_offer_at = now
+                + backoff(wait.start, need.untaken.saturating_sub(UNTAKEN_BEFORE_BACKOFF).into(), wait.end);
             need.unanswered += 1;
             need.untaken = need.untaken.saturating_add(1);
-            self.last_rest_ends_at = self.last_rest_ends_at.max(need.rests_until);
+            self.last_backoff_ends_at = self.last_backoff_ends_at.max(need.next_offer_at);
         }
     }
 
-    pub fn is_rested(&self, now: Time, boat: BoatId, stream: StreamId) -> bool {
-        self.get(boat, stream).is_some_and(|need| need.is_rested(now))
+    pub fn may_get_offer(&self, now: Time, boat: BoatId, stream: StreamId) -> bool {
+        self.get(boat, stream).is_some_and(|need| need.may_get_offer(now))
     }
 
-    pub fn is_anyone_resting(&self, now: Time) -> bool {
-        now < self.last_rest_ends_at
+    pub fn is_any_backing_off(&self, now: Time) -> bool {
+        now < self.last_backoff_ends_at
     }
 
     /// The best `count` chunks for the boat, which it may order from now on.
@@ -130,7 +129,7 @@ impl Needs {
         };
         let crowd = boats.len() as f64;
         let Some(need) = boats.get_mut(boat) else { return Vec::new() };
-        let penalty = |weight: u16| f64::from(weight) / WHOLE_COPY * config.copy_penalty;
+        let penalty = |weight: u16| f64::from(weight) / FULL_PENALTY_WEIGHT * config.copy_penalty;
         let useful = have.common(&need.chunks).take_while(|&chunk| usize::from(chunk) < given.len());
         let mut ranked = Vec::from_iter(useful.map(|chunk| {
             let at = usize::from(chunk);
@@ -165,13 +164,15 @@ impl Needs {
         need.held += 1;
         need.chunks.remove(number);
         need.offered.remove(number);
-        (need.unanswered, need.untaken, need.rests_until) = (0, 0, Time::default());
+        need.unanswered = 0;
+        need.untaken = 0;
+        need.next_offer_at = Time::default();
         true
     }
 
     pub fn tidy(&mut self, cx: &Context) {
         self.crowds.retain(|&stream, crowd| {
-            crowd.forget(|need| cx.now - need.heard_at > FORGET_AFTER);
+            crowd.forget(|need| cx.now - need.heard_at > NEEDS_LIFETIME);
             let is_same = |it: &crate::Stream| usize::from(it.layout.chunks) == crowd.demand.len();
             !crowd.boats.is_empty() && cx.chunks.stream(stream).is_some_and(is_same)
         });
@@ -188,7 +189,7 @@ impl Needs {
         let mut left =
             Vec::from_iter(have.and(self.crowds.get(&stream)).into_iter().flat_map(|it| it.boats.entries()));
         std::iter::from_fn(move || rng.choice(0..left.len()).map(|at| left.swap_remove(at)))
-            .filter(|(_, need)| need.is_rested(cx.now))
+            .filter(|(_, need)| need.may_get_offer(cx.now))
             .filter_map(move |(boat, need)| Some((*boat, need.lag(have?))))
             .filter(|&(_, lag)| lag > 0)
     }
@@ -211,12 +212,12 @@ impl Need {
     }
 
     fn copy_weight(&self, have: &BitSet) -> u16 {
-        LIGHTEST_COPY.saturating_add(self.behind(have) as u16)
+        BASE_COPY_WEIGHT.saturating_add(self.behind(have) as u16)
     }
 
-    fn is_rested(&self, now: Time) -> bool {
+    fn may_get_offer(&self, now: Time) -> bool {
         self.unanswered < MAX_UNANSWERED
-            && (now >= self.rests_until || self.unanswered > 0 && self.untaken <= CHANCE_UNTAKEN)
+            && (now >= self.next_offer_at || self.unanswered > 0 && self.untaken <= UNTAKEN_BEFORE_BACKOFF)
     }
 }
 

@@ -15,12 +15,12 @@ use super::{
 };
 use crate::{Class, Context};
 
-/// Of the frame that carries an offer.
-const USUAL_SIZE: usize = 64;
+/// The usual size of a frame that carries an offer.
+const OFFER_FRAME_BYTES: usize = 64;
 /// No more is offered while the chunks on order have this many symbols. The node keeps no more ready.
 const MAX_SYMBOLS: usize = 1000;
 /// Boats that are far behind another have the radio to themselves once they take this share of it.
-const TAKES_OVER: f64 = 0.3;
+const TAKEOVER_SHARE: f64 = 0.3;
 
 #[derive(Default)]
 pub(super) struct Offers {
@@ -28,7 +28,7 @@ pub(super) struct Offers {
     /// When to look for a boat to fill a free place.
     seek_at: Time,
     /// Under a cap, no feed begins before this.
-    rested_at: Time,
+    next_feed_at: Time,
     /// Boats that have just said what they need.
     callers: Vec<(BoatId, StreamId)>,
 }
@@ -75,7 +75,7 @@ impl Offers {
         }
         while let Some((boat, stream)) = self.callers.pop() {
             if self.may_begin(cx, uploads)
-                && needs.is_rested(cx.now, boat, stream)
+                && needs.may_get_offer(cx.now, boat, stream)
                 && self.gains_place(cx, uploads, boat, stream, needs.lag(cx, boat, stream))
             {
                 offers.push(self.begin(cx, needs, uploads, boat, stream));
@@ -85,7 +85,7 @@ impl Offers {
             let found = self.seek(cx, needs, uploads);
             let is_short = (uploads.active.len() as f64) < self.places(cx);
             let again = found.is_some()
-                || is_short && (needs.is_anyone_resting(cx.now) || !self.may_begin(cx, uploads));
+                || is_short && (needs.is_any_backing_off(cx.now) || !self.may_begin(cx, uploads));
             self.seek_at = if again { cx.now + millis(self.config.offer_gap_ms) } else { Time::NEVER };
             offers.extend(found.map(|(boat, stream)| self.begin(cx, needs, uploads, boat, stream)));
         }
@@ -106,7 +106,7 @@ impl Offers {
     }
 
     fn may_begin(&self, cx: &Context, uploads: &Uploads) -> bool {
-        let has_air = !cx.radio.is_capped() || cx.now >= self.rested_at.max(cx.air.idle_at());
+        let has_air = !cx.radio.is_capped() || cx.now >= self.next_feed_at.max(cx.air.idle_at());
         has_air && uploads.active.len() < MAX_UPLOADS && has_memory(cx, uploads)
     }
 
@@ -135,11 +135,11 @@ impl Offers {
         to: BoatId,
         stream: StreamId,
     ) -> (BoatId, Offer) {
-        self.rested_at = cx.now + cx.air.period(Class::Advert, USUAL_SIZE);
+        self.next_feed_at = cx.now + cx.air.period(Class::Advert, OFFER_FRAME_BYTES);
         // Every neighbour may be making offers to the same boat, which they would drown.
-        let round_of_offers = cx.radio.bare_airtime(USUAL_SIZE) * cx.neighbours.crowd() as u32;
-        let rest = millis(self.config.offer_declined_ms)..round_of_offers.div_f64(self.config.offer_share);
-        needs.approached(cx.now, to, stream, rest);
+        let round_of_offers = cx.radio.bare_airtime(OFFER_FRAME_BYTES) * cx.neighbours.crowd() as u32;
+        let backoff = millis(self.config.offer_declined_ms)..round_of_offers.div_f64(self.config.offer_share);
+        needs.note_first_offer(cx.now, to, stream, backoff);
         if uploads.active.is_empty() {
             uploads.pipe.time_afresh();
         }
@@ -222,7 +222,7 @@ impl Offers {
         let before =
             self.rivals(cx, uploads, stream).filter(|it| it.goes_on() && !self.is_far_behind(lag, it.lag));
         lag > 0
-            && uploads.place(boat, stream).is_none()
+            && uploads.index_of(boat, stream).is_none()
             && (before.count() as f64) < self.places(cx)
             && !self.gives_way(cx, uploads, boat, stream, lag)
     }
@@ -236,7 +236,7 @@ impl Offers {
     fn gives_way(&self, cx: &Context, uploads: &Uploads, boat: BoatId, stream: StreamId, lag: usize) -> bool {
         let behind = self.rivals(cx, uploads, stream).filter(|it| self.is_far_behind(it.lag, lag));
         let share: f64 = behind.map(|it| it.window.rate.within(cx.radio.airtime(MAX_DATAGRAM))).sum();
-        share > TAKES_OVER && !cx.neighbours.is_further_out(boat)
+        share > TAKEOVER_SHARE && !cx.neighbours.is_further_out(boat)
     }
 
     fn is_far_behind(&self, lag: usize, other: usize) -> bool {

@@ -5,22 +5,19 @@
 
 use std::time::Duration;
 
-use driftnet_base::{Time, millis};
+use driftnet_base::Time;
 
 use super::{
     Config,
-    round_trip::{LONGEST, excess},
-    window::Meter,
+    round_trip::excess,
+    timers::{JITTER, MAX_ROUND_TRIP, MIN_BURST, MIN_RATE_WINDOW},
+    window::RateMeter,
 };
 
-/// An idle link's usual round trip is at most this much longer than its shortest.
-pub(super) const JITTER: Duration = millis(10);
-/// Rates are averaged over this many round trips, and this long at least.
+/// Rates are averaged over this many round trips.
 const TRIPS_AVERAGED: u32 = 4;
-const SHORTEST_AVERAGE: Duration = millis(200);
-/// Symbols go in bursts of at most this many, or of this long if a timer could not keep up with that.
-const BURST: u32 = 16;
-const SHORTEST_BURST: Duration = millis(2);
+/// Paced symbols go in bursts of at most this many.
+const BURST_SYMBOLS: u32 = 16;
 
 #[derive(Default)]
 pub(super) struct Pipe {
@@ -29,13 +26,14 @@ pub(super) struct Pipe {
     pub usual_trip: Duration,
     idle_trip: Duration,
     is_timed: bool,
-    rate: Meter,
+    rate: RateMeter,
     spread_until: Time,
 }
 
 impl Pipe {
+    /// Takes one measurement of the round trip.
     pub fn time(&mut self, trip: Duration) {
-        let trip = trip.min(LONGEST);
+        let trip = trip.min(MAX_ROUND_TRIP);
         // A far shorter trip shows that all which was reckoned from the last was wrong.
         if !std::mem::replace(&mut self.is_timed, true) || trip < self.round_trip / 2 {
             self.spread_until = Time::default();
@@ -61,7 +59,7 @@ impl Pipe {
 
     /// The time over which rates are averaged.
     pub fn span(&self) -> Duration {
-        SHORTEST_AVERAGE.max(self.round_trip * TRIPS_AVERAGED)
+        MIN_RATE_WINDOW.max(self.round_trip * TRIPS_AVERAGED)
     }
 
     /// So many symbols have arrived or been lost.
@@ -77,7 +75,7 @@ impl Pipe {
     /// When the next symbol may go, if a `budget` of them is spread over a round trip. On a fast link it would overflow the
     /// radio's queue if it went at once.
     pub fn ready_at(&self, now: Time, budget: f64) -> Time {
-        let burst = SHORTEST_BURST.max(self.idle_trip.div_f64(budget) * BURST);
+        let burst = MIN_BURST.max(self.idle_trip.div_f64(budget) * BURST_SYMBOLS);
         let ahead = self.spread_until - now;
         if ahead > burst { now + (ahead - burst * 3 / 4) } else { now }
     }

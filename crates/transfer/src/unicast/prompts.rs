@@ -6,8 +6,8 @@ use driftnet_base::{BoatId, Time, millis};
 use super::Config;
 use crate::{Class, Context};
 
-/// In bytes, for a boat that wants two streams.
-const USUAL_SIZE: usize = 128;
+/// The size of a prompt from a boat that wants two streams.
+const PROMPT_FRAME_BYTES: usize = 128;
 
 #[derive(Default)]
 pub(super) struct Prompts {
@@ -31,7 +31,7 @@ impl Prompts {
             self.next_at = None;
         } else if self.next_at.is_none_or(|at| cx.now >= at) {
             // A cap must hold even if the whole crowd prompts the same boat.
-            let period = millis(self.config.prompt_ms).max(cx.air.period(Class::Advert, USUAL_SIZE));
+            let period = millis(self.config.prompt_ms).max(cx.air.period(Class::Advert, PROMPT_FRAME_BYTES));
             let was_due = self.next_at.replace(cx.between(period * 3 / 4, period * 5 / 4)).is_some();
             if was_due && !(is_fed && cx.radio.is_capped()) {
                 return cx.neighbours.draw_source(cx.rng);

@@ -2,25 +2,23 @@
 
 use std::time::Duration;
 
-use driftnet_base::{Recent, millis, seconds};
+use driftnet_base::Recent;
 
-/// The round trip is the least of this many.
-const KEPT: usize = 32;
-/// The timeouts have room for a round trip this long.
-const ALLOWED_FOR: Duration = millis(500);
-/// An answer that takes longer counts as taking this long, which bounds how long a liar can hold a place.
-pub(super) const LONGEST: Duration = seconds(10);
+use super::timers::{ASSUMED_ROUND_TRIP, MAX_ROUND_TRIP};
+
+/// The round trip is the least of this many recent samples.
+const SAMPLES: usize = 32;
 
 #[derive(Default)]
 pub(super) struct RoundTrip {
-    trips: Recent<Duration, KEPT>,
+    trips: Recent<Duration, SAMPLES>,
     least: Duration,
 }
 
 impl RoundTrip {
     /// An answer counts even if it came too late to be of use. Otherwise a slow link would never be found out.
     pub fn add(&mut self, trip: Duration) {
-        self.trips.push(trip.min(LONGEST));
+        self.trips.push(trip.min(MAX_ROUND_TRIP));
         self.least = self.trips.iter().copied().min().unwrap_or_default();
     }
 
@@ -31,5 +29,5 @@ impl RoundTrip {
 
 /// What to add to a timeout, for each round trip that it waits for.
 pub(super) fn excess(round_trip: Duration) -> Duration {
-    round_trip.saturating_sub(ALLOWED_FOR)
+    round_trip.saturating_sub(ASSUMED_ROUND_TRIP)
 }

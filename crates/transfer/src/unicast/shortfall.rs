@@ -1,17 +1,12 @@
 //! Tells when a link carries far less than the configured rate, so that the operator can be told.
 
-use std::time::Duration;
+use driftnet_base::{BoatId, MAX_DATAGRAM, Time};
 
-use driftnet_base::{BoatId, MAX_DATAGRAM, Time, seconds};
-
+use super::timers::{MAX_SLOW_LINK_SAMPLE, MIN_SLOW_LINK_SAMPLE, SLOW_LINK_WARNING_INTERVAL};
 use crate::{Context, SlowLink};
 
-/// Symbols are counted for this long at least, and a count that has gone on for the second figure is dropped.
-const MEASURED_FOR: Duration = seconds(5);
-const STALE_AFTER: Duration = seconds(60);
 /// Losses, and a provider that serves others too, explain a link that is slower by less than this.
 const TIMES_SLOWER: u32 = 8;
-const TOLD_EVERY: Duration = seconds(600);
 
 #[derive(Default)]
 pub(super) struct Shortfall {
@@ -28,10 +23,10 @@ impl Shortfall {
 
     /// Call when a download has taken longer than the configured rate allows.
     pub fn note_overrun(&mut self, cx: &Context, provider: BoatId) {
-        self.count.take_if(|(since, _)| cx.now - *since >= STALE_AFTER);
+        self.count.take_if(|(since, _)| cx.now - *since >= MAX_SLOW_LINK_SAMPLE);
         let (since, symbols) = *self.count.get_or_insert((cx.now, 0));
         let took = cx.now - since;
-        if took < MEASURED_FOR {
+        if took < MIN_SLOW_LINK_SAMPLE {
             return;
         }
         self.count = None;
@@ -39,7 +34,7 @@ impl Shortfall {
             let bits_per_second =
                 (f64::from(symbols) * (8 * MAX_DATAGRAM) as f64 / took.as_secs_f64()) as u64;
             self.untold = Some(SlowLink { provider, bits_per_second });
-            self.quiet_until = cx.now + TOLD_EVERY;
+            self.quiet_until = cx.now + SLOW_LINK_WARNING_INTERVAL;
         }
     }
 }

@@ -5,13 +5,15 @@ use std::time::Duration;
 use driftnet_base::{BoatId, StreamId, Time, millis};
 
 use super::{
-    Config, MAX_ORDERS, Order, Receipt, latest_end, needs::Needs, round_trip::excess, to_read, window::Window,
+    Config, MAX_ORDERS, Order, Receipt, latest_end, needs::Needs, round_trip::excess, scaled_to_chunk,
+    window::Window,
 };
 use crate::{Code, Context, SymbolId};
 
 /// A receipt that is further behind the last than this comes from a receiver that has restarted.
-const MOST_OVERTAKEN: u16 = 255;
-const PREPARED: usize = 6;
+const MAX_REORDERING: u16 = 255;
+/// How many of a feed's chunks are encoded ahead. More would be pushed out of the node's cache before their turn.
+const PREPARED_CHUNKS: usize = 6;
 /// A provider with time to spare sends one more symbol for so many that a chunk lacks, in case some are lost.
 const SYMBOLS_PER_SPARE: u16 = 3;
 
@@ -22,19 +24,19 @@ pub(super) struct Upload {
     pub lag: usize,
     pub weight: f64,
     pub window: Window,
-    /// The chunks that it is expected to take from the last offer.
+    /// The chunks that the receiver is expected to take from the last offer.
     pub proposed: Vec<u16>,
     /// When the offer was made that still awaits an answer.
     pub offered_at: Option<Time>,
     pub heard_at: Time,
     /// Oldest first.
-    jobs: Vec<Job>,
+    deliveries: Vec<Delivery>,
     serial: Option<u16>,
     active_at: Time,
 }
 
 /// One chunk that has been ordered.
-struct Job {
+struct Delivery {
     chunk: u16,
     code: Code,
     next: u16,
@@ -43,7 +45,7 @@ struct Job {
     ends_at: Time,
 }
 
-impl Job {
+impl Delivery {
     fn lacks_a_symbol(&self, with_spares: bool) -> bool {
         let spares = if with_spares { self.missing.div_ceil(SYMBOLS_PER_SPARE) } else { 0 };
         self.missing + spares > self.in_flight
@@ -61,23 +63,26 @@ impl Upload {
             proposed: Vec::new(),
             offered_at: None,
             heard_at: now,
-            jobs: Vec::new(),
+            deliveries: Vec::new(),
             serial: None,
             active_at: now,
         }
     }
 
     pub fn orders(&self) -> usize {
-        self.jobs.len()
+        self.deliveries.len()
     }
 
     /// What will still be missing if all in flight arrive.
     pub fn unsent(&self) -> usize {
-        self.jobs.iter().map(|job| usize::from(job.missing.saturating_sub(job.in_flight))).sum()
+        self.deliveries
+            .iter()
+            .map(|delivery| usize::from(delivery.missing.saturating_sub(delivery.in_flight)))
+            .sum()
     }
 
     pub fn lacks_a_symbol(&self, with_spares: bool) -> bool {
-        self.jobs.iter().any(|job| job.lacks_a_symbol(with_spares))
+        self.deliveries.iter().any(|delivery| delivery.lacks_a_symbol(with_spares))
     }
 
     /// Whether the feed has more to do than make up for losses.
@@ -92,13 +97,13 @@ impl Upload {
         self.weight = (self.lag + config.far_behind_chunks) as f64 / f64::from(chunks);
     }
 
-    /// Whether the receipt is later than any before it.
-    pub fn is_news(&mut self, receipt: &Receipt) -> bool {
-        let is_news = self.serial.is_none_or(|last| last.wrapping_sub(receipt.serial) > MOST_OVERTAKEN);
-        if is_news {
+    /// Returns whether the receipt is later than any before it, and remembers it if so.
+    pub fn accept_serial(&mut self, receipt: &Receipt) -> bool {
+        let is_newer = self.serial.is_none_or(|last| last.wrapping_sub(receipt.serial) > MAX_REORDERING);
+        if is_newer {
             self.serial = Some(receipt.serial);
         }
-        is_news
+        is_newer
     }
 
     pub fn heard(&mut self, now: Time) {
@@ -114,19 +119,19 @@ impl Upload {
         round_trip: Duration,
         mut was_offered: impl FnMut(u16) -> bool,
     ) {
-        let was_idle = self.jobs.is_empty();
-        self.jobs.retain(|job| orders.iter().any(|order| order.chunk == job.chunk));
+        let was_idle = self.deliveries.is_empty();
+        self.deliveries.retain(|delivery| orders.iter().any(|order| order.chunk == delivery.chunk));
         let mut ahead = 0_u16;
         for &Order { chunk, first, missing } in orders.iter().take(MAX_ORDERS) {
             let Some(code) = cx.chunks.code(self.stream.chunk(chunk)) else { continue };
             let missing = missing.min(code.needed);
             ahead = ahead.saturating_add(missing);
-            if let Some(job) = self.jobs.iter_mut().find(|job| job.chunk == chunk) {
-                job.missing = job.missing.min(missing);
-            } else if self.jobs.len() < MAX_ORDERS && was_offered(chunk) {
+            if let Some(delivery) = self.deliveries.iter_mut().find(|delivery| delivery.chunk == chunk) {
+                delivery.missing = delivery.missing.min(missing);
+            } else if self.deliveries.len() < MAX_ORDERS && was_offered(chunk) {
                 note!(cx, "upload", "", to = self.to.0, chunk = chunk);
                 let (next, ends_at) = (first % code.length, latest_end(cx, ahead, round_trip));
-                self.jobs.push(Job { chunk, code, next, missing, in_flight: 0, ends_at });
+                self.deliveries.push(Delivery { chunk, code, next, missing, in_flight: 0, ends_at });
                 self.offered_at = None;
                 self.proposed.retain(|&it| it != chunk);
                 if was_idle {
@@ -134,21 +139,25 @@ impl Upload {
                 }
             }
         }
-        self.jobs.retain(|job| {
-            job.missing > 0 && cx.now < job.ends_at && cx.chunks.offers(self.stream.chunk(job.chunk))
+        self.deliveries.retain(|delivery| {
+            delivery.missing > 0
+                && cx.now < delivery.ends_at
+                && cx.chunks.offers(self.stream.chunk(delivery.chunk))
         });
-        self.jobs.iter_mut().for_each(|job| job.in_flight = 0);
+        self.deliveries.iter_mut().for_each(|delivery| delivery.in_flight = 0);
         for chunk in self.window.awaited() {
-            if let Some(job) = self.jobs.iter_mut().find(|job| job.chunk == chunk) {
-                job.in_flight = job.in_flight.saturating_add(1);
+            if let Some(delivery) = self.deliveries.iter_mut().find(|delivery| delivery.chunk == chunk) {
+                delivery.in_flight = delivery.in_flight.saturating_add(1);
             }
         }
     }
 
-    /// Has the next few chunks read and encoded. More would be pushed out of the node's cache before their turn.
+    /// Has the node read and encode the next few chunks.
     pub fn prepare(&self, cx: &mut Context) {
-        for job in self.jobs.iter().filter(|job| job.in_flight == 0).take(PREPARED) {
-            cx.air.prepare(SymbolId::plain(self.stream.chunk(job.chunk), job.next));
+        for delivery in
+            self.deliveries.iter().filter(|delivery| delivery.in_flight == 0).take(PREPARED_CHUNKS)
+        {
+            cx.air.prepare(SymbolId::plain(self.stream.chunk(delivery.chunk), delivery.next));
         }
     }
 
@@ -156,8 +165,8 @@ impl Upload {
     pub fn lapses_at(&self, config: &Config, round_trip: Duration) -> Time {
         // If the last symbols in flight are lost, it takes a second round trip to draw a receipt.
         let timeout = millis(config.upload_timeout_ms) + 2 * excess(round_trip);
-        match (self.jobs.first(), self.offered_at) {
-            (Some(job), _) => self.heard_at + to_read(timeout, job.code),
+        match (self.deliveries.first(), self.offered_at) {
+            (Some(delivery), _) => self.heard_at + scaled_to_chunk(timeout, delivery.code),
             // One late answer, as from a boat that was paused, can make the trip seem very long. An answer that really takes
             // that long opens the feed again.
             (None, Some(at)) => at + (round_trip - excess(round_trip)) + millis(config.offer_slack_ms),
@@ -166,18 +175,23 @@ impl Upload {
     }
 
     /// When a symbol goes whatever the windows say, to draw a receipt.
-    pub fn probe_at(&self, patience: Duration) -> Time {
-        if self.jobs.is_empty() { Time::NEVER } else { self.active_at + patience }
+    pub fn probe_at(&self, timeout: Duration) -> Time {
+        if self.deliveries.is_empty() { Time::NEVER } else { self.active_at + timeout }
     }
 
     /// Sends a symbol of the oldest chunk that lacks one.
     pub fn send(&mut self, cx: &mut Context, is_probe: bool, with_spares: bool) -> bool {
-        for job in self.jobs.iter_mut().filter(|job| is_probe || job.lacks_a_symbol(with_spares)) {
-            if cx.air.send_symbol(Some(self.to), SymbolId::plain(self.stream.chunk(job.chunk), job.next)) > 0
+        for delivery in
+            self.deliveries.iter_mut().filter(|delivery| is_probe || delivery.lacks_a_symbol(with_spares))
+        {
+            if cx
+                .air
+                .send_symbol(Some(self.to), SymbolId::plain(self.stream.chunk(delivery.chunk), delivery.next))
+                > 0
             {
-                self.window.push(cx.now, job.chunk, job.next);
-                job.next = (job.next + 1) % job.code.length;
-                job.in_flight = job.in_flight.saturating_add(1);
+                self.window.push(cx.now, delivery.chunk, delivery.next);
+                delivery.next = (delivery.next + 1) % delivery.code.length;
+                delivery.in_flight = delivery.in_flight.saturating_add(1);
                 self.active_at = cx.now;
                 return true;
             }

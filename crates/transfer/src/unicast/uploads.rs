@@ -1,21 +1,23 @@
 //! All the feeds that this station provides, and how they share its radio.
 
 use driftnet_base::{BoatId, StreamId, Time, millis};
-use std::time::Duration;
 
 use super::{
-    Config, Receipt, beat::Beat, coasting::Coasting, needs::Needs, pipe::Pipe, stamp, upload::Upload,
+    Config, Receipt,
+    beat::Beat,
+    coasting::Coasting,
+    needs::Needs,
+    pipe::Pipe,
+    stamp,
+    timers::{LATE_RECEIPT_MARGIN, PROBE_MARGIN},
+    upload::Upload,
 };
 use crate::Context;
 
-/// Of all streams, with those that are stalled or only offered.
+/// The most feeds of all streams together, including those that are stalled or only offered.
 pub(super) const MAX_UPLOADS: usize = 12;
 /// A feed may always have this many symbols in flight, so that no other can starve it.
-const LEAST_WINDOW: usize = 4;
-/// Receipts that take this much longer than a round trip are being crowded out by data.
-const LATE: Duration = millis(60);
-/// Time for the receiver to notice that symbols have paused.
-const NOTICE: Duration = millis(20);
+const MIN_WINDOW: usize = 4;
 
 #[derive(Default)]
 pub(super) struct Uploads {
@@ -31,7 +33,7 @@ impl Uploads {
         Self { config, ..Self::default() }
     }
 
-    pub fn place(&self, boat: BoatId, stream: StreamId) -> Option<usize> {
+    pub fn index_of(&self, boat: BoatId, stream: StreamId) -> Option<usize> {
         self.active.iter().position(|upload| (upload.to, upload.stream) == (boat, stream))
     }
 
@@ -39,10 +41,11 @@ impl Uploads {
     /// opens the feed again, though only for chunks that were offered.
     pub fn acknowledge(&mut self, cx: &mut Context, needs: &mut Needs, from: BoatId, receipt: &Receipt) {
         let (now, stream) = (cx.now, receipt.stream);
-        if self.place(from, stream).is_none() && self.active.len() < MAX_UPLOADS {
+        if self.index_of(from, stream).is_none() && self.active.len() < MAX_UPLOADS {
             self.active.push(Upload::new(now, from, stream));
         }
-        let Some(at) = self.place(from, stream).filter(|&at| self.active[at].is_news(receipt)) else {
+        let Some(at) = self.index_of(from, stream).filter(|&at| self.active[at].accept_serial(receipt))
+        else {
             return;
         };
         let upload = &mut self.active[at];
@@ -85,10 +88,13 @@ impl Uploads {
     fn send(&mut self, cx: &mut Context) -> Time {
         let Self { config, active, pipe, beat, .. } = self;
         let (now, is_capped) = (cx.now, cx.radio.is_capped());
-        let patience = (pipe.round_trip + millis(config.repeat_ms)).min(2 * pipe.usual_trip + NOTICE);
+        let probe_timeout =
+            (pipe.round_trip + millis(config.repeat_ms)).min(2 * pipe.usual_trip + PROBE_MARGIN);
         // A station that wants nothing has no receipts of its own to make room for.
-        let rests = !cx.chunks.wanted().is_empty() && !is_capped && pipe.usual_trip > pipe.round_trip + LATE;
-        let budget = config.queue_symbols + pipe.holds() + (LEAST_WINDOW * active.len()) as f64;
+        let rests = !cx.chunks.wanted().is_empty()
+            && !is_capped
+            && pipe.usual_trip > pipe.round_trip + LATE_RECEIPT_MARGIN;
+        let budget = config.queue_symbols + pipe.holds() + (MIN_WINDOW * active.len()) as f64;
         // Under a cap no receipt is crowded out, and a receiver holds its receipts back to slow its provider.
         let coasting = if is_capped { Coasting::off(now) } else { Coasting::new(cx, active) };
         let mut room = budget - active.iter().map(|it| coasting.in_flight(it)).sum::<f64>();
@@ -101,8 +107,8 @@ impl Uploads {
                 let most = pipe.first_window(config)
                     + it.window.rate.within(pipe.round_trip + millis(config.window_ms));
                 let has_room =
-                    it.window.in_flight() < LEAST_WINDOW || room > 0.0 && coasting.in_flight(it) < most;
-                has_room && it.lacks_a_symbol(with_spares) || now >= it.probe_at(patience)
+                    it.window.in_flight() < MIN_WINDOW || room > 0.0 && coasting.in_flight(it) < most;
+                has_room && it.lacks_a_symbol(with_spares) || now >= it.probe_at(probe_timeout)
             };
             let load = |at: &usize| coasting.in_flight(&active[*at]) / active[*at].weight;
             let due = (0..active.len()).filter(|&at| !is_spent[at] && is_due(&active[at]));
@@ -115,7 +121,7 @@ impl Uploads {
             if now < ready_at {
                 return ready_at;
             }
-            let is_probe = now >= active[at].probe_at(patience);
+            let is_probe = now >= active[at].probe_at(probe_timeout);
             is_spent[at] = !active[at].send(cx, is_probe, with_spares);
             if !is_spent[at] {
                 room -= 1.0;
@@ -123,7 +129,7 @@ impl Uploads {
             }
         }
         // A probe that is overdue waits for its symbol, and `poll` is called when that is ready.
-        let probes = active.iter().map(|it| it.probe_at(patience)).filter(|&at| at > now);
+        let probes = active.iter().map(|it| it.probe_at(probe_timeout)).filter(|&at| at > now);
         probes.fold(coasting.frees_room_at(active), Time::min)
     }
 }

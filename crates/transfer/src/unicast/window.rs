@@ -4,16 +4,16 @@ use std::{collections::VecDeque, time::Duration};
 
 use driftnet_base::Time;
 
-use super::pipe::{JITTER, Pipe};
+use super::{pipe::Pipe, timers::JITTER};
 
 /// Events a second, averaged over about the last `span`.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Meter {
+pub(super) struct RateMeter {
     rate: f64,
     at: Time,
 }
 
-impl Meter {
+impl RateMeter {
     pub fn add(&mut self, now: Time, count: usize, span: Duration) {
         let span = span.as_secs_f64();
         self.rate = (self.rate * span + count as f64) / (span + (now - self.at).as_secs_f64());
@@ -35,7 +35,7 @@ pub(super) struct Window {
     sent: VecDeque<Sent>,
     /// So many of the oldest have left the link. The last of them has arrived, and the others may only have been overtaken.
     overtaken: usize,
-    pub rate: Meter,
+    pub rate: RateMeter,
 }
 
 struct Sent {
@@ -46,7 +46,7 @@ struct Sent {
 
 impl Window {
     pub fn new(now: Time) -> Self {
-        Self { sent: VecDeque::new(), overtaken: 0, rate: Meter { rate: 0.0, at: now } }
+        Self { sent: VecDeque::new(), overtaken: 0, rate: RateMeter { rate: 0.0, at: now } }
     }
 
     pub fn in_flight(&self) -> usize {
