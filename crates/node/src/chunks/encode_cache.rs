@@ -1,13 +1,13 @@
 //! Symbols ready to send. Reading, checking and encoding a chunk is a job, so they are made in batches.
 
-use std::{collections::VecDeque, ops::Range, time::Duration};
+use std::{collections::VecDeque, ops::Range};
 
-use driftnet_base::{ChunkId, StreamId, Time, seconds};
+use driftnet_base::{ChunkId, StreamId, Time};
 use driftnet_release::{SYMBOL_SIZE, Symbol, Verified, XorSet};
 use driftnet_store::Job;
 use driftnet_transfer::SymbolId;
 
-use super::Stream;
+use super::{Stream, timers::READ_RETRY_DELAY};
 use crate::output::Outputs;
 
 /// Two batches of a 45 MB delta: the one being sent, and the next.
@@ -16,14 +16,12 @@ const MAX_SYMBOLS: usize = 3_500_000 / SYMBOL_SIZE;
 const MAX_BATCHES: usize = 48;
 /// Keeps the disk's queue short whatever the neighbours ask.
 const MAX_PREPARING: usize = 4;
-/// After the disk fails a read, which would otherwise be asked for again at once.
-const DISK_REST: Duration = seconds(1);
 
 #[derive(Default)]
 pub(crate) struct EncodeCache {
     /// Least recently used first.
     batches: VecDeque<Batch>,
-    rest_until: Time,
+    retry_at: Time,
 }
 
 struct Batch {
@@ -55,7 +53,7 @@ impl EncodeCache {
         let code = stream.layout.code(chunk.number);
         let preparing = self.batches.iter().filter(|batch| batch.symbols.is_empty()).count();
         // A job for no symbols would seem to have failed, and be asked for again at once.
-        if preparing < MAX_PREPARING && number < code.length() && now >= self.rest_until {
+        if preparing < MAX_PREPARING && number < code.length() && now >= self.retry_at {
             // Enough for one listener at a third loss.
             let numbers = number..code.length().min(number + code.needed() * 3 / 2 + 16);
             out.job(Job::Encode(stream.chunk(chunk.number), xor, numbers.clone()));
@@ -71,7 +69,7 @@ impl EncodeCache {
         batches.find_map(|batch| batch.symbols.get(usize::from(number.checked_sub(batch.numbers.start)?)))
     }
 
-    /// The answer to the oldest job. Empty if it failed.
+    /// Takes the answer to the oldest job, which has no symbols if the job failed.
     pub fn fill(&mut self, symbols: Vec<Verified<Symbol>>) {
         let at = self.batches.iter().position(|batch| batch.symbols.is_empty());
         let at = at.expect("a batch stays until its job ends");
@@ -87,8 +85,9 @@ impl EncodeCache {
         self.batches.retain(|batch| batch.symbols.is_empty() || keeps(batch.chunk.stream));
     }
 
+    /// Starts no job for a while, since the disk has failed a read.
     pub fn rest(&mut self, now: Time) {
-        self.rest_until = now + DISK_REST;
+        self.retry_at = now + READ_RETRY_DELAY;
     }
 
     fn trim(&mut self) {

@@ -1,26 +1,21 @@
 //! From a symbol on the air to a verified chunk.
 
-use std::time::Duration;
-
-use driftnet_base::{ChunkId, StreamId, Time, seconds};
+use driftnet_base::{ChunkId, StreamId, Time};
 use driftnet_release::{BoatId, Fingerprint, Part, Symbol, XorSet};
 use driftnet_store::{ChunkRef, Job, JobError, Lacks};
 
-use super::{ChunkTable, Stream};
+use super::{ChunkTable, Stream, timers::WRITE_RETRY_INTERVAL};
 use crate::{
     link::Link,
     output::{Event, Outputs},
     wire::stream_id,
 };
 
-/// How often a chunk that the disk has refused is offered to it again.
-const DISK_REST: Duration = seconds(10);
-
 /// A chunk that the disk would not take. Its symbols are kept, and no more of its stream is asked for until it is
 /// saved, since all that came would be thrown away too.
 pub(super) struct Refused {
     number: u16,
-    again_at: Time,
+    retry_at: Time,
 }
 
 impl ChunkTable {
@@ -33,10 +28,10 @@ impl ChunkTable {
 
     pub(super) fn retry_refused(&mut self, now: Time, out: &mut Outputs) {
         self.refused.retain(|id, refused| self.reassembly.is_full(id.chunk(refused.number)));
-        for (id, refused) in self.refused.iter_mut().filter(|(_, refused)| now >= refused.again_at) {
+        for (id, refused) in self.refused.iter_mut().filter(|(_, refused)| now >= refused.retry_at) {
             let symbols = self.reassembly.symbols(id.chunk(refused.number));
             out.job(Job::Assemble(self.streams[id].chunk(refused.number), symbols));
-            refused.again_at = Time::NEVER;
+            refused.retry_at = Time::NEVER;
         }
     }
 
@@ -68,7 +63,7 @@ impl ChunkTable {
         }
     }
 
-    /// What was taken on trust before is probably spoilt too.
+    /// Drops the symbols that were taken on trust, since they are probably spoilt too.
     fn start_verifying(&mut self, link: &mut Link) {
         if self.verifying.raise(link) {
             self.reassembly.purge(None);
@@ -92,7 +87,7 @@ impl ChunkTable {
         let (number, xor) = if symbol.xor.is_empty() {
             (chunk.number, XorSet::NONE)
         } else {
-            self.sort_out(stream, chunk, symbol.xor)?
+            self.split_xor(stream, chunk, symbol.xor)?
         };
         let chunk = ChunkId { number, ..chunk };
         if stream.state.want.contains(number) && !self.refused.contains_key(&chunk.stream) {
@@ -108,7 +103,7 @@ impl ChunkTable {
 
     /// Splits an XOR-coded symbol into the one chunk that is lacking, if any is, and the rest. A chunk that is being decoded
     /// counts as held, since its job is ahead in the lane.
-    fn sort_out(&self, stream: &Stream, chunk: ChunkId, xor: XorSet) -> Option<(u16, XorSet)> {
+    fn split_xor(&self, stream: &Stream, chunk: ChunkId, xor: XorSet) -> Option<(u16, XorSet)> {
         let all = || xor.with(chunk.number);
         let sound =
             stream.part == Part::Delta && all().all(|other| stream.layout.can_xor(chunk.number, other));
@@ -128,11 +123,38 @@ impl ChunkTable {
         result: &Result<(), JobError>,
     ) {
         let id = stream_id(chunk.release.id(), chunk.part).chunk(chunk.number);
+        self.settle_symbols(link, out, id, result);
+        match result {
+            Ok(()) if self.is_removing(&chunk.release) => {}
+            Ok(()) if chunk.part == Part::Delta && self.streams.contains_key(&id.stream) => {
+                self.add(out, &chunk.release, [chunk.number]);
+            }
+            Ok(()) => {}
+            Err(JobError::Disk(error)) => out.disk_error(error),
+            Err(JobError::Lacks(Lacks::Delta(chunks))) => {
+                self.lose(out, &chunk.release, Part::Delta, chunks.iter())
+            }
+            Err(JobError::Lacks(Lacks::Index)) => {}
+            Err(_) => {
+                out.event_of(chunk.release.track(), Event::BadSymbols { version: chunk.release.version })
+            }
+        }
+    }
+
+    /// Keeps or drops the symbols of a chunk whose job has ended, and judges those who vouched for them.
+    fn settle_symbols(
+        &mut self,
+        link: &mut Link,
+        out: &mut Outputs,
+        id: ChunkId,
+        result: &Result<(), JobError>,
+    ) {
         let shares = self.reassembly.shares(id);
         self.refused.retain(|&stream, refused| stream.chunk(refused.number) != id);
         let guilty = match result {
             Err(JobError::Disk(_)) if !self.refused.contains_key(&id.stream) => {
-                self.refused.insert(id.stream, Refused { number: id.number, again_at: link.now + DISK_REST });
+                let retry_at = link.now + WRITE_RETRY_INTERVAL;
+                self.refused.insert(id.stream, Refused { number: id.number, retry_at });
                 None
             }
             Err(JobError::Damaged) => {
@@ -153,21 +175,6 @@ impl ChunkTable {
         if let Some(boat) = guilty {
             self.verifying.convict(link.now, out, boat);
             self.reassembly.purge(guilty);
-        }
-        match result {
-            Ok(()) if self.is_removing(&chunk.release) => {}
-            Ok(()) if chunk.part == Part::Delta && self.streams.contains_key(&id.stream) => {
-                self.add(out, &chunk.release, [chunk.number]);
-            }
-            Ok(()) => {}
-            Err(JobError::Disk(error)) => out.disk_error(error),
-            Err(JobError::Lacks(Lacks::Delta(chunks))) => {
-                self.lose(out, &chunk.release, Part::Delta, chunks.iter())
-            }
-            Err(JobError::Lacks(Lacks::Index)) => {}
-            Err(_) => {
-                out.event_of(chunk.release.track(), Event::BadSymbols { version: chunk.release.version })
-            }
         }
     }
 }

@@ -4,7 +4,8 @@
 //!
 //! - On the way in: `intake`, `reassembly`, and `verifying` once a symbol has been wrong.
 //! - On the way out: `sending`, `encode_cache`, and `vouching` for a neighbour that is verifying.
-//! - `priority`: which streams to ask for now.
+//! - `priority` and `overtaking`: which streams to ask for now.
+//! - `owners`: which release each stream's number means.
 
 mod encode_cache;
 mod intake;
@@ -13,6 +14,7 @@ mod owners;
 mod priority;
 mod reassembly;
 mod sending;
+mod timers;
 mod verifying;
 mod vouching;
 
@@ -25,7 +27,7 @@ use driftnet_transfer as transfer;
 
 use self::{
     owners::Owners,
-    priority::{Item, Priority},
+    priority::{Candidate, Priority},
     reassembly::Reassembly,
     verifying::Verifying,
 };
@@ -50,10 +52,10 @@ pub(crate) struct Want {
     pub release: Release,
     pub part: Part,
     pub chunks: BitSet,
-    /// Of a model: the blocks that have come so far. They are passed on at once, or each hop would have to
-    /// wait for the whole model.
+    /// For a model, the blocks that have come so far. They are passed on at once, or each hop would have to wait for
+    /// the whole model.
     pub fetched: BitSet,
-    /// Whether it is wanted only in case some other boat needs it.
+    /// Whether the chunks are wanted only in case some other boat needs them.
     pub can_wait: bool,
 }
 
@@ -62,7 +64,7 @@ pub(crate) struct ChunkTable {
     streams: BTreeMap<StreamId, Stream>,
     /// Deltas that are on the disk, and of which no neighbour is told.
     shelf: BTreeMap<ReleaseId, Stream>,
-    /// Deltas whose removal waits in the lane. It will undo whatever is saved ahead of it.
+    /// Deltas whose removal is queued. The removal will undo whatever is saved ahead of it in the lane.
     removing: Vec<ReleaseId>,
     owners: Owners,
     priority: Priority,
@@ -103,7 +105,7 @@ impl ChunkTable {
         layout.len - held.map(|number| layout.code(number).chunk_len() as u64).sum::<u64>()
     }
 
-    /// These chunks of the delta are on disk.
+    /// Notes that these chunks of the delta are on the disk.
     pub fn add(&mut self, out: &mut Outputs, release: &Release, chunks: impl IntoIterator<Item = u16>) {
         let Some(stream) = self.open(release, Part::Delta) else { return };
         let new = chunks.into_iter().filter(|&number| stream.state.have.insert(number)).count();
@@ -158,10 +160,10 @@ impl ChunkTable {
             let Some(stream) = self.open(&release, part) else { continue };
             stream.state.want = chunks;
             stream.state.have.add(&fetched);
-            if wanted.iter().all(|item: &Item| item.stream != id) {
+            if wanted.iter().all(|item: &Candidate| item.stream != id) {
                 stream.state.can_wait = can_wait;
                 let (track, len) = (release.track(), release.layout(part).len);
-                wanted.push(Item {
+                wanted.push(Candidate {
                     stream: id,
                     track,
                     len,

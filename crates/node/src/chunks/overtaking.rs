@@ -2,34 +2,29 @@
 //!
 //! Every strategy serves first whoever lacks the most, so putting the small release first among the wants is not enough.
 
-use std::time::Duration;
+use driftnet_base::Time;
 
-use driftnet_base::{Time, seconds};
-
-use super::priority::Item;
+use super::{
+    priority::Candidate,
+    timers::{MAX_PAUSE, PAUSE_TO_RELAY, PAUSE_UNTIL_REVIEW},
+};
 
 /// A stream gives way to one that is smaller by this factor.
 const FAR_SMALLER: u64 = 8;
-/// The small release may be on offer nowhere, so the large one waits no longer than this.
-const LONGEST: Duration = seconds(60);
-/// Where one stream takes nearly all of the air, a boat also needs this much quiet to pass the small release on.
-const TO_PASS_IT_ON: Duration = seconds(15);
-/// Otherwise the pause only has to last until the wants are next reviewed.
-const BETWEEN_REVIEWS: Duration = seconds(3);
 
 #[derive(Default)]
 pub(super) struct Overtaking(Option<Box<Pause>>);
 
 /// The latest pause, which may be over.
 struct Pause {
-    small: Item,
+    small: Candidate,
     since: Time,
     until: Time,
 }
 
 impl Overtaking {
     /// Takes the streams most urgent first.
-    pub fn review(&mut self, now: Time, items: &[Item], one_at_a_time: bool) {
+    pub fn review(&mut self, now: Time, items: &[Candidate], one_at_a_time: bool) {
         let mut lacking = items.iter().filter(|item| item.lacking);
         let Some(&small) =
             lacking.next().filter(|first| !first.can_wait && lacking.any(|it| passes(first, it)))
@@ -43,16 +38,17 @@ impl Overtaking {
             self.0 = Some(Box::new(Pause { small, since: now, until: Time::NEVER }));
         }
         if let Some(pause) = self.0.as_mut().filter(|pause| now < pause.until) {
-            let lasts = if one_at_a_time { TO_PASS_IT_ON } else { BETWEEN_REVIEWS };
-            (pause.small, pause.until) = (small, (now + lasts).min(pause.since + LONGEST));
+            let lasts = if one_at_a_time { PAUSE_TO_RELAY } else { PAUSE_UNTIL_REVIEW };
+            pause.small = small;
+            pause.until = (now + lasts).min(pause.since + MAX_PAUSE);
         }
     }
 
-    pub fn holds_back(&self, now: Time, item: &Item) -> bool {
+    pub fn holds_back(&self, now: Time, item: &Candidate) -> bool {
         self.0.as_ref().is_some_and(|pause| now < pause.until && passes(&pause.small, item))
     }
 }
 
-fn passes(small: &Item, large: &Item) -> bool {
+fn passes(small: &Candidate, large: &Candidate) -> bool {
     small.track != large.track && small.len * FAR_SMALLER <= large.len
 }

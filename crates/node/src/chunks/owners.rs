@@ -1,15 +1,14 @@
 //! A thief with the release key can make two releases share a stream's number. Whatever is remembered under a number
 //! assumes one layout, so the first keeps it until long after its last use.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
-use driftnet_base::{StreamId, Time, seconds};
+use driftnet_base::{StreamId, Time};
 use driftnet_release::ReleaseId;
 
-/// Longer than any download, upload or schedule outlasts its stream.
-const KEPT_FOR: Duration = seconds(600);
+use super::timers::OWNER_LIFETIME;
 
-/// Each with the time since which it has not been in use.
+/// Each stream's release, and the time since which the stream has not been in use.
 #[derive(Default)]
 pub(super) struct Owners(BTreeMap<StreamId, (ReleaseId, Option<Time>)>);
 
@@ -26,7 +25,7 @@ impl Owners {
     pub fn review(&mut self, now: Time, is_in_use: impl Fn(StreamId) -> bool) {
         self.0.retain(|&stream, (_, unused_since)| {
             *unused_since = unused_since.or(Some(now)).filter(|_| !is_in_use(stream));
-            unused_since.is_none_or(|since| now - since < KEPT_FOR)
+            unused_since.is_none_or(|since| now - since < OWNER_LIFETIME)
         });
     }
 }

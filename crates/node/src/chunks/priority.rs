@@ -3,19 +3,19 @@
 //! With some strategies one stream takes nearly all of the air. A stream is then not asked for while a more urgent
 //! one is moving. What is overheard of it is still kept.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::collections::BTreeMap;
 
-use driftnet_base::{StreamId, Time, seconds};
+use driftnet_base::{StreamId, Time};
 use driftnet_release::TrackName;
 
-use super::overtaking::Overtaking;
+use super::{
+    overtaking::Overtaking,
+    timers::{ROTATION_INTERVAL, STREAM_IDLE_TIMEOUT},
+};
 
-/// A transfer asks for only four streams at a time, and the most urgent may be on offer nowhere. So behind these
-/// few, the others take turns. A turn outlasts the longest gap between two adverts.
+/// A transfer asks for only four streams at a time, and the most urgent may be on offer nowhere. So behind this many,
+/// the others take turns.
 const ALWAYS_FIRST: usize = 3;
-const TURN: Duration = seconds(10);
-/// A stream is moving for this long after each symbol: a few rounds of a TDMA schedule.
-const MOVING_FOR: Duration = seconds(30);
 
 #[derive(Default)]
 pub(super) struct Priority {
@@ -29,7 +29,7 @@ pub(super) struct Priority {
 
 /// A stream that is wanted, or would be if it were not whole.
 #[derive(Clone, Copy)]
-pub(super) struct Item {
+pub(super) struct Candidate {
     pub stream: StreamId,
     pub track: TrackName,
     pub len: u64,
@@ -57,16 +57,16 @@ impl Priority {
     }
 
     /// Takes the streams most urgent first.
-    pub fn set(&mut self, now: Time, items: &[Item]) {
+    pub fn set(&mut self, now: Time, items: &[Candidate]) {
         for moving in [&mut self.received_at, &mut self.sent_at] {
-            moving.retain(|_, at| now - *at < MOVING_FOR);
+            moving.retain(|_, at| now - *at < STREAM_IDLE_TIMEOUT);
         }
         // While this boat sends a more urgent stream, it does not ask for those that can wait. A stream that it sends and
         // that is not among the items is a built model, which counts as more urgent than any.
         let mut is_sending = self.sent_at.keys().any(|&sent| items.iter().all(|item| item.stream != sent));
         self.streams.clear();
         self.overtaking.review(now, items, self.one_at_a_time);
-        for &Item { stream, lacking, can_wait, .. } in
+        for &Candidate { stream, lacking, can_wait, .. } in
             items.iter().filter(|it| !self.overtaking.holds_back(now, it))
         {
             if lacking && !(can_wait && is_sending) {
@@ -79,7 +79,7 @@ impl Priority {
             is_sending |= self.sent_at.contains_key(&stream);
         }
         if let Some(others) = self.streams.get_mut(ALWAYS_FIRST..).filter(|others| !others.is_empty()) {
-            others.rotate_left((now.0 / TURN.as_micros() as u64 % others.len() as u64) as usize);
+            others.rotate_left((now.0 / ROTATION_INTERVAL.as_micros() as u64 % others.len() as u64) as usize);
         }
     }
 }

@@ -15,7 +15,7 @@ const MAX_XOR_SETS: usize = 8;
 #[derive(Default)]
 pub(super) struct Reassembly {
     partials: BTreeMap<ChunkId, Partial>,
-    /// In all partials, those being decoded too.
+    /// The symbols in all partials, including those being decoded.
     total: usize,
 }
 
@@ -23,9 +23,9 @@ struct Partial {
     code: Code,
     seen: BitSet,
     xor_sets: Vec<XorSet>,
-    /// Each with whoever vouched for it.
+    /// Each symbol, with the signer that vouched for it.
     symbols: Vec<(Option<BoatId>, Symbol)>,
-    /// Whose symbols were dropped when it last failed.
+    /// The signer whose symbols were dropped when the chunk last failed.
     suspect: Option<BoatId>,
 }
 
@@ -43,8 +43,8 @@ impl Reassembly {
         chunks.map(|chunk| self.count(chunk)).chain([symbols]).map(usize::from).sum::<usize>() <= MAX_SYMBOLS
     }
 
-    /// `xor` is what the symbol holds besides this chunk.
-    /// Returns the chunk's symbols once there are enough. It then takes no more until some are removed.
+    /// Returns the chunk's symbols once there are enough. The chunk then takes no more until some are removed. `xor`
+    /// names the other chunks that the symbol holds.
     pub fn add(
         &mut self,
         chunk: ChunkId,
@@ -132,7 +132,7 @@ impl Partial {
         Self { code, seen: BitSet::default(), xor_sets: Vec::new(), symbols: Vec::new(), suspect: None }
     }
 
-    /// Returns how many symbols that cost.
+    /// Makes room for one more set of XORed chunks, and returns how many symbols were dropped for it.
     fn make_room_for(&mut self, xor: XorSet) -> usize {
         if xor.is_empty() || self.xor_sets.contains(&xor) {
             return 0;
@@ -145,7 +145,7 @@ impl Partial {
         removed
     }
 
-    /// Returns how many symbols that was.
+    /// Returns how many symbols were dropped.
     fn remove_share(&mut self, signer: Option<BoatId>) -> usize {
         self.remove(|(other, _)| *other == signer)
     }

@@ -22,7 +22,8 @@ pub(crate) struct Transfer {
     pub counters: Counters,
     pub cache: EncodeCache,
     pub vouching: Vouching,
-    /// The strategy has its own, so that a change to it does not alter what the rest of the node draws.
+    /// The strategy has a generator of its own, so that a change to the strategy does not alter what the rest of the
+    /// node draws.
     rng: Rng,
 }
 
@@ -51,7 +52,7 @@ impl Transfer {
         let is_wary = link.egress.prover.is_wary(link.now);
         let Link { now, id, radio, ref neighbours, ref mut egress, .. } = *link;
         let mut air = Sender { now, egress, out, table, cache, vouching, sent: Vec::new() };
-        let chunks = &TableAt(table, now);
+        let chunks = &TableView { table, now };
         call(
             &mut **strategy,
             &mut Context {
@@ -78,34 +79,39 @@ impl Transfer {
     }
 }
 
-struct TableAt<'a>(&'a ChunkTable, Time);
+/// What a strategy may read of the table.
+struct TableView<'a> {
+    table: &'a ChunkTable,
+    now: Time,
+}
 
-impl transfer::Chunks for TableAt<'_> {
+impl transfer::Chunks for TableView<'_> {
     fn stream(&self, id: StreamId) -> Option<&transfer::Stream> {
-        self.0.streams.get(&id).map(|stream| &stream.state)
+        self.table.streams.get(&id).map(|stream| &stream.state)
     }
 
     fn wanted(&self) -> &[StreamId] {
-        self.0.priority.streams()
+        self.table.priority.streams()
     }
 
     fn backlog(&self) -> usize {
-        self.0.streams.values().filter(|it| it.state.is_delta).map(|it| it.state.want.len()).sum()
+        self.table.streams.values().filter(|it| it.state.is_delta).map(|it| it.state.want.len()).sum()
     }
 
     fn is_serving(&self) -> bool {
-        self.0.is_serving
+        self.table.is_serving
     }
 
     fn received(&self, chunk: ChunkId) -> u16 {
-        self.0.reassembly.count(chunk)
+        self.table.reassembly.count(chunk)
     }
 
     fn is_banned(&self, boat: BoatId) -> bool {
-        self.0.verifying.bans(self.1, boat)
+        self.table.verifying.bans(self.now, boat)
     }
 }
 
+/// How a strategy reaches the air.
 struct Sender<'a> {
     now: Time,
     egress: &'a mut Egress,

@@ -1,6 +1,6 @@
-//! The listener's side of the defence against wrong symbols. One spoils a whole chunk, and its name proves nothing.
-//! So once a chunk fails its hash, or two symbols claim one place, a boat asks its neighbours to [vouch](super::vouching) for what they send,
-//! and takes nothing else.
+//! The listener's side of the defence against wrong symbols. One wrong symbol spoils a whole chunk, and the sender's
+//! name on a frame proves nothing. So once a chunk fails its hash, or two symbols claim one place, a boat asks its
+//! neighbours to [vouch](super::vouching) for what they send, and takes nothing else.
 //!
 //! Invariants:
 //! - Only a signer is ever blamed, and only for a chunk that holds symbols that it vouched for.
@@ -9,32 +9,25 @@
 
 use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
 
-use driftnet_base::{ChunkId, MAX_DATAGRAM, Recent, Time, TokenBucket, backoff, seconds};
+use driftnet_base::{ChunkId, MAX_DATAGRAM, Recent, Time, TokenBucket, backoff};
 use driftnet_release::{BoatId, Fingerprint, Symbol};
 
+use super::timers::{
+    CONVICTION_BAN, CREDIBLE_LEAD, FIRST_BAN, MAX_BAN, STRANGER_BAN, VERIFYING_PERIOD,
+    VOUCHER_REQUEST_INTERVAL,
+};
 use crate::{
     link::{Class, Link},
     output::{Event, Outputs},
     wire::Message,
 };
 
-/// How long a boat goes on verifying after a wrong symbol. If the polluter is still there, stopping costs a chunk.
-const LASTS: Duration = seconds(900);
-const REMIND_EVERY: Duration = seconds(2);
 /// Several seconds of vouchers, and the symbols that the next few may yet cover.
 const MAX_VOUCHERS: usize = 64;
 const MAX_WAITING: usize = 128;
-/// Each ban is four times the last. It may fall on an honest signer, so it never outlasts the polluter by long.
-const FIRST_BAN: Duration = seconds(3);
-const LONGEST_BAN: Duration = seconds(100);
-/// The only stranger in a chunk with a credible signer is not missed, and stays out until the chunk is whole.
-const STRANGERS_BAN: Duration = seconds(45);
 /// A polluter that is not simply jamming keeps to about a tenth of the air. So a signer is credible once it has sent
-/// for more than this share of the time, by this margin. That only decides who is suspected first.
-const OUTRUN_SHARE: f64 = 0.15;
-const OUTRUN_SAVINGS: Duration = seconds(1);
-/// For proven guilt. It ends, since failing memory could do the same.
-const SENTENCE: Duration = seconds(3600);
+/// for more than this share of the time. Credibility only decides who is suspected first.
+const CREDIBLE_SHARE: f64 = 0.15;
 
 #[derive(Default)]
 pub(super) struct Verifying {
@@ -43,22 +36,22 @@ pub(super) struct Verifying {
     vouchers: Recent<(BoatId, Vec<Fingerprint>), MAX_VOUCHERS>,
     waiting: Recent<(Fingerprint, ChunkId, Symbol), MAX_WAITING>,
     /// Only licensed stations can be here.
-    signers: BTreeMap<BoatId, Signer>,
+    signers: BTreeMap<BoatId, Reputation>,
 }
 
-struct Signer {
-    /// It has had a part in a sound chunk, or has outrun its `pace`.
+struct Reputation {
+    /// Whether the signer has had a part in a sound chunk, or has outrun its `pace`.
     is_credible: bool,
     pace: TokenBucket,
-    /// Spoilt chunks that it had a part in.
+    /// How many spoilt chunks the signer had a part in.
     spoilt: u32,
     bans: u32,
     banned_until: Time,
 }
 
-impl Default for Signer {
+impl Default for Reputation {
     fn default() -> Self {
-        let pace = TokenBucket::new(OUTRUN_SAVINGS);
+        let pace = TokenBucket::new(CREDIBLE_LEAD);
         Self { is_credible: false, pace, spoilt: 0, bans: 0, banned_until: Time::default() }
     }
 }
@@ -75,7 +68,7 @@ impl Verifying {
     /// Call now and then, while anything is wanted.
     pub fn remind(&mut self, link: &mut Link) {
         if self.is_on(link.now) && link.now >= self.remind_at {
-            self.remind_at = link.now + REMIND_EVERY;
+            self.remind_at = link.now + VOUCHER_REQUEST_INTERVAL;
             link.send(Class::Advert, None, &[Message::WantVouchers]);
         }
     }
@@ -90,7 +83,7 @@ impl Verifying {
         if vouched {
             let (signer, airtime) =
                 (self.signers.entry(sender).or_default(), link.radio.bare_airtime(MAX_DATAGRAM));
-            signer.is_credible |= !signer.pace.take(link.now, airtime.div_f64(OUTRUN_SHARE));
+            signer.is_credible |= !signer.pace.take(link.now, airtime.div_f64(CREDIBLE_SHARE));
         } else {
             self.waiting.push((fingerprint, chunk, symbol.clone()));
         }
@@ -115,19 +108,19 @@ impl Verifying {
         if was_trusting {
             link.send(Class::Control, None, &[Message::WantVouchers]);
         }
-        self.until = link.now + LASTS;
+        self.until = link.now + VERIFYING_PERIOD;
         was_trusting
     }
 
     pub fn acquit(&mut self, signers: impl Iterator<Item = BoatId>) {
         signers.for_each(|signer| {
-            _ = self.signers.insert(signer, Signer { is_credible: true, ..Signer::default() })
+            _ = self.signers.insert(signer, Reputation { is_credible: true, ..Reputation::default() })
         });
     }
 
-    /// It has signed for a wrong symbol, beyond doubt.
+    /// Bans a signer that has certainly vouched for a wrong symbol.
     pub fn convict(&mut self, now: Time, out: &mut Outputs, boat: BoatId) {
-        self.ban(now, out, boat, SENTENCE);
+        self.ban(now, out, boat, CONVICTION_BAN);
     }
 
     /// A chunk has failed, with so many symbols from each signer. Returns whose to drop: `None` is the symbols
@@ -146,7 +139,7 @@ impl Verifying {
         }
         signers.iter().for_each(|&(signer, _)| self.signers.entry(signer).or_default().spoilt += 1);
         let any_credible = signers.iter().any(|(boat, _)| self.signers[boat].is_credible);
-        let is_stranger = |signer: &Signer| any_credible && !signer.is_credible && signer.bans == 0;
+        let is_stranger = |signer: &Reputation| any_credible && !signer.is_credible && signer.bans == 0;
         // First the stranger that sent the most, since an honest one would soon have been credible. Then the signer
         // most often in a spoilt chunk, one not yet tried, and the cheapest to fetch again.
         let rank = |&(boat, count): &(BoatId, usize)| {
@@ -156,8 +149,8 @@ impl Verifying {
         let strangers = signers.iter().filter(|(boat, _)| is_stranger(&self.signers[boat])).count();
         let (boat, _) = signers.into_iter().max_by_key(rank)?;
         let signer = self.signers.get_mut(&boat)?;
-        let first = if is_stranger(signer) && strangers == 1 { STRANGERS_BAN } else { FIRST_BAN };
-        let ban = backoff(first, 2 * signer.bans, LONGEST_BAN);
+        let first = if is_stranger(signer) && strangers == 1 { STRANGER_BAN } else { FIRST_BAN };
+        let ban = backoff(first, 2 * signer.bans, MAX_BAN);
         signer.bans += 1;
         self.ban(now, out, boat, ban);
         Some(boat)

@@ -1,37 +1,35 @@
 //! The sender's side of the defence against wrong symbols: while a neighbour is [verifying](super::verifying), a signed
-//! voucher goes out among every few symbols. That takes 3% of the air, and nothing in peace.
+//! voucher goes out among every few symbols. Vouchers then take 3% of the air, and otherwise none.
 
-use std::{
-    ops::{Range, RangeInclusive},
-    time::Duration,
-};
+use std::ops::{Range, RangeInclusive};
 
-use driftnet_base::{ChunkId, Recent, Rng, Time, seconds};
+use driftnet_base::{ChunkId, Recent, Rng, Time};
 use driftnet_release::{BoatId, Fingerprint, XorSet};
 use driftnet_transfer::SymbolId;
 
-use super::encode_cache::EncodeCache;
+use super::{encode_cache::EncodeCache, timers::VOUCHING_PERIOD};
 use crate::wire::Message;
 
-/// Many times the gap between a verifying boat's reminders, which in a TDMA schedule is a round.
-const LASTS: Duration = seconds(60);
 /// A frame holds the fingerprints of this many symbols on each side of the one being sent.
 const REACH: u16 = 72;
-/// So each symbol is in about four vouchers, and at 20% loss one in 600 is in none that arrives. The gaps are drawn at
-/// random, or a hidden sender that kept the same ones would drown every voucher with its own.
+/// The symbols between two vouchers. Each symbol is then in about four, and at 20% loss one in 600 is in none that
+/// arrives. The gaps are drawn at random, or a hidden sender that kept the same ones would drown every voucher with its
+/// own.
 const GAP: RangeInclusive<u16> = 26..=46;
-/// A short broadcast would otherwise hang on one voucher, sent just as other senders start too.
+/// A broadcast's second voucher comes sooner. A short broadcast would otherwise depend on one voucher, sent just as
+/// other senders start too.
 const FIRST_GAP: RangeInclusive<u16> = 8..=20;
-/// More than any transfer has going at once.
+/// The most runs that are remembered, which is more than any transfer has going at once.
 const MAX_RUNS: usize = 16;
 
 pub(crate) struct Vouching {
     rng: Rng,
     until: Time,
-    /// Each with the symbols still to come before its next voucher is due.
+    /// Each run, with the numbers of the symbols still to come before its next voucher is due.
     runs: Recent<(Run, Range<u16>), MAX_RUNS>,
 }
 
+/// Consecutive symbols of one chunk, for one neighbour or for all.
 type Run = (Option<BoatId>, ChunkId, XorSet);
 
 impl Vouching {
@@ -40,7 +38,7 @@ impl Vouching {
     }
 
     pub fn asked(&mut self, now: Time) {
-        self.until = now + LASTS;
+        self.until = now + VOUCHING_PERIOD;
     }
 
     /// Call just before sending the symbol. Returns the voucher that must go first, if one is due.

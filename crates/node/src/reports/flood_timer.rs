@@ -2,26 +2,18 @@
 
 use std::time::Duration;
 
-use driftnet_base::{Time, UNREACHABLE, millis, seconds};
+use driftnet_base::{Time, UNREACHABLE};
 use driftnet_release::{MissingList, Page, Stamp, State, Waiting};
 
+use super::timers::{
+    ROUTINE_TIMEOUT, ROUTINE_TIMEOUT_WHILE_BUSY, TIMEOUT_PER_AWAITED_BOAT, TIMEOUT_PER_EXTRA_PAGE,
+    TIMEOUT_PER_HOP, URGENT_TIMEOUT, URGENT_TIMEOUT_WHILE_BUSY,
+};
 use crate::{
     link::Link,
     routing::{is_busy, is_downloading},
     wire::Priority,
 };
-
-/// How long to wait with the air free, and while a release moves nearby. Each is the longest that such a report has
-/// taken with no attacker (journal/17), and the next missing-report list's way back.
-const URGENT: [Duration; 2] = [seconds(20), seconds(45)];
-/// Routine reports wait for the release to pass. But a greedy neighbour can keep one moving for ever.
-const ROUTINE: [Duration; 2] = [seconds(75), seconds(180)];
-/// A deep or large fleet needs longer than those. A routine report lingers at each hop, and may queue for shore's intake
-/// behind those of all the other awaited boats. Flooding them would only jam the air there.
-const FOR_EACH_HOP: Duration = seconds(3);
-const FOR_EACH_AWAITED: Duration = millis(75);
-/// Shore signs the pages of its list in turn, this far apart, so a receipt may wait behind each of the other pages.
-const FOR_EACH_OTHER_PAGE: Duration = seconds(10);
 
 #[derive(Default)]
 pub(super) struct FloodTimer {
@@ -53,33 +45,34 @@ impl FloodTimer {
         if priority == Priority::Urgent && !std::mem::replace(&mut self.was_urgent, true) {
             *since = link.now;
         }
-        let patience = match priority {
-            Priority::Alarm | Priority::Urgent => URGENT,
+        let base = match priority {
+            Priority::Alarm | Priority::Urgent if is_busy(link) => URGENT_TIMEOUT_WHILE_BUSY,
+            Priority::Alarm | Priority::Urgent => URGENT_TIMEOUT,
             // The air is better spent on the download.
             _ if is_downloading(link) && state.waiting == Some(Waiting::Downloading) => {
                 *since = link.now;
                 return false;
             }
-            _ => ROUTINE,
+            _ if is_busy(link) => ROUTINE_TIMEOUT_WHILE_BUSY,
+            _ => ROUTINE_TIMEOUT,
         };
         let (on_its_way, in_a_queue) = match priority {
             Priority::Alarm => (Duration::ZERO, Duration::ZERO),
-            Priority::Urgent => (across(link), Duration::ZERO),
-            _ => (across(link), FOR_EACH_AWAITED * self.awaited),
+            Priority::Urgent => (time_to_shore(link), Duration::ZERO),
+            _ => (time_to_shore(link), TIMEOUT_PER_AWAITED_BOAT * self.awaited),
         };
-        let patience = patience[usize::from(is_busy(link))].max(on_its_way)
-            + in_a_queue
-            + FOR_EACH_OTHER_PAGE * last_page.number().into();
-        let runs_out = link.now - *since >= patience && *stamp != self.flooded_under;
+        let timeout = base.max(on_its_way) + in_a_queue + TIMEOUT_PER_EXTRA_PAGE * last_page.number().into();
+        let runs_out = link.now - *since >= timeout && *stamp != self.flooded_under;
         if runs_out {
-            (self.flooded_under, *since) = (*stamp, link.now);
+            self.flooded_under = *stamp;
+            *since = link.now;
         }
         runs_out
     }
 }
 
 /// The time that a routine report takes from here to shore. With no way there, none is under way.
-fn across(link: &Link) -> Duration {
+fn time_to_shore(link: &Link) -> Duration {
     let hops = link.neighbours.hops();
-    if hops < UNREACHABLE { FOR_EACH_HOP * hops.into() } else { Duration::ZERO }
+    if hops < UNREACHABLE { TIMEOUT_PER_HOP * hops.into() } else { Duration::ZERO }
 }

@@ -13,9 +13,10 @@ mod sampler;
 mod saved;
 mod staged;
 mod state;
+mod timers;
 mod turns;
 
-pub use self::reporter::HEARTBEAT;
+pub use self::timers::HEARTBEAT;
 pub(crate) use self::{
     monitor::{Monitor, wanted_metrics},
     reporter::Reporter,

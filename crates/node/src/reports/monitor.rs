@@ -31,7 +31,7 @@ pub(crate) struct Monitor {
     pub(super) logbook: Logbook,
     step_back: StepBack,
     turns: Turns,
-    /// The releases that those three were last told of, each with the number of its stages.
+    /// The releases that `logbook`, `step_back` and `turns` were last told of, each with the number of its stages.
     followed: Vec<(ReleaseId, usize)>,
     /// What the detector ran at the last review.
     loaded: Option<Version>,

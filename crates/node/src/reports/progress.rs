@@ -1,23 +1,21 @@
 //! Progress reports, from which shore tells when a release will have arrived.
 //!
-//! Routine reports wait while a release moves. So a boat or two in each neighbourhood say how far they have come, a
-//! few times. The boats choose it without a word, and so a fleet of any shape is sampled evenly.
+//! Routine reports wait while a release moves. So a boat or two in each neighbourhood say how far they have come, a few
+//! times. Each boat works out alone whether it is one of them, and a fleet of any shape is sampled evenly.
 
-use std::time::Duration;
-
-use driftnet_base::{RadioKind, Rng, Time, seconds};
+use driftnet_base::{RadioKind, Rng, Time};
 use driftnet_release::{BoatId, State, Version};
 
+use super::timers::MIN_PROGRESS_INTERVAL;
 use crate::link::Link;
 
-/// In percent of the delta. They are close together at first, so that there is a forecast early.
+/// The percentages of the delta at which a boat reports. They are close together at first, so that there is a forecast
+/// early.
 const MARKS: [u8; 7] = [5, 10, 15, 25, 50, 75, 100];
-/// A report is stale once the download has gone on for half as long again, and for this long at least.
-const FRESH_FOR: Duration = seconds(20);
 
 /// The download of the newest release.
 #[derive(Default)]
-pub(super) struct Download {
+pub(super) struct Progress {
     version: Option<Version>,
     held_percent: u8,
     began_at: Time,
@@ -26,7 +24,7 @@ pub(super) struct Download {
     marked_at: Option<Time>,
 }
 
-impl Download {
+impl Progress {
     /// Returns whether a progress report is due.
     pub fn follow(&mut self, link: &Link, &State { newest, held_percent, .. }: &State) -> bool {
         if self.version != Some(newest) || held_percent < self.held_percent {
@@ -44,8 +42,9 @@ impl Download {
         let gained = self.held_percent + 1..=held_percent;
         (self.held_percent, self.gained_at) = (held_percent, link.now);
         let marked_at = *self.marked_at.get_or_insert(link.now);
-        // On links a nearly deaf boat can take most of the delivery to go from one mark to the next.
-        let is_stale = link.now - marked_at > FRESH_FOR.max((marked_at - self.began_at) / 2);
+        // On links a nearly deaf boat can take most of the delivery to go from one mark to the next. So it also reports
+        // once the download has gone on for half as long again.
+        let is_stale = link.now - marked_at > MIN_PROGRESS_INTERVAL.max((marked_at - self.began_at) / 2);
         let is_due =
             MARKS.iter().any(|mark| gained.contains(mark)) || is_stale && link.radio.kind == RadioKind::Links;
         if is_due {

@@ -6,14 +6,20 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftnet_base::{BoatId, Rng, Time, UNREACHABLE, backoff, seconds};
+use driftnet_base::{BoatId, Rng, Time, UNREACHABLE, backoff};
 use driftnet_release::{
     Diagnosis, Health, Report, Secret, Stage, Stamp, State, SteppedBack, Version, Waiting, role,
     verdict::{Clock, Logbook, Radio, Urgency},
 };
 use driftnet_store::Job;
 
-use super::{Monitor, flood_timer::FloodTimer, progress::Download, rota};
+use super::{
+    Monitor,
+    flood_timer::FloodTimer,
+    progress::Progress,
+    rota,
+    timers::{DIAGNOSIS_INTERVAL, FIRST_LIST_TIMEOUT, FIRST_REPEAT, FIRST_REQUEST_REPEAT, HEARTBEAT},
+};
 use crate::{
     ledger::{Ledger, Ledgers},
     link::{Class, Link},
@@ -22,24 +28,12 @@ use crate::{
     wire::{Envelope, FloodedReport, Priority},
 };
 
-/// A boat that has just started waits this long for one of shore's lists, and then reports without one.
-const LIST_EXPECTED_WITHIN: Duration = seconds(20);
-/// A report may be lost with a relay, so one that a verdict rests on is repeated, at intervals that double.
-/// A canary's do not, so that the operator sees its scores.
-const FIRST_REPEAT: Duration = seconds(60);
-/// A boat that asks shore for an answer has only a minute or two to get one.
-const FIRST_REPEAT_OF_A_REQUEST: Duration = seconds(15);
-/// The time between reports when there is no news. A round of 1,000 reports holds the air near shore for about two
-/// seconds.
-pub const HEARTBEAT: Duration = seconds(600);
-/// A change in the diagnosis alone brings a report forward at most this often, since a command may fail by turns.
-const DIAGNOSE_EVERY: Duration = seconds(300);
 /// So many short starts in a row make a boat hurry to find its way to shore. Fewer may be a flicker of power.
-const HURRIED_AFTER: u32 = 16;
+const SHORT_STARTS_TO_HURRY: u32 = 16;
 /// The boats of a stage are canaries if they are at most this many, or at most this share of the fleet. Canaries may
 /// report while a release is moving.
-const MOST_CANARIES: usize = 64;
-const MOST_CANARY_PERCENT: f64 = 5.0;
+const MAX_CANARIES: usize = 64;
+const MAX_CANARY_PERCENT: f64 = 5.0;
 /// Neighbours named in a report. They are drawn from this many of the nearest to shore.
 const NAMED: usize = 3;
 const NAMED_AMONG: usize = 12;
@@ -54,13 +48,14 @@ pub(crate) struct Reporter {
     /// The list from which the logbook last took shore's time.
     clock_from: Stamp,
     news: Option<News>,
-    /// The next report, and the wait for the one after.
-    due: (Time, Priority),
+    /// The time and priority of the next report, and the wait for the one after.
+    due_at: Time,
+    due_priority: Priority,
     repeat: Duration,
     /// The logbook's reason for that report, if it has one.
     planned_for: Option<Urgency>,
-    /// When the last report left, and its size.
-    last_sent: (Time, usize),
+    last_sent_at: Time,
+    last_size: usize,
     flood_timer: FloodTimer,
     /// Shore's lists show a boat as unhealthy if it is so on any track.
     pub is_unhealthy_on_another_track: bool,
@@ -68,8 +63,9 @@ pub(crate) struct Reporter {
     pub prompts: u32,
     pub diagnosis: Diagnosis,
     /// The last report's diagnosis without its line of text, and when a change in it may next bring a report forward.
-    diagnosed: (Diagnosis, Time),
-    download: Download,
+    reported_diagnosis: Diagnosis,
+    next_diagnosis_at: Time,
+    progress: Progress,
 }
 
 /// What a boat must know of its restarts, so that shore hears of them however short they are.
@@ -116,16 +112,19 @@ impl Reporter {
             starts: Starts::default(),
             clock_from: Stamp::default(),
             news: None,
-            due: (Time::NEVER, Priority::Whenever),
+            due_at: Time::NEVER,
+            due_priority: Priority::Whenever,
             repeat: HEARTBEAT,
             planned_for: None,
-            last_sent: (Time(0), 0),
+            last_sent_at: Time(0),
+            last_size: 0,
             flood_timer: FloodTimer::default(),
             is_unhealthy_on_another_track: false,
             prompts: 0,
             diagnosis: Diagnosis::default(),
-            diagnosed: (Diagnosis::default(), now),
-            download: Download::default(),
+            reported_diagnosis: Diagnosis::default(),
+            next_diagnosis_at: now,
+            progress: Progress::default(),
         }
     }
 
@@ -148,9 +147,10 @@ impl Reporter {
         self.starts.count > 1
     }
 
-    /// Its last few starts were short, so this one may end before the usual hellos have shown it a way to shore.
+    /// Whether the last few starts were short, so that this one may end before the usual hellos have shown a way to
+    /// shore.
     pub fn is_in_a_hurry(&self) -> bool {
-        self.starts.count > HURRIED_AFTER && !self.starts.has_reported
+        self.starts.count > SHORT_STARTS_TO_HURRY && !self.starts.has_reported
     }
 
     pub fn is_unhealthy(&self) -> bool {
@@ -172,7 +172,7 @@ impl Reporter {
         state: State,
         health: Health,
     ) {
-        let draft = Draft { state, health, logbook: &mut monitor.logbook, ledger };
+        let mut draft = Draft { state, health, logbook: &mut monitor.logbook, ledger };
         if let Some(list) = router.flood.list().filter(|list| list.stamp != self.clock_from) {
             self.clock_from = list.stamp;
             draft.logbook.set_clock(link.now, Clock(list.clock));
@@ -181,7 +181,8 @@ impl Reporter {
             ledger.on_trial_for(link.id).map(|(_, stage)| stage).filter(|stage| stage.includes(link.id));
         let is_canary = stage.is_some_and(is_of_canaries);
         let is_unhealthy = draft.health.is_unhealthy(&state);
-        // A verdict may wait on hundreds of alarms at once. So a diagnosis adds none, and its line waits for a repeat.
+        // A verdict may wait on hundreds of alarms at once. So a diagnosis then causes no report of its own, and its
+        // line of text waits for the alarm's first repeat.
         let in_a_crowd = is_unhealthy && !is_canary;
         let priority = self.priority(link, router, &draft, stage);
         self.plan_news(link, router, &draft, stage, priority);
@@ -189,25 +190,15 @@ impl Reporter {
         if !in_a_crowd {
             self.plan_diagnosis(link, router);
         }
-        if self.download.follow(link, &state) {
-            self.due = (link.now, priority.min(Priority::Urgent));
+        if self.progress.follow(link, &state) {
+            self.due_at = link.now;
+            self.due_priority = priority.min(Priority::Urgent);
         }
-        // Shore cannot count a report that names none of its lists. But a shore without the rollout key signs none.
-        let awaits_a_list = router.flood.list().is_none() && link.now - self.booted_at < LIST_EXPECTED_WITHIN;
-        let can_leave = !awaits_a_list && router.relay.has_way(link, self.due.1);
-        if link.now >= self.due.0 && !can_leave && self.due.1 > Priority::Urgent {
-            self.due.0 = rota::turn_to_retry(link, router);
-        }
-        if link.now >= self.due.0 && can_leave {
+        if self.is_time_to_send(link, router) {
             let has_line = !(in_a_crowd && self.repeat == FIRST_REPEAT);
-            let report = self.write(link, router, &draft, has_line);
-            self.last_sent = (link.now, report.len());
-            self.planned_for = None;
-            router.relay.post(link, Envelope { priority: self.due.1, report });
-            draft.logbook.note_reported(link.now);
-            self.diagnosed.0 = self.diagnosis.clone().without_line();
-            let priority = if self.repeat < HEARTBEAT { priority } else { Priority::Whenever };
-            self.due = (link.between(self.repeat * 2 / 3, self.repeat * 4 / 3), priority);
+            self.send(link, router, &mut draft, has_line);
+            self.due_at = link.between(self.repeat * 2 / 3, self.repeat * 4 / 3);
+            self.due_priority = if self.repeat < HEARTBEAT { priority } else { Priority::Whenever };
             // A relay that restarts loses the reports that it holds, and a boat on trial cannot wait for long.
             let is_on_trial = state.waiting == Some(Waiting::Shore) && state.running.is_none();
             self.repeat = backoff(self.repeat, (!is_canary && !is_on_trial).into(), HEARTBEAT);
@@ -222,6 +213,31 @@ impl Reporter {
             let report = self.sign(link, &draft, stamp, true);
             router.relay.post(link, Envelope { priority: Priority::Soon, report });
         }
+    }
+
+    /// Whether the next report is due and can leave. A routine report that cannot is put off to the boat's next turn.
+    fn is_time_to_send(&mut self, link: &Link, router: &Router) -> bool {
+        if link.now < self.due_at {
+            return false;
+        }
+        // Shore cannot count a report that names none of its lists. But a shore without the rollout key signs none.
+        let awaits_a_list = router.flood.list().is_none() && link.now - self.booted_at < FIRST_LIST_TIMEOUT;
+        let can_leave = !awaits_a_list && router.relay.has_way(link, self.due_priority);
+        if !can_leave && self.due_priority > Priority::Urgent {
+            self.due_at = rota::turn_to_retry(link, router);
+        }
+        can_leave
+    }
+
+    /// Sends a report by way of the relays.
+    fn send(&mut self, link: &mut Link, router: &mut Router, draft: &mut Draft, has_line: bool) {
+        let report = self.write(link, router, draft, has_line);
+        self.last_sent_at = link.now;
+        self.last_size = report.len();
+        self.planned_for = None;
+        router.relay.post(link, Envelope { priority: self.due_priority, report });
+        draft.logbook.note_reported(link.now);
+        self.reported_diagnosis = self.diagnosis.clone().without_line();
     }
 
     /// The priority of news from this boat. `stage` is the one on trial, if it includes the boat.
@@ -262,13 +278,13 @@ impl Reporter {
         });
         let is_missed = self.flood_timer.notice(link.now, missed_by);
         if self.news.replace(news) != Some(news) || is_missed {
-            self.due.1 = priority;
+            self.due_priority = priority;
             self.bring_forward(link, router, priority);
             let is_in_cohort = stage.is_some_and(|stage| stage.boats.is_some());
             let on_trial = is_in_cohort && state.waiting != Some(Waiting::Downloading);
             let stopped = matches!(state.waiting, Some(Waiting::Stopped | Waiting::StopFailed));
             self.repeat = match state.waiting {
-                Some(Waiting::Shore) => FIRST_REPEAT_OF_A_REQUEST,
+                Some(Waiting::Shore) => FIRST_REQUEST_REPEAT,
                 _ if news.unhealthy || on_trial || stopped => FIRST_REPEAT,
                 _ => HEARTBEAT,
             };
@@ -288,31 +304,32 @@ impl Reporter {
             return;
         }
         self.planned_for = Some(urgency);
-        let period = link.egress.period(link.now, Class::Urgent, self.last_sent.1);
+        let period = link.egress.period(link.now, Class::Urgent, self.last_size);
         let (at, priority) = match urgency {
             Urgency::Alarm => (link.between(Duration::ZERO, period), Priority::Alarm),
             Urgency::Watched => (link.between(Duration::ZERO, period), Priority::Urgent),
-            Urgency::News => (self.turn_for_news(link, router), Priority::Soon),
+            Urgency::News => (rota::turn_for_news(link, router), Priority::Soon),
         };
-        self.due = (self.due.0.min(at.max(self.last_sent.0 + 2 * period)), self.due.1.min(priority));
+        self.send_by(at.max(self.last_sent_at + 2 * period), priority);
     }
 
     fn plan_diagnosis(&mut self, link: &Link, router: &Router) {
-        let is_news =
-            link.now >= self.diagnosed.1 && self.diagnosis.clone().without_line() != self.diagnosed.0;
-        if is_news && self.due.0 > self.turn_for_news(link, router) {
+        let is_news = link.now >= self.next_diagnosis_at
+            && self.diagnosis.clone().without_line() != self.reported_diagnosis;
+        if is_news && self.due_at > rota::turn_for_news(link, router) {
             self.bring_forward(link, router, Priority::Soon);
-            self.diagnosed.1 = link.now + DIAGNOSE_EVERY;
+            self.next_diagnosis_at = link.now + DIAGNOSIS_INTERVAL;
         }
     }
 
     fn bring_forward(&mut self, link: &Link, router: &Router, priority: Priority) {
-        let at = if priority <= Priority::Urgent { link.now } else { self.turn_for_news(link, router) };
-        self.due = (self.due.0.min(at), self.due.1.min(priority));
+        let at = if priority <= Priority::Urgent { link.now } else { rota::turn_for_news(link, router) };
+        self.send_by(at, priority);
     }
 
-    fn turn_for_news(&self, link: &Link, router: &Router) -> Time {
-        rota::turn_for_news(link, router)
+    fn send_by(&mut self, at: Time, priority: Priority) {
+        self.due_at = self.due_at.min(at);
+        self.due_priority = self.due_priority.min(priority);
     }
 
     /// A report that names shore's latest list.
@@ -336,7 +353,7 @@ impl Reporter {
             boot: self.boot,
             serial: self.serial,
             state: draft.state,
-            download_ms: self.download.took_ms(),
+            download_ms: self.progress.took_ms(),
             health: Health { watched_s: measurements.ran_s, measurements, ..draft.health.clone() },
             hops: link.neighbours.hops(),
             position: link.position(),
@@ -367,7 +384,7 @@ fn is_of_canaries(stage: &Stage) -> bool {
     stage
         .boats
         .as_ref()
-        .is_some_and(|boats| boats.len() <= MOST_CANARIES || stage.percent <= MOST_CANARY_PERCENT)
+        .is_some_and(|boats| boats.len() <= MAX_CANARIES || stage.percent <= MAX_CANARY_PERCENT)
 }
 
 fn is_polled(link: &Link, router: &Router) -> bool {

@@ -5,26 +5,20 @@
 
 use std::time::Duration;
 
-use driftnet_base::{Rng, Time, millis, seconds};
+use driftnet_base::{Rng, Time};
 use driftnet_release::MissingList;
 
+use super::timers::{MAX_PERIOD, MIN_NEWS_DELAY, MIN_PERIOD, PERIOD_PER_BOAT};
 use crate::{link::Link, routing::Router};
-
-/// News waits at least this long, which leaves the air to a rollback.
-const SOONEST: Duration = seconds(5);
-/// A shore's intake has room for about 26 reports a second. These turns use 20, and leave the rest to the canaries.
-const FOR_EACH_BOAT: Duration = millis(50);
-const SHORTEST_PERIOD: Duration = seconds(15);
-const LONGEST_PERIOD: Duration = seconds(300);
 
 /// When news of this moment is to leave.
 pub(super) fn turn_for_news(link: &Link, router: &Router) -> Time {
-    first_turn(link, link.now + SOONEST, period(link, router).max(SHORTEST_PERIOD))
+    first_turn(link, link.now + MIN_NEWS_DELAY, period(link, router).max(MIN_PERIOD))
 }
 
 /// When a report that could not leave is to try again. The way opens for a whole crowd at once.
 pub(super) fn turn_to_retry(link: &Link, router: &Router) -> Time {
-    let for_the_listeners = SHORTEST_PERIOD.min(FOR_EACH_BOAT * link.egress.listeners() as u32);
+    let for_the_listeners = MIN_PERIOD.min(PERIOD_PER_BOAT * link.egress.listeners() as u32);
     first_turn(link, link.now, period(link, router).max(for_the_listeners))
 }
 
@@ -38,6 +32,6 @@ fn period(link: &Link, router: &Router) -> Duration {
     // A boat that is named in the list floods its report if that comes late, so it has the shortest period.
     let names_it = |list: &&MissingList| list.asks_for(link.id) || list.unhealthy.contains(link.id.0);
     let list = router.flood.list().filter(|list| !names_it(list));
-    let for_the_fleet = FOR_EACH_BOAT * list.map_or(0, |list| list.boats_per_shore).into();
-    for_the_fleet.min(LONGEST_PERIOD)
+    let for_the_fleet = PERIOD_PER_BOAT * list.map_or(0, |list| list.boats_per_shore).into();
+    for_the_fleet.min(MAX_PERIOD)
 }

@@ -2,22 +2,21 @@
 
 use std::time::Duration;
 
-use driftnet_base::{Recent, Time, seconds};
+use driftnet_base::{Recent, Time};
 use driftnet_release::{
     Score, Version,
     verdict::{Logbook, Metric},
 };
 use driftnet_store::version_folder;
 
+use super::timers::SCORE_LIFETIME;
 use crate::{
     install::Activator,
     output::{DetectorCall, Hook, Output, Outputs},
 };
 
 /// The score that people see is the mean of this many samples.
-const SHOWN: usize = 6;
-/// A score is shown for this long after its last sample, or for three periods if they are longer.
-const SCORE_LIFE: Duration = seconds(30);
+const SAMPLES_AVERAGED: usize = 6;
 
 pub(super) struct Sampler {
     /// `None` if the detector has no `health` command.
@@ -26,7 +25,7 @@ pub(super) struct Sampler {
     /// The version that the command is now being asked about.
     asked: Option<Version>,
     /// The latest scores, the version that they are of, and when they stop being current.
-    scores: Recent<f64, SHOWN>,
+    scores: Recent<f64, SAMPLES_AVERAGED>,
     scored: Option<(Version, Time)>,
 }
 
@@ -64,7 +63,7 @@ impl Sampler {
                 self.scores.clear();
             }
             self.scores.push(score);
-            self.scored = Some((version, now + SCORE_LIFE.max(self.every.unwrap_or_default() * 3)));
+            self.scored = Some((version, now + SCORE_LIFETIME.max(self.every.unwrap_or_default() * 3)));
         }
         true
     }

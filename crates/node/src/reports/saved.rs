@@ -2,21 +2,17 @@
 //!
 //! The file is replaced whole. A boat that cannot read or write it carries on, and measures again.
 
-use std::time::Duration;
-
 use bytes::Bytes;
-use driftnet_base::{Time, seconds};
+use driftnet_base::Time;
 use driftnet_release::{Hash, verdict};
 use driftnet_store::{Contents, Job};
 use serde::{Deserialize, Serialize};
 
-use super::turns::Waited;
+use super::{timers::SAVE_RETRY_DELAY, turns::Waited};
 use crate::{install::Installed, ledger::Ledger, output::Outputs};
 
 /// The first byte of the file. A hash of the rest follows it.
 const FORMAT: u8 = 1;
-/// How long to wait after the disk has refused a write.
-const WRITE_AGAIN: Duration = seconds(60);
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Saved {
@@ -60,13 +56,13 @@ pub(super) struct Saver {
     /// The body that is on the disk, or on its way there.
     written: Vec<u8>,
     is_writing: bool,
-    rests_until: Time,
+    retry_at: Time,
 }
 
 impl Saver {
     /// Does nothing if the disk has this already.
     pub fn save(&mut self, now: Time, out: &mut Outputs, saved: &Saved) {
-        if self.is_writing || now < self.rests_until {
+        if self.is_writing || now < self.retry_at {
             return;
         }
         let body = postcard::to_stdvec(saved).expect("a Vec always has room");
@@ -75,7 +71,8 @@ impl Saver {
                 out.track,
                 Bytes::from([&[FORMAT], &Hash::of(&body).0[..], &body].concat()),
             ));
-            (self.written, self.is_writing) = (body, true);
+            self.written = body;
+            self.is_writing = true;
         }
     }
 
@@ -83,7 +80,7 @@ impl Saver {
         self.is_writing = false;
         if !is_saved {
             self.written.clear();
-            self.rests_until = now + WRITE_AGAIN;
+            self.retry_at = now + SAVE_RETRY_DELAY;
         }
     }
 

@@ -7,8 +7,9 @@ use driftnet_release::{
 
 use crate::ledger::Ledger;
 
-/// Far more than are ever on trial at once. A thief of the rollout key can stage thousands.
-const MOST_RELEASES: usize = 8;
+/// The most releases that are followed: far more than are ever on trial at once. A thief of the rollout key can stage
+/// thousands.
+const MAX_RELEASES: usize = 8;
 
 /// One live release, with its stages. Orders to retry are not among them.
 pub(super) struct Staged<'a> {
@@ -34,7 +35,7 @@ impl<'a> Staged<'a> {
     pub fn releases(ledger: &'a Ledger, boat: BoatId) -> impl Iterator<Item = &'a Release> {
         let is_meant =
             move |release: &&Release| ledger.stages(release).iter().any(|it| it.is_meant_for(boat));
-        ledger.live().filter(is_meant).take(MOST_RELEASES)
+        ledger.live().filter(is_meant).take(MAX_RELEASES)
     }
 
     pub fn for_verdict(&self) -> Vec<verdict::Stage<'a>> {

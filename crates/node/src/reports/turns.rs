@@ -9,11 +9,7 @@ use driftnet_base::{Time, seconds};
 use driftnet_release::{Version, verdict::Turn};
 use serde::{Deserialize, Serialize};
 
-/// Time waited is saved whenever the daemon's uptime has doubled, and at least this often. So a restart costs at most half
-/// of the run that it ends.
-const SAVE_EVERY: Duration = seconds(30);
-/// No honest turn is this long after a boat is ready. A boat that is not staged stops counting here, and so stops saving.
-const LONGEST_WAIT: Duration = seconds(900);
+use super::timers::{MAX_SAVE_INTERVAL, MAX_TURN_WAIT, MIN_SAVE_INTERVAL};
 
 /// For each version, the seconds waited since the boat was staged, and since it was ready.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -62,7 +58,7 @@ impl Turns {
         let elapsed = now - std::mem::replace(&mut self.counted_until, now);
         for (&version, wait) in self.waits.iter_mut().filter(|(_, wait)| !wait.is_over()) {
             wait.since_staged += if wait.turn.is_some() { elapsed } else { Duration::ZERO };
-            if wait.since_ready < LONGEST_WAIT && is_ready(version) {
+            if wait.since_ready < MAX_TURN_WAIT && is_ready(version) {
                 wait.since_ready += elapsed;
             }
         }
@@ -78,7 +74,7 @@ impl Turns {
         if now < self.save_at {
             return None;
         }
-        self.save_at = now + (now - self.started_at).clamp(seconds(1), SAVE_EVERY);
+        self.save_at = now + (now - self.started_at).clamp(MIN_SAVE_INTERVAL, MAX_SAVE_INTERVAL);
         let waited = |wait: &Wait| [wait.since_staged, wait.since_ready].map(|time| time.as_secs());
         Some(Waited(self.waits.iter().map(|(&version, wait)| (version, waited(wait))).collect()))
     }
@@ -87,7 +83,7 @@ impl Turns {
 impl Wait {
     fn is_over(&self) -> bool {
         self.turn.is_some_and(|turn| {
-            self.since_staged >= turn.after_staged && self.since_ready >= turn.after_ready.min(LONGEST_WAIT)
+            self.since_staged >= turn.after_staged && self.since_ready >= turn.after_ready.min(MAX_TURN_WAIT)
         })
     }
 }

@@ -14,45 +14,37 @@
 
 use std::time::Duration;
 
-use driftnet_base::{MAX_DATAGRAM, Time, TokenBucket, crowd, millis, seconds};
+use driftnet_base::{MAX_DATAGRAM, Time, TokenBucket, crowd};
 
+use super::timers::{DOWNLOAD_STALL_TIMEOUT, INTAKE_BURST, MAX_INTAKE_PER_BYTE, MAX_REST, REDRAW_DELAY};
 use crate::link::{Class, Link, Turn, Wait};
 
-/// A download holds routine reports back for only this long after it last gained something. Symbols alone prove
-/// nothing, because a neighbour that cannot save them, or lies, asks for ever.
-const STALLED: Duration = seconds(60);
 /// Bytes of reports in a frame. While a release moves, a frame must fit in a control slot, where it often meets another.
 const ROOM: usize = 1400;
 const ROOM_WHILE_BUSY: usize = 800;
 /// The bytes of an open slot that the boats of one hop may fill with floods, and again with routine reports. A slot holds
 /// about 1,200 bytes, and a listener hears three hops.
 const BULK_BYTES_A_SLOT: f64 = 200.0;
-/// A boat that has lost the draw for a slot looks for the next one after this.
-const REDRAW_AFTER: Duration = millis(500);
 /// Reports that have waited together leave over the time of this many full frames for each neighbour.
 const SPREAD_FRAMES: u32 = 4;
-/// Of the air, for the batches that a shore receives. With the lost ones, the acks and the savings, that is under 4% of any minute.
+/// The share of the air for the batches that a shore receives. With lost batches, acks and bursts, reports then take
+/// under 4% of any minute.
 const INTAKE_SHARE: f64 = 0.025;
-/// A radio slower than 2 Mbps gives up a larger share, since its fleet has no less to report.
-const SLOWEST_INTAKE_PER_BYTE: Duration = Duration::from_micros(175);
-const INTAKE_SAVINGS: Duration = seconds(3);
-/// Batches and acks are unsigned, so this bounds what a false one can cost.
-pub(super) const LONGEST_REST: Duration = seconds(20);
 
 /// Paces the reports that end at this station.
 pub(super) struct Intake(TokenBucket);
 
 impl Default for Intake {
     fn default() -> Self {
-        Self(TokenBucket::new(INTAKE_SAVINGS))
+        Self(TokenBucket::new(INTAKE_BURST))
     }
 }
 
 impl Intake {
     /// Charges for a batch of `len` bytes. Returns how long its sender must rest.
     pub fn charge(&mut self, link: &Link, len: usize) -> Duration {
-        let cost = link.radio.airtime(len).div_f64(INTAKE_SHARE).min(SLOWEST_INTAKE_PER_BYTE * len as u32);
-        if self.0.ready_at() < link.now + LONGEST_REST {
+        let cost = link.radio.airtime(len).div_f64(INTAKE_SHARE).min(MAX_INTAKE_PER_BYTE * len as u32);
+        if self.0.ready_at() < link.now + MAX_REST {
             self.0.overdraw(link.now, cost);
         }
         self.0.ready_at() - link.now
@@ -66,7 +58,8 @@ pub(crate) fn is_busy(link: &Link) -> bool {
 
 /// Whether this boat is gaining by a release. Under a schedule it may hear no symbols for several rounds meanwhile.
 pub(crate) fn is_downloading(link: &Link) -> bool {
-    (link.lacks_chunks || is_busy(link)) && link.gained_at.is_some_and(|at| link.now - at < STALLED)
+    (link.lacks_chunks || is_busy(link))
+        && link.gained_at.is_some_and(|at| link.now - at < DOWNLOAD_STALL_TIMEOUT)
 }
 
 /// Whether reports must keep to the control slots. A schedule outlasts the symbols around a boat, by minutes in a deep fleet.
@@ -78,9 +71,10 @@ pub(super) fn keeps_to_slots(link: &Link) -> bool {
 /// and by then every boat has earned its part of the air, so no share would keep them apart.
 pub(super) fn after_a_download(link: &mut Link) -> Time {
     let whole_crowd = link.radio.airtime(MAX_DATAGRAM) * SPREAD_FRAMES * link.egress.listeners() as u32;
-    link.between(Duration::ZERO, whole_crowd.min(LONGEST_REST))
+    link.between(Duration::ZERO, whole_crowd.min(MAX_REST))
 }
 
+/// How many bytes of reports a frame may have now.
 pub(super) fn room(link: &Link) -> usize {
     if is_busy(link) || is_downloading(link) { ROOM_WHILE_BUSY } else { ROOM }
 }
@@ -97,7 +91,7 @@ pub(super) fn may_send(link: &mut Link, turn: &mut Turn, class: Class, wait: Wai
     let wins =
         !matches!(class, Class::Flood | Class::Routine) || crowd::speaks(&mut link.rng, frames, rivals);
     if !wins {
-        *turn = Turn::after(link.now + REDRAW_AFTER);
+        *turn = Turn::after(link.now + REDRAW_DELAY);
     }
     wins
 }

@@ -6,28 +6,26 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use driftnet_base::{Time, crowd, millis, seconds};
+use driftnet_base::{Time, crowd};
 use driftnet_release::{Generation, Question, Stamp, Trust};
 
 use super::{
     budget::may_send,
     flood::{ANSWERERS, next_turn},
+    timers::{ANSWER_SPACING, REMINDER_INTERVAL},
 };
 use crate::{
     link::{Class, Link, Turn, Wait},
     wire::{self, Message},
 };
 
-/// A boat that misses a question is not sent it later, as it is a list. So each goes this often, where neighbours are few.
+/// A boat that misses a question is not sent it later, so a few stations of each neighbourhood send it this many times.
 const REPEATS: u8 = 3;
-/// Any neighbour can replay an old question, and must not take the air from flooded reports by that.
-const REMINDERS_APART: Duration = seconds(30);
-/// The answers are spread over this long for each boat that is asked.
-const ANSWERS_APART: Duration = millis(20);
 
 #[derive(Default)]
 pub(crate) struct Questions {
-    /// One that is heard after a revocation wins whatever its number, so a stolen shore cannot use the numbers up.
+    /// The latest question and its rank. One that is heard after a revocation wins whatever its number, so a stolen
+    /// shore cannot use the numbers up.
     held: Option<((Generation, Stamp), Bytes)>,
     sends_left: u8,
     turn: Turn,
@@ -37,7 +35,7 @@ pub(crate) struct Questions {
 }
 
 impl Questions {
-    /// Of the latest that has been heard.
+    /// The stamp of the latest question that has been heard.
     pub fn stamp(&self) -> Stamp {
         self.held.as_ref().map(|&((_, stamp), _)| stamp).unwrap_or_default()
     }
@@ -46,7 +44,7 @@ impl Questions {
         let Ok(Question { stamp, .. }) = Question::claimed(bytes) else { return };
         let (rank, held) = ((trust.generation(), stamp), self.held.as_ref().map(|&(rank, _)| rank));
         if Some(rank) < held && link.now >= self.remind_from {
-            self.remind_from = link.now + link.radio.patience(REMINDERS_APART);
+            self.remind_from = link.now + link.radio.patience(REMINDER_INTERVAL);
             self.send(link, 0);
         }
         if Some(rank) <= held || !wire::fits(&[Message::Question(bytes.clone())]) {
@@ -54,7 +52,7 @@ impl Questions {
         }
         let Ok(question) = Question::verify(bytes, trust) else { return };
         if question.asked.contains(Question::place(link.id)) {
-            let at = link.between(Duration::ZERO, ANSWERS_APART * question.asked.len() as u32);
+            let at = link.between(Duration::ZERO, ANSWER_SPACING * question.asked.len() as u32);
             self.owed = Some((stamp, self.owed.map_or(at, |(_, earlier)| earlier)));
         }
         self.held = Some((rank, bytes.clone()));

@@ -5,37 +5,34 @@
 
 use std::{collections::LinkedList, mem, time::Duration};
 
-use driftnet_base::{Time, seconds};
+use driftnet_base::Time;
 use driftnet_release::{BoatId, MAX_REPORT_SIZE, Report, TrackName};
 
+use super::timers::{HEARTBEAT_LINGER, NEWS_LINGER, PRIORITY_LIFETIME};
 use crate::wire::{Envelope, Priority};
 
-/// Two from each boat of a large fleet, unless they are unusually long.
+/// Room for two reports from each of 1,000 boats, unless they are unusually long.
 const CAPACITY: usize = 2048;
-const MOST_BYTES: usize = 400_000;
+const MAX_BYTES: usize = 400_000;
 /// No report is shorter than its signature.
-const SHORTEST: usize = 64;
-/// An envelope's priority is only a neighbour's word, so it lasts this long. By then a boat that is in a hurry has
-/// written again.
-const STALE_AFTER: Duration = seconds(60);
+const MIN_REPORT_SIZE: usize = 64;
 /// The index of the queue of stale envelopes, which comes after those of the four priorities.
 const STALE: usize = 4;
 
 pub(super) fn is_stale(now: Time, leave_at: Time) -> bool {
-    now - leave_at >= STALE_AFTER
+    now - leave_at >= PRIORITY_LIFETIME
 }
 
-/// Whether it has the length of a report.
+/// Whether the envelope's contents have the length of a report.
 pub(super) fn could_be_report(envelope: &Envelope) -> bool {
-    (SHORTEST..=MAX_REPORT_SIZE).contains(&envelope.report.len())
+    (MIN_REPORT_SIZE..=MAX_REPORT_SIZE).contains(&envelope.report.len())
 }
 
-/// How long a report waits at each hop for others to share its frame. Alone it costs three times the air.
 fn linger(priority: Priority) -> Duration {
     match priority {
         Priority::Alarm | Priority::Urgent => Duration::ZERO,
-        Priority::Soon => seconds(2),
-        Priority::Whenever => seconds(40),
+        Priority::Soon => NEWS_LINGER,
+        Priority::Whenever => HEARTBEAT_LINGER,
     }
 }
 
@@ -47,12 +44,12 @@ pub(super) struct Queue([LinkedList<Entry>; STALE + 1]);
 struct Entry {
     envelope: Envelope,
     leave_at: Time,
-    claim: Option<Claim>,
+    origin: Option<Origin>,
 }
 
 /// What a report says of its origin, unverified.
 #[derive(Clone, Copy)]
-struct Claim {
+struct Origin {
     /// The boat, its boot, and the track that it reports on.
     writer: (BoatId, u16, TrackName),
     serial: u32,
@@ -61,13 +58,13 @@ struct Claim {
 impl Entry {
     fn new(envelope: Envelope, leave_at: Time) -> Self {
         let report = Report::claimed(&envelope.report).ok().filter(|_| envelope.priority != Priority::Alarm);
-        let claim = report.map(|it| Claim { writer: (it.boat, it.boot, it.track), serial: it.serial });
-        Self { envelope, leave_at, claim }
+        let origin = report.map(|it| Origin { writer: (it.boat, it.boot, it.track), serial: it.serial });
+        Self { envelope, leave_at, origin }
     }
 
     fn supersedes(&self, other: &Self) -> bool {
-        self.claim
-            .zip(other.claim)
+        self.origin
+            .zip(other.origin)
             .is_some_and(|(new, old)| new.writer == old.writer && new.serial > old.serial)
     }
 
@@ -87,7 +84,7 @@ impl Queue {
         } else {
             queue.push_back(new);
         }
-        while self.len() > CAPACITY || self.bytes() > MOST_BYTES {
+        while self.len() > CAPACITY || self.bytes() > MAX_BYTES {
             self.0.iter_mut().rev().find_map(LinkedList::pop_front);
         }
     }
