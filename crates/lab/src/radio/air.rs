@@ -22,9 +22,9 @@ pub struct AirUse {
     pub busiest_share: Option<f64>,
 }
 
-pub(super) struct Meter {
+pub(super) struct AirMeter {
     pub counting: bool,
-    /// By each station since the run began, counting or not.
+    /// The bytes that each station has sent since the run began, whether or not they were counted.
     pub sent_by: Vec<u64>,
     /// Stations whose frames and links are not counted.
     pub left_out: Vec<bool>,
@@ -43,10 +43,11 @@ pub(super) struct Shadow {
 }
 
 impl Shadow {
-    /// A frame ends `now`. It meets any that began within `reach` before that.
+    /// Notes a frame that ends `now`, and that meets any which began within `reach` before that.
     pub fn note(&mut self, now: Micros, reach: Micros) {
         let gap = now - self.last_ended.replace(now).unwrap_or(now);
-        (self.watched, self.covered) = (self.watched + gap, self.covered + gap.min(reach));
+        self.watched += gap;
+        self.covered += gap.min(reach);
     }
 
     pub fn share(self) -> f64 {
@@ -54,7 +55,7 @@ impl Shadow {
     }
 }
 
-impl Meter {
+impl AirMeter {
     pub fn new(stations: usize) -> Self {
         Self {
             counting: false,

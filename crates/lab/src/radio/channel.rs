@@ -10,7 +10,7 @@ use std::{
 
 use rand::RngExt;
 
-use super::{Arrival, Medium, QUEUE, Queued, occupancy::Side, physical::Physical};
+use super::{Arrival, Medium, QUEUE_FRAMES, Queued, occupancy::Side, physical::Physical};
 use crate::{scenario::Station, units::Micros};
 
 /// One backoff slot, as in 802.11b.
@@ -39,9 +39,9 @@ enum Change {
 struct Antenna {
     /// The end of the last frame within carrier-sense distance.
     busy_until: Micros,
-    /// The end of the last frame in range, its own included.
+    /// The end of the last frame in range, including the station's own.
     noisy_until: Micros,
-    /// The serial number of the frame that it has heard alone so far.
+    /// The serial number of the frame that the station has heard with no collision so far.
     locked_on: Option<u64>,
     backoff: Option<Backoff>,
 }
@@ -64,7 +64,7 @@ impl Antenna {
         let Some(backoff) = &mut self.backoff else { return };
         if backoff.counts_from <= now {
             if backoff.ends() < now + SLOT {
-                return; // It reaches zero in this same slot, too late to notice.
+                return; // The backoff reaches zero in this same slot, too late to notice.
             }
             backoff.slots -= (now - backoff.counts_from) / SLOT;
         }
@@ -91,7 +91,7 @@ impl<F> Channel<F> {
     }
 
     pub fn send(&mut self, medium: &mut Medium, from: Station, frame: Queued<F>) {
-        if self.queues[from].len() < QUEUE {
+        if self.queues[from].len() < QUEUE_FRAMES {
             self.queues[from].push_back(frame);
             self.contend(medium, from);
         }

@@ -16,7 +16,7 @@ use driftnet_base::BitSet;
 use rand::seq::SliceRandom;
 use smallvec::SmallVec;
 
-use super::{Arrival, Medium, QUEUE, Queued, occupancy::Side};
+use super::{Arrival, Medium, QUEUE_FRAMES, Queued, occupancy::Side};
 use crate::{scenario::Station, units::Micros};
 
 /// A longer list of stations is quicker to sort by way of a bit set.
@@ -151,7 +151,7 @@ impl<F: Clone> Links<F> {
             }
         };
         let port = &mut self.ports[from];
-        if destinations.is_empty() || port.queue.len() >= QUEUE {
+        if destinations.is_empty() || port.queue.len() >= QUEUE_FRAMES {
             return;
         }
         match to {

@@ -5,7 +5,8 @@ use std::{collections::BTreeMap, hint::black_box, ops::Range};
 use rand::RngExt;
 
 use super::{
-    AirUse, Arrival, Flips, MAX_DATAGRAM, Queued, air::Meter, occupancy::Occupancy, sea::Sea, weather::Fade,
+    AirUse, Arrival, Flips, MAX_DATAGRAM, Queued, air::AirMeter, occupancy::Occupancy, sea::Sea,
+    weather::Fade,
 };
 use crate::{
     scenario::{Point, RadioKind, RadioSettings, Scenario, Station},
@@ -25,14 +26,14 @@ pub struct Medium {
     pub(super) short_hearers: Vec<Box<[u16]>>,
     /// For each station, those within carrier-sense distance.
     pub(super) sensers: Vec<Vec<Station>>,
-    /// In step with `hearers`.
+    /// For each station, its link to each of its `hearers`.
     links: Vec<Vec<Link>>,
     /// Links whose ends have parted, kept for their byte counts and in case they meet again.
     parted: BTreeMap<(Station, Station), Link>,
     /// The mean loss of the frames that each station receives.
     loss: Vec<f64>,
-    meter: Meter,
-    /// It slows a run, so it is kept only when there is a cap to hold to.
+    meter: AirMeter,
+    /// Measuring occupancy slows a run, so it is done only when there is a cap to hold to.
     pub(super) occupancy: Option<Occupancy>,
     stale_at: Micros,
     pub(super) now: Micros,
@@ -64,7 +65,7 @@ impl Medium {
             links: vec![Vec::new(); stations],
             parted: BTreeMap::new(),
             loss: vec![scenario.radio.loss.0; stations],
-            meter: Meter::new(stations),
+            meter: AirMeter::new(stations),
             occupancy: scenario.radio.share.map(|_| Occupancy::new(stations)),
             stale_at: 0,
             now: 0,
@@ -216,8 +217,8 @@ impl Medium {
         self.settings.airtime(length)
     }
 
-    /// A frame leaves the air. It was sent towards `hearers[from][towards]`, of whom those that are
-    /// `clear` of collisions may get it.
+    /// Decides the fate of a frame that leaves the air. Of `hearers[from][towards]`, those that are `clear` of
+    /// collisions may get it.
     pub(super) fn carry<F>(
         &mut self,
         from: Station,

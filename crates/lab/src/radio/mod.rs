@@ -25,7 +25,7 @@ pub const MAX_DATAGRAM: usize = 1472;
 /// IPv4 and UDP headers, which take air too.
 pub const HEADERS: usize = 28;
 /// Frames that a radio holds waiting, besides the one on the air.
-const QUEUE: usize = 64;
+const QUEUE_FRAMES: usize = 64;
 
 /// A frame that has left the air, and who will get it.
 pub struct Arrival<'a, F> {
@@ -43,7 +43,7 @@ impl<F> Arrival<'_, F> {
     }
 }
 
-/// Carries frames of any type `F`: it never looks inside one.
+/// Carries frames of any type `F`, and never looks inside one.
 ///
 /// Call [`run`](Self::run) up to a moment, then [`send`](Self::send) what was sent at that moment.
 pub struct Radio<F> {
@@ -113,8 +113,8 @@ impl<F: Clone> Radio<F> {
         }
     }
 
-    /// Reads the radio's state into the processor's cache, and changes nothing. Reads that go in order overlap, whereas
-    /// each read of a frame's waits for the last.
+    /// Reads the radio's state into the processor's cache, and changes nothing. The cache misses of one sweep overlap,
+    /// whereas those of carrying a frame come one after another.
     pub fn prefetch(&self) {
         if let Access::Links(links) = &self.access {
             links.prefetch(&self.medium);

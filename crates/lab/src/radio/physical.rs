@@ -17,7 +17,7 @@ type Power = u64;
 
 /// The power of a sender one range away.
 const UNIT: f64 = 65_536.0;
-/// That of a sender 0.003 ranges away. Nearer ones count as no stronger, so that the sums cannot overflow.
+/// The power of a sender 0.003 ranges away. Nearer ones count as no stronger, so that the sums cannot overflow.
 const STRONGEST: f64 = 1e10 * UNIT;
 const NOISE: f64 = 0.07 * UNIT;
 /// How many times stronger than all else a frame must stay: 4 dB.

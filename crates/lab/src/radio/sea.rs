@@ -1,8 +1,6 @@
 //! Where the stations are, and who is cut off from whom.
 
-use std::ops::Range;
-
-use std::{collections::BTreeMap, f64::consts::TAU};
+use std::{collections::BTreeMap, f64::consts::TAU, ops::Range};
 
 use rand::RngExt;
 
@@ -18,7 +16,7 @@ const DRIFT_RADIUS: f64 = 0.5;
 const ROUNDING: f64 = 1e-9;
 /// How often moving boats are placed anew. A boat that crosses a range in a minute goes 0.002 in one step.
 const SAILING_STEP: Micros = 100 * MILLISECOND;
-/// The same when boats only drift, which is a hundred times slower.
+/// How often boats are placed anew when they only drift, which is a hundred times slower than sailing.
 const DRIFTING_STEP: Micros = SECOND;
 
 pub(super) struct Sea {

@@ -8,7 +8,7 @@ use crate::{seed::Dice, units::Micros};
 /// A link that is either clear or faded out, and stays so for exponentially distributed times.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Fade {
-    /// Whether it was faded when last looked at, and until when. `None` if it has never been.
+    /// Whether the link was faded when last looked at, and until when. `None` if it has never been looked at.
     spell: Option<(bool, Micros)>,
 }
 
@@ -21,7 +21,7 @@ impl Fade {
         let burst = burst as f64;
         let chance = match self.spell {
             Some((out, until)) if now < until => return out,
-            // It flipped at `until`. The two-state Markov chain's own solution skips the flips since then.
+            // The link flipped at `until`. The solution of the two-state Markov chain skips the flips since then.
             Some((out, until)) => {
                 let memory = (-((now - until) as f64) / (burst * (1.0 - loss))).exp();
                 loss + (f64::from(!out) - loss) * memory

@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// The daemon dials once a second, and gives etcd three seconds to answer.
-const DIAL: Micros = SECOND;
+const DIAL_INTERVAL: Micros = SECOND;
 const LOG_TIMEOUT: Micros = 3 * SECOND;
 /// The bytes that TLS, TCP and IP add to each packet, and the most that a packet carries.
 const HEADERS: u64 = 78;
@@ -23,16 +23,16 @@ const PAYLOAD: u64 = 1422;
 
 pub(super) struct Backhaul {
     settings: BackhaulSettings,
-    ports: BTreeMap<Station, Port>,
+    ports: BTreeMap<Station, Endpoint>,
     /// Each direction of each pair that can connect, by sender and receiver.
-    links: BTreeMap<(Station, Station), Link>,
+    links: BTreeMap<(Station, Station), Connection>,
     log: SharedLog,
     /// By time, and then in the order of planning.
     planned: BTreeMap<(Micros, u64), Step>,
     plans: u64,
 }
 
-struct Port {
+struct Endpoint {
     id: BoatId,
     life: Life,
     /// Counts the daemon's ends, so that no answer reaches a later daemon than the one that asked.
@@ -44,7 +44,7 @@ struct Port {
 }
 
 #[derive(Default)]
-struct Link {
+struct Connection {
     is_possible: bool,
     is_open: bool,
     /// Counts the changes of `is_possible`. A change cancels whatever was planned before it.
@@ -61,13 +61,14 @@ enum Step {
 impl Backhaul {
     pub fn new(scenario: &Scenario) -> Self {
         let (chart, stations) = (&scenario.chart, scenario.on_backhaul());
-        let port = |id| Port { id, life: Life::Awake, run: 0, side: 0, sends_until: 0, receives_until: 0 };
+        let port =
+            |id| Endpoint { id, life: Life::Awake, run: 0, side: 0, sends_until: 0, receives_until: 0 };
         let pairs = stations.iter().flat_map(|&from| stations.iter().map(move |&to| (from, to)));
         let pairs = pairs.filter(|&(from, to)| from != to && (chart.is_shore(from) || chart.is_shore(to)));
         let mut backhaul = Self {
             settings: scenario.backhaul.clone(),
             ports: stations.iter().map(|&station| (station, port(chart.id(station)))).collect(),
-            links: pairs.map(|pair| (pair, Link::default())).collect(),
+            links: pairs.map(|pair| (pair, Connection::default())).collect(),
             log: SharedLog::new(chart.shores()),
             planned: BTreeMap::new(),
             plans: 0,
@@ -150,7 +151,7 @@ impl Backhaul {
         let Some(link) = self.links.get_mut(&(from, to)).filter(|link| link.is_open) else { return };
         let size = postcard::experimental::serialized_size(&message).expect("a message is plain data") as u64;
         let takes = (size + size.div_ceil(PAYLOAD) * HEADERS) * 8 * SECOND / self.settings.rate.0;
-        let mut occupy = |station, line: fn(&mut Port) -> &mut Micros| {
+        let mut occupy = |station, line: fn(&mut Endpoint) -> &mut Micros| {
             let until = line(self.ports.get_mut(&station).expect("a link joins two ports"));
             *until = now.max(*until) + takes;
             *until
@@ -173,9 +174,9 @@ impl Backhaul {
             let (one, other) = (&self.ports[&from], &self.ports[&to]);
             let is_possible = one.life == Life::Awake && other.life == Life::Awake && one.side == other.side;
             if is_possible != link.is_possible {
-                *link = Link { is_possible, era: link.era + 1, ..Link::default() };
+                *link = Connection { is_possible, era: link.era + 1, ..Connection::default() };
                 let (after, input) = match is_possible {
-                    true => (DIAL + handshake, Input::Connected(one.id)),
+                    true => (DIAL_INTERVAL + handshake, Input::Connected(one.id)),
                     false => (SILENCE_LIMIT.as_micros() as Micros, Input::Disconnected(one.id)),
                 };
                 news.push((now + after, Step::Deliver { from, to, era: link.era, input }));

@@ -1,4 +1,4 @@
-//! A captured boat in the simulator. Its clock is true, and its timers are exact.
+//! A captured boat in the simulator, which has a true clock and exact timers.
 
 use std::{ops::Range, sync::Arc};
 
@@ -43,7 +43,8 @@ pub(super) fn run(
     }
 }
 
-/// A boat makes room for this as for any frame of its length, and then ignores it, since it repeats a kind of message.
+/// A frame of the same length that says nothing. A boat makes room for it as for any other, and then ignores it, since
+/// it repeats a kind of message.
 fn meaningless(frame: Frame, length: usize) -> Frame {
     let messages =
         |padding| vec![Message::Padding(vec![0; padding].into()), Message::Padding(Default::default())];

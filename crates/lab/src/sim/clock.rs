@@ -14,7 +14,7 @@ const TIMER_SLACK: Micros = MILLISECOND;
 
 pub(super) struct Clock {
     offset: Micros,
-    /// Its microseconds in one true microsecond.
+    /// This clock's microseconds in one true microsecond.
     speed: f64,
     dice: Dice,
 }

@@ -23,7 +23,7 @@ pub(super) enum Work {
     Job(Done),
     /// The stand-in for the detector loads a model, or stops.
     Seen(TrackName, Happening),
-    /// Its command ends.
+    /// The detector's command ends.
     Answer {
         track: TrackName,
         hook: Hook,

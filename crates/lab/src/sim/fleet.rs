@@ -32,9 +32,9 @@ use crate::{
 };
 
 /// The fewest boats that a thread takes at a time, so that a quiet window wakes no other thread.
-const BATCH: usize = 16;
+const MIN_BOATS_PER_TASK: usize = 16;
 /// The fewest lost frames that a thread frees at a time.
-const FREED_TOGETHER: usize = 512;
+const MIN_FREES_PER_TASK: usize = 512;
 const UNPOISONED: &str = "nothing panics while it fills an outbox";
 
 pub(super) struct SimFleet {
@@ -48,7 +48,8 @@ pub(super) struct SimFleet {
     /// What each disk holds at first, and after a wipe.
     provisioned: Vec<Arc<MemoryDisk>>,
     boats: Vec<Boat>,
-    /// In step with `boats`, but apart, since the radio writes to them millions of times a second.
+    /// One for each boat. They are kept apart from the boats, since the radio writes to them millions of times a
+    /// second.
     inboxes: Vec<Vec<Incoming>>,
     /// When each boat next has something to do.
     due: Vec<Micros>,
@@ -115,12 +116,12 @@ impl SimFleet {
         self.now
     }
 
-    /// As shore sees it.
+    /// The fleet as shore sees it.
     pub fn view(&self) -> Option<driftnet_shore::FleetView> {
         self.boats[SHORE].view()
     }
 
-    /// The mean over the boats.
+    /// The mean share of the version's delta that the boats hold.
     pub fn share_held(&self, version: Version) -> f64 {
         let boats = &self.boats[self.world.chart.boats()];
         boats.iter().map(|boat| boat.holds(self.world.track_of(version.0), version)).sum::<f64>()
@@ -187,7 +188,7 @@ impl SimFleet {
             busy.reverse();
         }
         let outboxes = &self.outboxes;
-        busy.par_iter_mut().with_min_len(BATCH).for_each(|((boat, inbox), due)| {
+        busy.par_iter_mut().with_min_len(MIN_BOATS_PER_TASK).for_each(|((boat, inbox), due)| {
             **due = boat.run(window.clone(), inbox, world);
             let thread = rayon::current_thread_index().unwrap_or(0);
             outboxes[thread].lock().expect(UNPOISONED).collect_from(boat);
@@ -233,10 +234,10 @@ impl SimFleet {
             self.radio.send(from, to, length, packet);
         }
         self.radio.run_with_losses(self.now, &mut deliver);
-        self.lost.par_drain(..).with_min_len(FREED_TOGETHER).for_each(drop);
+        self.lost.par_drain(..).with_min_len(MIN_FREES_PER_TASK).for_each(drop);
     }
 
-    /// For a change from outside: the boat gets a turn in the next window to act on it.
+    /// Lends a boat out for a change from outside. The boat gets a turn in the next window to act on it.
     fn disturb(&mut self, station: Station) -> (&mut Boat, &World) {
         self.due[station] = self.now;
         self.boats[station].is_disturbed = true;

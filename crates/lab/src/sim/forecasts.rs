@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// The likeliest time is expected to be close once the boats hold this share of the delta between them.
-const FROM: f64 = 0.2;
+const MIN_SHARE_HELD: f64 = 0.2;
 
 /// What shore said at one moment, beside the truth.
 pub struct Look {
@@ -73,5 +73,10 @@ pub fn watch_delivery(scenario: &Scenario, version: Version) -> Result<Watched> 
 pub fn forecast_errors(scenario: &Scenario, version: Version) -> Result<Vec<f64>> {
     let error =
         |it: &Look| (it.delivery.remaining_s.unwrap_or(0) as f64 - it.left_s) / (it.elapsed_s + it.left_s);
-    Ok(watch_delivery(scenario, version)?.looks.iter().filter(|look| look.held >= FROM).map(error).collect())
+    Ok(watch_delivery(scenario, version)?
+        .looks
+        .iter()
+        .filter(|look| look.held >= MIN_SHARE_HELD)
+        .map(error)
+        .collect())
 }

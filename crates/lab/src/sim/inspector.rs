@@ -22,10 +22,10 @@ pub(super) struct Inspector {
     /// The bytes that the lab has corrupted, and that have not been fetched again. A job may have removed them, and not
     /// yet told the boat. The factory model leaves this set when the boat finds it damaged, which is before any repair.
     pub corrupted: Corrupted,
-    /// Whether its records have been corrupted since it last started.
+    /// Whether the boat's records have been corrupted since it last started.
     may_forget: bool,
     sent_bad: bool,
-    /// The last second in which it sent a symbol of a rolled-back version.
+    /// The last second in which the boat sent a symbol of a rolled-back version.
     sent_rolled_back: Option<u64>,
 }
 
@@ -41,7 +41,7 @@ impl Inspector {
         }
     }
 
-    /// A finding for its first wrong symbol only, since one fault can spoil millions.
+    /// Returns a finding for the boat's first wrong symbol only, since one fault can spoil millions.
     pub fn frame(&mut self, frame: &mut Frame, world: &World) -> Option<Happening> {
         world.codewords.check(frame, &*world.math).filter(|_| !std::mem::replace(&mut self.sent_bad, true))
     }
@@ -66,7 +66,7 @@ impl Inspector {
             Event::Node(Delivered { version }) => {
                 match world.releases.get(&version).map(|release| self.disk.gaps(now, release)) {
                     Some(gaps) if gaps.is_empty() => None,
-                    // The boat does not know yet. That is no lie, and no delivery either.
+                    // The boat does not yet know of the corruption, so its claim is neither a lie nor a delivery.
                     Some(gaps)
                         if gaps.iter().all(|gap| self.corrupted.iter().any(|byte| is_in(gap, byte))) =>
                     {
@@ -79,7 +79,7 @@ impl Inspector {
                 self.corrupted.retain(|(file, _)| *file != factory());
                 None
             }
-            // The lab has corrupted it again behind the repair's reads, so it is not mended.
+            // The lab has corrupted the model again behind the repair's reads, so it is not mended.
             Event::Node(Built { version: Version::FACTORY })
                 if self.corrupted.iter().any(|(file, _)| *file == factory())
                     && !self.disk.has_whole_model(now, ledger.factory()) =>
@@ -113,8 +113,8 @@ impl Inspector {
         }
     }
 
-    /// `no_fallback`, unless the two newest versions that it activated and the factory version are each
-    /// whole on disk, rolled back, or corrupted by the lab.
+    /// Returns `no_fallback`, unless the factory version and the two newest that the boat activated are each whole on
+    /// disk, rolled back, or corrupted by the lab.
     pub fn fallbacks(&self, now: Duration, ledger: &Ledger) -> Option<Happening> {
         let activated = self.activated.iter().filter(|it| it.0 == ledger.track()).map(|(_, version)| version);
         let needed: BTreeSet<_> = activated.rev().take(2).chain([&Version::FACTORY]).collect();

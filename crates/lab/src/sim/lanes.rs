@@ -1,6 +1,6 @@
 //! The store's jobs in virtual time: one at a time in each lane, as on the daemon's threads.
 //!
-//! A job runs all at once as it starts, which tells how long it would take with the disk to itself. It then gets
+//! A job runs all at once as it starts, which tells how long it would take with the disk to itself. The job then gets
 //! through that work at whatever share of the disk it has, and the disk re-dates its effects when the share changes.
 
 use std::{collections::VecDeque, io::ErrorKind, sync::Arc, time::Duration};
@@ -18,7 +18,8 @@ pub(super) struct Lanes {
     store: Store,
     disk: Arc<MemoryDisk>,
     second: Arc<MemoryDisk>,
-    /// The jobs that use that disk, and when each ends. They slow no other, and a node asks for one at a time in each lane.
+    /// The jobs that use the second place, and when each ends. They slow no other job, and a node asks for one at a
+    /// time in each lane.
     on_second: Vec<(Micros, Done)>,
     processor: Processor,
     queued: VecDeque<Job>,
@@ -32,9 +33,10 @@ struct Running {
     lane: Lane,
     /// One answer for each job of the group.
     answers: Vec<Done>,
-    /// Its number on the disk.
+    /// The number by which the disk knows this job.
     number: u64,
-    /// In its own time, as if it had the disk to itself: its reads and writes, where it can be paused, and its end.
+    /// Where the job can be paused, and where it ends. Both are in the job's *own time*, as if it had the disk to
+    /// itself.
     pauses: Vec<Micros>,
     length: Micros,
     pace: Pace,
@@ -184,13 +186,14 @@ impl Running {
         self.pace.limit == self.length
     }
 
-    /// Its end, if it has nothing more to read or write.
+    /// The next point at which the job can be paused, or its end if it has nothing more to read or write.
     fn next_pause(&self, now: Micros) -> Micros {
         let reached = self.pace.at(now);
         self.pauses.get(self.pauses.partition_point(|&at| at < reached)).copied().unwrap_or(self.length)
     }
 
-    /// Whatever it would have repaired is repaired all the same, since the disk cannot take that back.
+    /// Ends a verification at its next pause. Whatever the job would have repaired is still repaired, since the disk
+    /// cannot take that back.
     fn give_up_verifying(&mut self, now: Micros, track: TrackName, disk: &MemoryDisk) {
         let end = self.next_pause(now);
         if let Done::Verify(release, result) | Done::VerifyFactory(release, result) = &mut self.answers[0]

@@ -19,8 +19,8 @@ use driftnet_release::{Code, Direct, Hash, Math, SYMBOL_SIZE, Symbol, Width, Xor
 
 /// Codewords are dropped when they pass this size. Those of a 45 MB delta take 200 to 700 MB.
 const CODEWORD_BUDGET: usize = 1 << 30;
-/// With one, each use of a symbol would miss the processor's cache for its reference count. With all, threads would
-/// contend for one count.
+/// Symbols share buffers. With a buffer each, every use of a symbol would miss the processor's cache for its reference
+/// count. With one buffer for all, threads would contend for its count.
 const SYMBOLS_IN_A_BUFFER: usize = 32;
 /// The receivers of one sender decode within a round or two of each other, so few subtractions need remembering.
 const SUBTRACTIONS_KEPT: usize = 256;
@@ -29,8 +29,9 @@ const BLENDS_KEPT: usize = 512;
 
 static LEAKS_CODEWORDS: AtomicBool = AtomicBool::new(false);
 
-/// For a process that plays one scenario. Symbols that are never freed need no reference counts, which all threads would
-/// write to several times for each frame. The check of sent symbols holds every codeword until the run ends anyway.
+/// Call only in a process that plays one scenario. Symbols that are never freed need no reference counts, which all
+/// threads would write to several times for each frame. The check of sent symbols holds every codeword until the run
+/// ends anyway.
 pub fn never_free_codewords() {
     LEAKS_CODEWORDS.store(true, Relaxed);
 }
@@ -44,7 +45,8 @@ type Codeword = Arc<OnceLock<Vec<Bytes>>>;
 /// Some of one code's symbols, by number.
 type SymbolTable = Arc<Mutex<Vec<Option<Bytes>>>>;
 
-/// By number, an XOR-coded symbol that has been seen to leave the true one. Holding it keeps its address its own.
+/// For each symbol's number, an XOR-coded symbol whose subtraction has been seen to leave the true one. Holding the
+/// symbol stops its address from being reused.
 type Subtraction = SymbolTable;
 
 #[derive(Default)]
@@ -75,7 +77,7 @@ impl Memory {
 }
 
 impl SharedMath {
-    /// The same bytes, in a buffer that is kept and shared by all who have them.
+    /// Returns equal bytes, in a buffer that is kept and shared by all who have them.
     pub fn keep(&self, bytes: &Bytes) -> Bytes {
         if self.recall().keeps(place(bytes)) {
             return bytes.clone();
@@ -301,7 +303,7 @@ fn has_seen(seen: &[Option<Bytes>], symbol: &Symbol) -> bool {
     seen[usize::from(symbol.number)].as_ref().is_some_and(|bytes| place(bytes) == place(&symbol.bytes))
 }
 
-/// Reads neither if they are the same buffer.
+/// Compares two buffers, without reading them if they are one and the same.
 pub(crate) fn are_equal(one: &Bytes, other: &Bytes) -> bool {
     place(one) == place(other) || one == other
 }

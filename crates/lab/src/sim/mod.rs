@@ -33,9 +33,11 @@ use std::{cell::RefCell, io::Write, num::NonZero};
 use anyhow::Result;
 use driftnet_node::Frame;
 
-pub use self::forecasts::{Look, Watched, forecast_errors, watch_delivery};
-pub use self::notes::Note;
 use self::{fleet::SimFleet, packet::Outgoing, talk::TalkMeter};
+pub use self::{
+    forecasts::{Look, Watched, forecast_errors, watch_delivery},
+    notes::Note,
+};
 use crate::{
     director::{Director, Outcome},
     scenario::Scenario,
@@ -43,7 +45,7 @@ use crate::{
 };
 
 /// Virtual time between two lines of progress.
-const PROGRESS_EVERY: Micros = 30 * SECOND;
+const PROGRESS_INTERVAL: Micros = 30 * SECOND;
 /// With fewer boats than this each, threads spend more on meeting after every window than they save.
 const BOATS_PER_THREAD: usize = 100;
 
@@ -98,7 +100,7 @@ fn pool(scenario: &Scenario, options: Options) -> rayon::ThreadPoolBuilder {
     rayon::ThreadPoolBuilder::new().num_threads(options.threads.map_or(useful, NonZero::get))
 }
 
-/// On the caller's pool of threads.
+/// As [`run`], but on the caller's pool of threads.
 pub(crate) fn run_on_this_pool(scenario: &Scenario) -> Result<Outcome> {
     play(scenario, false, |_| {}, |_| Ok(()))
 }
@@ -118,7 +120,7 @@ fn play(
         after_each_step(&mut fleet)?;
         if progress && fleet.now() >= next_progress {
             eprintln!("{}", director.progress(fleet.now()));
-            next_progress = fleet.now() + PROGRESS_EVERY;
+            next_progress = fleet.now() + PROGRESS_INTERVAL;
         }
     }
     director.check_orders(fleet.now(), &mut fleet);

@@ -8,7 +8,7 @@ use crate::{scenario::FleetSettings, units::Micros};
 
 const MEGABYTE: u64 = 1_000_000;
 
-/// The times for a megabyte.
+/// How long a boat takes to decode a megabyte, and to encode one.
 #[derive(Clone, Copy)]
 pub(super) struct Processor {
     decode: Micros,
@@ -20,7 +20,7 @@ impl Processor {
         Self { decode: fleet.decode.0, encode: fleet.encode.0 }
     }
 
-    /// The real code works through the whole chunk, however few symbols it is asked for. So does this count.
+    /// The real code works through the whole chunk, however few symbols it is asked for, so the whole chunk is charged.
     pub fn time(self, job: &Job) -> Duration {
         let (ChunkRef { release, part, number }, per_megabyte) = match job {
             Job::Encode(chunk, ..) => (chunk, self.encode),

@@ -1,4 +1,4 @@
-//! The log that shores share, in memory. It stands for etcd, with one member beside each shore.
+//! The log that shores share: a model in memory of etcd, with one member beside each shore.
 //!
 //! The model keeps one true copy, and serves a shore only while a majority of the members are awake on its side of any cut.
 
@@ -14,7 +14,8 @@ use crate::{
 };
 
 /// Any change among the members is taken to cost an election, which takes etcd up to this long by default.
-const ELECTION: Micros = 2 * SECOND;
+const ELECTION_TIME: Micros = 2 * SECOND;
+/// The most batches in one reply.
 const PAGE: usize = 16;
 
 #[derive(Default)]
@@ -22,9 +23,10 @@ pub(super) struct SharedLog {
     /// The members whose disks were lost or put back. They do not vote until they have rejoined.
     stale: BTreeSet<Station>,
     /// The members that form a majority, if any do, and from when they serve.
-    majority: (BTreeSet<Station>, Micros),
+    majority: BTreeSet<Station>,
+    serves_from: Micros,
     batches: Vec<Bytes>,
-    /// How many of them each member has.
+    /// How many of the batches each member has.
     lengths: BTreeMap<Station, usize>,
     head: Head,
     /// Who leads, and until when.
@@ -53,18 +55,19 @@ impl SharedLog {
         }
         let majority = if group.difference(&self.stale).count() >= needed { group } else { BTreeSet::new() };
         self.stale.retain(|member| !majority.contains(member));
-        if majority != self.majority.0 {
-            self.majority = (majority, now + ELECTION);
+        if majority != self.majority {
+            self.majority = majority;
+            self.serves_from = now + ELECTION_TIME;
             // An etcd member that wins an election gives every lease its full time again.
             self.lease
                 .iter_mut()
                 .filter(|(_, until)| now < *until)
-                .for_each(|(_, until)| *until = lease_from(now + ELECTION));
+                .for_each(|(_, until)| *until = lease_from(now + ELECTION_TIME));
         }
     }
 
     pub fn serves(&self, now: Micros, shore: Station) -> bool {
-        self.majority.0.contains(&shore) && now >= self.majority.1
+        self.majority.contains(&shore) && now >= self.serves_from
     }
 
     pub fn carry_out(&mut self, now: Micros, shore: BoatId, request: LogRequest) -> LogReply {
@@ -72,7 +75,7 @@ impl SharedLog {
             self.head = self.head.after(&batch);
             self.batches.push(batch);
         }
-        self.lengths.extend(self.majority.0.iter().map(|&member| (member, self.batches.len())));
+        self.lengths.extend(self.majority.iter().map(|&member| (member, self.batches.len())));
         self.lease.take_if(|(_, until)| now >= *until);
         if request.wants_lead && self.lease.is_none_or(|(leader, _)| leader == shore) {
             self.lease = Some((shore, lease_from(now)));

@@ -1,4 +1,4 @@
-//! The stand-in for a simulated boat's detector. It outlives the daemon, as a real one does.
+//! The stand-in for a simulated boat's detector, which outlives the daemon as a real detector does.
 
 use std::{collections::BTreeMap, sync::Arc};
 
@@ -22,14 +22,14 @@ const ACTIVATE_LIMIT: Micros = 20 * SECOND;
 pub(super) struct StandIn {
     /// `None` unless the scenario has named this boat's detector.
     pub misbehaviour: Option<Misbehaviour>,
-    /// The versions that it fails to load.
+    /// The versions that the detector fails to load.
     pub duds: Vec<Version>,
-    /// What it has loaded on each track.
+    /// What the detector has loaded on each track.
     pub has: BTreeMap<TrackName, Version>,
 }
 
 impl StandIn {
-    /// What comes of a command, each thing with its delay. To load a model, it hashes what it finds.
+    /// The effects of a command, each with its delay. To load a model, the stand-in hashes what it finds on the disk.
     pub fn call(&self, call: DetectorCall, disk: &Arc<MemoryDisk>, world: &World) -> Vec<(Micros, Work)> {
         let DetectorCall { track, hook, version, folder } = call;
         let load = world.load_times[&track];

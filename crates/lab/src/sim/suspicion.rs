@@ -1,4 +1,5 @@
-//! The daemon's note of since when the detector may have had a rolled-back version. Here it can always be written.
+//! A real daemon notes on disk when its detector first may have had a rolled-back version, so that a restart does not
+//! put off the deadline for `stop`. This is the simulator's note, which can always be written.
 
 use std::{mem, time::Duration};
 
@@ -29,7 +30,7 @@ impl Suspicion {
         self.since = None;
     }
 
-    /// Only a run's first suspicion can be an earlier run's.
+    /// Keeps the note in line with the node. Only the first suspicion after a start can continue one from before it.
     pub fn follow(&mut self, now: Micros, node: &mut Node) {
         // A station can lose a track's declaration with its records.
         if node.ledgers().iter().all(|ledger| ledger.track() != self.track) {

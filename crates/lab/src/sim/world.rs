@@ -1,4 +1,4 @@
-//! What every simulated boat can read. It changes only between windows.
+//! What every simulated boat can read. The world changes only between windows.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -20,14 +20,14 @@ use crate::{
 };
 
 pub(super) struct World {
-    /// The scenario's, from which each station's key is made.
+    /// The scenario's seed, from which each station's key is made.
     pub seed: u64,
     pub frame_key: FrameKey,
     /// By station.
     pub licences: Vec<Bytes>,
     /// What boats are told of their radio.
     pub radio: Radio,
-    /// The truth, which only prices a captured boat's frames.
+    /// The radio as it really is. Only the price of a captured boat's frames depends on this.
     pub true_radio: RadioSettings,
     pub noise_only: bool,
     pub processor: Processor,

@@ -11,7 +11,7 @@ use crate::seed::Dice;
 pub(super) struct File {
     pub sealed: bool,
     pub executable: bool,
-    /// The lab has flipped a byte of it.
+    /// Whether the lab has flipped one of the file's bytes.
     pub corrupt: bool,
     extents: Extents,
     unsynced: Option<Box<Unsynced>>,
@@ -43,7 +43,7 @@ impl File {
         self.extents.0.shrink_to_fit();
     }
 
-    /// Corruption: no write, so nothing to sync, and no respect for permissions.
+    /// Corrupts a byte. This is no write, so it needs no sync and ignores permissions.
     pub fn flip(&mut self, offset: u64) {
         self.corrupt = true;
         self.extents.flip(offset);

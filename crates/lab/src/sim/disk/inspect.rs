@@ -28,18 +28,18 @@ impl MemoryDisk {
     }
 
     /// Whether a power cut at `now` would leave the model as the lab corrupted it, or it is so at present.
-    pub fn has_corrupt_model(&self, now: Duration, release: &Release) -> bool {
+    pub(in crate::sim) fn has_corrupt_model(&self, now: Duration, release: &Release) -> bool {
         let file = version_folder(release).join(MODEL_FILE);
         self.is_corrupt(&file) || self.synced(now).is_corrupt(&file)
     }
 
     /// Whether a power cut at `now` would leave the model whole.
-    pub fn has_whole_model(&self, now: Duration, release: &Release) -> bool {
+    pub(in crate::sim) fn has_whole_model(&self, now: Duration, release: &Release) -> bool {
         Arc::new(self.synced(now)).model_hash(&version_folder(release)) == Some(release.model.index)
     }
 
     /// Whether the model is whole, though the lab has corrupted the records that would say so.
-    pub fn is_orphan(self: &Arc<Self>, release: &Release) -> bool {
+    pub(in crate::sim) fn is_orphan(self: &Arc<Self>, release: &Release) -> bool {
         self.is_corrupt(Path::new(RECORDS[1]))
             && self.model_hash(&version_folder(release)) == Some(release.model.index)
     }

@@ -28,11 +28,11 @@ use crate::{
     seed::dice,
 };
 
-/// From the scenarios' contract.
+/// What each sync costs, as `docs/scenarios.md` says.
 const SYNC_TIME: Duration = Duration::from_millis(10);
 
 /// Smaller writes are mostly records and marks, which are not worth sharing between boats.
-const LEAST_SHARED: usize = 4096;
+const MIN_SHARED_WRITE: usize = 4096;
 
 /// What a job cost.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -46,16 +46,16 @@ pub struct Usage {
 pub struct MemoryDisk {
     math: Arc<SharedMath>,
     bytes_per_second: u64,
-    /// In place of `bytes_per_second`.
+    /// The speeds of a disk that jobs share. They replace `bytes_per_second`.
     shared: Option<SharedDisk>,
     state: Mutex<State>,
 }
 
 #[derive(Clone)]
 struct State {
-    /// With every change so far. This is what jobs see.
+    /// The tree with every change so far, which is what jobs see.
     live: Tree,
-    /// Without the changes in `journal`.
+    /// The tree without the changes in `journal`.
     past: Tree,
     /// Changes that may not have happened yet, in the order that they were made.
     journal: VecDeque<Dated>,
@@ -70,7 +70,7 @@ struct State {
 #[derive(Clone)]
 struct Dated {
     at: Duration,
-    /// The job that made it, and how far that had got.
+    /// The job that made the change, and how far that job had got.
     job: Option<(u64, Duration)>,
     path: PathBuf,
     change: Change,
@@ -81,9 +81,9 @@ struct Dated {
 struct Timing {
     start: Duration,
     usage: Usage,
-    /// How much of what it has written has been synced since.
+    /// How many of the job's written bytes have been synced.
     flushed: u64,
-    /// Its time on the processor.
+    /// The job's time on the processor.
     computed: Duration,
 }
 
@@ -93,12 +93,12 @@ impl MemoryDisk {
     }
 
     /// On a shared disk a write costs nothing until the next sync, which then pays for it, as with a page cache.
-    pub fn with_sharing(self, shared: Option<SharedDisk>) -> Self {
+    pub(super) fn with_sharing(self, shared: Option<SharedDisk>) -> Self {
         Self { shared, ..self }
     }
 
     /// Whether jobs that run side by side slow each other.
-    pub fn is_shared(&self) -> bool {
+    pub(super) fn is_shared(&self) -> bool {
         self.shared.is_some()
     }
 
@@ -125,7 +125,7 @@ impl MemoryDisk {
     }
 
     /// The running job spends this long on the processor, which puts off all that it does from here on.
-    pub fn compute(&self, time: Duration) {
+    pub(super) fn compute(&self, time: Duration) {
         if let Some(job) = &mut self.state().job {
             job.computed += time;
             job.usage.took += time;
@@ -133,19 +133,19 @@ impl MemoryDisk {
     }
 
     /// The running job could be paused here.
-    pub fn note_pause(&self) -> io::Result<()> {
+    pub(super) fn note_pause(&self) -> io::Result<()> {
         let state = &mut *self.state();
         state.last_job.1.extend(state.job.as_ref().map(|job| job.usage.took));
         Ok(())
     }
 
-    /// Its number, and where in its own time it could be paused.
-    pub fn last_job(&self) -> (u64, Vec<Duration>) {
+    /// The last job's number, and where in its own time it could be paused.
+    pub(super) fn last_job(&self) -> (u64, Vec<Duration>) {
         self.state().last_job.clone()
     }
 
     /// Gives a new time to a job's changes, from how far the job had got at each. `None` leaves one as it is.
-    pub fn redate(&self, job: u64, when: impl Fn(Duration) -> Option<Duration>) {
+    pub(super) fn redate(&self, job: u64, when: impl Fn(Duration) -> Option<Duration>) {
         for dated in &mut self.state().journal {
             let own = dated.job.filter(|(number, _)| *number == job);
             dated.at = own.and_then(|(_, own)| when(own)).unwrap_or(dated.at);
@@ -189,12 +189,12 @@ impl MemoryDisk {
         *state = state.becomes(other.state().clone());
     }
 
-    /// While it is full, whatever needs an inode or makes a file longer fails.
+    /// While the disk is full, whatever needs an inode or makes a file longer fails.
     pub fn set_full(&self, full: bool) {
         self.state().full = full;
     }
 
-    /// While it is read-only, every change fails, though the lab can still corrupt it.
+    /// While the disk is read-only, every change fails, though the lab can still corrupt it.
     pub fn set_read_only(&self, read_only: bool) {
         self.state().read_only = read_only;
     }
@@ -355,7 +355,7 @@ impl Disk for MemoryDisk {
 
     fn write(&self, file: &Path, offset: u64, bytes: &Bytes) -> io::Result<()> {
         // A chunk is shared however small it is, or nothing made from it could be remembered.
-        let shared = bytes.len() >= LEAST_SHARED || offset == 0;
+        let shared = bytes.len() >= MIN_SHARED_WRITE || offset == 0;
         self.change(file, Change::Write(offset, if shared { self.math.keep(bytes) } else { bytes.clone() }))
     }
 

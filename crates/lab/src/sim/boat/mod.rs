@@ -1,7 +1,9 @@
 //! One simulated station, boat or shore: a clock, a disk, and a daemon that can be killed or paused.
 
+mod tampering;
+
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     ops::Range,
     panic::{AssertUnwindSafe, catch_unwind},
     path::PathBuf,
@@ -32,11 +34,10 @@ use super::{
     world::World,
 };
 use crate::{
-    director::Tamper,
     gnss::Gnss,
-    history::{Happening, Life, Mishap},
+    history::{Happening, Life},
     hostile::{Attacker, Charge, Tactic, Tariff},
-    scenario::{Rot, Scenario, Site, Station},
+    scenario::{Scenario, Station},
     seed::{Dice, dice, shifted_dice},
     sickness::{self, Weather},
     signer::{StationRole, key},
@@ -50,25 +51,26 @@ const SEALED_ONE_IN: u64 = 64;
 
 pub(super) struct Boat {
     pub station: Station,
-    /// What it sent, and its lines for the history, since they were last taken.
+    /// The frames that the boat sent, and its lines for the history, since they were last taken.
     pub sent: Vec<Outgoing>,
     pub lines: Vec<(Micros, Happening)>,
     pub to_backhaul: Vec<(Micros, backhaul::Output)>,
     pub from_backhaul: Vec<backhaul::Input>,
     pub notebook: Option<Box<Notebook>>,
-    /// Whether the lab has changed it since its last turn.
+    /// Whether the lab has changed the boat since its last turn.
     pub is_disturbed: bool,
     role: StationRole,
     now: Micros,
     frames_sent: u64,
     clock: Clock,
     gnss: Option<Gnss>,
-    /// The [`World::placed_at`] of its last fix.
+    /// The [`World::placed_at`] of the boat's last fix.
     fixed_at: Option<Micros>,
     pub disk: Arc<MemoryDisk>,
-    /// Its second place. Whatever befalls `disk` befalls this too, but for corruption and what names one place.
+    /// The boat's second place. Every fault of `disk` strikes here too, except corruption and faults that name one
+    /// place.
     second: Arc<MemoryDisk>,
-    /// Of the two disks, with the files that were corrupt.
+    /// A copy of both disks, with the bytes that were corrupt at the time.
     snapshot: Option<([MemoryDisk; 2], Corrupted)>,
     corruption_due: Vec<(PathBuf, u64)>,
     inspector: Inspector,
@@ -79,7 +81,7 @@ pub(super) struct Boat {
     /// The node's deadline, and the true time at which its timer will fire.
     timer: Option<(Time, Micros)>,
     paused_at: Option<Micros>,
-    /// In all its pauses that have ended.
+    /// The total length of the pauses that have ended.
     paused_for: Micros,
     pub errands: Errands,
     seeds: Dice,
@@ -91,7 +93,7 @@ pub(super) struct Boat {
 }
 
 impl Boat {
-    /// It is down until it is started.
+    /// A new boat is down until it is started.
     pub fn new(scenario: &Scenario, station: Station, role: StationRole, disk: MemoryDisk) -> Self {
         let disk = Arc::new(disk);
         Self {
@@ -148,81 +150,6 @@ impl Boat {
         });
     }
 
-    pub fn tamper(&mut self, now: Micros, tamper: Tamper, provisioned: &MemoryDisk) {
-        if tamper.replaces_data() {
-            self.jot(|notebook, _| notebook.interrupt(now, true));
-        }
-        let now = Duration::from_micros(self.paused_at.unwrap_or(now) - self.paused_for);
-        if tamper.replaces_data() || matches!(tamper, Tamper::Corrupt(Rot::Records, _)) {
-            self.inspector.forget();
-        }
-        if matches!(tamper, Tamper::CutPower | Tamper::Strike(Mishap::Wipe | Mishap::Restore, None)) {
-            self.suspicions.iter_mut().for_each(Suspicion::remove);
-        }
-        let disks = [&self.disk, &self.second];
-        match tamper {
-            Tamper::CutPower => {
-                let seed = self.seeds.random();
-                disks.iter().for_each(|disk| disk.power_cut(now, seed));
-            }
-            Tamper::Snapshot => {
-                self.snapshot = Some((disks.map(|disk| disk.snapshot(now)), self.inspector.corrupted.clone()))
-            }
-            Tamper::Strike(mishap, only) => [Site::Data, Site::Second]
-                .into_iter()
-                .filter(|&place| only.is_none_or(|only| only == place))
-                .for_each(|place| self.strike(mishap, place, provisioned)),
-            Tamper::Fill | Tamper::Free => {
-                disks.iter().for_each(|disk| disk.set_full(tamper == Tamper::Fill))
-            }
-            Tamper::Fail(fault, span) => {
-                disks.iter().for_each(|disk| disk.fail(fault, now..now + Duration::from_micros(span.0)))
-            }
-            // No program can see corruption that falls between its last read and the detector's opening, so that waits.
-            Tamper::Corrupt(Rot::Running, places)
-                if self.daemon.as_deref().is_some_and(Daemon::is_about_to_load) =>
-            {
-                self.corruption_due.extend(places);
-            }
-            Tamper::Corrupt(_, places) => self.corrupt(places),
-        }
-    }
-
-    fn strike(&mut self, mishap: Mishap, place: Site, provisioned: &MemoryDisk) {
-        let (disk, blank) = match place {
-            Site::Data => (&self.disk, provisioned),
-            Site::Second => (&self.second, &provisioned.blank()),
-        };
-        let corrupted = match mishap {
-            Mishap::ReadOnly | Mishap::Writable => return disk.set_read_only(mishap == Mishap::ReadOnly),
-            Mishap::Restore => {
-                let (copies, corrupted) = self.snapshot.as_ref().expect("the director saw one taken");
-                disk.restore(&copies[place as usize]);
-                corrupted.clone()
-            }
-            Mishap::Wipe => {
-                disk.restore(blank);
-                BTreeSet::new()
-            }
-        };
-        if place == Site::Data {
-            self.inspector.corrupted = corrupted;
-        }
-    }
-
-    fn corrupt_what_waited(&mut self) {
-        let places = std::mem::take(&mut self.corruption_due);
-        self.corrupt(places);
-    }
-
-    fn corrupt(&mut self, places: Vec<(PathBuf, u64)>) {
-        for (file, offset) in places {
-            // If it had to wait, the file may be gone.
-            let _ = self.disk.flip(&file, offset);
-            self.inspector.corrupted.insert((file, offset));
-        }
-    }
-
     pub fn ledgers(&self) -> Option<&Ledgers> {
         self.daemon.as_ref().map(|daemon| daemon.node.ledgers())
     }
@@ -246,8 +173,8 @@ impl Boat {
         held.next().map_or(0.0, |release| release.held_bytes as f64 / release.delta_bytes as f64)
     }
 
-    /// Goes through everything that happens to it in the window, and returns when the next thing does.
-    /// A panic ends only this daemon, as it would at sea, and goes into the history.
+    /// Goes through everything that happens to the boat in the window, and returns when the next thing does. A panic
+    /// ends only this daemon, as it would at sea, and goes into the history.
     pub fn run(&mut self, window: Range<Micros>, inbox: &mut Vec<Incoming>, world: &World) -> Micros {
         self.now = window.start;
         inbox.sort_by_key(|incoming| incoming.at);
@@ -532,12 +459,12 @@ impl Boat {
         }
     }
 
-    /// The present, on its own clock.
+    /// The present, on the boat's own clock.
     fn time(&self) -> Time {
         Time(self.clock.read(self.now))
     }
 
-    /// The present, on a clock that stands still while it is paused.
+    /// The present, on a clock that stands still while the boat is paused.
     fn awake(&self) -> Micros {
         self.now - self.paused_for
     }
