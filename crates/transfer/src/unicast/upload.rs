@@ -30,13 +30,13 @@ pub(super) struct Upload {
     pub offered_at: Option<Time>,
     pub heard_at: Time,
     /// Oldest first.
-    deliveries: Vec<Delivery>,
+    tasks: Vec<Task>,
     serial: Option<u16>,
     active_at: Time,
 }
 
 /// One chunk that has been ordered.
-struct Delivery {
+struct Task {
     chunk: u16,
     code: Code,
     next: u16,
@@ -45,7 +45,7 @@ struct Delivery {
     ends_at: Time,
 }
 
-impl Delivery {
+impl Task {
     fn lacks_a_symbol(&self, with_spares: bool) -> bool {
         let spares = if with_spares { self.missing.div_ceil(SYMBOLS_PER_SPARE) } else { 0 };
         self.missing + spares > self.in_flight
@@ -63,26 +63,23 @@ impl Upload {
             proposed: Vec::new(),
             offered_at: None,
             heard_at: now,
-            deliveries: Vec::new(),
+            tasks: Vec::new(),
             serial: None,
             active_at: now,
         }
     }
 
     pub fn orders(&self) -> usize {
-        self.deliveries.len()
+        self.tasks.len()
     }
 
     /// What will still be missing if all in flight arrive.
     pub fn unsent(&self) -> usize {
-        self.deliveries
-            .iter()
-            .map(|delivery| usize::from(delivery.missing.saturating_sub(delivery.in_flight)))
-            .sum()
+        self.tasks.iter().map(|task| usize::from(task.missing.saturating_sub(task.in_flight))).sum()
     }
 
     pub fn lacks_a_symbol(&self, with_spares: bool) -> bool {
-        self.deliveries.iter().any(|delivery| delivery.lacks_a_symbol(with_spares))
+        self.tasks.iter().any(|task| task.lacks_a_symbol(with_spares))
     }
 
     /// Whether the feed has more to do than make up for losses.
@@ -119,19 +116,19 @@ impl Upload {
         round_trip: Duration,
         mut was_offered: impl FnMut(u16) -> bool,
     ) {
-        let was_idle = self.deliveries.is_empty();
-        self.deliveries.retain(|delivery| orders.iter().any(|order| order.chunk == delivery.chunk));
+        let was_idle = self.tasks.is_empty();
+        self.tasks.retain(|task| orders.iter().any(|order| order.chunk == task.chunk));
         let mut ahead = 0_u16;
         for &Order { chunk, first, missing } in orders.iter().take(MAX_ORDERS) {
             let Some(code) = cx.chunks.code(self.stream.chunk(chunk)) else { continue };
             let missing = missing.min(code.needed);
             ahead = ahead.saturating_add(missing);
-            if let Some(delivery) = self.deliveries.iter_mut().find(|delivery| delivery.chunk == chunk) {
-                delivery.missing = delivery.missing.min(missing);
-            } else if self.deliveries.len() < MAX_ORDERS && was_offered(chunk) {
+            if let Some(task) = self.tasks.iter_mut().find(|task| task.chunk == chunk) {
+                task.missing = task.missing.min(missing);
+            } else if self.tasks.len() < MAX_ORDERS && was_offered(chunk) {
                 note!(cx, "upload", "", to = self.to.0, chunk = chunk);
                 let (next, ends_at) = (first % code.length, latest_end(cx, ahead, round_trip));
-                self.deliveries.push(Delivery { chunk, code, next, missing, in_flight: 0, ends_at });
+                self.tasks.push(Task { chunk, code, next, missing, in_flight: 0, ends_at });
                 self.offered_at = None;
                 self.proposed.retain(|&it| it != chunk);
                 if was_idle {
@@ -139,25 +136,21 @@ impl Upload {
                 }
             }
         }
-        self.deliveries.retain(|delivery| {
-            delivery.missing > 0
-                && cx.now < delivery.ends_at
-                && cx.chunks.offers(self.stream.chunk(delivery.chunk))
+        self.tasks.retain(|task| {
+            task.missing > 0 && cx.now < task.ends_at && cx.chunks.offers(self.stream.chunk(task.chunk))
         });
-        self.deliveries.iter_mut().for_each(|delivery| delivery.in_flight = 0);
+        self.tasks.iter_mut().for_each(|task| task.in_flight = 0);
         for chunk in self.window.awaited() {
-            if let Some(delivery) = self.deliveries.iter_mut().find(|delivery| delivery.chunk == chunk) {
-                delivery.in_flight = delivery.in_flight.saturating_add(1);
+            if let Some(task) = self.tasks.iter_mut().find(|task| task.chunk == chunk) {
+                task.in_flight = task.in_flight.saturating_add(1);
             }
         }
     }
 
     /// Has the node read and encode the next few chunks.
     pub fn prepare(&self, cx: &mut Context) {
-        for delivery in
-            self.deliveries.iter().filter(|delivery| delivery.in_flight == 0).take(PREPARED_CHUNKS)
-        {
-            cx.air.prepare(SymbolId::plain(self.stream.chunk(delivery.chunk), delivery.next));
+        for task in self.tasks.iter().filter(|task| task.in_flight == 0).take(PREPARED_CHUNKS) {
+            cx.air.prepare(SymbolId::plain(self.stream.chunk(task.chunk), task.next));
         }
     }
 
@@ -165,8 +158,8 @@ impl Upload {
     pub fn lapses_at(&self, config: &Config, round_trip: Duration) -> Time {
         // If the last symbols in flight are lost, it takes a second round trip to draw a receipt.
         let timeout = millis(config.upload_timeout_ms) + 2 * excess(round_trip);
-        match (self.deliveries.first(), self.offered_at) {
-            (Some(delivery), _) => self.heard_at + scaled_to_chunk(timeout, delivery.code),
+        match (self.tasks.first(), self.offered_at) {
+            (Some(task), _) => self.heard_at + scaled_to_chunk(timeout, task.code),
             // One late answer, as from a boat that was paused, can make the trip seem very long. An answer that really takes
             // that long opens the feed again.
             (None, Some(at)) => at + (round_trip - excess(round_trip)) + millis(config.offer_slack_ms),
@@ -176,22 +169,17 @@ impl Upload {
 
     /// When a symbol goes whatever the windows say, to draw a receipt.
     pub fn probe_at(&self, timeout: Duration) -> Time {
-        if self.deliveries.is_empty() { Time::NEVER } else { self.active_at + timeout }
+        if self.tasks.is_empty() { Time::NEVER } else { self.active_at + timeout }
     }
 
     /// Sends a symbol of the oldest chunk that lacks one.
     pub fn send(&mut self, cx: &mut Context, is_probe: bool, with_spares: bool) -> bool {
-        for delivery in
-            self.deliveries.iter_mut().filter(|delivery| is_probe || delivery.lacks_a_symbol(with_spares))
-        {
-            if cx
-                .air
-                .send_symbol(Some(self.to), SymbolId::plain(self.stream.chunk(delivery.chunk), delivery.next))
-                > 0
-            {
-                self.window.push(cx.now, delivery.chunk, delivery.next);
-                delivery.next = (delivery.next + 1) % delivery.code.length;
-                delivery.in_flight = delivery.in_flight.saturating_add(1);
+        for task in self.tasks.iter_mut().filter(|task| is_probe || task.lacks_a_symbol(with_spares)) {
+            let symbol = SymbolId::plain(self.stream.chunk(task.chunk), task.next);
+            if cx.air.send_symbol(Some(self.to), symbol) > 0 {
+                self.window.push(cx.now, task.chunk, task.next);
+                task.next = (task.next + 1) % task.code.length;
+                task.in_flight = task.in_flight.saturating_add(1);
                 self.active_at = cx.now;
                 return true;
             }
