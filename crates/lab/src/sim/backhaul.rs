@@ -25,7 +25,7 @@ pub(super) struct Backhaul {
     settings: BackhaulSettings,
     ports: BTreeMap<Station, Endpoint>,
     /// Each direction of each pair that can connect, by sender and receiver.
-    links: BTreeMap<(Station, Station), Connection>,
+    links: BTreeMap<(Station, Station), Direction>,
     log: SharedLog,
     /// By time, and then in the order of planning.
     planned: BTreeMap<(Micros, u64), Step>,
@@ -44,7 +44,7 @@ struct Endpoint {
 }
 
 #[derive(Default)]
-struct Connection {
+struct Direction {
     is_possible: bool,
     is_open: bool,
     /// Counts the changes of `is_possible`. A change cancels whatever was planned before it.
@@ -68,7 +68,7 @@ impl Backhaul {
         let mut backhaul = Self {
             settings: scenario.backhaul.clone(),
             ports: stations.iter().map(|&station| (station, port(chart.id(station)))).collect(),
-            links: pairs.map(|pair| (pair, Connection::default())).collect(),
+            links: pairs.map(|pair| (pair, Direction::default())).collect(),
             log: SharedLog::new(chart.shores()),
             planned: BTreeMap::new(),
             plans: 0,
@@ -174,7 +174,7 @@ impl Backhaul {
             let (one, other) = (&self.ports[&from], &self.ports[&to]);
             let is_possible = one.life == Life::Awake && other.life == Life::Awake && one.side == other.side;
             if is_possible != link.is_possible {
-                *link = Connection { is_possible, era: link.era + 1, ..Connection::default() };
+                *link = Direction { is_possible, era: link.era + 1, ..Direction::default() };
                 let (after, input) = match is_possible {
                     true => (DIAL_INTERVAL + handshake, Input::Connected(one.id)),
                     false => (SILENCE_LIMIT.as_micros() as Micros, Input::Disconnected(one.id)),

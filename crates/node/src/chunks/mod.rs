@@ -27,7 +27,7 @@ use driftnet_transfer as transfer;
 
 use self::{
     owners::Owners,
-    priority::{Candidate, Priority},
+    priority::{Priority, WantedStream},
     reassembly::Reassembly,
     verifying::Verifying,
 };
@@ -160,10 +160,10 @@ impl ChunkTable {
             let Some(stream) = self.open(&release, part) else { continue };
             stream.state.want = chunks;
             stream.state.have.add(&fetched);
-            if wanted.iter().all(|item: &Candidate| item.stream != id) {
+            if wanted.iter().all(|item: &WantedStream| item.stream != id) {
                 stream.state.can_wait = can_wait;
                 let (track, len) = (release.track(), release.layout(part).len);
-                wanted.push(Candidate {
+                wanted.push(WantedStream {
                     stream: id,
                     track,
                     len,

@@ -5,7 +5,7 @@
 use driftnet_base::Time;
 
 use super::{
-    priority::Candidate,
+    priority::WantedStream,
     timers::{MAX_PAUSE, PAUSE_TO_RELAY, PAUSE_UNTIL_REVIEW},
 };
 
@@ -17,14 +17,14 @@ pub(super) struct Overtaking(Option<Box<Pause>>);
 
 /// The latest pause, which may be over.
 struct Pause {
-    small: Candidate,
+    small: WantedStream,
     since: Time,
     until: Time,
 }
 
 impl Overtaking {
     /// Takes the streams most urgent first.
-    pub fn review(&mut self, now: Time, items: &[Candidate], one_at_a_time: bool) {
+    pub fn review(&mut self, now: Time, items: &[WantedStream], one_at_a_time: bool) {
         let mut lacking = items.iter().filter(|item| item.lacking);
         let Some(&small) =
             lacking.next().filter(|first| !first.can_wait && lacking.any(|it| passes(first, it)))
@@ -44,11 +44,11 @@ impl Overtaking {
         }
     }
 
-    pub fn holds_back(&self, now: Time, item: &Candidate) -> bool {
+    pub fn holds_back(&self, now: Time, item: &WantedStream) -> bool {
         self.0.as_ref().is_some_and(|pause| now < pause.until && passes(&pause.small, item))
     }
 }
 
-fn passes(small: &Candidate, large: &Candidate) -> bool {
+fn passes(small: &WantedStream, large: &WantedStream) -> bool {
     small.track != large.track && small.len * FAR_SMALLER <= large.len
 }

@@ -29,7 +29,7 @@ pub(super) struct Priority {
 
 /// A stream that is wanted, or would be if it were not whole.
 #[derive(Clone, Copy)]
-pub(super) struct Candidate {
+pub(super) struct WantedStream {
     pub stream: StreamId,
     pub track: TrackName,
     pub len: u64,
@@ -57,7 +57,7 @@ impl Priority {
     }
 
     /// Takes the streams most urgent first.
-    pub fn set(&mut self, now: Time, items: &[Candidate]) {
+    pub fn set(&mut self, now: Time, items: &[WantedStream]) {
         for moving in [&mut self.received_at, &mut self.sent_at] {
             moving.retain(|_, at| now - *at < STREAM_IDLE_TIMEOUT);
         }
@@ -66,7 +66,7 @@ impl Priority {
         let mut is_sending = self.sent_at.keys().any(|&sent| items.iter().all(|item| item.stream != sent));
         self.streams.clear();
         self.overtaking.review(now, items, self.one_at_a_time);
-        for &Candidate { stream, lacking, can_wait, .. } in
+        for &WantedStream { stream, lacking, can_wait, .. } in
             items.iter().filter(|it| !self.overtaking.holds_back(now, it))
         {
             if lacking && !(can_wait && is_sending) {

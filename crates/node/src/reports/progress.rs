@@ -15,7 +15,7 @@ const MARKS: [u8; 7] = [5, 10, 15, 25, 50, 75, 100];
 
 /// The download of the newest release.
 #[derive(Default)]
-pub(super) struct Progress {
+pub(super) struct DownloadProgress {
     version: Option<Version>,
     held_percent: u8,
     began_at: Time,
@@ -24,7 +24,7 @@ pub(super) struct Progress {
     marked_at: Option<Time>,
 }
 
-impl Progress {
+impl DownloadProgress {
     /// Returns whether a progress report is due.
     pub fn follow(&mut self, link: &Link, &State { newest, held_percent, .. }: &State) -> bool {
         if self.version != Some(newest) || held_percent < self.held_percent {

@@ -16,7 +16,7 @@ use driftnet_store::Job;
 use super::{
     Monitor,
     flood_timer::FloodTimer,
-    progress::Progress,
+    progress::DownloadProgress,
     rota,
     timers::{DIAGNOSIS_INTERVAL, FIRST_LIST_TIMEOUT, FIRST_REPEAT, FIRST_REQUEST_REPEAT, HEARTBEAT},
 };
@@ -65,7 +65,7 @@ pub(crate) struct Reporter {
     /// The last report's diagnosis without its line of text, and when a change in it may next bring a report forward.
     reported_diagnosis: Diagnosis,
     next_diagnosis_at: Time,
-    progress: Progress,
+    progress: DownloadProgress,
 }
 
 /// What a boat must know of its restarts, so that shore hears of them however short they are.
@@ -124,7 +124,7 @@ impl Reporter {
             diagnosis: Diagnosis::default(),
             reported_diagnosis: Diagnosis::default(),
             next_diagnosis_at: now,
-            progress: Progress::default(),
+            progress: DownloadProgress::default(),
         }
     }
 

@@ -24,7 +24,7 @@ type Place = (BoatId, TrackName);
 pub(super) struct FloodedReports {
     /// For each boat, the number of the missing-report list under which it last flooded a report.
     heard: BTreeMap<Place, u32>,
-    waiting: BTreeMap<Place, Pending>,
+    waiting: BTreeMap<Place, WaitingReport>,
     /// For each boat, when a report of its own last began to be hurried in each lane.
     hurried_at: BTreeMap<(BoatId, FloodLane), Time>,
 }
@@ -37,7 +37,7 @@ pub(super) enum FloodLane {
     Alarm,
 }
 
-struct Pending {
+struct WaitingReport {
     flooded: FloodedReport,
     report: Verified<Report>,
     /// Times sent, then a random number. Neighbours that each go in their own order cover all the reports sooner.
@@ -71,7 +71,7 @@ impl FloodedReports {
         let is_first = !self.hurried_at.contains_key(&(report.boat, lane));
         self.hurried_at.extend(is_first.then_some(((report.boat, lane), link.now)));
         let hurried = is_first.then_some(lane).max(self.waiting.get(&place).and_then(|old| old.hurried));
-        self.waiting.insert(place, Pending { flooded: flooded.clone(), report, turn, hurried });
+        self.waiting.insert(place, WaitingReport { flooded: flooded.clone(), report, turn, hurried });
     }
 
     pub fn follow(&mut self, ledgers: &Ledgers, list: &MissingList) {
@@ -96,7 +96,7 @@ impl FloodedReports {
         if room > 0 {
             room = room.max(queue.first().map_or(0, |first| first.flooded.size()));
         }
-        let take = |waiting: &mut Pending| {
+        let take = |waiting: &mut WaitingReport| {
             room = room.checked_sub(waiting.flooded.size())?;
             waiting.turn.0 += 1;
             Some(waiting.flooded.clone())

@@ -30,13 +30,13 @@ pub(super) struct Upload {
     pub offered_at: Option<Time>,
     pub heard_at: Time,
     /// Oldest first.
-    tasks: Vec<Task>,
+    tasks: Vec<ChunkTask>,
     serial: Option<u16>,
     active_at: Time,
 }
 
 /// One chunk that has been ordered.
-struct Task {
+struct ChunkTask {
     chunk: u16,
     code: Code,
     next: u16,
@@ -45,7 +45,7 @@ struct Task {
     ends_at: Time,
 }
 
-impl Task {
+impl ChunkTask {
     fn lacks_a_symbol(&self, with_spares: bool) -> bool {
         let spares = if with_spares { self.missing.div_ceil(SYMBOLS_PER_SPARE) } else { 0 };
         self.missing + spares > self.in_flight
@@ -128,7 +128,7 @@ impl Upload {
             } else if self.tasks.len() < MAX_ORDERS && was_offered(chunk) {
                 note!(cx, "upload", "", to = self.to.0, chunk = chunk);
                 let (next, ends_at) = (first % code.length, latest_end(cx, ahead, round_trip));
-                self.tasks.push(Task { chunk, code, next, missing, in_flight: 0, ends_at });
+                self.tasks.push(ChunkTask { chunk, code, next, missing, in_flight: 0, ends_at });
                 self.offered_at = None;
                 self.proposed.retain(|&it| it != chunk);
                 if was_idle {
