@@ -18,10 +18,11 @@ import time
 from collections import defaultdict
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parent.parent
-STORIES = ROOT / "scenarios" / "large"
+import programs
+
+STORIES = programs.ROOT / "scenarios" / "large"
 GOLDEN_RATIO = (math.sqrt(5) - 1) / 2
-MOST_DRAWS = 100
+MAX_DRAWS = 100
 
 Point = tuple[float, float]
 
@@ -59,7 +60,7 @@ def depth(points: list[Point], shores: int) -> int | None:
 
 def fleet_of_depth(boats: int, shores: int, hops: int, seed: int) -> list[Point]:
     radius = 0.85 * hops
-    for _ in range(MOST_DRAWS):
+    for _ in range(MAX_DRAWS):
         points = draw(boats, shores, radius, seed)
         found = depth(points, shores)
         if found == hops:
@@ -75,6 +76,17 @@ def write(points: list[Point], shores: int, path: Path) -> None:
     path.write_text("name,x,y,group\n" + "".join(rows))
 
 
+def print_figures(talk: Path, report: Path) -> None:
+    """A run that was cut short may have left neither file."""
+    if talk.exists():
+        with talk.open() as rows:
+            print("% of the air at a shore:", *(row["percent_at_a_shore"] for row in csv.DictReader(rows)))
+    if report.exists() and report.stat().st_size:
+        figures = json.loads(report.read_text())
+        print("rollouts, s:", *(release.get("rollout_s") for release in figures["releases"]))
+        print("rollbacks, s:", *(rollback["last_heard_s"] for rollback in figures["rollbacks"]))
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, epilog="Other options go to `driftnet-lab sim`.")
     parser.add_argument("story", choices=sorted(path.stem for path in STORIES.glob("*.toml")))
@@ -83,8 +95,8 @@ def main() -> None:
     parser.add_argument("--shores", type=int, choices=[1, 4], default=4)
     parser.add_argument("--radio", choices=["channel", "links"], default="channel")
     parser.add_argument("--seed", type=int, default=1, help="of both the fleet and the run")
-    parser.add_argument("--lab", type=Path, default=ROOT / "target" / "release" / "driftnet-lab")
-    parser.add_argument("--out", type=Path, default=ROOT / "target" / "bench")
+    parser.add_argument("--lab", type=Path, default=programs.ROOT / "target" / "release" / "driftnet-lab")
+    parser.add_argument("--out", type=Path, default=programs.OUT)
     args, for_the_lab = parser.parse_known_args()
 
     name = f"{args.story}-{args.radio}-{args.boats}-{args.shores}-{args.seed}"
@@ -98,13 +110,7 @@ def main() -> None:
     began = time.monotonic()
     run = subprocess.run(command, stdout=subprocess.PIPE, text=True)
     usage = resource.getrusage(resource.RUSAGE_CHILDREN)
-    if talk.exists():
-        with talk.open() as rows:
-            print("% of the air at a shore:", *(row["percent_at_a_shore"] for row in csv.DictReader(rows)))
-    if report.exists() and report.stat().st_size:
-        figures = json.loads(report.read_text())
-        print("rollouts, s:", *(release.get("rollout_s") for release in figures["releases"]))
-        print("rollbacks, s:", *(rollback["last_heard_s"] for rollback in figures["rollbacks"]))
+    print_figures(talk, report)
     print(f"{name}: {run.stdout}", end="")
     print(
         f"cost: {time.monotonic() - began:.0f} s, {usage.ru_utime + usage.ru_stime:.0f} core seconds,"
