@@ -1,11 +1,11 @@
 //! Everything slow that the protocol needs done, and the answers. `Ok` always means synced.
 
-use std::ops::Range;
+use std::{collections::BTreeSet, ops::Range};
 
 use bytes::Bytes;
 use driftnet_release::{BadChunk, BitSet, Chunk, Part, Record, Release, Symbol, TrackName, Verified, XorSet};
 
-use crate::{Kept, Mark, Past, SecondChange, SpareDelta, Spared, Volume};
+use crate::{Kept, Mark, Past, SecondChange, SpareDelta, Spared, Volume, VolumeFile};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ChunkRef {
@@ -31,7 +31,7 @@ impl From<Verified<Record>> for Noted {
 pub enum Job {
     /// Needs no new space, within a generous reserve.
     SaveRecords(Vec<Verified<Record>>),
-    /// The same for records and notes. If it fails with [`Fate::TakenBack`], the `refusable` ones will never be found.
+    /// Saves records and notes, from that reserve too. If the job fails with [`Fate::TakenBack`], the `refusable` ones will never be found.
     /// Whatever else a save could not write, the next one does.
     SaveOrders {
         sure: Vec<Noted>,
@@ -39,6 +39,10 @@ pub enum Job {
     },
     /// Moves notes from there into a file of their own.
     Archive(Volume),
+    /// Lists the files that `Archive` has made.
+    ListVolumes,
+    /// Reads the oldest such file whose name is not among these, for another shore.
+    ReadVolume(BTreeSet<String>),
     /// Saves chunks of a delta that the operator handed over: all of them, or any few.
     SaveDelta(Release, Vec<Verified<Chunk>>),
     /// Decodes a chunk, checks it against its hash and saves it. Here and in `Encode`, an XOR operand that is
@@ -60,7 +64,7 @@ pub enum Job {
     },
     /// Reads the whole version and checks it. Whatever has been added to its folder is removed.
     Verify(Release),
-    /// The same for the factory version, and repairs it on the spot if this disk has the means. It is a revert's
+    /// Verifies the factory version, and repairs it at once if this disk has the means. That version is a revert's
     /// last resort, and cannot wait for a build.
     VerifyFactory(Release),
     /// Notes in the log that the detector may have this version. Needs no new space.
@@ -73,7 +77,7 @@ pub enum Job {
     Mark(Release, Mark),
     /// See [`Contents::short_starts`](crate::Contents::short_starts). No record or revert waits for it.
     SaveStarts(TrackName, u32),
-    /// The same for [`Contents::slowest_load_s`](crate::Contents::slowest_load_s).
+    /// Replaces [`Contents::slowest_load_s`](crate::Contents::slowest_load_s). No record or revert waits for it.
     SaveSlowestLoad(TrackName, u32),
     /// Replaces [`Contents::measurements`](crate::Contents::measurements). No record or revert waits for it.
     SaveMeasurements(TrackName, Bytes),
@@ -93,7 +97,7 @@ pub enum Job {
     SaveSecond(SecondChange),
     /// Makes a delta whole in both places. [`JobError::Damaged`] means that neither has some chunk.
     SpareDelta(SpareDelta),
-    /// The same for the newest so many of the audit log's files.
+    /// Makes this many of the audit log's newest files whole in both places.
     SpareAudit(u32),
 }
 
@@ -104,7 +108,7 @@ pub enum Scrub {
     Chunks(Release, Part, BitSet),
     /// Both copies of the log and of the charter, which are repaired from memory.
     Records,
-    /// That `current` leads to this version.
+    /// Checks that `current` leads to this version.
     Current(Release),
     /// The factory version's parity and both copies of its index, which are made again if need be.
     Parity(Release),
@@ -126,7 +130,7 @@ pub enum Lane {
     Builds,
     /// The only one that is not on the data folder's disk.
     Second,
-    /// It uses both disks, so nothing else may wait behind it.
+    /// This lane uses both disks, so nothing else may wait behind it.
     Spares,
 }
 
@@ -165,7 +169,7 @@ impl Job {
             Self::SaveDelta(..) | Self::Assemble(..) | Self::SaveChunk(..) | Self::RemoveDelta(_) => {
                 Lane::Chunks
             }
-            Self::Encode(..) | Self::ReadChunk(_) => Lane::Encodes,
+            Self::Encode(..) | Self::ReadChunk(_) | Self::ListVolumes | Self::ReadVolume(_) => Lane::Encodes,
             Self::Build { .. } | Self::Scrub(_) | Self::SaveSlowestLoad(..) => Lane::Builds,
             Self::SaveSecond(_) => Lane::Second,
             Self::SpareDelta(_) | Self::SpareAudit(_) => Lane::Spares,
@@ -200,6 +204,8 @@ pub enum Done {
     SaveRecords(Vec<Verified<Record>>, Result<(), JobError>),
     SaveOrders(Result<(), JobError>),
     Archive(Result<(), JobError>),
+    ListVolumes(Result<Vec<String>, JobError>),
+    ReadVolume(Option<VolumeFile>),
     SaveDelta(Release, Result<(), JobError>),
     Assemble(ChunkRef, Result<(), JobError>),
     Encode(ChunkRef, Result<Vec<Verified<Symbol>>, JobError>),
@@ -257,11 +263,11 @@ pub enum JobError {
 /// What has become of the entries of a save that failed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fate {
-    /// They are synced there.
+    /// The entries are synced in one copy of the log.
     InOneCopy,
-    /// They are synced in neither, but a start may find them.
+    /// The entries are synced in neither copy, but a start may find them.
     Unsure,
-    /// The same, except that those which could be refused are nowhere, and stay so.
+    /// The entries are synced in neither copy, and no start will ever find those that could be refused.
     TakenBack,
 }
 
