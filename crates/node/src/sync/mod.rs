@@ -8,31 +8,33 @@
 //! or wait is bounded, and no claim is the only way for a record to get through. docs/wire.md goes through the fields.
 
 mod chain;
+mod doubt;
 mod fetches;
+mod inventory;
 mod partials;
 mod reminders;
 mod replies;
 mod rollbacks;
 mod swarm;
+mod timers;
 mod waking;
 mod witnesses;
 
-use std::{cmp::Reverse, collections::BTreeMap, time::Duration};
+use std::time::Duration;
 
-use driftnet_base::{RadioKind, Recent, Time, Trickle, UNREACHABLE, millis, seconds};
-use driftnet_release::{
-    BitSet, BoatId, Content, Epoch, Generation, Record, Release, TrackName, Verified, Version,
-};
+use driftnet_base::{RadioKind, Recent, Time, Trickle, UNREACHABLE};
+use driftnet_release::{BitSet, BoatId, Content, Generation, Record, Release, TrackName, Verified, Version};
 
 pub(crate) use self::witnesses::Witnesses;
 use self::{
-    chain::AmendmentFetches,
-    fetches::Fetches,
+    doubt::Doubt,
+    fetches::Fetcher,
+    inventory::Inventory,
     partials::{Gain, Partials},
     reminders::Reminders,
     replies::Replies,
     rollbacks::{Burst, InHellos},
-    swarm::Swarm,
+    swarm::ManifestSwarm,
     waking::Waking,
 };
 use crate::{
@@ -42,66 +44,31 @@ use crate::{
     wire::{self, Digest, Message, PIECE_SIZE, Piece, RecordTag},
 };
 
-/// Short enough that a passing boat is noticed within seconds. In a crowd the egress allows fewer.
-const HELLO_PERIOD: Duration = seconds(4);
-/// With no more neighbours than these, no share of the air holds a station's talk back.
-const FEW_NEIGHBOURS: usize = 4;
-
-/// Trickle's settings. The shortest interval is a few radio latencies; a guess.
-const SHORTEST: Duration = millis(200);
-const LONGEST: Duration = seconds(120);
-const ENOUGH: u32 = 2;
+/// A boat skips its inventory once it has heard this many, in one interval, from neighbours that agree with it.
+const TRICKLE_REDUNDANCY: u32 = 2;
 /// One inventory serves all who hear it. So of the boats that hear a digest unlike their own, only about this many
 /// reset Trickle.
 const ANSWERERS: f64 = 8.0;
 /// Among more boats than this at one distance from shore, none takes itself for the only relay.
-const MOST_ABREAST: usize = 32;
+const MAX_ABREAST: usize = 32;
 
-/// Anyone can provoke inventories and replies, and each spoils a symbol or two for every boat under a hidden sender.
-/// So they wait for a control slot, except for this long after a new record.
-const URGENT_FOR: Duration = seconds(10);
-
-/// A digest unlike ours that is not heard again stops counting after this long.
-const DOUBT_FOR: Duration = seconds(15);
-/// A neighbour whose digest is older than this may be in a fade itself.
-const JUST_NOW: Duration = seconds(2);
-const DIGESTS_KEPT: usize = 16;
-/// A rollback that is new to a boat proves that it was behind, and more may be on their way. So each is worth this much
-/// more patience with a neighbour that still differs, up to the second figure.
-const BEHIND_FOR: Duration = seconds(20);
-const LONGEST_BEHIND: Duration = seconds(300);
-
-const MAX_FETCHES: usize = 16;
-
-/// How long a record is pushed unasked, and how many are at once.
-const NEWS_FOR: Duration = seconds(3);
+/// How many new records are pushed at once.
 const MAX_NEWS: usize = 4;
 
-/// An inventory lists the records of the newest versions, and a few of the rest in turn.
-const NEWEST_LISTED: usize = 12;
-const OLDER_LISTED: usize = 48;
-
 pub(crate) struct Gossip {
-    /// Our own recent digests. A neighbour with one of them knows nothing that we do not.
-    digests: Recent<Digest, DIGESTS_KEPT>,
-    fetches: Fetches<MAX_FETCHES>,
-    amendments: AmendmentFetches,
-    /// Fetches of the records in `partials`. Those are known to exist, so they have places and air of their own, which
-    /// offers of made-up records cannot take.
-    begun: Fetches<MAX_FETCHES>,
+    doubt: Doubt,
+    fetcher: Fetcher,
     partials: Partials,
     reminders: Reminders,
     replies: Replies,
-    swarm: Option<Swarm>,
+    swarm: Option<ManifestSwarm>,
     trickle: Trickle,
     /// `Some` while an inventory waits for its turn.
     listing: Option<Turn>,
     urgent_until: Time,
-    /// By the track and the epoch of the rollbacks. A retired key can still sign some, and must have no hold on a later release.
-    behind_until: BTreeMap<(TrackName, Epoch), Time>,
     news: Recent<(RecordTag, Time), MAX_NEWS>,
     burst: Burst,
-    next_listed: usize,
+    inventory: Inventory,
     hello_at: Time,
     hello: Turn,
     in_hellos: InHellos,
@@ -115,7 +82,7 @@ fn must_pass_on_a_release(link: &Link, ledgers: &Ledgers) -> bool {
     let Link { now, neighbours, egress, .. } = link;
     *now < egress.hushed_until
         && !egress.is_busy(*now)
-        && neighbours.abreast() <= MOST_ABREAST
+        && neighbours.abreast() <= MAX_ABREAST
         && neighbours
             .iter()
             .any(|(_, it)| it.hops > neighbours.hops() && Digest(it.digest) != ledgers.digest())
@@ -123,17 +90,13 @@ fn must_pass_on_a_release(link: &Link, ledgers: &Ledgers) -> bool {
 
 impl Gossip {
     pub fn new(link: &mut Link, ledgers: &Ledgers, witnesses: Witnesses) -> Self {
-        let mut trickle = Trickle::new(SHORTEST, LONGEST, ENOUGH);
+        let mut trickle =
+            Trickle::new(timers::MIN_INVENTORY_INTERVAL, timers::MAX_INVENTORY_INTERVAL, TRICKLE_REDUNDANCY);
         trickle.disagree(link.now, &mut link.rng);
-        let mut digests = Recent::default();
-        digests.push(Digest::default());
-        digests.push(ledgers.digest());
         let census = link.egress.census.map_or(Duration::ZERO, |census| census.hellos_take);
         Self {
-            digests,
-            fetches: Fetches::default(),
-            amendments: Fetches::default(),
-            begun: Fetches::default(),
+            doubt: Doubt::new(ledgers),
+            fetcher: Fetcher::default(),
             partials: Partials::default(),
             reminders: Reminders::new(),
             replies: Replies::default(),
@@ -141,11 +104,10 @@ impl Gossip {
             trickle,
             listing: None,
             urgent_until: link.now,
-            behind_until: BTreeMap::new(),
             news: Recent::default(),
             burst: Burst::default(),
-            next_listed: 0,
-            hello_at: link.between(Duration::ZERO, HELLO_PERIOD.max(census)),
+            inventory: Inventory::default(),
+            hello_at: link.between(Duration::ZERO, timers::HELLO_INTERVAL.max(census)),
             hello: Turn::default(),
             in_hellos: InHellos::new(link),
             witnesses,
@@ -155,7 +117,7 @@ impl Gossip {
 
     /// Brings the next hello forward. It still waits for its share of the air.
     pub fn greet_soon(&mut self, link: &mut Link) {
-        self.hello_at = self.hello_at.min(link.between(Duration::ZERO, SHORTEST));
+        self.hello_at = self.hello_at.min(link.between(Duration::ZERO, timers::MIN_INVENTORY_INTERVAL));
     }
 
     /// A boat cannot tell that its disk is old, so until this holds it serves nothing, and loads a model only in a revert.
@@ -163,45 +125,34 @@ impl Gossip {
         self.waking.is_awake()
     }
 
-    /// Whether some neighbour may hold a record that we lack. Only a claim: never wait on it for long.
+    /// Whether some neighbour may hold a record that we lack. This rests on claims, so never wait on it for long.
     pub fn in_doubt(&self, link: &Link) -> bool {
-        let is_fetching = !self.fetches.is_empty() || !self.amendments.is_empty() || !self.begun.is_empty();
-        let mut recent = link.neighbours.iter().filter(|(_, it)| link.now - it.greeted_at < DOUBT_FOR);
-        is_fetching || recent.any(|(_, neighbour)| !self.digests.contains(&Digest(neighbour.digest)))
+        !self.fetcher.is_idle() || self.doubt.any_differs_lately(link)
     }
 
     /// Whether a neighbour may be in the midst of telling this boat of the rollbacks that it has missed, such as that of `next`.
     pub fn is_behind(&self, link: &Link, next: &Release) -> bool {
-        link.now < self.patient_until(link, next.track(), next.epoch)
-            && link.neighbours.iter().any(|(_, neighbour)| !self.digests.contains(&Digest(neighbour.digest)))
-    }
-
-    fn patient_until(&self, link: &Link, track: TrackName, epoch: Epoch) -> Time {
-        let since = self.behind_until.range((track, epoch)..).take_while(|((of, _), _)| *of == track);
-        since.map(|(_, &until)| until).fold(link.now, Time::max)
+        self.doubt.is_behind(link, next)
     }
 
     /// Call once the ledger holds the record.
     pub fn learnt(&mut self, link: &mut Link, ledgers: &Ledgers, record: &Verified<Record>) {
-        self.digests.push(ledgers.digest());
-        self.abandon(record.id.into());
+        self.doubt.learnt(link.now, ledgers, record);
+        self.fetcher.abandon(record.id.into());
         self.partials.forget(record.id);
         self.reminders.learnt(link.now);
         for class in [Class::WantRest, Class::Want, Class::Reply, Class::Inventory] {
             link.egress.refill(class);
         }
-        self.urgent_until = link.now + URGENT_FOR;
-        if let Content::Rollback(rollback) = &record.content {
-            let until = self.patient_until(link, rollback.track, rollback.epoch) + BEHIND_FOR;
-            self.behind_until.retain(|_, until| *until > link.now);
-            self.behind_until.insert((rollback.track, rollback.epoch), until.min(link.now + LONGEST_BEHIND));
+        self.urgent_until = link.now + timers::URGENT_TIME;
+        if is_rollback(record) {
             self.burst.begin(link, replies::piece(ledgers, record, 0));
         } else if record.bytes.len() <= PIECE_SIZE {
-            self.news.push((record.id.into(), link.now + NEWS_FOR));
+            self.news.push((record.id.into(), link.now + timers::NEWS_LIFETIME));
         } else if ledgers.iter().any(|ledger| record.content.release() == Some(ledger.newest()))
             && self.swarm.as_ref().is_none_or(|swarm| !swarm.is_active(link.now))
         {
-            self.swarm = Swarm::join(link, Piece::of(record, ledgers.trust().fleet(), 0));
+            self.swarm = ManifestSwarm::join(link, Piece::of(record, ledgers.trust().fleet(), 0));
         }
         // A channel has little room for a crowd's inventories beside a burst. Hellos bring out any other difference.
         if !(is_rollback(record) && link.radio.kind == RadioKind::Channel) {
@@ -223,21 +174,7 @@ impl Gossip {
         match message {
             Message::Hello(digest) => self.greeted(link, ledgers, *digest),
             Message::GradientAdvert(_) => self.burst.hear_hello(link, sender),
-            Message::Inventory(tags) => {
-                if link.neighbours.get(sender).is_some_and(|it| Digest(it.digest) == ledgers.digest())
-                    && !must_pass_on_a_release(link, ledgers)
-                {
-                    self.trickle.agree();
-                }
-                let mut has_room = true;
-                for &tag in tags.iter().filter(|&&tag| ledgers.record(tag).is_none()) {
-                    if self.partials.has_begun(tag) {
-                        self.begun.offered(link, sender, tag);
-                    } else if has_room {
-                        has_room = self.fetches.offered(link, sender, tag);
-                    }
-                }
-            }
+            Message::Inventory(tags) => self.hear_inventory(link, ledgers, sender, tags),
             Message::Installed(versions) => {
                 self.answer_installed(link, ledgers, sender, TrackName::DEFAULT, versions)
             }
@@ -251,8 +188,10 @@ impl Gossip {
             }
             Message::Testimony(signed) => self.witnesses.hear(link, ledgers, signed),
             Message::Chain { first, tags } => match chain::next(ledgers, *first, tags) {
-                Some(tag) if self.partials.has_begun(tag) => _ = self.begun.offered(link, sender, tag),
-                Some(tag) => _ = self.amendments.offered(link, sender, tag),
+                Some(tag) if self.partials.has_begun(tag) => {
+                    _ = self.fetcher.begun.offered(link, sender, tag)
+                }
+                Some(tag) => _ = self.fetcher.amendments.offered(link, sender, tag),
                 None => {}
             },
             Message::WantRecord { from, record, have } => {
@@ -268,6 +207,22 @@ impl Gossip {
             _ => {}
         }
         None
+    }
+
+    fn hear_inventory(&mut self, link: &mut Link, ledgers: &Ledgers, sender: BoatId, tags: &[RecordTag]) {
+        if link.neighbours.get(sender).is_some_and(|it| Digest(it.digest) == ledgers.digest())
+            && !must_pass_on_a_release(link, ledgers)
+        {
+            self.trickle.agree();
+        }
+        let mut has_room = true;
+        for &tag in tags.iter().filter(|&&tag| ledgers.record(tag).is_none()) {
+            if self.partials.has_begun(tag) {
+                self.fetcher.begun.offered(link, sender, tag);
+            } else if has_room {
+                has_room = self.fetcher.listed.offered(link, sender, tag);
+            }
+        }
     }
 
     fn hear_want(
@@ -293,14 +248,10 @@ impl Gossip {
             // Nobody overhears an answer on links, but the asker may be in a swarm whose invitations missed this boat.
             None if link.radio.kind == RadioKind::Links => {
                 if have.contains(0) && !self.partials.has_begun(tag) {
-                    self.fetches.offered(link, asker, tag);
+                    self.fetcher.listed.offered(link, asker, tag);
                 }
             }
-            None => {
-                self.fetches.overheard_want(link, tag);
-                self.amendments.overheard_want(link, tag);
-                self.begun.overheard_want(link, tag);
-            }
+            None => self.fetcher.overheard_want(link, tag),
         }
     }
 
@@ -314,7 +265,7 @@ impl Gossip {
         versions: &[Version],
     ) {
         let Ok(ledger) = ledgers.of(track) else { return };
-        for &version in versions.iter().take(rollbacks::MOST_NAMED) {
+        for &version in versions.iter().take(rollbacks::MAX_NAMED) {
             let Some(record) = ledger.rollback_of(version) else { continue };
             self.in_hellos.note_asked(record.id.into());
             // Anyone can ask, and every neighbour answers, so the share is charged for all of their answers.
@@ -351,27 +302,19 @@ impl Gossip {
         };
         match gain {
             Gain::Record(record) if ledgers.is_worth_having(&record) => return Some(record),
-            Gain::Record(record) => self.abandon(record.id.into()),
-            Gain::Refused(tag) => self.abandon(tag),
+            Gain::Record(record) => self.fetcher.abandon(record.id.into()),
+            Gain::Refused(tag) => self.fetcher.abandon(tag),
             Gain::Piece(slice) => {
                 let tag = piece.record;
                 if let Some(swarm) = self.swarm.as_mut().filter(|swarm| swarm.record() == tag) {
                     swarm.note_new_piece(link.now);
                 } else if swarm::starts_with(&slice, ledgers) {
-                    self.swarm = Swarm::join(link, piece.clone());
+                    self.swarm = ManifestSwarm::join(link, piece.clone());
                 }
-                self.fetches.abandon(tag);
-                self.amendments.abandon(tag);
-                self.begun.progressed(link, sender, tag);
+                self.fetcher.progressed(link, sender, tag);
             }
         }
         None
-    }
-
-    fn abandon(&mut self, record: RecordTag) {
-        self.fetches.abandon(record);
-        self.amendments.abandon(record);
-        self.begun.abandon(record);
     }
 
     fn greeted(&mut self, link: &mut Link, ledgers: &Ledgers, digest: Digest) {
@@ -390,12 +333,10 @@ impl Gossip {
             .min(self.reminders.deadline())
             .min(self.burst.deadline())
             .min(self.witnesses.deadline())
-            .min(self.begun.deadline())
             .min(self.trickle.deadline())
-            .min(self.fetches.deadline())
-            .min(self.amendments.deadline())
+            .min(self.fetcher.deadline())
             .min(self.replies.deadline())
-            .min(self.swarm.as_ref().map_or(Time::NEVER, Swarm::deadline))
+            .min(self.swarm.as_ref().map_or(Time::NEVER, ManifestSwarm::deadline))
     }
 
     /// `greetings` share the regular hello's frame.
@@ -437,9 +378,7 @@ impl Gossip {
         if link.now >= self.hello_at && self.hello.has_come(link, Class::Hello, Wait::No) {
             self.say_hello(link, ledgers, installed, greetings);
         }
-        self.begun.poll(link, Class::WantRest, &self.partials);
-        self.amendments.poll(link, Class::Want, &self.partials);
-        self.fetches.poll(link, Class::Want, &self.partials);
+        self.fetcher.poll(link, &self.partials);
         if let Some(swarm) = &mut self.swarm {
             swarm.poll(link, &self.partials);
         }
@@ -469,10 +408,10 @@ impl Gossip {
         if !starved.is_empty() {
             link.send(Class::Rollback, None, &starved);
         }
-        self.hello_at = link.between(HELLO_PERIOD * 3 / 4, HELLO_PERIOD * 5 / 4);
+        self.hello_at = link.between(timers::HELLO_INTERVAL * 3 / 4, timers::HELLO_INTERVAL * 5 / 4);
     }
 
-    /// In as few frames as it fits.
+    /// Sends the lists and some pieces unasked, in as few frames as they fit.
     fn remind(&mut self, link: &mut Link, ledgers: &Ledgers, installed: &[&Installed]) {
         let mut frame = self.lists(link, ledgers, installed);
         for piece in reminders::sample(link, ledgers).into_iter().chain(self.reminders.in_turn(link, ledgers))
@@ -492,7 +431,7 @@ impl Gossip {
         let mut lists = vec![Message::Hello(ledgers.digest())];
         lists.extend(chain::listing(link, ledgers));
         lists.extend(rollbacks::name_installed(ledgers, installed));
-        lists.push(self.inventory(link, ledgers));
+        lists.push(self.inventory.next_message(link, ledgers));
         rollbacks::name_installed_on_tracks(link, ledgers, installed, &mut lists);
         InHellos::add_newest(ledgers, &mut lists);
         lists
@@ -504,12 +443,12 @@ impl Gossip {
         link.id.is_shore() || is_safe || self.waking.may_load()
     }
 
-    /// Whether only shore could tell it more, and may be in range. No boat that it hears has a way to shore of its own,
-    /// and none is withholding its agreement.
+    /// Whether only shore could tell this boat more, and may be in range. No boat that it hears has a way to shore of
+    /// its own, and none is withholding its agreement.
     pub fn may_be_in_a_fade(&self, link: &Link) -> bool {
         link.neighbours.iter().filter(|&(boat, _)| !boat.is_shore()).all(|(_, it)| {
             let has_a_way = it.hops < UNREACHABLE && it.hops <= link.neighbours.hops();
-            let differs = link.now - it.greeted_at < JUST_NOW && !self.digests.contains(&Digest(it.digest));
+            let differs = link.now - it.greeted_at < timers::FRESH_DIGEST && self.doubt.differs(it);
             !has_a_way && !differs
         })
     }
@@ -517,41 +456,11 @@ impl Gossip {
     pub fn try_to_wake(&mut self, link: &Link, ledgers: &Ledgers) {
         if !self.waking.may_advance() {
             let agrees = link.neighbours.count() > 0 && !self.in_doubt(link);
-            let has_witnesses = self.witnesses.bear_out(ledgers)
-                && !self.witnesses.any_differs(|it| self.digests.contains(it));
+            let has_witnesses =
+                self.witnesses.bear_out(ledgers) && !self.witnesses.any_differs(|it| self.doubt.is_own(it));
             self.waking.review(link.now, agrees, link.neighbours.get(BoatId::SHORE).is_some(), has_witnesses);
         }
     }
-
-    fn inventory(&mut self, link: &Link, ledgers: &Ledgers) -> Message {
-        let listed = if is_level(link, ledgers) { OLDER_LISTED / 8 } else { OLDER_LISTED };
-        let records = newest_first(ledgers);
-        let (newest, older) = records.split_at(records.len().min(NEWEST_LISTED));
-        let turn = older.iter().cycle().skip(self.next_listed).take(listed.min(older.len()));
-        self.next_listed = (self.next_listed + listed) % older.len().max(1);
-        Message::Inventory(newest.iter().chain(turn).map(|record| record.id.into()).collect())
-    }
-}
-
-/// Whether this is one of a few stations that all agree. They may sail together for weeks, and so say less.
-fn is_level(link: &Link, ledgers: &Ledgers) -> bool {
-    (1..=FEW_NEIGHBOURS).contains(&link.neighbours.count())
-        && link.neighbours.iter().all(|(_, it)| Digest(it.digest) == ledgers.digest())
-}
-
-/// The records that are compared, but for the amendments. Each track's newest comes before any track's second newest, and
-/// the declarations count as one more track.
-fn newest_first(ledgers: &Ledgers) -> Vec<&Verified<Record>> {
-    let number = |record: &Record| match &record.content {
-        Content::Declaration(declared) => Some(declared.declaration.serial),
-        other => other.version().map(|version| version.0),
-    };
-    let mut records: Vec<_> = ledgers.compared().filter(|record| number(record).is_some()).collect();
-    records.sort_by_cached_key(|record| (record.content.track(), Reverse(number(record))));
-    let tracks = records.chunk_by(|one, other| one.content.track() == other.content.track());
-    let mut ranked: Vec<_> = tracks.flat_map(|records| records.iter().enumerate()).collect();
-    ranked.sort_by_key(|&(rank, _)| rank);
-    ranked.into_iter().map(|(_, &record)| record).collect()
 }
 
 fn is_rollback(record: &Record) -> bool {

@@ -2,7 +2,7 @@
 
 use driftnet_base::{Fraction, MAX_DATAGRAM, crowd};
 
-use super::{DUTY_WAITS, IDLE_BUT_FOR_GUESTS, Member, STALLED_AFTER};
+use super::{DUTY_WAIT_ROUNDS, IDLE_BUT_FOR_GUESTS, Member, STALLED_ROUNDS};
 use crate::tdma::{
     Beacon, Message,
     arrivals::Arrivals,
@@ -16,22 +16,31 @@ use crate::tdma::{
     prediction::Prediction,
     topology::Topology,
 };
-use crate::{Class, Context, Payload};
+use crate::{Class, Context, Payload, payload::Room};
 
-/// About this many beacons describe the schedule, for newcomers: in step 0, and in a later step while it is news.
+/// About this many beacons in step 0 describe the schedule, for newcomers.
 const DESCRIPTIONS: f64 = 8.0;
+/// About this many beacons describe it in a later step, while it is news.
 const NEWS_BEACONS: f64 = 2.0;
-/// News of a change must cross every strait before it is due, and a boat may need it from two others.
+/// The quota is this while a change is announced. The news must cross every strait before it is due, and a boat may
+/// need it from two others.
 const CHANGE_BEACONS: f64 = 6.0;
-/// Step 0 has failed if fewer than one in this many neighbours were heard, of at most as many as it has room for.
-/// Only a few boats then claim the round, or their symbols would jam the next election too.
+/// Step 0 has failed if fewer than one speaker in this many was heard.
 const FEW_HEARD: usize = 8;
-const ROOM: usize = 64;
+/// The most speakers that step 0 has room for.
+const FIRST_STEP_CAPACITY: usize = 64;
+/// About this many boats claim the round after step 0 has failed. The symbols of more would jam the next election too.
 const BLIND_CLAIMS: f64 = 2.0;
 /// A volunteer goes on for this many elections, and so does a delegate that steps down, so that the rest know.
-const VOLUNTEER_FOR: u8 = 2;
+const VOLUNTEER_ROUNDS: u8 = 2;
+/// The share of a delegate's beacons in step 0 that also say whom it hears and feeds.
+const INTRODUCTIONS: f64 = 0.5;
+/// The bonus for a sender that is being fed in this round. Chunks then move on at once, and relays fall into step.
+const RELAY_POINTS: u16 = 22;
+/// The bonus for a sender at the distance from shore that the round's [phase](crate::tdma::phase) favours.
+const PHASE_POINTS: u16 = 108;
 /// The phase favours a plan only if this share of its utility is for boats further from shore.
-const LEAST_OUTWARD: f64 = 0.25;
+const MIN_OUTWARD_SHARE: f64 = 0.25;
 /// Bytes that a beacon's frame leaves for its signature.
 const ROOM_TO_SIGN: usize = 200;
 /// A signed beacon takes about as much air as this many plain ones, so a wary boat sends that many times fewer. A crowd
@@ -40,7 +49,8 @@ const SIGNED_BEACON_COST: f64 = 1.8;
 
 impl Member {
     pub(super) fn open_election(&mut self, cx: &mut Context) {
-        (self.election, self.rumours) = (Election::new(cx.id, cx.position), Rumours::default());
+        self.election = Election::new(cx.id, cx.position);
+        self.rumours = Rumours::default();
         self.timer.await_step(cx.rng, &self.timing.round, self.timing.clock.read(cx.now), 0);
         cx.air.set_control_slots(Some(self.timing.control_slots(cx.now)));
     }
@@ -53,7 +63,8 @@ impl Member {
         step: usize,
     ) {
         let steps = self.timing.round.steps().count();
-        (self.election.step, self.election.steps_left) = (step, steps.saturating_sub(step + 1));
+        self.election.step = step;
+        self.election.steps_left = steps.saturating_sub(step + 1);
         let is_delegate = topology.role.is_delegate || self.timing.coordinator.is_some();
         self.speaks = is_delegate || self.volunteers_for > 0;
         if step > 0 && !self.speaks && !self.election.own.state.is_claimed {
@@ -67,13 +78,13 @@ impl Member {
             );
         }
         let heard = topology.speakers().filter(|peer| peer.silent == 0).count();
-        let bids_were_heard = heard * FEW_HEARD >= topology.speakers().count().min(ROOM);
+        let bids_were_heard = heard * FEW_HEARD >= topology.speakers().count().min(FIRST_STEP_CAPACITY);
         // A boat that restarts during a release joins in the middle of an election, and knows no rival yet.
         let is_blind = topology.is_new() && self.since.joined == 0 && self.timing.coordinator.is_none();
         let may_claim = step > 0
             && !is_blind
             && (is_delegate
-                || self.speaks && (self.since.heard > STALLED_AFTER || self.plan.guest.is_some()))
+                || self.speaks && (self.since.heard > STALLED_ROUNDS || self.plan.guest.is_some()))
             && (bids_were_heard || cx.speaks(BLIND_CLAIMS / steps as f64));
         self.deliberate(cx, topology, arrivals, may_claim);
         // Only a fleet that always signs its talk has slots that are long enough for the proofs.
@@ -138,7 +149,7 @@ impl Member {
         let most_jammed = self
             .duty_cycle
             .most_jammed(&topology.peers, utility)
-            .filter(|_| self.since.heard.min(self.since.won) <= DUTY_WAITS);
+            .filter(|_| self.since.heard.min(self.since.won) <= DUTY_WAIT_ROUNDS);
         let had_claimed = self.election.own.state.is_claimed;
         let offered = if is_reading || self.timing.is_out_of_step(1) { &Plan::default() } else { plan };
         let bonus = self.bonus(cx, topology);
@@ -154,7 +165,8 @@ impl Member {
             return self.since.anyone_gave = self.since.anyone_gave.min(IDLE_BUT_FOR_GUESTS);
         }
         for (peer, _) in topology.peers.iter().zip(&plan.gains).filter(|&(_, &gain)| gain > 0.0) {
-            (self.since.gave, self.since.anyone_gave) = (0, 0);
+            self.since.gave = 0;
+            self.since.anyone_gave = 0;
             if !peer.is_deaf(utility) {
                 self.since.served = 0;
             }
@@ -167,12 +179,12 @@ impl Member {
         let outward = topology.peers.iter().zip(&self.plan.gains).filter(|(peer, _)| peer.hops > hops);
         // A boat that would only mend a hole at the relay beside it must not take that relay's round.
         let is_in_phase = self.timing.round.phase_after(1) == Some(hops % PHASES)
-            && outward.map(|(_, gain)| gain).sum::<f64>() >= LEAST_OUTWARD * self.plan.total();
-        let for_relaying = if self.since.fed == 0 { self.config.relay_points } else { 0 };
-        for_relaying.saturating_add(if is_in_phase { self.config.phase_points } else { 0 })
+            && outward.map(|(_, gain)| gain).sum::<f64>() >= MIN_OUTWARD_SHARE * self.plan.total();
+        let for_relaying = if self.since.fed == 0 { RELAY_POINTS } else { 0 };
+        for_relaying + if is_in_phase { PHASE_POINTS } else { 0 }
     }
 
-    /// For the host or for a guest.
+    /// The plan with the most utility, whether for the host or for a guest.
     fn best_plan(&self, cx: &Context, topology: &Topology, arrivals: &Arrivals) -> Plan {
         let have = self.slow_disk.allows(self.stream(), &self.prediction.have);
         let host = Plan::new(&topology.peers, &have, self.timing.round.slots, &self.utility);
@@ -183,7 +195,7 @@ impl Member {
         guest.filter(|it| it.total() > host.total()).unwrap_or(host)
     }
 
-    pub(super) fn send_beacon(&mut self, cx: &mut Context, topology: &Topology) {
+    fn beacon(&self, cx: &mut Context, topology: &Topology) -> Beacon {
         let (is_first_step, own) = (self.election.step == 0, self.election.own);
         // One strait that misses a change of parameters cuts off all that is behind it.
         let warns = self.timing.schedule.next.is_some() && (is_first_step || own.state.is_claimed);
@@ -192,23 +204,33 @@ impl Member {
         let describes =
             self.timing.is_news() || warns || is_first_step && (invites || topology.speaks(cx, DESCRIPTIONS));
         let [one_hop, two_hop] = self.election.claims_to_repeat(&self.config, topology);
-        let beacon = Beacon {
+        Beacon {
             tag: self.timing.schedule.tag(),
             clock: self.timing.clock.read(cx.now) / Beacon::TICK,
             is_delegate: topology.role.is_delegate,
             ttl: if self.since.gave <= 1 { 2 } else { u8::from(self.since.neighbour_gave <= 1) },
             idle: self.since.anyone_gave,
             // A sender that shares the air leaves slots empty, which would pass for loss.
-            delivery: if self.slow_sender.is_some() { Fraction::ZERO } else { self.prediction.delivery },
+            delivery: if self.slowdowns.slow_sender.is_some() {
+                Fraction::ZERO
+            } else {
+                self.prediction.delivery
+            },
             worst_delivery: self.worst_delivery.get(),
             needs: self.prediction.needs.clone(),
             own,
             one_hop,
             two_hop,
-            gap: self.suspect.map(|it| it.gap),
+            gap: self.slowdowns.suspect.map(|it| it.gap),
             schedule: describes.then_some(self.timing.schedule),
-        };
-        (self.needs_changed, self.election.bid) = (false, own.score);
+        }
+    }
+
+    pub(super) fn send_beacon(&mut self, cx: &mut Context, topology: &Topology) {
+        let is_first_step = self.election.step == 0;
+        let beacon = self.beacon(cx, topology);
+        self.needs_changed = false;
+        self.election.bid = self.election.own.score;
         let class = if is_first_step { Class::Beacon } else { Class::Control };
         let beacon = Payload::new(&Message::Beacon(Box::new(beacon)));
         note!(
@@ -220,15 +242,14 @@ impl Member {
             speakers = topology.speakers().count()
         );
         // Nobody has a volunteer's list beforehand. Without it, senders that are hidden from each other would aim at it at once.
-        let chance =
-            if topology.role.is_delegate { self.config.introductions } else { f64::from(self.speaks) };
+        let chance = if topology.role.is_delegate { INTRODUCTIONS } else { f64::from(self.speaks) };
         let introduces = is_first_step && cx.rng.f64() < chance;
         let introduction = introduces.then(|| topology.introduction(&self.config, cx.neighbours));
         let guests =
             (!self.guest_needs.is_empty()).then(|| Payload::new(&Message::Guests(self.guest_needs.clone())));
-        let mut room = (MAX_DATAGRAM - ROOM_TO_SIGN).saturating_sub(beacon.frame_len());
-        let fits = |it: &Payload| room.checked_sub(it.frame_len()).inspect(|&left| room = left).is_some();
-        let others = guests.into_iter().chain(introduction.into_iter().flatten()).filter(fits);
+        let mut room = Room((MAX_DATAGRAM - ROOM_TO_SIGN).saturating_sub(beacon.frame_len()));
+        let others = guests.into_iter().chain(introduction.into_iter().flatten());
+        let others = others.filter(|it| room.take(it.frame_len()));
         cx.air.send(class, None, [beacon].into_iter().chain(others).collect());
     }
 
@@ -250,10 +271,10 @@ impl Member {
         let chance = chance.or(is_needed.then(|| f64::from(self.since.heard).exp2() / crowd as f64));
         self.volunteers_for = self.volunteers_for.saturating_sub(1);
         if topology.role.is_delegate {
-            self.volunteers_for = VOLUNTEER_FOR;
+            self.volunteers_for = VOLUNTEER_ROUNDS;
         } else if chance.is_some_and(|chance| self.volunteers_for > 0 || cx.rng.f64() < chance) {
             note!(cx, "volunteer", "");
-            self.volunteers_for = VOLUNTEER_FOR;
+            self.volunteers_for = VOLUNTEER_ROUNDS;
         }
     }
 }
