@@ -293,6 +293,13 @@ class WholeModel(Case):
         self.flags(f"{repaired}; 30.1 called 1; 30.2 look")
         self.flags(f"{repaired}; 30.1 kill; 40 look; 50 start; 51 look; 56 look")
 
+    def test_a_look_that_began_before_the_repair_may_see_the_corruption(self):
+        for began, times in [(19.9, 0), (20.1, 1)]:
+            story = Story("0 start; 2 activated 3; 10 rot 3; 20 built 3")
+            story.t = began
+            story.add("look", end=20.2, digest="bad", folder="3-x", folders=2)
+            self.assertEqual(sum(not case[0] for case in type(self).check(Record(story.events))), times)
+
     def test_a_corrupt_model_stays_current_for_30_seconds_at_most(self):
         self.flags("0 start; 2 activated 3; 9 kill; 10 rot 3; 11 start; 40 look 3 corrupt; 42 look 3 corrupt")
 

@@ -26,7 +26,8 @@ def is_being_repaired(r: Record, look: Event) -> bool:
     """A corrupt model has 30 s to be repaired or left. A daemon that is running has them from when it
     finds out."""
     version = int(look.folder.split("-")[0])
-    hurt = r.corruptions(look.at, version, look.end)
+    # A look takes time, so it may have read the bytes before a repair that ended first.
+    hurt = r.corruptions(look.at, version, look.end) or r.corruptions(look.at, version, look.t)
     if not hurt:
         return False
     since = max([hurt[0].t] + [swap.t for swap in r.all("disk", look.at) if swap.t < look.t])
