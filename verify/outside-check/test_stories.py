@@ -334,6 +334,16 @@ class SteppingBelow(Case):
         self.passes(corrupt)
         self.flags(f"{corrupt}; 20 built 3; 21 activated 3; 510 activated 2")
 
+    def test_a_hung_disk_may_keep_a_real_rollback_out_of_the_log(self):
+        for is_ordered, is_hung, times in [(True, True, 0), (True, False, 1), (False, True, 1)]:
+            story = Story("0 start; 1 activated 2; 2 activated 3; 12 activated 2")
+            story.t = 10
+            if is_ordered:
+                story.command("rollback", "3", at="shore")
+            if is_hung:
+                story.fault("hung")
+            self.assertEqual(sum(not case[0] for case in type(self).check(Record(story.events))), times)
+
     def test_and_not_at_all_if_the_disk_can_repair_it(self):
         for hurts_the_delta in (False, True):
             story = Story("0 start; 1 activated 2; 2 activated 3; 9 kill; 10 rot 3; 11 start; 12 activated 2")

@@ -69,12 +69,11 @@ def choices(r: Record, boat: str) -> list[Event]:
 
 
 def may_leave(r: Record, boat: str, version: int, load: Event) -> bool:
-    """`recover` reads the disk, which may hold a rollback that a kill kept out of the log."""
-    if (
-        r.banned_at(boat, version) < load.t
-        or load.hook in ("recover", "boot")
-        and r.forbidden[version] < load.t
-    ):
+    """A boat logs a rollback only once it has written it. So `recover` may find one on the disk that a kill
+    kept out of the log, and a boat whose disk hangs obeys one that it has yet to log."""
+    ordered = r.forbidden[version]
+    may_be_unlogged = load.hook in ("recover", "boot") or r.faults(boat, ["hung"], load.began, load.t)
+    if r.banned_at(boat, version) < load.t or may_be_unlogged and ordered < load.t:
         return True
     steps = [
         e for e in r.logged(boat, "stepped_back") if e.line["version"] == version and e.t < load.t + SLACK
