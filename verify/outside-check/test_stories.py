@@ -382,6 +382,27 @@ class SoundCommands(Case):
             self.flags_refusal(story, times, "rollback", "2", err="has missed a rotation")
 
 
+class RepeatedRollback(Case):
+    """A rollback exits 0 while neither place can be written, and both are put back later."""
+
+    check = commands.an_order_that_is_synced_nowhere_says_so_and_is_in_force
+
+    def test_an_earlier_copy_must_be_on_a_disk_at_that_time(self):
+        lost = "{0} old_data; {0} old_second"
+        for before, times in [
+            ("5 heard_rollback 3", 0),
+            ("30 heard_rollback 3", 1),
+            (f"5 heard_rollback 3; {lost.format(10)}", 1),
+        ]:
+            story = Story(f"0 start; {before}; {lost.format(90)}")
+            story.t = 20
+            story.fault("read_only", end=60)
+            story.fault("second_read_only", end=60)
+            story.t = 40
+            story.command("rollback", "3")
+            self.assertEqual(sum(not case[0] for case in type(self).check(Record(story.events))), times)
+
+
 class TryingAgain(Case):
     check = refusals.a_refused_version_is_tried_again_only_if_the_detector_was_down
     REFUSED = "0 start; 1 activated 2; 5 called 3; 6 load_failed 3"

@@ -88,8 +88,17 @@ def an_order_that_is_synced_nowhere_says_so_and_is_in_force(r: Record) -> Cases:
             ]
             yield not lacking, f"{r.said(c)} exited {c.rc}, and was not in force"
         elif c.rc == 0 and c.verb == "rollback" and throughout >= {"read_only", "second_read_only"}:
-            known = any(t < c.t and r.survives(c.at, t, math.inf) for t in r.saw_rollbacks(c.at)[c.version])
-            yield known, f"{r.said(c)} exited 0, and neither place could be written"
+            yield was_saved_earlier(r, c), f"{r.said(c)} exited 0, and neither place could be written"
+
+
+def was_saved_earlier(r: Record, c: Event) -> bool:
+    """Whether the station knew of this rollback while it could write to a place that it still has."""
+
+    def is_in_data(t: float) -> bool:
+        return r.on_disk(c.at, t, c.end) and not r.faults(c.at, ["read_only", "hung"], t - SLACK, t + SLACK)
+
+    known = [t for t in r.saw_rollbacks(c.at)[c.version] if t < c.t]
+    return any(is_in_data(t) or r.reaches_second(c.at, t, c.end, confirmed=False) for t in known)
 
 
 @check(6, 63, 77, 88)
