@@ -179,6 +179,13 @@ class LastResort(Case):
             f"{self.ROLLED_BACK}; 12 activated 2; 14 called 4 check; 900 kill; 901 start; 902 halted 3"
         )
 
+    def test_a_stop_may_name_another_rolled_back_version_than_the_one_that_it_ends(self):
+        both = f"{self.ROLLED_BACK}; 10 heard_rollback 2"
+        self.passes(f"{both}; 10 unwilling; 11 halted 2")
+        self.flags(f"{both}; 11 halted 2")
+        self.flags(f"{self.ROLLED_BACK}; 10 unwilling; 11 halted 2")
+        self.flags("0 start; 1 activated 3; 10 heard_rollback 2; 10 unwilling; 11 halted 2")
+
     def test_the_detector_must_have_been_offered_the_version(self):
         rest = "10 heard_rollback 3; 11 kill; 12 start; 13 halted 3"
         self.flags(f"0 start; 1 activated 2; {rest}")

@@ -10,7 +10,7 @@ Whether a stop came in time is checked with every other revert."""
 
 import math
 
-from events import REVERT_S, SECOND_UNWRITABLE, SLACK, UNWRITABLE, Event
+from events import REVERT_S, SECOND_UNWRITABLE, SLACK, UNWRITABLE, Event, number
 from record import Record
 
 from . import excuses
@@ -26,7 +26,10 @@ def the_detector_is_stopped_only_as_a_last_resort(r: Record) -> Cases:
         for stop in r.calls(boat, "began", "stop"):
             had = [load.tag for load in r.all("load", boat) if load.t < stop.t][-1:]
             text = f"{boat}'s detector, which had {had}, was stopped at {r.when(stop.t)} for {stop.version}"
-            since = bad_since(r, boat, stop)
+            since = bad_since(r, boat, stop.version, stop)
+            if since is None and had and r.banned_at(boat, stop.version) < stop.t + SLACK:
+                # Of several rolled-back versions that the detector may have, `stop` names only one.
+                since = bad_since(r, boat, number(had[0]) or 0, stop)
             if since is not None and was_hindered(r, boat, since, stop):
                 yield True, text
             else:
@@ -38,9 +41,8 @@ def the_detector_is_stopped_only_as_a_last_resort(r: Record) -> Cases:
                 yield False, text + why, could_not_wait_to_know(r, boat, stop) and excuses.UNSURE
 
 
-def bad_since(r: Record, boat: str, stop: Event) -> float | None:
+def bad_since(r: Record, boat: str, version: int, stop: Event) -> float | None:
     """Since when the detector may have had this version, while it was forbidden or corrupt."""
-    version = stop.version
     offers = r.calls(boat, "ok", "check") + r.calls(boat, "began", "activate", "activate_folder", "boot")
     offered = max((c.t for c in offers if c.version == version and c.t < stop.t), default=None)
     if offered is None or any(v != version and offered < t for t, v in lasting_loads(r, boat, stop.t)):
