@@ -170,9 +170,11 @@ class Pipeline:
         shore, work = views["shore"], self.fleet.work
         live = [it for it in shore["releases"] if not it["rolled_back"]]
         target = max([it["version"] for it in live if it["staged_percent"] == 100] + [1])
+        awaits_a_retry = False
         for name, view in views.items():
             if not work.is_fussy and any(it["failed"] and it["version"] == target for it in view["releases"]):
                 self.clients.run(self.shore, "retry", target, name)
+                awaits_a_retry = True
         shown = {
             it["name"]: it["report"] and it["report"]["state"]["running"] for it in shore["fleet"]["boats"]
         }
@@ -180,7 +182,7 @@ class Pipeline:
         is_shown = all(shown[name] == view["running"] for name, view in boats.items())
         lags = any(next(lags_of(view, shore, asdict(work)), None) for view in views.values())
         return (
-            not lags
+            not (lags or awaits_a_retry)
             and all(it["running"] == due(it) for it in boats.values())
             and (is_shown or not shown_at_shore)
         )
