@@ -7,10 +7,12 @@ import unittest
 from copy import deepcopy
 from pathlib import Path
 
+from events import Event
 from run import read
 from several import CHECKS, violations
 from several.history import History
 from several.shore_checks import given_without_a_majority
+from several.token_checks import a_token_can_do_what_its_role_allows_and_no_more
 
 HERE = Path(__file__).resolve().parent
 
@@ -204,6 +206,14 @@ class Checks(unittest.TestCase):
                 history = History(deepcopy(SAMPLES[forgeries]))
                 getattr(forgeries, check.__name__)(history)
                 self.assertTrue(any(not kept and not any(excuse) for kept, _, *excuse in check(history)))
+
+    def test_only_another_shore_may_refuse_a_new_token_and_only_at_first(self):
+        for at, age, is_kept in [("shore-west", 0.1, True), ("shore-west", 4, False), ("shore", 0.1, False)]:
+            r = History(SAMPLES[ApiAndUpgradeForgeries])
+            t = next(c for c in r.mintings["shore"] if c.args[2] == "view").end + age
+            r.all["fault"] = []
+            r.all["request"] = [Event(t=t, end=t, at=at, token="view", request="GET /v1/status", code=401)]
+            self.assertEqual(all(it[0] for it in a_token_can_do_what_its_role_allows_and_no_more(r)), is_kept)
 
     def test_the_list_of_promises_names_each_beside_its_promises(self):
         rows = dict(re.findall(r"^\| (\d+) \|(.*)$", (HERE.parent / "promises.md").read_text(), re.M))

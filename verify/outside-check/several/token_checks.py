@@ -52,7 +52,10 @@ def a_token_can_do_what_its_role_allows_and_no_more(r: History) -> Cases:
             yield e.code != UNKNOWN, f"{r.asked(e)}, though the token is valid"
         if is_allowed and e.token in ROLES and e.request.startswith("GET"):
             is_troubled = r.faults([None, e.at], e.t - REJOIN_S, e.end)
-            yield e.code == 200 or bool(is_troubled), r.asked(e)
+            is_on_its_way = (
+                e.code == UNKNOWN and e.at != made[e.token].at and e.t < made[e.token].end + SPREAD_S
+            )
+            yield e.code == 200 or bool(is_troubled) or is_on_its_way, r.asked(e)
 
 
 @check(197)
