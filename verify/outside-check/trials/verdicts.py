@@ -7,9 +7,9 @@ from station import Station
 from .sea import Sea, expect, remove, throughout, trial, within
 
 
-def roll_out(sea: Sea, version: int, stages: str, soak: str) -> list[Station]:
+def roll_out(sea: Sea, version: int, stages: str, soak: str, *options: str) -> list[Station]:
     sea.publish(version)
-    sea.must(sea.shore, "rollout", version, "--stages", stages, "--soak", soak)
+    sea.must(sea.shore, "rollout", version, "--stages", stages, "--soak", soak, *options)
     within(40, "it is staged", lambda: sea.release_at_shore(version)["staged_percent"])
     sea.await_version(version, 90, sea.staged())
     return sea.staged()
@@ -69,12 +69,24 @@ def a_fall_everywhere_after_the_last_soak_alerts(sea: Sea) -> None:
     throughout(300, "the version is live", lambda: sea.is_live(2))
 
 
-@trial(20, 94, boats=12)
-def a_sickness_that_shows_after_the_rollout_is_recalled(sea: Sea) -> None:
-    canaries = roll_out(sea, 2, "50,100", "10s")
+def sicken_the_canaries_after_the_rollout(sea: Sea, *options: str) -> None:
+    canaries = roll_out(sea, 2, "50,100", "10s", *options)
     completes(sea, 2, 240)
     for boat in canaries:
         boat.write("score", "0.5")
+
+
+@trial(90, 94, boats=12)
+def a_sickness_that_shows_after_the_rollout_alerts_if_no_boat_is_held_back(sea: Sea) -> None:
+    """With no other boats to compare with, only a fall within the soak may recall."""
+    sicken_the_canaries_after_the_rollout(sea)
+    expect(not sea.was_told("in_doubt"), "shore alerted before the fall")
+    within(330, "an alert", lambda: sea.was_told("in_doubt"))
+
+
+@trial(20, 94, boats=12)
+def a_sickness_that_shows_after_the_rollout_is_recalled(sea: Sea) -> None:
+    sicken_the_canaries_after_the_rollout(sea, "--hold-back", "20")
     within(330, "it is recalled", lambda: not sea.is_live(2))
     within(30, "every boat reverts", lambda: all(boat.has() == "v1" for boat in sea.boats))
 
