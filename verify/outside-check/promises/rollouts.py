@@ -80,7 +80,7 @@ def only_an_ailing_boat_is_called_unhealthy(r: Record) -> Cases:
 
 @check(86, 92, 93)
 def healthy_means_that_the_boats_ran_a_soak(r: Record) -> Cases:
-    """Two or a sixth may be missing from nine or more: of the whole stage, and of the boats that it added."""
+    """Nearly all must have: of the whole stage, and of the boats that it added."""
     for a in [a for a in r.audited("judged") if a.detail["finding"]["verdict"] == "healthy"]:
         orders = r.orders("begin", "stage", version=a.version)
         soak = min(int((r.option(c, "--soak") or "300s")[:-1]) for c in orders)
@@ -108,13 +108,17 @@ def healthy_means_that_the_boats_ran_a_soak(r: Record) -> Cases:
         }
         excused = held | set(map(r.name, a.detail["finding"]["evidence"]["unhealthy"]))
         for boats in (whole, added):
-            margin = max(2, len(boats) // 6) if len(boats) >= 9 else 0
             missing = sorted(boats & short - excused)
             text = (
                 f"{a.version} was healthy at {a.detail['percent']}% at {r.when(a.t)}, "
                 f"before {missing} of {len(boats)} had soaked"
             )
-            yield len(missing) <= margin and bool(whole - short), text
+            yield len(missing) <= may_be_missing(len(boats)) and bool(whole - short), text
+
+
+def may_be_missing(boats: int) -> int:
+    """The manual's "nearly all" is nine in ten, or all but two if that leaves three quarters."""
+    return max(boats // 10, min(2, boats // 4))
 
 
 def is_released(r: Record, c: Event, t: float) -> bool:
