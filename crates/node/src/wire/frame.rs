@@ -21,10 +21,10 @@ const FLOOR_SYMBOL: u8 = 2;
 #[derive(Clone, Debug, PartialEq)]
 pub struct Frame {
     pub sender: BoatId,
-    /// Of the key that opened it.
+    /// The generation of the key that opened the frame.
     pub generation: Generation,
     pub body: Body,
-    /// Whether it is a symbol that the transfer's [floor](driftnet_transfer::floor) sent.
+    /// Whether the frame is a symbol that the transfer's [floor](driftnet_transfer::floor) sent.
     pub is_floor: bool,
 }
 
@@ -105,7 +105,7 @@ pub fn fits(messages: &[Message]) -> bool {
     size(messages) <= MAX_DATAGRAM
 }
 
-/// Of their frame, at most.
+/// The most bytes that a frame of these messages takes.
 pub fn size(messages: &[Message]) -> usize {
     let size =
         |message| postcard::experimental::serialized_size(message).map_or(MAX_DATAGRAM, |size| size + 2);
@@ -158,7 +158,7 @@ impl Sealer {
 #[derive(Clone, Debug)]
 pub struct Unsealed {
     /// The header, and all of the body that comes before a symbol's bytes.
-    front: Bytes,
+    front: Vec<u8>,
     symbol: Bytes,
     seal: Seal,
 }
@@ -166,7 +166,7 @@ pub struct Unsealed {
 impl Unsealed {
     fn new(mut front: Vec<u8>, symbol: Bytes, seal: &Seal) -> Self {
         front[0] = seal.name();
-        let frame = Self { front: front.into(), symbol, seal: seal.clone() };
+        let frame = Self { front, symbol, seal: seal.clone() };
         assert!(frame.datagram_size() <= MAX_DATAGRAM);
         frame
     }
@@ -175,7 +175,7 @@ impl Unsealed {
         self.front.len() + self.symbol.len() + TAG_SIZE
     }
 
-    /// Of the key that it is to be sealed under.
+    /// The generation of the key that the frame is to be sealed under.
     pub fn generation(&self) -> Generation {
         self.seal.generation
     }
@@ -191,9 +191,9 @@ impl Unsealed {
     }
 
     /// What opening the datagram would give, for a driver whose receivers are in the same process.
-    pub fn into_frame(mut self) -> Result<Frame, BadFrame> {
-        let header = self.front.split_to(HEADER_SIZE);
-        Frame::parse(&header, self.seal.generation, self.front.chain(self.symbol))
+    pub fn to_frame(&self) -> Result<Frame, BadFrame> {
+        let (header, body) = self.front.split_at(HEADER_SIZE);
+        Frame::parse(header, self.seal.generation, body.chain(self.symbol.clone()))
     }
 }
 

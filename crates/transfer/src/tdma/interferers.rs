@@ -10,9 +10,9 @@
 
 use driftnet_base::{BoatId, Recent};
 
-use super::{Gap, samples::quantile};
+use super::{Gap, arrivals::Arrivals, guard, samples::quantile};
 
-/// About as many rounds. The limit is then learnt again, so a wrong one does not last.
+/// Each round gives about one trial. Older trials are forgotten, so a wrong limit does not last.
 const TRIALS_KEPT: usize = 96;
 /// The clear turns that a boat's first, second and later slowed turns each outweigh. Real air has no sharp limit, and a
 /// gap that slows one turn in seven is worth avoiding. But one or two slowed turns may be the work of an unheard winner.
@@ -21,12 +21,13 @@ const CLASH_COSTS: [i32; 3] = [2, 2, 6];
 const MARGIN: f64 = 1.2;
 /// A boat also avoids the senders that slowed its own last few turns, however far off they seem.
 const TURNS_KEPT: usize = 4;
-/// The figures of this many winners are kept. They count once this share of them has found any interferer.
+/// The figures of this many winners are kept.
 const FIGURES_KEPT: usize = 24;
-const FEWEST_FINDERS: f64 = 0.3;
-/// With fewer than this, a liar's would weigh in the result, so a boat goes by its own.
-const FEWEST_FIGURES: usize = 4;
-/// A little above the median, since a limit is found from below.
+/// The figures count once this share of the winners has found any interferer.
+const MIN_FINDERS: f64 = 0.3;
+/// With fewer figures than this, a liar's would weigh in the result, so a boat goes by its own.
+const MIN_FIGURES: usize = 4;
+/// The quantile of the figures that is believed. It lies a little above the median, since a limit is found from below.
 const BELIEVED: f64 = 0.6;
 /// A pace that was this much too quick may have made turns late with no interferer at all.
 const TOO_QUICK: f64 = 1.3;
@@ -39,14 +40,34 @@ pub(super) struct Interferer {
     pub is_stronger: bool,
 }
 
+/// What this round has shown so far of senders that slow each other.
+#[derive(Default)]
+pub(super) struct Slowdowns {
+    /// The winner that is likeliest to slow this boat's turn.
+    pub suspect: Option<Interferer>,
+    /// Whether this boat's turn has been slowed.
+    pub is_slowed: bool,
+    /// A neighbour that has a turn, and its gap to the nearest other winner.
+    pub trial: Option<(BoatId, Gap)>,
+    /// The first neighbour whose turn was heard to be slowed.
+    pub slow_sender: Option<BoatId>,
+}
+
+impl Slowdowns {
+    pub fn hear_turn(&mut self, sender: BoatId, is_slowed: bool) {
+        self.slow_sender = self.slow_sender.or(is_slowed.then_some(sender));
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Interferers {
     /// Each gap, and whether the turn was slowed.
     trials: Recent<(Gap, bool), TRIALS_KEPT>,
     /// The widest gap to avoid by those trials, by overlap and in metres.
     limits: [f64; 2],
-    /// What other boats make of the second, and what is believed of all that.
+    /// The limits in metres that other boats have found.
     figures: Recent<(BoatId, u16), FIGURES_KEPT>,
+    /// The limit in metres that is believed, from all the figures together.
     metres: f64,
     slowed_us: Recent<Option<BoatId>, TURNS_KEPT>,
     /// The shortest frame time at which any of this was learnt.
@@ -88,12 +109,26 @@ impl Interferers {
     fn pool(&mut self) {
         let all = self.figures.iter().map(|it| f64::from(it.1)).chain([self.limits[1]]);
         let found: Vec<_> = all.filter(|&it| it > 0.0).collect();
-        let are_enough = found.len() as f64 > FEWEST_FINDERS * (self.figures.len() + 1) as f64;
+        let are_enough = found.len() as f64 > MIN_FINDERS * (self.figures.len() + 1) as f64;
         self.metres = match found.len() {
             _ if !are_enough => 0.0,
-            ..FEWEST_FIGURES => self.limits[1],
+            ..MIN_FIGURES => self.limits[1],
             _ => quantile(found.into_iter(), BELIEVED).unwrap_or(0.0),
         };
+    }
+
+    /// Learns from the turn that this boat heard, and from its own if it `has_won` the round.
+    pub fn end_round(&mut self, round: &Slowdowns, has_won: bool, arrivals: &Arrivals) {
+        let &Slowdowns { suspect, is_slowed, trial, slow_sender } = round;
+        if let Some((sender, gap)) = trial
+            && (slow_sender == Some(sender) || guard::showed(arrivals, sender))
+        {
+            self.learn(gap, slow_sender == Some(sender));
+        }
+        if has_won {
+            suspect.iter().for_each(|it| self.learn(it.gap, is_slowed));
+            self.end_turn(suspect.filter(|_| is_slowed).map(|it| it.boat));
+        }
     }
 
     /// Call after each of this boat's turns, with the sender that seems to have slowed it.
@@ -114,7 +149,8 @@ impl Interferers {
             if gain > best {
                 let (width, next) =
                     (f64::from(gap.width), trials.get(at + 1).map_or(u32::MAX, |it| it.0.width));
-                (best, limit) = (gain, width.midpoint(next.into()).min(width * MARGIN) + 0.5);
+                best = gain;
+                limit = width.midpoint(next.into()).min(width * MARGIN) + 0.5;
             }
         }
         self.limits[usize::from(gap.is_in_metres)] = limit;

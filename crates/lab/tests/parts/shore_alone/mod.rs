@@ -101,7 +101,7 @@ pub struct ShoreAlone {
     pub jobs_until_cut: usize,
     /// While this is set, no job ends.
     pub disk_hangs: bool,
-    /// It begins to when it is next given a stage.
+    /// The disk begins to hang when it is next given a stage.
     pub disk_hangs_from_a_stage: bool,
     /// The records that shore has sent a piece of.
     pub sent: BTreeSet<RecordTag>,
@@ -124,7 +124,7 @@ pub struct ShoreAlone {
 }
 
 impl ShoreAlone {
-    /// It holds the release, and has heard nobody.
+    /// Makes a shore that holds the release, and has heard nobody.
     pub fn new() -> Self {
         let disk = Arc::new(MemoryDisk::new(Arc::default(), 100_000_000));
         Store::provision(&*disk, &FLEET.trust, &FLEET.factory.model).unwrap();
@@ -170,6 +170,11 @@ impl ShoreAlone {
 
     pub fn restart_with_an_outside_key(&mut self) {
         self.restart_as(credentials(Vec::new()).with_outside_keys(vec![FLEET.rollout_key.public()], [9; 32]));
+    }
+
+    /// The test must then serve the shared log.
+    pub fn restart_among_several(&mut self) {
+        self.restart_as(SHORE.clone().among_several(Membership { name: "shore".into(), is_founder: true }));
     }
 
     /// Returns whether the signer has answered a request.
