@@ -8,6 +8,7 @@ import random
 import selectors
 import socket
 import struct
+import time
 from collections import Counter
 from contextlib import suppress
 
@@ -40,6 +41,8 @@ class Relay:
         # By station: the tap on an honest one, and the thief who has a captured one.
         self.taps, self.thieves = {}, {}
         self.carried = self.forged = 0
+        # A starved relay queues frames for far longer than a radio would, which can stall a transfer.
+        self.worst_delay_s = 0.0
         # The bytes sent on each link, lost or not, and for some senders the longest datagram that gets through.
         self.sent, self.longest = Counter(), {}
 
@@ -66,6 +69,7 @@ class Relay:
         while True:
             for key, _ in self.selector.select(TICK if self.thieves else None):
                 datagram, source, sent_at = receive(key.fileobj)
+                self.worst_delay_s = max(self.worst_delay_s, time.time() - sent_at)
                 if source in self.names:
                     self.take(self.names[source], key.data, datagram, sent_at)
             for thief in self.thieves.values():

@@ -126,6 +126,7 @@ def record(options: argparse.Namespace) -> list[dict]:
         fleet.over = True
         events = fleet.collect()
     print(f"The relay carried {fleet.relay.carried} datagrams and forged {fleet.relay.forged}.")
+    print(f"It delayed a datagram by {fleet.relay.worst_delay_s:.1f} s at worst.")
     print(f"Tapped: {dict(fleet.tap.counts)}")
     save(events, options.out or Path(tempfile.gettempdir(), f"{options.work}-{options.seed}.jsonl.xz"))
     if fleet.failure:

@@ -27,6 +27,7 @@ def play(name: str, options: argparse.Namespace) -> int:
             return KEPT
         except Broken as broken:
             print(f"    {broken}")
+            print(f"    The relay delayed a datagram by {fleet.relay.worst_delay_s:.1f} s at worst.")
             save(fleet.collect(), Path(tempfile.gettempdir(), f"trial-{name}-{options.seed}.jsonl.xz"))
             return BROKEN
 
