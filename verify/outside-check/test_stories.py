@@ -179,6 +179,13 @@ class LastResort(Case):
             f"{self.ROLLED_BACK}; 12 activated 2; 14 called 4 check; 900 kill; 901 start; 902 halted 3"
         )
 
+    def test_a_stop_may_name_another_rolled_back_version_than_the_one_that_it_ends(self):
+        both = f"{self.ROLLED_BACK}; 10 heard_rollback 2"
+        self.passes(f"{both}; 10 unwilling; 11 halted 2")
+        self.flags(f"{both}; 11 halted 2")
+        self.flags(f"{self.ROLLED_BACK}; 10 unwilling; 11 halted 2")
+        self.flags("0 start; 1 activated 3; 10 heard_rollback 2; 10 unwilling; 11 halted 2")
+
     def test_the_detector_must_have_been_offered_the_version(self):
         rest = "10 heard_rollback 3; 11 kill; 12 start; 13 halted 3"
         self.flags(f"0 start; 1 activated 2; {rest}")
@@ -293,6 +300,13 @@ class WholeModel(Case):
         self.flags(f"{repaired}; 30.1 called 1; 30.2 look")
         self.flags(f"{repaired}; 30.1 kill; 40 look; 50 start; 51 look; 56 look")
 
+    def test_a_look_that_began_before_the_repair_may_see_the_corruption(self):
+        for began, times in [(19.9, 0), (20.1, 1)]:
+            story = Story("0 start; 2 activated 3; 10 rot 3; 20 built 3")
+            story.t = began
+            story.add("look", end=20.2, digest="bad", folder="3-x", folders=2)
+            self.assertEqual(sum(not case[0] for case in type(self).check(Record(story.events))), times)
+
     def test_a_corrupt_model_stays_current_for_30_seconds_at_most(self):
         self.flags("0 start; 2 activated 3; 9 kill; 10 rot 3; 11 start; 40 look 3 corrupt; 42 look 3 corrupt")
 
@@ -326,6 +340,16 @@ class SteppingBelow(Case):
         corrupt = "0 start; 1 activated 2; 2 activated 3; 9 kill; 10 rot 3; 11 start; 12 activated 2"
         self.passes(corrupt)
         self.flags(f"{corrupt}; 20 built 3; 21 activated 3; 510 activated 2")
+
+    def test_a_hung_disk_may_keep_a_real_rollback_out_of_the_log(self):
+        for is_ordered, is_hung, times in [(True, True, 0), (True, False, 1), (False, True, 1)]:
+            story = Story("0 start; 1 activated 2; 2 activated 3; 12 activated 2")
+            story.t = 10
+            if is_ordered:
+                story.command("rollback", "3", at="shore")
+            if is_hung:
+                story.fault("hung")
+            self.assertEqual(sum(not case[0] for case in type(self).check(Record(story.events))), times)
 
     def test_and_not_at_all_if_the_disk_can_repair_it(self):
         for hurts_the_delta in (False, True):
@@ -363,6 +387,27 @@ class SoundCommands(Case):
             story.t = 30
             story.command("rotate", "rollout", published=[], out={"live": []})
             self.flags_refusal(story, times, "rollback", "2", err="has missed a rotation")
+
+
+class RepeatedRollback(Case):
+    """A rollback exits 0 while neither place can be written, and both are put back later."""
+
+    check = commands.an_order_that_is_synced_nowhere_says_so_and_is_in_force
+
+    def test_an_earlier_copy_must_be_on_a_disk_at_that_time(self):
+        lost = "{0} old_data; {0} old_second"
+        for before, times in [
+            ("5 heard_rollback 3", 0),
+            ("30 heard_rollback 3", 1),
+            (f"5 heard_rollback 3; {lost.format(10)}", 1),
+        ]:
+            story = Story(f"0 start; {before}; {lost.format(90)}")
+            story.t = 20
+            story.fault("read_only", end=60)
+            story.fault("second_read_only", end=60)
+            story.t = 40
+            story.command("rollback", "3")
+            self.assertEqual(sum(not case[0] for case in type(self).check(Record(story.events))), times)
 
 
 class TryingAgain(Case):
