@@ -3,6 +3,7 @@
 //! No fuzzer can find a signature or a checksum, so the targets add them: they stand for a thief who has the key.
 
 pub mod air;
+pub mod backhaul;
 pub mod bundle;
 pub mod control;
 pub mod delta;

@@ -5,7 +5,7 @@ use std::{sync::LazyLock, time::Duration};
 use bytes::Bytes;
 use driftnet_node::{wire::*, *};
 use driftnet_release::*;
-use driftnet_shore::Credentials;
+use driftnet_shore::{Credentials, Membership};
 use driftnet_store::*;
 
 use crate::{FLEET, SECOND, boat_key, roster};
@@ -50,8 +50,17 @@ impl Station {
     }
 
     pub fn capped(id: BoatId, kind: RadioKind, share: f64) -> Self {
+        Self::start(id, kind, share, Self::downloading())
+    }
+
+    pub fn among_several_shores() -> Self {
+        let credentials = SHORE.clone().among_several(Membership { name: "shore".into(), is_founder: true });
+        Self::start_as(BoatId::SHORE, Some(credentials), RadioKind::Links, 1.0, Self::downloading())
+    }
+
+    fn downloading() -> Contents {
         let (release, record) = MOVING.clone();
-        let contents = Contents {
+        Contents {
             factory: FLEET.factory.release.clone(),
             tracks: Vec::new(),
             has_run: true,
@@ -75,11 +84,20 @@ impl Station {
             from_second: None,
             second_is_unread: false,
             second_is_blank: false,
-        };
-        Self::start(id, kind, share, contents)
+        }
     }
 
     pub fn start(id: BoatId, kind: RadioKind, share: f64, contents: Contents) -> Self {
+        Self::start_as(id, (id == BoatId::SHORE).then(|| SHORE.clone()), kind, share, contents)
+    }
+
+    fn start_as(
+        id: BoatId,
+        credentials: Option<Credentials>,
+        kind: RadioKind,
+        share: f64,
+        contents: Contents,
+    ) -> Self {
         let settings = Settings {
             strategy: driftnet_node::transfer::Config::default().build(kind).unwrap(),
             id,
@@ -91,7 +109,6 @@ impl Station {
             retention: Retention::BOAT,
             seed: 1,
         };
-        let credentials = (id == BoatId::SHORE).then(|| SHORE.clone());
         let node = driftnet_shore::Station::new(settings, credentials, contents, Time(0), 0);
         let mut station = Self { node, now: Time(0) };
         station.wait(Duration::from_secs(21));
