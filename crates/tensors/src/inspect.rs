@@ -36,6 +36,9 @@ const WEIGHTS: [&str; 19] = [
 const ERROR_PAGES: [&str; 7] =
     ["<!doctype html", "<html", "<?xml", "{\"error\"", "entry not found", "not found", "404: not found"];
 
+/// The endings that browsers and model hubs give a file until its download is complete.
+const UNFINISHED: [&str; 3] = ["crdownload", "incomplete", "part"];
+
 /// Enough of a file's start to tell what it is.
 const HEAD_SIZE: u64 = 64;
 /// A list of shards has a line for each tensor, and so is never near this large.
@@ -68,6 +71,9 @@ fn inspect_file(model: &dyn ModelSource, path: &str, place: &Range<u64>) -> Pars
     }
     if text.starts_with(b"/annex/objects/") {
         return Err("it is a git-annex pointer, and not the file itself; run `git annex get`".into());
+    }
+    if UNFINISHED.contains(&extension(path).as_str()) {
+        return Err("its name is that of an unfinished download".into());
     }
     if holds_weights && head.is_empty() {
         return Err("it is empty".into());

@@ -109,6 +109,7 @@ fn a_stand_in_for_weights_is_seen() {
         assert!(defects(&[("m.pt", refusal.as_bytes())]).contains("failed download"), "{refusal}");
     }
     assert!(defects(&[("m.pt", b"/annex/objects/SHA256E-s9--ab.pt")]).contains("git-annex"));
+    assert!(defects(&[("m.onnx.part", b"half")]).contains("unfinished download"));
     assert!(defects(&[("m.safetensors", &safetensors("F32", &[]))]).contains("no weights"));
     assert!(defects(&[("m.onnx", &onnx(1, &[]))]).contains("0 of its 8 bytes"));
     assert_eq!(defects(&[("__init__.py", b""), ("card.html", b"<html>")]), "");
