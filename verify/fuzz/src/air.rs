@@ -177,7 +177,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
             bytes: unsigned(&rollback.bytes),
         }),
     ];
-    assert_has_every_kind(&talk);
+    let talk = with_every_kind(talk.into());
     let frame = |message: &Message| {
         postcard::to_extend(&postcard::to_stdvec(message).unwrap()[..], vec![2, 30, 1]).unwrap()
     };
@@ -189,17 +189,20 @@ pub fn seeds() -> Vec<Vec<u8>> {
         .collect()
 }
 
-/// The test vectors have one message of each kind, and a test keeps that so.
-fn assert_has_every_kind(talk: &[Message]) {
+/// Adds the missing kinds from the test vectors, which have one message of each.
+fn with_every_kind(mut talk: Vec<Message>) -> Vec<Message> {
     let kind = |message: &Message| match message {
         Message::Transfer(payload) => (discriminant(message), payload.kind()),
         _ => (discriminant(message), (0, 0)),
     };
     for line in include_str!("../../vectors/messages.txt").lines() {
-        let (name, bytes) = line.split_once(" = ").unwrap();
+        let (_, bytes) = line.split_once(" = ").unwrap();
         let vector = postcard::from_bytes(&hex::decode(bytes).unwrap()).unwrap();
-        assert!(talk.iter().any(|message| kind(message) == kind(&vector)), "no seed has a {name}");
+        if talk.iter().all(|message| kind(message) != kind(&vector)) {
+            talk.push(vector);
+        }
     }
+    talk
 }
 
 fn voucher(stream: StreamId) -> Message {

@@ -58,3 +58,21 @@ fn parts(mut input: &[u8]) -> impl Iterator<Item = &[u8]> {
 fn joined(parts: impl IntoIterator<Item = Vec<u8>>) -> Vec<u8> {
     parts.into_iter().flat_map(|part| [vec![u8::try_from(part.len()).unwrap()], part].concat()).collect()
 }
+
+/// A target whose own seeds panic would fuzz nothing.
+#[cfg(test)]
+mod every_target_plays_its_seeds {
+    macro_rules! targets {
+        ($($target:ident),*) => {$(
+            #[test]
+            fn $target() {
+                let seeds = crate::$target::seeds();
+                assert!(!seeds.is_empty());
+                seeds.iter().for_each(|seed| crate::$target::run(seed));
+            }
+        )*};
+    }
+    targets!(
+        air, backhaul, bundle, control, delta, disk, forms, probe, reply, statements, tensors, text, web
+    );
+}

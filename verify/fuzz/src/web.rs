@@ -16,7 +16,10 @@ static SITE: LazyLock<(Router, String)> = LazyLock::new(|| {
     let (mut snapshots, token) = (Snapshots::new(&CONFIG), Session::random());
     answer_with(shore_status());
     snapshots.refresh();
-    (snapshots.plain_routes(Some(token), &Access::default()), token.to_string())
+    // Until shore has read its tokens, every order waits for them.
+    let access = Access::default();
+    access.update(&Default::default());
+    (snapshots.plain_routes(Some(token), &access), token.to_string())
 });
 
 pub fn run(input: &[u8]) {
