@@ -3,6 +3,7 @@
 //! No fuzzer can find a signature or a checksum, so the targets add them: they stand for a thief who has the key.
 
 pub mod air;
+pub mod backhaul;
 pub mod bundle;
 pub mod control;
 pub mod delta;
@@ -56,4 +57,22 @@ fn parts(mut input: &[u8]) -> impl Iterator<Item = &[u8]> {
 
 fn joined(parts: impl IntoIterator<Item = Vec<u8>>) -> Vec<u8> {
     parts.into_iter().flat_map(|part| [vec![u8::try_from(part.len()).unwrap()], part].concat()).collect()
+}
+
+/// A target whose own seeds panic would fuzz nothing.
+#[cfg(test)]
+mod every_target_plays_its_seeds {
+    macro_rules! targets {
+        ($($target:ident),*) => {$(
+            #[test]
+            fn $target() {
+                let seeds = crate::$target::seeds();
+                assert!(!seeds.is_empty());
+                seeds.iter().for_each(|seed| crate::$target::run(seed));
+            }
+        )*};
+    }
+    targets!(
+        air, backhaul, bundle, control, delta, disk, forms, probe, reply, statements, tensors, text, web
+    );
 }
