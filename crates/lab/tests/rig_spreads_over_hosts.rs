@@ -226,7 +226,12 @@ fn one_of_three_shores_loses_its_power_and_its_unsynced_writes() {
         }
     });
 
-    assert_eq!(hosts.finish(processes).running, [(3, 4)].into());
+    let report = hosts.finish(processes);
+    assert_eq!(report.running, [(3, 4)].into());
+    // A shore takes more memory than a boat, and must not pass for the worst of them.
+    let figures = report.rig.unwrap();
+    let boats = ["a", "b", "c", "d"].map(|boat| figures.daemons[boat].peak_rss_bytes);
+    assert_eq!(Some(figures.worst.peak_rss_bytes), boats.into_iter().max());
     let history = history::read(&hosts.read("history.jsonl")).unwrap();
     for order in [1, 2, 4, 6] {
         let confirmed = Happening::Answered { order, answer: Answer::Confirmed };

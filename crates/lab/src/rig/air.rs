@@ -66,8 +66,6 @@ impl Air {
                 hub.stop(&scenario.radio, &mut usage).map(|(lag, crossings)| (lag, Some(crossings)))?
             }
         };
-        let chart = &scenario.chart;
-        let named = |station| (chart.name(station).to_owned(), usage.remove(&station).unwrap_or_default());
-        Ok(RigFigures::new(lag, crossings, chart.stations().map(named).collect()))
+        Ok(RigFigures::new(lag, crossings, &scenario.chart, &usage))
     }
 }

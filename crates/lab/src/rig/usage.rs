@@ -6,6 +6,7 @@ use procfs::{ProcResult, process::Process};
 use serde::{Deserialize, Serialize};
 
 use super::{hosts::Crossings, radio::Lag};
+use crate::scenario::{Chart, Station};
 
 /// The part of a report that only real processes have.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -13,7 +14,7 @@ pub struct RigFigures {
     pub lag: Lag,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub between_hosts: Option<Crossings>,
-    /// Over the boats, figure by figure. Shore is left out.
+    /// The median and the worst are taken over the boats, figure by figure. Shores are left out.
     pub median: Usage,
     pub worst: Usage,
     pub daemons: BTreeMap<String, Usage>,
@@ -57,12 +58,20 @@ impl Usage {
 }
 
 impl RigFigures {
-    /// Shore comes first.
-    pub(super) fn new(lag: Lag, between_hosts: Option<Crossings>, daemons: Vec<(String, Usage)>) -> Self {
-        let mut boats: Vec<_> = daemons[1..].iter().map(|(_, usage)| *usage).collect();
+    /// A station that is missing from `usage` counts as having used nothing.
+    pub(super) fn new(
+        lag: Lag,
+        between_hosts: Option<Crossings>,
+        chart: &Chart,
+        usage: &BTreeMap<Station, Usage>,
+    ) -> Self {
+        let usage_of = |station| usage.get(&station).copied().unwrap_or_default();
+        let daemons =
+            chart.stations().map(|station| (chart.name(station).into(), usage_of(station))).collect();
+        let mut boats: Vec<_> = chart.boats().map(usage_of).collect();
         let (middle, last) = (boats.len() / 2, boats.len() - 1);
         let (median, worst) = (Usage::ranked(&mut boats, middle), Usage::ranked(&mut boats, last));
-        Self { lag, between_hosts, median, worst, daemons: daemons.into_iter().collect() }
+        Self { lag, between_hosts, median, worst, daemons }
     }
 
     /// Why the run does not count, if it does not.
