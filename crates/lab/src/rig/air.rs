@@ -47,7 +47,7 @@ impl Air {
     pub fn with_medium<T>(&self, act: impl FnOnce(&mut Medium) -> T) -> T {
         match self {
             Self::OneMachine(radio) => act(radio.model().medium()),
-            Self::Hosts(hub) => act(hub.umpire.model().medium()),
+            Self::Hosts(hub) => act(hub.radio.model().medium()),
         }
     }
 

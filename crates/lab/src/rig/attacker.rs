@@ -1,28 +1,20 @@
 //! A captured boat in the rig: a thread that takes over its daemon's address.
 
-use std::{
-    io,
-    net::UdpSocket,
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-    thread::{self, JoinHandle},
-    time::Duration,
-};
+use std::{io, net::UdpSocket, sync::Arc, thread::JoinHandle};
 
 use driftnet_node::{Frame, Position, Time, wire::MAX_DATAGRAM};
 
-use super::{clock::Clock, radio::Antennas};
+use super::{
+    clock::Clock,
+    radio::Antennas,
+    threads::{StopOnDrop, spawn},
+    timers::MIN_READ_TIMEOUT,
+};
 use crate::{hostile::Attacker, scenario::Station};
 
-/// A socket refuses to wait for no time at all.
-const SHORTEST_WAIT: Duration = Duration::from_micros(100);
-
-/// Dropping it ends the thread, and frees the address.
+/// Dropping this ends the thread, and frees the address.
 pub struct Captured {
-    stop: Arc<AtomicBool>,
-    thread: Option<JoinHandle<()>>,
+    running: Option<(StopOnDrop, JoinHandle<()>)>,
 }
 
 impl Captured {
@@ -33,13 +25,13 @@ impl Captured {
         fix: impl Fn() -> Option<Position> + Send + 'static,
         clock: Clock,
     ) -> io::Result<Self> {
-        let (socket, stop) =
-            (UdpSocket::bind(antennas.daemon_address(station))?, Arc::<AtomicBool>::default());
-        let stopped = stop.clone();
-        let thread = thread::Builder::new().name("attacker".into()).spawn(move || {
+        let socket = UdpSocket::bind(antennas.daemon_address(station))?;
+        let stop = StopOnDrop::default();
+        let goes_on = stop.watch();
+        let thread = spawn("attacker", move || {
             let mut buffer = [0; MAX_DATAGRAM];
             // A failed call on the socket is one more lost frame.
-            while !stopped.load(Ordering::Relaxed) {
+            while goes_on() {
                 attacker.handle_position(Time(clock.now()), fix());
                 for (to, datagram) in attacker.poll(Time(clock.now())) {
                     let to = to.map_or(station, |to| to.0.into());
@@ -47,7 +39,8 @@ impl Captured {
                         let _ = socket.send_to(&datagram, antennas.broadcast_address(to));
                     }
                 }
-                let _ = socket.set_read_timeout(Some(clock.until(attacker.deadline().0).max(SHORTEST_WAIT)));
+                let _ =
+                    socket.set_read_timeout(Some(clock.until(attacker.deadline().0).max(MIN_READ_TIMEOUT)));
                 if let Ok(length) = socket.recv(&mut buffer)
                     && let Ok(frame) = Frame::open(attacker.keyring(), &buffer[..length])
                 {
@@ -55,14 +48,16 @@ impl Captured {
                 }
             }
         })?;
-        Ok(Self { stop, thread: Some(thread) })
+        Ok(Self { running: Some((stop, thread)) })
     }
 }
 
 impl Drop for Captured {
     fn drop(&mut self) {
-        self.stop.store(true, Ordering::Relaxed);
-        // A panic in it has been printed already.
-        let _ = self.thread.take().map(JoinHandle::join);
+        if let Some((stop, thread)) = self.running.take() {
+            drop(stop);
+            // A panic in the thread has been printed already.
+            let _ = thread.join();
+        }
     }
 }

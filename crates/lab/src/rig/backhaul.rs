@@ -7,7 +7,7 @@ use anyhow::Result;
 use super::{
     etcd::Etcd,
     operator::Operator,
-    wires::{Reserved, Wires},
+    wires::{ReservedPort, Wires},
 };
 use crate::{
     history::Life,
@@ -16,10 +16,10 @@ use crate::{
 
 pub struct Backhaul {
     pub wires: Arc<Wires>,
-    /// One shore needs none.
+    /// A fleet with one shore has no etcd.
     pub etcd: Option<Arc<Etcd>>,
     /// Where each shore listens.
-    shores: Vec<(Station, Reserved)>,
+    shores: Vec<(Station, ReservedPort)>,
 }
 
 impl Backhaul {
@@ -27,7 +27,7 @@ impl Backhaul {
     pub fn new(scenario: &Scenario, operator: &Operator) -> Result<Self> {
         let (chart, wires) = (&scenario.chart, Wires::new(&scenario.backhaul));
         let etcd = chart.has_several_shores().then(|| Etcd::new(operator, &wires)).transpose()?;
-        let shores = chart.shores().map(|shore| Ok((shore, Reserved::new()?))).collect::<Result<_>>()?;
+        let shores = chart.shores().map(|shore| Ok((shore, ReservedPort::new()?))).collect::<Result<_>>()?;
         let backhaul = Self { wires, etcd, shores };
         scenario.on_backhaul().into_iter().try_for_each(|station| backhaul.connect(station, operator))?;
         backhaul.etcd.iter().try_for_each(|etcd| etcd.found())?;
@@ -40,7 +40,7 @@ impl Backhaul {
             if shore == station {
                 table.insert("listen".into(), port.inner.to_string().into());
             } else {
-                let entrance = Reserved::new()?;
+                let entrance = ReservedPort::new()?;
                 self.wires.relay(&entrance, (shore, port.inner), move |_| Some(station))?;
                 others.push(entrance.outer.to_string());
             }

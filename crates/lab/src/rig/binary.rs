@@ -10,7 +10,7 @@ use anyhow::{Context, Result, ensure};
 
 const MANIFEST: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/Cargo.toml");
 
-/// The one beside the lab's own binary.
+/// Returns the `driftnet` that lies beside the lab's own binary.
 pub fn find() -> Result<PathBuf> {
     let binary = env::current_exe()?.with_file_name("driftnet");
     // `cargo run` builds only the lab, and a stale daemon would be measured without anyone noticing.

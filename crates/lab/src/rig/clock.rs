@@ -2,6 +2,7 @@
 
 use std::time::{Duration, Instant, SystemTime, UNIX_EPOCH};
 
+use super::timers::MAX_CLOCK_ERROR;
 use crate::units::Micros;
 
 #[derive(Clone, Copy)]
@@ -24,7 +25,7 @@ impl Clock {
         }
     }
 
-    /// How to read the wall clock's stamps just now. Take a fresh one often: the wall clock may be set.
+    /// Returns a converter for the wall clock's timestamps. Take a fresh one often, because the wall clock may be set.
     pub fn wall(&self) -> Wall {
         if let Self::Wall = self {
             return Wall { at_start: 0 };
@@ -32,7 +33,7 @@ impl Clock {
         // A thread that is preempted between the readings would skew every stamp, so it reads again.
         loop {
             let (before, wall, after) = (self.now(), wall_clock(), self.now());
-            if after - before <= WALL_ERROR {
+            if after - before <= MAX_CLOCK_ERROR {
                 return Wall { at_start: wall.saturating_sub(after) };
             }
         }
@@ -42,9 +43,6 @@ impl Clock {
         Duration::from_micros(moment.saturating_sub(self.now()))
     }
 }
-
-/// One backoff slot. Three readings of the clock take a hundredth of that.
-const WALL_ERROR: Micros = 20;
 
 #[derive(Clone, Copy)]
 pub struct Wall {

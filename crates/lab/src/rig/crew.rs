@@ -14,8 +14,8 @@ use super::{
     clock::Clock,
     daemon::Daemon,
     gpsd::Gpsd,
-    inspector::{Finding, Inspector, Truth},
-    log::{Entry, Said},
+    inspector::{Finding, Inspector, KnownRelease},
+    log::{Entry, Logged},
     operator::{Operator, STATIONS},
     radio::Antennas,
     stand_in::StandIn,
@@ -35,8 +35,8 @@ pub struct Crew<'a> {
     pub gpsd: Gpsd,
     /// What has been read from the logs, and not taken yet.
     logged: Vec<Finding>,
-    /// The same for what the rig saw by itself.
-    pub seen: Vec<Finding>,
+    /// What the rig has seen by itself, and not taken yet.
+    seen: Vec<Finding>,
 }
 
 impl<'a> Crew<'a> {
@@ -55,7 +55,7 @@ impl<'a> Crew<'a> {
             |station| Ok((station, Daemon::new(station, &logs.join(STATIONS).join(chart.name(station)))?));
         let daemons = operator.stations.iter().copied().map(daemon).collect::<Result<_>>()?;
         let inspector = Inspector::start(chart.stations().map(|station| operator.data(station)).collect())?;
-        inspector.publish(Truth::new(operator.trust()?.factory(), Vec::new(), factory)?);
+        inspector.publish(KnownRelease::new(operator.trust()?.factory(), Vec::new(), factory)?);
         let idles_workers = operator.has_part_of_a_crowd();
         Ok((
             Self { chart, daemons, idles_workers, inspector, gpsd, logged: Vec::new(), seen: Vec::new() },
@@ -65,25 +65,29 @@ impl<'a> Crew<'a> {
 
     pub fn start(&mut self, station: Station, operator: &Operator, clock: Clock) {
         if let Err(error) = self[station].start(operator) {
-            let reason = format!("it could not be started: {error:#}");
-            self.seen.push((clock.now(), station, Happening::Exited { reason }));
+            self.note_exit(station, clock, format!("it could not be started: {error:#}"));
         }
+    }
+
+    /// Records that a station is down although the scenario did not ask for that.
+    pub fn note_exit(&mut self, station: Station, clock: Clock, reason: String) {
+        self.seen.push((clock.now(), station, Happening::Exited { reason }));
     }
 
     /// Reads the station's log as far as it is written.
     pub fn catch_up(&mut self, station: Station, clock: Clock) -> Result<()> {
         let (wall, known) = (clock.wall(), self.logged.len());
-        // Before the log is read, so that its last words are in it.
+        // The exit is checked before the log is read, so that the daemon's last message is not missed.
         let exit = self[station].exited()?;
         while let Some(Entry { time_us, track, said }) = self[station].next_entry()? {
-            if self.idles_workers && matches!(said, Said::Started) {
+            if self.idles_workers && matches!(said, Logged::Started) {
                 self[station].idle_workers()?;
             }
             self.logged.extend(
                 said.happening(self.chart).map(|event| (wall.moment(time_us), station, event.on(track))),
             );
         }
-        // First, since a later line may excuse the loss of a delta that an earlier one claims.
+        // The inspector hears of these first, since a later line may excuse the loss of a delta that an earlier one claims.
         for (.., event) in &self.logged[known..] {
             match *event {
                 Happening::HeardRollback { version } => self.inspector.roll_back(version),
@@ -93,8 +97,8 @@ impl<'a> Crew<'a> {
         }
         self.logged[known..].iter().for_each(|(at, _, event)| self.inspector.note(*at, station, event));
         if let Some(status) = exit {
-            let reason = format!("{status}; it last said: {}", self[station].last_words());
-            self.seen.push((clock.now(), station, Happening::Exited { reason }));
+            let reason = format!("{status}; it last said: {}", self[station].last_message());
+            self.note_exit(station, clock, reason);
         }
         Ok(())
     }
@@ -110,7 +114,7 @@ impl<'a> Crew<'a> {
         self.seen.drain(..).chain(self.inspector.findings()).collect()
     }
 
-    /// Stops every daemon, and waits for the inspector to check what they said.
+    /// Stops every daemon, and waits for the inspector to check their claims.
     pub fn halt(&mut self, clock: Clock) -> Result<()> {
         // Frozen first, so that none outlives the others by the time that killing them all takes.
         self.daemons.values_mut().for_each(|daemon| daemon.set_paused(true));

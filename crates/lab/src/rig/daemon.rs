@@ -6,7 +6,6 @@ use std::{
     path::Path,
     process::{Child, Command},
     thread,
-    time::Duration,
 };
 
 use anyhow::{Context, Result};
@@ -19,22 +18,27 @@ use nix::{
 use procfs::process::Process;
 
 use super::{
-    log::{Entry, Log, Said},
+    log::{Entry, Log, Logged},
     operator::Operator,
+    timers::PROCESS_POLL_INTERVAL,
     usage::Usage,
 };
-use crate::scenario::{Station, Version};
+use crate::{
+    history::Happening,
+    scenario::{Station, Version},
+    units::Micros,
+};
 
 pub struct Daemon {
     station: Station,
     log: Log,
     usage: Usage,
-    /// The share of each delta that it last said it holds.
+    /// The share of each delta that the daemon last reported.
     held: BTreeMap<Version, f64>,
-    live: Option<Live>,
+    live: Option<LiveProcess>,
 }
 
-struct Live {
+struct LiveProcess {
     child: Child,
     listening: bool,
     paused: bool,
@@ -48,7 +52,7 @@ impl Daemon {
 
     pub fn start(&mut self, operator: &Operator) -> Result<()> {
         let child = operator.start(self.station, self.log.writer()?)?;
-        self.live = Some(Live { child, listening: false, paused: false });
+        self.live = Some(LiveProcess { child, listening: false, paused: false });
         Ok(())
     }
 
@@ -57,12 +61,12 @@ impl Daemon {
         if let Some(mut live) = self.live.take() {
             // A figure that the kernel does not keep, or a process that has just ended, adds nothing.
             let _ = self.usage.add(live.pid());
-            // Stopped first, so that none of them starts another, or leaves its children to init.
+            // The processes are stopped first, so that none starts another, or leaves its children to init.
             let family = signal_family(live.pid(), Signal::SIGSTOP);
             family.iter().for_each(|member| _ = kill(Pid::from_raw(member.pid), Signal::SIGKILL));
             let _ = live.child.wait();
             while family.iter().any(|member| member.stat().is_ok_and(|stat| stat.state != 'Z')) {
-                thread::sleep(Duration::from_millis(1));
+                thread::sleep(PROCESS_POLL_INTERVAL);
             }
         }
     }
@@ -74,7 +78,7 @@ impl Daemon {
         }
     }
 
-    /// Puts all but its protocol thread in the kernel's idle class. A thread that has ended is left at that.
+    /// Puts every thread of the daemon but the protocol's in the kernel's idle class.
     pub fn idle_workers(&self) -> Result<()> {
         let Some(Ok(threads)) = self.live.as_ref().map(|live| Process::new(live.pid())?.tasks()) else {
             return Ok(());
@@ -92,7 +96,7 @@ impl Daemon {
         self.live.as_ref().is_some_and(|live| !live.paused)
     }
 
-    /// As far as its log has been read.
+    /// Whether the daemon has opened its sockets, as far as its log has been read.
     pub fn is_listening(&self) -> bool {
         self.live.as_ref().is_some_and(|live| live.listening)
     }
@@ -101,7 +105,7 @@ impl Daemon {
         self.held.get(&version).copied().unwrap_or(0.0)
     }
 
-    /// Its disk has been replaced.
+    /// Call when the station's disk has been replaced.
     pub fn forget(&mut self) {
         self.held.clear();
     }
@@ -110,23 +114,24 @@ impl Daemon {
         self.usage
     }
 
-    pub fn add_entry(&self, entry: &Entry) -> io::Result<()> {
-        entry.write(self.log.writer()?)
+    /// Adds to the log something that the rig has seen by itself.
+    pub fn log_seen(&self, time_us: Micros, what: Happening) -> io::Result<()> {
+        Entry { time_us, track: Default::default(), said: Logged::Seen { what } }.write(self.log.writer()?)
     }
 
     pub fn next_entry(&mut self) -> io::Result<Option<Entry>> {
         let entry = self.log.next_entry()?;
         match (&mut self.live, entry.as_ref().map(|entry| &entry.said)) {
-            (_, Some(&Said::Node(Event::Node(Progress { version, held, chunks })))) => {
+            (_, Some(&Logged::Node(Event::Node(Progress { version, held, chunks })))) => {
                 self.held.insert(version.0, f64::from(held) / f64::from(chunks));
             }
-            (Some(live), Some(Said::Started)) => live.listening = true,
+            (Some(live), Some(Logged::Started)) => live.listening = true,
             _ => {}
         }
         Ok(entry)
     }
 
-    /// Its exit status, if it has just stopped unasked.
+    /// The daemon's exit status, if it has just stopped unasked.
     pub fn exited(&mut self) -> io::Result<Option<String>> {
         let Some(live) = &mut self.live else { return Ok(None) };
         let Some(status) = live.child.try_wait()? else { return Ok(None) };
@@ -134,8 +139,8 @@ impl Daemon {
         Ok(Some(status.to_string()))
     }
 
-    pub fn last_words(&self) -> &str {
-        self.log.last_words()
+    pub fn last_message(&self) -> &str {
+        self.log.last_message()
     }
 }
 
@@ -145,7 +150,7 @@ impl Drop for Daemon {
     }
 }
 
-impl Live {
+impl LiveProcess {
     fn pid(&self) -> i32 {
         self.child.id() as i32
     }

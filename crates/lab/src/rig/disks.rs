@@ -154,7 +154,7 @@ fn replace(folder: &Path, original: &Path) -> io::Result<()> {
     File::open(folder)?.sync_all()
 }
 
-/// A file that is shared is first replaced by a copy. One that the daemon has just removed is left at that.
+/// Inverts one byte. A file that is shared is first replaced by a copy, and one that the daemon has just removed is skipped.
 fn flip(path: &Path, offset: u64) -> io::Result<()> {
     let flip = || {
         let about = fs::metadata(path)?;

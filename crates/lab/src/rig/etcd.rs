@@ -1,7 +1,7 @@
 //! A real etcd member beside each shore. It is killed, paused and cut off together with its shore.
 //!
 //! A thread plays the operator of docs/shores.md. It removes a member whose disk was lost or put back and adds it again
-//! empty, and founds a new cluster on a survivor if that has befallen most of them.
+//! empty, and founds a new cluster on a survivor if that has happened to most of them.
 
 use std::{
     collections::BTreeMap,
@@ -10,11 +10,11 @@ use std::{
     path::PathBuf,
     process::{Child, Command, Stdio},
     sync::{
-        Arc, Mutex, MutexGuard,
+        Arc, Mutex,
         atomic::{AtomicBool, Ordering},
     },
     thread,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -27,34 +27,34 @@ use procfs::process::{FDTarget, Process};
 
 use super::{
     operator::Operator,
-    wires::{Reserved, Wires},
+    threads::{lock, spawn},
+    timers::{ETCD_RETRY_INTERVAL, ETCD_START_TIMEOUT},
+    wires::{ReservedPort, Wires},
 };
 use crate::{history::Life, scenario::Station};
 
 /// A member's data folder, in its shore's folder.
 pub const DATA: &str = "etcd";
-const MEND_EVERY: Duration = Duration::from_millis(500);
-const START_PATIENCE: Duration = Duration::from_secs(120);
 
 pub struct Etcd {
-    members: BTreeMap<Station, Member>,
-    state: Mutex<BTreeMap<Station, State>>,
+    members: BTreeMap<Station, EtcdMember>,
+    state: Mutex<BTreeMap<Station, MemberState>>,
     /// The cluster has been founded again, and most members have yet to rejoin.
     is_regrowing: AtomicBool,
     wires: Arc<Wires>,
     group: Group,
 }
 
-struct Member {
+struct EtcdMember {
     name: String,
     /// The shore's folder.
     folder: PathBuf,
-    client: Reserved,
-    peer: Reserved,
+    client: ReservedPort,
+    peer: ReservedPort,
 }
 
 #[derive(Default)]
-struct State {
+struct MemberState {
     life: Life,
     process: Option<Child>,
     /// The member's data is gone, and the others do not know that yet.
@@ -64,7 +64,7 @@ struct State {
 }
 
 impl Etcd {
-    /// The members are all down.
+    /// Prepares a member for each shore, and starts none.
     pub fn new(operator: &Operator, wires: &Arc<Wires>) -> Result<Arc<Self>> {
         for (program, argument) in [("etcd", "--version"), ("etcdctl", "version")] {
             Command::new(program).arg(argument).output().with_context(|| {
@@ -73,11 +73,11 @@ impl Etcd {
         }
         let member = |shore| {
             let (name, folder) = (operator.chart.name(shore).into(), operator.folder(shore));
-            Ok((shore, Member { name, folder, client: Reserved::new()?, peer: Reserved::new()? }))
+            Ok((shore, EtcdMember { name, folder, client: ReservedPort::new()?, peer: ReservedPort::new()? }))
         };
         let etcd = Arc::new(Self {
             members: operator.chart.shores().map(member).collect::<Result<_>>()?,
-            state: Mutex::new(operator.chart.shores().map(|shore| (shore, State::default())).collect()),
+            state: Mutex::new(operator.chart.shores().map(|shore| (shore, MemberState::default())).collect()),
             is_regrowing: AtomicBool::new(false),
             wires: wires.clone(),
             group: Group::new()?,
@@ -88,10 +88,10 @@ impl Etcd {
                 .relay(&member.peer, (shore, member.peer.inner), move |from| etcd.upgrade()?.caller(from))?;
         }
         let weak = Arc::downgrade(&etcd);
-        thread::Builder::new().name("etcd".into()).spawn(move || {
+        spawn("etcd", move || {
             // A repair that fails, as it does without a majority, is tried again.
-            while weak.upgrade().map(|etcd| etcd.mend()).is_some() {
-                thread::sleep(MEND_EVERY);
+            while weak.upgrade().map(|etcd| etcd.repair()).is_some() {
+                thread::sleep(ETCD_RETRY_INTERVAL);
             }
         })?;
         Ok(etcd)
@@ -104,11 +104,11 @@ impl Etcd {
         for member in self.members.values() {
             while let Err(error) = member.etcdctl(&["endpoint", "health"]) {
                 ensure!(
-                    start.elapsed() < START_PATIENCE,
+                    start.elapsed() < ETCD_START_TIMEOUT,
                     "the etcd member of {} does not start: {error:#}",
                     member.name
                 );
-                thread::sleep(MEND_EVERY);
+                thread::sleep(ETCD_RETRY_INTERVAL);
             }
         }
         Ok(())
@@ -120,17 +120,17 @@ impl Etcd {
     }
 
     pub fn set_life(&self, shore: Station, life: Life) -> Result<()> {
-        let mut all = self.state();
+        let mut all = lock(&self.state);
         let Some(state) = all.get_mut(&shore) else { return Ok(()) };
         state.life = life;
         self.enforce(shore, state)
     }
 
     pub fn lose_disk(&self, shore: Station) {
-        self.state().get_mut(&shore).into_iter().for_each(|state| self.erase(shore, state));
+        lock(&self.state).get_mut(&shore).into_iter().for_each(|state| self.erase(shore, state));
     }
 
-    fn erase(&self, shore: Station, state: &mut State) {
+    fn erase(&self, shore: Station, state: &mut MemberState) {
         state.end();
         state.is_stale = true;
         // The member may never have run. A folder that is a volume is emptied, and then cannot be removed.
@@ -138,7 +138,7 @@ impl Etcd {
     }
 
     /// Brings the member's process into line with its state.
-    fn enforce(&self, shore: Station, state: &mut State) -> Result<()> {
+    fn enforce(&self, shore: Station, state: &mut MemberState) -> Result<()> {
         match (&state.process, state.life) {
             (None, Life::Awake) if !state.is_stale => {
                 state.process = Some(self.start(shore, &state.options)?)
@@ -151,8 +151,8 @@ impl Etcd {
     }
 
     fn start(&self, shore: Station, options: &[String]) -> Result<Child> {
-        let Member { name, folder, client, peer } = &self.members[&shore];
-        let cluster = Vec::from_iter(self.members.values().map(Member::entry));
+        let EtcdMember { name, folder, client, peer } = &self.members[&shore];
+        let cluster = Vec::from_iter(self.members.values().map(EtcdMember::entry));
         let mut etcd = Command::new("etcd");
         etcd.args(["--name", name, "--data-dir", DATA, "--logger", "zap"])
             .args(["--pre-vote", "--max-request-bytes=10485760"])
@@ -178,8 +178,8 @@ impl Etcd {
             .spawn(etcd.current_dir(folder).stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log))?)
     }
 
-    fn mend(&self) -> Result<()> {
-        let mut all = self.state();
+    fn repair(&self) -> Result<()> {
+        let mut all = lock(&self.state);
         let (needed, sound) = (all.len() / 2 + 1, all.values().filter(|it| !it.is_stale).count());
         let awake = all.iter().filter(|(_, it)| it.life == Life::Awake).map(|(&shore, _)| shore);
         let (stale, running): (Vec<_>, Vec<_>) = awake.partition(|shore| all[shore].is_stale);
@@ -190,10 +190,10 @@ impl Etcd {
         }
         drop(all);
         let Some(&shore) = stale.first() else { return Ok(()) };
-        let helper =
+        let sponsor =
             running.into_iter().find(|&other| self.wires.join(shore, other)).context("it is cut off")?;
-        let cluster = self.add_again(&self.members[&shore], &self.members[&helper])?;
-        let mut all = self.state();
+        let cluster = self.add_again(&self.members[&shore], &self.members[&sponsor])?;
+        let mut all = lock(&self.state);
         let state = all.get_mut(&shore).expect("every shore has a member");
         state.is_stale = false;
         state.options =
@@ -202,7 +202,7 @@ impl Etcd {
     }
 
     /// Makes a cluster of one member, with whatever data that has. The others then join it as stale members do.
-    fn refound(&self, all: &mut BTreeMap<Station, State>, founder: Station) -> Result<()> {
+    fn refound(&self, all: &mut BTreeMap<Station, MemberState>, founder: Station) -> Result<()> {
         all.iter_mut()
             .filter(|(shore, _)| **shore != founder)
             .for_each(|(&shore, state)| self.erase(shore, state));
@@ -220,14 +220,14 @@ impl Etcd {
     }
 
     /// Returns the members that the cluster then has, as etcd's `--initial-cluster` takes them.
-    fn add_again(&self, member: &Member, helper: &Member) -> Result<String> {
+    fn add_again(&self, member: &EtcdMember, sponsor: &EtcdMember) -> Result<String> {
         let url = format!("https://{}", member.peer.outer);
-        let list = helper.etcdctl(&["member", "list"])?;
+        let list = sponsor.etcdctl(&["member", "list"])?;
         let row = list.lines().find(|row| row.split(", ").any(|cell| cell == url));
         if let Some((id, _)) = row.and_then(|row| row.split_once(',')) {
-            helper.etcdctl(&["member", "remove", id])?;
+            sponsor.etcdctl(&["member", "remove", id])?;
         }
-        let added = helper.etcdctl(&["member", "add", &member.name, "--peer-urls", &url])?;
+        let added = sponsor.etcdctl(&["member", "add", &member.name, "--peer-urls", &url])?;
         let cluster = added.lines().find_map(|line| line.strip_prefix("ETCD_INITIAL_CLUSTER="));
         Ok(cluster.context("etcdctl did not list the members")?.trim_matches('"').into())
     }
@@ -240,18 +240,14 @@ impl Etcd {
             let files = Process::new(child.id() as i32).and_then(|process| process.fd());
             files.into_iter().flatten().flatten().any(|file| sockets.contains(&file.target))
         };
-        self.state()
+        lock(&self.state)
             .iter()
             .find(|(_, state)| state.process.as_ref().is_some_and(owns))
             .map(|(&shore, _)| shore)
     }
-
-    fn state(&self) -> MutexGuard<'_, BTreeMap<Station, State>> {
-        self.state.lock().expect("no thread of the rig panics")
-    }
 }
 
-impl Member {
+impl EtcdMember {
     fn entry(&self) -> String {
         format!("{}=https://{}", self.name, self.peer.outer)
     }
@@ -270,7 +266,7 @@ impl Member {
     }
 }
 
-impl State {
+impl MemberState {
     fn end(&mut self) {
         // These fail only if the process has ended already.
         self.process.take().into_iter().for_each(|mut child| _ = child.kill().and_then(|()| child.wait()));

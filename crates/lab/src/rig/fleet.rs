@@ -1,6 +1,6 @@
 //! The director's [`Fleet`], made of real processes.
 
-use std::{collections::BTreeMap, sync::Arc, thread, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use driftnet_node::{Settings, Time};
@@ -16,10 +16,11 @@ use super::{
     crew::Crew,
     disks::Disks,
     hosts::{self, Hub, Port},
-    inspector::{Finding, Truth},
+    inspector::{Finding, KnownRelease},
     operator::{BundleFile, Operator},
     orders::Orders,
     radio::Antennas,
+    timers::{DAEMON_START_TIMEOUT, PROCESS_POLL_INTERVAL},
     usage::RigFigures,
 };
 use crate::{
@@ -31,14 +32,10 @@ use crate::{
     radio::Medium,
     scenario::{SHORE, Scenario, Station, Version},
     sickness::Sickness,
-    units::{MINUTE, Micros},
+    units::Micros,
 };
 
-/// For a daemon to open its sockets. It takes milliseconds, unless a thousand others are starting too.
-const START_PATIENCE: Micros = MINUTE;
-const START_LOOK_EVERY: Duration = Duration::from_millis(2);
-
-/// Dropping it ends every process and thread.
+/// This machine's stations, with their radio, disks and backhaul. Dropping this ends every process and thread.
 pub struct Processes<'a> {
     scenario: &'a Scenario,
     pub clock: Clock,
@@ -52,7 +49,7 @@ pub struct Processes<'a> {
     disks: Disks,
     trust: Trust,
     /// Releases that are signed and not yet handed to shore, by version and base.
-    packed: BTreeMap<(Version, Version), (BundleFile, Truth)>,
+    packed: BTreeMap<(Version, Version), (BundleFile, KnownRelease)>,
 }
 
 impl<'a> Processes<'a> {
@@ -73,12 +70,12 @@ impl<'a> Processes<'a> {
         let orders = Orders::new(scenario.chart.has_several_shores());
         let tap = crew.inspector.wiretap(operator.frame_key()?);
         let (clock, air) = Air::start(scenario, port, antennas.clone(), tap)?;
-        let (trust, (captured, packed)) = (operator.trust()?, Default::default());
+        let trust = operator.trust()?;
         Ok(Self {
             scenario,
             clock,
             crew,
-            captured,
+            captured: BTreeMap::new(),
             antennas,
             operator,
             air,
@@ -86,7 +83,7 @@ impl<'a> Processes<'a> {
             orders,
             disks,
             trust,
-            packed,
+            packed: BTreeMap::new(),
         })
     }
 
@@ -105,7 +102,7 @@ impl<'a> Processes<'a> {
         self.air.is_broken()
     }
 
-    /// Its address, once shore serves it.
+    /// The dashboard's address, once shore serves it.
     pub fn dashboard(&self) -> Option<String> {
         self.crew[SHORE].is_listening().then(|| self.operator.dashboard().ok()).flatten()
     }
@@ -138,7 +135,7 @@ impl<'a> Processes<'a> {
 
     /// Hands the station's keys, disk and address to an attacker.
     fn capture(&mut self, station: Station, tactic: Tactic, charge: Charge) -> Result<()> {
-        let (key, licence, contents) = self.operator.loot(station)?;
+        let (key, licence, contents) = self.operator.keys_and_contents(station)?;
         let settings = Settings {
             id: BoatId(station.try_into()?),
             key,
@@ -158,15 +155,15 @@ impl<'a> Processes<'a> {
     }
 
     /// Waits until the station can take a command. One that is down or paused refuses.
-    fn reach(&mut self, station: Station) -> Result<()> {
-        let (name, deadline) = (self.scenario.chart.name(station), self.clock.now() + START_PATIENCE);
+    fn await_ready(&mut self, station: Station) -> Result<()> {
+        let (name, deadline) = (self.scenario.chart.name(station), self.clock.now() + DAEMON_START_TIMEOUT);
         while self.clock.now() < deadline {
             self.crew.catch_up(station, self.clock)?;
             ensure!(self.crew[station].is_awake(), "{name} is down or paused");
             if self.crew[station].is_listening() {
                 return Ok(());
             }
-            thread::sleep(START_LOOK_EVERY);
+            thread::sleep(PROCESS_POLL_INTERVAL);
         }
         bail!("{name} has not finished starting")
     }
@@ -185,13 +182,13 @@ impl Fleet for Processes<'_> {
         if self.packed.contains_key(&(version, base)) {
             return Ok(());
         }
-        self.reach(via)?;
+        self.await_ready(via)?;
         let bundle = self.operator.pack(via, self.scenario.track_of(version), version, base, model)?;
         let contents = self.operator.read(&bundle, &self.trust)?;
         let manifest = contents.records.first().context("the bundle is empty")?;
         let chunks = contents.chunks.iter().map(|chunk| chunk.bytes.clone()).collect();
         let Content::Release(release) = &manifest.content else { bail!("the bundle has no manifest") };
-        self.packed.insert((version, base), (bundle, Truth::new(release, chunks, model)?));
+        self.packed.insert((version, base), (bundle, KnownRelease::new(release, chunks, model)?));
         Ok(())
     }
 
@@ -204,7 +201,7 @@ impl Fleet for Processes<'_> {
         _: &[Station],
     ) -> Result<()> {
         let (bundle, truth) = self.packed.remove(&(version, base)).expect("a release is prepared first");
-        self.reach(given.via)?;
+        self.await_ready(given.via)?;
         self.crew.inspector.publish(truth);
         self.orders.follow(given, self.operator.publish(given.via, &bundle)?)
     }
@@ -222,7 +219,7 @@ impl Fleet for Processes<'_> {
     }
 
     fn stage(&mut self, given: Given, version: Version, percent: f64, step_back: bool) -> Result<()> {
-        self.reach(given.via)?;
+        self.await_ready(given.via)?;
         self.orders.follow(
             given,
             self.operator.stage(given.via, self.scenario.track_of(version), version, percent, step_back)?,
@@ -230,20 +227,20 @@ impl Fleet for Processes<'_> {
     }
 
     fn rollout(&mut self, given: Given, version: Version, plan: Plan) -> Result<()> {
-        self.reach(given.via)?;
+        self.await_ready(given.via)?;
         self.orders
             .follow(given, self.operator.rollout(given.via, self.scenario.track_of(version), version, &plan)?)
     }
 
     fn rollback(&mut self, version: Version, via: Station) -> Result<()> {
-        self.reach(via)?;
-        // Shore knows every release. Without it the operator must go by what the boat knows.
+        self.await_ready(via)?;
+        // A shore knows every release. If none is up, the operator must go by what the boat knows.
         let signer = self
             .scenario
             .chart
             .shores()
             .filter(|_| !self.scenario.chart.is_shore(via))
-            .find(|&shore| self.reach(shore).is_ok())
+            .find(|&shore| self.await_ready(shore).is_ok())
             .unwrap_or(via);
         let bundle = self.operator.sign_rollback(self.scenario.track_of(version), version, signer)?;
         self.crew.inspector.roll_back(version);
@@ -255,7 +252,7 @@ impl Fleet for Processes<'_> {
     }
 
     fn view_from(&mut self, shore: Station) -> Result<FleetView> {
-        self.reach(shore)?;
+        self.await_ready(shore)?;
         let mut view = self.operator.view_from(shore, TrackName::DEFAULT)?;
         for track in self.scenario.other_tracks() {
             view.audit.extend(
@@ -278,7 +275,7 @@ impl Fleet for Processes<'_> {
         let _ = self.crew.catch_up(station, self.clock);
         if let Some(Err(error)) = self.backhaul.etcd.as_ref().map(|etcd| etcd.set_life(station, to)) {
             let reason = format!("its etcd member failed: {error:#}");
-            self.crew.seen.push((self.clock.now(), station, Happening::Exited { reason }));
+            self.crew.note_exit(station, self.clock, reason);
         }
         match (from, to) {
             (_, Life::Down) => {
@@ -290,7 +287,7 @@ impl Fleet for Processes<'_> {
                 self.captured.remove(&station);
                 if acting && let Err(error) = self.capture(station, tactic, charge) {
                     let reason = format!("it could not be captured: {error:#}");
-                    self.crew.seen.push((self.clock.now(), station, Happening::Exited { reason }));
+                    self.crew.note_exit(station, self.clock, reason);
                 }
             }
             (Life::Down, _) => self.crew.start(station, &self.operator, self.clock),

@@ -4,33 +4,33 @@ use std::{
     collections::BTreeMap,
     io::{self, Write},
     net::{Ipv4Addr, SocketAddr, TcpListener, TcpStream},
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex},
     thread,
     time::{Duration, Instant},
 };
 
 use driftnet_node::{Coordinates, Position};
 
-use super::radio::{Stop, spawn};
+use super::threads::{StopOnDrop, lock, spawn};
 use crate::{
     gnss::{FIX_EVERY, Gnss},
     scenario::{Point, Scenario, Station},
 };
 
-/// Dropping it ends its thread.
+/// Dropping this ends its thread.
 pub struct Gpsd {
     addresses: BTreeMap<Station, SocketAddr>,
     shared: Arc<Mutex<Places>>,
-    _stop: Stop,
+    _stop: StopOnDrop,
 }
 
-/// By station.
+/// Each station's true position, and its receiver's latest fix.
 struct Places {
     points: Vec<Point>,
     fixes: Vec<Option<Position>>,
 }
 
-struct Receiver {
+struct GpsdPort {
     station: Station,
     gnss: Gnss,
     listener: TcpListener,
@@ -38,7 +38,7 @@ struct Receiver {
 }
 
 impl Gpsd {
-    /// It serves nothing if the scenario's stations have no receivers.
+    /// Opens no port if the scenario's stations have no receivers.
     pub fn start(scenario: &Scenario, stations: &[Station]) -> io::Result<Self> {
         let (mut addresses, mut receivers) = (BTreeMap::new(), Vec::new());
         for (station, gnss) in
@@ -47,11 +47,11 @@ impl Gpsd {
             let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0))?;
             listener.set_nonblocking(true)?;
             addresses.insert(station, listener.local_addr()?);
-            receivers.push(Receiver { station, gnss, listener, clients: Vec::new() });
+            receivers.push(GpsdPort { station, gnss, listener, clients: Vec::new() });
         }
         let points = scenario.chart.points();
         let shared = Arc::new(Mutex::new(Places { fixes: vec![None; points.len()], points }));
-        let stop = Stop::default();
+        let stop = StopOnDrop::default();
         let (goes_on, places) = (stop.watch(), shared.clone());
         spawn("gpsd", move || {
             while goes_on() {
@@ -72,14 +72,14 @@ impl Gpsd {
         lock(&self.shared).points.copy_from_slice(points);
     }
 
-    /// Something that gives the station's latest fix, for an attacker that has taken its daemon's place.
+    /// Returns a function that gives the station's latest fix, for an attacker that has taken its daemon's place.
     pub fn tap(&self, station: Station) -> impl Fn() -> Option<Position> + Send + use<> {
         let shared = self.shared.clone();
         move || lock(&shared).fixes[station]
     }
 }
 
-impl Receiver {
+impl GpsdPort {
     fn report(&mut self, places: &Mutex<Places>) {
         let fix = self.gnss.fix(lock(places).points[self.station]);
         lock(places).fixes[self.station] = fix;
@@ -92,8 +92,4 @@ impl Receiver {
             self.clients.retain_mut(|client| client.write_all(line.as_bytes()).is_ok());
         }
     }
-}
-
-fn lock(places: &Mutex<Places>) -> MutexGuard<'_, Places> {
-    places.lock().expect("nothing panics while it holds the places")
 }

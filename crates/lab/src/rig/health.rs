@@ -17,7 +17,7 @@ use crate::{
     units::Micros,
 };
 
-/// In the boat's folder, where its commands run. Its times are the wall clock's.
+/// This file is in the boat's folder, where its commands run. The times in it are the wall clock's.
 const WEATHER_FILE: &str = "weather.json";
 
 #[derive(clap::Args)]
@@ -33,7 +33,7 @@ pub struct Health {
 }
 
 impl Health {
-    /// Prints one score. It runs in the boat's folder.
+    /// Prints one score. The command runs in the boat's folder.
     pub fn print(&self) -> Result<bool> {
         let sickness: Option<Sickness> = read_note(&sickness_file(&self.root, self.version))?;
         let weather: Weather = read_note(Path::new(WEATHER_FILE))?.unwrap_or_default();

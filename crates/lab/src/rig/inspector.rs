@@ -12,7 +12,6 @@ use std::{
         Arc, RwLock,
         mpsc::{Receiver, Sender, channel},
     },
-    thread,
 };
 
 use anyhow::Result;
@@ -21,7 +20,11 @@ use driftnet_node::{Frame, Keyring};
 use driftnet_release::{Direct, FrameKey, Index, Part, Release};
 use driftnet_store::{RealDisk, StoredDelta, version_folder};
 
-use super::{radio::Sent, stand_in::hash_file};
+use super::{
+    radio::Sent,
+    stand_in::hash_file,
+    threads::{UNPOISONED, spawn},
+};
 use crate::{
     director::Tamper,
     history::Happening,
@@ -33,8 +36,6 @@ use crate::{
 
 pub type Finding = (Micros, Station, Happening);
 
-const UNPOISONED: &str = "nothing panics while it holds the lock";
-
 pub struct Inspector {
     published: Arc<RwLock<Published>>,
     /// For each station, the versions that it has loaded and not heard a rollback for.
@@ -43,20 +44,20 @@ pub struct Inspector {
     corrupted: BTreeSet<(Station, Rot)>,
     found: Sender<Finding>,
     findings: Receiver<Finding>,
-    /// To the [`DiskReader`].
+    /// The claims that the [`DiskReader`] has yet to check.
     claims: Sender<Check>,
 }
 
 /// What was really published.
-pub struct Truth {
+pub struct KnownRelease {
     release: Release,
     delta: Vec<Bytes>,
     model: Model,
-    /// Until the inspector takes them.
+    /// The true symbols, which are kept here until the inspector takes them.
     codewords: Codewords,
 }
 
-impl Truth {
+impl KnownRelease {
     pub fn new(release: &Release, delta: Vec<Bytes>, model: &Model) -> Result<Self> {
         let mut codewords = Codewords::default();
         codewords.add(release, Part::Delta, delta.iter().cloned());
@@ -71,8 +72,8 @@ impl Truth {
 #[derive(Default)]
 struct Published {
     codewords: Codewords,
-    releases: BTreeMap<Version, Arc<Truth>>,
-    /// The newest that boats may have heard of.
+    releases: BTreeMap<Version, Arc<KnownRelease>>,
+    /// The newest version that boats may have heard of.
     newest: Version,
     rolled_back: BTreeSet<Version>,
 }
@@ -83,7 +84,7 @@ enum Claim {
     Delta(Version),
     /// At least one of these versions is whole.
     Fallback(BTreeSet<Version>),
-    /// No claim: it is dropped once all before it are checked.
+    /// A marker claims nothing. It is dropped once every claim before it is checked.
     Marker(Sender<()>),
 }
 
@@ -94,7 +95,7 @@ impl Inspector {
         let good = vec![BTreeSet::from([FACTORY]); data.len()];
         let mut reader = DiskReader { published: Arc::clone(&published), hashes: BTreeMap::new() };
         let report = found.clone();
-        thread::Builder::new().name("inspector".into()).spawn(move || {
+        spawn("inspector", move || {
             for (at, station, claim) in inbox {
                 let data: &PathBuf = &data[station];
                 if reader.refute(data, claim).is_some_and(|fault| report.send((at, station, fault)).is_err())
@@ -106,13 +107,13 @@ impl Inspector {
         Ok(Self { published, good, corrupted: BTreeSet::new(), found, findings, claims })
     }
 
-    pub fn publish(&self, truth: Truth) {
+    pub fn publish(&self, truth: KnownRelease) {
         self.supersede(truth.release.version.0);
-        self.foresee(truth);
+        self.learn_release(truth);
     }
 
     /// Learns a release that may be published at any time.
-    pub fn foresee(&self, mut truth: Truth) {
+    pub fn learn_release(&self, mut truth: KnownRelease) {
         let mut published = self.published.write().expect(UNPOISONED);
         published.codewords.append(&mut truth.codewords);
         published.releases.insert(truth.release.version.0, Arc::new(truth));
@@ -127,7 +128,7 @@ impl Inspector {
         self.published.write().expect(UNPOISONED).rolled_back.insert(version);
     }
 
-    /// Something to show every datagram to. It reports a station's first wrong symbol of each version.
+    /// Returns a function to show every datagram to, which reports a station's first wrong symbol of each version.
     pub fn wiretap(&self, key: FrameKey) -> impl FnMut(&Sent) + Clone + Send + use<> {
         let (published, found, mut caught) = (self.published.clone(), self.found.clone(), BTreeSet::new());
         let keyring = Keyring::new(&key);
@@ -170,7 +171,7 @@ impl Inspector {
         }
     }
 
-    /// Call before the lab tampers with a disk. It waits until the claims made so far are checked.
+    /// Call before the lab tampers with a disk. This waits until the claims made so far are checked.
     pub fn allow_for(&mut self, station: Station, tamper: &Tamper) {
         self.wait();
         match *tamper {
@@ -196,10 +197,10 @@ impl Inspector {
     }
 }
 
-/// The part that runs on the thread.
+/// Checks claims against the disks, on the inspector's thread.
 struct DiskReader {
     published: Arc<RwLock<Published>>,
-    /// By inode and time of last write, so that a factory model shared by a thousand boats is read once.
+    /// Files' hashes by inode and time of last write, so that a factory model shared by a thousand boats is read once.
     hashes: BTreeMap<(u64, i64, i64), String>,
 }
 
@@ -220,7 +221,7 @@ impl DiskReader {
         }
     }
 
-    fn truth(&self, version: Version) -> Option<Arc<Truth>> {
+    fn truth(&self, version: Version) -> Option<Arc<KnownRelease>> {
         self.published.read().expect(UNPOISONED).releases.get(&version).cloned()
     }
 

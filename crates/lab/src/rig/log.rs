@@ -1,6 +1,6 @@
 //! A station's log file, which its daemon and its stand-in detector both append to, and the rig follows.
 //!
-//! A file and not a pipe: the rig can be busy without ever blocking a daemon, and `--data` keeps the evidence.
+//! Unlike a pipe, a file never blocks a daemon while the rig is busy, and `--data` keeps the evidence.
 
 use std::{
     fs::{self, File},
@@ -21,12 +21,12 @@ use crate::{
 
 #[derive(Serialize, Deserialize)]
 pub struct Entry {
-    /// By the writer's own reading of the wall clock.
+    /// The writer's own reading of the wall clock.
     pub time_us: Micros,
     #[serde(default, skip_serializing_if = "TrackName::is_default")]
     pub track: TrackName,
     #[serde(flatten)]
-    pub said: Said,
+    pub said: Logged,
 }
 
 impl Entry {
@@ -38,20 +38,20 @@ impl Entry {
 
 #[derive(Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
-pub enum Said {
+pub enum Logged {
     /// The daemon's sockets are listening.
     Started,
-    /// It has read the whole model.
+    /// The stand-in detector has read the whole model.
     Running { version: Version, hash: String },
     /// One of many hosts saw this itself, and keeps it here until the hub has it.
     Seen { what: Happening },
-    /// It was told to run nothing.
+    /// The stand-in detector was told to run nothing.
     Stopped,
     #[serde(untagged)]
     Node(Event),
 }
 
-impl Said {
+impl Logged {
     pub fn happening(self, chart: &Chart) -> Option<Happening> {
         match self {
             Self::Started => None,
@@ -69,7 +69,7 @@ pub struct Log {
     /// A line whose end has not been written yet.
     line: Vec<u8>,
     /// The last line that was not for programs. If the daemon exits, this is likely to say why.
-    last_words: String,
+    last_message: String,
 }
 
 impl Log {
@@ -86,7 +86,7 @@ impl Log {
             reader: BufReader::new(File::open(&path)?),
             path,
             line: Vec::new(),
-            last_words: String::new(),
+            last_message: String::new(),
         })
     }
 
@@ -94,8 +94,8 @@ impl Log {
         File::options().append(true).open(&self.path)
     }
 
-    pub fn last_words(&self) -> &str {
-        &self.last_words
+    pub fn last_message(&self) -> &str {
+        &self.last_message
     }
 
     /// The next entry that the rig has a use for, among those written so far.
@@ -107,7 +107,7 @@ impl Log {
             }
             let line = String::from_utf8_lossy(&line);
             if !line.contains(r#""event":"#) && !line.starts_with("note: ") {
-                self.last_words = line.trim().to_owned();
+                self.last_message = line.trim().to_owned();
             }
         }
         Ok(None)

@@ -7,6 +7,7 @@
 //! - `backhaul`, `wires`, `etcd`: join shores and gateways by other means.
 //! - `gpsd`: tells them where they are.
 //! - `log`, `stand_in`, `health`, `inspector`: find out what they did.
+//! - `room`, `usage`: say whether the machine can hold them, and what they cost it.
 
 mod air;
 mod attacker;
@@ -28,6 +29,8 @@ mod orders;
 mod radio;
 mod room;
 mod stand_in;
+mod threads;
+mod timers;
 mod usage;
 mod volume;
 mod wires;
@@ -45,7 +48,12 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use signal_hook::consts::{SIGHUP, SIGINT, SIGTERM};
 
-use self::{fleet::Processes, hosts::Port, operator::Operator};
+use self::{
+    fleet::Processes,
+    hosts::Port,
+    operator::Operator,
+    timers::{LOG_READ_INTERVAL, PROGRESS_INTERVAL},
+};
 pub use self::{
     health::Health,
     hosts::{Crossings, HostOptions, host},
@@ -57,12 +65,8 @@ pub use self::{
 use crate::{
     director::{Director, Fleet, Outcome},
     scenario::{FACTORY, Publish, SHORE, Scenario, Station, Version},
-    units::{MILLISECOND, Micros, SECOND},
+    units::Micros,
 };
-
-/// How often the logs are read. Their lines carry their own times, so this only delays a `when`.
-const READ_EVERY: Micros = 20 * MILLISECOND;
-const PROGRESS_EVERY: Micros = 5 * SECOND;
 
 #[derive(clap::Args, Default)]
 pub struct Options {
@@ -97,7 +101,7 @@ pub fn run(scenario: &Scenario, options: &Options, hosts: &[String], progress: b
     let mut outcome = watch(scenario, options, hosts, |view| {
         if progress && view.now >= next {
             eprintln!("{}", view.director.progress(view.now));
-            next += PROGRESS_EVERY;
+            next += PROGRESS_INTERVAL;
         }
         Ok(())
     })?;
@@ -140,7 +144,7 @@ pub fn watch(
         let Some(next) = director.step(now, &mut fleet) else { break };
         fleet.place_receivers();
         watcher(&View { now, director: &director, fleet: &fleet })?;
-        thread::sleep(fleet.clock.until(next.min(now + READ_EVERY)));
+        thread::sleep(fleet.clock.until(next.min(now + LOG_READ_INTERVAL)));
     }
     director.check_orders(fleet.clock.now(), &mut fleet);
     let end = fleet.clock.now();
@@ -153,7 +157,7 @@ pub fn watch(
     Ok(outcome)
 }
 
-/// Packing 600 MB takes seconds, which would put off the events at time zero. Later releases are packed when
+/// Packing 600 MB takes seconds, which would delay the events at time zero. Later releases are packed when
 /// they are due, because only then is their base known.
 fn prepare_first_release(scenario: &Scenario, director: &Director, fleet: &mut Processes) {
     if let Some(&Publish { track, version, delta, .. }) = scenario.releases().next() {
@@ -167,6 +171,7 @@ fn prepare_first_release(scenario: &Scenario, director: &Director, fleet: &mut P
     }
 }
 
+/// Creates the folder, or checks that it is empty.
 fn claim(folder: &Path) -> Result<&Path> {
     let name = folder.display();
     fs::create_dir_all(folder).with_context(|| format!("cannot create {name}"))?;

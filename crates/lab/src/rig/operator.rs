@@ -31,8 +31,8 @@ const RELEASE_KEY: &str = "fleet/release.key";
 const ROLLOUT_KEY: &str = "fleet/rollout.key";
 
 /// In a larger fleet the daemons run in the kernel's idle class, or the radio's threads would queue behind
-/// hundreds of them (see the journal). A small fleet has no such need, and other programs could starve it there.
-/// The line is a guess between 101 stations, which were fine without, and 1,001, which were not.
+/// hundreds of them. A small fleet has no such need, and other programs could starve it there.
+/// The threshold is a guess between 101 stations, which were fine without, and 1,001, which were not.
 const CROWD: usize = 200;
 
 pub struct Operator<'a> {
@@ -40,7 +40,7 @@ pub struct Operator<'a> {
     /// Every command runs here.
     pub root: PathBuf,
     pub chart: &'a Chart,
-    /// Those on this machine.
+    /// The stations on this machine.
     pub stations: Vec<Station>,
     /// Every process is in this group, which is killed when it is dropped or the rig dies, by whatever means.
     group: Group,
@@ -70,8 +70,8 @@ impl<'a> Operator<'a> {
         Ok(FrameKey::from_text(&fs::read_to_string(self.root.join(FRAME_KEY))?)?)
     }
 
-    /// What a thief finds on a stopped station.
-    pub fn loot(&self, station: Station) -> Result<(Secret<role::Boat>, Bytes, Contents)> {
+    /// Reads a stopped station's key, licence and store, for an attacker who has captured it.
+    pub fn keys_and_contents(&self, station: Station) -> Result<(Secret<role::Boat>, Bytes, Contents)> {
         let identity = self.folder(station).join("identity");
         let key = Secret::from_text(&fs::read_to_string(identity.join("boat.key"))?)?;
         let licence = fs::read(identity.join("licence"))?.into();
@@ -206,7 +206,7 @@ impl<'a> Operator<'a> {
         Ok(())
     }
 
-    /// Whether this machine has a few stations of a large fleet, and then as a rule few cores. They are neighbours,
+    /// Whether this machine has a small part of a large fleet, and so probably few cores. Its boats are neighbours,
     /// and all decode a chunk just as an election is held. Their protocol threads must not queue behind that.
     pub fn has_part_of_a_crowd(&self) -> bool {
         self.stations.len() <= CROWD && self.chart.stations().len() > CROWD
@@ -236,7 +236,10 @@ impl<'a> Operator<'a> {
         let (name, version, base) = (format!("release-{version}"), version.to_string(), base.to_string());
         self.with_file(model, |file| {
             let publish = ["publish", file, "--version", &version, "--base", &base, "--yes"];
-            self.run_at(via, &[&publish[..], &["--key", RELEASE_KEY, "--out", &name], &on(&track)].concat())
+            self.run_at(
+                via,
+                &[&publish[..], &["--key", RELEASE_KEY, "--out", &name], &track_option(&track)].concat(),
+            )
         })?;
         Ok(BundleFile(name))
     }
@@ -262,8 +265,9 @@ impl<'a> Operator<'a> {
     }
 
     pub fn view_from(&self, shore: Station, track: TrackName) -> Result<FleetView> {
-        let mut status: serde_json::Value =
-            serde_json::from_slice(&self.run_at(shore, &[vec!["status", "--json"], on(&track)].concat())?)?;
+        let mut status: serde_json::Value = serde_json::from_slice(
+            &self.run_at(shore, &[vec!["status", "--json"], track_option(&track)].concat())?,
+        )?;
         Ok(serde_json::from_value(status["fleet"].take())?)
     }
 
@@ -272,10 +276,7 @@ impl<'a> Operator<'a> {
     }
 
     pub fn misbehave(&self, boat: Station, misbehaviour: Misbehaviour) -> Result<()> {
-        super::stand_in::misbehave(
-            self.root.join(self.config(boat)).parent().expect("it is a file"),
-            misbehaviour,
-        )
+        super::stand_in::misbehave(&self.folder(boat), misbehaviour)
     }
 
     pub fn sicken(&self, version: Version, sickness: &Sickness) -> Result<()> {
@@ -317,7 +318,8 @@ impl<'a> Operator<'a> {
         let (name, version) = (format!("rollback-{version}"), version.to_string());
         self.run_at(
             signer,
-            &[vec!["rollback", &version, "--key", ROLLOUT_KEY, "--out", &name], on(&track)].concat(),
+            &[vec!["rollback", &version, "--key", ROLLOUT_KEY, "--out", &name], track_option(&track)]
+                .concat(),
         )?;
         Ok(BundleFile(name))
     }
@@ -356,8 +358,8 @@ impl<'a> Operator<'a> {
     }
 }
 
-/// The default track needs no option, so the rig can also run a program that has no tracks.
-fn on(track: &TrackName) -> Vec<&str> {
+/// The default track needs no option.
+fn track_option(track: &TrackName) -> Vec<&str> {
     if track.is_default() { Vec::new() } else { vec!["--track", track.as_str()] }
 }
 

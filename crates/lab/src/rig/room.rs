@@ -1,4 +1,4 @@
-//! Whether this machine can hold a scenario. Found out before anything starts, not an hour into the run.
+//! Whether this machine can hold a scenario. The rig checks before anything starts, so as not to fail an hour into the run.
 
 use std::collections::BTreeMap;
 
@@ -12,15 +12,15 @@ use nix::sys::{
 use super::operator::Operator;
 use crate::scenario::{Action, Publish, Scenario};
 
-/// A station's keys, log and folders, and the room that its store reserves for records.
+/// Room for a station's keys, log and folders, and for what its store reserves for records.
 const STATION_OVERHEAD: u64 = 2_000_000;
-/// For ext4's journal and tables.
+/// Room for ext4's journal and tables.
 const VOLUME_OVERHEAD: u64 = 64_000_000;
 /// Besides the factory version, a boat has built at most those that it keeps and the next one.
 const MOST_BUILT: u64 = Retention::BOAT.versions as u64 + 1;
-/// An antenna, a log, and a port for gpsd with its connection.
+/// Each station needs an antenna, a log, and a port for gpsd with its connection.
 const STATION_FILES: u64 = 4;
-/// For the radio's threads and the operator's commands.
+/// Open files for the radio's threads and the operator's commands.
 const SPARE_FILES: u64 = 256;
 
 pub fn check_space(scenario: &Scenario, operator: &Operator) -> Result<()> {

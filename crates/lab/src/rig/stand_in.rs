@@ -1,6 +1,6 @@
 //! The stand-in for the detector: every boat's `activate` and `stop` commands.
 //!
-//! It opens `current` and hashes what it finds, so the history's `running` lines never rest on the
+//! The stand-in opens `current` and hashes what it finds, so the history's `running` lines never rest on the
 //! daemon's word.
 
 use std::{
@@ -20,7 +20,7 @@ use driftnet_release::TrackName;
 use super::{
     clock::wall_clock,
     health,
-    log::{Entry, Said},
+    log::{Entry, Logged},
 };
 use crate::{
     misbehaviour::{Misbehaviour, SLOWNESS},
@@ -28,7 +28,7 @@ use crate::{
     scenario::{Scenario, Version},
 };
 
-/// In the boat's folder, where its commands run.
+/// This file is in the boat's folder, where its commands run.
 const MISBEHAVIOUR_FILE: &str = "misbehaviour.json";
 
 #[derive(clap::Args)]
@@ -63,7 +63,7 @@ impl StandIn {
     /// Returns whether the model loaded.
     pub fn load(&self) -> Result<bool> {
         if self.stop {
-            say(self.track, Said::Stopped)?;
+            say(self.track, Logged::Stopped)?;
             return Ok(true);
         }
         let told: Option<Misbehaviour> = health::read_note(Path::new(MISBEHAVIOUR_FILE))?;
@@ -85,7 +85,7 @@ impl StandIn {
         let dawdle = |slow: bool| slow.then(|| thread::sleep(Duration::from_micros(SLOWNESS)));
         dawdle(self.escaped);
         health::note_loaded(version)?;
-        say(self.track, Said::Running { version, hash })?;
+        say(self.track, Logged::Running { version, hash })?;
         dawdle(misbehaviour == Misbehaviour::ConfirmsLate);
         Ok(true)
     }
@@ -102,6 +102,6 @@ pub fn hash_file(path: &Path) -> io::Result<String> {
     Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize().to_string())
 }
 
-fn say(track: TrackName, said: Said) -> io::Result<()> {
+fn say(track: TrackName, said: Logged) -> io::Result<()> {
     Entry { time_us: wall_clock(), track, said }.write(io::stdout())
 }

@@ -7,7 +7,7 @@ use std::{
     path::{Path, PathBuf},
     process::Command,
     thread,
-    time::Duration,
+    time::Instant,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -16,12 +16,11 @@ use nix::{
     sched::{CloneFlags, unshare},
 };
 
-/// Takes up the free space. The store ignores names that it does not know.
+use super::timers::{POLL_INTERVAL, UNMOUNT_TIMEOUT};
+
+/// The file that takes up the free space. The store ignores names that it does not know.
 pub const FILLER: &str = "filler";
 const BLOCK: i64 = 1024;
-/// A killed daemon's detector command can take a moment to let go of its files.
-const UNMOUNT_TRIES: usize = 100;
-const UNMOUNT_EVERY: Duration = Duration::from_millis(50);
 
 /// Gives this thread, and the threads and processes that it starts from now on, mounts of their own.
 pub fn isolate() -> Result<()> {
@@ -84,16 +83,19 @@ impl Volume {
     }
 
     fn unmount(&self) -> Result<()> {
-        let unmount = || run(Command::new("umount").arg(&self.folder)).map(drop);
-        let done =
-            (1..UNMOUNT_TRIES).any(|_| unmount().inspect_err(|_| thread::sleep(UNMOUNT_EVERY)).is_ok());
-        if done { Ok(()) } else { unmount() }
+        let start = Instant::now();
+        loop {
+            match run(Command::new("umount").arg(&self.folder)) {
+                Err(_) if start.elapsed() < UNMOUNT_TIMEOUT => thread::sleep(POLL_INTERVAL),
+                outcome => return outcome.map(drop),
+            }
+        }
     }
 }
 
 impl Drop for Volume {
     fn drop(&mut self) {
-        // The namespace takes it along in any case.
+        // If this fails, the mount still ends with the rig's namespace.
         let _ = self.unmount();
     }
 }

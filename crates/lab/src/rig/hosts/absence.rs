@@ -7,46 +7,44 @@ use std::{
     path::Path,
     sync::mpsc::{Receiver, channel},
     thread,
-    time::{Duration, SystemTime, UNIX_EPOCH},
+    time::{SystemTime, UNIX_EPOCH},
 };
 
 use crate::{
     history::Happening,
     rig::{
         clock::wall_clock,
-        radio::{Stop, spawn},
+        threads::{StopOnDrop, spawn},
+        timers::{PAUSE_THRESHOLD, POLL_INTERVAL},
     },
-    units::{Micros, SECOND},
+    units::Micros,
 };
 
-const TICK: Duration = Duration::from_millis(20);
-/// A thread that only sleeps does not wait this long for a core.
-const PAUSED_AFTER: Micros = SECOND;
-/// A second or two of results with no ack. They are counted and not timed, so that a pause is not a cut.
+/// A host is cut off after so many results with no ack. They are counted and not timed, so that a pause is not a cut.
 const CUT_AFTER: u32 = 10;
 
 pub struct Absence {
-    /// Touched for as long as the host runs.
+    /// A file that is touched for as long as the host runs.
     heartbeat: File,
-    /// When it was last touched before this start.
+    /// When the file was last touched before this start.
     pub last_heartbeat: Micros,
     pauses: Receiver<(Micros, Happening)>,
     answered_at: Micros,
     unanswered: u32,
-    _stop: Stop,
+    _stop: StopOnDrop,
 }
 
 impl Absence {
     pub fn watch(logs: &Path) -> io::Result<Self> {
         let heartbeat = File::options().create(true).append(true).open(logs.join("heartbeat"))?;
         let last_heartbeat = heartbeat.metadata()?.modified()?.duration_since(UNIX_EPOCH).unwrap_or_default();
-        let (stop, (noticed, pauses)) = (Stop::default(), channel());
+        let (stop, (noticed, pauses)) = (StopOnDrop::default(), channel());
         let (goes_on, mut before) = (stop.watch(), wall_clock());
         spawn("absence", move || {
             while goes_on() {
-                thread::sleep(TICK);
+                thread::sleep(POLL_INTERVAL);
                 let now = wall_clock();
-                if now > before + PAUSED_AFTER {
+                if now > before + PAUSE_THRESHOLD {
                     // Nobody is listening only if the run is over.
                     let _ = noticed.send((before, Happening::Pause));
                     let _ = noticed.send((now, Happening::Resume));
@@ -58,7 +56,7 @@ impl Absence {
         Ok(Self { heartbeat, last_heartbeat, pauses, answered_at: wall_clock(), unanswered: 0, _stop: stop })
     }
 
-    /// Call after each exchange with the hub. Returns what has befallen all of this host's boats.
+    /// Call after each exchange with the hub. Returns what has happened to all of this host's boats.
     pub fn note(&mut self, answered: bool) -> io::Result<Vec<(Micros, Happening)>> {
         self.heartbeat.set_modified(SystemTime::now())?;
         let mut events: Vec<_> = self.pauses.try_iter().collect();

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::Host;
 use crate::rig::Lag;
 
-/// A two-hundredth of the radio's usual loss.
+/// The share of frames that may be lost between hosts: a two-hundredth of the radio's usual loss.
 const MOST_LOST: f64 = 0.001;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -16,9 +16,9 @@ pub struct Crossings {
     pub p99_ms: Vec<Option<f64>>,
     /// The share of deliveries that never reached their host. Unknown if any host was away for a time.
     pub lost: Option<f64>,
-    /// Those that lost power, or were replaced, paused or cut off.
+    /// The hosts that lost power, or were replaced, paused or cut off.
     pub away: Vec<Host>,
-    /// Those that had not handed in all their results when the hub stopped waiting.
+    /// The hosts that had not handed in all their results when the hub stopped waiting.
     pub missing: Vec<Host>,
 }
 

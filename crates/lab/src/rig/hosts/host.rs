@@ -16,7 +16,6 @@ use anyhow::{Context, Result, ensure};
 use super::{
     HUB, Host, Port,
     absence::Absence,
-    hub::PATIENCE,
     packet::{Ack, Figures},
     relay::Relay,
     reporter::Reporter,
@@ -29,21 +28,17 @@ use crate::{
         binary, claim,
         clock::{Clock, wall_clock},
         crew::Crew,
-        log::{Entry, Said},
         operator::Operator,
         room,
+        timers::{HOST_TIMEOUT, JOIN_WINDOW, REPORT_INTERVAL},
     },
     scenario::Scenario,
-    units::{Micros, SECOND},
+    units::Micros,
 };
 
-/// The lines carry their own times, so this only delays a `when`.
-const REPORT_EVERY: Duration = Duration::from_millis(100);
-/// The hub leaves once it has every host's figures, so the last ack may never come. This is ten seconds.
+/// The hub leaves once it has every host's figures, so the last ack may never come. So many tries take ten seconds.
 const LAST_TRIES: usize = 100;
-/// Hosts ask ten times a second. One that comes later than this with an empty disk has replaced another.
-const JOINED_BY: Micros = 5 * SECOND;
-/// In the data folder, once it is provisioned and synced. It holds when the run began.
+/// This file holds the time at which the run began. It appears in the data folder once that is provisioned.
 const RUN_FILE: &str = "run";
 
 #[derive(clap::Args)]
@@ -65,7 +60,7 @@ pub struct HostOptions {
     driftnet: Option<PathBuf>,
 }
 
-struct Watch<'a> {
+struct BoatHost<'a> {
     scenario: &'a Scenario,
     operator: Operator<'a>,
     crew: Crew<'a>,
@@ -90,32 +85,32 @@ pub fn host(scenario: &Scenario, options: &HostOptions) -> Result<()> {
         seeded::provision(scenario, &operator, &factory)?;
     }
     let (crew, antennas) = Crew::new(scenario, &operator, logs, &factory)?;
-    seeded::foresee(scenario, &operator, &factory, &crew.inspector)?;
+    seeded::learn_releases(scenario, &operator, &factory, &crew.inspector)?;
 
-    let mut watch = Watch { scenario, operator, crew, reporter: Reporter::new(&port)? };
-    let Ack { began, now, .. } = watch.join()?;
+    let mut host = BoatHost { scenario, operator, crew, reporter: Reporter::new(&port)? };
+    let Ack { began, now, .. } = host.join()?;
     match &earlier {
         Some(earlier) => {
             ensure!(*earlier == began.to_string(), "{} is from another run; empty it", data.display())
         }
-        None => keep(data, began)?,
+        None => mark_run(data, began)?,
     }
-    let tap = watch.crew.inspector.wiretap(watch.operator.frame_key()?);
-    let clock = (Clock::Wall, watch.reporter.offset.clone());
+    let tap = host.crew.inspector.wiretap(host.operator.frame_key()?);
+    let clock = (Clock::Wall, host.reporter.offset.clone());
     let relay = Relay::start(Arc::new(port), antennas, clock, tap, drop)?;
     let absence = Absence::watch(logs)?;
-    if earlier.is_none() && now > JOINED_BY {
-        watch.log_for_all(wall_clock(), &Happening::Wipe { spares_second: false })?;
+    if earlier.is_none() && now > JOIN_WINDOW {
+        host.log_for_all(wall_clock(), &Happening::Wipe { spares_second: false })?;
     }
-    watch.start_boats(earlier.map(|_| absence.last_heartbeat))?;
-    watch.follow(began, absence, &relay)?;
-    watch.hand_in(relay)
+    host.start_boats(earlier.map(|_| absence.last_heartbeat))?;
+    host.follow(began, absence, &relay)?;
+    host.hand_in(relay)
 }
 
-impl Watch<'_> {
+impl BoatHost<'_> {
     /// Waits for the hub, which answers once every host is ready.
     fn join(&mut self) -> Result<Ack> {
-        let deadline = Instant::now() + self.patience();
+        let deadline = Instant::now() + self.hub_timeout();
         let mut tries = std::iter::repeat(()).take_while(|()| Instant::now() < deadline);
         let ack = tries.find_map(|()| self.reporter.exchange());
         ack.context("the hub is silent; start `rig` there, with the same scenario, --seed, --set and --hosts")
@@ -136,7 +131,7 @@ impl Watch<'_> {
             if latest_first.find(|event| matches!(event, Happening::Cut | Happening::Heal))
                 == Some(&Happening::Cut)
             {
-                // It died cut off, and has just reached the hub.
+                // The host was cut off when it died, and has just reached the hub.
                 self.log_for_all(wall_clock(), &Happening::Heal)?;
             }
         }
@@ -152,7 +147,7 @@ impl Watch<'_> {
             let ack = self.reporter.exchange();
             absence.note(ack.is_some())?.iter().try_for_each(|(at, event)| self.log_for_all(*at, event))?;
             let Some(ack) = ack else {
-                ensure!(answered.elapsed() < self.patience(), "the hub has gone");
+                ensure!(answered.elapsed() < self.hub_timeout(), "the hub has gone");
                 continue;
             };
             ensure!(ack.began == began, "the hub has begun another run");
@@ -161,7 +156,7 @@ impl Watch<'_> {
             }
             answered = Instant::now();
             if self.reporter.lines.is_empty() {
-                thread::sleep(REPORT_EVERY);
+                thread::sleep(REPORT_INTERVAL);
             }
         }
         Ok(())
@@ -180,11 +175,7 @@ impl Watch<'_> {
 
     fn read_logs(&mut self) -> Result<()> {
         for (time_us, boat, what) in self.crew.take_seen() {
-            self.crew[boat].add_entry(&Entry {
-                track: Default::default(),
-                time_us,
-                said: Said::Seen { what },
-            })?;
+            self.crew[boat].log_seen(time_us, what)?;
         }
         self.reporter.lines.extend(self.crew.take_logged(Clock::Wall)?);
         for release in self.scenario.releases() {
@@ -195,18 +186,17 @@ impl Watch<'_> {
     }
 
     fn log_for_all(&self, time_us: Micros, what: &Happening) -> Result<()> {
-        let entry = Entry { track: Default::default(), time_us, said: Said::Seen { what: what.clone() } };
-        Ok(self.operator.boats().try_for_each(|boat| self.crew[boat].add_entry(&entry))?)
+        Ok(self.operator.boats().try_for_each(|boat| self.crew[boat].log_seen(time_us, what.clone()))?)
     }
 
     /// A host may be cut off for any time, but no run is longer than this.
-    fn patience(&self) -> Duration {
-        Duration::from_micros(self.scenario.warm_up.0 + self.scenario.limit.0) + 2 * PATIENCE
+    fn hub_timeout(&self) -> Duration {
+        Duration::from_micros(self.scenario.warm_up.0 + self.scenario.limit.0) + 2 * HOST_TIMEOUT
     }
 }
 
-/// Makes the folder one that can be started from again.
-fn keep(data: &Path, began: Micros) -> Result<()> {
+/// Marks and syncs the folder, so that the host can be started from it again.
+fn mark_run(data: &Path, began: Micros) -> Result<()> {
     fs::write(data.join(RUN_FILE), began.to_string())?;
     Ok(nix::unistd::syncfs(File::open(data)?)?)
 }

@@ -1,22 +1,22 @@
-//! The first host: it passes stamps to the umpire, and gathers the others' results.
+//! The first host: it passes stamps to the radio model, and gathers the others' results.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
     mem,
-    sync::{Arc, Mutex, MutexGuard, mpsc::sync_channel},
+    sync::{Arc, Mutex, mpsc::sync_channel},
     thread,
-    time::{Duration, Instant},
+    time::Instant,
 };
 
 use anyhow::{Result, ensure};
 
 use super::{
     Crossings, HUB, Host, Port,
+    hub_radio::HubRadio,
     offset::Offset,
     packet::{Ack, Figures, LogLine, Packet, Results},
     port::{BUFFER, Received},
     relay::Relay,
-    umpire::Umpire,
 };
 use crate::{
     history::Happening,
@@ -24,18 +24,16 @@ use crate::{
         clock::{Clock, wall_clock},
         inspector::Finding,
         radio::{Antennas, BACKLOG, Lag, Lateness, Sent},
+        threads::lock,
+        timers::{HOST_TIMEOUT, POLL_INTERVAL},
         usage::Usage,
     },
     scenario::{RadioSettings, Scenario, Station, Version},
     units::Micros,
 };
 
-/// For every host to be started, and later to hand in its last results. Each takes seconds when all is well.
-pub const PATIENCE: Duration = Duration::from_secs(300);
-const LOOK_EVERY: Duration = Duration::from_millis(20);
-
 pub struct Hub {
-    pub umpire: Umpire,
+    pub radio: HubRadio,
     relay: Relay,
     port: Arc<Port>,
     gathered: Arc<Mutex<Gathered>>,
@@ -43,7 +41,7 @@ pub struct Hub {
 
 #[derive(Default)]
 struct Gathered {
-    /// Every line so far, to know it when it comes again.
+    /// Every line so far, so that one that is sent again is not counted twice.
     known: BTreeSet<(Station, Micros, String)>,
     news: Vec<Finding>,
     held: BTreeMap<(Station, Version), f64>,
@@ -59,7 +57,7 @@ impl Hub {
             (BTreeSet::from_iter(port.boat_hosts()), Instant::now(), [0; BUFFER]);
         while !awaited.is_empty() {
             ensure!(
-                start.elapsed() < PATIENCE,
+                start.elapsed() < HOST_TIMEOUT,
                 "hosts {awaited:?} are silent; start `host` on each, with the same scenario, --seed, --set and --hosts"
             );
             port.receive(&mut buffer).map(|received| awaited.remove(&received.host));
@@ -75,22 +73,22 @@ impl Hub {
         tap: impl FnMut(&Sent) + Send + 'static,
     ) -> Result<Self> {
         let (port, gathered, began) = (Arc::new(port), Arc::<Mutex<Gathered>>::default(), wall_clock());
-        let (to_umpire, stamps) = sync_channel(BACKLOG * port.boat_hosts().len());
-        let umpire = Umpire::start(scenario, port.clone(), clock, stamps)?;
-        let (its_port, its_gathered, mut to_umpire) = (port.clone(), gathered.clone(), Some(to_umpire));
+        let (to_radio, stamps) = sync_channel(BACKLOG * port.boat_hosts().len());
+        let radio = HubRadio::start(scenario, port.clone(), clock, stamps)?;
+        let (ack_port, shared, mut to_radio) = (port.clone(), gathered.clone(), Some(to_radio));
         let answer = move |Received { host, address, packet }| match packet {
-            Packet::Stamps(stamps) => _ = to_umpire.as_ref().map(|umpire| umpire.send(stamps)),
+            Packet::Stamps(stamps) => _ = to_radio.as_ref().map(|radio| radio.send(stamps)),
             Packet::Results(results) => {
-                let (mut gathered, sent) = (lock(&its_gathered), results.sent);
+                let (mut gathered, sent) = (lock(&shared), results.sent);
                 gathered.take(host, results);
                 // The air falls silent before any host stops listening, so that no frame seems to be lost.
-                let is_over = gathered.is_over && to_umpire.take().is_none();
-                its_port.send_to(address, &Packet::Ack(Ack { sent, now: clock.now(), began, is_over }));
+                let is_over = gathered.is_over && to_radio.take().is_none();
+                ack_port.send_to(address, &Packet::Ack(Ack { sent, now: clock.now(), began, is_over }));
             }
             _ => {}
         };
         let relay = Relay::start(port.clone(), antennas, (clock, Offset::default()), tap, answer)?;
-        Ok(Self { umpire, relay, port, gathered })
+        Ok(Self { radio, relay, port, gathered })
     }
 
     pub fn is_broken(&self) -> bool {
@@ -105,12 +103,15 @@ impl Hub {
         lock(&self.gathered).held.get(&(station, version)).copied().unwrap_or(0.0)
     }
 
-    /// Lets it be known that the run is over, and waits for every host's last results.
+    /// Says in every further ack that the run is over, and waits for every host's last results.
     pub fn end(&self) {
         lock(&self.gathered).is_over = true;
         let (start, hosts) = (Instant::now(), self.port.boat_hosts().len());
-        while lock(&self.gathered).figures.len() < hosts && start.elapsed() < PATIENCE && !self.is_broken() {
-            thread::sleep(LOOK_EVERY);
+        while lock(&self.gathered).figures.len() < hosts
+            && start.elapsed() < HOST_TIMEOUT
+            && !self.is_broken()
+        {
+            thread::sleep(POLL_INTERVAL);
         }
     }
 
@@ -120,7 +121,7 @@ impl Hub {
         radio: &RadioSettings,
         usage: &mut BTreeMap<Station, Usage>,
     ) -> Result<(Lag, Crossings)> {
-        let (own, tally) = (self.relay.stop()?, self.umpire.join());
+        let (own, tally) = (self.relay.stop()?, self.radio.join());
         let Gathered { mut figures, away, .. } = mem::take(&mut *lock(&self.gathered));
         figures.insert(HUB, own);
         let (mut lateness, mut overflowed, mut arrived) = (Lateness::default(), 0, 0);
@@ -160,8 +161,4 @@ impl Gathered {
         self.held.extend(held);
         self.figures.extend(figures.map(|figures| (host, figures)));
     }
-}
-
-fn lock(gathered: &Mutex<Gathered>) -> MutexGuard<'_, Gathered> {
-    gathered.lock().expect("the rig ends when it panics")
 }

@@ -2,15 +2,15 @@
 
 use std::{
     collections::VecDeque,
-    sync::{Arc, Mutex, MutexGuard},
+    sync::{Arc, Mutex},
 };
 
-use crate::units::Micros;
+use crate::{rig::threads::lock, units::Micros};
 
-/// Five seconds of acks, in which a clock that is 50 ppm out drifts by a quarter of a millisecond.
+/// So many acks take five seconds, in which a clock that is 50 ppm out drifts by a quarter of a millisecond.
 const READINGS: usize = 50;
 
-/// Zero until it has a reading, which on the hub is always.
+/// The offset is zero until there is a reading, and so always zero on the hub.
 #[derive(Clone, Default)]
 pub struct Offset(Arc<Mutex<VecDeque<Reading>>>);
 
@@ -24,12 +24,12 @@ impl Offset {
     /// The hub's clock read `there` at some moment between these two of this host's.
     pub fn note(&self, sent: Micros, there: Micros, received: Micros) {
         let Some(round_trip) = received.checked_sub(sent) else { return };
-        let mut readings = self.readings();
+        let mut readings = lock(&self.0);
         readings.truncate(READINGS - 1);
         readings.push_front(Reading { round_trip, ahead: there.wrapping_sub(sent.midpoint(received)) });
     }
 
-    /// A moment before the run is its start.
+    /// A moment before the run is taken as the run's start.
     pub fn to_hub(&self, here: Micros) -> Micros {
         here.wrapping_add(self.ahead()).cast_signed().max(0).cast_unsigned()
     }
@@ -40,11 +40,7 @@ impl Offset {
 
     /// The quickest round trip leaves the least doubt.
     fn ahead(&self) -> Micros {
-        self.readings().iter().min_by_key(|reading| reading.round_trip).map_or(0, |reading| reading.ahead)
-    }
-
-    fn readings(&self) -> MutexGuard<'_, VecDeque<Reading>> {
-        self.0.lock().expect("nothing panics while it holds the lock")
+        lock(&self.0).iter().min_by_key(|reading| reading.round_trip).map_or(0, |reading| reading.ahead)
     }
 }
 

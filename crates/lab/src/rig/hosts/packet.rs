@@ -14,15 +14,15 @@ use crate::{
 
 #[derive(Serialize, Deserialize)]
 pub enum Packet {
-    /// To the hub.
+    /// A host tells the hub of the frames that its daemons have sent.
     Stamps(Vec<Stamp>),
-    /// From the hub, to the host that has the frames.
+    /// The hub tells that host who receives them.
     Fates(Vec<Fate>),
-    /// From there, once to each host that has any of its receivers.
+    /// The host sends each frame once to every host that has any of its receivers.
     Frame { due: Micros, from: Station, to: Vec<Station>, datagram: Bytes },
-    /// To the hub, several times a second.
+    /// A host reports to the hub several times a second.
     Results(Results),
-    /// The answer to each of those.
+    /// The hub answers each report.
     Ack(Ack),
 }
 
@@ -50,13 +50,13 @@ pub struct Fate {
 
 #[derive(Serialize, Deserialize)]
 pub struct Results {
-    /// By the sender's clock.
+    /// When this was sent, by the sender's clock.
     pub sent: Micros,
-    /// The oldest that it has no ack for.
+    /// The oldest lines that the host has no ack for.
     pub lines: Vec<LogLine>,
     /// The share of each delta that each boat holds.
     pub held: BTreeMap<(Station, Version), f64>,
-    /// With its last lines, once the run is over.
+    /// The figures come with the last lines, once the run is over.
     pub figures: Option<Figures>,
 }
 
@@ -67,11 +67,11 @@ pub struct LogLine {
     /// The time in the station's log.
     pub logged: Micros,
     pub station: Station,
-    /// As JSON, the only form that it can be read back from.
+    /// The event as JSON, since postcard cannot read a tagged enum back.
     pub event: String,
 }
 
-/// Since the host was last started.
+/// What a host has measured since it was last started.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Figures {
     pub lateness: Lateness,
@@ -83,10 +83,10 @@ pub struct Figures {
 
 #[derive(Serialize, Deserialize)]
 pub struct Ack {
-    /// That of the results which it answers.
+    /// The `sent` of the results that this answers.
     pub sent: Micros,
     pub now: Micros,
-    /// By the hub's wall clock. It tells this run from others of the same scenario.
+    /// When the run began, by the hub's wall clock. This tells this run from others of the same scenario.
     pub began: Micros,
     pub is_over: bool,
 }

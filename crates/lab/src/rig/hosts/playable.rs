@@ -1,4 +1,4 @@
-//! Which events can be played when no host can command another: those at shore, and those of the radio.
+//! Which events can be played when no host can command another: those at the shores, and those of the radio.
 
 use anyhow::{Result, bail, ensure};
 

@@ -4,24 +4,24 @@ use std::{
     io,
     net::{Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket},
     ops::Range,
-    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::socket::{setsockopt, sockopt};
 
 use super::{HUB, Host, packet::Packet, playable};
-use crate::scenario::{Scenario, Station};
+use crate::{
+    rig::timers::RECEIVE_TIMEOUT,
+    scenario::{Scenario, Station},
+};
 
-/// The longest that `receive` waits.
-const WAIT: Duration = Duration::from_millis(100);
 /// About a second of what the hub of 1,000 boats is sent. The kernel may grant less.
 const RECEIVE_BUFFER: usize = 8 << 20;
 
 /// Room for any UDP datagram.
 pub const BUFFER: usize = 1 << 16;
 
-/// Of the scenario and the list of hosts. Packets with another are dropped.
+/// A hash of the scenario and the list of hosts. Packets with another are dropped.
 type Fingerprint = [u8; 8];
 
 pub struct Port {
@@ -59,13 +59,13 @@ impl Port {
         Ok(Self { socket, fingerprint, addresses, placement, own })
     }
 
-    /// The same, on a socket that only answers come to.
-    pub fn aside(&self) -> io::Result<Self> {
+    /// Makes a copy with a socket of its own, so that its answers do not go to the relay.
+    pub fn with_new_socket(&self) -> io::Result<Self> {
         let socket = bind(SocketAddr::new(self.addresses[self.own].ip(), 0))?;
         Ok(Self { socket, addresses: self.addresses.clone(), placement: self.placement.clone(), ..*self })
     }
 
-    /// All but the hub.
+    /// Every host but the hub.
     pub fn boat_hosts(&self) -> Range<Host> {
         HUB + 1..self.addresses.len()
     }
@@ -89,7 +89,7 @@ impl Port {
         let _ = self.socket.send_to(&bytes, address);
     }
 
-    /// Nothing, if a moment passes without a packet of this run.
+    /// Returns `None` after a timeout, or for a packet that is not of this run.
     pub fn receive(&self, buffer: &mut [u8; BUFFER]) -> Option<Received> {
         let (length, address) = self.socket.recv_from(buffer).ok()?;
         let (host, packet) = postcard::from_bytes(buffer[..length].strip_prefix(&self.fingerprint)?).ok()?;
@@ -107,6 +107,6 @@ fn bind(address: SocketAddr) -> io::Result<UdpSocket> {
     let ip = if address.ip().is_loopback() { address.ip() } else { Ipv4Addr::UNSPECIFIED.into() };
     let socket = UdpSocket::bind((ip, address.port()))?;
     setsockopt(&socket, sockopt::RcvBuf, &RECEIVE_BUFFER)?;
-    socket.set_read_timeout(Some(WAIT))?;
+    socket.set_read_timeout(Some(RECEIVE_TIMEOUT))?;
     Ok(socket)
 }

@@ -17,35 +17,29 @@ use anyhow::{Context, Result};
 
 use super::{
     HUB, Port,
+    hub_radio::packets,
     offset::Offset,
     packet::{Fate, Figures, Packet, Serial, Stamp},
     port::{BUFFER, Received},
-    umpire::{BATCH, packets},
 };
-use crate::{
-    rig::{
-        clock::{Clock, wall_clock},
-        radio::{
-            Antennas, BACKLOG, Lateness, Listener, Sent, Stop,
-            courier::{self, Delivery},
-            join, spawn_urgent,
-        },
+use crate::rig::{
+    clock::{Clock, wall_clock},
+    radio::{
+        Antennas, BACKLOG, Lateness, Listener, Sent,
+        courier::{self, Delivery},
     },
-    units::{Micros, SECOND},
+    threads::{StopOnDrop, join, lock, spawn_real_time},
+    timers::{BATCH_INTERVAL, FRAME_LIFETIME},
 };
-
-/// A full queue takes 12 s to go out on a 2 Mbps channel that thirty stations share.
-const KEPT_FOR: Micros = 20 * SECOND;
-const UNPOISONED: &str = "nothing panics while it holds the lock";
 
 pub struct Relay {
-    stop: Stop,
+    stop: StopOnDrop,
     listener: JoinHandle<io::Result<u64>>,
     receiver: JoinHandle<u64>,
     courier: JoinHandle<io::Result<Lateness>>,
 }
 
-/// What its threads share.
+/// What the relay's threads share.
 struct Shared {
     port: Arc<Port>,
     offset: Offset,
@@ -61,14 +55,14 @@ impl Relay {
         tap: impl FnMut(&Sent) + Send + 'static,
         other: impl FnMut(Received) + Send + 'static,
     ) -> Result<Self> {
-        let (stop, (outbox, inbox)) = (Stop::default(), sync_channel(BACKLOG));
+        let (stop, (outbox, inbox)) = (StopOnDrop::default(), sync_channel(BACKLOG));
         let sweeper = Listener::new(antennas.clone(), 0..antennas.count(), clock)?;
         let shared = Arc::new(Shared { port, offset, kept: Mutex::default() });
-        let (its, goes_on) = (shared.clone(), stop.watch());
-        let listener = spawn_urgent("listener", move || its.listen(sweeper, tap, goes_on))?;
+        let (listening, goes_on) = (shared.clone(), stop.watch());
+        let listener = spawn_real_time("listener", move || listening.listen(sweeper, tap, goes_on))?;
         let goes_on = stop.watch();
-        let receiver = spawn_urgent("receiver", move || shared.receive(&outbox, other, goes_on))?;
-        let courier = spawn_urgent("courier", move || courier::run(&antennas, clock, &inbox))?;
+        let receiver = spawn_real_time("receiver", move || shared.receive(&outbox, other, goes_on))?;
+        let courier = spawn_real_time("courier", move || courier::run(&antennas, clock, &inbox))?;
         Ok(Self { stop, listener, receiver, courier })
     }
 
@@ -99,11 +93,11 @@ impl Shared {
         // A host that is started again must not use a serial that the hub may still hold.
         let (mut serials, mut overflowed) = (wall_clock().., 0);
         while goes_on() {
-            thread::sleep(BATCH);
+            thread::sleep(BATCH_INTERVAL);
             let sweep = listener.sweep()?;
             overflowed += sweep.overflowed;
-            let (mut stamps, mut kept) = (Vec::new(), self.kept.lock().expect(UNPOISONED));
-            while kept.first_key_value().is_some_and(|(_, old)| old.at + KEPT_FOR < sweep.complete_to) {
+            let (mut stamps, mut kept) = (Vec::new(), lock(&self.kept));
+            while kept.first_key_value().is_some_and(|(_, old)| old.at + FRAME_LIFETIME < sweep.complete_to) {
                 kept.pop_first();
             }
             for (sent, serial) in sweep.sent.iter().zip(&mut serials) {
@@ -147,8 +141,7 @@ impl Shared {
     }
 
     fn forward(&self, &Fate { serial, due, ref intact, ref corrupted }: &Fate) {
-        let Some(Sent { from, datagram, .. }) = self.kept.lock().expect(UNPOISONED).get(&serial).cloned()
-        else {
+        let Some(Sent { from, datagram, .. }) = lock(&self.kept).get(&serial).cloned() else {
             return;
         };
         let send = |to: &[_], datagram| {

@@ -16,7 +16,7 @@ use crate::{
     scenario::{Station, Version},
 };
 
-/// About two Ethernet frames.
+/// This many lines fill about two Ethernet frames.
 const LINES_PER_PACKET: usize = 32;
 
 pub struct Reporter {
@@ -25,14 +25,14 @@ pub struct Reporter {
     /// Lines that the hub may not have, oldest first, with this host's times.
     pub lines: VecDeque<Finding>,
     pub held: BTreeMap<(Station, Version), f64>,
-    /// These go with the last of the lines, and are gone once the hub has them.
+    /// The figures go with the last of the lines, and are gone once the hub has them.
     pub figures: Option<Figures>,
 }
 
 impl Reporter {
     pub fn new(port: &Port) -> io::Result<Self> {
         let (offset, lines, held, figures) = Default::default();
-        Ok(Self { port: port.aside()?, offset, lines, held, figures })
+        Ok(Self { port: port.with_new_socket()?, offset, lines, held, figures })
     }
 
     /// Sends once, and waits a moment for the ack.

@@ -11,7 +11,7 @@ use driftnet_store::{RealDisk, Store};
 use crate::{
     model::Model,
     rig::{
-        inspector::{Inspector, Truth},
+        inspector::{Inspector, KnownRelease},
         operator::{FLEET, FRAME_KEY, Operator},
     },
     scenario::{FACTORY, SHORE, Scenario},
@@ -51,7 +51,7 @@ pub fn provision(scenario: &Scenario, operator: &Operator, factory: &Model) -> R
 
 /// Tells the inspector and the stand-in detectors of every release. They are the very ones that `driftnet publish`
 /// will make on the hub, or else every symbol sent would be reported as wrong.
-pub fn foresee(
+pub fn learn_releases(
     scenario: &Scenario,
     operator: &Operator,
     factory: &Model,
@@ -71,7 +71,7 @@ pub fn foresee(
             scenario.radio.as_told(),
             USUAL_HOPS,
         )?;
-        inspector.foresee(Truth::new(
+        inspector.learn_release(KnownRelease::new(
             &release,
             bundle.chunks.iter().map(|chunk| chunk.bytes.clone()).collect(),
             &model,

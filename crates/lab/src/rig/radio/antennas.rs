@@ -25,7 +25,7 @@ use nix::{
 use crate::{radio::MAX_DATAGRAM, rig::clock::Wall, scenario::Station, units::Micros};
 
 const DAEMONS: Ipv4Addr = Ipv4Addr::new(127, 0, 0, 2);
-/// Seconds of a 2 Mbps radio, so that a stall makes frames late and does not lose them. The kernel may grant less.
+/// This holds seconds of a 2 Mbps radio, so that a stall makes frames late and does not lose them. The kernel may grant less.
 const RECEIVE_BUFFER: usize = 2 << 20;
 
 pub struct Antennas {
@@ -37,7 +37,7 @@ pub struct Antennas {
 /// A datagram that a daemon handed to its radio.
 #[derive(Clone)]
 pub struct Sent {
-    /// By the kernel's stamp, so it does not matter when the rig gets round to reading it.
+    /// The kernel's timestamp, which does not depend on when the rig reads the datagram.
     pub at: Micros,
     pub from: Station,
     pub to: Option<Station>,
@@ -79,7 +79,7 @@ impl Antennas {
 
     /// The next datagram waiting at this station's antenna. Strangers' datagrams are dropped.
     pub fn receive(&self, antenna: Station, wall: Wall) -> io::Result<Option<Sent>> {
-        // One byte over, so that a datagram that is too long still looks it.
+        // The spare byte shows that a datagram is too long.
         let mut buffer = [0; MAX_DATAGRAM + 1];
         let mut control = [0; 64];
         loop {

@@ -8,12 +8,10 @@ use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
 use crate::{
+    rig::timers::MIN_ALLOWED_LAG,
     scenario::RadioSettings,
     units::{MILLISECOND, Micros},
 };
-
-/// A radio with no latency leaves the rig no slack, and a sweep alone takes a millisecond or two.
-const LEAST_ALLOWANCE: Micros = 5 * MILLISECOND;
 
 /// How long after it was due each frame reached its daemon.
 #[derive(Clone, Serialize, Deserialize)]
@@ -77,7 +75,7 @@ impl Lag {
             worst_ms: ms(lateness.max()),
             // The scenario itself lets any frame be this much later than another, so no protocol may count on
             // better. The one frame in a hundred that is later still is small beside the radio's loss.
-            allowed_ms: ms(radio.jitter.0.max(LEAST_ALLOWANCE)),
+            allowed_ms: ms(radio.jitter.0.max(MIN_ALLOWED_LAG)),
             overflowed,
         }
     }

@@ -14,7 +14,7 @@ pub struct Sweep {
     /// Everything that reached these antennas before this moment is in this sweep or an earlier one.
     pub complete_to: Micros,
     pub sent: Vec<Sent>,
-    /// Datagrams that found an antenna's buffer full, since the sweep before.
+    /// How many datagrams found an antenna's buffer full, since the sweep before.
     pub overflowed: u64,
 }
 

@@ -15,19 +15,15 @@ mod listener;
 use std::{
     io, mem,
     num::NonZero,
-    process::Command,
     sync::{
         Arc, Mutex, MutexGuard,
-        atomic::{AtomicBool, Ordering},
         mpsc::{Receiver, SyncSender, sync_channel},
     },
     thread::{self, JoinHandle},
-    time::Duration,
 };
 
 use anyhow::{Context, Result};
 use bytes::Bytes;
-use nix::unistd::gettid;
 
 pub use self::{
     antennas::{Antennas, Sent},
@@ -35,7 +31,11 @@ pub use self::{
     listener::Listener,
 };
 use self::{courier::Delivery, listener::Sweep};
-use super::clock::Clock;
+use super::{
+    clock::Clock,
+    threads::{StopOnDrop, join, lock, spawn},
+    timers::SWEEP_INTERVAL,
+};
 use crate::{
     radio::{Arrival, Radio},
     scenario::{RadioSettings, Scenario},
@@ -44,37 +44,16 @@ use crate::{
 /// A busy station sends and gets about 160 frames a second. This many took a sixth of a core for each
 /// courier, and half that for each listener.
 const STATIONS_PER_THREAD: usize = 128;
-/// A twentieth of the default latency, which is the slack that the radio has. Sleeping between sweeps, instead
-/// of waiting on the sockets, spares every daemon's `send` the cost of waking a listener.
-const SWEEP_EVERY: Duration = Duration::from_millis(1);
-/// About a second of sweeps. A thread that is further behind holds up the one before it.
+/// A channel holds about a second of sweeps. A thread that is further behind holds up the one before it.
 pub const BACKLOG: usize = 1024;
 
 pub struct LiveRadio {
     model: Arc<Mutex<Radio<Bytes>>>,
     settings: RadioSettings,
-    stop: Stop,
+    stop: StopOnDrop,
     listeners: Vec<JoinHandle<io::Result<()>>>,
     replay: JoinHandle<u64>,
     couriers: Vec<JoinHandle<io::Result<Lateness>>>,
-}
-
-/// Ends the threads that watch it when dropped. The other threads follow, as their channels close.
-#[derive(Default)]
-pub struct Stop(Arc<AtomicBool>);
-
-impl Stop {
-    /// Something that says whether to go on.
-    pub fn watch(&self) -> impl Fn() -> bool + Send + use<> {
-        let stop = self.0.clone();
-        move || !stop.load(Ordering::Relaxed)
-    }
-}
-
-impl Drop for Stop {
-    fn drop(&mut self) {
-        self.0.store(true, Ordering::Relaxed);
-    }
 }
 
 impl LiveRadio {
@@ -87,7 +66,7 @@ impl LiveRadio {
     ) -> Result<Self> {
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
         let threads = antennas.count().div_ceil(STATIONS_PER_THREAD).min(cores);
-        let (stop, model) = (Stop::default(), Arc::new(Mutex::new(Radio::new(scenario))));
+        let (stop, model) = (StopOnDrop::default(), Arc::new(Mutex::new(Radio::new(scenario))));
         let (sweeps_in, sweeps) = sync_channel(BACKLOG * threads);
         let (mut listeners, mut couriers, mut outboxes) = (Vec::new(), Vec::new(), Vec::new());
         for index in 0..threads {
@@ -96,7 +75,7 @@ impl LiveRadio {
             let (goes_on, sweeps_in, mut tap) = (stop.watch(), sweeps_in.clone(), tap.clone());
             listeners.push(spawn("listener", move || {
                 while goes_on() {
-                    thread::sleep(SWEEP_EVERY);
+                    thread::sleep(SWEEP_INTERVAL);
                     let sweep = listener.sweep()?;
                     sweep.sent.iter().for_each(&mut tap);
                     sweeps_in.send((index, sweep)).map_err(io::Error::other)?;
@@ -114,7 +93,7 @@ impl LiveRadio {
 
     /// The air stands still while this is held.
     pub fn model(&self) -> MutexGuard<'_, Radio<Bytes>> {
-        self.model.lock().expect("the radio model does not panic")
+        lock(&self.model)
     }
 
     /// Whether one of its threads has failed. [`stop`](Self::stop) then says why.
@@ -152,7 +131,7 @@ fn replay(
             continue;
         }
         waiting.sort_by_key(|sent| sent.at);
-        let mut model = model.lock().expect("the rig ends when it panics");
+        let mut model = lock(model);
         for sent in waiting.drain(..waiting.partition_point(|sent| sent.at <= horizon)) {
             // The kernel stamps a datagram just before it can be read, so a sweep can miss one narrowly.
             model.run(sent.at.max(now), |arrival| address(&arrival, &mut batches));
@@ -176,28 +155,4 @@ fn address(arrival: &Arrival<'_, Bytes>, batches: &mut [Vec<Delivery>]) {
     for (to, datagram) in intact.chain(corrupted) {
         batches[to % batches.len()].push(Delivery { due: arrival.at, from: arrival.from, to, datagram });
     }
-}
-
-pub fn spawn<T: Send + 'static>(
-    name: &str,
-    work: impl FnOnce() -> T + Send + 'static,
-) -> io::Result<JoinHandle<T>> {
-    thread::Builder::new().name(name.into()).spawn(work)
-}
-
-/// The same in the kernel's real-time class, where the rig is allowed that. On a host with few cores, each daemon that
-/// the radio wakes would otherwise take the core from it, with the rest of the frames still in its hands.
-pub fn spawn_urgent<T: Send + 'static>(
-    name: &str,
-    work: impl FnOnce() -> T + Send + 'static,
-) -> io::Result<JoinHandle<T>> {
-    spawn(name, || {
-        // If this is refused the thread runs as any other, and the lag says whether that was good enough.
-        let _ = Command::new("chrt").args(["--fifo", "--pid", "1", &gettid().to_string()]).output();
-        work()
-    })
-}
-
-pub fn join<T>(thread: JoinHandle<T>) -> T {
-    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }

@@ -1,6 +1,6 @@
 //! The one radio model, on the hub. It sees every frame's stamp and none of its bytes.
 //!
-//! It runs a fixed time behind the clock and waits for no host, so one that has died holds up nobody. A stamp
+//! The model runs a fixed time behind the clock and waits for no host, so one that has died holds up nobody. A stamp
 //! that comes later than that goes on the air late, and is counted.
 
 use std::{
@@ -11,7 +11,6 @@ use std::{
         mpsc::{Receiver, TryRecvError},
     },
     thread::{self, JoinHandle},
-    time::Duration,
 };
 
 use super::{
@@ -22,21 +21,18 @@ use crate::{
     radio::{Arrival, Radio},
     rig::{
         clock::Clock,
-        radio::{Lateness, join, spawn_urgent},
+        radio::Lateness,
+        threads::{join, lock, spawn_real_time},
+        timers::{BATCH_INTERVAL, MODEL_DELAY},
     },
     scenario::Scenario,
-    units::{MILLISECOND, Micros},
+    units::Micros,
 };
 
-/// How often stamps go to the hub, and fates come back. Fifty hosts then cost it 25,000 packets a second.
-pub const BATCH: Duration = Duration::from_millis(4);
-/// A batch, and as long again for the network. With the batch of fates, that leaves 8 ms of the default
-/// latency for the fate and then the frame to cross it.
-const BEHIND: Micros = 8 * MILLISECOND;
-/// Stamps or fates in one packet. This many fit in an Ethernet frame, unless fates have many receivers.
+/// This many stamps or fates fit in an Ethernet frame, unless fates have many receivers.
 const PER_PACKET: usize = 64;
 
-pub struct Umpire {
+pub struct HubRadio {
     model: Arc<Mutex<Radio<Serial>>>,
     thread: JoinHandle<Tally>,
 }
@@ -49,8 +45,8 @@ pub struct Tally {
     pub carried: u64,
 }
 
-impl Umpire {
-    /// It runs until nothing more can come from `stamps`.
+impl HubRadio {
+    /// The model runs until nothing more can come from `stamps`.
     pub fn start(
         scenario: &Scenario,
         port: Arc<Port>,
@@ -59,12 +55,12 @@ impl Umpire {
     ) -> io::Result<Self> {
         let model = Arc::new(Mutex::new(Radio::new(scenario)));
         let shared = model.clone();
-        Ok(Self { model, thread: spawn_urgent("radio", move || run(&shared, &port, clock, &stamps))? })
+        Ok(Self { model, thread: spawn_real_time("radio", move || run(&shared, &port, clock, &stamps))? })
     }
 
     /// The air stands still while this is held.
     pub fn model(&self) -> MutexGuard<'_, Radio<Serial>> {
-        self.model.lock().expect("the radio model does not panic")
+        lock(&self.model)
     }
 
     pub fn join(self) -> Tally {
@@ -75,8 +71,8 @@ impl Umpire {
 fn run(model: &Mutex<Radio<Serial>>, port: &Port, clock: Clock, stamps: &Receiver<Vec<Stamp>>) -> Tally {
     let (mut tally, mut waiting, mut now) = (Tally::default(), Vec::new(), 0);
     loop {
-        thread::sleep(clock.until(now + BEHIND + BATCH.as_micros() as Micros));
-        let horizon = clock.now() - BEHIND;
+        thread::sleep(clock.until(now + MODEL_DELAY + BATCH_INTERVAL.as_micros() as Micros));
+        let horizon = clock.now() - MODEL_DELAY;
         loop {
             match stamps.try_recv() {
                 Ok(stamps) => waiting.extend(stamps),
@@ -91,7 +87,7 @@ fn run(model: &Mutex<Radio<Serial>>, port: &Port, clock: Clock, stamps: &Receive
             let fate = Fate { serial: frame, due: at, intact: intact.into(), corrupted: corrupted.into() };
             fates.entry(port.host_of(from)).or_default().push(fate);
         };
-        let mut model = model.lock().expect("the rig ends when it panics");
+        let mut model = lock(model);
         for stamp in waiting.drain(..waiting.partition_point(|stamp| stamp.at <= horizon)) {
             tally.lateness.record(now.saturating_sub(stamp.at));
             model.run(stamp.at.max(now), &mut decide);
