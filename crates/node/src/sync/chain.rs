@@ -1,18 +1,13 @@
 //! Amendments can be verified only in order, and a revocation is as large as 30 frames. So they are left out of
 //! inventories and listed apart, with their places, and a boat fetches only the one that it needs next.
 
-use super::fetches::Fetches;
 use crate::{
     ledger::Ledgers,
     link::Link,
     wire::{Message, RecordTag},
 };
 
-/// Kept apart from the rest, since a boat that is behind is offered any number of records that it cannot verify yet.
-/// Only one is honest at a time, and the other places are for liars to waste.
-pub(super) type AmendmentFetches = Fetches<4>;
-
-/// What fits in a frame beside a full inventory.
+/// How many amendments fit in a frame beside a full inventory.
 const LISTED: usize = 100;
 
 /// A longer chain is listed a stretch at a time. With no amendments there is nothing to say.
@@ -25,7 +20,7 @@ pub(super) fn listing(link: &mut Link, ledgers: &Ledgers) -> Option<Message> {
     })
 }
 
-/// The same for the end of the chain alone.
+/// Lists only the last `count` amendments.
 pub(super) fn latest(ledgers: &Ledgers, count: usize) -> Option<Message> {
     let amendments = ledgers.amendments();
     let first = amendments.len().saturating_sub(count);
