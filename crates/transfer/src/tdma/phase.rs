@@ -38,8 +38,8 @@ mod tests {
 
     use super::*;
     use crate::tdma::{
-        Config, Params, Round, Schedule,
-        testing::{PARAMS, SCHEDULE, peer},
+        Params, Schedule,
+        testing::{PARAMS, SCHEDULE, peer, round_at},
     };
 
     fn at(hops: u8, id: u16, hears: &[u16], has_one_feeder: bool) -> Peer {
@@ -76,7 +76,7 @@ mod tests {
     #[test]
     fn the_phase_moves_out_by_a_hop_in_each_round() {
         let schedule = Schedule { params: Params { phase: Some(2), ..PARAMS }, ..SCHEDULE };
-        let at = |now| Round::at(&Config::default(), &schedule, now).unwrap();
+        let at = |now| round_at(schedule, now);
         let first = at(0);
         assert_eq!([0, 1, 2].map(|rounds| first.phase_after(rounds)), [2, 0, 1].map(Some));
         assert_eq!(at(first.end_after(4)).phase_after(0), first.phase_after(5));

@@ -170,10 +170,10 @@ mod tests {
     use driftnet_base::Fraction;
 
     use super::*;
-    use crate::tdma::testing::{PARAMS, SCHEDULE};
+    use crate::tdma::testing::{PARAMS, SCHEDULE, round_at};
 
     fn round(now: u64) -> Round {
-        Round::at(&Config::default(), &SCHEDULE, now).unwrap()
+        round_at(SCHEDULE, now)
     }
 
     #[test]
@@ -199,8 +199,7 @@ mod tests {
     fn rounds_follow_each_other_through_a_change_of_parameters() {
         let first = round(0);
         let next = Params { from: first.span.end, frames: 2 * PARAMS.frames, ..PARAMS };
-        let at =
-            |now| Round::at(&Config::default(), &Schedule { next: Some(next), ..SCHEDULE }, now).unwrap();
+        let at = |now| round_at(Schedule { next: Some(next), ..SCHEDULE }, now);
         assert_eq!(at(next.from - 1).span, first.span);
         assert_eq!((at(next.from).span.start, at(next.from).params), (first.span.end, next));
     }
@@ -219,7 +218,7 @@ mod tests {
         let last = round(500_000_000);
         for frame_time in PARAMS.frame_time - 20..PARAMS.frame_time + 20 {
             let next = Some(Params { from: last.span.end, frame_time, ..PARAMS });
-            let this = Round::at(&Config::default(), &Schedule { next, ..SCHEDULE }, last.span.end).unwrap();
+            let this = round_at(Schedule { next, ..SCHEDULE }, last.span.end);
             assert!(this.slot_of(last.symbol(last.slots - 1, 2400), 2400) > this.slots, "{frame_time}");
         }
     }
@@ -234,7 +233,7 @@ mod tests {
     #[test]
     fn under_a_cap_any_ten_seconds_hold_the_same_number_of_slots() {
         let schedule = Schedule { params: Params { duty: Fraction::floor(0.25), ..PARAMS }, ..SCHEDULE };
-        let at = |now| Round::at(&Config::default(), &schedule, now).unwrap();
+        let at = |now| round_at(schedule, now);
         let rounds = std::iter::successors(Some(at(0)), |round| Some(at(round.span.end))).take(5);
         let due: Vec<_> = rounds.flat_map(|it| (0..it.slots).map(move |slot| it.slot(slot).0)).collect();
         let within = |start: &u64| due.iter().filter(|at| (*start..start + 10_000_000).contains(at)).count();

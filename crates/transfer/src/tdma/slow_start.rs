@@ -84,17 +84,13 @@ mod tests {
     use driftnet_base::Fraction;
 
     use super::*;
-    use crate::tdma::{
-        Config,
-        testing::{PARAMS, SCHEDULE},
-    };
+    use crate::tdma::testing::{PARAMS, SCHEDULE, round_at};
 
     const CAPPED: Schedule = Schedule { params: Params { duty: Fraction(70), ..PARAMS }, ..SCHEDULE };
 
     /// The slots that a turn uses, if `listener` is all that it hears when it asks.
     fn slots_used(mut listener: impl FnMut(&mut SlowStart)) -> Vec<u32> {
-        let (round, mut start) =
-            (Round::at(&Config::default(), &CAPPED, 0).unwrap(), SlowStart::new(&CAPPED));
+        let (round, mut start) = (round_at(CAPPED, 0), SlowStart::new(&CAPPED));
         let uses = |&slot: &u32| {
             let is_allowed = start.allows(&round, slot);
             if is_allowed && start.sent(&round, slot) && start.left == 0 {

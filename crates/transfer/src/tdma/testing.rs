@@ -7,7 +7,10 @@ use driftnet_base::{
     seconds,
 };
 
-use super::{Beacon, Config, Needs, Params, Schedule, peer::Peer, topology::Topology, utility::Utility};
+use super::{
+    Beacon, Config, Needs, Params, Round, Schedule, limits::Limits, peer::Peer, timing::Timing,
+    topology::Topology, utility::Utility,
+};
 use crate::{Air, Chunks, Class, Code, Context, Counters, Layout, Payload, Stream, SymbolId};
 
 pub const RADIO: Radio = Radio { kind: RadioKind::Channel, bits_per_second: 2_000_000, share: 1.0 };
@@ -34,6 +37,20 @@ pub const SCHEDULE: Schedule = Schedule {
 
 /// Another delta of the same size, which is held if the first is.
 pub const TWIN: StreamId = StreamId(2);
+
+/// The round of the schedule that its clock is in at `now`.
+pub(super) fn round_at(schedule: Schedule, now: u64) -> Round {
+    Round::at(&Config::default(), &schedule, now).unwrap()
+}
+
+pub(super) fn limits(radio: Radio) -> Limits {
+    Limits::new(&radio, &Config::default(), SYMBOLS)
+}
+
+/// The timing of a boat that joins the usual schedule as it begins.
+pub(super) fn joined(cx: &Context) -> Timing {
+    Timing::join(cx.now, Config::default(), SCHEDULE, limits(cx.radio), &Beacon::default()).unwrap()
+}
 
 /// For a boat that holds all ten chunks of the delta.
 pub(super) fn utility() -> Utility {

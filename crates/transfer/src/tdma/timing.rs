@@ -325,17 +325,15 @@ mod tests {
     use super::*;
     use crate::{
         Context,
-        tdma::testing::{PARAMS, RADIO, SCHEDULE, SYMBOLS, World},
+        tdma::testing::{PARAMS, RADIO, SCHEDULE, World, joined, limits, round_at},
     };
 
     /// As at 100 kbps under the least cap, where a round takes minutes.
     fn slowest(cx: &Context) -> Timing {
-        let config = Config::default();
-        let limits = Limits::of_stream(cx, &config, SCHEDULE.stream).unwrap();
-        let mut timing = Timing::join(cx.now, config, SCHEDULE, limits, &Beacon::default()).unwrap();
+        let mut timing = joined(cx);
         let params = Params { duty: Fraction::floor(0.16), frame_time: 120_000, ..PARAMS };
         timing.schedule.params = params;
-        timing.round = Round::at(&config, &timing.schedule, 0).unwrap();
+        timing.round = round_at(timing.schedule, 0);
         timing
     }
 
@@ -346,8 +344,7 @@ mod tests {
         let join = |second, earlier: Option<&Timing>, schedule| {
             let now = Time(0) + seconds(second);
             let beacon = Beacon { clock: now.0 / Beacon::TICK, ..Beacon::default() };
-            Timing::join(now, config, schedule, Limits::new(&RADIO, &config, SYMBOLS), &beacon)?
-                .after(now, earlier)
+            Timing::join(now, config, schedule, limits(RADIO), &beacon)?.after(now, earlier)
         };
         let mut first = join(200, None, SCHEDULE).unwrap();
         assert!(first.advance(Time(0) + seconds(279)) && !first.advance(Time(0) + seconds(281)));

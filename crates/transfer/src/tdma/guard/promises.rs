@@ -105,10 +105,7 @@ mod tests {
     use driftnet_base::{Fraction, seconds};
 
     use super::*;
-    use crate::tdma::{
-        Config,
-        testing::{SCHEDULE, peer, topology, utility},
-    };
+    use crate::tdma::testing::{SCHEDULE, peer, round_at, topology, utility};
 
     const WINNER: BoatId = BoatId(1);
 
@@ -121,7 +118,7 @@ mod tests {
             });
         }
         check.expected = winners.iter().copied().map(BoatId).collect();
-        check.end_round(Time(0), topology, &arrivals, &Round::at(&Config::default(), &SCHEDULE, 0).unwrap());
+        check.end_round(Time(0), topology, &arrivals, &round_at(SCHEDULE, 0));
     }
 
     /// Whether the winner has a say after each of these rounds, all of which it won.
