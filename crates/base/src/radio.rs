@@ -1,7 +1,7 @@
 //! All that a boat is told about its radio.
 //!
-//! A cap on airtime becomes figures here: a [`rest`](Radio::rest) after each frame, a schedule's [`duty`](Radio::duty), and more
-//! [`patience`](Radio::patience). Senders pace themselves by those, and need not ask whether there is a cap.
+//! A cap on airtime becomes figures here: a [`rest`](Radio::rest) after each frame, a schedule's [`duty`](Radio::duty), and
+//! [`stretched`](Radio::stretched) waits. Senders pace themselves by those, and need not ask whether there is a cap.
 
 use std::time::Duration;
 
@@ -95,15 +95,15 @@ impl Radio {
     }
 
     /// A wait for chunks that suits the usual radio, made as much longer as a cap makes this one slower.
-    pub fn patience(&self, usual: Duration) -> Duration {
+    pub fn stretched(&self, usual: Duration) -> Duration {
         let slower = self.slowdown() * USUAL_BITS_PER_SECOND / self.bits_per_second as f64;
         if self.is_capped() { usual.mul_f64(slower.max(1.0)) } else { usual }
     }
 
     /// Stretches a wait for a release that is on its way. On a channel a release comes by a schedule, which needs no
     /// room for a hidden sender, and so no more headroom than links do.
-    pub fn patience_for_a_release(&self, usual: Duration) -> Duration {
-        Self { kind: RadioKind::Links, ..*self }.patience(usual)
+    pub fn stretched_for_a_release(&self, usual: Duration) -> Duration {
+        Self { kind: RadioKind::Links, ..*self }.stretched(usual)
     }
 
     /// How long a datagram should hold the air, with the rest that a cap demands after it.

@@ -89,7 +89,7 @@ pub(crate) struct BuildInputs<'a> {
 impl Builder {
     pub fn new(now: Time, radio: &Radio) -> Self {
         Self {
-            starved_after: radio.patience_for_a_release(timers::STARVATION_TIMEOUT),
+            starved_after: radio.stretched_for_a_release(timers::STARVATION_TIMEOUT),
             progress_at: now,
             ..Self::default()
         }

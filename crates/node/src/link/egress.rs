@@ -225,7 +225,7 @@ impl Egress {
     pub fn period(&self, now: Time, class: Class, len: usize) -> Duration {
         let longest = match class {
             Class::Hello => self.longest_hello_period(),
-            _ => self.radio.patience(timers::MAX_PERIOD),
+            _ => self.radio.stretched(timers::MAX_PERIOD),
         };
         (self.cost(now, class, len) * self.crowd.max(1) as u32).min(longest)
     }
@@ -246,7 +246,7 @@ impl Egress {
 
     /// A moment soon after `at`, for a frame that every neighbour has the same reason to send then.
     pub fn spread(&mut self, at: Time, class: Class) -> Time {
-        let spread = self.period(at, class, 0).min(self.radio.patience(timers::MAX_SPREAD));
+        let spread = self.period(at, class, 0).min(self.radio.stretched(timers::MAX_SPREAD));
         at.between(&mut self.rng, Duration::ZERO, spread)
     }
 

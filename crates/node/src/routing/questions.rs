@@ -44,7 +44,7 @@ impl Questions {
         let Ok(Question { stamp, .. }) = Question::claimed(bytes) else { return };
         let (rank, held) = ((trust.generation(), stamp), self.held.as_ref().map(|&(rank, _)| rank));
         if Some(rank) < held && link.now >= self.remind_from {
-            self.remind_from = link.now + link.radio.patience(REMINDER_INTERVAL);
+            self.remind_from = link.now + link.radio.stretched(REMINDER_INTERVAL);
             self.send(link, 0);
         }
         if Some(rank) <= held || !wire::fits(&[Message::Question(bytes.clone())]) {

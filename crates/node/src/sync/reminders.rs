@@ -114,7 +114,7 @@ impl Reminders {
 
 /// A cap stretches a reminder's waits, but by no more than four times.
 fn period(link: &Link) -> Duration {
-    link.radio.patience(timers::REMINDER_INTERVAL).min(timers::REMINDER_INTERVAL * 4)
+    link.radio.stretched(timers::REMINDER_INTERVAL).min(timers::REMINDER_INTERVAL * 4)
 }
 
 /// Newest first.

@@ -77,7 +77,7 @@ pub(crate) fn is_shown_by(input: Input) -> bool {
 
 /// A wait for the strategy, as a cap stretches it. Each is also as long as some chunks take, which allows for a slow radio.
 fn stretched(radio: &Radio, wait: Duration) -> Duration {
-    radio.patience_for_a_release(wait).min(wait * MAX_STRETCH)
+    radio.stretched_for_a_release(wait).min(wait * MAX_STRETCH)
 }
 
 pub(crate) fn under(strategy: impl Strategy + 'static) -> Box<dyn Strategy> {

@@ -98,7 +98,7 @@ impl Pleading {
             let (lacking, airtime) =
                 (stream.want.len(), radio.airtime(MAX_DATAGRAM) * stream.layout.usual.needed.into());
             let (is_delta, slower) = (stream.is_delta, if stream.is_delta { 1 } else { MODEL_WAIT_FACTOR });
-            let feeds = (airtime * AIRTIMES_PER_CHUNK).max(radio.patience(timers::MIN_FED)) * slower;
+            let feeds = (airtime * AIRTIMES_PER_CHUNK).max(radio.stretched(timers::MIN_FED)) * slower;
             let first_wait = feeds + airtime * AIRTIMES_PER_HOP * hops.into();
             let starves_at = now + (stretched(&radio, timers::FIRST_CHUNK_TIMEOUT) * slower).max(first_wait);
             let hunger = self.hungers.entry(id).or_insert(Hunger {
@@ -114,7 +114,7 @@ impl Pleading {
                 self.provider.iter_mut().for_each(|(_, since)| *since = now);
                 // A boat that only the floor feeds must go on pleading.
                 if std::mem::take(&mut hunger.from_the_strategy) >= 0 {
-                    let latest = now + radio.patience(timers::MAX_FED).max(feeds);
+                    let latest = now + radio.stretched(timers::MAX_FED).max(feeds);
                     let until = (hunger.starves_at.max(now) + feeds * gained as u32).min(latest);
                     self.feed(until, is_delta);
                 }
@@ -173,8 +173,10 @@ impl Pleading {
     }
 
     fn speaks(&self, cx: &mut Context) -> bool {
-        let speakers =
-            self.speakers.iter().filter(|&&(_, at)| cx.now - at < cx.radio.patience(timers::SPEAKER_TIMEOUT));
+        let speakers = self
+            .speakers
+            .iter()
+            .filter(|&&(_, at)| cx.now - at < cx.radio.stretched(timers::SPEAKER_TIMEOUT));
         let silence = (timers::SILENCE_PER_BOAT * cx.neighbours.crowd() as u32).min(timers::MAX_SILENCE);
         speakers.count() < SPEAKERS
             || cx.rng.f64() < timers::PLEA_INTERVAL.div_duration_f64(silence.max(timers::SPEAKER_TIMEOUT))
@@ -209,7 +211,8 @@ impl Hunger {
         self.queued += radio.bare_airtime(MAX_DATAGRAM) * AIRTIMES_PER_OTHER_SYMBOL;
         if self.queued >= timers::MIN_FED && self.queued_in_all < timers::MAX_QUEUED {
             let from = self.starves_at.max(*now);
-            let until = (from + std::mem::take(&mut self.queued)).min(*now + radio.patience(timers::MAX_FED));
+            let until =
+                (from + std::mem::take(&mut self.queued)).min(*now + radio.stretched(timers::MAX_FED));
             self.queued_in_all += until.max(from) - from;
             self.starves_at = self.starves_at.max(until);
         }
@@ -218,7 +221,7 @@ impl Hunger {
 
 impl NextPlea {
     fn new(cx: &mut Context) -> Self {
-        let every = cx.radio.patience(timers::PLEA_INTERVAL);
+        let every = cx.radio.stretched(timers::PLEA_INTERVAL);
         Self { at: cx.between(every / 2, every * 3 / 2), is_in_a_slot: false }
     }
 }

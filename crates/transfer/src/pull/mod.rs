@@ -285,7 +285,7 @@ impl Pull {
         if chunk.number == next {
             self.busy_at = cx.now;
         } else if chunk.number < next
-            && cx.now - self.changed_at <= cx.radio.patience(seconds(self.config.patience_s))
+            && cx.now - self.changed_at <= cx.radio.stretched(seconds(self.config.patience_s))
         {
             self.busy_at = cx.now;
             self.earlier_at = cx.now;

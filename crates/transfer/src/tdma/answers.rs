@@ -40,7 +40,7 @@ struct Lot {
 }
 
 impl PaceAnswers {
-    /// PaceAnswers a sender that asks whether it is late, if the lot falls on this boat. Returns whether it is late.
+    /// Answers a sender that asks whether it is late, if the lot falls on this boat. Returns whether it is late.
     pub fn hear_question(&mut self, cx: &mut Context, timing: &Timing, sender: BoatId, slot: u16) -> bool {
         let (_, late) = lateness(cx, timing, slot.into());
         // The next burst waits twice this long for answers.

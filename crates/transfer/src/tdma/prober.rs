@@ -108,7 +108,7 @@ impl Prober {
 
     /// Leaves the air to a neighbour that is probing.
     pub fn give_way(&mut self, cx: &Context, neighbour: BoatId) {
-        let lasts = cx.radio.patience(timers::PROBE_QUIET);
+        let lasts = cx.radio.stretched(timers::PROBE_QUIET);
         let more = cx.now + lasts - self.quiet_until.max(cx.now);
         self.others_probe_until = cx.now + cx.radio.rest(MAX_DATAGRAM) * HALF_PACE_RESTS;
         if self.air_for_probes.take(cx.now, timers::PROBE_QUIET.mul_f64(2.0 * more.div_duration_f64(lasts))) {

@@ -197,7 +197,7 @@ impl Upgrader {
         node.ask_shore(call.track, self.may_switch(now, node) && node.hops_to_shore().is_some());
         if node.has_answer(call.track) {
             let [contact_s, limit_s] = [timers::TRIAL_CONTACT_TIMEOUT, timers::TRIAL_TIMEOUT]
-                .map(|usual| node.radio().patience(usual).as_secs() as u32);
+                .map(|usual| node.radio().stretched(usual).as_secs() as u32);
             tracing::info!(event = "switching", track = call.track.as_str(), version = call.version.0);
             self.tell(ToLauncher::Try(Trial { slot: slot_for(call), contact_s, limit_s }));
             self.end(now, node);

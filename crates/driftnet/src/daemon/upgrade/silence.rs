@@ -30,7 +30,7 @@ impl ShoreSilence {
         }
         (now - self.since >= self.limit && !kept.is_empty()).then(|| LookBack {
             without: kept[..node.rng().usize(1..=kept.len())].to_vec(),
-            limit_s: node.radio().patience(timers::LOOK_BACK_TIMEOUT).as_secs() as u32,
+            limit_s: node.radio().stretched(timers::LOOK_BACK_TIMEOUT).as_secs() as u32,
         })
     }
 }

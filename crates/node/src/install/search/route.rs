@@ -194,7 +194,7 @@ impl Route {
         self.asking = self.next_hop.and(lacking).map(|lacking| (now, lacking));
         let AskingTime { length, at_break, at_excuse } = self.wait;
         if let Some(next) =
-            self.next_hop.filter(|_| length - at_excuse > link.radio.patience(self.chunk_timeout()))
+            self.next_hop.filter(|_| length - at_excuse > link.radio.stretched(self.chunk_timeout()))
         {
             promises.broken(now, next.boat, 1.0, timers::STRIKE_LIFETIME);
             self.broken_promises += 1;
@@ -205,7 +205,7 @@ impl Route {
             .next_hop
             .is_some_and(|next| next.hops == 0 && now - next.heard_at < timers::MAX_ADVERT_INTERVAL);
         let timeout =
-            link.radio.patience(if is_refused { timers::REFUSAL_TIMEOUT } else { timers::MODEL_TIMEOUT });
+            link.radio.stretched(if is_refused { timers::REFUSAL_TIMEOUT } else { timers::MODEL_TIMEOUT });
         self.in_vain |= !at_break.is_zero() && length > timeout;
         // The blocks themselves drown most frames, and a proxy fetch that lapsed would lose those that it has.
         self.news() != before || self.asking.is_some() || self.is_asked()
@@ -214,7 +214,7 @@ impl Route {
     /// The wait so far is not held against the next hop, unless it would then have more than is `allowed`.
     fn excuse(&mut self, link: &Link, allowed: Duration) {
         if self.wait.length - self.wait.at_break
-            < link.radio.patience(allowed.saturating_sub(self.chunk_timeout()))
+            < link.radio.stretched(allowed.saturating_sub(self.chunk_timeout()))
         {
             self.wait.at_excuse = self.wait.length;
         }

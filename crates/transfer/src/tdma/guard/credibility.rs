@@ -40,7 +40,7 @@ impl Credibility {
     /// that relay's.
     pub fn extend_proof(&mut self, now: Time, radio: &Radio, boat: BoatId) {
         if self.proven.contains(boat) {
-            self.proven.insert(boat, now + radio.patience(timers::PROOF_LIFETIME));
+            self.proven.insert(boat, now + radio.stretched(timers::PROOF_LIFETIME));
         }
     }
 
@@ -49,7 +49,7 @@ impl Credibility {
         let outruns = run.heard.is_multiple_of(SYMBOLS_PER_CHECK)
             && run.pace()? < radio.airtime(MAX_DATAGRAM).div_f64(OUTRUN_SHARE);
         let was_proven = outruns.then(|| self.is_proven(run.sender))?;
-        self.proven.insert(run.sender, now + radio.patience(timers::PROOF_LIFETIME));
+        self.proven.insert(run.sender, now + radio.stretched(timers::PROOF_LIFETIME));
         (!was_proven).then_some(())?;
         let (_, schedule, offset) = self.descriptions.take(|it| it.0 == run.sender)?;
         let clock = now.0.wrapping_add_signed(offset) / Beacon::TICK;
