@@ -32,6 +32,8 @@ pub(super) struct Links<F> {
     /// Scratch space for a step: the senders that try again, and both ends of each frame that has ended.
     contenders: Vec<u16>,
     freed: Vec<u16>,
+    /// Scratch space for one try: the stations that the sender found busy.
+    busy: Vec<u16>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -68,8 +70,8 @@ struct Port<F> {
     on_air: Option<(Station, Queued<F>)>,
     /// The queue's addressees, each with its number of frames. A sender looks here first, since the list is much shorter.
     addressees: SmallVec<[(u16, u8); 6]>,
-    /// For each broadcast in the queue, the stations that have yet to be sent a copy, in random order. None is empty.
-    broadcasts: Vec<VecDeque<u16>>,
+    /// For each broadcast in the queue, the stations that have yet to be sent a copy. The last goes first.
+    broadcasts: Vec<Vec<u16>>,
     /// The free senders that found this station busy. A sender may be here more than once.
     waiting: SmallVec<[u16; 16]>,
 }
@@ -85,9 +87,11 @@ impl<F: Clone> Port<F> {
         }
     }
 
-    /// Every station that the queue has a frame for, some perhaps twice.
-    fn destinations(&self) -> impl Iterator<Item = u16> {
-        self.addressees.iter().map(|&(to, _)| to).chain(self.broadcasts.iter().flatten().copied())
+    /// Whether the test holds for any station that the queue has a frame for.
+    #[inline]
+    fn any_destination(&self, mut test: impl FnMut(u16) -> bool) -> bool {
+        self.addressees.iter().any(|&(to, _)| test(to))
+            || self.broadcasts.iter().any(|unsent| unsent.iter().rev().any(|&to| test(to)))
     }
 
     fn count_frame_for(&mut self, to: u16) {
@@ -104,17 +108,18 @@ impl<F: Clone> Port<F> {
             let can_go = |to| place >= first && can_go(to);
             match *to {
                 Some(to) if can_go(to) => {
-                    self.addressees.retain(|(station, frames)| {
-                        *frames -= u8::from(*station == to);
-                        *frames > 0
-                    });
+                    let at = self.addressees.iter().position(|&(station, _)| station == to)?;
+                    self.addressees[at].1 -= 1;
+                    if self.addressees[at].1 == 0 {
+                        self.addressees.swap_remove(at);
+                    }
                     return Some((to, self.queue.remove(place)?.1));
                 }
                 Some(_) => {}
                 None => {
                     let unsent = &mut self.broadcasts[broadcasts_passed];
-                    if let Some(at) = unsent.iter().position(|&to| can_go(to)) {
-                        let to = unsent.remove(at)?;
+                    if let Some(at) = unsent.iter().rposition(|&to| can_go(to)) {
+                        let to = unsent.remove(at);
                         if !unsent.is_empty() {
                             return Some((to, frame.clone()));
                         }
@@ -138,30 +143,42 @@ impl<F: Clone> Links<F> {
             timers: BinaryHeap::new(),
             contenders: Vec::new(),
             freed: Vec::new(),
+            busy: Vec::new(),
         }
     }
 
     pub fn send(&mut self, medium: &mut Medium, from: Station, to: Option<Station>, frame: Queued<F>) {
-        let destinations: SmallVec<[u16; 8]> = match to {
-            Some(to) => (to < self.ports.len()).then_some(to as u16).into_iter().collect(),
-            None => {
-                let mut hearers = SmallVec::from_slice(&medium.short_hearers[from]);
-                hearers.shuffle(&mut medium.dice);
-                hearers
+        let (stations, port) = (self.ports.len(), &mut self.ports[from]);
+        let (place, has_room) = (port.queue.len(), port.queue.len() < QUEUE_FRAMES);
+        match to {
+            Some(to) if has_room && to < stations => {
+                port.count_frame_for(to as u16);
+                port.queue.push_back((Some(to as u16), frame));
+                self.start_or_wait(medium, from, &[to as u16], place);
             }
-        };
-        let port = &mut self.ports[from];
-        if destinations.is_empty() || port.queue.len() >= QUEUE_FRAMES {
+            Some(_) => {}
+            None => {
+                let mut hearers = medium.short_hearers[from].to_vec();
+                hearers.shuffle(&mut medium.dice);
+                if has_room && !hearers.is_empty() {
+                    port.broadcasts.push(hearers.iter().rev().copied().collect());
+                    port.queue.push_back((None, frame));
+                    self.start_or_wait(medium, from, &hearers, place);
+                }
+            }
+        }
+    }
+
+    /// For a new frame at this place in the queue. A free sender starts it if it can go to any of its `stations`, and
+    /// otherwise waits on each of them.
+    fn start_or_wait(&mut self, medium: &mut Medium, from: Station, stations: &[u16], place: usize) {
+        if self.transmitters[from] == Transmitter::Sending {
             return;
         }
-        match to {
-            Some(to) => port.count_frame_for(to as u16),
-            None => port.broadcasts.push(destinations.to_vec().into()),
-        }
-        let newest = port.queue.len();
-        port.queue.push_back((to.map(|to| to as u16), frame));
-        if self.transmitters[from] != Transmitter::Sending {
-            self.start_or_wait(medium, from, &destinations, newest);
+        if stations.iter().any(|&to| can_go(&self.receiving, medium, from, to)) {
+            self.start(medium, from, place);
+        } else {
+            stations.iter().for_each(|&to| self.ports[usize::from(to)].waiting.push(from as u16));
         }
     }
 
@@ -201,35 +218,31 @@ impl<F: Clone> Links<F> {
         self.freed.clear();
     }
 
+    /// Starts the sender's oldest frame that can go, or has it wait on every station that it has a frame for.
     fn try_again(&mut self, medium: &mut Medium, from: Station) {
-        let blocked = Transmitter::Blocked(medium.placings);
-        let port = &self.ports[from];
-        let candidates: SmallVec<[u16; 32]> = match self.transmitters[from] {
+        let Self { ports, receiving, transmitters, freed, busy, .. } = self;
+        let port = &ports[from];
+        let mut try_station = |to| {
+            can_go(receiving, medium, from, to) || {
+                busy.push(to);
+                false
+            }
+        };
+        let can_start = match transmitters[from] {
             Transmitter::Sending => return,
             // Only the stations that this step has freed can have changed, and the sender still waits on all the others.
-            state if state == blocked => self
-                .freed
-                .iter()
-                .copied()
-                .filter(|&freed| port.destinations().any(|to| to == freed))
-                .collect(),
-            _ if port.destinations().any(|to| can_go(&self.receiving, medium, from, to)) => {
-                return self.start(medium, from, 0);
+            Transmitter::Blocked(placings) if placings == medium.placings => {
+                freed.iter().any(|&freed| port.any_destination(|to| to == freed) && try_station(freed))
             }
-            _ => port.destinations().collect(),
+            _ => port.any_destination(try_station),
         };
-        self.transmitters[from] = blocked;
-        self.start_or_wait(medium, from, &candidates, 0);
-    }
-
-    /// Starts a frame if one can go to any of these stations, and otherwise has the sender wait on each of them.
-    /// Frames before the place `first` in the queue are passed over.
-    fn start_or_wait(&mut self, medium: &mut Medium, from: Station, stations: &[u16], first: usize) {
-        if stations.iter().any(|&to| can_go(&self.receiving, medium, from, to)) {
-            self.start(medium, from, first);
+        if can_start {
+            self.start(medium, from, 0);
         } else {
-            stations.iter().for_each(|&to| self.ports[usize::from(to)].waiting.push(from as u16));
+            busy.iter().for_each(|&to| ports[usize::from(to)].waiting.push(from as u16));
+            transmitters[from] = Transmitter::Blocked(medium.placings);
         }
+        self.busy.clear();
     }
 
     fn start(&mut self, medium: &mut Medium, from: Station, first: usize) {
@@ -252,7 +265,7 @@ impl<F: Clone> Links<F> {
 }
 
 /// A frame for a station out of range can always go: it takes its sender's time and nobody else's.
-#[inline]
+#[inline(always)]
 fn can_go(receiving: &[Option<u16>], medium: &Medium, from: Station, to: u16) -> bool {
     let is_free = receiving[usize::from(to)].is_none() && receiving[from] != Some(to);
     is_free || !medium.in_range(from, to.into())
