@@ -47,7 +47,7 @@ impl Air {
     pub fn with_medium<T>(&self, act: impl FnOnce(&mut Medium) -> T) -> T {
         match self {
             Self::OneMachine(radio) => act(radio.model().medium()),
-            Self::Hosts(hub) => act(hub.umpire.model().medium()),
+            Self::Hosts(hub) => act(hub.radio.model().medium()),
         }
     }
 
@@ -66,8 +66,6 @@ impl Air {
                 hub.stop(&scenario.radio, &mut usage).map(|(lag, crossings)| (lag, Some(crossings)))?
             }
         };
-        let chart = &scenario.chart;
-        let named = |station| (chart.name(station).to_owned(), usage.remove(&station).unwrap_or_default());
-        Ok(RigFigures::new(lag, crossings, chart.stations().map(named).collect()))
+        Ok(RigFigures::new(lag, crossings, &scenario.chart, &usage))
     }
 }

@@ -3,7 +3,6 @@
 use std::{
     fs::{self, File},
     io::Write,
-    ops::Range,
     path::{Path, PathBuf},
     process::{Child, Command, Stdio},
     sync::Arc,
@@ -25,15 +24,15 @@ use crate::{
     sickness::{self, Sickness},
 };
 
-const FLEET: &str = "fleet";
+pub const FLEET: &str = "fleet";
 pub const FRAME_KEY: &str = "fleet/frame.key";
 pub const STATIONS: &str = "stations";
-pub const RELEASE_KEY: &str = "fleet/release.key";
-pub const ROLLOUT_KEY: &str = "fleet/rollout.key";
+const RELEASE_KEY: &str = "fleet/release.key";
+const ROLLOUT_KEY: &str = "fleet/rollout.key";
 
 /// In a larger fleet the daemons run in the kernel's idle class, or the radio's threads would queue behind
-/// hundreds of them (see the journal). A small fleet has no such need, and other programs could starve it there.
-/// The line is a guess between 101 stations, which were fine without, and 1,001, which were not.
+/// hundreds of them. A small fleet has no such need, and other programs could starve it there.
+/// The threshold is a guess between 101 stations, which were fine without, and 1,001, which were not.
 const CROWD: usize = 200;
 
 pub struct Operator<'a> {
@@ -41,16 +40,21 @@ pub struct Operator<'a> {
     /// Every command runs here.
     pub root: PathBuf,
     pub chart: &'a Chart,
-    /// Those on this machine.
-    pub stations: Range<Station>,
+    /// The stations on this machine.
+    pub stations: Vec<Station>,
     /// Every process is in this group, which is killed when it is dropped or the rig dies, by whatever means.
     group: Group,
 }
 
 impl<'a> Operator<'a> {
-    pub fn new(binary: &Path, root: &Path, chart: &'a Chart, stations: Range<Station>) -> Result<Self> {
+    pub fn new(binary: &Path, root: &Path, chart: &'a Chart, stations: Vec<Station>) -> Result<Self> {
         let binary = binary.canonicalize().with_context(|| format!("cannot find {}", binary.display()))?;
         Ok(Self { binary, root: root.canonicalize()?, chart, stations, group: Group::new()? })
+    }
+
+    /// The boats on this machine.
+    pub fn boats(&self) -> impl Iterator<Item = Station> {
+        self.stations.iter().copied().filter(|&station| !self.chart.is_shore(station))
     }
 
     pub fn trust(&self) -> Result<Trust> {
@@ -66,8 +70,8 @@ impl<'a> Operator<'a> {
         Ok(FrameKey::from_text(&fs::read_to_string(self.root.join(FRAME_KEY))?)?)
     }
 
-    /// What a thief finds on a stopped station.
-    pub fn loot(&self, station: Station) -> Result<(Secret<role::Boat>, Bytes, Contents)> {
+    /// Reads a stopped station's key, licence and store, for an attacker who has captured it.
+    pub fn keys_and_contents(&self, station: Station) -> Result<(Secret<role::Boat>, Bytes, Contents)> {
         let identity = self.folder(station).join("identity");
         let key = Secret::from_text(&fs::read_to_string(identity.join("boat.key"))?)?;
         let licence = fs::read(identity.join("licence"))?.into();
@@ -87,6 +91,10 @@ impl<'a> Operator<'a> {
         self.with_file(factory, |file| self.run(&["new-fleet", FLEET, "--model", file]))?;
         scenario.other_tracks().try_for_each(|track| self.add_track(scenario, track))?;
         self.enrol(scenario)?;
+        self.provision_shores()
+    }
+
+    pub fn provision_shores(&self) -> Result<()> {
         self.chart.shores().map(|shore| self.chart.name(shore)).try_for_each(|name| {
             self.run(&[
                 "new-shore",
@@ -148,7 +156,7 @@ impl<'a> Operator<'a> {
             RadioKind::Channel => "channel",
             RadioKind::Links => "links",
         };
-        for station in self.stations.clone() {
+        for &station in &self.stations {
             let (rate, activate) = (scenario.radio.nominal_rate().to_string(), activate.to_vec());
             let share = scenario.radio.as_told().share;
             let bind = antennas.daemon_address(station).to_string();
@@ -198,7 +206,7 @@ impl<'a> Operator<'a> {
         Ok(())
     }
 
-    /// Whether this machine has a few stations of a large fleet, and then as a rule few cores. They are neighbours,
+    /// Whether this machine has a small part of a large fleet, and so probably few cores. Its boats are neighbours,
     /// and all decode a chunk just as an election is held. Their protocol threads must not queue behind that.
     pub fn has_part_of_a_crowd(&self) -> bool {
         self.stations.len() <= CROWD && self.chart.stations().len() > CROWD
@@ -228,7 +236,10 @@ impl<'a> Operator<'a> {
         let (name, version, base) = (format!("release-{version}"), version.to_string(), base.to_string());
         self.with_file(model, |file| {
             let publish = ["publish", file, "--version", &version, "--base", &base, "--yes"];
-            self.run_at(via, &[&publish[..], &["--key", RELEASE_KEY, "--out", &name], &on(&track)].concat())
+            self.run_at(
+                via,
+                &[&publish[..], &["--key", RELEASE_KEY, "--out", &name], &track_option(&track)].concat(),
+            )
         })?;
         Ok(BundleFile(name))
     }
@@ -254,8 +265,9 @@ impl<'a> Operator<'a> {
     }
 
     pub fn view_from(&self, shore: Station, track: TrackName) -> Result<FleetView> {
-        let mut status: serde_json::Value =
-            serde_json::from_slice(&self.run_at(shore, &[vec!["status", "--json"], on(&track)].concat())?)?;
+        let mut status: serde_json::Value = serde_json::from_slice(
+            &self.run_at(shore, &[vec!["status", "--json"], track_option(&track)].concat())?,
+        )?;
         Ok(serde_json::from_value(status["fleet"].take())?)
     }
 
@@ -264,10 +276,7 @@ impl<'a> Operator<'a> {
     }
 
     pub fn misbehave(&self, boat: Station, misbehaviour: Misbehaviour) -> Result<()> {
-        super::stand_in::misbehave(
-            self.root.join(self.config(boat)).parent().expect("it is a file"),
-            misbehaviour,
-        )
+        super::stand_in::misbehave(&self.folder(boat), misbehaviour)
     }
 
     pub fn sicken(&self, version: Version, sickness: &Sickness) -> Result<()> {
@@ -309,7 +318,8 @@ impl<'a> Operator<'a> {
         let (name, version) = (format!("rollback-{version}"), version.to_string());
         self.run_at(
             signer,
-            &[vec!["rollback", &version, "--key", ROLLOUT_KEY, "--out", &name], on(&track)].concat(),
+            &[vec!["rollback", &version, "--key", ROLLOUT_KEY, "--out", &name], track_option(&track)]
+                .concat(),
         )?;
         Ok(BundleFile(name))
     }
@@ -348,8 +358,8 @@ impl<'a> Operator<'a> {
     }
 }
 
-/// The default track needs no option, so the rig can also run a program that has no tracks.
-fn on(track: &TrackName) -> Vec<&str> {
+/// The default track needs no option.
+fn track_option(track: &TrackName) -> Vec<&str> {
     if track.is_default() { Vec::new() } else { vec!["--track", track.as_str()] }
 }
 

@@ -4,32 +4,32 @@ use std::{
     io,
     net::{Ipv4Addr, SocketAddr, ToSocketAddrs, UdpSocket},
     ops::Range,
-    time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use nix::sys::socket::{setsockopt, sockopt};
 
 use super::{HUB, Host, packet::Packet, playable};
-use crate::scenario::{SHORE, Scenario, Station};
+use crate::{
+    rig::timers::RECEIVE_TIMEOUT,
+    scenario::{Scenario, Station},
+};
 
-/// The longest that `receive` waits.
-const WAIT: Duration = Duration::from_millis(100);
 /// About a second of what the hub of 1,000 boats is sent. The kernel may grant less.
 const RECEIVE_BUFFER: usize = 8 << 20;
 
 /// Room for any UDP datagram.
 pub const BUFFER: usize = 1 << 16;
 
-/// Of the scenario and the list of hosts. Packets with another are dropped.
+/// A hash of the scenario and the list of hosts. Packets with another are dropped.
 type Fingerprint = [u8; 8];
 
 pub struct Port {
     socket: UdpSocket,
     fingerprint: Fingerprint,
     addresses: Vec<SocketAddr>,
-    /// Each host's first station, and then the end of the chart.
-    bounds: Vec<Station>,
+    /// Each station's host.
+    placement: Vec<Host>,
     pub own: Host,
 }
 
@@ -53,27 +53,29 @@ impl Port {
         let hash = blake3::hash(format!("{scenario:?} {hosts:?}").as_bytes());
         let fingerprint = *hash.as_bytes().first_chunk().expect("a hash is longer");
         // Boats that are together in the positions file are usually neighbours, so most frames stay on their host.
-        let bounds = [SHORE].into_iter().chain((0..=others).map(|host| 1 + host * boats / others)).collect();
-        Ok(Self { socket, fingerprint, addresses, bounds, own })
+        let place =
+            |station| if scenario.chart.is_shore(station) { HUB } else { (station * others).div_ceil(boats) };
+        let placement = scenario.chart.stations().map(place).collect();
+        Ok(Self { socket, fingerprint, addresses, placement, own })
     }
 
-    /// The same, on a socket that only answers come to.
-    pub fn aside(&self) -> io::Result<Self> {
+    /// Makes a copy with a socket of its own, so that its answers do not go to the relay.
+    pub fn with_new_socket(&self) -> io::Result<Self> {
         let socket = bind(SocketAddr::new(self.addresses[self.own].ip(), 0))?;
-        Ok(Self { socket, addresses: self.addresses.clone(), bounds: self.bounds.clone(), ..*self })
+        Ok(Self { socket, addresses: self.addresses.clone(), placement: self.placement.clone(), ..*self })
     }
 
-    /// All but the hub.
+    /// Every host but the hub.
     pub fn boat_hosts(&self) -> Range<Host> {
         HUB + 1..self.addresses.len()
     }
 
-    pub fn stations(&self) -> Range<Station> {
-        self.bounds[self.own]..self.bounds[self.own + 1]
+    pub fn stations(&self) -> Vec<Station> {
+        (0..self.placement.len()).filter(|&station| self.host_of(station) == self.own).collect()
     }
 
     pub fn host_of(&self, station: Station) -> Host {
-        self.bounds.partition_point(|&first| first <= station) - 1
+        self.placement[station]
     }
 
     pub fn send(&self, host: Host, packet: &Packet) {
@@ -87,7 +89,7 @@ impl Port {
         let _ = self.socket.send_to(&bytes, address);
     }
 
-    /// Nothing, if a moment passes without a packet of this run.
+    /// Returns `None` after a timeout, or for a packet that is not of this run.
     pub fn receive(&self, buffer: &mut [u8; BUFFER]) -> Option<Received> {
         let (length, address) = self.socket.recv_from(buffer).ok()?;
         let (host, packet) = postcard::from_bytes(buffer[..length].strip_prefix(&self.fingerprint)?).ok()?;
@@ -105,6 +107,6 @@ fn bind(address: SocketAddr) -> io::Result<UdpSocket> {
     let ip = if address.ip().is_loopback() { address.ip() } else { Ipv4Addr::UNSPECIFIED.into() };
     let socket = UdpSocket::bind((ip, address.port()))?;
     setsockopt(&socket, sockopt::RcvBuf, &RECEIVE_BUFFER)?;
-    socket.set_read_timeout(Some(WAIT))?;
+    socket.set_read_timeout(Some(RECEIVE_TIMEOUT))?;
     Ok(socket)
 }
