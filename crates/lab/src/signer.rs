@@ -21,7 +21,7 @@ use crate::{
     seed::dice,
 };
 
-pub(crate) struct Signer {
+pub(crate) struct FleetKeys {
     seed: u64,
     shore: Credentials,
     roster: Bytes,
@@ -36,7 +36,7 @@ pub struct StationRole {
     pub sample_every: Duration,
 }
 
-impl Signer {
+impl FleetKeys {
     pub fn new(scenario: &Scenario, factory: &Model, math: &dyn Math) -> Result<Self> {
         let (seed, chart, factory) = (scenario.seed, &scenario.chart, factory.as_file());
         let root = epoch_key(seed, Epoch::FIRST);

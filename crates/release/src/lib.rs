@@ -63,7 +63,7 @@ pub use keys::{FrameKey, Generation, KeyError, Public, Role, Secret, SigningKey,
 pub use log_piece::{LogPiece, MAX_LOG_SIZE, printable};
 pub use manifest::{BLOCK_SIZE, Cut, Delta, Layout, Manifest, Model, Part, Release, ReleaseId, Version};
 pub use math::{Direct, Math};
-pub use missing_list::{MissingList, PAGE_SIZE, Page, Signer, Stamp};
+pub use missing_list::{ListAuthor, MissingList, PAGE_SIZE, Page, Stamp};
 pub use parallel::{join, map_in_parallel};
 pub use planes::Width;
 pub use question::Question;

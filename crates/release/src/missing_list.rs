@@ -80,7 +80,7 @@ pub struct MissingList {
     pub awaited: BitSet,
     /// A few boats that are to report at once, whether or not they have news.
     pub polled: Vec<BoatId>,
-    pub signer: Signer,
+    pub signer: ListAuthor,
     /// How many boats report to each shore, on average. The more there are, the longer they spread their news.
     pub boats_per_shore: u16,
     /// The boats that have [asked](crate::Waiting::Shore) whether shore hears them, each with its report's `boot`.
@@ -90,7 +90,7 @@ pub struct MissingList {
 
 /// The shore that signed a missing-report list. Boats ignore it: it is how two shores that run at once find each other.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Signer {
+pub struct ListAuthor {
     /// Drawn at its start. The stamp has another if it only repeats the list of a shore that it stands by for, or if the
     /// rollout key has been replaced since.
     #[serde(with = "postcard::fixint::le")]
@@ -111,7 +111,7 @@ struct SignedPage {
     unhealthy: BitSet,
     awaited: BitSet,
     polled: Vec<BoatId>,
-    signer: Signer,
+    signer: ListAuthor,
     boats_per_shore: u16,
     answered: Vec<(BoatId, u16)>,
     instructions: Vec<Instruction>,

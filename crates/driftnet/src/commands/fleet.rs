@@ -1,8 +1,7 @@
 //! The fleet's folder, from which every station's folder is made.
 //!
 //! The folder holds the keys, the roster, the amendments and declarations, and `factory/`: a data folder as it leaves
-//! the factory,
-//! with the first model of every track.
+//! the factory, with the first model of every track.
 
 use std::{
     fs::{self, Permissions},

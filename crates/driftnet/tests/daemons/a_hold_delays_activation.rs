@@ -20,7 +20,7 @@ fn a_hold_outlasts_a_restart_yields_to_a_rollback_and_expires() {
     harbour.start("auk");
     assert!(harbour.status("auk")["held_for_s"].as_u64() > Some(3000));
 
-    // It goes on relaying, and builds the new version meanwhile.
+    // The boat goes on relaying, and builds the new version meanwhile.
     harbour.release(3);
     harbour.wait_running("brant", 3);
     harbour.wait_for("auk", "built", 3);

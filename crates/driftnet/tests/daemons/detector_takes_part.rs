@@ -14,7 +14,7 @@ use crate::harbour::{DRIFTNET, Harbour};
 /// Hangs in a grandchild on version 2, and leaves that process's number in `hung`.
 const HANG: &str = "'if [ $DRIFTNET_VERSION = 2 ]; then sleep 600 & echo $! > hung; wait; fi'";
 
-/// The same, but the process has left its group and session, lost its parent and emptied its environment.
+/// This process has left its group and session, lost its parent and emptied its environment.
 const ESCAPE: &str = r#"'if [ $DRIFTNET_VERSION = 2 ]; then (env -i setsid sh -c "echo \$\$ > hung; exec sleep 600" &); sleep 600; fi'"#;
 
 fn boat_with(detector: &str) -> Harbour {
@@ -173,7 +173,7 @@ fn what_is_left_when_the_supervisor_is_killed_too_is_ended_by_the_next_daemon() 
     let parent = Pid::from_raw(harbour.read("auk/parent").trim().parse().unwrap()).unwrap();
     kill_process(parent, Signal::STOP).unwrap();
     harbour.stop("auk", Signal::KILL);
-    // It is gone already if the daemon's death woke it.
+    // The process is gone already if the daemon's death woke it.
     let _ = kill_process(parent, Signal::KILL);
     harbour.start("auk");
     wait_for_end_of_hang(&harbour);

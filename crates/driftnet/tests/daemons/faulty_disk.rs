@@ -1,8 +1,7 @@
 //! A disk that fails, hangs or dawdles on demand, under a real daemon or command. It needs `cc`.
 //!
 //! The faulty disk stands in front of the C library, so it misses what is asked of the kernel directly, as `rustix`
-//! does. A sync that it
-//! fails leaves the bytes in the file, as a real one may.
+//! does. A sync that it fails leaves the bytes in the file, as a real one may.
 
 #![allow(dead_code, reason = "each test uses a few of the faults")]
 

@@ -27,7 +27,7 @@ use crate::{
     radio::{Arrival, Medium, Radio},
     scenario::{SHORE, Scenario, Station},
     sickness::Sickness,
-    signer::Signer,
+    signer::FleetKeys,
     units::Micros,
 };
 
@@ -44,7 +44,7 @@ pub(super) struct SimFleet {
     radio: Radio<Arc<Packet>>,
     backhaul: Backhaul,
     world: World,
-    signer: Signer,
+    signer: FleetKeys,
     /// What each disk holds at first, and after a wipe.
     provisioned: Vec<Arc<MemoryDisk>>,
     boats: Vec<Boat>,
@@ -82,7 +82,7 @@ impl Outbox {
 impl SimFleet {
     pub fn new(scenario: &Scenario, factory: &Model) -> Result<Self> {
         let mut world = World::new(scenario);
-        let signer = Signer::new(scenario, factory, &*world.math)?;
+        let signer = FleetKeys::new(scenario, factory, &*world.math)?;
         world.licences =
             scenario.chart.stations().map(|station| signer.licence(scenario.chart.id(station))).collect();
         let provisioned = provision::disks(scenario, &signer, factory, &mut world)?;

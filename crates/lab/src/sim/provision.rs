@@ -12,13 +12,13 @@ use super::{disk::MemoryDisk, world::World};
 use crate::{
     model::{self, Model},
     scenario::Scenario,
-    signer::Signer,
+    signer::FleetKeys,
 };
 
 /// Returns a disk for each station. Those that run the same tracks share one, so it must be forked before use.
 pub(super) fn disks(
     scenario: &Scenario,
-    signer: &Signer,
+    signer: &FleetKeys,
     factory: &Model,
     world: &mut World,
 ) -> Result<Vec<Arc<MemoryDisk>>> {

@@ -115,7 +115,7 @@ fn every_kind_of_signed_statement() {
     let auk = Secret::from_seed([11; 32]);
     let licence = Licence { station: BoatId(1), key: auk.public() }.sign(&fleet.root, &fleet.trust);
     let (unhealthy, awaited) = ([1].into_iter().collect(), [2, 9].into_iter().collect());
-    let signer = Signer { boot: STAMP.shore_boot, heard: 7, staging: Some(Version(2)) };
+    let signer = ListAuthor { boot: STAMP.shore_boot, heard: 7, staging: Some(Version(2)) };
     let missing_list = MissingList {
         stamp: STAMP,
         page: Page::of(BoatId(1)),
@@ -241,7 +241,7 @@ fn a_warranted_key_signs_lists_until_the_rollout_key_is_replaced() {
         unhealthy: (1..PAGE_SIZE).step_by(2).collect(),
         awaited: (1..PAGE_SIZE).step_by(2).collect(),
         polled: vec![BoatId::LAST_BOAT; 20],
-        signer: Signer { staging: Some(Version(u32::MAX)), ..Signer::default() },
+        signer: ListAuthor { staging: Some(Version(u32::MAX)), ..ListAuthor::default() },
         boats_per_shore: u16::MAX,
         instructions: Instruction::for_boats(u32::MAX, Task::Hold(hold), &BitSet::full(512)),
         ..list

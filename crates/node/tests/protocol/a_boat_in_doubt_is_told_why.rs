@@ -8,7 +8,7 @@ use driftnet_node::{Hook, wire::*};
 use driftnet_release::{BoatId, Epoch, Record, Rollback, TrackName, Verified, Version};
 use driftnet_store::{CURRENT, Lane};
 
-/// It has built version 2, which is staged, and waits for a hold to end.
+/// The boat has built version 2, which is staged, and waits for a hold to end.
 fn ready() -> (Bench, Published) {
     let (mut boat, second) = (Bench::new(), publish(2, &FLEET.factory));
     boat.node.hold(boat.now, TrackName::DEFAULT, Duration::from_secs(3600)).unwrap();

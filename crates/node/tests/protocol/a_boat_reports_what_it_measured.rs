@@ -27,7 +27,7 @@ struct Boat {
 }
 
 impl Boat {
-    /// It has scored version 1 for five minutes, and holds version 2.
+    /// The boat has scored version 1 for five minutes, and holds version 2.
     fn new(scores: [f64; 2]) -> Self {
         let (bench, second) = (Bench::new().restart_sampling(EVERY), publish(2, &FLEET.factory));
         let mut boat = Self { bench, second, scores, reports: Vec::new(), on_second: 0 };

@@ -40,7 +40,7 @@ fn a_restart_begins_with_the_version_that_it_had_fallen_to() {
     boat.pass(60, refuses_second);
     assert!(boat.has == Some(1) && boat.says() == Some(1));
 
-    // It has run here, so it is still a fallback.
+    // The boat has run here, so it is still a fallback.
     boat = boat.restart();
     boat.pass(60, obeys);
     assert!(boat.says() == Some(2) && boat.refused.is_empty());
@@ -56,7 +56,7 @@ fn a_hold_does_not_keep_it_below_the_version_that_a_revert_fell_past() {
     assert_eq!((boat.loads(), boat.says()), (vec![2, 1, 2], Some(2)));
 }
 
-/// It has stepped back from version 2, whose blocks have just come.
+/// The boat has stepped back from version 2, whose blocks have just come.
 fn repaired_by_air(hold: Duration) -> Aboard {
     let mut boat = Aboard::on(2);
     boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, hold).unwrap();

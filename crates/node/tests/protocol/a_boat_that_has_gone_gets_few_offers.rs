@@ -1,4 +1,4 @@
-//! It looks needier than any other, and so would draw the offers that living boats are waiting for.
+//! A boat that has gone looks needier than any other, and so would draw the offers that living boats are waiting for.
 
 use crate::bench::{Bench, FLEET, publish};
 use driftnet_node::wire::*;

@@ -150,7 +150,7 @@ fn it_loads_no_fallback_whose_rollback_is_a_moment_behind() {
     assert!(bench.runs(&FLEET.factory));
 }
 
-/// It reverts from version 3 beside a boat that agrees. Returns whether it loads version 2 before shore, in a fade of
+/// The boat reverts from version 3 beside a boat that agrees. Returns whether it loads version 2 before shore, in a fade of
 /// this length, has told it that that is rolled back too.
 fn loads_its_fallback_in_a_fade_of(seconds: u64) -> bool {
     let (bench, second, third) = catching_up();
@@ -287,7 +287,7 @@ fn the_rollback_of_a_version_that_it_has_left_stops_no_detector() {
     assert!(bench.runs(&third));
 }
 
-/// It runs version 3, and is killed seven seconds after the rollback of version 2. Returns whether the next start runs `stop`.
+/// The boat runs version 3, and is killed seven seconds after the rollback of version 2. Returns whether the next start runs `stop`.
 fn stops_after_the_rollback_of_its_fallback(a_swap_waits: bool) -> bool {
     let (bench, second, third) = catching_up();
     let mut bench = bench.woken_by(BoatId::SHORE);
@@ -399,7 +399,7 @@ fn a_revert_ends_though_the_daemon_keeps_restarting() {
     panic!("V37: it had no model for five minutes");
 }
 
-/// It has loaded a model since it heard of a rollback and a rotation. Returns whether it runs `stop` at a start whose time is spent.
+/// The boat has loaded a model since it heard of a rollback and a rotation. Returns whether it runs `stop` at a start whose time is spent.
 fn stops_at_a_later_start(is_ordered_again: bool) -> bool {
     let (bench, second) = running_second();
     let (mut bench, third) = (bench.woken_by(BoatId::SHORE), publish(3, &second));

@@ -10,7 +10,7 @@ use driftnet_store::{CURRENT, Kept, Lane, Remembered};
 
 const ROLLBACKS: u32 = 40;
 
-/// It has built version 2, which is staged, and waits for a hold to end.
+/// The boat has built version 2, which is staged, and waits for a hold to end.
 fn ready() -> (Bench, Published) {
     let (mut boat, second) = (Bench::new(), publish(2, &FLEET.factory));
     boat.node.hold(boat.now, TrackName::DEFAULT, Duration::from_secs(3600)).unwrap();

@@ -1,7 +1,7 @@
 use crate::bench::{Bench, FLEET, fleet::Published, publish};
 use driftnet_release::*;
 
-/// The same release, but that one byte of its delta has a value that no format has given a meaning.
+/// A copy of the release in which one byte of its delta has a value that no format has given a meaning.
 fn later(version: &Published, at: usize) -> Published {
     let (mut manifest, mut bytes) = ((*version.release).clone(), version.chunks[0].bytes.to_vec());
     bytes[at] = 99;

@@ -51,7 +51,7 @@ fn if_it_sends_nothing() {
     assert_eq!(seconds_until_the_honest_turn(10, false), Some(2));
 }
 
-/// It then gives way, so that even a rare offer gets in.
+/// The provider then gives way, so that even a rare offer gets in.
 #[test]
 fn if_it_drips_its_symbols() {
     assert_eq!(seconds_until_the_honest_turn(100, true), Some(10));

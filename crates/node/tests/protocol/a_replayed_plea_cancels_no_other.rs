@@ -24,7 +24,7 @@ fn is_served(lie: impl Fn(&mut Bench, u64, floor::Message)) -> bool {
     is_served_under(|second| second, lie)
 }
 
-/// The same, with the `serial` number of each second's true plea.
+/// Plays the story above, with the `serial` number of each second's true plea.
 fn is_served_under(serial: impl Fn(u64) -> u64, lie: impl Fn(&mut Bench, u64, floor::Message)) -> bool {
     let (mut holder, second) = (Bench::on(RadioKind::Channel), publish(2, &FLEET.factory));
     holder.deliver(&second);

@@ -246,7 +246,7 @@ fn even_one_that_once_loaded_and_has_now_been_given_up() {
     bench.deliver(&third);
     bench.pass(30);
     bench.hear(&FLEET.rollback(&third.release));
-    // It refuses 2, loads 1, passes 2's check, and refuses 2 again.
+    // The detector refuses 2, loads 1, passes 2's check, and refuses 2 again.
     for ok in [false, true, true, false] {
         bench.work(&Lane::ALL);
         bench.wait(2.0);

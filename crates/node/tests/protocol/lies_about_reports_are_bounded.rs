@@ -96,7 +96,7 @@ impl Line {
     }
 }
 
-/// It awaits the child, and is as long as a missing-report list can be.
+/// The list awaits the child, and is as long as a missing-report list can be.
 fn missing_list(number: u32) -> Message {
     let (stamp, awaited) = (Stamp { number, shore_boot: 1 }, (CHILD.0..PAGE_SIZE).step_by(2).collect());
     Message::MissingList(

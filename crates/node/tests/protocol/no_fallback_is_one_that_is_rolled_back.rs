@@ -5,7 +5,7 @@ use crate::bench::FLEET;
 use driftnet_node::{Answer, Hook};
 use driftnet_release::*;
 
-/// It has fallen from a corrupt version 2, which is then rolled back, and whose blocks then come by air.
+/// The boat has fallen from a corrupt version 2, which is then rolled back, and whose blocks then come by air.
 fn fallen_from_a_rolled_back_version() -> Aboard {
     let mut boat = Aboard::on(2);
     boat.versions[2] = crate::bench::publish(3, &FLEET.factory);

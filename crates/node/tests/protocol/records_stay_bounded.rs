@@ -43,7 +43,7 @@ fn agree(a: &Bench, b: &Bench, _: f64) -> bool {
     a.node.ledger().digest() == b.node.ledger().digest()
 }
 
-/// It ran version 2 before that was rolled back, and has heard of every release since.
+/// The boat ran version 2 before that was rolled back, and has heard of every release since.
 fn veteran() -> (Bench, Published) {
     let (mut bench, second) = on_second();
     bench.hear(&FLEET.rollback(&second.release));

@@ -45,7 +45,7 @@ fn current_outlives_a_swap_that_is_rolled_back_while_the_detector_is_ailing() {
     bench.wait(20.0);
     bench.work(&Lane::ALL);
     bench.answer(false);
-    // It has waited since its build, so it is verified before its check.
+    // The version has waited since its build, so it is verified before its check.
     bench.work(&Lane::ALL);
     bench.answer(true);
     bench.work(&Lane::ALL);

@@ -353,7 +353,7 @@ fn a_revoked_boat_makes_up_no_crowd_and_keeps_none_that_it_made_up_before() {
     assert_eq!(bench.node.status().neighbours, 20 + 8);
 }
 
-/// It can still roll back each earlier release, and a boat that learns of rollbacks waits for more.
+/// The retired key can still roll back each earlier release, and a boat that learns of rollbacks waits for more.
 #[test]
 fn nor_can_a_retired_rollout_key_hold_a_later_release_back() {
     let (mut bench, mut office) = (Bench::new(), Office::new());

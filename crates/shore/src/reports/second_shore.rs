@@ -9,7 +9,7 @@
 //! - Each forgets the other once no new missing-report list of its has come for a while.
 
 use driftnet_base::Time;
-use driftnet_release::{MissingList, Signer, Stamp, TrackName, Version};
+use driftnet_release::{ListAuthor, MissingList, Stamp, TrackName, Version};
 
 use crate::timers::SECOND_SHORE_TIMEOUT;
 
@@ -17,12 +17,12 @@ use crate::timers::SECOND_SHORE_TIMEOUT;
 pub(crate) const LEADER: Option<Version> = Some(Version(u32::MAX));
 
 pub(crate) struct SecondShore {
-    own: Signer,
+    own: ListAuthor,
     is_alone: bool,
     /// The stamp of the last missing-report list that another shore signed.
     seen: Stamp,
     /// The other shore, and when it last proved that it is running.
-    running: Option<(Signer, Time)>,
+    running: Option<(ListAuthor, Time)>,
     /// When another shore last proved that it was running, even if that shore is now forgotten. The boats may have
     /// reported to the other until then.
     pub last_ran: Option<Time>,
@@ -31,7 +31,7 @@ pub(crate) struct SecondShore {
 impl SecondShore {
     pub fn new(boot: u32, is_alone: bool) -> Self {
         Self {
-            own: Signer { boot, ..Signer::default() },
+            own: ListAuthor { boot, ..ListAuthor::default() },
             is_alone,
             seen: Stamp::default(),
             running: None,
@@ -61,7 +61,7 @@ impl SecondShore {
     }
 
     /// How this shore names itself in its missing-report lists.
-    pub fn signer(&self) -> Signer {
+    pub fn signer(&self) -> ListAuthor {
         self.own
     }
 
@@ -84,6 +84,6 @@ impl SecondShore {
     }
 }
 
-fn rank(signer: Signer) -> (Option<Version>, u32) {
+fn rank(signer: ListAuthor) -> (Option<Version>, u32) {
     (signer.staging, signer.boot)
 }

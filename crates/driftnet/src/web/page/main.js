@@ -11,7 +11,7 @@ import { showHealth, showRollout } from "./rollout.js";
 import { askForToken, credentials, isNamed, noteRefusal, wasRefused } from "./token.js";
 
 const REFRESH_MS = 1000;
-const PATIENCE_MS = 5000;
+const TIMEOUT_MS = 5000;
 /** The page fetches this many boats' rows a second, so a larger fleet's table and map are renewed less often than the rest. */
 const ROWS_A_SECOND = 1000;
 
@@ -52,7 +52,7 @@ async function ask() {
   try {
     const path = performance.now() < rows.dueAt ? "overview" : "fleet";
     const headers = credentials();
-    const reply = await fetch(`v1/${path}${TRACK_QUERY}`, { headers, signal: AbortSignal.timeout(PATIENCE_MS) });
+    const reply = await fetch(`v1/${path}${TRACK_QUERY}`, { headers, signal: AbortSignal.timeout(TIMEOUT_MS) });
     if (reply.status === 401) {
       if (!headers.Authorization) return { needsToken: true, refusal: "not signed in" };
       noteRefusal(headers);

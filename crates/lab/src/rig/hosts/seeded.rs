@@ -16,12 +16,12 @@ use crate::{
     },
     scenario::{FACTORY, SHORE, Scenario},
     sickness::Sickness,
-    signer::{self, Signer},
+    signer::{self, FleetKeys},
 };
 
 /// Makes the folders that `new-fleet` and `enrol` would, if they took a seed. The hub then runs the real `new-shore`.
 pub fn provision(scenario: &Scenario, operator: &Operator, factory: &Model) -> Result<()> {
-    let signer = Signer::new(scenario, factory, &Direct)?;
+    let signer = FleetKeys::new(scenario, factory, &Direct)?;
     let frame_key = signer::frame_key(scenario.seed).to_text();
     let station_key = |station| signer::key(scenario.seed, operator.chart.id(station)).to_text();
     fs::create_dir_all(operator.factory())?;
@@ -57,7 +57,7 @@ pub fn learn_releases(
     factory: &Model,
     inspector: &Inspector,
 ) -> Result<()> {
-    let mut signer = Signer::new(scenario, factory, &Direct)?;
+    let mut signer = FleetKeys::new(scenario, factory, &Direct)?;
     let mut models = BTreeMap::from([(FACTORY, factory.clone())]);
     for publish in scenario.releases() {
         let (version, base) = (publish.version, publish.base.unwrap_or(FACTORY));

@@ -2,7 +2,7 @@
 //!
 //! A boat under a run of symbols hears nothing from beyond their sender's range. So a boat that learns of a rollback sends no
 //! symbols for a quiet period, and repeats the rollback in the control slots, where it reaches the next sender's boats.
-//! That sender may keep another schedule, so the rollback is also repeated often enough to hit its slots by chance.
+//! Such a sender may keep another schedule, so the rollback is also repeated often enough to hit its slots by chance.
 
 use std::time::Duration;
 

@@ -34,7 +34,7 @@ pub fn obeys(_: Hook, _: u32) -> Option<Answer> {
 }
 
 impl Aboard {
-    /// It has run every version up to this one, and the next is published and not yet delivered.
+    /// The boat has run every version up to this one, and the next is published and not yet delivered.
     pub fn on(version: u32) -> Self {
         let (bench, versions) = (Bench::new(), vec![FLEET.factory.clone()]);
         let mut boat = Self {

@@ -79,7 +79,7 @@ impl Bench {
         self.restart_alone().in_earshot()
     }
 
-    /// It hears no station until the test says so.
+    /// The boat hears no station until the test says so.
     pub fn restart_alone(self) -> Self {
         Self::start(self.folder, self.radio, self.now, None)
     }
@@ -111,7 +111,7 @@ impl Bench {
         Self::start(self.folder, self.radio, self.now, Some(every)).in_earshot()
     }
 
-    /// The same, as if the program that had used the folder were the first release, and had left this checkpoint.
+    /// Restarts the boat as if the program that had used the folder were the first release, and had left this checkpoint.
     pub fn upgrade_sampling(self, every: Duration, release: &Release, checkpoint: Checkpoint) -> Self {
         let edit = |contents: &mut Contents| {
             contents.measurements = None;

@@ -1,8 +1,7 @@
 //! What shore does while it may know less than it once did.
 //!
 //! Shore's disks may be old, so after every start it signs only rollbacks until it has compared records with a boat.
-//! Boats hold
-//! no orders, though. If an order may be missing, shore pauses the rollout, and the operator resumes it.
+//! Boats hold no orders, though. If an order may be missing, shore pauses the rollout, and the operator resumes it.
 
 mod restore;
 mod second_place;
