@@ -414,7 +414,9 @@ impl Installed {
         let spare;
         (self.built, spare) = mem::take(&mut self.built).into_iter().partition(|(key, _)| kept.contains(key));
         let built = spare.into_values().map(|built| built.release);
-        for release in built.chain(self.unfinished.extract_if(.., |release| !ingredients.contains(release))) {
+        // A boat that only relays a track may have begun its factory version for a neighbour, and that stays too.
+        let is_abandoned = |release: &mut Release| !release.is_factory() && !ingredients.contains(release);
+        for release in built.chain(self.unfinished.extract_if(.., is_abandoned)) {
             out.job(Job::RemoveVersion(release));
             self.removing += 1;
         }
