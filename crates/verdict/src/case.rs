@@ -120,6 +120,12 @@ impl<'a> Scene<'a> {
         }
         let last_word = boat.measurements.map_or(Clock(0), |it| it.until);
         let heard = mates.iter().filter_map(|mate| self.fresh(mate));
-        heard.filter(|mate| mate.until > last_word && mate.lost.contains(&boat.id)).count()
+        // Until a mate hears of this release, it also names boats that it lost earlier.
+        let knows_the_release =
+            |mate: &&Measurements| (0..self.stages.len()).any(|stage| mate.since(self.tag(stage)).is_some());
+        heard
+            .filter(|mate| mate.until > last_word && mate.lost.contains(&boat.id))
+            .filter(knows_the_release)
+            .count()
     }
 }

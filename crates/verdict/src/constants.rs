@@ -135,6 +135,8 @@ pub const STRAGGLER_S: u32 = 90;
 pub const LAGGING_S: u32 = 30;
 /// A boat has lost a group mate that its radio has not heard for this long. From an earlier study.
 pub const LOST_AFTER_S: u32 = 120;
+/// A group mate was still there when a release came, if it was heard this shortly before: two of the slowest hellos.
+pub const STILL_THERE_S: u32 = 60;
 /// A boat is away once it has missed two heartbeats, which come about every ten minutes.
 pub const AWAY_AFTER_S: u32 = 1500;
 /// How long shore waits for an overdue answer before it draws more boats, and again before it alerts.

@@ -27,7 +27,7 @@ use crate::{
     Clock, MOST_METRICS, Measurements, Stage,
     constants::{
         BOOT_S, FAULTS_IN_A_FALL, FEWEST_IN_A_BASELINE, LONGEST_SLOT_S, LOST_AFTER_S, RECOVERY_S, SLOTS,
-        STEADY_GAIN, WINDOW_SLOTS,
+        STEADY_GAIN, STILL_THERE_S, WINDOW_SLOTS,
     },
     measurements::{MOST_FAULTS_A_SLOT, MOST_LOST, Series, Tag},
     odds::is_beyond_noise,
@@ -61,6 +61,8 @@ pub struct Logbook {
     said: [Option<f64>; MOST_METRICS],
     has_told_of_soak: bool,
     lost: Vec<BoatId>,
+    /// The newest staged version, and when the boat heard of it. A mate that had gone by then says nothing of it.
+    newest_release: (u64, Time),
 }
 
 impl Logbook {
@@ -88,6 +90,7 @@ impl Logbook {
             said: [None; MOST_METRICS],
             has_told_of_soak: false,
             lost: Vec::new(),
+            newest_release: (0, now),
         }
     }
 
@@ -99,6 +102,11 @@ impl Logbook {
     /// Takes the version and the stages of each live release, oldest first. Call it at the start, and when they change.
     pub fn follow(&mut self, now: Time, releases: &[(u64, &[Stage])]) {
         let old = std::mem::replace(&mut self.role, Role::new(self.boat, releases));
+        let newest = releases.iter().rfind(|(_, stages)| !stages.is_empty());
+        if let Some(&(version, _)) = newest.filter(|(version, _)| *version > self.newest_release.0) {
+            self.newest_release = (version, now);
+            self.lost.clear();
+        }
         if old.watched != self.role.watched {
             self.voice.watch(now, self.role.watched.map(|(_, group)| group));
         }
@@ -250,8 +258,10 @@ impl Logbook {
     /// Notes which group mates have gone silent. `last_heard` says when the boat's own radio last heard another boat,
     /// if it has since its start.
     pub fn look_around(&mut self, now: Time, last_heard: impl Fn(BoatId) -> Option<Time>) {
-        let is_lost =
-            |mate: &BoatId| last_heard(*mate).is_some_and(|at| now - at >= seconds(LOST_AFTER_S.into()));
+        let was_there = |at: &Time| self.newest_release.1 - *at <= seconds(STILL_THERE_S.into());
+        let is_lost = |mate: &BoatId| {
+            last_heard(*mate).filter(was_there).is_some_and(|at| now - at >= seconds(LOST_AFTER_S.into()))
+        };
         let lost: Vec<_> = self.role.mates.iter().copied().filter(is_lost).take(MOST_LOST).collect();
         if lost.iter().any(|mate| !self.lost.contains(mate)) {
             self.voice.note_news(Urgency::News);
