@@ -277,6 +277,11 @@ class Holds(Case):
         self.flags(story.format(90, ""))
         self.flags(story.format(0, "20 old_second;"))
 
+    def test_a_start_copies_the_end_of_a_hold_as_it_would_the_hold(self):
+        disks = "11 kill; 11 old_second; 12 start; 19 kill; 20 old_data; 21 start; 30 activated 2"
+        self.passes(f"0 start; 1 hold 90; 5 hold 0; {disks}")
+        self.flags(f"0 start; 1 hold 90; {disks}")
+
     def test_so_it_does_if_it_was_ended_and_then_taken_again(self):
         self.flags(
             "0 start; 1 hold 90; 4 snapshot; 6 hold 0; 10 hold 90; 19 kill; 20 old_data; 21 start; "

@@ -228,7 +228,9 @@ def a_hold_holds(r: Record) -> Cases:
 
 
 def stands(r: Record, c: Event, later: list[Event], since: float, until: float) -> bool:
-    is_changed = any(
-        d.t < until and any(r.on_disk(c.at, d.t, since, it) for it in ("disk", "second_disk")) for d in later
-    )
+    def is_known(change: Event) -> bool:
+        is_on_a_disk = any(r.on_disk(c.at, change.t, since, it) for it in ("disk", "second_disk"))
+        return is_on_a_disk or r.survives(c.at, change.end, since)
+
+    is_changed = any(d.t < until and is_known(d) for d in later)
     return not is_changed and r.survives(c.at, c.end, until)
