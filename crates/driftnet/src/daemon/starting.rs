@@ -76,7 +76,7 @@ fn need_no_stop(config: &Config, data: &Result<Data>) -> Vec<TrackName> {
         Ok(data) => clear_in(&data.contents),
         // A daemon that is killed keeps its lock for as long as one of its threads is stuck on the disk.
         Err(error) if error.is::<Taken>() => {
-            match Client::new(config).with_patience(timers::OTHER_DAEMON_TIMEOUT).status() {
+            match Client::new(config).with_timeout(timers::OTHER_DAEMON_TIMEOUT).status() {
                 Ok(_) => all_if(true),
                 Err(_) => glance(config).as_ref().map(clear_in).unwrap_or_default(),
             }

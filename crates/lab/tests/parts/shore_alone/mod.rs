@@ -105,10 +105,10 @@ pub struct ShoreAlone {
     pub disk_hangs_from_a_stage: bool,
     /// The records that shore has sent a piece of.
     pub sent: BTreeSet<RecordTag>,
-    /// The latest that shore has sent.
+    /// The latest list that shore has sent.
     pub missing_list: MissingList,
     pub signed_missing_list: Bytes,
-    /// All that it has sent.
+    /// Every question that shore has sent.
     pub questions: Vec<Question>,
     /// What each boat last said. If it is polled, it says so again.
     pub reports: BTreeMap<BoatId, Report>,
@@ -202,7 +202,7 @@ impl ShoreAlone {
         self.tick();
     }
 
-    /// Those of the audit log, as a second place would hold them.
+    /// The notes of the audit log, as a second place would hold them.
     pub fn notes(&self) -> Vec<Bytes> {
         Store::open(Arc::new(self.disk.fork()), Arc::new(Direct)).unwrap().1.notes
     }
