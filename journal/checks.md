@@ -1,5 +1,24 @@
 # Every run of the independent checks
 
+## Open findings
+
+These were open at ea389e4e. [The last section](#the-evidence-on-one-commit) has the runs of that commit and the one before it. In none of those did a forged model or program run, or a revert come late.
+
+| | Finding |
+|---|---|
+| G | In a small fleet with no holdback, a sickness after the rollout is not recalled. In one trial of four it did not even alert within 330 s. |
+| C, D, M | A boat that has just started can stop a sound detector for some seconds, because it cannot know what the detector has. Entry 247 has the causes. |
+| AL | A boat that has lost both places takes missed amendments one at a time, so its 20 s wait can end before it has an old rollback, even with informed neighbours in range. |
+| I | Status can leave out a boat that loaded a version seconds before its rollback. |
+| J | A version can be called healthy at a share that has not all soaked: a fallback just after a rollback, or a stage that doubt has just widened. |
+| F, K | Under faults, shore now and then calls a sound boat unhealthy, or shows a report that is minutes old. |
+| AF | A corrupt fallback that the fleet has forgotten shows as damaged for three minutes or more. Entry 248 says why. |
+| AJ | On an overloaded machine, a refusal without a majority took 13 s, where 12 are promised. |
+| AC | A boat's process ended with status 137, and the check has no note of killing it. That has happened twice, and the cause is unknown. |
+| A, S, V | Slow rollouts, a missing warning of a wrong base, and a brief load of the factory model. These were not seen again, but we know of no fix. |
+
+## The first checks
+
 The recorder and [the outside check](../verify/outside-check) were run by someone who wrote none of the fixes, while those
 landed. Every run is here, with its failures and the checkers' own false alarms. No seed was used twice. Names such as A1 are those of the known
 bugs. The machine was busy: a load of 40 or more on 32 cores.
@@ -771,3 +790,54 @@ A dozen faulty signers each got an error that named the cause. Of 55 variants of
 |---|---|---|
 | AD | Planned switches counted as crashes. After two good upgrades and a rollback, status said of every boat that its daemon had "restarted 3 times in a row". | Mended in d09fae8f, and tried again |
 | AE | A config that changed `transfer.strategy` passed its trial and completed its rollout. No boat could then fetch anything until it was rolled back. | `publish` refuses it since d09fae8f, which was tried again |
+
+## The evidence on one commit
+
+An independent check played these on fresh seeds, and none twice. Odd seeds are on `links`, and even seeds on `channel`. 59175bbd is a release build. ea389e4e is a dev build with two later fixes, of silent boats and of a relay's factory version.
+The load reached 730 on 32 cores, but in every random run the median daemon waited 0.05 s of each second for a core or less.
+
+| Seed | Work | Build | Result |
+|---|---|---|---|
+| 9401 | `by-hand` | 343d066b | **Broken:** a detector that had no model was stopped again |
+| 9402, 9405, 9407 | `forgetting`, `upgrades-by-api`, `step-back` | 343d066b | All kept |
+| 9403 | the two trials that replace G's | 343d066b | Both kept |
+| 9406 | `starts` | 343d066b | **Broken:** two needless stops, each at a start on a hung disk. One left a boat with no model for 5 s |
+| 9408 | `captured-rollouts` | 343d066b | **Broken:** doubt widened a stage to 90%, which was called healthy a second later (J). Also a false alarm about a hold, which was corrected |
+| 9501, 9505, 9506 | `by-hand`, `tracks`, `upgrades-by-api` | 59175bbd | All kept |
+| 9502 | `disks` | 59175bbd | **Broken:** I, once |
+| 9503 | `starts` | 59175bbd | **Broken:** I, once. A fallback was called healthy at 100% on the 10 boats of 18 that shore knew to run it (J) |
+| 9504 | `keys` | 59175bbd | **Broken:** AL, new |
+| 9507 | `shores-and-tracks` | 59175bbd | **Broken:** a boat that was paused for 21 s as it started stopped a sound detector for 9 s. One refusal took 13 s (AJ) |
+| 9508 | `api` | 59175bbd | **Broken:** a needless stop, at a boat's third start in 28 s |
+| 9509 | `upgrades` | 59175bbd | **Failed:** a launcher ended with status 137 (like AC) |
+| 9541, 9542 | all 33 trials | 59175bbd | All kept, on both radios |
+| 9510, 9511, 9519, 9530 | `rollouts`, `weather`, `shores`, `tracks` | ea389e4e | All kept |
+| 9543 | nine trials of the verdict | ea389e4e | Eight kept. **Broken:** six boats of twelve fell after the rollout, and no alert came in 330 s (G) |
+
+So 7 of the 13 random runs on the last two builds kept every promise. Time ran out before `eager`, `far-behind`, `forgetting`, `step-back`, or the capped and captured kinds were played on them, and only `tracks` was played on both radios.
+The 34 cases of known wrong answers held on all three builds. Sixteen older cases that cover the late changes held on ea389e4e, and [entry 254](254-the-known-wrong-answers.md) has the rest.
+
+- **AL. A wiped boat was slow to learn an old rollback.** It had missed twelve amendments, and took the first four about 5 s apart. Its wait ended 2 s before it had the rollback of version 2, which its status then showed as live.
+  It loaded only the factory model. From an old image that had version 2, we expect that it would have run that. The relay delayed datagrams by up to 5 s in that run.
+- **AI, AJ and AK** were mended, as entries 250 and 251 tell. AI and AK were not seen again, and AJ fell from 29 s to 13.
+- **AB** was [the check's own starved relay](233-the-relay-was-starved.md). Each run now prints the relay's worst delay.
+- **F and I** were each seen once more, in the runs of entry 247.
+
+### What changed in the outside check
+
+Each change has a commit of its own. All were made before the runs on 59175bbd.
+
+| Run | Where the check was wrong | What it still demands |
+|---|---|---|
+| 9356 | It dated a look at a model by its end, though a repair had overlapped it. | A look that begins after a repair is sound. |
+| 9356 | It knew of rollbacks only from a boat's log, which a hung disk delays. | The rollback was ordered, and the disk hung at that moment. |
+| 9306 | It wanted a repeated rollback's first copy to outlast later faults. | That copy was on a disk when the command exited 0. |
+| 9117, 9221 | It judged a stop by the version named, and not by the one that the detector had. | Both are rolled back, and the stop is a last resort. |
+| 9303 | It ordered a `retry`, and stopped waiting in the same step. | The same time limit. |
+| 9352 | It gave three tokens no time to reach another shore. | They get there in 3 s, as the others do. |
+| 9408 | It followed a hold from disk to disk, but not the end of the hold. | A hold that nobody ended stands. |
+
+Two further changes ask for less than before, because the design does. G's trial became two: with no holdback the story must alert, and with one it must be recalled, each in the same 330 s.
+And "nearly all" is now the product's stated figure, which is looser for four to eight boats and stricter from 18 up.
+
+We did not widen the excuses for needless stops. The doubtful alarm of run 9035 also stands, since its record is gone.
