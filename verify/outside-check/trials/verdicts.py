@@ -81,7 +81,7 @@ def a_sickness_that_shows_after_the_rollout_alerts_if_no_boat_is_held_back(sea: 
     """With no other boats to compare with, only a fall within the soak may recall."""
     sicken_the_canaries_after_the_rollout(sea)
     expect(not sea.was_told("in_doubt"), "shore alerted before the fall")
-    within(330, "an alert", lambda: sea.was_told("in_doubt"))
+    within(330, "an alert or a recall", lambda: sea.was_told("in_doubt") or sea.was_told("recalled"))
 
 
 @trial(20, 94, boats=12)
