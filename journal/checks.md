@@ -14,8 +14,7 @@ These were open at ea389e4e. [The last section](#the-evidence-on-one-commit) has
 | F, K | Under faults, shore now and then calls a sound boat unhealthy, or shows a report that is minutes old. |
 | AF | A corrupt fallback that the fleet has forgotten shows as damaged for three minutes or more. Entry 248 says why. |
 | AJ | On an overloaded machine, a refusal without a majority took 13 s, where 12 are promised. |
-| AC | A boat's process ended with status 137, and the check has no note of killing it. That has happened twice, and the cause is unknown. |
-| A, S, V | Slow rollouts, a missing warning of a wrong base, and a brief load of the factory model. These were not seen again, but we know of no fix. |
+| A, S, V, AC | Slow rollouts, a missing warning of a wrong base, a brief load of the factory model, and one unexplained kill. These were not seen again, but no fix is confirmed. |
 
 ## The first checks
 
@@ -809,12 +808,12 @@ The load reached 730 on 32 cores, but in every random run the median daemon wait
 | 9504 | `keys` | 59175bbd | **Broken:** AL, new |
 | 9507 | `shores-and-tracks` | 59175bbd | **Broken:** a boat that was paused for 21 s as it started stopped a sound detector for 9 s. One refusal took 13 s (AJ) |
 | 9508 | `api` | 59175bbd | **Broken:** a needless stop, at a boat's third start in 28 s |
-| 9509 | `upgrades` | 59175bbd | **Failed:** a launcher ended with status 137 (like AC) |
+| 9509 | `upgrades` | 59175bbd | **Failed** by a false alarm, which is not corrected. The check froze a daemon, and its launcher ended 10 s later, as is allowed. The exit was noted 0.3 s after the fault's end |
 | 9541, 9542 | all 33 trials | 59175bbd | All kept, on both radios |
 | 9510, 9511, 9519, 9530 | `rollouts`, `weather`, `shores`, `tracks` | ea389e4e | All kept |
 | 9543 | nine trials of the verdict | ea389e4e | Eight kept. **Failed** by the check's fault: G's new trial waited for an alert, and shore had recalled the release. The trial now accepts that, and was not played again |
 
-So 7 of the 13 random runs on the last two builds kept every promise. Time ran out before `eager`, `far-behind`, `forgetting`, `step-back`, or the capped and captured kinds were played on them, and only `tracks` was played on both radios.
+So 7 of the 13 random runs on the last two builds kept every promise, five broke one or two, and one raised a false alarm. Time ran out before `eager`, `far-behind`, `forgetting`, `step-back`, or the capped and captured kinds were played on them, and only `tracks` was played on both radios.
 The 34 cases of known wrong answers held on all three builds. Sixteen older cases that cover the late changes held on ea389e4e, and [entry 254](254-the-known-wrong-answers.md) has the rest.
 
 - **AL. A wiped boat was slow to learn an old rollback.** It had missed twelve amendments, and took the first four about 5 s apart. Its wait ended 2 s before it had the rollback of version 2, which its status then showed as live.
