@@ -70,8 +70,9 @@ Each program was then given to the rig with `--driftnet`, to play `bay-links` wi
 | The package | 2410501 | **Failed.** No boat held the whole release at the limit of 14 minutes. | 78 s |
 | `cargo install --git` | 2410502 | All 100 boats held and ran the right bytes. The run **failed** on lag, on time (825 s for 360) and on copies sent by a boat (1.53 for 1.5). | 41 s |
 
-Other work put the machine's load at 300 to 770, and the two rigs shared one scheduler group with each other and with a build. Frames arrived up to 80 s late, which is the likely cause, but only a quiet run can show that.
-A second run of each was stopped after five seconds, because the machine was needed. **So the package has not yet been shown to do the main job.**
+Other work put the machine's load at 300 to 770, and the two rigs shared one scheduler group with each other and with a build. Frames arrived up to 80 s late.
+A second run of each was stopped after five seconds, because the machine was needed. A third, with the same seeds and a scheduler group each, passed with a lag of about 5 ms.
+The last of the 100 boats held the release after 311 s with the package, and after 315 s with `cargo install --git`.
 
 The README's `cargo install --locked --path crates/driftnet`, `cargo demo` and `cargo quick-test` (730 tests) all passed in that clone. The last two used a build folder that was not empty.
 We did not run its `publish` and `rollout` lines by hand.

@@ -1,36 +1,36 @@
 # The targets, and where each stands
 
-Times are seconds until the last boat holds the release, in the simulator unless a row says otherwise. They are from development builds, on seeds that nothing was tuned on.
+Times are seconds until the last boat holds the release, in the simulator unless a row says otherwise. They are on seeds that nothing was tuned on.
+The main job's figures are from 59175bbd, and entries [235](235-the-channels-final-figures.md) and [257](257-the-evidence.md#links-and-large-fleets) have their runs and rooflines.
 "Before" is 0.1.0's figure, unless the linked entry played f5e42a60 on the same seeds.
 
 ## The main job on a channel
 
 | Course | Before | Now | Target | State |
 |---|--:|--:|--:|---|
-| [Forty drawn fleets](186-the-channels-figures-again.md), mean | 899 | 833 | 820 | Missed |
-| Those over both 900 s and 1.1 yardsticks | | 3 | 0 | Missed |
-| The archipelago, three seeds | 815 | 810 | 780 | Missed |
-| `wide-sense`; `swell`; `rough`; `physical`; `sea`, [three seeds](195-the-figures-on-harsh-air.md) | 984; 949; 987; 1,057; 1,500 | 923; 869; 977; 1,012; 1,482 | 880; 880; 920; 980; 1,200 | Met only for `swell` |
-| [30 hops; 60 hops](122-a-lease-for-any-depth.md) | 917; 1,360 | 758; 933 | 880; 980 | Met |
-| [20 Mbps; 100 Mbps](123-timers-for-a-fast-radio.md), two seeds | 180; 79 | 125; 66 | 125; 55 | On the line; missed |
-| [A tenth reboot each minute](184-slips-and-reboots.md), against a calm run | 1.41 | 1.37 | 1.2 | Missed. 6c45c0b3 took 1.54 on the same seeds |
-| [The worst attack found](199-where-a-captured-boat-costs-time.md), against a calm run | 17 | 2.9 to 3.1 | 2 | Missed |
+| [Forty drawn fleets](235-the-channels-final-figures.md), mean | 899 | 831 | 820 | Missed |
+| Those over both 900 s and 1.1 yardsticks | | 2 | 0 | Missed |
+| The archipelago, three seeds | 815 | 815 | 780 | Missed |
+| `wide-sense`; `swell`; `rough`; `physical`; `sea`, [three seeds](195-the-figures-on-harsh-air.md) | 984; 949; 987; 1,057; 1,500 | 917; 845; 970; 1,008; 1,488 | 880; 880; 920; 980; 1,200 | Met only for `swell` |
+| [30 hops; 60 hops](122-a-lease-for-any-depth.md) | 917; 1,360 | 749; 945 | 880; 980 | Met |
+| [20 Mbps; 100 Mbps](123-timers-for-a-fast-radio.md) | 180; 79 | 124; 64 | 125; 55 | Just met; missed |
+| [A tenth reboot each minute](184-slips-and-reboots.md), against a calm run | 1.41 | 1.34 | 1.2 | Missed |
+| [The worst attack found](199-where-a-captured-boat-costs-time.md), against a calm run | 17 | 2.95 | 2 | Missed |
 | [A backlog of six deltas](126-a-backlog-as-one-queue.md), against its bytes | 1.73 | 1.30 | 1.3 | Just met for deltas, and untouched for whole models |
 | [A crowd of 2,000](155-a-budget-for-reports.md) | Half are never heard | All are heard | Heard | Met |
-| [Files that know of the cap](197-the-cap-as-durations.md) | 21 | 9 | 1 | Missed, and seven rules only ask another question |
-| A fleet of 1,000 real daemons | | Not run | Confirms the mean | Missing |
+| [Files that know of the cap](197-the-cap-as-durations.md) | 21 | 8 | 1 | Missed, and seven rules only ask another question |
+| A fleet of 1,000 real daemons | | 823 | Confirms the mean | Met, in one run. The simulator took 858 on that fleet |
 
 ## The main job on links
 
-[Entry 206](206-links-measured-again.md) has the runs.
-
 | Course | Before | Now | Target | State |
 |---|--:|--:|--:|---|
-| The archipelago, one seed | 343 | 304 | 280 | Missed |
-| [Thirty drawn fleets](136-where-links-stand.md), of only 200 boats and on an earlier build: mean; worst | 376; 537 | 335; 512 | 320; 380 | Missed |
+| The archipelago, three seeds | 343 | 308 | 280 | Missed |
+| Ten drawn fleets: mean; worst | 388; 455 | 327; 386 | 320; 380 | Narrowly missed |
+| [1,000 real daemons](241-the-main-job-on-real-daemons.md), median of three | 403 | 309 | | 0.1.0 was short of CPU, so the true gain is about 10% |
 | 20 Mbps; 100 Mbps | 59; 42 | 44; 20.5 | 35; 14 | Missed |
 | Real daemons on loopback, in Mbps | 35 | 498 to 556 | 400 | Met |
-| Five hops, against libtorrent's speed | 1.35 | 1.53 | 1.6 | Missed |
+| Five hops, against libtorrent's speed | 1.35 | 1.44 on a busy machine, and 1.53 earlier | 1.6 | Missed |
 | One hop, against uftp | 6% slower | 1.5% slower | Level | Missed |
 | 600 MB over one hop; nine hops | 3,370 | 3,293; 3,685 | 3,370; 4,044 | Met, on one seed |
 | [Memory to publish 450 MB](142-publishing-large-deltas.md), in MB | 916 | 105 | 200 | Met |
@@ -53,9 +53,9 @@ Times are seconds until the last boat holds the release, in the simulator unless
 |---|--:|--:|---|
 | Orders are taken again after a shore fails, with real etcd | 0.3 to 2.1 | 30 | Met |
 | Losing the shore that took a release, one seed | 3% longer | 10% | Met |
-| [10,000 boats and four shores](156-ten-thousand-boats.md): a channel; links; a rollout | 936; 345; 2,140 | 950; 400; 2,400 | Met on a channel, in one run. The other two are from a quarter of the fleet |
-| [Reports' share of the air](210-shore-paces-its-reports.md) at a shore, in the worst minute | 3.9% | 4% | Met on a quarter of the fleet, with 3 MB. A rollback among all 10,000 took 2.9% |
-| The simulator's cost for 10,000 boats | 13.4 GB, in nine minutes | 16 GB, in ten minutes | Met on a channel, and missed by far on links |
+| [10,000 boats and four shores](156-ten-thousand-boats.md): a channel; links; a rollout | 945; 317; 2,234 | 950; 400; 2,400 | Met, in one run each |
+| [Reports' share of the air](210-shore-paces-its-reports.md) at a shore, in the worst minute of that rollout | 4.3% | 4% | Missed in 3 minutes of 39 |
+| The simulator's cost for 10,000 boats | 13.4 GB, in nine minutes | 16 GB, in ten minutes | Met for a delivery on a channel. Links take 101 core minutes, and were not timed on 32 idle cores |
 | The dashboard draws its map of 10,000, from a stand-in for shore | 1.3 to 2.5 | 2 | About met |
 | Enrolling, revoking and rotating at 20,000 boats | Work | Work | Met |
 | 200 kB passes 45 MB among 1,000 boats, on a channel | 57 | 120 | Met |
@@ -76,14 +76,14 @@ Times are seconds until the last boat holds the release, in the simulator unless
 
 ## The verdict
 
-The figures are from the lab's model on seed 53, and [entry 178](178-a-sickness-of-some-boats.md) has more. Those of 0.1.0 are from seed 31.
+The figures are from the lab's model on seed 4054, and [entry 178](178-a-sickness-of-some-boats.md) has more. Those of 0.1.0 are from seed 31.
 
 | What | 0.1.0 | Now | Target | State |
 |---|--:|--:|--:|---|
-| Wrong verdicts in 2,000 stories of 900 boats | 107 | 2, and 4 and 6 on two other seeds | 5 | Met on average, and missed on the newest seed |
+| Wrong verdicts in 2,000 stories of 900 boats | 107 | 4, and 2 to 6 on four other seeds | 5 | Met on four seeds of five |
 | Of those stories, the rollouts that need a person | 84 | 2 | 5 | Met |
-| Wrong verdicts among 3; 6; 12 boats | 501; 288; 260 | 254; 307; 277 | No more than before | Missed for six boats. Twelve gave 255 on seed 31 |
-| The same among 30; 100; 300 boats | 266; 149; 116 | 207; 84; 27 | No more than before | Met |
+| Wrong verdicts among 3; 6; 12 boats | 501; 288; 260 | 248; 303; 260 | No more than before | Missed for six boats |
+| The same among 30; 100; 300 boats | 266; 149; 116 | 201; 91; 38 | No more than before | Met |
 | Median seconds to recall a gross fall, among 900; 100; 30 boats | 70; 155; 130 | About 150; 190; 200 | 180 | Met only for the large fleet |
 | Wrong verdicts that twelve captured boats of 900 cause, before entry 178 | 3 | 0 | 0 | Met |
 | Good releases recalled in 60 severe storms with a captured relay | Not played | 4, and as many with an honest relay | 0 | Missed |
@@ -97,11 +97,12 @@ Among three boats 385 rollouts need a person, where 26 did. Since [`health` keep
 
 | What | Target | State |
 |---|---|---|
-| The known wrong answers | Each is mended, with a test | The 34 reported cases were mended. [The independent check](checks.md) has found others, and some are open. The failed bound on lag with 1,000 daemons is [unexplained](109-what-the-redesign-costs-at-scale.md). |
+| The known wrong answers | Each is mended, with a test | [The 34 reported cases hold](254-the-known-wrong-answers.md), and 1,000 daemons now keep the bound on lag, which no test in CI checks. Nine older cases no longer run as written. [The independent check](checks.md#open-findings) has found other faults, and some are open. |
 | Data that 0.1.0 wrote | Opens whole | Met, on [fixtures from that program](89-old-data-always-opens.md) |
 | Seams | `Track`, an ordered log, and one type for both places | Met. `store` still reads the checkpoints that 0.1.0 wrote, and `Shore::on_track` [swaps fields in and out](170-tracks-and-labels.md). |
 | `.ci/run` on 32 cores | 15 minutes, for 36 | Met: 607 s on a clean clone of 1ca9c822, with Cargo's downloads and the system's packages already there |
 | Outside checkers | One | [Met](103-one-outside-check.md) |
 | Activation | A choice, steps and a watchdog | [Met](227-untangling-activation.md), with the same histories and no fewer lines |
-| The manual | 700 words in the README, and 25,000 in docs/ | Missed. The README has about 830 words, and [docs/ has 42,000](231-a-shorter-manual.md), for 51,000. |
-| The evidence on one commit | 5,000 swarm seeds, fuzzing, and 1,000 and 3,000 real daemons | Not gathered |
+| The manual | 700 words in the README, and 25,000 in docs/ | Missed. The README has about 760 words, and [docs/ has 29,500](253-the-manual-in-plain-sentences.md), for 51,000. |
+| Names, timers and folders | As in the best code of the field | Each part has a table of timers, and `shore` has folders whose imports run one way. The code grew by over 1,000 lines, mostly of comments, and little was found dead. |
+| The evidence on one commit | 5,000 swarm seeds, fuzzing, and 1,000 and 3,000 real daemons | [Gathered](257-the-evidence.md). It found two bugs, and only part of it was repeated after their fixes. |
