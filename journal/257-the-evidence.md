@@ -33,18 +33,4 @@ Two fuzz targets had stopped working unnoticed, since CI only compiled them. `ai
 `scenarios/own/thousand-shores.toml` was played once, on seed 4200001, with real etcd and the boats' data in memory. The shore that took the first release was destroyed after 18 s, and the other two completed its rollout after 296 s.
 The sick release was recalled 177 s after its first stage, having run on 30 boats. Its deltas were of 1 to 4 MB.
 
-## Links and large fleets
-
-These are simulated runs of 45 MB on 59175bbd, in seconds until the last boat. None broke a promise. The three fleets in bold missed their scenario's own deadline of 360 s.
-
-| Course | Seeds | Seconds | Target |
-|---|---|---|--:|
-| The archipelago | 4100001 to 3 | 308.7, 306.7, 309.4 | 280 |
-| The same at 20 Mbps | 4100001 to 3 | 44.8, 43.4, 43.7 | 35 |
-| The same at 100 Mbps | 4100001 to 3 | 20.1, 20.6, 20.4 | 14 |
-| crowd, marina, outposts, waterways and survey | 4100011 to 15 | **370**, 297, 325, 319, 300 | A mean of 320 |
-| convoys, harbours, patrols, island and anchorage | 4100016 to 20 | **386**, 299, 304, 307, **365** | None over 380 |
-| 10,000 boats on links | 4100002 | 317, for 101 core minutes and 12.0 GB | 400 |
-| 10,000 boats on a channel; their whole rollout | 4100001 | 945; 2,234, for 81 core minutes and 14.6 GB | 950; 2,400 |
-
-Entries [136](136-where-links-stand.md) and [206](206-links-measured-again.md) have the rooflines of the misses, and what was tried.
+The simulated figures are in entries [235](235-the-channels-final-figures.md) and [238](238-links-and-large-fleets-at-full-size.md).

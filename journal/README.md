@@ -25,7 +25,7 @@ time, so its figures may be from older code. [The results](../docs/results.md) h
 | **What the operator gives** | [shares and durations](83-shares-and-durations.md) · [what `publish` signs](100-what-publish-signs.md) · [repeats and varints](101-repeats-and-varints.md) · [hooks and defaults](102-hooks-and-defaults.md) |
 | **Checking** | [bounds on the worst run](96-bounds-on-the-worst-run.md) · [one outside check](103-one-outside-check.md) · [what the user is owed](104-what-the-user-is-owed.md) · [what the redesign costs at scale](109-what-the-redesign-costs-at-scale.md) · [other inputs of each kind](105-other-inputs-of-each-kind.md) · [are the tests as strict?](107-are-the-tests-as-strict.md) · [checks side by side](108-checks-side-by-side.md) · [later changes to tests](179-are-the-changed-tests-as-strict.md) · [what the flood test measures](181-what-the-flood-test-measures.md) · [the latest changes to tests](230-are-the-changed-tests-as-strict.md) |
 | **Finishing** | [the transfer's last knots](234-what-was-left-of-two-knots.md) · [a crowd on simulated links](237-a-crowd-on-simulated-links.md) · [tidying the boat](249-tidying-the-boat.md) · [folders for shore](252-folders-for-shore.md) · [the manual](253-the-manual-in-plain-sentences.md) · [a starved relay](233-the-relay-was-starved.md) · [stops that look needless](247-needless-stops.md) · [a forgotten fallback](248-a-forgotten-fallback.md) · [the audit log outlasts every shore](250-the-audit-log-outlasts-every-shore.md) · [four small faults](251-four-small-faults-of-the-commands.md) |
-| **The evidence** | [all of it](257-the-evidence.md) · [the channel's figures](235-the-channels-final-figures.md) · [the main job on real daemons](241-the-main-job-on-real-daemons.md) · [3,000 daemons](244-three-thousand-daemons.md) · [the known wrong answers](254-the-known-wrong-answers.md) · [the changed tests](255-are-the-changed-tests-as-strict.md) · [what the mixed swarm found](256-what-the-mixed-swarm-found.md) |
+| **The evidence** | [all of it](257-the-evidence.md) · [the channel's figures](235-the-channels-final-figures.md) · [links and 10,000 boats](238-links-and-large-fleets-at-full-size.md) · [the main job on real daemons](241-the-main-job-on-real-daemons.md) · [3,000 daemons](244-three-thousand-daemons.md) · [the known wrong answers](254-the-known-wrong-answers.md) · [the changed tests](255-are-the-changed-tests-as-strict.md) · [what the mixed swarm found](256-what-the-mixed-swarm-found.md) |
 
 ## Up to release 0.1.0
 

@@ -1,7 +1,7 @@
 # The targets, and where each stands
 
 Times are seconds until the last boat holds the release, in the simulator unless a row says otherwise. They are on seeds that nothing was tuned on.
-The main job's figures are from 59175bbd, and entries [235](235-the-channels-final-figures.md) and [257](257-the-evidence.md#links-and-large-fleets) have their runs and rooflines.
+The main job's figures are from 59175bbd, and entries [235](235-the-channels-final-figures.md) and [238](238-links-and-large-fleets-at-full-size.md) have their runs and rooflines.
 "Before" is 0.1.0's figure, unless the linked entry played f5e42a60 on the same seeds.
 
 ## The main job on a channel
@@ -29,7 +29,7 @@ The main job's figures are from 59175bbd, and entries [235](235-the-channels-fin
 | Ten drawn fleets: mean; worst | 388; 455 | 327; 386 | 320; 380 | Narrowly missed |
 | [1,000 real daemons](241-the-main-job-on-real-daemons.md), median of three | 403 | 309 | | 0.1.0 was short of CPU, so the true gain is about 10% |
 | 20 Mbps; 100 Mbps | 59; 42 | 44; 20.5 | 35; 14 | Missed |
-| Real daemons on loopback, in Mbps | 35 | 498 to 556 | 400 | Met |
+| Real daemons on loopback, in Mbps | 35 | 498 to 556 | 400 | Met on an earlier build. At a load of 240, 59175bbd gave 361 to 455 |
 | Five hops, against libtorrent's speed | 1.35 | 1.44 on a busy machine, and 1.53 earlier | 1.6 | Missed |
 | One hop, against uftp | 6% slower | 1.5% slower | Level | Missed |
 | 600 MB over one hop; nine hops | 3,370 | 3,293; 3,685 | 3,370; 4,044 | Met, on one seed |
