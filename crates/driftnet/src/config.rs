@@ -14,6 +14,8 @@ use driftnet_node::{Coordinates, Hook, LEAST_SHARE, Position, RadioKind, Retenti
 use driftnet_release::TrackName;
 use serde::Deserialize;
 
+use crate::commands::quantities::written_duration as duration;
+
 /// What `enrol` and `new-shore` write, for the operator to edit.
 pub const STARTER: &str = include_str!("starter.toml");
 pub const FILE_NAME: &str = "driftnet.toml";
@@ -260,10 +262,6 @@ pub struct Detector {
     health_limit: Duration,
     #[serde(deserialize_with = "duration")]
     pub health_every: Duration,
-}
-
-fn duration<'de, D: serde::Deserializer<'de>>(text: D) -> Result<Duration, D::Error> {
-    crate::commands::quantities::duration(&String::deserialize(text)?).map_err(serde::de::Error::custom)
 }
 
 impl Detector {

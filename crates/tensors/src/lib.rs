@@ -35,6 +35,7 @@ pub use grids::{MIN_FITTED, may_be_rounded};
 pub use hints::{Pair, hints, pairs};
 pub use inspect::{Defect, inspect};
 pub use note::{FactorText, Note, hash_of_weights};
+pub use reader::FileReader;
 pub use tensor::Tensor;
 
 /// A file that is named like a format we know, but is not one.

@@ -7,7 +7,7 @@ use std::{
 
 use driftnet_release::ModelSource;
 
-pub(crate) struct FileReader<'a> {
+pub struct FileReader<'a> {
     model: &'a dyn ModelSource,
     start: u64,
     len: u64,

@@ -9,7 +9,7 @@ use serde::{Deserialize, Deserializer, de};
 #[derive(Clone, Copy, Debug, PartialEq, Deserialize)]
 #[serde(try_from = "serde_json::Value")]
 pub struct Share {
-    pub percent: f64,
+    percent: f64,
     has_sign: bool,
 }
 
@@ -51,15 +51,34 @@ pub fn percents(shares: &[Share]) -> Result<Vec<f64>> {
     Ok(shares.iter().map(|share| share.percent).collect())
 }
 
+/// Every duration that a person or a program writes is read here, so that none can overflow a clock that it is added to.
+///
 /// Nothing in Driftnet takes months, so `5M` is a slip for `5m`.
 pub fn duration(text: &str) -> Result<Duration> {
+    const FOR_EVER: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
+    // The library panics on some sums near 2^64 seconds, which a text within these bounds cannot reach.
+    ensure!(
+        text.trim().len() <= 100
+            && text.split(|it: char| it.is_alphabetic() || it == '.').all(is_short_number),
+        "that is too long for a time; write one such as 90s, 40m or 2d"
+    );
     let parsed = humantime::parse_duration(text.trim())?;
     ensure!(
         !text.split(|it: char| !it.is_alphabetic()).any(|unit| unit == "M"),
         "a capital M means months; for minutes write {}",
         text.trim().replace('M', "m")
     );
-    Ok(parsed)
+    Ok(parsed.min(FOR_EVER))
+}
+
+/// Spaces may stand among the digits.
+fn is_short_number(text: &str) -> bool {
+    text.bytes().filter(u8::is_ascii_digit).count() <= 10
+}
+
+/// For a duration in a config.
+pub fn written_duration<'de, D: Deserializer<'de>>(text: D) -> Result<Duration, D::Error> {
+    duration(&String::deserialize(text)?).map_err(de::Error::custom)
 }
 
 /// For a duration in JSON, where it is text as on the command line.
@@ -114,6 +133,20 @@ mod tests {
         for text in ["3;25", "3,25,", "25%%", "1/4"] {
             assert!(stages(text).is_err(), "{text}");
         }
+    }
+
+    #[test]
+    fn no_duration_overflows_a_clock() {
+        let sum = "9999999999y ".repeat(60);
+        for text in [
+            "18446744073709551615s 1000ms",
+            "18446 74407 37095 51615s 500ms 500ms",
+            "9223372036854775807s",
+            &sum,
+        ] {
+            assert!(duration(text).unwrap_err().to_string().contains("too long"), "{text}");
+        }
+        assert!(u32::try_from(duration(&"9999999999y".repeat(9)).unwrap().as_secs()).is_ok());
     }
 
     #[test]

@@ -14,7 +14,7 @@ use super::{
     ClientArgs, Format,
     carry::Destination,
     label::SelectionArgs,
-    quantities::Share,
+    quantities::{Share, percents},
     reverts::Reverts,
     rules::{Rules, taken_in, warn_of_weak_evidence},
     terminal::warn,
@@ -58,7 +58,7 @@ pub struct StagingArgs {
 impl StagingArgs {
     pub fn parse(self, version: Version, shore: &Client) -> Result<Staging> {
         let (watch, picks) = self.rules.parse(self.labels, shore)?;
-        Ok(Staging { version, percent: self.percent.percent, watch, picks })
+        Ok(Staging { version, percent: percents(&[self.percent])?[0], watch, picks })
     }
 }
 

@@ -12,7 +12,7 @@ mod process;
 mod signer;
 mod token;
 
-use std::{path::Path, sync::Arc, time::Duration};
+use std::{path::Path, sync::Arc};
 
 use anyhow::{Context, Result, anyhow, ensure};
 use driftnet_release::{Hash, Public, Role, Secret, Signature, SigningKey};
@@ -23,7 +23,7 @@ pub use self::{
     signer::OutsideSigner,
     token::{never_ask_for_pins, serve as serve_token},
 };
-use crate::identity::random_seed;
+use crate::{commands::quantities::duration, identity::random_seed};
 
 const HEADING: &str =
     "# This file holds no secret. It names a key that is kept elsewhere: see docs/keys.md.\n";
@@ -47,8 +47,7 @@ pub struct OutsideKey<R> {
 struct Reference {
     public: String,
     signer: Option<String>,
-    #[serde(default, with = "humantime_serde")]
-    limit: Option<Duration>,
+    limit: Option<String>,
 }
 
 impl<R: Role> Key<R> {
@@ -68,6 +67,7 @@ impl<R: Role> Key<R> {
         // The parser's whole error quotes the line, in which someone may have written a PIN.
         let Reference { public, signer, limit } =
             toml::from_str(text).map_err(|error| anyhow!("{}", error.message()))?;
+        let limit = limit.as_deref().map(duration).transpose().context("cannot use its `limit`")?;
         let signer = signer.map(|signer| OutsideSigner::new(&signer, folder, limit)).transpose()?;
         Ok(Self::outside(read_public(public.as_bytes()).context("cannot use its `public`")?, signer))
     }
@@ -76,7 +76,10 @@ impl<R: Role> Key<R> {
         match self {
             Self::Secret(secret) => secret.to_text(),
             Self::Outside(OutsideKey { public, signer }) => {
-                let (signer, limit) = signer.as_ref().map(|it| (it.text.clone(), it.limit)).unzip();
+                let (signer, limit) = signer
+                    .as_ref()
+                    .map(|it| (it.text.clone(), humantime::format_duration(it.limit).to_string()))
+                    .unzip();
                 let reference = Reference { public: hex::encode(public.as_bytes()), signer, limit };
                 HEADING.to_owned() + &toml::to_string(&reference).expect("it is plain data")
             }

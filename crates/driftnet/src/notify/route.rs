@@ -28,7 +28,7 @@ pub struct Settings {
     webhook: Option<Webhook>,
     /// Whether it is a fault to have no route.
     required: bool,
-    #[serde(with = "humantime_serde")]
+    #[serde(deserialize_with = "crate::commands::quantities::written_duration")]
     limit: Duration,
 }
 

@@ -1,8 +1,9 @@
 //! Finds private keys in a model by their content, whatever the file is called and wherever in it they lie.
 //!
-//! The search guards against a slip, such as publishing the folder that holds the keys. It does not see into
-//! compressed files.
+//! The search guards against a slip, such as publishing the folder that holds the keys. It looks inside archives and
+//! compressed files, but cannot see into encrypted ones.
 
+mod packed;
 mod pgp;
 
 use std::io;
@@ -51,8 +52,15 @@ pub fn find(model: &impl ModelSource) -> io::Result<Option<(&str, &'static str)>
             .step_by(BLOCK_SIZE)
             .map(move |from| (file, from..place.end.min(from + BLOCK_SIZE as u64 + OVERLAP)))
     });
+    let unpacked = || {
+        map_in_parallel(places(model.files()), |(file, place)| {
+            Ok(packed::find(model, place)?.map(|name| (&*file.path, name)))
+        })
+        .find_map(Result::transpose)
+    };
     map_in_parallel(pieces, |(file, piece)| Ok(find_in(&model.read(piece)?).map(|name| (&*file.path, name))))
         .find_map(Result::transpose)
+        .or_else(unpacked)
         .transpose()
 }
 

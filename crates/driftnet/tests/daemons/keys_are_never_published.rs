@@ -1,4 +1,4 @@
-use std::fs;
+use std::{fs, process::Command};
 
 use crate::harbour::{Harbour, noise};
 
@@ -45,4 +45,51 @@ fn whatever_their_file_is_called_and_wherever_in_it_they_lie() {
     let harmless = [&pem("PUBLIC KEY", "\n"), "-----BEGIN PRIVATE KEY-----\0", "driftnet-root-key HEX"];
     fs::write(harbour.path("model2/weights/layer"), harmless.concat()).unwrap();
     harbour.ok(publish);
+}
+
+#[test]
+fn nor_in_an_archive_or_behind_a_link() {
+    let harbour = Harbour::new(&["auk"]);
+    harbour.write_model(2);
+    let pack = |script: &str, file: &str| {
+        let script = format!("rm -f model2/extra; file={file}; {script}");
+        assert!(
+            Command::new("sh")
+                .args(["-ec", &script])
+                .current_dir(harbour.path(""))
+                .status()
+                .unwrap()
+                .success()
+        );
+    };
+    // Text that repeats, so that no packer stores it as it is.
+    fs::write(
+        harbour.path("secret"),
+        harbour.read("fleet/root.key").repeat(9) + &"0123456789abcdef".repeat(99),
+    )
+    .unwrap();
+    fs::write(harbour.path("harmless"), "nothing to hide\n".repeat(99)).unwrap();
+    for file in ["secret", "harmless"] {
+        let packed = zstd::encode_all(harbour.read(file).as_bytes(), 19).unwrap();
+        fs::write(harbour.path(format!("{file}.zst")), packed).unwrap();
+    }
+    let scripts = [
+        "gzip <$file >model2/extra",
+        "tar -czf model2/extra model1 $file",
+        "(gzip <harmless; gzip <$file) >model2/extra",
+        "tar -czf model2/extra $file model1; truncate -s 100000 model2/extra",
+        "python3 -m tarfile -c it.tar.bz2 $file; mv it.tar.bz2 model2/extra",
+        "python3 -m tarfile -c it.tar.xz $file; mv it.tar.xz model2/extra",
+        "python3 -m zipfile -c model2/extra model1 $file",
+        "python3 -m zipfile -c it.zip $file; tar -czf model2/extra it.zip",
+        "tar -czf model2/extra $file.zst",
+        "gzip <$file >outside; ln -s ../outside model2/extra",
+    ];
+    for (at, script) in scripts.iter().enumerate() {
+        let found = format!("new-fleet other{at} --model model2 --yes");
+        pack(script, "secret");
+        harbour.refused(&found, &["extra", "every boat would get"]);
+        pack(script, "harmless");
+        harbour.ok(&found);
+    }
 }
