@@ -39,6 +39,7 @@ mod notify;
 mod overlay;
 mod own_tracks;
 mod owner;
+mod panics;
 mod probe;
 mod process_group;
 mod replica;

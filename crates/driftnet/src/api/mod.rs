@@ -39,7 +39,7 @@ pub struct Settings {
     names: Vec<String>,
     /// The operator's own certificate chain and its key, both in PEM.
     certificate: Option<PathBuf>,
-    key: Option<PathBuf>,
+    pub key: Option<PathBuf>,
 }
 
 /// The body of every response that is not a success.

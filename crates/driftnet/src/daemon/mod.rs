@@ -37,9 +37,7 @@ use std::{
     collections::BTreeSet,
     fs, io, mem,
     os::unix::fs::MetadataExt,
-    panic,
     path::{Path, PathBuf},
-    process,
     sync::{Mutex, mpsc::Receiver},
     thread,
 };
@@ -117,7 +115,7 @@ fn run_under(launcher: Option<&Launcher>, config_file: &Path, role: Role) -> Res
             "running on the last one that worked"
         );
     }
-    die_with_any_thread();
+    crate::panics::end_the_process();
     supervisor::adopt_orphans();
     launcher.iter().for_each(|launcher| supervisor::spare_until_end_of(launcher.briefing.pid));
     let (station, inbox) = starting::guard(config, role, |data| start(config, role, launcher, data))?;
@@ -249,15 +247,6 @@ fn settings(
 /// Starts a named thread that nothing joins.
 fn spawn_thread<T>(name: &str, work: impl FnOnce() -> T + Send + 'static) -> io::Result<()> {
     thread::Builder::new().name(name.into()).spawn(|| drop(work())).map(drop)
-}
-
-/// A daemon that had lost a worker would look alive and never finish a job.
-fn die_with_any_thread() {
-    let report = panic::take_hook();
-    panic::set_hook(Box::new(move |panic| {
-        report(panic);
-        process::abort();
-    }));
 }
 
 /// Posts what the second place held at the start, once that has been read.

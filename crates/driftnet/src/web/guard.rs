@@ -27,6 +27,7 @@ use crate::{
     api::{Access, Problem, TokenSecret},
     control::{Denied, Who},
     identity::random_seed,
+    panics,
 };
 
 /// Tells the page whether to offer orders.
@@ -89,7 +90,8 @@ async fn admit(door: Door, access: &Access, mut request: Request, next: Next) ->
     request
         .extensions_mut()
         .insert(Visitor { may_look: who.is_some() || matches!(door, Door::Plain(_)), who });
-    Ok(([(MAY_ORDER, may_order.to_string())], next.run(request).await).into_response())
+    Ok(([(MAY_ORDER, may_order.to_string())], panics::contain_future(next.run(request)).await?)
+        .into_response())
 }
 
 fn check_site(door: Door, headers: &HeaderMap) -> Result<(), HttpError> {

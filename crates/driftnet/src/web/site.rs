@@ -27,6 +27,7 @@ use crate::{
     Unanswered, Unfinished,
     api::{Access, bodies::BodyWriter},
     control::{Client, Denied, Silent, Who},
+    panics,
 };
 
 /// Room for an order that names each of 10,000 boats.
@@ -84,7 +85,7 @@ impl FromRequestParts<Site> for Viewer {
     }
 }
 
-/// Admits whoever has shown a token, and asks the station in their name.
+/// Someone who has shown a token. The station is asked in their name.
 pub struct Holder {
     /// The track that the request names, if it names one.
     pub track: Option<TrackName>,
@@ -92,23 +93,33 @@ pub struct Holder {
     site: Site,
 }
 
-impl FromRequestParts<Site> for Holder {
-    type Rejection = HttpError;
+/// A route gets a [`Holder`] only by naming the least role that it needs, which is checked before the request is parsed.
+macro_rules! holders_by_role {
+    ($($name:ident => $role:ident),*) => {$(
+        pub struct $name(pub Holder);
 
-    async fn from_request_parts(parts: &mut Parts, site: &Site) -> Result<Self, HttpError> {
+        impl FromRequestParts<Site> for $name {
+            type Rejection = HttpError;
+
+            async fn from_request_parts(parts: &mut Parts, site: &Site) -> Result<Self, HttpError> {
+                Holder::with_role(Role::$role, parts, site).map(Self)
+            }
+        }
+    )*};
+}
+
+holders_by_role!(MayView => View, MayRelease => Release, MayAdminister => Admin);
+
+impl Holder {
+    fn with_role(role: Role, parts: &Parts, site: &Site) -> Result<Self, HttpError> {
         let who = parts
             .extensions
             .get::<Visitor>()
             .and_then(|it| it.who.clone())
             .ok_or_else(HttpError::no_token)?;
+        site.access.permit(&who, Some(role))?;
         let Query(OnTrack { track }) = Query::try_from_uri(&parts.uri).map_err(HttpError::bad_request)?;
         Ok(Self { track, who, site: site.clone() })
-    }
-}
-
-impl Holder {
-    pub fn require(&self, role: Role) -> Result<(), Denied> {
-        self.site.access.permit(&self.who, Some(role)).map(drop)
     }
 
     /// Runs `work` on a thread that may block, once the lane has room.
@@ -140,8 +151,8 @@ impl Holder {
     async fn begin<T: Send + 'static>(
         &self,
         lane: Lane,
-        work: impl FnOnce(&Client) -> T + Send + 'static,
-    ) -> Result<task::JoinHandle<T>, HttpError> {
+        work: impl FnOnce(&Client) -> Result<T> + Send + 'static,
+    ) -> Result<task::JoinHandle<Result<T>>, HttpError> {
         let busy = |_| {
             HttpError::new(
                 StatusCode::TOO_MANY_REQUESTS,
@@ -153,7 +164,7 @@ impl Holder {
             self.site.station.on_behalf_of(self.who.clone()).on_track(self.track.unwrap_or_default());
         Ok(task::spawn_blocking(move || {
             let _turn = turn;
-            work(&station)
+            panics::contain(|| work(&station))?
         }))
     }
 

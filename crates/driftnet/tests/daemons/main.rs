@@ -23,6 +23,7 @@ mod a_replay_diverts_no_frames;
 mod a_rollback_says_what_it_changes;
 mod a_stuck_boat_tries_again;
 mod a_thief_cannot_block_recovery;
+mod a_token_can_do_only_its_part;
 mod a_withdrawal_counts_as_a_recall;
 mod an_exit_code_is_true;
 mod an_order_ends_in_one_of_three_ways;

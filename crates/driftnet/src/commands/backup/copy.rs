@@ -130,7 +130,7 @@ fn plain(permissions: Permissions) -> Permissions {
     Permissions::from_mode(permissions.mode() & 0o777)
 }
 
-fn remove(path: &Path) -> io::Result<()> {
+pub fn remove(path: &Path) -> io::Result<()> {
     match fs::symlink_metadata(path) {
         Ok(about) if about.is_dir() => fs::remove_dir_all(path),
         Ok(_) => fs::remove_file(path),

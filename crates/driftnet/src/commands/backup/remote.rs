@@ -1,5 +1,5 @@
-//! A backup through the API. Shore makes and verifies it as usual, and sends all but its identity folder, because no token
-//! may read a key.
+//! A backup through the API. Shore makes and verifies it as usual, and sends only what it knows to hold no key, because
+//! no token may read one. An operator may keep keys anywhere, the data folder included.
 
 use std::{
     fs::{self, File, Permissions},
@@ -9,14 +9,15 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use driftnet_store::{AUDIT, CHUNKS, CURRENT, VERSIONS};
 
-use super::{busy, make, sums, warn};
+use super::{busy, copy::remove, make, sums, warn};
 use crate::{
     archive,
     commands::timers,
     config::{self, Config},
     control::{Client, Request},
-    files,
+    file_list, files,
 };
 
 /// The file in which shore describes the backup.
@@ -27,7 +28,7 @@ pub fn send(config: &Config, out: &mut dyn Write) -> Result<()> {
     let copy = tempfile::tempdir().context("shore cannot make a temporary folder")?;
     let (data, warning) = make(config, copy.path())?;
     let summary = super::summary(&data);
-    fs::remove_dir_all(copy.path().join(config::IDENTITY))?;
+    remove_keys(config, copy.path())?;
     let note = format!(
         "This backup of {summary}, has no keys. Before you restore it, copy shore's identity folder into it.\n{}",
         warning.unwrap_or_default()
@@ -35,6 +36,40 @@ pub fn send(config: &Config, out: &mut dyn Write) -> Result<()> {
     sums::write(copy.path())?;
     fs::write(copy.path().join(NOTE), note)?;
     Ok(archive::pack(copy.path(), out)?)
+}
+
+fn remove_keys(config: &Config, copy: &Path) -> Result<()> {
+    let (original, data) = (fs::canonicalize(&config.data)?, copy.join(config::DATA));
+    remove(&copy.join(config::IDENTITY))?;
+    for entry in fs::read_dir(&data)? {
+        let entry = entry?;
+        if !entry.file_name().to_str().is_some_and(is_shores_own) {
+            remove(&entry.path())?;
+        }
+    }
+    // The config may also put a key, or the target of a link to one, inside a folder that is shore's own.
+    let mut keys: Vec<_> = fs::read_dir(&config.identity)?.map(|it| Ok(it?.path())).collect::<Result<_>>()?;
+    keys.extend(config.api.iter().flat_map(|api| &api.key).map(|key| config.folder.join(key)));
+    for key in keys.iter().filter(|key| key.is_file()) {
+        if let Ok(place) = fs::canonicalize(key)?.strip_prefix(&original) {
+            remove(&data.join(place))?;
+        }
+    }
+    Ok(())
+}
+
+/// Whether shore itself keeps a file or folder of this name in its data folder.
+fn is_shores_own(name: &str) -> bool {
+    let (stem, ending) = name.split_once('.').unwrap_or((name, ""));
+    let without_track = stem.split_once('@').map_or(stem, |(file, _)| file);
+    matches!(
+        (without_track, ending),
+        (AUDIT | CHUNKS | CURRENT | VERSIONS | file_list::NAME | "logs" | "last-second", "")
+            | ("charter" | "records", "a" | "b")
+            | ("factory", "index" | "parity")
+            | ("notify-command" | "notify-webhook", "json")
+            | ("api-ca", "pem")
+    )
 }
 
 /// The command's end. `folder` must be empty.

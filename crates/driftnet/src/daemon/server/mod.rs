@@ -35,6 +35,7 @@ use crate::{
     control::{self, About, Reply, Request, Unanswered, wire},
     file_list,
     notify::{self, Route},
+    panics,
     replica::last_second::Note,
     sockets::{self, Sockets},
     timed,
@@ -139,7 +140,7 @@ impl Server {
         }
         let stream = Arc::new(stream);
         let answer = move || {
-            let reply = match self.serve(&stream) {
+            let reply = match panics::contain(|| self.serve(&stream)).unwrap_or_else(|it| Err(it.into())) {
                 Err(error) if error.is::<Unanswered>() => return,
                 Err(error) => {
                     error.downcast().map_or_else(|error| Reply::Refused(format!("{error:#}")), Reply::Denied)

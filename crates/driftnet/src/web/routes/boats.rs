@@ -15,7 +15,7 @@ use crate::{
         logs::{self, SavedLogs},
         quantities,
     },
-    web::site::{Holder, HttpError, Input, Lane, OnTrack},
+    web::site::{HttpError, Input, Lane, MayRelease, OnTrack},
 };
 
 #[derive(Deserialize, ToSchema)]
@@ -42,7 +42,7 @@ pub struct OfBoat {
 /// Keep boats from newer versions, on every track unless one is named. `/v1/boats` shows which have confirmed. Role: release.
 #[utoipa::path(post, path = "/v1/hold", tag = "boats", params(OnTrack), request_body = HoldOrder, responses(Obeyed))]
 pub async fn hold(
-    holder: Holder,
+    MayRelease(holder): MayRelease,
     Query(on): Query<OnTrack>,
     Input(order): Input<HoldOrder>,
 ) -> Result<Obeyed, HttpError> {
@@ -53,13 +53,19 @@ pub async fn hold(
 
 /// Ask boats for the end of their logs. Role: release.
 #[utoipa::path(post, path = "/v1/logs", tag = "boats", request_body = LogsOrder, responses(Obeyed))]
-pub async fn ask_for_logs(holder: Holder, Input(order): Input<LogsOrder>) -> Result<Obeyed, HttpError> {
+pub async fn ask_for_logs(
+    MayRelease(holder): MayRelease,
+    Input(order): Input<LogsOrder>,
+) -> Result<Obeyed, HttpError> {
     obey(&holder, Order::Logs(order.boats.parse().map_err(as_bad_request)?)).await
 }
 
 /// The last log that a boat has sent. Role: release.
 #[utoipa::path(get, path = "/v1/boats/{name}/log", tag = "boats", params(OfBoat), responses((status = 200, description = "The log, as `driftnet logs --saved --json` prints it.", body = SavedLogs)))]
-pub async fn log(holder: Holder, Path(of): Path<OfBoat>) -> Result<Json<SavedLogs>, HttpError> {
+pub async fn log(
+    MayRelease(holder): MayRelease,
+    Path(of): Path<OfBoat>,
+) -> Result<Json<SavedLogs>, HttpError> {
     let boat = Addressees { names: vec![of.name], ..Default::default() };
     holder.ask(Lane::Question, move |shore| logs::saved(shore, &boat)).await.map(Json)
 }

@@ -6,7 +6,8 @@ use tokio::task;
 use super::transfers::upload;
 use crate::{
     control::{Call, Request, wire},
-    web::site::{Holder, HttpError, LARGEST_JSON, Lane},
+    panics,
+    web::site::{HttpError, LARGEST_JSON, Lane, MayView},
 };
 
 /// The requests of `driftnet --shore`, in its own binary form. Other programs should use the other routes.
@@ -15,12 +16,12 @@ use crate::{
     request_body(content_type = "application/octet-stream"),
     responses((status = 200, description = "The station's replies.", content_type = "application/octet-stream"))
 )]
-pub async fn control(holder: Holder, body: Body) -> Result<Body, HttpError> {
+pub async fn control(MayView(holder): MayView, body: Body) -> Result<Body, HttpError> {
     let mut input = upload(body);
     let read_call = move || wire::receive(&mut input, LARGEST_JSON as u32).map(|call| (call, input));
     // The token says who is calling, whatever the call claims.
-    let (Call { track, request, who: _ }, mut input) = task::spawn_blocking(read_call)
-        .await?
+    let (Call { track, request, who: _ }, mut input) = task::spawn_blocking(|| panics::contain(read_call))
+        .await??
         .map_err(|error| HttpError::bad_request(format!("{error:#}")))?;
     let relay = holder.stream(lane(&request), move |station, out| {
         let reply =

@@ -12,7 +12,7 @@ use driftnet_shore::Order;
 use super::orders::{Obeyed, obey};
 use crate::web::{
     metrics::CONTENT_TYPE as OPEN_METRICS,
-    site::{Holder, HttpError, Input, OnTrack, Site, Viewer},
+    site::{HttpError, Input, MayRelease, OnTrack, Site, Viewer},
 };
 
 const JSON: &str = "application/json";
@@ -68,7 +68,7 @@ pub async fn overview(_: Viewer, State(site): State<Site>, Query(on): Query<OnTr
     request_body = Object,
     responses(Obeyed)
 )]
-pub async fn order(holder: Holder, Input(order): Input<Order>) -> Result<Obeyed, HttpError> {
+pub async fn order(MayRelease(holder): MayRelease, Input(order): Input<Order>) -> Result<Obeyed, HttpError> {
     obey(&holder, order).await
 }
 

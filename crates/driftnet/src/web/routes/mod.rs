@@ -1,6 +1,7 @@
 //! The routes, and the OpenAPI description that is generated from them.
 //!
-//! A route only translates. It calls the function that its command calls, and the station checks the caller's role.
+//! A route admits a role, and then only translates. It calls the function that its command calls, and the station checks
+//! the caller's role again for each request that this makes.
 
 mod boats;
 mod control;

@@ -16,7 +16,7 @@ use utoipa::{IntoParams, IntoResponses, ToSchema, openapi};
 use crate::{
     commands::{rollout::PlanArgs, stage::StagingArgs},
     control::{Client, NOT_SHARED, Refused},
-    web::site::{Holder, HttpError, Input, Lane, OnTrack, Status},
+    web::site::{Holder, HttpError, Input, Lane, MayAdminister, MayRelease, OnTrack, Status},
 };
 
 type Answer = Result<Obeyed, HttpError>;
@@ -53,7 +53,11 @@ pub struct Notified {
     request_body = PlanArgs,
     responses(Obeyed)
 )]
-pub async fn begin(holder: Holder, Path(of): Path<OfVersion>, Input(options): Input<PlanArgs>) -> Answer {
+pub async fn begin(
+    MayRelease(holder): MayRelease,
+    Path(of): Path<OfVersion>,
+    Input(options): Input<PlanArgs>,
+) -> Answer {
     let plan = holder.ask(Lane::Order, |shore| options.parse(shore).map_err(as_bad_request)).await?;
     obey(&holder, Order::Begin(Version(of.version), plan)).await
 }
@@ -66,7 +70,7 @@ pub async fn begin(holder: Holder, Path(of): Path<OfVersion>, Input(options): In
     params(OfVersion, OnTrack),
     responses(Obeyed)
 )]
-pub async fn pause(holder: Holder, Path(of): Path<OfVersion>, _: Input<Nothing>) -> Answer {
+pub async fn pause(MayRelease(holder): MayRelease, Path(of): Path<OfVersion>, _: Input<Nothing>) -> Answer {
     obey(&holder, Order::Pause(Version(of.version))).await
 }
 
@@ -78,7 +82,7 @@ pub async fn pause(holder: Holder, Path(of): Path<OfVersion>, _: Input<Nothing>)
     params(OfVersion, OnTrack),
     responses(Obeyed)
 )]
-pub async fn resume(holder: Holder, Path(of): Path<OfVersion>, _: Input<Nothing>) -> Answer {
+pub async fn resume(MayRelease(holder): MayRelease, Path(of): Path<OfVersion>, _: Input<Nothing>) -> Answer {
     obey(&holder, Order::Resume(Version(of.version))).await
 }
 
@@ -90,7 +94,7 @@ pub async fn resume(holder: Holder, Path(of): Path<OfVersion>, _: Input<Nothing>
     params(OfVersion, OnTrack),
     responses(Obeyed)
 )]
-pub async fn promote(holder: Holder, Path(of): Path<OfVersion>, _: Input<Nothing>) -> Answer {
+pub async fn promote(MayRelease(holder): MayRelease, Path(of): Path<OfVersion>, _: Input<Nothing>) -> Answer {
     obey(&holder, Order::Promote(Version(of.version))).await
 }
 
@@ -101,7 +105,11 @@ pub async fn promote(holder: Holder, Path(of): Path<OfVersion>, _: Input<Nothing
     request_body = StagingArgs,
     responses(Obeyed)
 )]
-pub async fn stage(holder: Holder, Path(of): Path<OfVersion>, Input(options): Input<StagingArgs>) -> Answer {
+pub async fn stage(
+    MayRelease(holder): MayRelease,
+    Path(of): Path<OfVersion>,
+    Input(options): Input<StagingArgs>,
+) -> Answer {
     let parse = move |shore: &_| options.parse(Version(of.version), shore).map_err(as_bad_request);
     obey(&holder, Order::Stage(holder.ask(Lane::Order, parse).await?)).await
 }
@@ -114,7 +122,11 @@ pub async fn stage(holder: Holder, Path(of): Path<OfVersion>, Input(options): In
     params(OfVersion, OnTrack),
     responses(Obeyed)
 )]
-pub async fn roll_back(holder: Holder, Path(of): Path<OfVersion>, _: Input<Nothing>) -> Answer {
+pub async fn roll_back(
+    MayRelease(holder): MayRelease,
+    Path(of): Path<OfVersion>,
+    _: Input<Nothing>,
+) -> Answer {
     obey(&holder, Order::Abort(Version(of.version))).await
 }
 
@@ -125,7 +137,11 @@ pub async fn roll_back(holder: Holder, Path(of): Path<OfVersion>, _: Input<Nothi
     request_body = Retry,
     responses(Obeyed)
 )]
-pub async fn retry(holder: Holder, Path(of): Path<OfVersion>, Input(retry): Input<Retry>) -> Answer {
+pub async fn retry(
+    MayRelease(holder): MayRelease,
+    Path(of): Path<OfVersion>,
+    Input(retry): Input<Retry>,
+) -> Answer {
     obey(&holder, Order::Retry(Version(of.version), retry.boats)).await
 }
 
@@ -134,7 +150,7 @@ pub async fn retry(holder: Holder, Path(of): Path<OfVersion>, Input(retry): Inpu
     post, path = "/v1/test-notify", tag = "shore",
     responses((status = 200, description = "Every route took the test.", body = Notified))
 )]
-pub async fn test_notify(holder: Holder) -> Result<Json<Notified>, HttpError> {
+pub async fn test_notify(MayAdminister(holder): MayAdminister) -> Result<Json<Notified>, HttpError> {
     Ok(Json(Notified { sent_by: holder.ask(Lane::Order, Client::test_notify).await? }))
 }
 

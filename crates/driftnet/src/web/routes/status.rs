@@ -18,7 +18,7 @@ use crate::{
         terminal::Format,
         wait::{self, Standing},
     },
-    web::site::{Holder, HttpError, Lane, OnTrack},
+    web::site::{Holder, HttpError, Lane, MayView, OnTrack},
 };
 
 #[derive(Serialize, ToSchema)]
@@ -48,7 +48,7 @@ pub struct Releases {
     params(OnTrack),
     responses((status = 200, description = "What `status --json` prints.", body = Object))
 )]
-pub async fn status(holder: Holder) -> Result<Response, HttpError> {
+pub async fn status(MayView(holder): MayView) -> Result<Response, HttpError> {
     look(holder, Part::All).await
 }
 
@@ -58,7 +58,7 @@ pub async fn status(holder: Holder) -> Result<Response, HttpError> {
     params(OnTrack),
     responses((status = 200, description = "What `status --boats --json` prints.", body = Object))
 )]
-pub async fn boats(holder: Holder) -> Result<Response, HttpError> {
+pub async fn boats(MayView(holder): MayView) -> Result<Response, HttpError> {
     look(holder, Part::Boats).await
 }
 
@@ -68,7 +68,7 @@ pub async fn boats(holder: Holder) -> Result<Response, HttpError> {
     params(OnTrack),
     responses((status = 200, description = "What `status --audit --json` prints.", body = Object))
 )]
-pub async fn audit(holder: Holder) -> Result<Response, HttpError> {
+pub async fn audit(MayView(holder): MayView) -> Result<Response, HttpError> {
     look(holder, Part::Audit).await
 }
 
@@ -86,7 +86,7 @@ async fn look(holder: Holder, part: Part) -> Result<Response, HttpError> {
     params(OnTrack),
     responses((status = 200, description = "The releases.", body = Releases))
 )]
-pub async fn releases(holder: Holder) -> Result<Json<Releases>, HttpError> {
+pub async fn releases(MayView(holder): MayView) -> Result<Json<Releases>, HttpError> {
     let (shore, ledger) = holder.ask(Lane::Question, |shore| Ok((shore.status()?, shore.outline()?))).await?;
     let describe = |it: ReleaseStatus| Release {
         version: it.version.0,
@@ -108,7 +108,10 @@ pub async fn releases(holder: Holder) -> Result<Json<Releases>, HttpError> {
     params(OfVersion, OnTrack),
     responses((status = 200, description = "The rollout's standing.", body = Standing))
 )]
-pub async fn rollout(holder: Holder, Path(of): Path<OfVersion>) -> Result<Json<Standing>, HttpError> {
+pub async fn rollout(
+    MayView(holder): MayView,
+    Path(of): Path<OfVersion>,
+) -> Result<Json<Standing>, HttpError> {
     let version = Version(of.version);
     let standing = move |shore: &_| or_not_found(shore, Some(version), wait::look(shore, version));
     holder.ask(Lane::Question, standing).await.map(Json)

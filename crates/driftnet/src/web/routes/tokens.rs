@@ -5,7 +5,7 @@ use axum::{Json, extract::Path, http::StatusCode};
 use crate::{
     commands::token::{self, Created, NewToken, Revoked, Tokens},
     control::{Client, Refused},
-    web::site::{Holder, HttpError, Input, Lane, Status},
+    web::site::{HttpError, Input, Lane, MayAdminister, Status},
 };
 
 /// The valid tokens. Role: admin.
@@ -13,7 +13,7 @@ use crate::{
     get, path = "/v1/tokens", tag = "tokens",
     responses((status = 200, description = "The tokens, without their secrets.", body = Tokens))
 )]
-pub async fn list_tokens(holder: Holder) -> Result<Json<Tokens>, HttpError> {
+pub async fn list_tokens(MayAdminister(holder): MayAdminister) -> Result<Json<Tokens>, HttpError> {
     holder.ask(Lane::Question, token::list).await.map(Json)
 }
 
@@ -24,7 +24,7 @@ pub async fn list_tokens(holder: Holder) -> Result<Json<Tokens>, HttpError> {
     responses((status = 201, description = "The token, which is never shown again.", body = Created))
 )]
 pub async fn create_token(
-    holder: Holder,
+    MayAdminister(holder): MayAdminister,
     Input(new): Input<NewToken>,
 ) -> Result<(StatusCode, Json<Created>), HttpError> {
     Ok((StatusCode::CREATED, Json(holder.ask(Lane::Order, |shore| new.create(shore)).await?)))
@@ -36,7 +36,10 @@ pub async fn create_token(
     params(("name" = String, Path, description = "The token's name.")),
     responses((status = 200, description = "The token is revoked.", body = Revoked))
 )]
-pub async fn revoke_token(holder: Holder, Path(name): Path<String>) -> Result<Json<Revoked>, HttpError> {
+pub async fn revoke_token(
+    MayAdminister(holder): MayAdminister,
+    Path(name): Path<String>,
+) -> Result<Json<Revoked>, HttpError> {
     // Shore refuses a revocation only if it knows no such token.
     let not_found = |error: anyhow::Error| match error.is::<Refused>() {
         true => Status(StatusCode::NOT_FOUND, error.to_string()).into(),

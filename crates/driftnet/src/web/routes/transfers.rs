@@ -9,7 +9,6 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use driftnet_release::{Release, Version};
-use driftnet_shore::Role;
 use tokio::runtime::Handle;
 
 use super::orders::OfVersion;
@@ -18,7 +17,7 @@ use crate::{
     commands::export::ExportContents,
     control::Request,
     web::{
-        site::{Holder, HttpError, Lane, OnTrack},
+        site::{Holder, HttpError, Lane, MayAdminister, MayRelease, MayView, OnTrack},
         timers,
     },
 };
@@ -36,7 +35,7 @@ pub fn upload(body: Body) -> impl Read {
     request_body(content_type = "application/octet-stream"),
     responses((status = 204, description = "Shore has saved the bundle, and is passing it on."))
 )]
-pub async fn publish(holder: Holder, body: Body) -> Result<StatusCode, HttpError> {
+pub async fn publish(MayRelease(holder): MayRelease, body: Body) -> Result<StatusCode, HttpError> {
     let bundle = upload(body);
     holder.ask(Lane::Transfer, |shore| shore.submit(bundle)).await.map(|()| StatusCode::NO_CONTENT)
 }
@@ -47,7 +46,7 @@ pub async fn publish(holder: Holder, body: Body) -> Result<StatusCode, HttpError
     params(OfVersion, OnTrack),
     responses((status = 200, description = "The model's files.", content_type = "application/x-tar"))
 )]
-pub async fn model(holder: Holder, Path(of): Path<OfVersion>) -> impl IntoResponse {
+pub async fn model(MayRelease(holder): MayRelease, Path(of): Path<OfVersion>) -> impl IntoResponse {
     let archive = holder.stream(Lane::Transfer, move |shore, out| {
         shore.download(Request::Model(shore.outline()?.live_release(Version(of.version))?.id()), out)
     });
@@ -59,7 +58,7 @@ pub async fn model(holder: Holder, Path(of): Path<OfVersion>) -> impl IntoRespon
     get, path = "/v1/backup", tag = "shore",
     responses((status = 200, description = "The backup's files.", content_type = "application/x-tar"))
 )]
-pub async fn backup(holder: Holder) -> impl IntoResponse {
+pub async fn backup(MayAdminister(holder): MayAdminister) -> impl IntoResponse {
     let archive = holder.stream(Lane::Transfer, |shore, out| shore.download(Request::Backup, out));
     archive.await.map(|body| ([(CONTENT_TYPE, "application/x-tar")], body))
 }
@@ -70,10 +69,8 @@ pub async fn backup(holder: Holder) -> impl IntoResponse {
     params(OnTrack),
     responses((status = 200, description = "The bundle.", content_type = "application/octet-stream"))
 )]
-pub async fn export(holder: Holder) -> impl IntoResponse {
+pub async fn export(MayRelease(holder): MayRelease) -> impl IntoResponse {
     let track = holder.track;
-    // The station would refuse only the first delta, when the records have gone and it is too late for a status.
-    holder.require(Role::Release)?;
     bundle(&holder, move |release| track.is_none_or(|track| track == release.track())).await
 }
 
@@ -82,7 +79,7 @@ pub async fn export(holder: Holder) -> impl IntoResponse {
     get, path = "/v1/records", tag = "releases",
     responses((status = 200, description = "The bundle.", content_type = "application/octet-stream"))
 )]
-pub async fn records(holder: Holder) -> impl IntoResponse {
+pub async fn records(MayView(holder): MayView) -> impl IntoResponse {
     bundle(&holder, |_| false).await
 }
 
