@@ -116,6 +116,23 @@ impl Certificate {
         Ok(Self { chain, key, authority: None })
     }
 
+    /// Fails if clients would refuse the certificate for its dates. They check those first, whichever authorities they trust.
+    pub fn check_dates(&self) -> Result<()> {
+        use rustls::CertificateError::{ExpiredContext, NotValidYetContext};
+        let own = rustls::server::ParsedCertificate::try_from(&self.chain[0])?;
+        let (roots, now) = (rustls::RootCertStore::empty(), rustls::pki_types::UnixTime::now());
+        match rustls::client::verify_server_cert_signed_by_trust_anchor(&own, &roots, &[], now, &[]) {
+            Err(rustls::Error::InvalidCertificate(
+                why @ (ExpiredContext { .. } | NotValidYetContext { .. }),
+            )) => {
+                bail!(
+                    "clients refuse the API: {why}; renew `certificate` under [api], or set this computer's clock"
+                )
+            }
+            _ => Ok(()),
+        }
+    }
+
     pub fn server_config(self) -> Result<ServerConfig> {
         let config = ServerConfig::builder_with_provider(Arc::new(aws_lc_rs::default_provider()));
         let config = config.with_safe_default_protocol_versions()?.with_no_client_auth();
@@ -127,6 +144,8 @@ impl Certificate {
 
 /// Checks for `doctor` that the certificate can be served.
 pub fn check(config: &Config, settings: &Settings) -> Result<String> {
-    Certificate::load(config, settings)?.server_config()?;
+    let certificate = Certificate::load(config, settings)?;
+    certificate.check_dates()?;
+    certificate.server_config()?;
     Ok(format!("the API on {} has a certificate", settings.listen))
 }

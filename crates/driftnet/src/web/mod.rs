@@ -102,6 +102,9 @@ impl Web<'_> {
             // `--shore` does not need the file, and must work on a disk that takes no writes.
             let _ = timed::briefly(move || files::replace(&file, authority.as_bytes()));
         }
+        if let Err(error) = certificate.check_dates() {
+            tracing::warn!(%error, "the certificate is out of date");
+        }
         let tls = Arc::new(certificate.server_config()?).into();
         let port = Port::Tls(tls, self.snapshots.routes(Door::Https, self.access));
         let address = self.listen(settings.listen, "api", port)?;

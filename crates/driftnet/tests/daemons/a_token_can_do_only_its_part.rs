@@ -149,3 +149,13 @@ fn a_backup_by_the_api_has_no_key_wherever_the_config_keeps_it() {
         assert!(holds("data/records.a") && !holds("driftnet-[a-z]+-key|PRIVATE KEY"), "{identity}");
     }
 }
+
+#[test]
+fn a_stage_that_looks_like_a_fraction_is_refused_by_the_command_and_by_the_route() {
+    let harbour = Harbour::with_api(&["auk"]);
+    harbour.publish(2);
+    let job = harbour.holder("job", "release");
+    job.refused("stage 2 --percent 0.25", "25%");
+    assert_eq!(job.curl("POST /v1/releases/2/stage", r#"{"percent": 0.25}"#).0, 400);
+    job.ok("stage 2 --percent 0.25%");
+}

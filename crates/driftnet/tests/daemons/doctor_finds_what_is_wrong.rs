@@ -228,3 +228,26 @@ fn what_health_prints_cannot_steer_the_terminal() {
     let said = String::from_utf8(harbour.run("doctor --no-radio --config auk/driftnet.toml").stdout).unwrap();
     assert!(said.contains(r"\u{1b}[32m0.93") && !said.contains('\x1b'), "{said:?}");
 }
+
+#[test]
+fn a_certificate_that_is_out_of_date() {
+    let harbour = Harbour::new(&["auk"]);
+    harbour.open_api("shore", "certificate = 'own.pem'\nkey = 'own.key'");
+    for (from, until, is_valid) in [(2001, 2002, false), (3001, 3002, false), (2001, 3002, true)] {
+        let (key, mut own) = (
+            rcgen::KeyPair::generate().unwrap(),
+            rcgen::CertificateParams::new(["localhost".into()]).unwrap(),
+        );
+        (own.not_before, own.not_after) =
+            (rcgen::date_time_ymd(from, 1, 1), rcgen::date_time_ymd(until, 1, 1));
+        std::fs::write(harbour.path("shore/own.pem"), own.self_signed(&key).unwrap().pem()).unwrap();
+        std::fs::write(harbour.path("shore/own.key"), key.serialize_pem()).unwrap();
+        let said =
+            String::from_utf8(harbour.run("doctor --no-radio --config shore/driftnet.toml").stdout).unwrap();
+        assert_eq!(
+            [said.contains("has a certificate"), !said.contains("clients refuse")],
+            [is_valid; 2],
+            "{said}"
+        );
+    }
+}

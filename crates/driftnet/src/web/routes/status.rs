@@ -1,5 +1,7 @@
 //! Questions about the fleet. Each is answered by the station itself, so it shows every order that has been confirmed there.
 
+use std::collections::BTreeMap;
+
 use axum::{
     Json,
     extract::Path,
@@ -88,9 +90,11 @@ async fn look(holder: Holder, part: Part) -> Result<Response, HttpError> {
 )]
 pub async fn releases(MayView(holder): MayView) -> Result<Json<Releases>, HttpError> {
     let (shore, ledger) = holder.ask(Lane::Question, |shore| Ok((shore.status()?, shore.outline()?))).await?;
+    let digests: BTreeMap<_, _> =
+        ledger.releases().iter().map(|it| (it.id().0.to_string(), it.model.index.to_string())).collect();
     let describe = |it: ReleaseStatus| Release {
         version: it.version.0,
-        digest: ledger.release(it.version).map(|release| release.model.index.to_string()),
+        digest: digests.get(&it.id).cloned(),
         label: it.description.label,
         note: it.description.note,
         base: it.base.map(|base| base.0),
