@@ -17,6 +17,8 @@ pub(crate) const REPORT_EXPIRY: Duration = seconds(3600);
 pub(crate) const NO_MODEL_AFTER: Duration = seconds(300);
 /// A report that comes this long after a poll was due is no answer to that poll, so the boat has been away.
 pub(crate) const POLL_ANSWER_TIMEOUT: Duration = seconds(90);
+/// How long after a rollback shore asks the boats that have not answered it. By then the other shores and most boats have it.
+pub(crate) const REVERT_QUESTION_DELAY: Duration = seconds(5);
 /// How long a boat that has restarted is polled, which covers a few lists. After that, its routine reports show whether
 /// it has a clone.
 pub(crate) const RESTART_POLL_TIME: Duration = seconds(60);

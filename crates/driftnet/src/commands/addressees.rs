@@ -62,7 +62,7 @@ impl AddresseeArgs {
 pub fn wait<T>(
     mut seen: T,
     limit: Duration,
-    look: impl Fn() -> Result<T>,
+    mut look: impl FnMut() -> Result<T>,
     awaited: impl Fn(&T) -> usize,
 ) -> Result<(T, ExitCode)> {
     let (began, line) = (Instant::now(), live_line());

@@ -1,9 +1,14 @@
 //! Keeping boats on the versions that they run: aboard, or by an order from shore.
 
-use std::{collections::BTreeSet, process::ExitCode, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    process::ExitCode,
+    time::Duration,
+};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use clap::Args;
+use driftnet_shore::{Addressees, FleetView, HoldOrder};
 use humantime::format_duration;
 use serde_json::json;
 
@@ -13,7 +18,7 @@ use super::{
     quantities::duration,
     timers,
 };
-use crate::status::words;
+use crate::{Unfinished, status::words};
 
 #[derive(Args)]
 pub struct Hold {
@@ -62,19 +67,26 @@ impl Hold {
             length: self.lease,
             on_every_track,
         })?;
-        let boats: Vec<_> = whom.among(&fleet).map(|boat| boat.name.as_str()).collect();
-        let unconfirmed = || {
+        let mut answers = Answers::awaited(&fleet, &whom, self.lease)?;
+        let boats: Vec<_> = whom.among(&fleet).map(|it| it.name.as_str()).collect();
+        let first = answers.clone();
+        let look = || {
             let tracks = if on_every_track { shore.every_status()? } else { vec![shore.status()?] };
-            let all = tracks.iter().flat_map(|track| &track.fleet).flat_map(|fleet| &fleet.boats);
-            let silent: BTreeSet<_> = all
-                .filter(|boat| boat.hold.is_some_and(|hold| !hold.confirmed))
-                .map(|boat| boat.name.as_str())
-                .collect();
-            Ok(boats.iter().copied().filter(|name| silent.contains(name)).collect())
+            answers.take_in(&Vec::from_iter(tracks.into_iter().filter_map(|track| track.fleet)));
+            Ok(answers.clone())
         };
         let limit =
             self.timeout.unwrap_or(if self.wait { Duration::MAX } else { timers::HOLD_CONFIRM_TIMEOUT });
-        let (unconfirmed, code) = addressees::wait(boats.clone(), limit, unconfirmed, Vec::len)?;
+        let (Answers { awaited, replaced }, code) =
+            addressees::wait(first, limit, look, |it| it.awaited.len())?;
+        ensure!(
+            replaced.is_empty(),
+            Unfinished(format!(
+                "a later order replaced this one before these boats confirmed it: {}; `driftnet status` shows their holds",
+                words::names(replaced.iter().map(String::as_str))
+            ))
+        );
+        let unconfirmed: Vec<_> = boats.iter().copied().filter(|&it| awaited.contains_key(it)).collect();
         let code = if self.wait { code } else { ExitCode::SUCCESS };
         let what = match self.lease.is_zero() {
             true => "the end of shore's hold".into(),
@@ -90,5 +102,52 @@ impl Hold {
         format
             .tell(facts, format_args!("Ordered {what} for {}. {answers}", words::boats(boats.len())))
             .map(|()| code)
+    }
+}
+
+/// What has become of one order from shore. A boat has confirmed it only by a report that names its number.
+#[derive(Clone, Default)]
+struct Answers {
+    /// The boats that have yet to do so, each with that number.
+    awaited: BTreeMap<String, u32>,
+    /// The boats that never will, since a later order has taken its place.
+    replaced: BTreeSet<String>,
+}
+
+impl Answers {
+    /// `fleet` is shore's reply to the order.
+    fn awaited(fleet: &FleetView, whom: &Addressees, length: Duration) -> Result<Self> {
+        let mut answers = Self::default();
+        for boat in whom.among(fleet) {
+            let HoldOrder { number, length_s } = boat.hold_order.with_context(|| {
+                Unfinished(format!(
+                    "shore took the order, and does not show it for {}; see `driftnet status`",
+                    boat.name
+                ))
+            })?;
+            if f64::from(length_s) == length.as_secs_f64().ceil() {
+                answers.awaited.insert(boat.name.clone(), number);
+            } else {
+                answers.replaced.insert(boat.name.clone());
+            }
+        }
+        Ok(answers)
+    }
+
+    /// A boat must confirm the order on each of these tracks that it runs.
+    fn take_in(&mut self, tracks: &[FleetView]) {
+        let (mut confirmed, mut replaced) = (BTreeMap::new(), BTreeSet::new());
+        for boat in tracks.iter().flat_map(|fleet| &fleet.boats) {
+            let Some(&number) = self.awaited.get(&boat.name) else { continue };
+            let obeyed = boat.report.as_ref().and_then(|report| report.health.shore_hold);
+            *confirmed.entry(&boat.name).or_insert(true) &= obeyed == Some(number);
+            replaced.extend(boat.hold_order.is_some_and(|it| it.number > number).then_some(&boat.name));
+        }
+        for (name, has_confirmed) in confirmed {
+            if has_confirmed || replaced.contains(name) {
+                self.awaited.remove(name);
+                self.replaced.extend((!has_confirmed).then(|| name.clone()));
+            }
+        }
     }
 }

@@ -59,18 +59,22 @@ impl Logs {
         let asked_at = Instant::now();
         let fleet = shore.order(Order::Logs(whom.clone()))?;
         let boats: BTreeSet<_> = whom.among(&fleet).map(|boat| boat.id).collect();
+        let names: Vec<_> = whom.among(&fleet).map(|boat| boat.name.clone()).collect();
         let awaited = |fleet: &FleetView| {
             fleet.boats.iter().filter(|it| it.log_awaited && boats.contains(&it.id)).count()
         };
         let (fleet, code) = addressees::wait(fleet, self.timeout, || look(&shore), awaited)?;
         let logs = read(&shore, &fleet, &boats)
             .context(Unfinished("the logs are asked for, and `--saved` shows them".into()))?;
-        // A request can end without a log here: only another shore got it, or the disk lost it. Ages are in whole seconds.
+        // A request can end without a log here, as when only another shore got it. Ages are in whole seconds.
         let is_new =
             |log: &SavedLog| log.received_s_ago.is_some_and(|age| age <= asked_at.elapsed().as_secs() + 1);
-        let missed = logs.logs.iter().find(|log| !log.awaited && !is_new(log));
-        if let Some(SavedLog { boat, .. }) = missed {
-            bail!(Unfinished(format!("{boat} has sent its log, but this shore does not have it; ask again")));
+        let accounted_for: BTreeSet<_> =
+            logs.logs.iter().filter(|log| log.awaited || is_new(log)).map(|log| &log.boat).collect();
+        if let Some(boat) = names.iter().find(|name| !accounted_for.contains(name)) {
+            bail!(Unfinished(format!(
+                "this shore is not asking {boat} for its log any more, and does not have it; ask again"
+            )));
         }
         format.print(&logs).map(|()| code)
     }

@@ -163,6 +163,7 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
             | Alert::CannotRecall(_)
             | Alert::CannotSave
             | Alert::Stuck(_)
+            | Alert::UnknownBoats
             | Alert::HearsNoBoat,
         ) => Kind::CannotGoOn,
         AuditAction::Alerted(Alert::UnrecordedRollback(_)) => Kind::Recalled,
@@ -191,8 +192,6 @@ mod tests {
     use driftnet_release::{Report, State, Version};
     use driftnet_shore::{Doubt, Evidence, Finding, Verdict};
 
-    use driftnet_shore::PastRollback;
-
     use super::*;
 
     fn fleet(actions: Vec<AuditAction>, boats: &[(Option<u32>, Option<Waiting>)]) -> FleetView {
@@ -214,6 +213,8 @@ mod tests {
             let (report, no_model) = (Some(report), waiting.is_some());
             BoatView {
                 hold: None,
+                hold_order: None,
+                is_off_track: false,
                 log_awaited: false,
                 labels: Default::default(),
                 id: boat,
@@ -229,6 +230,7 @@ mod tests {
                 is_current: true,
                 last_ran: running.map(|_| (state, 0)),
                 rolled_back_stages: Vec::new(),
+                has_left: Vec::new(),
             }
         };
         let (audit, boats) = ((1..).zip(actions).map(entry).collect(), (1..).zip(boats).map(boat).collect());
@@ -236,6 +238,7 @@ mod tests {
             track: TrackName::DEFAULT,
             shores: Vec::new(),
             gateways: Vec::new(),
+            revoked_unreverted: Vec::new(),
             unix_s: 0,
             recovered: true,
             restored: false,
@@ -306,13 +309,8 @@ mod tests {
         let mut look = |seconds, running| {
             let rollback = vec![AuditAction::RolledBack { by: Author::Operator }];
             let mut fleet = fleet(rollback, &[(Some(1), None), (Some(running), None)]);
-            fleet.history.rollbacks.push(PastRollback {
-                entry: fleet.audit[0].clone(),
-                verdict: None,
-                reached: 0.0,
-                staged_since: BTreeSet::new(),
-                has_moved_on: false,
-            });
+            fleet.boats[1].rolled_back_stages.push(Version(2));
+            fleet.boats[1].has_left.extend((running != 2).then_some(Version(2)));
             triggers.look(&fleet, &[], start + Duration::from_secs(seconds), seconds)
         };
         assert_eq!([look(0, 2), look(899, 2)], [[], []]);

@@ -7,7 +7,7 @@ use driftnet_shore::{BoatView, FleetView, HoldView};
 use super::words;
 
 pub fn of_boat(boat: &BoatView) -> impl Iterator<Item = String> + use<> {
-    let hold = boat.hold.map(|HoldView { left_s, confirmed }| match (left_s, confirmed) {
+    let hold = boat.hold.map(|HoldView { left_s, confirmed, .. }| match (left_s, confirmed) {
         (0, _) => "end of shore's hold not confirmed".into(),
         (_, true) => format!("on hold for {} more, confirmed", words::span(left_s.into())),
         (_, false) => format!("ordered to hold for {} more, not confirmed", words::span(left_s.into())),

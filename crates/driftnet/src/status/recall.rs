@@ -7,7 +7,7 @@ use std::{
 
 use driftnet_node::ReleaseStatus;
 use driftnet_release::{BoatId, Description, Version};
-use driftnet_shore::{AuditAction, Author, Entry, FleetView, PastRollback};
+use driftnet_shore::{Alert, AuditAction, Author, Entry, FleetView, PastRollback};
 use serde::Serialize;
 
 use super::{
@@ -33,12 +33,12 @@ pub struct Recall {
 }
 
 /// A rotation can withdraw a release and free its number, so this is about the last release with the number.
-pub fn rollback_of(fleet: &FleetView, version: Version) -> Option<&PastRollback> {
+fn rollback_of(fleet: &FleetView, version: Version) -> Option<&PastRollback> {
     fleet.history.rollbacks.iter().find(|it| it.entry.version == version)
 }
 
 /// The versions that are rolled back or withdrawn.
-pub fn forbidden(fleet: &FleetView, releases: &[ReleaseStatus]) -> BTreeSet<Version> {
+fn forbidden(fleet: &FleetView, releases: &[ReleaseStatus]) -> BTreeSet<Version> {
     let logged = fleet.history.rollbacks.iter().map(|it| it.entry.version);
     let is_live = |version| releases.iter().any(|it| it.version == version && !it.rolled_back);
     logged.chain(releases.iter().map(|it| it.version)).filter(|&version| !is_live(version)).collect()
@@ -60,9 +60,19 @@ impl Recall {
         let (judged, was_staged) = (verdict.as_ref().and_then(|it| Logged::of(&it.action)), *reached > 0.0);
         let not_reverted: Vec<_> = unreverted::boats(fleet, version).map(|boat| boat.id).collect();
         let answers = match not_reverted.len() {
+            0 if fleet.alerts.contains(&Alert::UnknownBoats) => {
+                "Shore cannot tell what the boats that it does not know run"
+            }
             0 if was_staged => "Each boat of its stages has since said that it runs another version",
             0 => "Shore knows of no stage of it",
             _ => "Not every boat has answered",
+        };
+        let revoked = match &fleet.revoked_unreverted[..] {
+            [] => String::new(),
+            names => format!(
+                " That leaves out the revoked boats: {}.",
+                words::names(names.iter().map(String::as_str))
+            ),
         };
         Some(Self {
             version,
@@ -72,7 +82,7 @@ impl Recall {
             scores: verdict::series(&rollback.scores),
             not_reverted,
             outcome: format!(
-                "That was {} ago. {answers}.",
+                "That was {} ago. {answers}.{revoked}",
                 words::span(fleet.unix_s.saturating_sub(rollback.unix_s))
             ),
             was_staged,

@@ -136,6 +136,9 @@ pub fn alert(alert: &Alert) -> String {
             "See to that shore, its etcd member and its link. `driftnet status` there says more"
         }
         Alert::Cloned { .. } => "Enrol one under a name of its own, or revoke the boat",
+        Alert::UnknownBoats => {
+            "Copy fleet/roster into shore's identity folder, import any fleet/amendments, and restart shore"
+        }
     };
     format!("ALERT: {}. {remedy}", trouble(alert))
 }
@@ -169,6 +172,7 @@ fn trouble(alert: &Alert) -> String {
         }
         Alert::Shore { name, trouble } => format!("{name} {}", super::shores::trouble(*trouble)),
         Alert::Cloned { name, .. } => format!("two boats are running as {name}"),
+        Alert::UnknownBoats => "shore hears boats that its roster lacks, and cannot watch them".into(),
     }
 }
 

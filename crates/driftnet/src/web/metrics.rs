@@ -68,10 +68,18 @@ fn station(out: &mut Metrics, status: &Status) {
 }
 
 fn releases(out: &mut Metrics, releases: &[ReleaseStatus]) {
-    let ratios = releases.iter().map(|release| (release.version, release.staged_percent / 100.0));
+    // Twins share a number, and so a series, which has the larger of their values.
+    let by_number = || releases.chunk_by(|a, b| a.version == b.version);
+    let widest = |twins: &[ReleaseStatus]| twins.iter().map(|it| it.staged_percent).fold(0.0, f64::max);
+    let ratios = by_number().map(|twins| (twins[0].version, widest(twins) / 100.0));
     out.gauges("release_staged_ratio", "The share of the fleet that may run the release", "version", ratios);
     let mut each = |name, help, value: fn(&ReleaseStatus) -> u64| {
-        out.gauges(name, help, "version", releases.iter().map(|release| (release.version, value(release))));
+        out.gauges(
+            name,
+            help,
+            "version",
+            by_number().map(|twins| (twins[0].version, twins.iter().map(value).fold(0, u64::max))),
+        );
     };
     each("release_delta_bytes", "The size of the release's delta", |r| r.delta_bytes);
     each("release_held_bytes", "How much of the delta is verified and on disk", |r| r.held_bytes);
@@ -115,6 +123,7 @@ fn alerts(out: &mut Metrics, alerts: &[Alert]) {
         ("twins", count(|alert| matches!(alert, Alert::Twins(_)))),
         ("second_shore", count(|alert| matches!(alert, Alert::SecondShore { .. }))),
         ("shore", count(|alert| matches!(alert, Alert::Shore { .. }))),
+        ("unknown_boats", count(|alert| *alert == Alert::UnknownBoats)),
         ("cloned", count(|alert| matches!(alert, Alert::Cloned { .. }))),
     ];
     out.gauges("alerts", "What needs the operator. `driftnet status` says more", "reason", reasons);

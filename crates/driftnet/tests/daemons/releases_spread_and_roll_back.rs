@@ -111,6 +111,7 @@ fn a_boat_that_knows_the_manifest_can_still_be_handed_the_delta() {
 #[test]
 fn a_number_that_two_releases_share_cannot_be_staged() {
     let mut harbour = Harbour::new(&["auk"]);
+    harbour.open_api("shore", "");
     harbour.start("shore");
     harbour.write_model(3);
     harbour.at_shore("publish model3 --version 2 --key fleet/release.key --out twin.bundle");
@@ -121,4 +122,13 @@ fn a_number_that_two_releases_share_cannot_be_staged() {
     harbour.start("shore");
     harbour.wait_until("shore hears of both", || harbour.count("shore", "heard_release", 2) == 2);
     harbour.refused("stage 2 --percent 100 --config shore/driftnet.toml", &["two releases", "roll"]);
+
+    let metrics = || crate::stations_can_be_watched::http(&harbour, "shore", "GET /metrics", "", "");
+    harbour.wait_until("the metrics count both", || metrics().contains("driftnet_records 2"));
+    assert_eq!(metrics().matches(r#"driftnet_release_rolled_back{version="2"}"#).count(), 1);
+    let releases = &harbour.holder("job", "view").curl("GET /v1/releases", "").1["releases"];
+    assert!(
+        releases[1]["digest"].is_string() && releases[0]["digest"] != releases[1]["digest"],
+        "{releases}"
+    );
 }

@@ -140,3 +140,59 @@ fn with_no_activate_what_a_boat_runs_is_unconfirmed() {
         );
     }
 }
+
+#[test]
+fn a_boat_that_the_roster_lacks_raises_an_alert_and_bars_the_all_clear() {
+    let mut harbour = Harbour::empty(&["auk", "brant"]);
+    harbour.write_model(1);
+    harbour.ok("new-fleet fleet --model model1");
+    harbour.ok("enrol --fleet fleet --out . auk");
+    harbour.ok("new-shore --fleet fleet --out shore");
+    harbour.ok("enrol --fleet fleet --out . brant");
+    ["shore", "auk", "brant"].iter().for_each(|station| harbour.configure(station, ""));
+    harbour.start_all();
+    harbour.release(2);
+    harbour.wait_running("brant", 2);
+    harbour.wait_until("shore alerts", || {
+        harbour.status("shore")["fleet"]["alerts"] == json!(["unknown_boats"])
+    });
+    harbour.stop("brant", Signal::KILL);
+    harbour.at_shore("rollback 2");
+    assert_unreverted(&harbour, 2, &[]);
+    assert!(!harbour.at_shore("status").contains("Each boat"));
+
+    harbour.stop("shore", Signal::TERM);
+    harbour.copy("fleet/roster", "shore/identity");
+    harbour.start("shore");
+    assert_unreverted(&harbour, 2, &[(2, "brant")]);
+    assert_eq!(harbour.status("shore")["fleet"]["alerts"], json!([]));
+
+    harbour.ok("revoke --fleet fleet brant");
+    harbour.at_shore("import fleet/amendments");
+    assert_unreverted(&harbour, 2, &[]);
+    assert!(harbour.at_shore("status").contains("leaves out the revoked boats: brant"));
+}
+
+#[test]
+fn a_hold_or_a_log_that_shore_stops_asking_for_is_not_thereby_answered() {
+    let mut harbour = Harbour::running(&["auk", "brant"]);
+    harbour.stop("brant", Signal::KILL);
+    let brant = || harbour.status("shore")["fleet"]["boats"][1].clone();
+    let exit_code =
+        |line| harbour.run(&format!("{line} --config shore/driftnet.toml")).status.code().unwrap();
+    std::thread::scope(|scope| {
+        let replaced = scope.spawn(|| exit_code("hold 6h brant --wait --timeout 100s"));
+        harbour.wait_until("it is ordered", || !brant()["hold"].is_null());
+        harbour.at_shore("hold 0s brant --timeout 0s");
+        assert_eq!(replaced.join().unwrap(), 8);
+
+        harbour.ok("revoke --fleet fleet brant");
+        let hold = scope.spawn(|| exit_code("hold 6h brant --wait --timeout 20s"));
+        let log = scope.spawn(|| exit_code("logs brant --timeout 100s"));
+        harbour.wait_until("both are ordered", || {
+            brant()["hold"]["left_s"] != 0 && brant()["log_awaited"] == true
+        });
+        harbour.at_shore("import fleet/amendments");
+        assert_eq!([hold.join().unwrap(), log.join().unwrap()], [4, 8]);
+    });
+}

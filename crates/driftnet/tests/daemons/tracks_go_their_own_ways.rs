@@ -261,3 +261,24 @@ fn an_unknown_track_is_refused_with_those_that_exist() {
         .refused("new-track other --fleet fleet --model sorter1 --only gpus", &["no label gpus", "gpu (1)"]);
     assert_eq!(harbour.run("status --track ../up").status.code(), Some(2));
 }
+
+#[test]
+fn a_boat_that_has_lost_its_label_is_unreverted_until_it_says_otherwise() {
+    let (mut harbour, _) = Harbour::with_sorter("");
+    harbour.release_sorter(2, "fleet/release.key");
+    harbour.wait_sorting("brant", 2);
+    harbour.stop("brant", Signal::KILL);
+    harbour.ok("label brant --remove gpu --fleet fleet");
+    harbour.at_shore("import fleet/amendments");
+    harbour.stop("shore", Signal::KILL);
+    harbour.start("shore");
+    harbour.on_sorter("rollback 2");
+    let status = harbour.on_sorter("status");
+    assert!(
+        status.contains("1 boat has not reverted from version 2, as far as shore knows: brant"),
+        "{status}"
+    );
+    harbour.start("brant");
+    harbour
+        .wait_until("brant has answered", || harbour.on_sorter("status").contains("Each boat of its stages"));
+}

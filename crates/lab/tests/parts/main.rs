@@ -11,6 +11,7 @@ mod a_race_shows_every_run;
 mod a_refusal_waits_behind_no_order;
 mod a_rollout_keeps_to_its_plan;
 mod a_version_that_keeps_health_from_starting;
+mod an_all_clear_needs_the_boats_own_word;
 mod checker_catches_broken_promises;
 mod chunks_share_a_commit;
 mod doubt_is_not_forgotten;

@@ -155,8 +155,7 @@ impl Node {
 
     /// Has each track take a sample and send a report, if either is due.
     pub(super) fn review_reports(&mut self) {
-        let is_reported = |track: &&Track| self.ledgers.trust().is_run_by(track.name, self.link.id);
-        let unhealthy = self.tracks.iter().filter(|track| track.is_unhealthy()).filter(is_reported);
+        let unhealthy = self.tracks.iter().filter(|track| track.is_unhealthy());
         let unhealthy: Vec<_> = unhealthy.map(|track| track.name).collect();
         self.with_each_track(|track, shared| {
             track.review_health(shared, unhealthy.iter().any(|&other| other != track.name))

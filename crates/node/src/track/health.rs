@@ -36,13 +36,13 @@ impl Track {
         self.reporter.as_ref().is_some_and(Reporter::is_unhealthy)
     }
 
-    /// Takes a sample, and sends a report, if either is due and the boat is among those that run the track.
+    /// Takes a sample, and sends a report, if either is due. A boat that has lost the track's label still has its model.
     pub fn review_health(&mut self, shared: &mut Shared, is_unhealthy_on_another_track: bool) {
         let Self { installed, activator, monitor: Some(monitor), reporter: Some(reporter), .. } = self else {
             return;
         };
         let Shared { link, out, ledgers, ledger, gossip, table, router } = shared;
-        if !ledger.trust().is_run_by(ledger.track(), link.id) {
+        if self.only_relays {
             return monitor.save(link.now, out);
         }
         reporter.is_unhealthy_on_another_track = is_unhealthy_on_another_track;

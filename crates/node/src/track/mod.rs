@@ -83,9 +83,7 @@ impl Track {
         let monitor = (!at_shore).then(|| Monitor::new(link, sample_every, ledger, contents, &mut installed));
         let only_relays =
             !(at_shore || contents.has_run || ledger.trust().is_run_by(ledger.track(), link.id));
-        if let Some(reporter) =
-            reporter.as_mut().filter(|_| ledger.trust().is_run_by(ledger.track(), link.id))
-        {
+        if let Some(reporter) = reporter.as_mut().filter(|_| !only_relays) {
             let last_ran = installed.last_known_good(ledger).map(|release| release.version);
             reporter.count_start(out, contents.short_starts, last_ran);
         }

@@ -39,6 +39,8 @@ pub enum Alert {
     SignerFails(String),
     /// This version is sick, and shore has failed to sign its rollback. Shore goes on trying.
     CannotRecall(Version),
+    /// Shore has had a report from a boat that its roster lacks.
+    UnknownBoats,
 }
 
 impl Alert {

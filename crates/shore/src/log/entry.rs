@@ -6,7 +6,7 @@ use bytes::Bytes;
 use driftnet_release::{BitSet, Hold, TrackName, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Position, State, Term};
+use super::{Position, Runners, State, Term};
 use crate::{
     delivery::Timing,
     findings::{Alert, Finding, PastVerdict, Sample, WithoutFallback},
@@ -48,6 +48,9 @@ pub struct Basis {
     /// With a stage of shore's own: its signed record.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) stage: Option<Bytes>,
+    /// With a stage or a declaration: who ran each track that is only for some labels.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(crate) runners: Vec<Runners>,
     /// With a heading: the state before it.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) snapshot: Option<Box<State>>,

@@ -3,10 +3,13 @@
 //! A report from before that start could be a replay, however true it once was. It is shown until the boat sends
 //! another, and is no evidence.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    time::Duration,
+};
 
 use driftnet_base::{Recent, Time};
-use driftnet_release::{BoatId, HookFailure, Report, Stamp, State, Verified};
+use driftnet_release::{BoatId, HookFailure, Report, Stamp, State, Verified, Version};
 
 use super::boots::{Boots, Span};
 use crate::timers::{LATELY, NO_MODEL_AFTER, POLL_ANSWER_TIMEOUT, REPORT_EXPIRY};
@@ -31,6 +34,39 @@ pub struct ReportTable {
     /// When each of the latest lists was signed.
     signed: Recent<(Stamp, Time), LISTS_KEPT>,
     rows: BTreeMap<BoatId, Row>,
+    /// When this run first saw that each version is rolled back or withdrawn.
+    forbidden_since: BTreeMap<Version, Time>,
+    /// The boats whose last word is too old to clear them of such a version.
+    to_ask_again: Vec<BoatId>,
+}
+
+/// A boat's latest report that names a model. It names none while it loads one, and its detector may then still have the last.
+pub(crate) struct LastRan {
+    pub state: State,
+    pub heard_at: Time,
+    boot: u16,
+    /// When shore signed the latest list that this start of the boat has named, so the report is no older.
+    written_after: Option<Time>,
+    /// The last few versions that the boat took for the newest, and then no longer did, which only a rollback brings about.
+    dropped: Recent<Version, 4>,
+}
+
+impl LastRan {
+    fn new(now: Time, report: &Report, written_after: Option<Time>, earlier: Option<Self>) -> Self {
+        let mut word = Self {
+            state: report.state,
+            heard_at: now,
+            boot: report.boot,
+            written_after,
+            dropped: Recent::default(),
+        };
+        if let Some(earlier) = earlier.filter(|it| it.boot == report.boot) {
+            (word.written_after, word.dropped) = (written_after.max(earlier.written_after), earlier.dropped);
+            let named = BTreeSet::from_iter(earlier.state.running.into_iter().chain([earlier.state.newest]));
+            named.into_iter().filter(|&it| it > report.state.newest).for_each(|it| word.dropped.push(it));
+        }
+        word
+    }
 }
 
 struct Row {
@@ -43,8 +79,7 @@ struct Row {
     boots: Boots,
     /// Another boot's report has come since, which may be the newer or the older.
     is_contested: bool,
-    /// The state in the latest report that names a model, and when that came.
-    last_ran: Option<(State, Time)>,
+    last_ran: Option<LastRan>,
     /// Since when all of the boat's reports have named no model.
     unconfirmed_since: Option<Time>,
     /// Whether `unconfirmed_since` has been reset once, because the boat was away.
@@ -89,6 +124,8 @@ impl ReportTable {
             stamp: Stamp { number: 0, shore_boot: boot },
             signed: Recent::default(),
             rows: BTreeMap::new(),
+            forbidden_since: BTreeMap::new(),
+            to_ask_again: Vec::new(),
         }
     }
 
@@ -160,8 +197,12 @@ impl ReportTable {
         row.note_model(now, &report);
         row.note_failure(&report);
         // A report that may be a replay does not outlast the next one.
-        let earlier = row.last_ran.filter(|_| row.is_current);
-        row.last_ran = report.state.running.map(|_| (report.state, now)).or(earlier);
+        let is_proven = row.is_current || row.boots.ran_until(row.report.boot) > 0 && !signs_lists;
+        let earlier = row.last_ran.take().filter(|_| is_proven);
+        row.last_ran = match report.state.running {
+            Some(_) => Some(LastRan::new(now, &report, signed.map(|&(_, at)| at), earlier)),
+            None => earlier,
+        };
         (row.report, row.is_current, row.heard_at) = (report, is_current, now);
     }
 
@@ -184,14 +225,43 @@ impl ReportTable {
         self.rows.get(&boat)?.failure.as_ref()
     }
 
-    /// The state in which the boat last ran a model, and when shore heard of that. A boat that is loading one names none.
-    pub(crate) fn last_ran(&self, boat: BoatId) -> Option<(State, Time)> {
-        self.rows.get(&boat)?.last_ran
+    pub(crate) fn last_ran(&self, boat: BoatId) -> Option<&LastRan> {
+        self.rows.get(&boat)?.last_ran.as_ref()
+    }
+
+    /// Takes all the versions that are rolled back or withdrawn.
+    pub(crate) fn note_forbidden(
+        &mut self,
+        now: Time,
+        versions: BTreeSet<Version>,
+        to_ask_again: Vec<BoatId>,
+    ) {
+        let dated = versions.into_iter().map(|it| (it, self.forbidden_since(it).unwrap_or(now)));
+        (self.forbidden_since, self.to_ask_again) = (dated.collect(), to_ask_again);
+    }
+
+    pub(crate) fn forbidden_since(&self, version: Version) -> Option<Time> {
+        self.forbidden_since.get(&version).copied()
+    }
+
+    pub(crate) fn to_ask_again(&self) -> impl Iterator<Item = BoatId> {
+        self.to_ask_again.iter().copied()
+    }
+
+    /// Whether the boat had dropped the version when it spoke, or spoke under a list that is later than the rollback.
+    pub(crate) fn is_after_rollback(&self, word: &LastRan, version: Version) -> bool {
+        word.dropped.iter().any(|&it| it == version)
+            || self.forbidden_since(version).is_some_and(|since| word.written_after >= Some(since))
     }
 
     /// Whether only a new report from the boat can show that its row is the latest.
     pub(crate) fn is_contested(&self, boat: BoatId) -> bool {
         self.rows.get(&boat).is_some_and(|row| row.is_contested)
+    }
+
+    /// The boats whose current report is an alarm.
+    pub(crate) fn unhealthy(&self) -> impl Iterator<Item = BoatId> {
+        self.rows.iter().filter(|(_, row)| row.is_current && row.report.is_unhealthy()).map(|(&boat, _)| boat)
     }
 
     /// The boats of which two are running.

@@ -6,6 +6,7 @@
 //! | `rollout` | Draws stages, judges them, and takes the step that a verdict calls for. |
 //! | `lists` | Signs the missing-report lists, which also carry holds and requests for logs. |
 //! | `alerts` | Finds what needs the operator. |
+//! | `reverts` | Decides which boats may still run a rolled-back version. |
 //! | `recovery` | Keeps shore safe after a start, a restore or a rotation, while it may know less than it did. |
 //! | `cluster` | Makes several shores act as one. |
 //! | `signing`, `delivery`, `view` | Use the rollout key, follow a release as it spreads, and gather the operator's view. |
@@ -17,6 +18,7 @@ mod delivery;
 mod desk;
 mod lists;
 mod recovery;
+mod reverts;
 mod rollout;
 mod signing;
 mod tracks;
@@ -24,7 +26,7 @@ mod view;
 
 use driftnet_base::Time;
 use driftnet_node::{Node, Notice, Output, Outputs, Settings};
-use driftnet_release::{Report, TrackName};
+use driftnet_release::{BoatId, Report, TrackName};
 use driftnet_store::Contents;
 
 pub use self::recovery::notes_of_restore;
@@ -79,6 +81,8 @@ pub struct Shore {
     reports: ReportTable,
     judging: Judging,
     look_at: Time,
+    /// The last boat that was heard of and that the roster lacked.
+    stranger: Option<BoatId>,
 
     /// The track that shore is attending to, whose `troubles`, `tracker`, `reports` and `judging` those above are.
     track: TrackName,
@@ -141,6 +145,7 @@ impl Shore {
             tracker: None,
             judging: Judging::new(now, unix_s),
             look_at: now,
+            stranger: None,
             track: TrackName::DEFAULT,
             other_tracks: OtherTracks::new(),
         };
@@ -191,6 +196,7 @@ impl Shore {
             Notice::Saving(records, None) if self.cluster.is_some() => self.await_entries(records),
             Notice::Report(bytes) | Notice::ForwardedReport(bytes) => {
                 let Ok(report) = Report::verify(&bytes, &self.credentials.roster, ledger.trust()) else {
+                    self.note_stranger(&bytes);
                     return self.handle_log_piece(&bytes);
                 };
                 self.answers.note(&report);

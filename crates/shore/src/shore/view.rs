@@ -9,7 +9,7 @@ use driftnet_release::{
 use super::Shore;
 use crate::{
     orders::Watch,
-    view::{BoatView, FleetView, TrialView},
+    view::{BoatView, FleetView, HoldOrder, TrialView},
 };
 
 impl Shore {
@@ -20,34 +20,40 @@ impl Shore {
             on_trial.and_then(|(it, _)| ledger.stages(it).iter().map(|it| it.plan.signed_at).min());
         let fallen = self.judging.fallen();
         let (holds, awaited_logs) = (self.holds(), self.awaited_logs());
-        let rolled_back: Vec<_> = ledger
-            .releases()
+        let orders = self.state.instructions.holds(self.track, self.verdict_clock().0);
+        let (forbidden, trust) = (self.forbidden(), ledger.trust());
+        let enrolled = self.credentials.roster.ever_enrolled(trust);
+        let (revoked, fleet): (Vec<_>, Vec<_>) = enrolled
+            .map(|it| (it, self.reverts_of(it.id, &forbidden)))
+            .partition(|(it, _)| trust.is_revoked(it.id));
+        let revoked = revoked.into_iter().filter(|(_, reverts)| reverts.are_owed());
+        let shown = fleet
             .into_iter()
-            .filter(|it| ledger.is_rolled_back(it))
-            .map(|it| (it.version, ledger.stages(it)))
-            .collect();
-        let boats = self.credentials.roster(ledger).boats.into_iter().map(|member| {
+            .filter(|(it, reverts)| trust.is_run_by(self.track, it.id) || reverts.are_owed());
+        let boats = shown.map(|(member, reverts)| {
             let (id, reports) = (member.id, &self.reports);
             let (silence, no_fallback) = (reports.silence(id, now), self.no_fallback(id));
             BoatView {
                 id,
-                name: member.name,
+                name: member.name.clone(),
                 labels: ledger.trust().labels_of(id).into_iter().cloned().collect(),
+                is_off_track: !trust.is_run_by(self.track, id),
                 staged: on_trial.is_some_and(|(release, _)| ledger.allows(release, id)),
                 report: reports.report(id).cloned(),
                 heard_s_ago: silence.map(|silence| silence.as_secs()),
                 is_current: reports.since_start(id).is_some(),
-                last_ran: reports.last_ran(id).map(|(state, at)| (state, (now - at).as_secs())),
-                rolled_back_stages: (rolled_back.iter())
-                    .filter(|(_, stages)| stages.iter().any(|stage| stage.includes(id)))
-                    .map(|&(version, _)| version)
-                    .collect(),
+                last_ran: reports.last_ran(id).map(|it| (it.state, (now - it.heard_at).as_secs())),
+                rolled_back_stages: reverts.exposed_to,
+                has_left: reverts.has_left,
                 quiet_s: silence.unwrap_or(now - self.started).as_secs(),
                 unhealthy: fallen.contains(&id) || reports.report(id).is_some_and(Report::is_unhealthy),
                 baseline: reports.report(id).zip(first_stage).and_then(|(report, at)| baseline(report, at)),
                 no_fallback,
                 no_model: no_fallback.is_some() || reports.is_long_unconfirmed(id),
                 hold: holds.get(&id).copied(),
+                hold_order: orders
+                    .get(&id)
+                    .map(|&(number, hold)| HoldOrder { number, length_s: hold.length_s }),
                 log_awaited: awaited_logs.contains(id.0),
             }
         });
@@ -71,6 +77,7 @@ impl Shore {
             trial,
             delivery: self.tracker.as_ref().map(|tracker| tracker.delivery.clone()),
             boats: boats.collect(),
+            revoked_unreverted: revoked.map(|(member, _)| member.name.clone()).collect(),
             shores: self.shores(now),
             gateways: self.gateways(),
             history: self.state.track(self.track).history(),

@@ -29,8 +29,11 @@ pub struct FleetView {
     pub trial: Option<TrialView>,
     /// The delivery of the newest live release, unless that is the factory's.
     pub delivery: Option<Delivery>,
-    /// Every boat that runs the track.
+    /// Every boat that runs the track, or has lost its label and may still run a rolled-back version of it.
     pub boats: Vec<BoatView>,
+    /// The revoked boats that may still run a rolled-back version. Shore takes no report from them.
+    #[serde(default)]
+    pub revoked_unreverted: Vec<String>,
     /// Every shore, this one first. The list is empty at a shore that stands alone.
     pub shores: Vec<ShoreView>,
     /// The boats that are connected to this shore by the backhaul.
@@ -54,6 +57,7 @@ impl FleetView {
         let labels = self.labels_of(version);
         self.boats
             .iter()
+            .filter(|boat| !boat.is_off_track)
             .filter(move |boat| labels.is_none_or(|it| it.picks(|label| boat.labels.contains(label))))
     }
 
@@ -97,6 +101,9 @@ pub struct BoatView {
     pub id: BoatId,
     pub name: String,
     pub labels: Vec<Label>,
+    /// Whether its labels have taken it off the track, so that it is listed only until it has reverted.
+    #[serde(default)]
+    pub is_off_track: bool,
     /// Whether a stage of the version on trial includes the boat.
     pub staged: bool,
     /// The boat's latest report since shore started, and how long ago that arrived.
@@ -106,8 +113,11 @@ pub struct BoatView {
     pub is_current: bool,
     /// The state in its latest report that names a model, and how many seconds ago that arrived.
     pub last_ran: Option<(State, u64)>,
-    /// The rolled-back versions that a stage had let it run.
+    /// The rolled-back or withdrawn versions that it could have got, oldest first.
     pub rolled_back_stages: Vec<Version>,
+    /// Those of them that its own report shows it to have left.
+    #[serde(default)]
+    pub has_left: Vec<Version>,
     /// `heard_s_ago`, or with no report the time since shore started.
     pub quiet_s: u64,
     /// Whether a watched metric has fallen, or the version on trial would not load.
@@ -119,11 +129,19 @@ pub struct BoatView {
     /// Whether the boat has no fallback, or its detector has confirmed no model for five minutes.
     pub no_model: bool,
     pub hold: Option<HoldView>,
+    /// The latest order for it that this shore knows, even if that hold is over.
+    #[serde(default)]
+    pub hold_order: Option<HoldOrder>,
     /// Whether shore has asked for its log, and not yet had it.
     pub log_awaited: bool,
 }
 
 impl BoatView {
+    /// The rolled-back or withdrawn versions that it may still run.
+    pub fn unreverted_from(&self) -> impl Iterator<Item = Version> {
+        self.rolled_back_stages.iter().copied().filter(|it| self.has_left.binary_search(it).is_err())
+    }
+
     /// Whether the boat is out of contact.
     pub fn is_silent(&self, delivery: Option<&Delivery>) -> bool {
         delivery.map_or(self.quiet_s >= LATELY.as_secs(), |it| it.is_too_long(self.quiet_s))
@@ -138,9 +156,17 @@ pub struct HoldView {
     pub confirmed: bool,
 }
 
+/// One order to hold a boat.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct HoldOrder {
+    /// A boat confirms the order by naming this in its reports.
+    pub number: u32,
+    pub length_s: u32,
+}
+
 impl Addressees {
     pub fn among<'a>(&self, fleet: &'a FleetView) -> impl Iterator<Item = &'a BoatView> {
-        fleet.boats.iter().filter(|boat| match self.names.is_empty() {
+        fleet.boats.iter().filter(|boat| !boat.is_off_track).filter(|boat| match self.names.is_empty() {
             true => self.labels.picks(|label| boat.labels.contains(label)),
             false => self.names.contains(&boat.name),
         })
@@ -167,9 +193,12 @@ mod tests {
             is_current: true,
             last_ran: None,
             rolled_back_stages: Vec::new(),
+            has_left: Vec::new(),
             no_fallback: None,
             no_model: false,
             hold: None,
+            hold_order: None,
+            is_off_track: false,
             log_awaited: false,
         };
         let after = |elapsed_s| Delivery {

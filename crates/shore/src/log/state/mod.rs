@@ -5,6 +5,7 @@
 //! the signed stages, so the two can never disagree.
 
 mod branches;
+mod exposure;
 mod instructions;
 mod releases;
 mod steering;
@@ -18,6 +19,7 @@ use bytes::Bytes;
 use driftnet_release::{TrackName, Version};
 use serde::{Deserialize, Serialize};
 
+pub(crate) use self::exposure::{Exposures, Runners};
 use self::{
     branches::Branches, instructions::Instructions, releases::Releases, steering::Steering, tokens::Tokens,
 };
@@ -39,6 +41,8 @@ pub(crate) struct State {
     #[serde(skip_serializing_if = "Instructions::is_unused")]
     pub instructions: Instructions,
     pub releases: Releases,
+    #[serde(skip_serializing_if = "Exposures::is_unused")]
+    pub exposures: Exposures,
     newest_ordered: Option<Version>,
     /// The last stage of shore's own, unless something since has ruled it out. It belongs on the air.
     pub stage_to_send: Option<Bytes>,
@@ -93,6 +97,9 @@ impl State {
         if !entry.track.is_default() {
             self.tracks.entry(entry.track).or_default();
         }
+        for runners in &entry.basis.runners {
+            self.tracks.entry(runners.track).or_default().exposures.note_runners(runners);
+        }
         if entry.bears_on(TrackName::DEFAULT) {
             self.apply_to_track(entry);
         }
@@ -116,6 +123,7 @@ impl State {
         use AuditAction::*;
         self.steering.apply(entry);
         self.releases.apply(entry);
+        self.exposures.note_rollbacks(&self.releases.rollbacks);
         if matches!(entry.action, Began(_) | Staged { by: Author::Operator, .. }) {
             self.newest_ordered = self.newest_ordered.max(Some(entry.version));
         }

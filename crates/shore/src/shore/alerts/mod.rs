@@ -3,6 +3,7 @@
 mod no_fallback;
 mod recalls;
 mod stranded;
+mod strangers;
 
 use std::collections::BTreeMap;
 
@@ -31,6 +32,7 @@ impl Shore {
             self.recalled().map(Alert::Recalled),
             has_twin(ledger, live).then_some(Alert::Twins(live.version)),
             self.voided_stage(),
+            self.unknown_boats(),
             self.hears_no_boat(now).then_some(Alert::HearsNoBoat),
             self.lacks_rollout_key().then_some(Alert::NoRolloutKey),
             self.signer_failure().map(|why| Alert::SignerFails(why.into())),

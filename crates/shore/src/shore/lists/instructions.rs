@@ -86,9 +86,15 @@ impl Shore {
             let confirmed = has_confirmed(&self.reports, boat, number);
             // The boat's own count decides, should shore's clock have been set back.
             let is_over = confirmed && self.reports.report(boat).is_some_and(|report| !report.health.is_held);
-            (boat, HoldView { left_s: if is_over { 0 } else { hold.left_s(clock) }, confirmed })
+            let left_s = if is_over { 0 } else { hold.left_s(clock) };
+            (boat, HoldView { left_s, confirmed })
         };
-        let holds = self.state.instructions.holds(self.track, clock).into_iter().map(view);
+        // A restored shore may lack the order that a boat obeys. Only a thief's has a number that is ahead of the clock.
+        let is_latest = |&(boat, (number, _)): &(BoatId, (u32, Hold))| {
+            let obeyed = self.reports.report(boat).and_then(|report| report.health.shore_hold);
+            obeyed.is_none_or(|obeyed| obeyed <= number || obeyed > clock)
+        };
+        let holds = self.state.instructions.holds(self.track, clock).into_iter().filter(is_latest).map(view);
         holds.filter(|(_, hold)| hold.left_s > 0 || !hold.confirmed).collect()
     }
 

@@ -11,7 +11,7 @@ use std::{cmp::Reverse, collections::BTreeSet, time::Duration};
 
 use driftnet_base::{Time, backoff};
 use driftnet_node::HEARTBEAT;
-use driftnet_release::{BoatId, MissingList, Page, Public, Report, Roster, Stamp, role};
+use driftnet_release::{BoatId, MissingList, Page, Public, Roster, Stamp, role};
 
 pub(super) use self::{boat_logs::Logs, questions::Questions};
 use super::Shore;
@@ -183,10 +183,12 @@ fn pages_in_turn(roster: &Roster, last: Option<&MissingList>) -> Vec<Page> {
     pages
 }
 
-/// `wanted` are the boats that a verdict is waiting for. All are awaited, and the longest unheard are polled too.
+/// `wanted` are the boats that a verdict is waiting for. They and those that owe word of a rollback are all awaited, and the
+/// longest unheard are polled too.
 fn draw_up(roster: &Roster, reports: &ReportTable, mut wanted: Vec<BoatId>, now: Time) -> MissingList {
+    let by_verdict = BTreeSet::from_iter(wanted.iter().copied());
+    wanted.extend(reports.to_ask_again().filter(|boat| !by_verdict.contains(boat)));
     let boats = || roster.boats.iter().map(|member| member.id);
-    let is_unhealthy = |&boat: &BoatId| reports.current(boat).is_some_and(Report::is_unhealthy);
     let is_missed = |&boat: &BoatId| {
         reports.current(boat).is_none()
             || reports.heard(boat, now) != Heard::Lately
@@ -197,7 +199,7 @@ fn draw_up(roster: &Roster, reports: &ReportTable, mut wanted: Vec<BoatId>, now:
     wanted.sort_by_key(|&boat| Reverse(reports.silence(boat, now)));
     let polled = reports.restarted(now).take(MOST_RESTARTED).chain(wanted).chain(reports.to_confirm(now));
     MissingList {
-        unhealthy: boats().filter(is_unhealthy).map(|boat| boat.0).collect(),
+        unhealthy: reports.unhealthy().map(|boat| boat.0).collect(),
         awaited,
         polled: polled.take(MOST_POLLED).collect(),
         ..MissingList::default()

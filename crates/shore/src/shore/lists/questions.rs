@@ -31,7 +31,8 @@ impl Shore {
     pub(crate) fn ask_which_starts_run(&mut self) {
         let (questions, at_sea) = (&mut self.questions, self.node.latest_question());
         self.reports.note_stamp(self.now, questions.stamp);
-        let asked: BitSet = self.reports.unproven().map(Question::place).collect();
+        let asked: BitSet =
+            self.reports.unproven().chain(self.reports.to_ask_again()).map(Question::place).collect();
         let is_news = self.reports.has_news_to_prove();
         if asked.is_empty() || self.now < questions.ask_from || !is_news && self.now < questions.repeat.0 {
             return;

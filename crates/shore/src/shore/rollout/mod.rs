@@ -39,6 +39,7 @@ impl Shore {
             return false;
         }
         self.look_at = self.now + JUDGE_INTERVAL;
+        self.on_each_track(Self::watch_reverts);
         if self.is_in_charge() && self.stands_by() {
             self.on_each_track(|shore| shore.judging.stop());
             self.repeat_missing_list();

@@ -1,0 +1,67 @@
+//! Which reports clear a boat of a rolled-back version, and which do not.
+
+use driftnet_release::{BoatId, Report, Version};
+use driftnet_shore::Order;
+
+use crate::shore_alone::*;
+
+fn unreverted(shore: &ShoreAlone) -> Vec<u16> {
+    let boats = shore.view().boats.into_iter().take(3);
+    boats.filter(|boat| boat.unreverted_from().any(|it| it == NEW)).map(|boat| boat.id.0).collect()
+}
+
+fn on_the_factory_version(report: &mut Report) {
+    (report.state.running, report.state.newest) = (Some(Version::FACTORY), Version::FACTORY);
+}
+
+fn staged_for_all() -> ShoreAlone {
+    let mut shore = ShoreAlone::new();
+    shore.hear([1], on_the_factory_version);
+    shore.submit(&FLEET.stage(&RELEASE.release, 100.0));
+    shore.hear([2], |_| {});
+    shore
+}
+
+#[test]
+fn a_report_that_was_written_before_the_rollback_clears_nobody_however_late_it_comes() {
+    let mut shore = staged_for_all();
+    let mut late = shore.report(3);
+    on_the_factory_version(&mut late);
+    shore.order(Order::Abort(NEW));
+    (0..3).for_each(|_| shore.pass_a_second());
+    shore.deliver(late.sign(&key(3), &FLEET.trust));
+    assert_eq!(unreverted(&shore), [1, 2, 3]);
+}
+
+#[test]
+fn a_boat_that_drops_the_version_is_clear_at_once_and_one_that_never_named_it_is_asked_again() {
+    let mut shore = staged_for_all();
+    let mut reverted = shore.report(2);
+    on_the_factory_version(&mut reverted);
+    shore.order(Order::Abort(NEW));
+    shore.deliver(reverted.sign(&key(2), &FLEET.trust));
+    assert_eq!(unreverted(&shore), [1, 3]);
+    shore.wait(20);
+    assert_eq!(unreverted(&shore), [3]);
+    shore.wait(20);
+    assert!(!shore.missing_list.polled.contains(&BoatId(1)));
+}
+
+#[test]
+fn later_rollbacks_and_a_restart_clear_nobody() {
+    let mut shore = staged_for_all();
+    shore.order(Order::Abort(NEW));
+    for version in 3..80 {
+        let rollback = driftnet_release::Rollback {
+            version: Version(version),
+            ..driftnet_shore::rollback(shore.node.ledger(), NEW).unwrap()
+        };
+        assert_eq!(shore.submit(&rollback.sign(&FLEET.rollout_key, &FLEET.trust).unwrap()), Some(Ok(())));
+    }
+    assert!(shore.view().history.rollbacks.iter().all(|it| it.entry.version != NEW));
+    assert_eq!(unreverted(&shore), [1, 2, 3]);
+    shore.restart();
+    shore.wait(2);
+    shore.hear([2], on_the_factory_version);
+    assert_eq!(unreverted(&shore), [1, 3]);
+}

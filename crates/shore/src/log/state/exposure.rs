@@ -1,0 +1,57 @@
+//! What shore must never forget if it is to know who may run a forbidden version.
+//!
+//! The signed records cannot say: a rotation drops the stages of such a version, and a label's declaration replaces the last.
+
+use std::collections::BTreeSet;
+
+use driftnet_release::{BitSet, BoatId, TrackName, Version};
+use serde::{Deserialize, Serialize};
+
+use super::PastRollback;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub(crate) struct Exposures {
+    /// Every version that was staged, and then rolled back or withdrawn.
+    pub recalled: BTreeSet<Version>,
+    /// Every boat that labels have ever put on the track. Each is in one group, that of the last time that they did.
+    runners: Vec<Runners>,
+}
+
+/// The boats that labels put on a track while this version was its newest.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Runners {
+    pub track: TrackName,
+    pub newest: Version,
+    pub boats: BitSet,
+}
+
+impl Exposures {
+    pub fn is_unused(&self) -> bool {
+        *self == Self::default()
+    }
+
+    pub(super) fn note_rollbacks(&mut self, latest: &[PastRollback]) {
+        self.recalled.extend(latest.iter().filter(|it| it.reached > 0.0).map(|it| it.entry.version));
+    }
+
+    pub(super) fn note_runners(&mut self, latest: &Runners) {
+        let mut latest = latest.clone();
+        for group in &mut self.runners {
+            if group.newest > latest.newest {
+                latest.boats.subtract(&group.boats);
+            } else if group.newest == latest.newest {
+                latest.boats.add(&std::mem::take(&mut group.boats));
+            } else {
+                group.boats.subtract(&latest.boats);
+            }
+        }
+        self.runners.push(latest);
+        self.runners.retain(|group| !group.boats.is_empty());
+    }
+
+    /// Whether the boat ran the track at some time when the version existed.
+    pub fn could_get(&self, boat: BoatId, version: Version) -> bool {
+        self.runners.iter().any(|group| group.newest >= version && group.boats.contains(boat.0))
+    }
+}
