@@ -3,6 +3,7 @@
 //! The search guards against a slip, such as publishing the folder that holds the keys. It looks inside archives and
 //! compressed files, but cannot see into encrypted ones.
 
+mod der;
 mod packed;
 mod pgp;
 
@@ -65,15 +66,25 @@ pub fn find(model: &impl ModelSource) -> io::Result<Option<(&str, &'static str)>
 }
 
 fn find_in(bytes: &[u8]) -> Option<&'static str> {
+    let is_binary_key = || pgp::holds_a_secret_key(bytes) || der::holds_a_private_key(bytes);
+    find_in_text(bytes)
+        .or_else(|| find_in_utf16(bytes))
+        .or_else(|| is_binary_key().then_some("a private key"))
+}
+
+/// Windows saves text so. In either byte order, a zero stands between the letters of a mark.
+fn find_in_utf16(bytes: &[u8]) -> Option<&'static str> {
+    let wide = |kind: &Pattern| Vec::from_iter(kind.mark.bytes().flat_map(|byte| [0, byte]).skip(1));
+    PATTERNS.iter().find_map(|kind| memmem::find(bytes, &wide(kind)))?;
+    find_in_text(&Vec::from_iter(bytes.iter().copied().filter(|&byte| byte != 0)))
+}
+
+fn find_in_text(bytes: &[u8]) -> Option<&'static str> {
     let is_here = |kind: &&Pattern| {
         let after = |at: usize| &bytes[at + kind.mark.len()..bytes.len().min(at + OVERLAP as usize)];
         memmem::find_iter(bytes, kind.mark).map(after).any(kind.confirm)
     };
-    PATTERNS
-        .iter()
-        .find(is_here)
-        .map(|kind| kind.name)
-        .or_else(|| pgp::holds_a_secret_key(bytes).then_some("a private key"))
+    PATTERNS.iter().find(is_here).map(|kind| kind.name)
 }
 
 /// `ROLE-key HEX`, for any role.

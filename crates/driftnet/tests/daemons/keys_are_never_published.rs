@@ -93,3 +93,32 @@ fn nor_in_an_archive_or_behind_a_link() {
         harbour.ok(&found);
     }
 }
+
+#[test]
+fn nor_in_der_or_in_utf16() {
+    let harbour = Harbour::new(&["auk"]);
+    harbour.write_model(2);
+    let run = |script: String| {
+        let output =
+            Command::new("sh").args(["-ec", &script]).current_dir(harbour.path("")).output().unwrap();
+        assert!(output.status.success(), "{script}: {output:?}");
+    };
+    for (at, kind) in ["rsa", "ec -pkeyopt ec_paramgen_curve:P-384", "ed25519"].into_iter().enumerate() {
+        run(format!("openssl genpkey -algorithm {kind} >key; openssl req -x509 -key key -subj /CN=a >crt"));
+        let found = format!("new-fleet other{at} --model model2");
+        for form in [
+            "openssl pkey -in key -outform DER",
+            "openssl pkcs8 -topk8 -nocrypt -in key -outform DER",
+            "openssl pkcs12 -export -inkey key -in crt -passout pass:",
+            "openssl pkcs12 -export -inkey key -in crt -passout pass: -keypbe NONE",
+            "iconv -t utf-16le key",
+            "iconv -t utf-16be fleet/root.key",
+        ] {
+            run(format!("{form} >model2/extra"));
+            harbour.refused(&found, &["extra", "every boat would get"]);
+        }
+        run("(openssl x509 -in crt -outform DER; openssl pkey -in key -pubout -outform DER) >model2/extra"
+            .into());
+        harbour.ok(&found);
+    }
+}
