@@ -118,7 +118,7 @@ impl Rollout {
         ensure!(waits || timeout.is_none(), "--timeout goes with --wait");
         if matches!(self.action, Some(Action::Wait)) {
             shore.reach()?;
-            return wait(&shore, version, timeout, format);
+            return wait(&shore, version, None, timeout, format);
         }
         let aborts = matches!(self.action, Some(Action::Abort));
         let shore = timeout.map_or(shore.clone(), |it| shore.with_timeout(it.max(timers::MIN_ORDER_TIMEOUT)));
@@ -127,7 +127,7 @@ impl Rollout {
             warn_unless_shared(&shore);
         }
         if waits {
-            return wait(&shore, version, timeout, format)
+            return wait(&shore, version, Some(&fleet), timeout, format)
                 .context(Unfinished("shore has taken the order, but the waiting has failed".into()));
         }
         format.tell(json!({ "version": version, "rollout": fleet.rollout }), text)?;

@@ -11,7 +11,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use driftnet_release::Version;
-use driftnet_shore::{Alert, AuditAction, Ending, FleetView};
+use driftnet_shore::{Alert, AuditAction, Ending, Entry, FleetView};
 use indicatif::ProgressBar;
 use serde::Serialize;
 use utoipa::ToSchema;
@@ -37,7 +37,7 @@ enum Outcome {
     Done = 0,
     Recalled = 3,
     TimedOut = 4,
-    /// A newer version, or another release with this number, has taken its place.
+    /// A newer version, another plan or another release with this number, has taken its place.
     Replaced = 5,
 }
 
@@ -58,7 +58,15 @@ pub fn look(shore: &Client, version: Version) -> Result<Standing> {
     Ok(Standing { version: version.0, outcome, text: text.unwrap_or_else(progress) })
 }
 
-pub fn wait(shore: &Client, version: Version, timeout: Option<Duration>, format: Format) -> Result<ExitCode> {
+/// Follows the rollout that `ordered` shows, which is shore's reply to an order, or else the first that it sees.
+pub fn wait(
+    shore: &Client,
+    version: Version,
+    ordered: Option<&FleetView>,
+    timeout: Option<Duration>,
+    format: Format,
+) -> Result<ExitCode> {
+    let mut began = ordered.and_then(|fleet| beginning(fleet, version));
     let (start, mut progress) = (Instant::now(), Progress::new());
     let mut behind = Behind::default();
     let (outcome, text) = loop {
@@ -68,13 +76,20 @@ pub fn wait(shore: &Client, version: Version, timeout: Option<Duration>, format:
             Ok(station) => {
                 let fleet = station.fleet.as_ref().context(super::station::NOT_SHORE)?;
                 progress.live.suspend(|| behind.still(fleet))?;
-                if let Some(end) = known_ending(
-                    &station,
-                    fleet,
-                    version,
-                    start.elapsed() >= 2 * timers::ROLLOUT_POLL_INTERVAL,
-                )? {
-                    break end;
+                began = began.or_else(|| beginning(fleet, version));
+                let has_had_time = start.elapsed() >= 2 * timers::ROLLOUT_POLL_INTERVAL;
+                match known_ending(&station, fleet, version, has_had_time)? {
+                    Some(end @ (Outcome::Recalled, _)) => break end,
+                    _ if began.as_ref().is_some_and(|began| has_another_plan(fleet, began)) => {
+                        break (
+                            Outcome::Replaced,
+                            format!(
+                                "A rollout of version {version} with another plan has taken this one's place."
+                            ),
+                        );
+                    }
+                    Some(end) => break end,
+                    None => {}
                 }
                 progress.show(start.elapsed(), standing(fleet, version), counts(fleet, version));
             }
@@ -93,6 +108,20 @@ pub fn wait(shore: &Client, version: Version, timeout: Option<Duration>, format:
     drop(progress);
     format.tell(Standing { version: version.0, outcome: Some(outcome), text: text.clone() }, text)?;
     Ok(ExitCode::from(outcome as u8))
+}
+
+/// The entry that began the version's rollout, if that is under way.
+fn beginning(fleet: &FleetView, version: Version) -> Option<Entry> {
+    let began = AuditAction::Began(fleet.rollout_of(version)?.plan.clone());
+    fleet.audit.iter().rfind(|entry| entry.version == version && entry.action == began).cloned()
+}
+
+/// Whether the rollout that `began` was begun again with another plan before it ended. The same plan is the same rollout.
+fn has_another_plan(fleet: &FleetView, began: &Entry) -> bool {
+    let since =
+        fleet.audit.iter().skip_while(|entry| *entry != began).filter(|entry| entry.version == began.version);
+    let mut actions = since.map(|entry| &entry.action).take_while(|it| !matches!(it, AuditAction::Ended(_)));
+    actions.any(|action| matches!(action, AuditAction::Began(_)) && *action != began.action)
 }
 
 fn ending(station: &StationStatus, fleet: &FleetView, version: Version) -> Result<Option<(Outcome, String)>> {

@@ -140,3 +140,18 @@ fn a_withdrawn_version_counts_as_recalled_and_its_successor_does_not() {
     harbour.at_shore("stage 3 --percent 100");
     assert!(!harbour.at_shore("status").contains("Version 3 is recalled"));
 }
+
+#[test]
+fn a_wait_ends_when_another_plan_takes_the_place_of_its_own() {
+    let harbour = Harbour::running(&["auk", "brant"]);
+    harbour.publish(2);
+    let ours = "rollout 2 --stages 50,100 --gate --config shore/driftnet.toml";
+    std::thread::scope(|scope| {
+        let waiting = scope.spawn(|| harbour.run(&format!("{ours} --wait --timeout 100s")));
+        harbour.wait_until("it has begun", || !harbour.status("shore")["fleet"]["rollout"].is_null());
+        assert_eq!(harbour.run(&format!("{ours} --wait --timeout 4s")).status.code(), Some(4));
+        assert!(!waiting.is_finished(), "the same plan is the same rollout");
+        harbour.at_shore("rollout 2 --stages 50");
+        assert_eq!(waiting.join().unwrap().status.code(), Some(5));
+    });
+}
