@@ -42,6 +42,13 @@ pub struct Settings {
     pub key: Option<PathBuf>,
 }
 
+impl Settings {
+    /// The files that the table names, as it names them.
+    pub fn files(&self) -> impl Iterator<Item = &PathBuf> {
+        self.certificate.iter().chain(&self.key)
+    }
+}
+
 /// The body of every response that is not a success.
 #[derive(Serialize, Deserialize, ToSchema)]
 pub struct Problem {

@@ -130,6 +130,7 @@ impl NewShore {
         let station = fleet.draft_station(plate.number, draft, self.fleet.link, |folder| {
             identity::write_key(folder, &key)?;
             identity::write_station_key(folder, &own_key, &licence)?;
+            crate::anchor::write(folder, fleet.trust(), fleet.ledgers.amendments())?;
             joins.then(|| plate.write(folder)).transpose()?;
             files::replace(&identity::roster_path(folder), &roster)
         })?;

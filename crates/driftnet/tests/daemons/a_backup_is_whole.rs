@@ -436,3 +436,79 @@ fn and_a_new_shore_waits_though_its_second_place_tells_of_an_earlier_restore() {
     harbour.wait_until("it has read its second place", || has_caught_up(&harbour));
     assert!(harbour.status("shore")["fleet"]["restored"] == true, "it took itself to have caught up");
 }
+
+#[test]
+fn one_by_the_api_is_restored_after_a_rotation_of_the_root_key() {
+    let mut harbour = Harbour::with_api(&["auk"]);
+    harbour.publish(2);
+    harbour.holder("ana", "admin").ok("backup copy");
+    harbour.at_shore("export records --records-only");
+    harbour.ok("rotate --fleet fleet --records records root");
+    harbour.stop("shore", Signal::KILL);
+    fs::remove_dir_all(harbour.path("shore")).unwrap();
+    harbour.ok("new-shore --fleet fleet --out spare");
+    harbour.copy("spare/identity", "copy");
+    harbour.ok("restore copy --out shore");
+    harbour.start("shore");
+    assert_eq!(harbour.status("shore")["releases"][0]["version"], 2);
+}
+
+#[test]
+fn a_damaged_file_of_the_audit_log_is_taken_from_the_second_place_or_named() {
+    let (harbour, text) = (with_a_release(), "{}\n");
+    let file = format!("audit/000001-{:016x}.jsonl", driftnet_release::Hash::of(text.as_bytes()).short());
+    let write = |place: &str, text| {
+        fs::create_dir_all(harbour.path(format!("shore/{place}/audit"))).unwrap();
+        fs::write(harbour.path(format!("shore/{place}/{file}")), text).unwrap();
+    };
+    write("data", "rot");
+    assert!(harbour.warnings(&format!("backup first {SHORE}")).contains("no sound copy"));
+    write("second", text);
+    assert!(!harbour.warnings(&format!("backup copy {SHORE}")).contains("Warning"));
+    assert_eq!(harbour.read(&format!("copy/data/{file}")), text);
+}
+
+#[test]
+fn a_version_that_shore_cannot_build_is_named() {
+    let mut harbour = with_a_release();
+    harbour.stop("shore", Signal::TERM);
+    let remove = |glob: &str| {
+        let script = format!("chmod -R u+w shore/data; rm -r shore/data/{glob}");
+        assert!(
+            Command::new("sh")
+                .args(["-c", &script])
+                .current_dir(harbour.path(""))
+                .status()
+                .unwrap()
+                .success()
+        );
+    };
+    remove("versions/2-*");
+    assert!(!harbour.warnings(&format!("backup first {SHORE}")).contains("Warning"));
+    remove("chunks/2-*");
+    assert!(harbour.warnings(&format!("backup copy {SHORE}")).contains("and so does the backup: 2"));
+}
+
+#[test]
+fn the_apis_own_certificate_and_key_come_back_or_are_named() {
+    let harbour = Harbour::new(&["auk"]);
+    harbour.open_api("shore", "certificate = 'tls/own.pem'\nkey = 'own.key'");
+    fs::create_dir(harbour.path("shore/tls")).unwrap();
+    fs::write(harbour.path("shore/tls/own.pem"), "certificate").unwrap();
+    fs::write(harbour.path("elsewhere"), "key").unwrap();
+    symlink("../elsewhere", harbour.path("shore/own.key")).unwrap();
+    for line in [&format!("backup copy {SHORE}"), "restore copy --out restored"] {
+        assert!(harbour.warnings(line).contains("the API needs own.key, which"), "{line}");
+    }
+    assert_eq!(harbour.read("restored/tls/own.pem"), "certificate");
+}
+
+#[test]
+fn a_damaged_key_of_the_backhaul_is_refused() {
+    let harbour = Harbour::new(&["auk"]);
+    harbour.configure("shore", "[backhaul]\nlisten = '127.0.0.1:0'");
+    harbour.ok("certify --fleet fleet shore --out shore/identity");
+    harbour.at_shore("backup first");
+    fs::write(harbour.path("shore/identity/backhaul.key"), [0; 100]).unwrap();
+    harbour.refused(&format!("backup copy {SHORE}"), &["no backup was made"]);
+}

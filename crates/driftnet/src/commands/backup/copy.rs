@@ -29,6 +29,20 @@ pub fn data(from: &Path, to: &Path) -> Result<()> {
     Walk { from, to, holds_keys: false }.run()
 }
 
+/// Copies a file that the config names, if it lies in the config's folder itself or below it, behind no link.
+pub fn beside_config(folder: &Path, file: &Path, to: &Path) -> Result<()> {
+    let (from, to) = (folder.join(file), to.join(file));
+    let Ok(original) = open(&from, 0) else { return Ok(()) };
+    let is_there = fs::read_link(format!("/proc/self/fd/{}", original.as_raw_fd()))? == from;
+    if !is_there || file.is_absolute() || to.exists() {
+        return Ok(());
+    }
+    let mut bytes = Vec::new();
+    original.take(LARGEST_LINKED).read_to_end(&mut bytes)?;
+    to.parent().map(fs::create_dir_all).transpose()?;
+    files::create(&to, &bytes, files::SECRET)
+}
+
 struct Walk<'a> {
     from: &'a Path,
     to: &'a Path,

@@ -7,6 +7,7 @@
 //! Both commands judge the copy that they have made, and never the original, before they give it its name.
 
 mod copy;
+mod gaps;
 pub mod remote;
 mod sums;
 
@@ -21,7 +22,7 @@ use anyhow::{Context, Result, ensure};
 use clap::Args;
 use driftnet_node::Ledger;
 use driftnet_release::{Part, role};
-use driftnet_store::{Contents, Done, Job, RECORDS, RealDisk, Remembered, Scrub};
+use driftnet_store::{Contents, Done, Job, Kept, RECORDS, RealDisk, Remembered, Scrub};
 use serde_json::json;
 
 use super::{
@@ -30,7 +31,9 @@ use super::{
     timers,
 };
 use crate::{
+    anchor,
     config::{self, Config},
+    daemon::backhaul,
     data::{self, Data},
     files::{self, DraftFolder},
     identity,
@@ -52,8 +55,8 @@ impl Backup {
             remote::fetch(&self.station.client()?, draft.path())?;
             "Backed up shore, without its keys.".into()
         } else {
-            let (data, warning) = make(&self.station.local.config_as_written()?, draft.path())?;
-            warning.into_iter().for_each(warn);
+            let (data, warnings) = make(&self.station.local.config_as_written()?, draft.path())?;
+            warnings.into_iter().for_each(warn);
             busy("Listing", || sums::write(draft.path()))?;
             let key = identity::find_key(
                 &draft.path().join(config::IDENTITY),
@@ -72,8 +75,8 @@ impl Backup {
     }
 }
 
-/// Copies shore into an empty folder, and verifies the copy. Returns it opened, and any warning.
-fn make(config: &Config, folder: &Path) -> Result<(Data, Option<String>)> {
+/// Copies shore into an empty folder, and verifies the copy. Returns it opened, and any warnings.
+fn make(config: &Config, folder: &Path) -> Result<(Data, Vec<String>)> {
     identity::read_keys::<role::Rollout>(&config.identity)
         .context("only shore is backed up; name its config with --config")?;
     let remembered = data::read_second(&config.second, timers::BACKUP_SECOND_PLACE_TIMEOUT);
@@ -81,10 +84,18 @@ fn make(config: &Config, folder: &Path) -> Result<(Data, Option<String>)> {
         format!("Warning: the backup lacks whatever only {} holds: {error:#}.", config.second.display())
     });
     busy("Copying", || copy_station(&config.file, &config.identity, &config.data, folder))?;
-    let data = busy("Verifying", || verify(folder, remembered.unwrap_or_default())).context(
+    let check = || {
+        let copy = Config::load(&folder.join(config::FILE_NAME))?;
+        backhaul::check(&copy, identity::Nameplate::of_shore(&copy.identity)?.number)?;
+        verify(folder, remembered.unwrap_or_default())
+    };
+    let data = busy("Verifying", check).context(
         "no backup was made; a running shore repairs its models, and `driftnet doctor` checks its keys",
     )?;
-    Ok((data, warning))
+    let volumes =
+        gaps::mend_audit_files(&folder.join(config::DATA), warning.is_none().then_some(&config.second))?;
+    let warnings = [warning, volumes, gaps::models(&data.contents), gaps::api_files(folder)];
+    Ok((data, warnings.into_iter().flatten().collect()))
 }
 
 #[derive(Args)]
@@ -122,6 +133,7 @@ impl Restore {
             taken.with_context(|| format!("cannot take the audit log's files from {}", second.display()))?;
         }
 
+        gaps::api_files(draft.path()).into_iter().for_each(warn);
         let paused = restored::mark(&data)?;
         draft.finish()?;
         let mut text =
@@ -156,17 +168,25 @@ fn copy_station(config_file: &Path, identity: &Path, data: &Path, to: &Path) -> 
     files::create(&to.join(config::FILE_NAME), settings.to_string().as_bytes(), files::SECRET)?;
     copy::identity(identity, &to.join(config::IDENTITY))?;
     copy::data(data, &to.join(config::DATA))?;
+    let config = Config::load(config_file)?;
+    for file in config.api.iter().flat_map(|api| api.files()) {
+        copy::beside_config(&config.folder, file, to)?;
+    }
     Ok(File::open(to)?.sync_all()?)
 }
 
 /// Opens the copy as shore would, adds what a second place `remembered`, and checks every key, model and chunk.
-fn verify(copy: &Path, remembered: Remembered) -> Result<Data> {
+fn verify(copy: &Path, mut remembered: Remembered) -> Result<Data> {
     let folder = copy.join(config::DATA);
     let has_log = |name: &&str| match fs::metadata(folder.join(name)) {
         Err(error) => error.kind() == ErrorKind::NotFound && is_new(&folder),
         Ok(log) => log.len() > 0,
     };
     ensure!(RECORDS.iter().any(has_log), "both copies of its records are lost");
+    // An identity that is newer than the backup brings the amendments that its licence depends on.
+    remembered
+        .entries
+        .extend(anchor::chain(&Config::load(&copy.join(config::FILE_NAME))?).into_iter().map(Kept::Record));
     let data = Data::open_copy(&folder, remembered)?;
     let contents = &data.contents;
     // A log may have its length, and nothing in it.

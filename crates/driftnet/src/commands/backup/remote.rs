@@ -26,12 +26,12 @@ const NOTE: &str = "README";
 /// Shore's end.
 pub fn send(config: &Config, out: &mut dyn Write) -> Result<()> {
     let copy = tempfile::tempdir().context("shore cannot make a temporary folder")?;
-    let (data, warning) = make(config, copy.path())?;
+    let (data, warnings) = make(config, copy.path())?;
     let summary = super::summary(&data);
     remove_keys(config, copy.path())?;
     let note = format!(
         "This backup of {summary}, has no keys. Before you restore it, copy shore's identity folder into it.\n{}",
-        warning.unwrap_or_default()
+        warnings.join("\n")
     );
     sums::write(copy.path())?;
     fs::write(copy.path().join(NOTE), note)?;
@@ -40,19 +40,24 @@ pub fn send(config: &Config, out: &mut dyn Write) -> Result<()> {
 
 fn remove_keys(config: &Config, copy: &Path) -> Result<()> {
     let (original, data) = (fs::canonicalize(&config.data)?, copy.join(config::DATA));
-    remove(&copy.join(config::IDENTITY))?;
-    for entry in fs::read_dir(&data)? {
-        let entry = entry?;
-        if !entry.file_name().to_str().is_some_and(is_shores_own) {
-            remove(&entry.path())?;
-        }
-    }
+    keep_only(copy, |name| [config::DATA, config::FILE_NAME].contains(&name))?;
+    keep_only(&data, is_shores_own)?;
     // The config may also put a key, or the target of a link to one, inside a folder that is shore's own.
     let mut keys: Vec<_> = fs::read_dir(&config.identity)?.map(|it| Ok(it?.path())).collect::<Result<_>>()?;
     keys.extend(config.api.iter().flat_map(|api| &api.key).map(|key| config.folder.join(key)));
     for key in keys.iter().filter(|key| key.is_file()) {
         if let Ok(place) = fs::canonicalize(key)?.strip_prefix(&original) {
             remove(&data.join(place))?;
+        }
+    }
+    Ok(())
+}
+
+fn keep_only(folder: &Path, is_kept: fn(&str) -> bool) -> Result<()> {
+    for entry in fs::read_dir(folder)? {
+        let entry = entry?;
+        if !entry.file_name().to_str().is_some_and(is_kept) {
+            remove(&entry.path())?;
         }
     }
     Ok(())
