@@ -9,13 +9,14 @@ groups:
         annotations:
           summary: Shore does not answer, so nothing would recall a sick release.
       - alert: DriftnetShoreHearsNoBoat
-        expr: driftnet_neighbours{job="driftnet-shore"} == 0
+        expr: driftnet_boats_in_range{job="driftnet-shore"} == 0
         for: 10m
         labels: { severity: page }
         annotations:
           summary: Shore has no boat in range. Run `driftnet doctor` there.
+      # The next stage ends shore's own alert, perhaps before any scrape has seen it.
       - alert: DriftnetRecalled
-        expr: driftnet_alerts{reason="recalled"} > 0
+        expr: sum without (reason) (driftnet_alerts{reason="recalled"}) > 0 or delta(driftnet_last_recall_timestamp_seconds[10m]) > 0
         labels: { severity: page }
         annotations:
           summary: A release was recalled. `driftnet status --audit` says why.

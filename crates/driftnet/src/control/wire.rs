@@ -13,11 +13,11 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::Reply;
+use crate::api::bodies::LARGEST_WRITE;
 
 /// The largest call is an order that names every boat.
 pub const LARGEST_CALL: u32 = 4 << 20;
 const VERSION: &str = env!("CARGO_PKG_VERSION");
-const PIECE_SIZE: usize = 256 << 10;
 /// Far deeper than any message. The limit keeps junk from overflowing the stack.
 const DEEPEST: usize = 64;
 
@@ -79,7 +79,7 @@ pub fn receive_reply(input: &mut dyn Read, download: &mut dyn Write) -> Result<R
 
 /// Has `write` write a download, and sends it to `out` as pieces.
 pub fn in_pieces<T>(out: &mut dyn Write, write: impl FnOnce(&mut dyn Write) -> Result<T>) -> Result<T> {
-    let mut pieces = BufWriter::with_capacity(PIECE_SIZE, Pieces(out));
+    let mut pieces = BufWriter::with_capacity(LARGEST_WRITE, Pieces(out));
     let result = write(&mut pieces)?;
     pieces.flush()?;
     Ok(result)
@@ -89,6 +89,7 @@ struct Pieces<'a>(&'a mut dyn Write);
 
 impl Write for Pieces<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let bytes = &bytes[..bytes.len().min(LARGEST_WRITE)];
         send(self.0, &Reply::Piece(Bytes::copy_from_slice(bytes))).map(|()| bytes.len())
     }
 

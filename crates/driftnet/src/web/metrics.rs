@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use driftnet_node::{ReleaseStatus, Status, Stop};
 use driftnet_release::{Diagnosis, DiskTrouble};
-use driftnet_shore::{Alert, FleetView};
+use driftnet_shore::{Alert, AuditAction, Author, Entry, FleetView};
 
 use super::series::Metrics;
 use crate::{
@@ -61,6 +61,7 @@ fn detector(out: &mut Metrics, status: &Status) {
 
 fn station(out: &mut Metrics, status: &Status) {
     out.gauge("neighbours", "Stations in direct range", status.neighbours);
+    out.gauge("boats_in_range", "Boats in direct range", status.boats_in_range);
     out.gauge("records", "Signed records held", status.records as u64);
     out.gauge("shut_out", "1 if this station lacks the fleet's newest frame key", status.shut_out);
     let events = status.transfer.iter().map(|(event, &count)| (event, count));
@@ -172,6 +173,13 @@ fn troubles(out: &mut Metrics, fleet: &FleetView) {
 }
 
 fn rollout(out: &mut Metrics, fleet: &FleetView, overview: &Overview) {
+    let is_recall = |it: &&Entry| matches!(it.action, AuditAction::RolledBack { by } | AuditAction::Withdrawn { by } if by != Author::Operator);
+    let last = fleet.history.rollbacks.iter().map(|it| &it.entry).rfind(is_recall);
+    out.gauge(
+        "last_recall_timestamp_seconds",
+        "When a version was last recalled, or 0",
+        last.map_or(0, |it| it.unix_s),
+    );
     if let Some(rollout) = &fleet.rollout {
         out.gauge("rollout_paused", "1 if paused, 0 if under way; absent with no rollout", rollout.paused);
     }

@@ -12,6 +12,7 @@ mod a_boat_steps_back;
 mod a_client_finds_a_shore;
 mod a_clone_starves_nobody;
 mod a_copied_folder_is_repaired;
+mod a_download_is_sound_or_says_why;
 mod a_failed_publish_leaves_nothing;
 mod a_fitted_model_reaches_the_boats;
 mod a_hold_delays_activation;

@@ -196,3 +196,44 @@ fn a_hold_or_a_log_that_shore_stops_asking_for_is_not_thereby_answered() {
         assert_eq!([hold.join().unwrap(), log.join().unwrap()], [4, 8]);
     });
 }
+
+#[test]
+fn a_boat_stays_unreverted_though_a_rotation_voids_its_stage() {
+    let mut harbour = Harbour::running(&["auk", "brant"]);
+    harbour.publish(2);
+    harbour.at_shore("stage 2 --percent 50 --pin auk");
+    harbour.at_shore("export records --records-only");
+    harbour.at_shore("stage 2 --percent 100");
+    harbour.wait_running("brant", 2);
+    harbour.stop("brant", Signal::KILL);
+    harbour.at_shore("rollback 2");
+    harbour.ok("rotate --fleet fleet --records records release");
+    harbour.at_shore("import fleet/amendments --withdraw");
+    harbour.stop("shore", Signal::TERM);
+    harbour.start("shore");
+    assert_unreverted(&harbour, 2, &[(2, "brant")]);
+}
+
+#[test]
+fn a_restored_shore_shows_no_hold_that_the_boat_says_was_replaced() {
+    let mut harbour = Harbour::running(&["auk"]);
+    harbour.at_shore("hold 30d auk --wait");
+    harbour.at_shore("backup copy");
+    harbour.at_shore("hold 0s auk --wait");
+    harbour.stop("shore", Signal::KILL);
+    fs::remove_dir_all(harbour.path("shore")).unwrap();
+    harbour.ok("restore copy --out shore");
+    harbour.start("shore");
+    wait_reported(&harbour, 0, 1);
+    harbour.wait_until("shore agrees", || harbour.status("shore")["fleet"]["boats"][0]["hold"].is_null());
+}
+
+#[test]
+fn a_shore_is_no_boat_in_range() {
+    let harbour = Harbour::running(&["auk"]);
+    for (station, boats) in [("shore", 1), ("auk", 0)] {
+        let metrics = || http(&harbour, station, "GET /metrics", "", "");
+        harbour.wait_until("they have met", || metrics().contains("\ndriftnet_neighbours 1\n"));
+        assert!(metrics().contains(&format!("\ndriftnet_boats_in_range {boats}\n")));
+    }
+}

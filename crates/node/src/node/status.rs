@@ -30,6 +30,9 @@ pub struct Status {
     /// Why the second place cannot be used, while it cannot.
     pub second_place_error: Option<String>,
     pub neighbours: u32,
+    /// How many of those are boats.
+    #[serde(default)]
+    pub boats_in_range: u32,
     /// How many neighbours have said that they hold the same records as this station.
     pub neighbours_in_step: u32,
     /// `None` without a recent fix.
@@ -97,6 +100,7 @@ impl Node {
             awake: self.gossip.awake(),
             second_place_error: self.second.error.clone(),
             neighbours: self.link.neighbours.count() as u32,
+            boats_in_range: self.link.neighbours.iter().filter(|(id, _)| !id.is_shore()).count() as u32,
             neighbours_in_step: self.link.neighbours.iter().filter(|(_, it)| it.digest == digest).count()
                 as u32,
             position: self.link.position().map(|position| position.coordinates()),

@@ -18,6 +18,13 @@ impl Track {
     pub fn doubt(&mut self, ledger: &Ledger, version: Version) {
         if let Some(release) = ledger.release(version) {
             self.scrubber.doubt_model(release);
+            if release.delta.is_some() {
+                self.scrubber.doubt(Scrub::Chunks(
+                    release.clone(),
+                    Part::Delta,
+                    release.layout(Part::Delta).all(),
+                ));
+            }
         }
     }
 

@@ -5,9 +5,10 @@ use std::{
     os::unix::net::UnixStream,
 };
 
-use anyhow::{Context, Result, bail};
-use driftnet_release::{Direct, Release, ReleaseId};
-use driftnet_store::{JobError, RealDisk, StoredDelta, version_folder};
+use anyhow::{Context, Result, bail, ensure};
+use driftnet_node::Ledgers;
+use driftnet_release::{Direct, Index, Release, ReleaseId};
+use driftnet_store::{JobError, ModelFiles, RealDisk, StoredDelta, version_folder};
 
 use super::{Server, VerifiedRequest};
 use crate::{
@@ -33,6 +34,13 @@ impl Server {
         for chunk in StoredDelta::open(&disk, &release)?.chunks(&Direct) {
             match chunk {
                 Err(JobError::Damaged) => {
+                    let ledgers = self.ledgers(stream)?;
+                    ensure!(
+                        ledgers.of(release.track())?.in_demand(self.about.deltas_kept).contains(&&release),
+                        "the delta of version {} is not needed any more, and was cleared away meanwhile; export again",
+                        release.version
+                    );
+                    self.ask_about(release.track(), stream, VerifiedRequest::Doubt(release.version))?;
                     bail!(
                         "the delta of version {} is corrupt here; export from another station",
                         release.version
@@ -44,16 +52,29 @@ impl Server {
         Ok(())
     }
 
-    /// The receiver checks the model against its manifest.
+    /// The model is checked first, since a receiver such as curl cannot check it.
     pub(super) fn write_model(&self, stream: &UnixStream, id: ReleaseId, out: &mut dyn Write) -> Result<()> {
         let release = self.release(stream, id)?;
-        archive::pack(&self.config.data.join(version_folder(&release)), out)
-            .with_context(|| format!("shore cannot read its copy of version {}", release.version))
+        let folder = self.config.data.join(version_folder(&release));
+        let cannot_read = || format!("shore cannot read its copy of version {}", release.version);
+        let files = ModelFiles::open(&folder).with_context(cannot_read)?.expecting(release.model);
+        if Index::in_parallel(&files).with_context(cannot_read)?.model() != release.model {
+            self.ask_about(release.track(), stream, VerifiedRequest::Doubt(release.version))?;
+            bail!("shore's copy of version {} is corrupt; let the station repair it first", release.version);
+        }
+        archive::pack(&folder, out).with_context(cannot_read)
     }
 
     fn release(&self, stream: &UnixStream, id: ReleaseId) -> Result<Release> {
-        let ledgers = control::ledgers_from(self.ask(stream, VerifiedRequest::Outline)?)?;
-        ledgers.releases().find(|it| it.id() == id).cloned().context("this station knows no such release")
+        self.ledgers(stream)?
+            .releases()
+            .find(|it| it.id() == id)
+            .cloned()
+            .context("this station knows no such release")
+    }
+
+    fn ledgers(&self, stream: &UnixStream) -> Result<Ledgers> {
+        control::ledgers_from(self.ask(stream, VerifiedRequest::Outline)?)
     }
 }
 
