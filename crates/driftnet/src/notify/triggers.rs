@@ -262,6 +262,7 @@ mod tests {
                 alert,
                 reason: String::new(),
                 cause: None,
+                epoch: None,
                 comparison: None,
                 evidence: Evidence::default(),
             };

@@ -110,3 +110,34 @@ fn a_recall_is_owed_until_it_is_signed_whatever_the_boats_say_later() {
     assert_eq!((shore.is_rolled_back(), shore.percent()), (true, 10.0));
     assert_eq!(shore.view().alerts, [Alert::Recalled(NEW)]);
 }
+
+/// Shore has found the first stage sick, and its signer fails.
+fn shore_that_owes_a_recall() -> ShoreAlone {
+    let mut shore = shore();
+    shore.order(Order::Begin(NEW, plan(&[10.0, 100.0]))).unwrap().unwrap();
+    shore.wait(2);
+    shore.signer.mood = Mood::Fails;
+    shore.hear_a_sickness();
+    shore
+}
+
+#[test]
+fn a_restart_owes_the_same_recall_though_no_boat_is_heard() {
+    let mut shore = shore_that_owes_a_recall();
+    shore.signer.mood = Mood::Signs;
+    shore.restart_with_an_outside_key();
+    (0..3).for_each(|_| shore.pass_a_second());
+    assert_eq!((shore.is_rolled_back(), shore.percent()), (true, 10.0));
+}
+
+#[test]
+fn a_sick_version_stays_sick_after_a_restart_and_no_order_widens_it() {
+    let mut shore = shore_that_owes_a_recall();
+    shore.restart_with_an_outside_key();
+    (0..3).for_each(|_| shore.hear(1..=BOATS, |_| {}));
+    assert!(shore.view().alerts.contains(&Alert::CannotRecall(NEW)));
+    assert_eq!(shore.view().trial.unwrap().finding.unwrap().verdict, Verdict::Sick);
+    for order in [Order::Promote(NEW), stage(50.0), Order::Retry(NEW, vec!["boat1".into()])] {
+        assert!(shore.order(order).unwrap().unwrap_err().contains("was found sick"));
+    }
+}

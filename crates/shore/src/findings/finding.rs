@@ -1,7 +1,7 @@
 //! The verdict in the form that the audit log stores, and that status shows.
 
 use driftnet_release::{
-    BoatId, Score,
+    BoatId, Epoch, Score,
     verdict::{self, Reason, Tally},
 };
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,9 @@ pub struct Finding {
     /// The comparison that decided a recall, or that raises a doubt.
     pub comparison: Option<verdict::Evidence>,
     pub evidence: Evidence,
+    /// The epoch of the release, which tells it from one that takes its number after a rotation. Old entries lack it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub epoch: Option<Epoch>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -89,6 +92,7 @@ impl Finding {
             cause,
             comparison,
             evidence: Evidence::new(&found.tally, groups),
+            epoch: None,
         }
     }
 }

@@ -9,6 +9,8 @@ pub enum Refusal {
     Ledger(#[from] LedgerError),
     #[error("two releases are numbered {0}; roll it back, and publish the right one under a higher number")]
     Twins(Version),
+    #[error("version {0} was found sick, and is rolled back as soon as shore can sign; publish a mended one")]
+    Sick(Version),
     #[error("version 1 is the factory version: every boat may run it, and it cannot be rolled back")]
     Factory,
     #[error("a stage is more than 0% and at most 100% of the fleet, not {0}%")]

@@ -228,7 +228,7 @@ impl Shore {
                 if self.watch_if_due() {
                     self.on_each_track(Self::log_alerts);
                 }
-                self.on_any_track(Self::recall_if_sick);
+                self.recall_the_sick();
                 self.refuse_overdue_orders();
             }
             Some(_) => {}
@@ -255,7 +255,7 @@ impl Shore {
                 shore.log_alerts();
             });
         }
-        if !self.on_any_track(Self::recall_if_sick) && self.may_steer() {
+        if !self.recall_the_sick() && self.may_steer() {
             // Any later entry would void a stage that is still on its way to the disk.
             self.on_any_track(|shore| {
                 shore.steer();

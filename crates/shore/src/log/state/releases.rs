@@ -5,11 +5,11 @@
 
 use std::collections::BTreeSet;
 
-use driftnet_release::Version;
+use driftnet_release::{Release, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    findings::Alert,
+    findings::{Alert, Finding, Verdict},
     log::{AuditAction, Author, Basis, Entry},
 };
 
@@ -86,11 +86,7 @@ impl Releases {
             AuditAction::Published { .. } => self.publish(version),
             AuditAction::Staged { percent, by } => self.stage(version, percent, by),
             AuditAction::Delivered { .. } => self.touch(version).is_delivered = true,
-            AuditAction::Judged { .. } | AuditAction::PastVerdict(_) => {
-                self.verdicts.retain(|it| it.version != version);
-                self.verdicts.push(shown(entry));
-                self.verdicts.drain(..self.verdicts.len().saturating_sub(MOST_VERDICTS));
-            }
+            AuditAction::Judged { .. } | AuditAction::PastVerdict(_) => self.judge(entry),
             AuditAction::RolledBack { by } => self.roll_back(entry, by),
             AuditAction::Withdrawn { by } => {
                 self.note_rollback(entry);
@@ -119,6 +115,17 @@ impl Releases {
         self.verdicts.iter().find(|entry| entry.version == version)
     }
 
+    /// The verdict that this release is sick, if there has been one.
+    pub fn sickness(&self, release: &Release) -> Option<&Finding> {
+        let finding = sick_finding(self.last_verdict(release.version)?)?;
+        let is_of_it = finding.epoch.map_or(!self.is_rolled_back(release.version), |it| it == release.epoch);
+        is_of_it.then_some(finding)
+    }
+
+    pub fn is_rolled_back(&self, version: Version) -> bool {
+        self.of(version).is_some_and(|facts| facts.is_rolled_back)
+    }
+
     pub fn author_of_amendment(&self, number: u32) -> Author {
         if self.amendments_from_here.contains(&number) { Author::Operator } else { Author::Elsewhere }
     }
@@ -132,6 +139,22 @@ impl Releases {
             *facts = Facts { exposure: facts.exposure, ..Facts::default() };
             self.verdicts.retain(|it| it.version != version);
         }
+    }
+
+    /// A sick verdict is the last word on its release, and is kept until the rollback has been entered.
+    fn judge(&mut self, entry: &Entry) {
+        let sickness = self.last_verdict(entry.version).and_then(sick_finding);
+        if sickness.is_some_and(|sick| sick.epoch >= finding(entry).and_then(|it| it.epoch)) {
+            return;
+        }
+        self.verdicts.retain(|it| it.version != entry.version);
+        let is_done_with = |it: &Entry| sick_finding(it).is_none() || self.is_rolled_back(it.version);
+        if self.verdicts.len() >= MOST_VERDICTS
+            && let Some(oldest) = self.verdicts.iter().position(is_done_with)
+        {
+            self.verdicts.remove(oldest);
+        }
+        self.verdicts.push(shown(entry));
     }
 
     fn stage(&mut self, version: Version, percent: f64, by: Author) {
@@ -233,6 +256,14 @@ impl Recall {
     fn by(by: Author) -> Option<Self> {
         (by != Author::Operator).then_some(Self { by, has_staged_since: false })
     }
+}
+
+fn finding(entry: &Entry) -> Option<&Finding> {
+    if let AuditAction::Judged { finding, .. } = &entry.action { Some(finding) } else { None }
+}
+
+fn sick_finding(entry: &Entry) -> Option<&Finding> {
+    finding(entry).filter(|finding| finding.verdict == Verdict::Sick)
 }
 
 /// The part of an entry that a snapshot keeps.

@@ -34,7 +34,6 @@ impl Shore {
             self.hears_no_boat(now).then_some(Alert::HearsNoBoat),
             self.lacks_rollout_key().then_some(Alert::NoRolloutKey),
             self.signer_failure().map(|why| Alert::SignerFails(why.into())),
-            self.failed_recall().map(Alert::CannotRecall),
             self.node.cannot_save().map(|_| Alert::CannotSave),
             self.state.track(self.track).steering.stuck().map(Alert::Stuck),
             self.second_shore.is_running().then_some(Alert::SecondShore { standing_by }),
@@ -45,6 +44,7 @@ impl Shore {
         of_fleet
             .into_iter()
             .flatten()
+            .chain(self.failed_recalls().into_iter().map(Alert::CannotRecall))
             .chain(self.lost_bytes())
             .chain(self.judging.older_in_doubt().map(Alert::OlderInDoubt))
             .chain(cloned)

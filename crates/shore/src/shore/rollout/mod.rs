@@ -6,6 +6,7 @@
 //! - `audience`, `cohort`, `retry`: the stages that shore signs.
 //! - `clock`, `case`: what the verdict is told.
 //! - `trials`: what the verdict answered, and what of that goes in the audit log.
+//! - `recalls`: the rollback of a sick version. A pause or a gate stops stages, and never that.
 //! - `steering`: the next step of the rollout, and the end of a holdback.
 //!
 //! Invariants:
@@ -17,6 +18,7 @@ mod audience;
 mod case;
 mod clock;
 mod cohort;
+mod recalls;
 mod retry;
 mod steering;
 mod trials;

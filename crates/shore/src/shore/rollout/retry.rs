@@ -25,6 +25,7 @@ impl Shore {
         if !self.recovery.has_met_a_boat {
             return Err(Refusal::NotRecovered);
         }
+        self.check_not_sick(version)?;
         let ledger = self.node.ledger_of(self.track);
         let (release, roster) = (stageable(ledger, version)?, self.credentials.roster(ledger));
         let ids: BTreeMap<_, _> = roster.boats.iter().map(|boat| (&boat.name, boat.id)).collect();

@@ -1,6 +1,5 @@
 //! The steps that shore takes by itself.
 //!
-//! - A sick version is recalled. A pause or a gate stops stages, and never that.
 //! - Only a healthy version goes on to the plan's next stage. One in doubt gets the few more boats that the verdict asks for.
 //! - Boats that were held back get the version once their time is up, or a newer rollout begins, if it is still healthy.
 
@@ -21,26 +20,6 @@ enum Move {
 }
 
 impl Shore {
-    /// Returns whether any version is sick.
-    pub(crate) fn recall_if_sick(&mut self) -> bool {
-        let is_live = |&version: &Version| self.node.ledger_of(self.track).live_release(version).is_ok();
-        let unsigned = self.judging.recalling.take().filter(is_live);
-        let Some(version) = unsigned.or_else(|| self.sick_version().filter(|_| self.is_in_charge())) else {
-            return false;
-        };
-        let ticket = self.node.ticket();
-        match self.roll_back(ticket, version, Author::Shore) {
-            Ok(()) => self.judging.end_trial(version),
-            Err(_) => self.judging.recalling = Some(version),
-        }
-        true
-    }
-
-    /// The sick version whose rollback shore has tried to sign, and could not.
-    pub(crate) fn failed_recall(&self) -> Option<Version> {
-        self.judging.recalling.filter(|_| self.outside_key.as_ref().is_none_or(|key| key.failed_last_time()))
-    }
-
     /// Takes the one step, if any, that the verdicts and the plan call for.
     pub(crate) fn steer(&mut self) {
         if !self.recovery.has_met_a_boat {
@@ -164,6 +143,7 @@ impl Shore {
         if !self.recovery.has_met_a_boat {
             return Err(Refusal::NotRecovered);
         }
+        self.check_not_sick(step.staging.version)?;
         let record = self.sign_stage(step)?;
         self.issue(record, by, ticket);
         Ok(())

@@ -31,8 +31,8 @@ pub(crate) struct Judging {
     pub scores: Scores,
     /// The version and share of the last stage that shore signed by itself, and when. The disk may have refused it.
     pub(super) attempt: Option<((Version, f64), Time)>,
-    /// A version that was found sick, and whose rollback is not yet signed. No later report takes that finding back.
-    pub(super) recalling: Option<Version>,
+    /// The sick versions whose rollbacks are signed, and on their way to the disk.
+    pub(super) recalls_being_saved: BTreeSet<Version>,
 }
 
 /// The latest look at one release.
@@ -69,7 +69,13 @@ impl Judging {
     }
 
     fn with_clock(clock: ShoreClock) -> Self {
-        Self { clock, trials: Vec::new(), scores: Scores::default(), attempt: None, recalling: None }
+        Self {
+            clock,
+            trials: Vec::new(),
+            scores: Scores::default(),
+            attempt: None,
+            recalls_being_saved: BTreeSet::new(),
+        }
     }
 
     /// Boats take one clock from shore's lists, so every track must date its stages by that one.
@@ -89,8 +95,11 @@ impl Judging {
         self.trials.clear();
     }
 
-    pub(super) fn end_trial(&mut self, version: Version) {
-        self.trials.retain(|trial| trial.version != version);
+    /// Whether the latest look found the release sick, and made the entry that says so.
+    pub(super) fn has_entered_sickness(&self, release: &Release) -> bool {
+        self.trials
+            .iter()
+            .any(|trial| trial.verdict() == Some(Verdict::Sick) && trial.release == release.id())
     }
 
     /// The trial of which this is the newest stage. There is none in the second after a stage is signed.
@@ -156,7 +165,7 @@ impl Shore {
             .map(|(release, stage)| self.look(release, stage, &audience::among(&roster, stage)))
             .collect();
         for (place, trial) in trials.iter_mut().enumerate() {
-            if trial.is_news(self.now, place == 0, self.audit_rest()) {
+            if self.is_in_charge() && trial.is_news(self.now, place == 0, self.audit_rest()) {
                 let finding = Box::new(trial.finding.clone());
                 trial.logged = Some(Logged { verdict: finding.verdict, alert: finding.alert, at: self.now });
                 self.audit(trial.version, AuditAction::Judged { percent: trial.percent, finding }, None);
@@ -201,6 +210,12 @@ impl Shore {
             finding.reason.clone_from(&logged.reason);
         }
         finding.alert = alarm.is_raised();
+        finding.epoch = Some(release.epoch);
+        let mut logged = before.and_then(|trial| trial.logged);
+        if let Some(sickness) = self.logged_sickness(release) {
+            finding.clone_from(sickness);
+            logged = Some(Logged { verdict: finding.verdict, alert: finding.alert, at: self.now });
+        }
         let wants_more_since = matches!(answer.verdict, verdict::Verdict::TossAgain(_))
             .then(|| before.and_then(|trial| trial.wants_more_since).unwrap_or(self.now));
         Trial {
@@ -213,7 +228,7 @@ impl Shore {
             answer,
             finding,
             alarm,
-            logged: before.and_then(|trial| trial.logged),
+            logged,
             was_healthy,
         }
     }
@@ -237,16 +252,6 @@ impl Shore {
             newest.into_iter().chain(staged.filter(|(it, _)| in_use.contains(&it.version))).collect();
         let twins = watched.chunk_by(|(one, _), (other, _)| one.version == other.version);
         twins.flat_map(|twins| twins.iter().copied().take(MOST_TWINS)).collect()
-    }
-
-    /// A live version that has been found sick.
-    pub(super) fn sick_version(&self) -> Option<Version> {
-        let is_live = |trial: &Trial| {
-            self.node.ledger_of(self.track).live().any(|release| release.id() == trial.release)
-        };
-        Some(
-            self.judging.trials.iter().find(|it| it.verdict() == Some(Verdict::Sick) && is_live(it))?.version,
-        )
     }
 }
 
