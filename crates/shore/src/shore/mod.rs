@@ -148,7 +148,6 @@ impl Shore {
         if second_is_blank {
             shore.on_each_track(Self::handle_blank_second);
         }
-        shore.on_each_track(Self::log_lost_rollbacks);
         shore
     }
 
@@ -249,6 +248,7 @@ impl Shore {
             self.log_catching_up();
             self.note_arrived_logs();
             self.on_each_track(|shore| {
+                shore.log_lost_rollbacks();
                 shore.follow_delivery();
                 shore.watch_for_lost_bytes();
                 shore.log_boats_without_fallback();

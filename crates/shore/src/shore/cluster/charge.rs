@@ -54,9 +54,6 @@ impl Shore {
                 shore.judging.stop();
                 shore.troubles.alerted.clear();
             });
-            if leads && self.cluster().heard.is_empty() {
-                self.on_each_track(Self::log_lost_rollbacks);
-            }
         }
         self.agree_on_boot();
         if !is_here {

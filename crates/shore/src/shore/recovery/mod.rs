@@ -7,10 +7,10 @@ mod restore;
 mod second_place;
 mod withdrawals;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use driftnet_base::Time;
-use driftnet_release::{Epoch, TrackName};
+use driftnet_release::TrackName;
 use driftnet_store::Contents;
 
 pub use self::restore::notes_of_restore;
@@ -29,8 +29,6 @@ pub(crate) struct Recovery {
     is_blind: bool,
     /// The position of the last entry that the log had at the start.
     last_at_start: Option<Position>,
-    /// For each track, the latest epoch whose rotation has had its withdrawals logged.
-    withdrawals_logged: BTreeMap<TrackName, Epoch>,
     /// The tracks whose rollouts have been begun or resumed in this run.
     ordered: BTreeSet<TrackName>,
 }
@@ -45,7 +43,6 @@ impl Recovery {
             unsure_since: is_unsure.then_some(now),
             is_blind: is_unsure,
             last_at_start: entries.last().filter(|_| stands_alone).map(Entry::position),
-            withdrawals_logged: BTreeMap::new(),
             ordered: BTreeSet::new(),
         }
     }

@@ -4,7 +4,7 @@
 use std::{collections::BTreeSet, mem};
 
 use bytes::Bytes;
-use driftnet_release::{Content, Version};
+use driftnet_release::Version;
 
 use crate::{
     log::{AuditAction, Author},
@@ -49,15 +49,17 @@ impl Shore {
         is_forked
     }
 
-    /// A write to the second place that was cut short can keep a rollback and lose its entry.
+    /// Enters each rollback that the ledger has and the log lacks. A write to the second place that was cut short can leave
+    /// one, and so can the refilling of etcd. Call only while nothing is being saved.
     pub(crate) fn log_lost_rollbacks(&mut self) {
         let ledger = self.node.ledger_of(self.track);
-        let rollbacks = ledger.records().filter(|it| matches!(it.content, Content::Rollback(_)));
         let is_lost = |&version: &Version| {
-            self.state.track(self.track).releases.of(version).is_some_and(|facts| !facts.is_rolled_back)
-                && ledger.release(version).is_some_and(|release| ledger.is_rolled_back(release))
+            ledger.release(version).is_some_and(|release| ledger.is_rolled_back(release))
+                && self.rollback_of(version).is_some_and(|record| !self.may_yet_be_entered(record))
         };
-        let lost: BTreeSet<_> = rollbacks.filter_map(|it| it.content.version()).filter(is_lost).collect();
+        let entered = self.state.track(self.track).releases.all();
+        let live = entered.filter(|(_, facts)| !facts.is_rolled_back).map(|(version, _)| version);
+        let lost: BTreeSet<_> = live.filter(is_lost).collect();
         for version in lost {
             self.audit(version, AuditAction::RolledBack { by: Author::Unknown }, None);
         }

@@ -11,12 +11,10 @@ impl Shore {
         let (ledger, releases) = (self.node.ledger_of(self.track), &self.state.track(self.track).releases);
         let epoch = ledger.trust().epoch();
         // Until shore has compared records, a release may only be missing from an old disk.
-        if !self.recovery.has_met_a_boat || self.recovery.withdrawals_logged.get(&self.track) == Some(&epoch)
-        {
+        if !self.recovery.has_met_a_boat {
             return false;
         }
         let Some(rotation) = rotation_into(ledger, epoch) else { return false };
-        self.recovery.withdrawals_logged.insert(self.track, epoch);
         let is_kept = |version| ledger.release(version).is_some_and(|it| it.epoch < epoch);
         let withdrawn = releases.all().filter_map(|(version, facts)| {
             (facts.exposure?.next_amendment? <= rotation && !is_kept(version)).then_some(version)
@@ -44,6 +42,6 @@ fn rotation_into(ledger: &Ledger, epoch: Epoch) -> Option<u32> {
         Content::Amendment(it) if it.change.rotation().is_some() => Some(it.place + 1),
         _ => None,
     };
-    let mut rotations = ledger.amendments().into_iter().filter_map(number_of);
-    rotations.nth(epoch.0.checked_sub(Epoch::FIRST.0 + 1)? as usize)
+    let place = epoch.0.checked_sub(Epoch::FIRST.0 + 1)?;
+    ledger.amendments().into_iter().filter_map(number_of).nth(place as usize)
 }

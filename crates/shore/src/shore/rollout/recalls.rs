@@ -5,7 +5,7 @@
 
 use std::collections::BTreeSet;
 
-use driftnet_release::{Release, Version};
+use driftnet_release::{Content, Record, Release, Verified, Version};
 
 use crate::{findings::Finding, log::Author, orders::Refusal, shore::Shore};
 
@@ -41,6 +41,15 @@ impl Shore {
     /// Refuses to bring a version to more boats while it is owed a rollback.
     pub(crate) fn check_not_sick(&self, version: Version) -> Result<(), Refusal> {
         if self.sick_versions().contains(&version) { Err(Refusal::Sick(version)) } else { Ok(()) }
+    }
+
+    /// The record that forbids the release of this number.
+    pub(crate) fn rollback_of(&self, version: Version) -> Option<&Verified<Record>> {
+        let ledger = self.node.ledger_of(self.track);
+        let release = ledger.release(version)?;
+        ledger
+            .records()
+            .find(|it| matches!(&it.content, Content::Rollback(rollback) if rollback.forbids(release)))
     }
 
     /// The verdict in the log that this release is sick.
