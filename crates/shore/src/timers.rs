@@ -136,3 +136,7 @@ pub(crate) const MIN_BOOT_INTERVAL: Duration = seconds(60);
 pub(crate) const SHORE_ALERT_DELAY: Duration = seconds(30);
 /// How often a shore asks the others for archived volumes that it lacks.
 pub(crate) const ARCHIVE_SYNC_INTERVAL: Duration = seconds(10);
+/// After the shared log has grown for this long with no lull, the shores leave one.
+pub(crate) const LONGEST_RUSH: Duration = seconds(4);
+/// In a lull no shore begins an order, so one that is far from etcd has time to read the log and then write to it.
+pub(crate) const LULL: Duration = seconds(1);

@@ -19,6 +19,7 @@ mod instructions_are_bounded;
 mod old_evidence_is_no_evidence;
 mod runs_are_drawn;
 mod shore_alerts_and_audits;
+mod shore_among_several;
 mod shore_is_not_misled;
 mod shore_lists_boats_of_any_number;
 mod shore_never_waits_for_its_signer;

@@ -88,6 +88,7 @@ impl Shore {
     }
 
     pub(crate) fn poll_backhaul(&mut self) -> Option<Output> {
+        self.drop_own_draft_after_failure();
         self.backhaul.poll_output().or_else(|| {
             let cluster = self.cluster.as_mut()?;
             cluster.log.poll_request(self.now, cluster.wants_lead).map(Output::Log)
@@ -116,7 +117,9 @@ impl Shore {
 
     /// Whether this shore may now decide something by itself that the others must agree on, such as the next stage.
     pub(crate) fn may_steer(&self) -> bool {
-        self.cluster.as_ref().is_none_or(|it| self.leads() && !it.log.has_draft() && it.orders.is_idle())
+        self.cluster
+            .as_ref()
+            .is_none_or(|it| self.leads() && !it.log.has_draft() && self.desk.queue.is_empty())
     }
 
     /// Whether this shore has yet to catch up after its start. Its disk may be old, and lack the revocation of a token.
