@@ -141,3 +141,58 @@ fn a_sick_version_stays_sick_after_a_restart_and_no_order_widens_it() {
         assert!(shore.order(order).unwrap().unwrap_err().contains("was found sick"));
     }
 }
+
+#[test]
+fn a_pause_refuses_the_waiting_orders_that_would_widen_its_rollout_and_no_later_one() {
+    for order in [Order::Promote(NEW), stage(100.0)] {
+        let mut shore = shore();
+        shore.order(Order::Begin(NEW, Plan { gate: true, ..plan(&[10.0, 100.0]) })).unwrap().unwrap();
+        shore.wait(2);
+        shore.signer.mood = Mood::Hangs;
+        let ticket = shore.node.order(shore.time(), order.clone());
+        shore.wait(2);
+        shore.order(Order::Pause(NEW)).unwrap().unwrap();
+        shore.signer.mood = Mood::Signs;
+        shore.wait(3);
+        assert_eq!(shore.percent(), 10.0);
+        assert!(shore.answers.iter().any(|(it, result)| *it == ticket && result.is_err()));
+        shore.order(order).unwrap().unwrap();
+        assert_eq!(shore.percent(), 100.0);
+    }
+}
+
+#[test]
+fn a_revocation_overtakes_its_tokens_retry_and_rollback_too() {
+    let (mut shore, hash) = (shore(), TokenHash("hash".into()));
+    shore.order(stage(100.0)).unwrap().unwrap();
+    let make = Order::MakeToken { name: "ci".into(), role: Role::Release, hash: hash.clone() };
+    shore.order(make).unwrap().unwrap();
+    shore.signer.mood = Mood::Hangs;
+    for order in [Order::Retry(NEW, vec!["boat1".into()]), Order::Abort(NEW)] {
+        let caller = Caller { token: Some(hash.clone()), .."token ci".into() };
+        shore.node.order_as(shore.time(), TrackName::DEFAULT, order, Some(caller));
+    }
+    shore.order(Order::RevokeToken("ci".into())).unwrap().unwrap();
+    shore.signer.mood = Mood::Signs;
+    shore.wait(3);
+    assert!(
+        !shore.has_logged(|it| matches!(it, AuditAction::Retried { .. } | AuditAction::RolledBack { .. }))
+    );
+    assert_eq!(shore.answers.iter().filter(|(_, result)| result.is_err()).count(), 2);
+}
+
+#[test]
+fn a_hold_is_refused_while_no_list_can_carry_it() {
+    let mut shore = ShoreAlone::new();
+    let length = std::time::Duration::from_secs(3600);
+    let hold = Order::Hold { boats: Addressees::default(), length, on_every_track: true };
+    shore.restart_without_its_key();
+    assert!(shore.order(hold.clone()).unwrap().is_err());
+    shore.signer.mood = Mood::Fails;
+    shore.restart_with_an_outside_key();
+    for order in [hold.clone(), Order::Logs(Addressees::default())] {
+        assert!(shore.order(order).unwrap().unwrap_err().contains("out of reach"));
+    }
+    shore.signer.mood = Mood::Signs;
+    shore.order(hold).unwrap().unwrap();
+}

@@ -81,6 +81,15 @@ pub enum Refusal {
     #[error("the stage or the verdict has changed since this was asked for; look at it again")]
     NotAsShown,
     #[error(
+        "the rollout of version {0} was paused while this order waited; give it again if it is still wanted"
+    )]
+    PausedMeanwhile(Version),
+    #[error(
+        "the plan is too large: those of all rollouts under way may take {most} bytes together; name each boat once, or \
+         choose boats by their labels"
+    )]
+    LargePlan { most: usize },
+    #[error(
         "shore has not compared records with a boat since it started, and until then signs only rollbacks; \
          check its radio, and try again"
     )]

@@ -186,7 +186,7 @@ impl Shore {
         let ledger = self.node.ledger();
         match notice {
             Notice::ChunkRead(..) | Notice::ChunkSaved { .. } => {}
-            Notice::Held(ticket) => self.await_majority(ticket, None),
+            Notice::Held(ticket) => self.enqueue(ticket, TrackName::DEFAULT, None),
             Notice::Saving(records, None) if self.cluster.is_some() => self.await_entries(records),
             Notice::Report(bytes) | Notice::ForwardedReport(bytes) => {
                 let Ok(report) = Report::verify(&bytes, &self.credentials.roster, ledger.trust()) else {

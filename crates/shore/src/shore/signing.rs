@@ -5,6 +5,7 @@ use driftnet_release::{Hash, ListKey, Secret, Signature, Trust};
 
 use super::Shore;
 use crate::{
+    findings::Trouble,
     keys::{OutsideKey, RolloutKey, SigningRequest},
     orders::Refusal,
     view::Event,
@@ -58,14 +59,30 @@ impl Shore {
         self.follow_rollout_key();
         let (now, Some(key)) = (self.now, &mut self.outside_key) else { return };
         key.forget_old_answers(now);
-        if !key.is_check_due(now) {
-            return;
-        }
-        let secret = Secret::from_seed(Hash::of(&[self.credentials.seed, *key.public.as_bytes()].concat()).0);
-        let warranted = self.sign(|key, trust| ListKey::warranted(secret, key, trust));
-        if let (Ok(list_key), Some(key)) = (warranted, &mut self.outside_key) {
+        if key.is_check_due(now)
+            && let (Ok(list_key), Some(key)) = (self.sign_warrant(), &mut self.outside_key)
+        {
             key.handle_warranted(now, list_key);
         }
+    }
+
+    /// Holds and requests for logs travel only in signed lists, so some shore must be able to sign those.
+    pub(crate) fn check_lists_can_carry(&mut self) -> Result<(), Refusal> {
+        if self.second_shore.is_running() && self.second_shore.leads() {
+            return Err(Refusal::StandingBy);
+        }
+        let can_sign = |trouble| !matches!(trouble, Some(Trouble::NoRolloutKey | Trouble::SignerFails));
+        if self.list_key().is_some() || self.backhaul.shores().any(|(_, it)| it.leads && can_sign(it.trouble))
+        {
+            return Ok(());
+        }
+        self.sign_warrant().map(drop)
+    }
+
+    fn sign_warrant(&mut self) -> Result<ListKey, Refusal> {
+        let public = self.node.ledger().trust().keys().rollout;
+        let secret = Secret::from_seed(Hash::of(&[self.credentials.seed, *public.as_bytes()].concat()).0);
+        self.sign(|key, trust| ListKey::warranted(secret, key, trust))
     }
 
     pub(crate) fn poll_signing_request(&mut self) -> Option<SigningRequest> {

@@ -5,42 +5,52 @@
 //! 3. The order is confirmed once the entry has come back from the log. A release also waits for a second copy, in `confirming`.
 //!
 //! An order whose entry was sent, and of which the log then says nothing, is neither confirmed nor refused.
-
-use std::{collections::VecDeque, mem};
+//!
+//! The shore that is nearest to etcd wins every race to write. So while the log keeps growing, the shores leave a lull
+//! every few seconds, in which only pauses and the orders that have already lost a race are proposed.
 
 use driftnet_base::Time;
-use driftnet_node::{Output, Ticket, Unconfirmed, wire::Digest};
-use driftnet_release::{Record, TrackName, Verified};
+use driftnet_node::{Output, Ticket, Unconfirmed};
+use driftnet_release::{Record, Verified};
 
 use crate::{
     log::{AuditAction, Author, Entry, Proposal, shared::Item},
-    orders::{Order, Refusal},
+    orders::Refusal,
     shore::Shore,
-    timers::{COMMIT_TIMEOUT, MAJORITY_TIMEOUT},
+    timers::{COMMIT_TIMEOUT, LONGEST_RUSH, LULL, MAJORITY_TIMEOUT},
 };
 
 #[derive(Default)]
 pub(super) struct Orders {
-    /// Only the first can have been proposed.
-    waiting: VecDeque<Waiting>,
-    /// Whether the log's draft is that of the first order.
-    is_proposed: bool,
+    /// The order whose entry is the log's draft.
+    proposed: Option<Ticket>,
+    rush: Rush,
 }
 
-struct Waiting {
-    ticket: Ticket,
-    since: Time,
-    /// `None` for signed records, which the node holds under the ticket.
-    order: Option<(TrackName, Order)>,
-    /// The digest of the track's ledger when shore first decided on the order.
-    decided_on: Option<Digest>,
+/// The latest stretch of time in which the log has kept growing.
+#[derive(Default)]
+struct Rush {
+    began: Time,
+    length: u64,
+    grew_at: Time,
 }
 
-impl Orders {
-    pub fn is_idle(&self) -> bool {
-        self.waiting.is_empty()
+impl Rush {
+    fn follow(&mut self, now: Time, length: u64) {
+        if now - self.began >= LONGEST_RUSH + LULL || now - self.grew_at >= LULL {
+            self.began = now;
+        }
+        if length != self.length {
+            (self.length, self.grew_at) = (length, now);
+        }
+    }
+
+    fn is_in_lull(&self, now: Time) -> bool {
+        now - self.began >= LONGEST_RUSH
     }
 }
+
+type Ending = (Ticket, Result<(), Unconfirmed>);
 
 impl Proposal {
     /// Whether the entry may take effect only once a majority has it. Any other entry tells of what has already happened.
@@ -54,12 +64,6 @@ impl Proposal {
 }
 
 impl Shore {
-    pub(crate) fn await_majority(&mut self, ticket: Ticket, order: Option<(TrackName, Order)>) {
-        let waiting = Waiting { ticket, since: self.now, order, decided_on: None };
-        self.cluster().orders.waiting.push_back(waiting);
-        self.read_shared_log_now();
-    }
-
     pub(crate) fn read_shared_log_now(&mut self) {
         self.cluster.iter_mut().for_each(|cluster| cluster.log.read_now());
     }
@@ -75,54 +79,56 @@ impl Shore {
     }
 
     pub(super) fn handle_draft_committed(&mut self) {
-        if mem::take(&mut self.cluster().orders.is_proposed) {
-            self.finish_order(0, Ok(()));
+        if let Some(ticket) = self.cluster().orders.proposed.take() {
+            self.finish_order((ticket, Ok(())));
+        }
+    }
+
+    /// Call before each request. After a failure shore only reads, and then drafts again whatever of its own is still due. So
+    /// a draft that etcd will never take holds up no order, and no stage is committed on a verdict from before an outage.
+    pub(super) fn drop_own_draft_after_failure(&mut self) {
+        if let Some(cluster) =
+            self.cluster.as_mut().filter(|it| it.orders.proposed.is_none() && it.log.failure.is_some())
+        {
+            cluster.log.abandon_draft();
         }
     }
 
     pub(super) fn review_orders(&mut self) {
-        let cluster = self.cluster();
-        cluster.orders.is_proposed &= cluster.log.has_draft();
+        let (now, cluster) = (self.now, self.cluster());
+        cluster.orders.rush.follow(now, cluster.log.length());
+        cluster.orders.proposed.take_if(|_| !cluster.log.has_draft());
         let is_shared = self.share();
-        while let Some((place, result)) =
-            self.decide_first(is_shared).map(|it| (0, it)).or_else(|| self.give_up_on_one())
-        {
-            self.finish_order(place, result);
+        while let Some(ending) = self.decide_next(is_shared).or_else(|| self.give_up_on_one()) {
+            self.finish_order(ending);
         }
         self.confirm_what_is_safe(is_shared);
         self.enter_strays();
     }
 
-    /// Proposes the first order, if the log has been read since it came. Returns its result if it needs no entry.
-    fn decide_first(&mut self, is_shared: bool) -> Option<Result<(), Unconfirmed>> {
-        let cluster = self.cluster.as_mut().filter(|it| is_shared && !it.log.has_draft())?;
-        let first =
-            cluster.orders.waiting.front_mut().filter(|it| cluster.log.current_as_of >= Some(it.since))?;
-        let track = first.order.as_ref().map(|(track, _)| *track).unwrap_or_default();
-        let digest = self.node.ledgers().of(track).unwrap_or(self.node.ledger()).digest();
-        let is_overtaken = *first.decided_on.get_or_insert(digest) != digest;
-        let (ticket, order) = (first.ticket, first.order.clone());
-        let result = self.check_caller(ticket).and_then(|()| match order {
-            // The leader may just have signed the very stage that was meant, and this would then sign the one after.
-            Some((_, Order::Promote(_))) if is_overtaken => Err(Refusal::NotAsShown),
-            Some((_, order)) => self.on_known_track(track, |shore| shore.obey_now(ticket, order)),
-            None => {
-                let records = self.node.held_records(ticket).map_err(Refusal::from);
-                records.map(|records| self.propose_records(records, Author::Operator, Some(ticket)))
+    /// Proposes the next order, if the log has been read since it came. Returns how it ends, if it needs no entry.
+    fn decide_next(&mut self, is_shared: bool) -> Option<Ending> {
+        loop {
+            let cluster = self.cluster.as_ref().filter(|it| is_shared && !it.log.has_draft())?;
+            let is_in_lull = cluster.orders.rush.is_in_lull(self.now);
+            let mut ready = self.desk.queue.ready().filter(|it| !is_in_lull || it.is_begun || it.is_pause());
+            let first = ready.next()?;
+            // A pause overtakes a stage that has come back from the signer, or has lost a race.
+            let next = ready.find(|it| it.is_pause() && first.is_stage() && first.is_begun).unwrap_or(first);
+            drop(ready);
+            let ticket = (cluster.log.current_as_of >= Some(next.since)).then_some(next.ticket)?;
+            match self.carry_out(ticket) {
+                Err(Refusal::AwaitingSigner(_)) => {}
+                Ok(()) if self.cluster().log.has_draft() => {
+                    self.cluster().orders.proposed = Some(ticket);
+                    return None;
+                }
+                result => return Some((ticket, result.map_err(|why| Unconfirmed::Refused(why.to_string())))),
             }
-        });
-        let (now, cluster) = (self.now, self.cluster());
-        if let Err(Refusal::AwaitingSigner(_)) = result {
-            // The order begins its wait again, behind the others, so that a signer which hangs holds up no pause.
-            cluster.orders.waiting[0].since = now;
-            cluster.orders.waiting.rotate_left(1);
-            return None;
         }
-        cluster.orders.is_proposed = cluster.log.has_draft();
-        (!cluster.orders.is_proposed).then(|| result.map_err(|why| Unconfirmed::Refused(why.to_string())))
     }
 
-    pub(super) fn propose_records(
+    pub(crate) fn propose_records(
         &mut self,
         records: Vec<Verified<Record>>,
         by: Author,
@@ -134,35 +140,36 @@ impl Shore {
         }
     }
 
-    /// Gives up on an order for which the log has not answered for too long. Returns its place in the queue, and how it ends.
-    /// Each order has its own deadline, so that none is held up by the longer wait of one that has been sent.
-    fn give_up_on_one(&mut self) -> Option<(usize, Result<(), Unconfirmed>)> {
-        let (now, started) = (self.now, self.started);
-        let cluster = self.cluster();
-        let (orders, log) = (&cluster.orders, &cluster.log);
-        let may_be_committed = |place| place == 0 && orders.is_proposed && log.is_draft_sent;
-        let deadline = |place, since: Time| match &log.failure {
-            _ if may_be_committed(place) => since + COMMIT_TIMEOUT,
+    /// Gives up on an order for which the log has not answered for too long, or whose token has been revoked. Each order
+    /// has its own deadline, so that none is held up by the longer wait of one that has been sent.
+    fn give_up_on_one(&mut self) -> Option<Ending> {
+        let cluster = self.cluster.as_ref()?;
+        let log = &cluster.log;
+        let may_be_committed = |ticket| cluster.orders.proposed == Some(ticket) && log.is_draft_sent;
+        let deadline = |ticket, since: Time| match &log.failure {
+            Some(_) if self.check_caller(ticket).is_err() => since,
+            _ if may_be_committed(ticket) => since + COMMIT_TIMEOUT,
             Some((at, _)) if *at >= since => {
-                since.min(log.current_as_of.unwrap_or(started)) + MAJORITY_TIMEOUT
+                since.min(log.current_as_of.unwrap_or(self.started)) + MAJORITY_TIMEOUT
             }
             _ => since + MAJORITY_TIMEOUT,
         };
-        let place =
-            orders.waiting.iter().enumerate().position(|(place, it)| now >= deadline(place, it.since))?;
+        let ticket = self.desk.queue.ready().find(|it| self.now >= deadline(it.ticket, it.since))?.ticket;
         let why = cluster.why_no_majority();
-        let ending = match may_be_committed(place) {
+        let ending = match may_be_committed(ticket) {
             true => Unconfirmed::Unknown(why),
-            false => Unconfirmed::Refused(Refusal::NoMajority(why).to_string()),
+            false => Unconfirmed::Refused(
+                self.check_caller(ticket).err().unwrap_or(Refusal::NoMajority(why)).to_string(),
+            ),
         };
-        if place == 0 && mem::take(&mut cluster.orders.is_proposed) {
-            cluster.log.abandon_draft();
+        if self.cluster().orders.proposed.take_if(|it| *it == ticket).is_some() {
+            self.cluster().log.abandon_draft();
         }
-        Some((place, Err(ending)))
+        Some((ticket, Err(ending)))
     }
 
-    fn finish_order(&mut self, place: usize, result: Result<(), Unconfirmed>) {
-        let Waiting { ticket, .. } = self.cluster().orders.waiting.remove(place).expect("an order has ended");
+    fn finish_order(&mut self, (ticket, result): Ending) {
+        self.desk.queue.remove(ticket);
         let release = self.node.end_hold(ticket, !matches!(result, Err(Unconfirmed::Refused(_))));
         match result {
             Ok(()) if release.is_some() => self.confirm_once_shared(ticket, release),

@@ -1,50 +1,39 @@
-//! Takes the operator's orders. `tokens` has the orders about tokens, and `writing` puts each decision in the log.
+//! Takes the operator's orders. Each waits in `queue`, and is checked in [`Shore::carry_out`] at every try, so the last check
+//! comes just before its signature. `tokens` has the orders about tokens, and `writing` puts each decision in the log.
 
+mod queue;
 mod tokens;
 mod writing;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use driftnet_base::Time;
 use driftnet_node::Ticket;
 use driftnet_release::{TrackName, Version};
 
+use self::queue::{Pending, Queue};
 use super::Shore;
 use crate::{
     findings::Verdict,
     log::{AuditAction, Author},
-    orders::{Caller, Order, Refusal, Shown, Staging, Step, published},
+    orders::{Caller, Order, Plan, Refusal, Shown, Staging, Step, published},
     timers::STAGE_ORDER_TIMEOUT,
 };
+
+/// The limit on the plans under way, as JSON. A heading repeats them, and must fit in one request to etcd.
+const MOST_PLAN_BYTES: usize = 256 << 10;
 
 /// The orders that shore has taken and is not done with. Nothing here outlasts a restart.
 #[derive(Default)]
 pub(crate) struct Desk {
     /// Who is waiting for the answer to each ticket.
     pub callers: BTreeMap<Ticket, Caller>,
-    queue: VecDeque<Queued>,
-    /// Rollbacks and retries that wait for the signer. A stage waits for it in `queue`.
-    unsigned: Vec<(Ticket, TrackName, Order)>,
+    pub queue: Queue,
     /// The last stage of shore's own that this run has taken from the state to send.
     stage_sent: Option<Bytes>,
     /// How many entries in a row were made while the disk took no writes.
     unsaved: u32,
-}
-
-/// An operator's stage that waits its turn.
-struct Queued {
-    track: TrackName,
-    ticket: Ticket,
-    until: Time,
-    wish: Wish,
-}
-
-enum Wish {
-    Stage(Staging),
-    /// The rollout's stage of this percent.
-    Promotion(Version, f64),
-    AsShown(Shown),
 }
 
 impl Shore {
@@ -54,11 +43,7 @@ impl Shore {
         self.outside_key.iter_mut().for_each(|key| key.forget_failed_requests());
         let ticket = self.node.ticket();
         self.desk.callers.extend(who.map(|who| (ticket, who)));
-        if self.cluster.is_some() && !order.is_urgent() {
-            self.await_majority(ticket, Some((track, order)));
-        } else {
-            self.obey_or_answer(ticket, track, order);
-        }
+        self.enqueue(ticket, track, Some(order));
         self.node.review_now(now);
         ticket
     }
@@ -67,63 +52,127 @@ impl Shore {
         self.desk.callers.insert(ticket, who);
     }
 
-    fn obey_or_answer(&mut self, ticket: Ticket, track: TrackName, order: Order) {
-        match self.on_known_track(track, |shore| shore.obey(ticket, order.clone())) {
-            Ok(()) => {}
-            Err(Refusal::AwaitingSigner(_)) => self.desk.unsigned.push((ticket, track, order)),
-            Err(refusal) => self.out.answer(ticket, Err(refusal.to_string())),
-        }
+    /// With no order, the ticket is that of signed records which the node holds.
+    pub(crate) fn enqueue(&mut self, ticket: Ticket, track: TrackName, order: Option<Order>) {
+        self.desk.queue.push(self.now, self.clock.unix_s(self.now), ticket, track, order);
+        self.serve_at_once();
     }
 
     /// Call when the signer has answered.
     pub(crate) fn resume_orders(&mut self) {
-        for (ticket, track, order) in std::mem::take(&mut self.desk.unsigned) {
-            self.obey_or_answer(ticket, track, order);
+        self.desk.queue.handle_signer_answered(self.now);
+        self.serve_at_once();
+    }
+
+    /// Carries out the orders that need no turn. A lone shore also refuses the stages that it would refuse in their turn.
+    fn serve_at_once(&mut self) {
+        let is_due = |it: &&Pending| it.is_urgent() || self.cluster.is_none();
+        let due: Vec<_> =
+            self.desk.queue.ready().filter(is_due).map(|it| (it.ticket, it.is_stage())).collect();
+        for (ticket, is_stage) in due {
+            if !is_stage {
+                self.serve(ticket);
+            } else if let Err(refusal) = self.on_track_of(ticket, |shore| shore.check(ticket).map(drop)) {
+                self.refuse(ticket, &refusal);
+            }
         }
         self.read_shared_log_now();
     }
 
-    /// Call only while nothing is being saved. Returns whether an order has had its turn.
+    /// Call only while nothing is being saved. Returns whether a lone shore's next stage has had its turn.
     pub(crate) fn sign_next_order(&mut self) -> bool {
-        let is_due = |order: &Queued| self.recovery.has_met_a_boat || self.now >= order.until;
-        if !self.desk.queue.front().is_some_and(is_due) {
-            return false;
-        }
-        let order = self.desk.queue.pop_front().expect("one is due");
-        let ticket = order.ticket;
-        let result =
-            self.on_track(order.track, |shore| shore.stage(ticket, &shore.step(&order)?, Author::Operator));
-        if let Err(Refusal::AwaitingSigner(_)) = result {
-            self.desk.queue.push_front(order);
-            return false;
-        }
-        result.unwrap_or_else(|refusal| self.out.answer(ticket, Err(refusal.to_string())));
-        true
+        let is_due =
+            |it: &&Pending| self.recovery.has_met_a_boat || self.now - it.since >= STAGE_ORDER_TIMEOUT;
+        let next = self.waiting_stages().next().filter(is_due).map(|it| it.ticket);
+        next.is_some_and(|ticket| self.serve(ticket))
     }
 
     /// A stage that waited for a hung disk must not be signed after its command has given up.
     pub(crate) fn refuse_overdue_orders(&mut self) {
-        let overdue = self.desk.queue.partition_point(|order| self.now >= order.until);
-        for Queued { ticket, .. } in self.desk.queue.drain(..overdue) {
-            self.out.answer(ticket, Err(Refusal::DiskHangs.to_string()));
+        let overdue = self.waiting_stages().filter(|it| self.now - it.since >= STAGE_ORDER_TIMEOUT);
+        for ticket in Vec::from_iter(overdue.map(|it| it.ticket)) {
+            self.refuse(ticket, &Refusal::DiskHangs);
         }
     }
 
-    /// Obeys an order without queueing it. At one of several shores, orders have had their wait already.
-    pub(crate) fn obey_now(&mut self, ticket: Ticket, order: Order) -> Result<(), Refusal> {
-        self.obey(ticket, order)?;
-        let Some(order) = self.desk.queue.pop_front() else { return Ok(()) };
-        self.stage(ticket, &self.step(&order)?, Author::Operator)
+    fn waiting_stages(&self) -> impl Iterator<Item = &Pending> {
+        self.desk.queue.ready().filter(|it| self.cluster.is_none() && it.is_stage())
     }
 
-    fn obey(&mut self, ticket: Ticket, order: Order) -> Result<(), Refusal> {
+    /// Carries out an order that needs no majority. Returns whether it has left the queue.
+    fn serve(&mut self, ticket: Ticket) -> bool {
+        match self.carry_out(ticket) {
+            Err(Refusal::AwaitingSigner(_)) => return false,
+            Err(refusal) => self.refuse(ticket, &refusal),
+            Ok(()) => self.desk.queue.remove(ticket),
+        }
+        true
+    }
+
+    fn refuse(&mut self, ticket: Ticket, refusal: &Refusal) {
+        self.desk.queue.remove(ticket);
+        self.out.answer(ticket, Err(refusal.to_string()));
+    }
+
+    /// The only way by which an order takes effect. The order stays in the queue.
+    pub(crate) fn carry_out(&mut self, ticket: Ticket) -> Result<(), Refusal> {
+        let result = self.on_track_of(ticket, |shore| match shore.check(ticket)? {
+            Some(order) => shore.obey(ticket, order),
+            None => {
+                shore.propose_records(shore.node.held_records(ticket)?, Author::Operator, Some(ticket));
+                Ok(())
+            }
+        });
+        self.desk.queue.get(ticket).awaits_signer = matches!(result, Err(Refusal::AwaitingSigner(_)));
+        result
+    }
+
+    fn on_track_of(
+        &mut self,
+        ticket: Ticket,
+        act: impl FnOnce(&mut Self) -> Result<(), Refusal>,
+    ) -> Result<(), Refusal> {
+        let track = self.desk.queue.get(ticket).track;
+        self.on_known_track(track, act)
+    }
+
+    /// Returns the order, unless something has ruled it out, before it came or since.
+    fn check(&mut self, ticket: Ticket) -> Result<Option<Order>, Refusal> {
+        self.check_caller(ticket)?;
+        let pending = self.desk.queue.get(ticket);
+        pending.is_begun = true;
+        if let Some(version) = pending.paused {
+            return Err(Refusal::PausedMeanwhile(version));
+        }
+        let Some(order) = pending.order.clone() else { return Ok(None) };
         let steered = order.version().filter(|_| !order.is_urgent());
         if steered.is_some_and(|version| self.second_shore.is_in_charge_of(self.track, version)) {
             return Err(Refusal::StandingBy);
         }
-        if let Order::Stage(Staging { version, .. }) | Order::Begin(version, _) = order {
-            self.check_not_cleared(version)?;
+        match order {
+            Order::Stage(Staging { version, .. }) | Order::Begin(version, _) => {
+                self.check_not_cleared(version)?
+            }
+            // Shore may since have signed the very stage that was meant, and this would then sign the one after.
+            Order::Promote(version) => {
+                let percent = self.next_stage(version)?.staging.percent;
+                if *self.desk.queue.get(ticket).promotes_to.get_or_insert(percent) != percent {
+                    return Err(Refusal::NotAsShown);
+                }
+            }
+            Order::PromoteAsShown(Shown { version, percent, verdict })
+                if verdict != self.verdict_shown(version)
+                    || percent != self.next_stage(version)?.staging.percent =>
+            {
+                return Err(Refusal::NotAsShown);
+            }
+            Order::Hold { .. } | Order::Logs(_) => self.check_lists_can_carry()?,
+            _ => {}
         }
+        Ok(Some(order))
+    }
+
+    fn obey(&mut self, ticket: Ticket, order: Order) -> Result<(), Refusal> {
         let (ledger, rollout) = (self.node.ledger_of(self.track), self.state.track(self.track).rollout());
         let under_way = |version| {
             rollout
@@ -131,8 +180,9 @@ impl Shore {
                 .ok_or(Refusal::NoRollout { track: ledger.track(), version })
         };
         match order {
-            Order::Stage(staging) => self.queue(ticket, Wish::Stage(staging)),
+            Order::Stage(staging) => self.stage(ticket, &Step::by_hand(staging), Author::Operator)?,
             Order::Begin(version, plan) => {
+                self.check_room_for(&plan)?;
                 plan.check(ledger, &self.audience(version, &plan.picks)?.1, version)?;
                 self.audit(version, AuditAction::Began(plan), Some(ticket));
             }
@@ -142,18 +192,17 @@ impl Shore {
             Order::Resume(version) => {
                 self.audit(under_way(version)?.version, AuditAction::Resumed, Some(ticket))
             }
-            Order::Promote(version) => {
-                self.queue(ticket, Wish::Promotion(version, self.next_stage(version)?.staging.percent))
+            Order::Promote(version) | Order::PromoteAsShown(Shown { version, .. }) => {
+                self.stage(ticket, &self.next_stage(version)?, Author::Operator)?
             }
-            Order::PromoteAsShown(shown) => self.queue(ticket, Wish::AsShown(shown)),
-            Order::Abort(version) => self.roll_back(ticket, version, Author::Operator)?,
+            // A rollback that is given again is entered, and needs no signer.
+            Order::Abort(version) => match self.rollback_of(version) {
+                Some(record) if ledger.live().all(|release| release.version != version) => {
+                    self.issue(record.clone(), Author::Operator, ticket)
+                }
+                _ => self.roll_back(ticket, version, Author::Operator)?,
+            },
             Order::Retry(version, boats) => self.retry(ticket, version, &boats)?,
-            // Only the shore that signs the lists can send these.
-            Order::Hold { .. } | Order::Logs(_)
-                if self.second_shore.is_running() && self.second_shore.leads() =>
-            {
-                return Err(Refusal::StandingBy);
-            }
             Order::Hold { boats, length, on_every_track } => {
                 self.hold(ticket, &boats, length, (!on_every_track).then_some(self.track))?
             }
@@ -164,29 +213,11 @@ impl Shore {
         Ok(())
     }
 
-    fn queue(&mut self, ticket: Ticket, wish: Wish) {
-        self.desk.queue.push_back(Queued {
-            track: self.track,
-            ticket,
-            until: self.now + STAGE_ORDER_TIMEOUT,
-            wish,
-        });
-    }
-
-    /// Ask at the moment of signing, since the rollout and the verdict may have changed while the order waited.
-    fn step(&self, Queued { wish, ticket, .. }: &Queued) -> Result<Step, Refusal> {
-        self.check_caller(*ticket)?;
-        let (version, percent) = match *wish {
-            Wish::Stage(ref staging) => return Ok(Step::by_hand(staging.clone())),
-            Wish::AsShown(shown) if shown.verdict != self.verdict_shown(shown.version) => {
-                return Err(Refusal::NotAsShown);
-            }
-            Wish::Promotion(version, percent) | Wish::AsShown(Shown { version, percent, .. }) => {
-                (version, percent)
-            }
-        };
-        let next = self.next_stage(version)?;
-        if next.staging.percent == percent { Ok(next) } else { Err(Refusal::NotAsShown) }
+    fn check_room_for(&self, plan: &Plan) -> Result<(), Refusal> {
+        let others = self.state.rollouts().filter(|(track, _)| *track != self.track).map(|(_, it)| &it.plan);
+        let plans: Vec<_> = others.chain([plan]).collect();
+        let size = serde_json::to_vec(&plans).expect("a plan is plain data").len();
+        if size <= MOST_PLAN_BYTES { Ok(()) } else { Err(Refusal::LargePlan { most: MOST_PLAN_BYTES }) }
     }
 
     fn verdict_shown(&self, version: Version) -> Option<Verdict> {
