@@ -216,18 +216,12 @@ impl Client {
     /// Returns the station's last reply as it came, even if that is a refusal.
     pub fn relay(&self, request: Request, upload: &mut dyn Read, download: &mut dyn Write) -> Result<Reply> {
         let call = Call { track: self.track, who: self.who.clone(), request };
-        let may_repeat =
-            call.request.may_be_repeated() && matches!(&self.way, Way::Api(shores) if shores.are_several());
-        let timeout = if may_repeat { self.timeout.min(timers::FAILOVER_TIMEOUT) } else { self.timeout };
-        let mut reply = self.connect()?.exchange(&call, upload, download, timeout);
-        if reply.is_err() && may_repeat {
-            let again =
-                self.connect().and_then(|other| other.exchange(&call, upload, download, self.timeout));
-            // A refusal at the second shore says nothing of what the first one did.
-            if again.as_ref().is_ok_and(|it| !matches!(it, Reply::Refused(_) | Reply::Denied(_))) {
-                reply = again;
+        let reply = match &self.way {
+            Way::Api(shores) if shores.are_several() && call.request.may_be_repeated() => {
+                shores.ask_in_turn(&call, timers::FAILOVER_TIMEOUT, self.timeout)?
             }
-        }
+            _ => self.connect()?.exchange(&call, upload, download, self.timeout),
+        };
         if call.request.is_order() { reply.context(Unanswered) } else { reply.context(Silent) }
     }
 
