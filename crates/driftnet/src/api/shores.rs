@@ -41,7 +41,7 @@ use crate::control::{Call, Denied, Reply, Request, Who, wire};
 const SMALL_BODY: usize = 64 << 10;
 
 /// `https://HOST:PORT`.
-#[derive(Clone)]
+#[derive(Clone, PartialEq)]
 pub struct ShoreUrl(Authority);
 
 pub struct Shores {
@@ -79,12 +79,61 @@ impl Shores {
 
     /// Connects to the first shore that is fit for orders, or failing that to any that answers.
     pub fn connect(&self, time_limit: Duration) -> Result<Link> {
-        let last = self.last.lock().expect("nothing panics with the lock").take();
-        self.runtime.block_on(self.choose(last, time_limit.min(timers::GREETING_TIMEOUT)))
+        self.connect_to_one_of(&mut self.urls.clone(), time_limit)
     }
 
-    async fn choose(&self, mut last: Option<Link>, time_limit: Duration) -> Result<Link> {
-        let mut urls = self.urls.clone();
+    /// Asks one shore after another until one answers, and leaves each after `patience`. An order also goes on after a
+    /// refusal, since the next shore may have the signer or the release that this one lacks. The outer error means that no
+    /// shore was asked, and the inner one that an answer was lost.
+    pub fn ask_in_turn(
+        &self,
+        call: &Call,
+        patience: Duration,
+        time_limit: Duration,
+    ) -> Result<Result<Reply>> {
+        let ask = |link, time_limit| self.exchange(link, call, &mut io::empty(), &mut io::sink(), time_limit);
+        let is_refusal = |reply: &Reply| matches!(reply, Reply::Refused(_) | Reply::Denied(_));
+        let (mut untried, mut silent, mut refusal, mut loss) = (self.urls.clone(), Vec::new(), None, None);
+        let mut next = Some(self.connect_to_one_of(&mut untried, time_limit)?);
+        while let Some(link) = next {
+            let url = link.url.clone();
+            match ask(link, time_limit.min(patience)) {
+                Ok(reply)
+                    if is_refusal(&reply)
+                        && (matches!(call.request, Request::Order(_)) || loss.is_some()) =>
+                {
+                    refusal.get_or_insert(reply);
+                }
+                Ok(reply) => return Ok(Ok(reply)),
+                Err(error) => {
+                    loss.get_or_insert(error);
+                    silent.push(url);
+                }
+            }
+            next = self.connect_to_one_of(&mut untried, time_limit).ok();
+        }
+        let Some(loss) = loss else { return Ok(Ok(refusal.expect("the first shore has refused"))) };
+        // A silent shore may only be slow. A refusal says nothing of what it did with the first request.
+        let again = self.connect_to_one_of(&mut silent, time_limit).and_then(|link| ask(link, time_limit));
+        Ok(again.ok().filter(|reply| !is_refusal(reply)).ok_or(loss))
+    }
+
+    /// Connects in the same way to one of the `untried` shores, and takes it off that list.
+    fn connect_to_one_of(&self, untried: &mut Vec<ShoreUrl>, time_limit: Duration) -> Result<Link> {
+        let last = self.last.lock().expect("nothing panics with the lock").take();
+        let last = last.filter(|last| untried.contains(&last.url));
+        let time_limit = time_limit.min(timers::GREETING_TIMEOUT);
+        let link = self.runtime.block_on(self.choose(untried.clone(), last, time_limit))?;
+        untried.retain(|url| *url != link.url);
+        Ok(link)
+    }
+
+    async fn choose(
+        &self,
+        mut urls: Vec<ShoreUrl>,
+        mut last: Option<Link>,
+        time_limit: Duration,
+    ) -> Result<Link> {
         urls.sort_by_key(|url| last.as_ref().is_none_or(|last| last.url.0 != url.0));
         let (mut untried, mut greetings, mut failures) = (urls.into_iter(), JoinSet::new(), Vec::new());
         let (mut unfit, mut until) = (None, Instant::now() + time_limit);

@@ -9,10 +9,10 @@ use std::{
     path::Path,
     process::Command,
     sync::{
-        Mutex, MutexGuard,
+        Condvar, Mutex, MutexGuard,
         atomic::{AtomicBool, Ordering},
     },
-    time::Duration,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, anyhow, ensure};
@@ -23,6 +23,8 @@ use super::process;
 use crate::timed;
 
 const PIN_VARIABLE: &str = "DRIFTNET_PIN";
+/// A request that has had the token for this long may hang, so the next goes ahead beside it.
+const LONGEST_TURN: Duration = Duration::from_secs(3);
 
 static MAY_ASK: AtomicBool = AtomicBool::new(true);
 
@@ -35,6 +37,31 @@ pub fn never_ask_for_pins() {
 pub struct TokenKey {
     uri: Uri,
     pins: Mutex<Pins>,
+    turns: Turns,
+}
+
+/// Requests take turns, since logins at the same moment make some tokens fail, and would each try a wrong PIN.
+#[derive(Default)]
+struct Turns {
+    /// When the turn under way began.
+    began: Mutex<Option<Instant>>,
+    ended: Condvar,
+}
+
+impl Turns {
+    fn take<T>(&self, act: impl FnOnce() -> T) -> T {
+        const SOUND: &str = "nothing panics while it holds the lock";
+        let mut began = self.began.lock().expect(SOUND);
+        while let Some(left) = began.and_then(|at| LONGEST_TURN.checked_sub(at.elapsed())) {
+            began = self.ended.wait_timeout(began, left).expect(SOUND).0;
+        }
+        let own = *began.insert(Instant::now());
+        drop(began);
+        let result = act();
+        self.began.lock().expect(SOUND).take_if(|at| *at == own);
+        self.ended.notify_all();
+        result
+    }
 }
 
 #[derive(Default)]
@@ -67,10 +94,14 @@ enum Answer {
 
 impl TokenKey {
     pub fn new(uri: Uri) -> Self {
-        Self { uri, pins: Mutex::default() }
+        Self { uri, pins: Mutex::default(), turns: Turns::default() }
     }
 
     pub fn ask(&self, operation: Operation, folder: &Path, limit: Duration) -> Result<Vec<u8>> {
+        self.turns.take(|| self.ask_in_turn(operation, folder, limit))
+    }
+
+    fn ask_in_turn(&self, operation: Operation, folder: &Path, limit: Duration) -> Result<Vec<u8>> {
         let request = Request { uri: self.uri.clone(), pin: self.pin(folder)?, operation };
         ensure!(request.pin.is_none() || request.pin != self.pins().refused, PinError::Refused);
         // The file that was started may have been replaced by an upgrade.
@@ -85,7 +116,7 @@ impl TokenKey {
                 if MAY_ASK.load(Ordering::Relaxed) && io::stdin().is_terminal() =>
             {
                 self.ask_for_pin()?;
-                self.ask(operation, folder, limit)
+                self.ask_in_turn(operation, folder, limit)
             }
             Answer::BadPin(error) => {
                 self.pins().refused = request.pin;

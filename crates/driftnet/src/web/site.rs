@@ -34,6 +34,8 @@ use crate::{
 pub const LARGEST_JSON: usize = 1 << 20;
 /// How many requests one caller may have under way in each lane.
 const AT_ONCE: usize = 4;
+/// Each rollback may wait for a slow signer, so there is room for one on every connection.
+const URGENT_AT_ONCE: usize = 64;
 
 #[derive(Clone)]
 pub struct Site {
@@ -49,6 +51,8 @@ type Lanes = BTreeMap<(Option<TokenHash>, Lane), Weak<Semaphore>>;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Lane {
     Urgent,
+    /// The questions with which a command begins, a rollback too.
+    Prelude,
     Order,
     Question,
     Transfer,
@@ -159,7 +163,11 @@ impl Holder {
                 "this token has too many requests under way; try again",
             )
         };
-        let turn = timeout(timers::QUEUE_TIMEOUT, self.lane(lane).acquire_owned()).await.map_err(busy)??;
+        let turn = self.lane(lane).acquire_owned();
+        let turn = match lane {
+            Lane::Urgent | Lane::Prelude => turn.await?,
+            _ => timeout(timers::QUEUE_TIMEOUT, turn).await.map_err(busy)??,
+        };
         let station =
             self.site.station.on_behalf_of(self.who.clone()).on_track(self.track.unwrap_or_default());
         Ok(task::spawn_blocking(move || {
@@ -172,7 +180,8 @@ impl Holder {
         let key = (if let Who::Token(hash) = &self.who { Some(hash.clone()) } else { None }, lane);
         let mut lanes = self.site.lanes.lock().expect("a panic ends the daemon");
         lanes.retain(|_, turns| turns.strong_count() > 0);
-        let turns = lanes.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| Semaphore::new(AT_ONCE).into());
+        let room = if lane == Lane::Urgent { URGENT_AT_ONCE } else { AT_ONCE };
+        let turns = lanes.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| Semaphore::new(room).into());
         lanes.insert(key, Arc::downgrade(&turns));
         turns
     }

@@ -2,7 +2,11 @@ use std::fs;
 
 use rustix::process::Signal;
 
-use crate::{harbour::Harbour, signers::PIN};
+use crate::{
+    harbour::Harbour,
+    several_shores_share_one_log::{Coast, SHORES},
+    signers::PIN,
+};
 
 const SHORE: &str = "--config shore/driftnet.toml";
 
@@ -201,4 +205,55 @@ fn a_wrong_pin_is_tried_once_and_can_be_mended_without_a_restart() {
     harbour.edit("pin", "wrong", "pin");
     harbour.release(2);
     harbour.wait_running("brant", 2);
+}
+
+#[test]
+fn rollbacks_that_are_given_at_once_take_turns_on_the_token() {
+    let mut harbour = Harbour::empty(&["auk", "brant"]);
+    harbour.make_token(&["rollout"]);
+    let keys = format!("--rollout-signer {}", harbour.uri("rollout"));
+    launch(&mut harbour, &keys);
+    let harbour = &harbour;
+    (2..34).for_each(|version| harbour.publish(version));
+    for first in [2, 18] {
+        std::thread::scope(|scope| {
+            for version in first..first + 16 {
+                scope.spawn(move || harbour.at_shore(&format!("rollback {version}")));
+            }
+        });
+    }
+}
+
+#[test]
+fn no_rollback_is_turned_away_while_its_tokens_others_await_the_signer() {
+    let mut harbour = with_a_signing_command();
+    harbour.open_api("shore", "");
+    restart_shore(&mut harbour);
+    (2..8).for_each(|version| harbour.publish(version));
+    let ci = &harbour.holder("ci", "release");
+    harbour.set_fault("kms", "sleep 12");
+    std::thread::scope(|scope| {
+        for version in 2..8 {
+            scope.spawn(move || {
+                assert_eq!(ci.curl(&format!("POST /v1/releases/{version}/rollback"), "").0, 204)
+            });
+        }
+    });
+}
+
+#[test]
+fn a_rollback_goes_on_to_the_next_shore_if_the_first_cannot_sign_it() {
+    for fault in ["sleep 600", "exit 1"] {
+        let coast = Coast::with_keys(|harbour| {
+            format!("--rollout-public kms.pub --rollout-signer {}", harbour.make_signing_command("kms"))
+        });
+        let (harbour, ci) = (&coast.harbour, coast.harbour.holder("ci", "release"));
+        let urls = SHORES.map(|shore| harbour.api_url(shore));
+        harbour.publish(2);
+        harbour
+            .wait_until("the other shore knows the token", || ci.at(&urls[1]).run("status").status.success());
+        harbour.set_fault("kms", &format!("case $PWD in */shore/*) {fault};; esac"));
+        ci.at(&urls.join(",")).ok("rollback 2");
+        harbour.wait_for("auk", "heard_rollback", 2);
+    }
 }

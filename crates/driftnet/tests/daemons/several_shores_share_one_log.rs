@@ -61,7 +61,7 @@ impl Coast {
     }
 
     /// `keys` gives further options for `new-fleet`.
-    fn with_keys(keys: impl FnOnce(&Harbour) -> String) -> Self {
+    pub fn with_keys(keys: impl FnOnce(&Harbour) -> String) -> Self {
         let mut harbour = Harbour::empty(&["auk", "shore-west"]);
         harbour.write_model(1);
         harbour.ok(&format!("new-fleet fleet --model model1 {}", keys(&harbour)));

@@ -33,8 +33,7 @@ pub async fn control(MayView(holder): MayView, body: Body) -> Result<Body, HttpE
 
 fn lane(request: &Request) -> Lane {
     match request {
-        // Every call begins with this one, a rollback too.
-        Request::About => Lane::Urgent,
+        Request::About | Request::Outline => Lane::Prelude,
         Request::Order(order) => super::orders::lane(order),
         Request::Submit | Request::Amend | Request::Delta(_) | Request::Model(_) | Request::Backup => {
             Lane::Transfer
