@@ -122,9 +122,14 @@ impl Rollback {
         let ledger = station.outline()?;
         let (key, rollback) = (self.key_here(&ledger)?, shore::rollback(&ledger, version)?);
         let reverts = Reverts::foresee(version, &ledger, &station);
-        if let Some(key) = key {
+        let signed = key.map(|key| rollback.sign(&key, ledger.trust())).transpose()?;
+        // A record that shore has already gets no entry, so only an order can put this caller's name in the audit log.
+        let is_repeat_at_shore = self.destination.is_station()
+            && signed.as_ref().is_some_and(|it| ledger.record(it.id.into()).is_some())
+            && station.status().is_ok_and(|it| it.fleet.is_some());
+        if let Some(signed) = signed.filter(|_| !is_repeat_at_shore) {
             let mut bundle = BundleWriter::new(Vec::new(), &ledger)?;
-            bundle.record(&rollback.sign(&key, ledger.trust())?)?;
+            bundle.record(&signed)?;
             let bundle = bundle.finish()?;
             self.destination.deliver(bundle.len() as u64, &station, |out| Ok(out.write_all(&bundle)?))?;
         } else {

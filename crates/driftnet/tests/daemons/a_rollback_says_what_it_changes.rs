@@ -52,3 +52,17 @@ fn on_a_boat_it_names_those_versions_and_makes_up_no_count() {
     let said = harbour.ok("rollback 2 --key fleet/rollout.key --config auk/driftnet.toml");
     assert!(said.contains("Only shore knows how many") && said.contains("`driftnet rollback 3`"), "{said}");
 }
+
+#[test]
+fn one_that_is_given_again_at_shore_is_entered_in_the_operators_name() {
+    let harbour = Harbour::running(&["auk"]);
+    harbour.publish(2);
+    harbour.wait_for("auk", "heard_release", 2);
+    harbour.ok("rollback 2 --key fleet/rollout.key --config auk/driftnet.toml");
+    harbour.wait_for("shore", "heard_rollback", 2);
+    harbour.at_shore("rollback 2");
+    harbour.at_shore("rollback 2 --key fleet/rollout.key");
+    let audit = harbour.status("shore")["fleet"]["audit"].take();
+    let is_ordered = |it: &&Value| it["action"]["rolled_back"]["by"] == "operator" && it["who"].is_string();
+    assert_eq!(audit.as_array().unwrap().iter().filter(is_ordered).count(), 2, "{audit}");
+}
