@@ -1,8 +1,7 @@
-//! What a route keeps in the data folder. No trouble with that disk may keep anyone from being woken.
+//! What a route keeps, in both of shore's places. No trouble with either disk may keep anyone from being woken.
 
 use std::{
     fs, io,
-    path::PathBuf,
     sync::{Arc, Mutex},
     thread,
 };
@@ -11,7 +10,10 @@ use anyhow::Result;
 use serde::{Deserialize, Serialize};
 
 use super::{queue::Queue, timers, triggers::Triggers};
-use crate::{files, timed};
+use crate::{
+    replica::{Replica, Replicas},
+    timed,
+};
 
 const READS: usize = 5;
 
@@ -20,48 +22,68 @@ const READS: usize = 5;
 pub struct Memory {
     pub triggers: Triggers,
     pub queue: Queue,
+    /// Counts the changes, which tells the newer of the two files.
+    #[serde(default)]
+    revision: u64,
 }
 
-/// Writes on a thread of its own, since the disk may hang.
+/// Writes to each place on a thread of its own, since a disk may hang.
 pub struct Keeper {
-    file: PathBuf,
+    name: String,
     latest: Arc<Mutex<Vec<u8>>>,
-    writer: thread::Thread,
+    places: Vec<(Replica, thread::Thread)>,
 }
 
 impl Keeper {
-    pub fn start(file: PathBuf) -> io::Result<Self> {
-        let (latest, mut saved) = (Arc::<Mutex<Vec<u8>>>::default(), Vec::new());
-        let (path, to_save) = (file.clone(), latest.clone());
+    /// The second place is written to only while it has this `charter`.
+    pub fn start(name: String, Replicas { data, second }: Replicas, charter: &[u8]) -> io::Result<Self> {
+        let (mut keeper, charter) =
+            (Self { name, latest: Arc::default(), places: Vec::new() }, charter.to_vec());
+        keeper.add(data, |_| true)?;
+        keeper.add(second, move |second| second.has_charter(&charter) == Some(true))?;
+        Ok(keeper)
+    }
+
+    fn add(&mut self, place: Replica, is_ours: impl Fn(&Replica) -> bool + Send + 'static) -> io::Result<()> {
+        let (to, name, latest, mut saved) =
+            (place.clone(), self.name.clone(), self.latest.clone(), Vec::new());
         let write = move || {
             loop {
                 thread::park();
-                let bytes = to_save.lock().expect("a panic ends the daemon").clone();
-                if bytes != saved && files::replace(&path, &bytes).is_ok() {
+                let bytes = latest.lock().expect("a panic ends the daemon").clone();
+                if bytes != saved && is_ours(&to) && to.save(&name, &bytes).is_ok() {
                     saved = bytes;
                 }
             }
         };
-        let writer = thread::Builder::new().name("notify".into()).spawn(write)?.thread().clone();
-        Ok(Self { file, latest, writer })
+        self.places
+            .push((place, thread::Builder::new().name("notify".into()).spawn(write)?.thread().clone()));
+        Ok(())
     }
 
-    /// With no file, all before `since_s` is history. A route whose file cannot be read does not know what it has told, so
-    /// it tells all of the recent audit log again.
+    /// With no file, all before `since_s` is history. A route that can read neither file does not know what it has told,
+    /// so it tells all of the recent audit log again.
     pub fn read(&self, since_s: u64) -> Memory {
-        let since = |unix_s| Memory { triggers: Triggers::since(unix_s), queue: Queue::default() };
+        let (mut unread, mut found) =
+            (Vec::from_iter(self.places.iter().map(|(place, _)| place)), Vec::new());
         for _ in 0..READS {
-            match self.read_once() {
-                Ok(memory) => return memory.unwrap_or_else(|| since(since_s)),
-                Err(error) => tracing::warn!(%error, "cannot read {}", self.file.display()),
+            unread.retain(|place| {
+                let read = self.read_once(place).map(|memory| found.extend(memory));
+                let file = place.path(&self.name);
+                read.inspect_err(|error| tracing::warn!(%error, "cannot read {}", file.display())).is_err()
+            });
+            if unread.is_empty() {
+                break;
             }
             thread::sleep(timers::READ_RETRY_INTERVAL);
         }
-        since(0)
+        let triggers = Triggers::since(if unread.is_empty() { since_s } else { 0 });
+        let newest = found.into_iter().max_by_key(|memory| memory.revision);
+        newest.unwrap_or(Memory { triggers, queue: Queue::default(), revision: 0 })
     }
 
-    fn read_once(&self) -> Result<Option<Memory>> {
-        let file = self.file.clone();
+    fn read_once(&self, place: &Replica) -> Result<Option<Memory>> {
+        let file = place.path(&self.name);
         timed::briefly(move || match fs::read(file) {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             bytes => Ok(Some(serde_json::from_slice(&bytes?)?)),
@@ -69,9 +91,13 @@ impl Keeper {
     }
 
     /// Each call also tries a save that has failed again.
-    pub fn save(&self, memory: &Memory) {
-        *self.latest.lock().expect("a panic ends the daemon") =
-            serde_json::to_vec(memory).expect("it is plain data");
-        self.writer.unpark();
+    pub fn save(&self, memory: &mut Memory) {
+        let encode = |memory: &Memory| serde_json::to_vec(memory).expect("it is plain data");
+        let mut latest = self.latest.lock().expect("a panic ends the daemon");
+        if *latest != encode(memory) {
+            memory.revision = memory.revision.saturating_add(1);
+            *latest = encode(memory);
+        }
+        self.places.iter().for_each(|(_, writer)| writer.unpark());
     }
 }

@@ -30,7 +30,7 @@ use self::{memory::Keeper, triggers::Triggers};
 use crate::{
     config::Config,
     control::Client,
-    replica::Replica,
+    replica::{Replica, Replicas},
     status::{StationStatus, words},
     timed,
 };
@@ -69,12 +69,13 @@ pub enum Kind {
 
 impl Notification {
     pub fn new(kind: Kind, unix_s: u64, text: String) -> Self {
-        let id = blake3::hash(format!("{unix_s} {text}").as_bytes()).to_hex()[..16].to_owned();
-        Self { id, kind, track: TrackName::DEFAULT, unix_s, text }
+        Self::on_track(TrackName::DEFAULT, kind, unix_s, &text)
     }
 
-    fn on_track(self, track: TrackName) -> Self {
-        Self { track, ..Self::new(self.kind, self.unix_s, words::on_track(track, &self.text)) }
+    /// The ID comes from the time and the text, which every shore has alike if they are those of an entry.
+    fn on_track(track: TrackName, kind: Kind, unix_s: u64, text: &str) -> Self {
+        let text = words::on_track(track, text);
+        Self { id: id_of(&format!("{unix_s} {text}")), kind, track, unix_s, text }
     }
 
     /// What a receiver is sent. Chat services show the field `text`, and it may hold a release's label.
@@ -84,12 +85,16 @@ impl Notification {
     }
 }
 
+fn id_of(event: &str) -> String {
+    blake3::hash(event.as_bytes()).to_hex()[..16].to_owned()
+}
+
 /// A route with no queue is either new, and should not tell of the past, or has lost its queue, and must. Each route
 /// leaves a mark in the second place to tell the two apart. A blank second place proves nothing, so the past is told.
 pub fn start(config: &Config, charter: &[u8], second_is_blank: bool) -> io::Result<()> {
     for route in Route::all(config) {
-        let file = config.data.join(format!("notify-{}.json", route.name));
-        let (shore, keeper, started_s) = (Client::new(config), Keeper::start(file)?, unix_s());
+        let keeper = Keeper::start(format!("notify-{}.json", route.name), Replicas::of(config), charter)?;
+        let (shore, started_s) = (Client::new(config), unix_s());
         let (second, charter) = (Replica::at(&config.second), charter.to_vec());
         let run = move || {
             let mark = format!("notify-{}", route.name);
@@ -138,7 +143,7 @@ fn serve(route: &Route, shore: &Client, keeper: &Keeper, since_s: u64) {
     let mut memory = keeper.read(since_s);
     loop {
         memory.queue.extend(look(&mut memory.triggers));
-        keeper.save(&memory);
+        keeper.save(&mut memory);
         let mut found = Vec::new();
         let tried = memory.queue.try_next(Instant::now(), |notification| {
             // A boat's trouble can come and go while a try hangs.

@@ -1,12 +1,12 @@
 //! The notifications that a route has not yet delivered, and when to try each again.
 
-use std::{collections::BTreeMap, time::Instant};
+use std::time::Instant;
 
 use serde::{Deserialize, Serialize};
 
 use super::{Notification, timers};
 
-/// Beyond this, notifications of the most common kind are folded together.
+/// Beyond this, notifications that say the same are folded together, and each is tried less often.
 const CAPACITY: usize = 200;
 const FOLDED: &str =
     " Earlier notifications of this kind could not be delivered either: see `driftnet status --audit`.";
@@ -27,42 +27,34 @@ struct Pending {
 
 impl Queue {
     pub fn extend(&mut self, new: Vec<Notification>) {
-        self.0.extend(new.into_iter().map(|notification| Pending {
-            notification,
-            failures: 0,
-            retry_at: None,
-        }));
-        while self.0.len() > CAPACITY {
-            self.fold();
+        for notification in new {
+            let text = notification.text.clone();
+            self.0.push(Pending { notification, failures: 0, retry_at: None });
+            if self.0.len() > CAPACITY {
+                self.fold(&text);
+            }
         }
     }
 
-    /// The oldest of the most common kind goes, and the next of that kind says so. A flood of one kind thus pushes
-    /// out no other, and nothing goes unmentioned.
-    fn fold(&mut self) {
-        let mut places = BTreeMap::<_, Vec<_>>::new();
-        self.0
-            .iter()
-            .enumerate()
-            .for_each(|(at, it)| places.entry(it.notification.kind).or_default().push(at));
-        let most = places.into_values().max_by_key(Vec::len).expect("the queue is full");
-        let next = &mut self.0[most[1]].notification.text;
-        if !next.ends_with(FOLDED) {
-            next.push_str(FOLDED);
-        }
-        self.0.remove(most[0]);
+    /// If several have this text, the oldest goes, and the next says so. No notification goes that says anything of its own.
+    fn fold(&mut self, text: &str) {
+        let mut alike =
+            (0..self.0.len()).filter(|&at| self.0[at].notification.text.trim_end_matches(FOLDED) == text);
+        let (Some(oldest), Some(next)) = (alike.next(), alike.next()) else { return };
+        self.0[next].notification.text = format!("{text}{FOLDED}");
+        self.0.remove(oldest);
     }
 
     /// Returns whether any was due. The least tried goes first, so one that is always refused holds up no other.
     pub fn try_next(&mut self, now: Instant, send: impl FnOnce(&Notification) -> bool) -> bool {
+        let longest_wait = timers::MAX_BACKOFF * self.0.len().div_ceil(CAPACITY) as u32;
         let due = self.0.iter_mut().enumerate().filter(|(_, it)| it.retry_at.is_none_or(|at| now >= at));
         let Some((at, pending)) = due.min_by_key(|(_, pending)| pending.failures) else { return false };
         if send(&pending.notification) {
             self.0.remove(at);
         } else {
-            let wait = timers::FIRST_BACKOFF
-                .saturating_mul(2u32.saturating_pow(pending.failures))
-                .min(timers::MAX_BACKOFF);
+            let wait =
+                timers::FIRST_BACKOFF.saturating_mul(2u32.saturating_pow(pending.failures)).min(longest_wait);
             (pending.failures, pending.retry_at) = (pending.failures + 1, Some(now + wait));
         }
         true
@@ -83,6 +75,19 @@ mod tests {
         let texts: Vec<_> = queue.0.iter().map(|it| it.notification.text.as_str()).collect();
         assert_eq!((texts.len(), texts[0]), (CAPACITY, "recall"));
         assert_eq!(texts[1], format!("flood{FOLDED}"));
+    }
+
+    #[test]
+    fn however_many_wait_none_is_lost_that_says_something_of_its_own() {
+        let (mut queue, mut sent) = (Queue::default(), Vec::new());
+        let all =
+            Vec::from_iter((0..900).map(|boat| Notification::new(Kind::NoModel, 0, format!("b{boat}"))));
+        queue.extend(all.clone());
+        while queue.try_next(Instant::now(), |notification| {
+            sent.push(notification.clone());
+            true
+        }) {}
+        assert!(sent == all, "{} were sent", sent.len());
     }
 
     #[test]

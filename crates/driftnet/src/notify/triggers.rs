@@ -8,11 +8,11 @@ use std::{
 };
 
 use driftnet_node::ReleaseStatus;
-use driftnet_release::{BoatId, TrackName, Waiting};
+use driftnet_release::{BoatId, TrackName, Version, Waiting};
 use driftnet_shore::{Alert, AuditAction, Author, BoatView, Ending, Entry, FleetView};
 use serde::{Deserialize, Serialize};
 
-use super::{Kind, Notification, timers};
+use super::{Kind, Notification, id_of, timers};
 use crate::status::{
     unreverted::{self, Unreverted},
     verdict::Logged,
@@ -24,10 +24,19 @@ pub struct Triggers {
     /// Each entry that was read, by its serial and time. A new one can have either below the last: the clock goes back,
     /// a save fails, or the second place answers late. A late one can even share both, so the list has repeats.
     seen: Option<Vec<(u64, u64)>>,
-    /// At the first look, entries up to this time are history.
+    /// Until the route has seen the whole log, entries up to this time are history.
     unix_s: u64,
-    /// The boats whose trouble has been told, until they report that it is over.
+    /// No look so far was at a shore that had read the shared log.
+    #[serde(default)]
+    awaits_shared_log: bool,
+    /// The boats whose trouble has been noticed, until they report that it is over.
     told: BTreeSet<(Kind, BoatId)>,
+    /// The troubles that wait for the next group of their kind. They are told even if they end first.
+    #[serde(default)]
+    waiting: BTreeMap<Kind, BTreeSet<Spell>>,
+    /// Each boat's last spell of each kind.
+    #[serde(default)]
+    last_spells: BTreeMap<Kind, BTreeMap<u16, Occasion>>,
     #[serde(skip)]
     told_at: BTreeMap<Kind, Instant>,
     /// Since when each boat has been listed as one that may still run a rolled-back version.
@@ -38,13 +47,33 @@ pub struct Triggers {
     tracks: BTreeMap<TrackName, Self>,
 }
 
+/// One spell of one boat's trouble.
+#[derive(PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Spell {
+    boat: BoatId,
+    name: String,
+    occasion: Occasion,
+}
+
+/// Tells a spell from the boat's others of its kind, by what every shore knows alike, whenever it looks.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Occasion {
+    /// The newest version that had been rolled back.
+    after: Option<Version>,
+    /// How many spells the boat has had since that rollback, before this one.
+    earlier: u32,
+}
+
 impl Triggers {
     /// The triggers of a new route. What came before `unix_s` is history.
     pub fn since(unix_s: u64) -> Self {
         Self {
             seen: None,
             unix_s: unix_s.saturating_sub(1),
+            awaits_shared_log: true,
             told: BTreeSet::new(),
+            waiting: BTreeMap::new(),
+            last_spells: BTreeMap::new(),
             told_at: BTreeMap::new(),
             unreverted_since: BTreeMap::new(),
             tracks: BTreeMap::new(),
@@ -73,16 +102,20 @@ impl Triggers {
         let count = |sorted: &[_], name| {
             sorted.partition_point(|it| *it <= name) - sorted.partition_point(|it| *it < name)
         };
-        let is_new = |entry: &&Entry| match &self.seen {
-            Some(seen) => count(&names, name(entry)) > count(seen, name(entry)),
-            None => entry.unix_s > self.unix_s || was_just_restored(fleet, self.unix_s),
+        let skips_history =
+            (self.seen.is_none() || self.awaits_shared_log) && !was_just_restored(fleet, self.unix_s);
+        let is_new = |entry: &&Entry| {
+            count(&names, name(entry)) > count(self.seen.as_deref().unwrap_or_default(), name(entry))
+                && !(skips_history && entry.unix_s <= self.unix_s)
         };
         let mut found: Vec<_> =
             fleet.audit.iter().filter(is_new).filter_map(|it| of_entry(it, fleet, releases)).collect();
         self.seen = Some(names);
+        self.awaits_shared_log &= fleet.shores.iter().any(|shore| shore.log_error.is_some());
         self.note_unreverted(&unreverted::all(fleet, releases), now);
-        found.extend(self.of_boats(fleet, now, unix_s));
-        found.into_iter().map(|notification| notification.on_track(fleet.track)).collect()
+        self.note_spells(fleet, releases, now);
+        found.extend(self.groups_due(fleet.track, now, unix_s));
+        found
     }
 
     fn note_unreverted(&mut self, groups: &[Unreverted], now: Instant) {
@@ -92,18 +125,34 @@ impl Triggers {
         self.told.retain(|(kind, id)| *kind != Kind::Unreverted || self.unreverted_since.contains_key(id));
     }
 
-    fn of_boats(&mut self, fleet: &FleetView, now: Instant, unix_s: u64) -> Vec<Notification> {
-        let mut untold = BTreeMap::<_, Vec<_>>::new();
+    fn note_spells(&mut self, fleet: &FleetView, releases: &[ReleaseStatus], now: Instant) {
+        let after = releases.iter().filter(|it| it.rolled_back).map(|it| it.version).max();
         for boat in &fleet.boats {
-            if let Some(kind) = self.trouble(boat, now)
-                && !self.told.contains(&(kind, boat.id))
-            {
-                untold.entry(kind).or_default().push(boat);
-            }
+            let Some(kind) = self.trouble(boat, now).filter(|&kind| self.told.insert((kind, boat.id))) else {
+                continue;
+            };
+            let last = self.last_spells.entry(kind).or_default();
+            let earlier = last
+                .get(&boat.id.0)
+                .filter(|it| it.after == after)
+                .map_or(0, |it| it.earlier.wrapping_add(1));
+            let occasion = Occasion { after, earlier };
+            last.insert(boat.id.0, occasion);
+            self.waiting.entry(kind).or_default().insert(Spell {
+                boat: boat.id,
+                name: boat.name.clone(),
+                occasion,
+            });
         }
-        untold.retain(|kind, _| self.told_at.get(kind).is_none_or(|&at| now - at >= timers::BATCH_INTERVAL));
-        let tell = |(kind, boats): (Kind, Vec<&BoatView>)| {
-            self.told.extend(boats.iter().map(|boat| (kind, boat.id)));
+    }
+
+    fn groups_due(&mut self, track: TrackName, now: Instant, unix_s: u64) -> Vec<Notification> {
+        let is_due =
+            |kind: &Kind| self.told_at.get(kind).is_none_or(|&at| now - at >= timers::BATCH_INTERVAL);
+        let due: BTreeMap<_, _>;
+        (due, self.waiting) =
+            std::mem::take(&mut self.waiting).into_iter().partition(|(kind, _)| is_due(kind));
+        let tell = |(kind, spells): (Kind, BTreeSet<Spell>)| {
             self.told_at.insert(kind, now);
             let what = match kind {
                 Kind::CouldNotRevert => "Could not revert, and may still run a rolled-back version",
@@ -112,14 +161,14 @@ impl Triggers {
                 }
                 _ => "Running no model",
             };
-            let text = format!("{what}: {}.", words::names(boats.iter().map(|boat| boat.name.as_str())));
-            Notification::new(
-                kind,
-                unix_s,
-                format!("{text} `driftnet status --boats{}` says why.", fleet.track.flag()),
-            )
+            let mut names: Vec<_> = spells.iter().map(|spell| spell.name.as_str()).collect();
+            names.dedup();
+            let (names, flag) = (words::names(names.into_iter()), track.flag());
+            let text = format!("{what}: {names}. `driftnet status --boats{flag}` says why.");
+            let event = serde_json::to_string(&(track, kind, &spells)).expect("it is plain data");
+            Notification { id: id_of(&event), ..Notification::on_track(track, kind, unix_s, &text) }
         };
-        untold.into_iter().map(tell).collect()
+        due.into_iter().map(tell).collect()
     }
 
     fn trouble(&mut self, boat: &BoatView, now: Instant) -> Option<Kind> {
@@ -182,15 +231,15 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
     if let Some(judged) = rollback.and_then(|it| it.verdict.as_ref()).filter(|_| kind == Kind::Recalled) {
         text = format!("{text}. The last verdict, {}", words::action(&judged.action));
     }
-    Some(Notification::new(kind, entry.unix_s, text))
+    Some(Notification::on_track(fleet.track, kind, entry.unix_s, &text))
 }
 
 #[cfg(test)]
 mod tests {
     use std::time::Duration;
 
-    use driftnet_release::{Report, State, Version};
-    use driftnet_shore::{Doubt, Evidence, Finding, Verdict};
+    use driftnet_release::{Report, State};
+    use driftnet_shore::{Doubt, Evidence, Finding, ShoreView, Verdict};
 
     use super::*;
 
@@ -318,6 +367,46 @@ mod tests {
         assert!(look(900, 2)[0].text.contains("may still run a rolled-back version: b2."));
         assert_eq!([look(2000, 2), look(2002, 1), look(2004, 2)], [[], [], []]);
         assert_eq!(kinds(look(2904, 2)), [Kind::Unreverted]);
+    }
+
+    const STOPPED: (Option<u32>, Option<Waiting>) = (None, Some(Waiting::Stopped));
+    const RUNNING: (Option<u32>, Option<Waiting>) = (Some(1), None);
+
+    #[test]
+    fn a_stop_that_ends_before_its_group_is_due_is_told_even_after_a_restart() {
+        let (mut triggers, now) = (Triggers::since(0), Instant::now());
+        for (boats, told) in [([STOPPED, RUNNING], 1), ([STOPPED; 2], 0), ([RUNNING; 2], 0)] {
+            assert_eq!(triggers.look(&fleet(Vec::new(), &boats), &[], now, 0).len(), told);
+        }
+        let mut triggers: Triggers = serde_json::from_slice(&serde_json::to_vec(&triggers).unwrap()).unwrap();
+        let told = triggers.look(&fleet(Vec::new(), &[RUNNING; 2]), &[], now + timers::BATCH_INTERVAL, 60);
+        assert!(told[0].text.contains("Running no model: b2."));
+    }
+
+    #[test]
+    fn shores_that_look_at_different_times_give_each_spell_one_id_of_its_own() {
+        let ids = |first_s: u64| {
+            let (mut triggers, start) = (Triggers::since(0), Instant::now());
+            let look = |(at, boat)| {
+                triggers.look(&fleet(Vec::new(), &[boat]), &[], start + Duration::from_secs(at), at)
+            };
+            let told = (first_s..).step_by(100).zip([STOPPED, RUNNING, STOPPED]).flat_map(look);
+            Vec::from_iter(told.map(|notification| notification.id))
+        };
+        assert_eq!(ids(0), ids(7));
+        assert_ne!(ids(0)[0], ids(0)[1]);
+    }
+
+    #[test]
+    fn a_new_shore_takes_what_it_reads_from_the_shared_log_for_history() {
+        let recall = AuditAction::RolledBack { by: Author::Shore };
+        let mut triggers = Triggers::since(102);
+        let mut look = |entries, log_error: Option<&str>| {
+            let mut fleet = fleet(vec![recall.clone(); entries], &[]);
+            fleet.shores.push(ShoreView { log_error: log_error.map(String::from), ..ShoreView::default() });
+            triggers.look(&fleet, &[], Instant::now(), 200).len()
+        };
+        assert_eq!([look(0, Some("unread")), look(1, Some("unread")), look(3, None)], [0, 0, 1]);
     }
 
     #[test]

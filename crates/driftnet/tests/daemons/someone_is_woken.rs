@@ -343,6 +343,36 @@ fn an_unsent_notification_outlasts_read_errors() {
 }
 
 #[test]
+fn the_second_place_keeps_the_queue_of_a_shore_that_restarts_on_a_failing_disk() {
+    let (mut harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
+    harbour.configure("shore", &format!("[notify]\n{COMMAND}"));
+    harbour.configure("auk", "[detector]\nactivate = 'test ! -e broken'\nstop = 'true'");
+    fs::write(harbour.path("shore/down"), "").unwrap();
+    harbour.start_with("shore", disk.driftnet());
+    harbour.start("auk");
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    let _failing = disk.fault(Calls::CHANGE, "shore/data", EIO);
+    fs::write(harbour.path("auk/broken"), "").unwrap();
+    harbour.ok("rollback 2 --key fleet/rollout.key --config auk/driftnet.toml");
+    harbour.wait_until("it is queued", || {
+        harbour.read("shore/second/notify-command.json").contains("Running no model")
+    });
+    harbour.stop("shore", Signal::KILL);
+    harbour.stop("auk", Signal::KILL);
+    let memory: Value = serde_json::from_str(&harbour.read("shore/second/notify-command.json")).unwrap();
+    harbour.edit("shore/driftnet.toml", "$DRIFTNET_TEXT", "$DRIFTNET_JSON");
+    fs::remove_file(harbour.path("shore/down")).unwrap();
+    // So that a notification that is made afresh has another date.
+    thread::sleep(Duration::from_secs(2));
+    harbour.start_with("shore", disk.driftnet());
+    let mut queued = memory["queue"].as_array().unwrap().iter().map(|it| &it["notification"]);
+    let queued = queued.find(|it| it["kind"] == "no_model").unwrap();
+    let is_it = |line: &str| line.starts_with("no_model") && line.contains(&queued["unix_s"].to_string());
+    harbour.wait_until("it is told", || harbour.read("shore/woken").lines().any(is_it));
+}
+
+#[test]
 fn a_queue_that_cannot_be_saved_is_still_sent() {
     let disk = FaultyDisk::new();
     let hang = disk.fault(Calls::SYNC, "shore/data/.tmp", Effect::Hang);
