@@ -86,6 +86,8 @@ impl Links {
 
     pub async fn dial(self: Arc<Self>, address: String) {
         let (mut known, mut last_error) = (None, String::new());
+        // The first call may hang for seconds, and until then nothing else shows that there is such a shore.
+        self.note_answer(&address, false);
         while known != Some(self.tls.own) {
             if known.is_none_or(|peer| !locked(&self.open).contains_key(&peer)) {
                 let connected =

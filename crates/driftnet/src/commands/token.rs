@@ -8,7 +8,7 @@ use std::{
 use anyhow::{Context, Result};
 use clap::{Args, Subcommand};
 use driftnet_release::TrackName;
-use driftnet_shore::{Order, Role, ShoreView};
+use driftnet_shore::{Order, Role};
 use serde::{Deserialize, Serialize};
 use utoipa::{
     ToSchema,
@@ -74,7 +74,7 @@ struct Listed {
 #[derive(Serialize, ToSchema)]
 pub struct Revoked {
     revoked: String,
-    /// The shores that may not have heard of it. They honour the token until they do.
+    /// The shores that have not said that they heard of it. They may honour the token until they do.
     out_of_touch: Vec<String>,
 }
 
@@ -103,7 +103,7 @@ impl Token {
                 let revoked = revoke(&shore, name)?;
                 if !revoked.out_of_touch.is_empty() {
                     warn(format_args!(
-                        "Warning: the token can still look and roll back at shores that are out of touch with this one: {}. \
+                        "Warning: the token may still work at these shores, which have not said that they heard of this: {}. \
                          Revoke it there too.",
                         super::list(&revoked.out_of_touch)
                     ));
@@ -125,7 +125,7 @@ impl NewToken {
 }
 
 pub fn list(shore: &Client) -> Result<Tokens> {
-    let listed = |driftnet_shore::Token { name, role, made_unix_s, made_by }| Listed {
+    let listed = |driftnet_shore::Token { name, role, made_unix_s, made_by, .. }| Listed {
         name,
         role,
         made_unix_s,
@@ -136,12 +136,8 @@ pub fn list(shore: &Client) -> Result<Tokens> {
 
 pub fn revoke(shore: &Client, name: String) -> Result<Revoked> {
     let shores = shore.on_track(TrackName::DEFAULT).order(Order::RevokeToken(name.clone()))?.shores;
-    let is_shared = shores.first().is_none_or(|here| here.has_shared_all);
-    let may_not_know = |it: &ShoreView| !is_shared || it.unreachable_s.is_some() || it.trouble.is_some();
-    Ok(Revoked {
-        revoked: name,
-        out_of_touch: shores.into_iter().skip(1).filter(may_not_know).map(|it| it.name).collect(),
-    })
+    let unheard = shores.into_iter().filter(|it| !it.is_here && !it.has_revoked.contains(&name));
+    Ok(Revoked { out_of_touch: unheard.map(|it| it.name).collect(), revoked: name })
 }
 
 impl fmt::Display for Tokens {

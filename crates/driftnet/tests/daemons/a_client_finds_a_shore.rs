@@ -117,13 +117,17 @@ fn a_shore_without_etcd_honours_and_revokes_its_tokens_and_makes_none() {
     ana.refused("token create new --role view", "reaches no majority");
     ci.ok("rollback 2");
     coast.harbour.wait_running("auk", 1);
-    assert_eq!(ana.at(&west).json("token revoke ci")["out_of_touch"][0], "shore");
+    ana.at(&west).ok("token revoke ci");
     ci.at(&west).refused("status", "revoked");
-
-    coast.restart_etcd();
     coast
         .harbour
-        .wait_until("the revocation has spread", || ci.at(&east).run("status").status.code() == Some(1));
+        .wait_until("the link has carried it", || ci.at(&east).run("status").status.code() == Some(1));
+
+    coast.harbour.stop("shore", Signal::KILL);
+    assert_eq!(ana.at(&west).json("token revoke ana")["out_of_touch"][0], "shore");
+    coast.restart_etcd();
+    coast.harbour.start("shore");
+    coast.harbour.wait_until("etcd has carried it", || ana.at(&east).curl("GET /v1/status", "").0 == 401);
     ci.refused("rollback 2", "revoked");
 }
 

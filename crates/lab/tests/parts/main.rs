@@ -5,8 +5,10 @@ mod common;
 mod faulty;
 mod sea;
 mod shore_alone;
+mod three_shores;
 
 mod a_few_boats_decide_nothing;
+mod a_late_entry_goes_last;
 mod a_race_shows_every_run;
 mod a_refusal_waits_behind_no_order;
 mod a_rollout_keeps_to_its_plan;

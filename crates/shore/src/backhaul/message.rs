@@ -39,6 +39,8 @@ pub(crate) enum Body {
         bytes: Bytes,
     },
     Archive(ArchiveMessage),
+    /// The note of a token's revocation, which has just taken effect at the sender.
+    Revoked(Bytes),
 }
 
 /// How shores copy the audit log's archived volumes to each other.

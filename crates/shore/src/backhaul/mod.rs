@@ -85,6 +85,13 @@ impl Backhaul {
         self.out.send(to, Body::Archive(message));
     }
 
+    pub fn tell_shores(&mut self, body: &Body) {
+        self.peers
+            .keys()
+            .filter(|peer| peer.is_shore())
+            .for_each(|&shore| self.out.send(shore, body.clone()));
+    }
+
     pub fn peers(&self) -> impl Iterator<Item = BoatId> {
         self.peers.keys().copied()
     }
@@ -144,19 +151,15 @@ impl Backhaul {
             Body::Piece { chunk, offset, bytes } => {
                 return self.chunks.handle_piece(now, node, from, (chunk, offset, &bytes));
             }
-            // Only one of several shores has a use for this, and takes it before it gets here.
-            Body::Archive(_) => {}
+            // Only one of several shores has a use for these, and takes them before they get here.
+            Body::Archive(_) | Body::Revoked(_) => {}
         }
         needs_review
     }
 
     pub fn handle_notice(&mut self, now: Time, notice: &Notice) {
         match notice {
-            Notice::Report(bytes) => {
-                for &shore in self.peers.keys().filter(|peer| peer.is_shore()) {
-                    self.out.send(shore, Body::Report(bytes.clone()));
-                }
-            }
+            Notice::Report(bytes) => self.tell_shores(&Body::Report(bytes.clone())),
             Notice::ChunkRead(chunk, bytes) => self.chunks.handle_read(&mut self.out, chunk, bytes.as_ref()),
             Notice::ChunkSaved { chunk, is_saved } => self.chunks.handle_saved(now, chunk, *is_saved),
             _ => {}

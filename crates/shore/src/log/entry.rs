@@ -6,7 +6,7 @@ use bytes::Bytes;
 use driftnet_release::{BitSet, Hold, TrackName, Version};
 use serde::{Deserialize, Serialize};
 
-use super::{Position, State, Term};
+use super::{Position, Sharing, State, Term};
 use crate::{
     delivery::Timing,
     findings::{Alert, Finding, PastVerdict, Sample, WithoutFallback},
@@ -40,6 +40,8 @@ pub struct Entry {
 pub struct Basis {
     #[serde(skip_serializing_if = "Term::is_first")]
     pub(crate) term: Term,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub(crate) sharing: Option<Sharing>,
     /// The entry is void if any entry says that it overtook this one.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub(crate) is_conditional: bool,
@@ -212,6 +214,9 @@ impl Entry {
     }
 
     pub(crate) fn position(&self) -> Position {
-        self.basis.term.position(self.serial)
+        self.basis.term.position(match self.basis.sharing {
+            Some(Sharing::Placed { place, .. }) => place,
+            _ => self.serial,
+        })
     }
 }

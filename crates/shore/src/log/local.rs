@@ -2,7 +2,7 @@
 //!
 //! Invariants:
 //! - The order of the entries, and which of them are void, depend only on the set of notes. A restart changes neither.
-//! - A new entry comes after every entry that is known.
+//! - A new entry comes after every entry that is known. Those that are [ahead](super::sharing) of a shared log come last.
 //! - A write cannot be called back from a disk that hangs. So a conditional entry is voided instead: each entry that is
 //!   appended before it is committed names it, until one of those is committed.
 
@@ -10,9 +10,10 @@ use std::collections::{BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use driftnet_node::{Ticket, Urgency};
+use driftnet_release::BoatId;
 use driftnet_store::Noted;
 
-use super::{AuditAction, Changes, Entry, OrderLog, Position, Proposal, Revision, Term};
+use super::{AuditAction, Changes, Entry, OrderLog, Position, Proposal, Revision, Sharing, Term};
 
 /// What the driver is to save. It calls [`LocalLog::commit`] with the note once that takes effect.
 pub(crate) struct Write {
@@ -25,8 +26,11 @@ pub(crate) struct Write {
 pub(crate) struct LocalLog {
     /// The entries that count and are not archived, in order.
     entries: Vec<Entry>,
-    /// Conditional entries that were overtaken. Their notes leave the disk with the volume that they fall in.
+    /// Conditional entries that were overtaken, and entries whose copies have been placed. Their notes leave the disk with
+    /// the volume that they fall in.
     void: Vec<Entry>,
+    /// This shore's number, if it writes ahead of a shared log.
+    writer: Option<BoatId>,
     revision: Revision,
     /// The last revision that did more than add an entry at the end.
     rewritten_at: Revision,
@@ -76,9 +80,18 @@ impl LocalLog {
         log
     }
 
+    pub fn shared_as(self, writer: Option<BoatId>) -> Self {
+        Self { writer, ..self }
+    }
+
     /// The audit log: every entry that counts and is not yet in a file, oldest first.
     pub fn entries(&self) -> &[Entry] {
         &self.entries
+    }
+
+    /// The entries that have their places, and those that are still ahead.
+    pub fn split(&self) -> (&[Entry], &[Entry]) {
+        self.entries.split_at(self.entries.partition_point(|entry| !entry.is_ahead()))
     }
 
     pub fn poll_write(&mut self) -> Option<Write> {
@@ -92,6 +105,7 @@ impl LocalLog {
         entry.serial = self.serial;
         entry.basis.term = self.term.clone();
         entry.basis.overtakes = self.overtaken.clone();
+        entry.basis.sharing = self.writer.map(|writer| Sharing::Ahead { writer, after: self.end().1 });
         entry.to_note()
     }
 
@@ -99,15 +113,41 @@ impl LocalLog {
     /// until it is committed.
     pub fn draft(&self, mut entry: Entry, ahead: usize) -> Bytes {
         entry.serial = self.serial + 1 + ahead as u64;
-        entry.basis.term = self.term.clone();
+        entry.basis.term = self.end().0;
         entry.to_note()
     }
 
-    /// Whether the note is neither here nor from a time that has been archived.
-    pub fn lacks(&self, note: &Bytes) -> bool {
+    /// The notes that give the entries which are ahead their places at the log's end.
+    pub fn placings(&self) -> impl Iterator<Item = Bytes> {
+        let (mut term, Position { serial: mut place, .. }) = self.end();
+        self.split().1.iter().filter_map(move |entry| {
+            place = entry.serial.max(place + 1);
+            // Only the entry that joins a fork brings a term of its own.
+            if entry.action == AuditAction::Rejoined && entry.position() > term.position(u64::MAX) {
+                term = entry.basis.term.clone();
+            }
+            let mut copy = entry.clone();
+            copy.basis.term = term.clone();
+            copy.basis.sharing = Some(Sharing::Placed {
+                id: entry.id()?,
+                place,
+                is_outdated: self.has_later_word_than(entry),
+            });
+            Some(copy.to_note())
+        })
+    }
+
+    /// Whether the note is not here, and still matters. One from a time that has been archived matters if it replaces an
+    /// entry that is here, or if `is_news` says so.
+    pub fn lacks(&self, note: &Bytes, is_news: impl Fn(&Entry) -> bool) -> bool {
+        if self.entries.iter().any(|entry| entry.basis.note == note) {
+            return false;
+        }
         let heading = self.entries.first().filter(|first| matches!(first.action, AuditAction::Heading(_)));
-        self.entries.iter().all(|entry| entry.basis.note != note)
-            && heading.is_none_or(|heading| heading.position() <= Entry::from_note(note).position())
+        let entry = Entry::from_note(note);
+        heading.is_none_or(|heading| heading.position() <= entry.position())
+            || self.original_of(&entry).is_some()
+            || is_news(&entry)
     }
 
     /// Has new entries come after all that is known, and after any late ones of the terms in `heads`.
@@ -116,12 +156,13 @@ impl LocalLog {
         self.term = Term { number: self.term.number + 1, id, parents: parents.into_iter().collect() };
     }
 
-    /// Takes in a note of this run that has taken effect. Returns its entry, unless the entry is void.
+    /// Takes in a note of this run that has taken effect. Returns its entry, unless that is void or only a copy.
     pub fn commit(&mut self, note: &Bytes) -> Option<Entry> {
         let entry = Entry::from_note(note);
         self.undecided.take_if(|undecided| *undecided == entry.position());
         self.overtaken.retain(|position| !entry.basis.overtakes.contains(position));
-        self.insert(entry.clone()).then_some(entry)
+        let is_copy = self.original_of(&entry).is_some();
+        (self.insert(entry.clone()) && !is_copy).then_some(entry)
     }
 
     /// Call when the disk has decided on every write. A conditional entry that was not committed has been refused.
@@ -142,7 +183,9 @@ impl LocalLog {
 
     /// The notes that come before this entry, those of void entries too.
     pub fn notes_before(&self, index: usize) -> Vec<Bytes> {
-        let void = self.void.iter().filter(|it| it.position() < self.entries[index].position());
+        // No entry that was ahead may outlast its copy, or it would be placed again.
+        let void =
+            self.void.iter().filter(|it| it.is_ahead() || it.position() < self.entries[index].position());
         self.entries[..index].iter().chain(void).map(|entry| entry.basis.note.clone()).collect()
     }
 
@@ -157,16 +200,19 @@ impl LocalLog {
     /// Returns whether the entry is new, and counts.
     fn insert(&mut self, entry: Entry) -> bool {
         // The note's bytes settle a tie, which only disks that were all put back to an older state can make.
-        let key = |it: &Entry| (it.position(), it.basis.note.clone());
+        let key = |it: &Entry| (it.is_ahead(), it.position(), it.basis.note.clone());
         if self.void.contains(&entry) || self.entries.binary_search_by_key(&key(&entry), key).is_ok() {
             return false;
         }
-        self.serial = self.serial.max(entry.serial);
+        self.serial = self.serial.max(entry.position().serial);
         if entry.basis.term.position(0) > self.term.position(0) {
             self.term = entry.basis.term.clone();
         }
         self.void_overtaken_by(&entry);
-        if self.is_overtaken(&entry) {
+        if let Some(at) = self.original_of(&entry) {
+            self.make_void(at);
+        }
+        if self.is_overtaken(&entry) || self.has_copy_of(&entry) {
             self.void.push(entry);
             return false;
         }
@@ -188,10 +234,43 @@ impl LocalLog {
         for &position in &winner.basis.overtakes {
             let is_it = |it: &Entry| it.basis.is_conditional && it.position() == position;
             if let Some(at) = self.entries.iter().position(is_it) {
-                self.void.push(self.entries.remove(at));
-                self.advance(true);
+                self.make_void(at);
             }
         }
+    }
+
+    fn make_void(&mut self, at: usize) {
+        self.void.push(self.entries.remove(at));
+        self.advance(true);
+    }
+
+    /// The term and the position of the last entry that has its place.
+    fn end(&self) -> (Term, Position) {
+        self.split().0.last().map(|last| (last.basis.term.clone(), last.position())).unwrap_or_default()
+    }
+
+    /// The index of the entry that this one replaces.
+    fn original_of(&self, copy: &Entry) -> Option<usize> {
+        let (Some(Sharing::Placed { id, .. }), (placed, ahead)) = (copy.basis.sharing, self.split()) else {
+            return None;
+        };
+        Some(placed.len() + ahead.iter().position(|entry| entry.id() == Some(id))?)
+    }
+
+    fn has_copy_of(&self, entry: &Entry) -> bool {
+        entry.is_ahead() && entry.id().is_some_and(|id| self.entries.iter().any(|it| it.is_copy_of(id)))
+    }
+
+    /// Whether another shore has overruled a conclusion that is ahead. What is archived since then may have.
+    fn has_later_word_than(&self, entry: &Entry) -> bool {
+        let Some(Sharing::Ahead { after, .. }) = entry.basis.sharing.filter(|_| entry.can_be_outdated())
+        else {
+            return false;
+        };
+        let is_own =
+            |copy: &Entry| self.void.iter().rev().filter_map(Entry::id).any(|id| copy.is_copy_of(id));
+        let mut since = self.split().0.iter().enumerate().filter(|(_, it)| it.position() > after);
+        since.any(|(at, it)| at == 0 && it.basis.snapshot.is_some() || it.outdates(entry) && !is_own(it))
     }
 
     fn advance(&mut self, is_rewrite: bool) {

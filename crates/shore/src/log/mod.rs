@@ -7,6 +7,7 @@ mod entry;
 mod local;
 mod note;
 pub(crate) mod shared;
+mod sharing;
 mod state;
 mod term;
 mod volumes;
@@ -20,6 +21,7 @@ pub use self::{
 };
 pub(crate) use self::{
     local::LocalLog,
+    sharing::{EntryId, Sharing},
     state::State,
     term::{Position, Term},
     volumes::Volumes,

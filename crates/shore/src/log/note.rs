@@ -12,7 +12,7 @@ use bytes::Bytes;
 use driftnet_release::Version;
 use serde::{Deserialize, Serialize};
 
-use super::{AuditAction, Basis, Entry, Term};
+use super::{AuditAction, Basis, Entry, Sharing, Term};
 
 const FORMAT: u32 = 3;
 
@@ -46,6 +46,7 @@ struct Envelope {
 struct Placing {
     #[serde(default)]
     term: Term,
+    sharing: Option<Sharing>,
 }
 
 impl Entry {
@@ -75,7 +76,7 @@ fn read(json: &[u8]) -> Entry {
     };
     whole.unwrap_or_else(|why| {
         let Envelope { serial, unix_s, version, who, basis, .. } = envelope;
-        let basis = Basis { term: basis.term, ..Basis::default() };
+        let basis = Basis { term: basis.term, sharing: basis.sharing, ..Basis::default() };
         Entry { serial, who, basis, ..Entry::new(unix_s, version, unreadable(json, &why)) }
     })
 }

@@ -1,5 +1,7 @@
 //! Keeps the local log short. It is cut into volumes, each under a heading that holds a snapshot of the state. The
 //! newest two stay in memory, and older ones go to files that only people read.
+//!
+//! Invariant: a volume is archived only once a later snapshot sums up all of it.
 
 use std::collections::BTreeSet;
 
@@ -8,7 +10,7 @@ use driftnet_base::Time;
 use driftnet_store::{Volume, VolumeFile};
 
 use super::{AuditAction, Entry, Heading, LocalLog, State};
-use crate::timers::ARCHIVE_RETRY_INTERVAL;
+use crate::timers::{ARCHIVE_RETRY_INTERVAL, JUDGE_INTERVAL};
 
 /// Entries in a volume, unless more came at once.
 const VOLUME: usize = 500;
@@ -57,7 +59,7 @@ impl Volumes {
         let would_lose_some = || {
             let oldest =
                 oldest_volume(entries).filter(|_| self.may_archive(now) && begins + 1 < entries.len());
-            oldest.is_some_and(|(len, _)| State::of(&entries[len..]) != *state)
+            oldest.is_some_and(|(len, _)| !is_summed_up(entries, len, state))
         };
         (entries.len() - begins >= VOLUME || would_lose_some()).then(|| Heading {
             volume,
@@ -67,7 +69,7 @@ impl Volumes {
     }
 
     /// The volume to put in a file now. Call [`handle_archived`](Self::handle_archived) when that has ended.
-    pub fn poll_archive(&mut self, now: Time, log: &LocalLog) -> Option<Volume> {
+    pub fn poll_archive(&mut self, now: Time, log: &LocalLog, state: &State) -> Option<Volume> {
         let (_, &Heading { oldest_kept, .. }) =
             headings(log.entries()).next_back().filter(|_| self.may_archive(now))?;
         // Several shores may have sent the same file.
@@ -78,6 +80,10 @@ impl Volumes {
             return Some(Volume { number, notes: Vec::new(), text, oldest_kept });
         }
         let (len, next) = oldest_volume(log.entries())?;
+        if !is_summed_up(log.entries(), len, state) {
+            self.archive_at = now + JUDGE_INTERVAL;
+            return None;
+        }
         let notes = log.notes_before(len);
         self.archiving = Some(Archiving::Notes(notes.clone()));
         let line = |entry| serde_json::to_string(entry).expect("an entry is plain data") + "\n";
@@ -102,6 +108,11 @@ impl Volumes {
     fn may_archive(&self, now: Time) -> bool {
         self.archiving.is_none() && now >= self.archive_at
     }
+}
+
+/// Whether the state can be had without the first `len` entries.
+fn is_summed_up(entries: &[Entry], len: usize, state: &State) -> bool {
+    headings(entries).any(|(at, _)| at >= len && State::of(&entries[at..]) == *state)
 }
 
 /// If two volumes follow the oldest: its length, and the next one's heading.

@@ -20,6 +20,9 @@ pub struct ShoreView {
     pub log_error: Option<String>,
     /// Only for the shore that was asked: whether the shared log has every record and entry that it has.
     pub has_shared_all: bool,
+    /// Of the tokens that were just revoked at the shore that was asked: those that this one has said it refuses too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub has_revoked: Vec<String>,
     /// The track's versions whose whole deltas it has synced, newest first.
     pub holds: Vec<Version>,
 }

@@ -92,6 +92,9 @@ pub enum Mood {
 }
 
 pub struct ShoreAlone {
+    /// The number that shore has at its next start, and how fast its wall clock is then.
+    pub id: BoatId,
+    pub clock_lead_s: u64,
     pub signer: OutsideSigner,
     pub node: Station,
     pub disk: Arc<MemoryDisk>,
@@ -128,9 +131,11 @@ impl ShoreAlone {
     pub fn new() -> Self {
         let disk = Arc::new(MemoryDisk::new(Arc::default(), 100_000_000));
         Store::provision(&*disk, &FLEET.trust, &FLEET.factory.model).unwrap();
-        let (node, store) = start(&disk, Duration::ZERO, SHORE.clone());
+        let (node, store) = start(&disk, (Duration::ZERO, 0), BoatId::SHORE, SHORE.clone());
         let (cohorts, missing_list, reports, answers, now, serial) = Default::default();
         let mut station = Self {
+            id: BoatId::SHORE,
+            clock_lead_s: 0,
             signer: OutsideSigner::default(),
             node,
             disk,
@@ -174,7 +179,11 @@ impl ShoreAlone {
 
     /// The test must then serve the shared log.
     pub fn restart_among_several(&mut self) {
-        self.restart_as(SHORE.clone().among_several(Membership { name: "shore".into(), is_founder: true }));
+        self.restart_as_member(Membership { name: "shore".into(), is_founder: true });
+    }
+
+    pub fn restart_as_member(&mut self, membership: Membership) {
+        self.restart_as(SHORE.clone().among_several(membership));
     }
 
     /// Returns whether the signer has answered a request.
@@ -196,7 +205,7 @@ impl ShoreAlone {
     }
 
     fn restart_as(&mut self, credentials: Credentials) {
-        (self.node, self.store) = start(&self.disk, self.now, credentials);
+        (self.node, self.store) = start(&self.disk, (self.now, self.clock_lead_s), self.id, credentials);
         self.answers.clear();
         self.jobs.clear();
         self.tick();
@@ -268,6 +277,10 @@ impl ShoreAlone {
     pub fn pass_a_second(&mut self) {
         self.now += Duration::from_secs(1);
         self.tick();
+    }
+
+    pub fn skip_to(&mut self, time: Time) {
+        self.now = time - Time(0);
     }
 
     /// Shore's wall clock began with the test.
@@ -421,7 +434,7 @@ impl ShoreAlone {
         }
     }
 
-    fn carry_out(&mut self) {
+    pub fn carry_out(&mut self) {
         loop {
             while let Some(output) = self.node.poll_output() {
                 match output {
@@ -474,13 +487,18 @@ fn saves_a_stage(job: &Job) -> bool {
     entries.any(|entry| matches!(entry.action, AuditAction::Staged { .. }))
 }
 
-fn start(disk: &Arc<MemoryDisk>, now: Duration, credentials: Credentials) -> (Station, Store) {
+fn start(
+    disk: &Arc<MemoryDisk>,
+    (now, lead_s): (Duration, u64),
+    id: BoatId,
+    credentials: Credentials,
+) -> (Station, Store) {
     let (store, contents) = Store::open(disk.clone(), Arc::new(Direct)).unwrap();
     let settings = Settings {
         strategy: driftnet_node::transfer::Config::default().build(driftnet_node::RadioKind::Links).unwrap(),
-        id: BoatId::SHORE,
+        id,
         key: key(0),
-        licence: Licence { station: BoatId::SHORE, key: key(0).public() }.sign(&FLEET.root, &FLEET.trust),
+        licence: Licence { station: id, key: key(0).public() }.sign(&FLEET.root, &FLEET.trust),
         frame_key: FrameKey([0; 32]),
         radio: Radio { kind: RadioKind::Links, bits_per_second: 2_000_000, share: 1.0 },
         sample_every: Default::default(),
@@ -489,7 +507,7 @@ fn start(disk: &Arc<MemoryDisk>, now: Duration, credentials: Credentials) -> (St
             audit_volumes: VOLUMES_KEPT.try_into().unwrap(),
             ..Retention::SHORE
         },
-        seed: now.as_secs() + 1000 * driftnet_lab::seed::shift(),
+        seed: now.as_secs() + 1000 * driftnet_lab::seed::shift() + (u64::from(id.0) << 32),
     };
-    (Station::new(settings, Some(credentials), contents, Time(0) + now, now.as_secs()), store)
+    (Station::new(settings, Some(credentials), contents, Time(0) + now, now.as_secs() + lead_s), store)
 }

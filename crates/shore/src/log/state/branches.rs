@@ -34,15 +34,7 @@ impl Branch {
 
 impl Branches {
     pub(super) fn apply(&mut self, entry: &Entry) {
-        let term = &entry.basis.term;
-        let mut inherited = Branch::default();
-        let first_term = (!term.is_first()).then_some(0);
-        for parent in term.parents.iter().copied().chain(first_term).filter_map(|id| self.0.remove(&id)) {
-            inherited.is_behind |= parent.is_behind;
-            inherited.rollbacks.extend(parent.rollbacks);
-            parent.on_tracks.into_iter().for_each(|(track, its)| inherited.rollbacks_on(track).extend(its));
-        }
-        let branch = self.0.entry(term.id).or_insert(inherited);
+        let branch = self.branch_of(entry);
         match entry.action {
             AuditAction::Restored => branch.is_behind = true,
             AuditAction::CaughtUp => *branch = Branch::default(),
@@ -57,6 +49,25 @@ impl Branches {
             }
             _ => {}
         }
+    }
+
+    fn branch_of(&mut self, entry: &Entry) -> &mut Branch {
+        let term = &entry.basis.term;
+        // An entry that is ahead will be placed in the shared log's term, so it makes no fork.
+        if entry.is_ahead()
+            && entry.action != AuditAction::Rejoined
+            && let Some(head) = self.0.keys().copied().max_by_key(|&id| id == term.id)
+        {
+            return self.0.entry(head).or_default();
+        }
+        let mut inherited = Branch::default();
+        let first_term = (!term.is_first()).then_some(0);
+        for parent in term.parents.iter().copied().chain(first_term).filter_map(|id| self.0.remove(&id)) {
+            inherited.is_behind |= parent.is_behind;
+            inherited.rollbacks.extend(parent.rollbacks);
+            parent.on_tracks.into_iter().for_each(|(track, its)| inherited.rollbacks_on(track).extend(its));
+        }
+        self.0.entry(term.id).or_insert(inherited)
     }
 
     pub fn heads(&self) -> impl Iterator<Item = u32> {

@@ -22,7 +22,7 @@ use self::{
     branches::Branches, instructions::Instructions, releases::Releases, steering::Steering, tokens::Tokens,
 };
 pub use self::{releases::PastRollback, tokens::Token};
-use super::{AuditAction, Author, Changes, Entry, OrderLog, Revision};
+use super::{AuditAction, Author, Changes, Entry, OrderLog, Position, Revision};
 use crate::{
     delivery::forecast::{PastDelivery, REMEMBERED},
     findings::WithoutFallback,
@@ -34,6 +34,8 @@ use crate::{
 pub(crate) struct State {
     /// How many entries this sums up.
     applied: u64,
+    /// The number of the latest amendment that has an entry.
+    amendments: u32,
     pub steering: Steering,
     pub branches: Branches,
     #[serde(skip_serializing_if = "Instructions::is_unused")]
@@ -46,7 +48,7 @@ pub(crate) struct State {
     /// The last few deliveries, oldest first.
     pub deliveries: Vec<PastDelivery>,
     /// The fields above are the default track's. Each other track has a state of its own here, without `applied`,
-    /// `branches` and `instructions`, which are about the whole log.
+    /// `amendments`, `branches` and `instructions`, which are about the whole log.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     tracks: BTreeMap<TrackName, Self>,
     /// Tokens hold for every track.
@@ -84,10 +86,16 @@ impl State {
 
     pub fn apply(&mut self, entry: &Entry) {
         if let Some(snapshot) = &entry.basis.snapshot {
-            self.take_in(snapshot);
+            self.take_in(snapshot, entry.position());
         }
         self.applied += 1;
         self.branches.apply(entry);
+        if entry.is_outdated() || self.repeats_an_amendment(entry) {
+            return;
+        }
+        if let AuditAction::Amended { number, .. } = entry.action {
+            self.amendments = self.amendments.max(number);
+        }
         self.instructions.apply(entry);
         self.tokens.apply(entry);
         if !entry.track.is_default() {
@@ -98,6 +106,13 @@ impl State {
         }
         let tracks = self.tracks.iter_mut().filter(|(track, _)| entry.bears_on(**track));
         tracks.for_each(|(_, state)| state.apply_to_track(entry));
+    }
+
+    /// Other shores may have heard an amendment and entered it before the shore that took it could. Its second entry must
+    /// not make all that was ordered in between seem older than the amendment.
+    fn repeats_an_amendment(&self, entry: &Entry) -> bool {
+        entry.basis.sharing.is_some()
+            && matches!(entry.action, AuditAction::Amended { number, .. } if number <= self.amendments)
     }
 
     /// The state of one track.
@@ -155,9 +170,9 @@ impl State {
 
     /// A snapshot stands in for entries that are archived or lost. If more entries have been applied than it sums up, then
     /// some came too late for it, and this state is the better one. The latest order counts, whichever of the two has it.
-    fn take_in(&mut self, snapshot: &Self) {
+    fn take_in(&mut self, snapshot: &Self, at: Position) {
         let steering = self.steering.merged_with(&snapshot.steering);
-        let tokens = self.tokens.merged_with(&snapshot.tokens);
+        let tokens = self.tokens.merged_with(&snapshot.tokens, at);
         let merged = |&track: &TrackName| {
             (track, self.track(track).steering.merged_with(&snapshot.track(track).steering))
         };

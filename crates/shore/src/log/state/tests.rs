@@ -3,11 +3,13 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use driftnet_base::Rng;
-use driftnet_release::{TrackName, Version};
+use driftnet_base::{Rng, Time};
+use driftnet_release::{BoatId, TrackName, Version};
 
 use crate::{
-    log::{AuditAction, Author, Ending, Entry, Heading, LocalLog, OrderLog, Proposal, Revision, State},
+    log::{
+        AuditAction, Author, Ending, Entry, Heading, LocalLog, OrderLog, Proposal, Revision, State, Volumes,
+    },
     orders::Plan,
 };
 
@@ -254,4 +256,57 @@ fn releases_that_are_only_published_crowd_out_no_recall_and_no_staged_release() 
     assert!(releases.of(Version(2)).unwrap().exposure.is_some());
     assert!(releases.of(Version(3)).unwrap().recall.is_some());
     assert_eq!(releases.all().count(), 64);
+}
+
+/// The log of shores that have entered `meanwhile`, once another that was cut off has placed `late` in it.
+fn after_a_cut(late: &[AuditAction], meanwhile: &[AuditAction]) -> Run {
+    let mut others = rolling_out();
+    let mut away = Run::from(&others.notes);
+    away.log = away.log.shared_as(Some(BoatId::SHORE));
+    late.iter().for_each(|action| away.write(2, action.clone()));
+    meanwhile.iter().for_each(|action| others.write(2, action.clone()));
+    away.take_in(&others.notes);
+    // One at a time, so that none is taken for a later word than the next.
+    while let Some(note) = { away.log.placings().next() } {
+        others.commit(note.clone());
+        away.commit(note);
+    }
+    let last = &others.log.entries()[1 + meanwhile.len()..];
+    assert!(last.iter().map(|it| &it.action).eq(late));
+    for run in [&away, &Run::from(&away.notes)] {
+        assert_eq!((run.log.entries(), &run.state), (others.log.entries(), &others.state));
+    }
+    others
+}
+
+#[test]
+fn a_late_pause_of_shores_own_counts_unless_the_operator_has_steered_since() {
+    let late = [AuditAction::CannotSign("too few boats".into()), AuditAction::Paused];
+    assert_eq!(after_a_cut(&late, &[heading()]).state.steering.stuck(), Some(Version(2)));
+    assert!(!after_a_cut(&late, &[AuditAction::Resumed]).is_paused());
+    assert!(!after_a_cut(&late, &[AuditAction::Began(Plan::default())]).is_paused());
+}
+
+#[test]
+fn a_late_amendment_and_withdrawal_undo_nothing_that_was_ordered_under_the_new_keys() {
+    let rotation = |by| [AuditAction::Amended { number: 1, by }, AuditAction::Withdrawn { by }];
+    let by = Author::Operator;
+    let anew = [AuditAction::Began(Plan::default()), AuditAction::Staged { percent: 3.0, by }];
+    let state = after_a_cut(&rotation(by), &[rotation(Author::Elsewhere), anew].concat()).state;
+    assert_eq!((state.steering.next_amendment, state.releases.of(Version(2)).unwrap().reached), (None, 3.0));
+}
+
+#[test]
+fn a_volume_is_not_archived_before_a_snapshot_has_all_that_it_holds() {
+    let mut run = rolling_out();
+    let mut other = Run::from(&run.notes);
+    other.write(3, AuditAction::RolledBack { by: Author::Operator });
+    for action in [AuditAction::Paused, heading(), heading(), AuditAction::Resumed] {
+        run.write(2, action);
+    }
+    run.take_in(&other.notes);
+    assert!(Volumes::new(9).poll_archive(Time(0), &run.log, &run.state).is_none());
+    assert!(Volumes::new(9).heading_due(Time(0), &run.log, &run.state).is_some());
+    run.write(2, heading());
+    assert!(Volumes::new(9).poll_archive(Time(0), &run.log, &run.state).is_some());
 }

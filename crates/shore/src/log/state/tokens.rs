@@ -1,15 +1,18 @@
 //! The API's tokens. Shore knows each only by the hash of its secret.
+//!
+//! A pipeline may make and revoke a token for every job, so a snapshot cannot list all that were ever revoked. It says
+//! instead how far it knows of the tokens that were made. One that it knows of and does not list is revoked.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    log::{AuditAction, Entry},
+    log::{AuditAction, Entry, Position},
     orders::{Role, TokenHash},
 };
 
-/// How many revoked tokens are remembered. The limit bounds the size of a snapshot.
+/// How many of the latest revocations are listed one by one.
 const MOST_REVOKED: usize = 256;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,44 +21,89 @@ pub struct Token {
     pub role: Role,
     pub made_unix_s: u64,
     pub made_by: Option<String>,
+    /// The position of its entry, or else of the first snapshot that is known to list it.
+    made_at: Option<Position>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub(crate) struct Tokens {
     pub valid: BTreeMap<TokenHash, Token>,
-    /// The revoked tokens, oldest first. A snapshot whose writer had not heard of a revocation must not bring the
-    /// token back.
+    /// The latest revocations, oldest first. These count even if the token's own entry is missing, or comes later.
     revoked: VecDeque<TokenHash>,
+    /// By the ID of each term, the last entry in it that made a token.
+    last_made: BTreeMap<u32, Position>,
+    /// The last snapshot that had no `last_made`. It is taken to know of every token before it.
+    all_known_to: Option<Position>,
 }
 
 impl Tokens {
     pub(super) fn is_unused(&self) -> bool {
-        self.valid.is_empty() && self.revoked.is_empty()
+        *self == Self::default()
     }
 
     pub(super) fn apply(&mut self, entry: &Entry) {
         match &entry.action {
             AuditAction::TokenMade { name, role, hash } => {
-                let (name, made_by) = (name.clone(), entry.who.clone());
-                self.admit(hash, Token { name, role: *role, made_unix_s: entry.unix_s, made_by });
+                let (name, made_by, at) = (name.clone(), entry.who.clone(), entry.position());
+                self.note_made(at);
+                if !self.revoked.contains(hash) {
+                    let token =
+                        Token { name, role: *role, made_unix_s: entry.unix_s, made_by, made_at: Some(at) };
+                    self.valid.insert(hash.clone(), token);
+                }
             }
-            AuditAction::TokenRevoked { hashes, .. } => hashes.iter().for_each(|hash| self.revoke(hash)),
+            // The operator revokes a name, and the shore that was asked may not have known its newest token.
+            AuditAction::TokenRevoked { name, hashes } => {
+                hashes.iter().chain(&self.named(name)).for_each(|hash| self.revoke(hash));
+            }
             _ => {}
         }
     }
 
-    /// The tokens that either side has made, and that neither has revoked.
-    pub(super) fn merged_with(&self, snapshot: &Self) -> Self {
+    /// Two tokens that were made at the same moment can share a name.
+    pub fn named(&self, name: &str) -> Vec<TokenHash> {
+        self.valid.iter().filter(|(_, token)| token.name == name).map(|(hash, _)| hash.clone()).collect()
+    }
+
+    /// Whether the entry revokes a token that is valid here.
+    pub fn has_missed(&self, entry: &Entry) -> bool {
+        let AuditAction::TokenRevoked { hashes, .. } = &entry.action else { return false };
+        hashes.iter().any(|hash| self.valid.contains_key(hash))
+    }
+
+    /// The tokens that either side has made, and that neither has revoked. `at` is the snapshot's position.
+    pub(super) fn merged_with(&self, snapshot: &Self, at: Position) -> Self {
         let mut merged = snapshot.clone();
-        self.valid.iter().for_each(|(hash, token)| merged.admit(hash, token.clone()));
-        self.revoked.iter().for_each(|hash| merged.revoke(hash));
+        if !snapshot.is_unused() && snapshot.last_made.is_empty() {
+            merged.all_known_to.get_or_insert(at);
+        }
+        let missed = Vec::from_iter(self.valid.iter().filter(|(hash, token)| !merged.rules_out(hash, token)));
+        merged.valid.retain(|hash, token| !self.rules_out(hash, token));
+        merged.valid.values_mut().for_each(|token| _ = token.made_at.get_or_insert(at));
+        for (hash, token) in missed {
+            merged.valid.entry(hash.clone()).or_insert_with(|| token.clone());
+        }
+        merged.all_known_to = merged.all_known_to.max(self.all_known_to);
+        self.last_made.values().for_each(|&made| merged.note_made(made));
+        let older = self.revoked.iter().rev().filter(|hash| !snapshot.revoked.contains(hash));
+        let room = MOST_REVOKED.saturating_sub(snapshot.revoked.len());
+        older.take(room).for_each(|hash| merged.revoked.push_front(hash.clone()));
         merged
     }
 
-    fn admit(&mut self, hash: &TokenHash, token: Token) {
-        if !self.revoked.contains(hash) {
-            self.valid.insert(hash.clone(), token);
+    /// Whether a token that another state lists has been revoked here.
+    fn rules_out(&self, hash: &TokenHash, token: &Token) -> bool {
+        let is_known =
+            |made: Position| Some(made) <= self.all_known_to.max(self.last_made.get(&made.term_id).copied());
+        let may_be_unlisted = self.revoked.len() >= MOST_REVOKED && token.made_at.is_some_and(is_known);
+        !self.valid.contains_key(hash) && (may_be_unlisted || self.revoked.contains(hash))
+    }
+
+    fn note_made(&mut self, at: Position) {
+        if Some(at) > self.all_known_to {
+            let last = self.last_made.entry(at.term_id).or_default();
+            *last = at.max(*last);
         }
     }
 
@@ -73,7 +121,7 @@ mod tests {
     use driftnet_release::Version;
 
     use super::*;
-    use crate::log::State;
+    use crate::log::{State, Term};
 
     fn made(name: &str) -> Entry {
         let action =
@@ -111,5 +159,41 @@ mod tests {
     #[test]
     fn a_revocation_counts_wherever_it_stands_in_the_log() {
         assert!(valid(&[revoked("a"), made("a")]).is_empty());
+    }
+
+    /// More tokens are made and revoked than a snapshot lists.
+    fn jobs(batch: u32) -> Vec<Entry> {
+        let names = (0..=MOST_REVOKED).map(|job| format!("job {batch}.{job}"));
+        names.flat_map(|name| [made(&name), revoked(&name)]).collect()
+    }
+
+    fn numbered(term: u32, parts: &[&[Entry]]) -> Vec<Entry> {
+        let number = |(serial, mut entry): (u64, Entry)| {
+            entry.basis.term = Term { number: term, id: term, parents: Vec::new() };
+            Entry { serial, ..entry }
+        };
+        (1..).zip(parts.concat()).map(number).collect()
+    }
+
+    #[test]
+    fn no_old_part_of_the_log_revives_a_token_or_ends_one() {
+        let log = numbered(0, &[&[made("a"), made("b")], &jobs(1), &[revoked("a"), made("c")], &jobs(2)]);
+        let newest = Entry { serial: 9999, ..snapshot(&log) };
+        let mut of_0_2_0 = newest.clone();
+        let tokens = &mut of_0_2_0.basis.snapshot.as_mut().unwrap().tokens;
+        tokens.last_made.clear();
+        tokens.valid.values_mut().for_each(|token| token.made_at = None);
+        for heading in [[newest], [of_0_2_0]] {
+            for len in [1, 3, 516, 517, 700] {
+                assert_eq!(valid(&[&log[..len], &heading].concat()), ["b", "c"], "after {len} entries");
+            }
+        }
+    }
+
+    #[test]
+    fn nor_does_a_snapshot_that_missed_hundreds_of_revocations() {
+        let first = numbered(0, &[&[made("a"), revoked("a"), made("b")], &jobs(1)]);
+        let blind = numbered(1, &[&[made("c")], &jobs(2)]);
+        assert_eq!(valid(&[&first[..], &[snapshot(&[&first[..1], &blind].concat())]].concat()), ["b", "c"]);
     }
 }

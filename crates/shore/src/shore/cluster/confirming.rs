@@ -1,6 +1,7 @@
 //! Some orders are in force before they would survive the loss of this shore. Their callers wait here until they would.
 //!
-//! A release waits for another shore to hold its whole delta. A rollback waits briefly for the shared log.
+//! A release waits for another shore to hold its whole delta. A rollback waits briefly for the shared log, and a
+//! revocation also for the word of each shore that is connected.
 
 use std::mem;
 
@@ -42,14 +43,21 @@ impl Shore {
         for mut order in mem::take(&mut self.cluster().unconfirmed) {
             let result = match order.release.clone() {
                 Some(release) => self.outcome_of_copying(&release, &mut order, read_at),
-                None => (is_shared || !is_in_touch || now - order.since >= ROLLBACK_SHARE_TIMEOUT)
-                    .then_some(Ok(())),
+                None => {
+                    let is_safe = (is_shared || !is_in_touch) && !self.awaits_a_shores_word(order.ticket);
+                    (is_safe || now - order.since >= ROLLBACK_SHARE_TIMEOUT).then_some(Ok(()))
+                }
             };
             match result {
                 Some(result) => self.out.push(Output::Submitted { ticket: order.ticket, result }),
                 None => self.cluster().unconfirmed.push(order),
             }
         }
+    }
+
+    fn awaits_a_shores_word(&self, ticket: Ticket) -> bool {
+        let mut shores = self.backhaul.shores();
+        self.cluster.as_ref().is_some_and(|it| shores.any(|(shore, _)| it.revocations.awaits(ticket, shore)))
     }
 
     fn outcome_of_copying(

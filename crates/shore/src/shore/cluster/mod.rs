@@ -4,6 +4,7 @@
 //! - `archives`: the volumes that have left those logs are copied from shore to shore.
 //! - `orders`: an order takes effect only by coming back from the shared log. Rollbacks do not wait for that.
 //! - `confirming`, `strays`: when an order is safe from the loss of this shore, and records that no shore took.
+//! - `revocations`: how a revocation reaches the other shores, and which of them have heard it.
 //! - `charge`: which shore judges the fleet and signs the missing-report lists.
 //! - `view`: what the operator is shown of the shores.
 
@@ -12,6 +13,7 @@ mod charge;
 mod confirming;
 mod orders;
 mod replication;
+mod revocations;
 mod strays;
 mod view;
 
@@ -40,6 +42,7 @@ pub(crate) struct Cluster {
     unconfirmed: Vec<confirming::InForce>,
     /// The records that came without an entry and are not in the shared log, with when each came.
     heard: BTreeMap<RecordId, (Time, Verified<Record>)>,
+    revocations: revocations::Revocations,
     charge: charge::Charge,
     /// The name of each other shore that has been heard since the start, and when it last was.
     seen: BTreeMap<BoatId, (String, Time)>,
@@ -60,6 +63,15 @@ impl Cluster {
     pub fn new(Membership { name, is_founder }: Membership) -> Self {
         Self { name, is_founder, ..Self::default() }
     }
+
+    fn handle_connected(&mut self, now: Time, peer: BoatId) {
+        self.archives.handle_connected(peer);
+        if peer.is_shore() {
+            self.charge.has_missed_reports = true;
+            // Its name comes with its first hello.
+            self.seen.entry(peer).or_insert_with(|| (format!("shore number {peer}"), now));
+        }
+    }
 }
 
 impl Shore {
@@ -73,10 +85,13 @@ impl Shore {
             (Input::Message(from, Message(Body::Archive(message))), Some(_)) if from.is_shore() => {
                 return self.handle_archive_message(from, message);
             }
+            (Input::Message(from, Message(Body::Revoked(note))), Some(_)) if from.is_shore() => {
+                self.handle_revoked(from, note);
+                true
+            }
             (input, cluster) => {
                 if let (Input::Connected(peer), Some(cluster)) = (&input, cluster) {
-                    cluster.charge.has_missed_reports |= peer.is_shore();
-                    cluster.archives.handle_connected(*peer);
+                    cluster.handle_connected(now, *peer);
                 }
                 self.backhaul.handle(now, &mut self.node, input)
             }
@@ -100,6 +115,7 @@ impl Shore {
             for (id, peer) in self.backhaul.shores() {
                 cluster.seen.insert(id, (peer.name.clone(), self.now));
             }
+            cluster.revocations.forget_old(self.now);
             let longest = self.backhaul.shores().map(|(_, peer)| peer.log_length).max().unwrap_or(0);
             if std::mem::replace(&mut cluster.longest_heard, longest) != longest
                 && longest > cluster.log.length()

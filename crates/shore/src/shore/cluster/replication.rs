@@ -48,7 +48,8 @@ impl Shore {
             // A record that does not verify is one that a later rotation has dropped.
             let record = item.record.clone().and_then(|bytes| ledger.trust().verify(bytes).ok());
             let record = record.filter(|record| ledger.record(record.id.into()).is_none());
-            let note = item.note.clone().filter(|note| self.log.lacks(note));
+            let note =
+                item.note.clone().filter(|note| self.log.lacks(note, |it| self.state.tokens.has_missed(it)));
             let brings_keys = record.as_ref().is_some_and(|it| it.content.is_roots());
             if record.is_some() || note.is_some() {
                 self.node.save_order(Noted { record, note }, Urgency::Committed, None);
@@ -64,7 +65,22 @@ impl Shore {
         }
     }
 
-    pub(super) fn mark(&self, cluster: &Cluster) -> Mark {
+    /// Whether the shared log has every record and entry that this shore has.
+    pub(super) fn has_shared_all(&self, cluster: &Cluster) -> bool {
+        cluster.shared_up_to == Some(self.mark(cluster))
+    }
+
+    /// Whether a snapshot of the state may be entered now. Any shore may need one, for an entry that only it has.
+    pub(crate) fn may_sum_up(&self) -> bool {
+        self.cluster.as_ref().is_none_or(|it| {
+            it.log.is_in_touch(self.now)
+                && !it.log.has_draft()
+                && it.orders.is_idle()
+                && self.has_shared_all(it)
+        })
+    }
+
+    fn mark(&self, cluster: &Cluster) -> Mark {
         (self.revision, fingerprint(self.node.ledgers()), cluster.log.length())
     }
 
@@ -91,8 +107,8 @@ impl Shore {
         let records = in_verifiable_order(ledger)
             .filter(|it| !waits(it))
             .map(|it| Item { record: Some(it.bytes.clone()), note: None });
-        let notes =
-            self.log.entries().iter().map(|it| Item { record: None, note: Some(it.basis.note.clone()) });
+        let notes = self.log.split().0.iter().map(|it| it.basis.note.clone()).chain(self.log.placings());
+        let notes = notes.map(|note| Item { record: None, note: Some(note) });
         let mut lacking = records.chain(notes).filter(|item| !item.parts().all(|part| log.contains(part)));
         let (mut items, mut size) = (Vec::new(), 0);
         while size < BATCH

@@ -43,13 +43,15 @@ impl Shore {
             unreachable_s: None,
             trouble: self.own_trouble(),
             log_error: (!cluster.has_majority(now)).then(|| cluster.why_no_majority()),
-            has_shared_all: cluster.shared_up_to == Some(self.mark(cluster)),
+            has_shared_all: self.has_shared_all(cluster),
+            has_revoked: Vec::new(),
             holds: deltas.iter().filter_map(|(release, held)| whole(release, held.len())).collect(),
         };
         let connected = self.backhaul.shores().map(|(id, peer)| ShoreView {
             name: peer.name.clone(),
             leads: peer.leads,
             trouble: peer.trouble,
+            has_revoked: cluster.revocations.heard_by(id),
             holds: deltas.iter().filter_map(|(it, _)| whole(it, self.backhaul.chunks_at(id, it))).collect(),
             ..ShoreView::default()
         });

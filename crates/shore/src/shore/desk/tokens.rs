@@ -42,9 +42,7 @@ impl Shore {
     }
 
     pub(super) fn revoke_token(&mut self, ticket: Ticket, name: String) -> Result<(), Refusal> {
-        // Two tokens that were made at the same moment can share a name.
-        let named = self.state.tokens.valid.iter().filter(|(_, token)| token.name == name);
-        let hashes: Vec<_> = named.map(|(hash, _)| hash.clone()).collect();
+        let hashes = self.state.tokens.named(&name);
         if hashes.is_empty() {
             return Err(Refusal::NoSuchToken(name));
         }

@@ -67,6 +67,7 @@ impl Shore {
         self.state.follow(&self.log, &mut self.revision);
         let Some(entry) = committed else { return };
         self.recovery.handle_committed(&entry);
+        self.announce_if_revocation(&entry);
         let (track, has_stage) = (entry.track, entry.basis.stage.is_some());
         self.out.event_of(track, Event::Audit { entry: Box::new(entry) });
         if has_stage {
@@ -98,14 +99,19 @@ impl Shore {
     pub(crate) fn tidy_log(&mut self) {
         self.log.handle_idle();
         let Some(last) = self.log.entries().last() else { return };
-        if self.may_steer()
+        if last.is_ahead() && self.cluster.is_none() {
+            // The backup of one of several shores has been restored as a lone one.
+            for note in self.log.placings() {
+                self.node.save_order(Noted { record: None, note: Some(note) }, Urgency::Committed, None);
+            }
+        } else if self.may_sum_up()
             && let Some(heading) = self.volumes.heading_due(self.now, &self.log, &self.state)
         {
             let mut entry = self.entry(last.version, AuditAction::Heading(heading), None);
             entry.basis.snapshot = Some(Box::new(self.state.clone()));
             self.append(None, Proposal { entry, record: None, ticket: None });
         } else if !self.node.awaits_spares()
-            && let Some(volume) = self.volumes.poll_archive(self.now, &self.log)
+            && let Some(volume) = self.volumes.poll_archive(self.now, &self.log, &self.state)
         {
             self.out.job(Job::Archive(volume));
         }
@@ -130,6 +136,9 @@ impl Shore {
         self.open_term_if_blind();
         self.log.append(expected, proposal);
         while let Some(write) = self.log.poll_write() {
+            if let Some((ticket, note)) = write.ticket.zip(write.noted.note.as_ref()) {
+                self.follow_if_revocation(ticket, note);
+            }
             self.node.save_order(write.noted, write.urgency, write.ticket);
         }
     }

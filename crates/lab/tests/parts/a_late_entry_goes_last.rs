@@ -1,0 +1,103 @@
+//! What a shore enters while it is cut off reaches every log, at its end, and no revoked token comes back.
+
+use driftnet_shore::{AuditAction, Author, Order, Role, TokenHash};
+
+use crate::{shore_alone::NEW, three_shores::*};
+
+fn make(name: &str, secret: impl ToString) -> Order {
+    Order::MakeToken { name: name.into(), role: Role::Admin, hash: TokenHash(secret.to_string()) }
+}
+
+fn revoke(name: &str) -> Order {
+    Order::RevokeToken(name.into())
+}
+
+fn accepting(coast: &ThreeShores, secret: &str) -> Vec<usize> {
+    let hash = TokenHash(secret.into());
+    let accepts = |&at: &usize| coast.shores[at].node.tokens().is_some_and(|it| it.contains_key(&hash));
+    ALL.into_iter().filter(accepts).collect()
+}
+
+fn with_a_token() -> ThreeShores {
+    let mut coast = ThreeShores::new();
+    coast.order(FIRST, make("ci", "leaked"));
+    assert_eq!(accepting(&coast, "leaked"), ALL);
+    coast
+}
+
+#[test]
+fn a_revocation_and_a_rollback_reach_every_log_though_the_others_have_archived_a_volume() {
+    let mut coast = with_a_token();
+    coast.set_reach(EAST, Reach::Nothing);
+    coast.order(EAST, revoke("ci"));
+    coast.order(EAST, Order::Abort(NEW));
+    (0..1050).for_each(|_| coast.order(FIRST, hold(0)));
+    coast.start(EAST, Reach::All);
+    for _ in 0..2 {
+        coast.wait(10);
+        assert_eq!(accepting(&coast, "leaked"), [0; 0]);
+        let view = coast.view(FIRST);
+        let count =
+            |is_it: fn(&AuditAction) -> bool| view.audit.iter().filter(|it| is_it(&it.action)).count();
+        assert_eq!(count(|it| matches!(it, AuditAction::TokenRevoked { .. })), 1);
+        assert_eq!(count(|it| matches!(it, AuditAction::RolledBack { .. })), 1);
+        assert_eq!(view.history.rollbacks[0].entry.action, AuditAction::RolledBack { by: Author::Operator });
+        for other in [WEST, EAST].map(|it| coast.view(it)) {
+            assert!(other.audit == view.audit && other.history == view.history);
+        }
+        ALL.into_iter().for_each(|shore| coast.start(shore, Reach::All));
+    }
+}
+
+#[test]
+fn a_late_revocation_takes_the_newest_token_of_its_name_and_none_that_is_made_afterwards() {
+    let mut coast = with_a_token();
+    coast.set_reach(EAST, Reach::Nothing);
+    coast.order(FIRST, revoke("ci"));
+    coast.order(FIRST, make("ci", "second"));
+    coast.order(EAST, revoke("ci"));
+    coast.set_reach(EAST, Reach::All);
+    coast.wait(3);
+    assert_eq!(accepting(&coast, "second"), [0; 0]);
+    coast.order(FIRST, make("ci", "third"));
+    coast.start(EAST, Reach::All);
+    coast.wait(3);
+    assert_eq!(accepting(&coast, "third"), ALL);
+}
+
+#[test]
+fn a_shore_that_slept_through_hundreds_of_revocations_and_a_refill_revives_no_token() {
+    let mut coast = with_a_token();
+    coast.order(FIRST, make("ana", "kept"));
+    coast.set_reach(EAST, Reach::Off);
+    coast.order(FIRST, revoke("ci"));
+    for job in 0..600 {
+        coast.order(FIRST, make("job", job));
+        coast.order(FIRST, revoke("job"));
+    }
+    (0..400).for_each(|_| coast.order(FIRST, hold(0)));
+    coast.log = SharedLog::default();
+    coast.wait(5);
+    coast.start(EAST, Reach::All);
+    coast.wait(5);
+    assert_eq!([accepting(&coast, "leaked"), accepting(&coast, "kept")], [vec![], ALL.into()]);
+}
+
+#[test]
+fn a_shore_has_heard_of_a_revocation_only_by_its_own_word() {
+    for (reach, has_said, refuses) in [
+        (Reach::All, true, true),
+        (Reach::OnlyLinks, true, true),
+        (Reach::OnlyLog, false, true),
+        (Reach::Nothing, false, false),
+    ] {
+        let mut coast = with_a_token();
+        coast.order(FIRST, revoke("ci"));
+        coast.order(FIRST, make("ci", "second"));
+        coast.set_reach(EAST, reach);
+        coast.order(FIRST, revoke("ci"));
+        coast.wait(1);
+        let east = coast.view(FIRST).shores.into_iter().find(|it| it.name == NAMES[EAST]).unwrap();
+        assert_eq!([east.has_revoked == ["ci"], accepting(&coast, "second").is_empty()], [has_said, refuses]);
+    }
+}
