@@ -106,7 +106,7 @@ impl Shore {
         unix_s: u64,
     ) -> Self {
         let cluster = credentials.membership.clone().map(Cluster::new);
-        let log = LocalLog::open(&contents.notes);
+        let log = LocalLog::open(&contents.notes).shared_as(cluster.is_some().then_some(settings.id));
         let volumes = Volumes::new(settings.retention.audit_volumes.get());
         let recovery = Recovery::new(now, &contents, log.entries(), cluster.is_none());
         let second_is_blank = contents.second_is_blank;
