@@ -6,6 +6,8 @@
 //! | `head` | The log's [`Head`]. Each append compares and replaces it in one transaction. |
 //! | `leader` | The number of the shore that leads, on a lease. |
 
+mod replies;
+
 use std::{
     collections::VecDeque,
     path::Path,
@@ -17,6 +19,7 @@ use anyhow::{Context, Result, bail};
 use base64::{Engine, engine::general_purpose::STANDARD as BASE64};
 use driftnet_release::{BoatId, Hash};
 use driftnet_shore::backhaul::{Head, LEASE, LogReply, LogRequest};
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 use tokio_rustls::rustls::crypto::aws_lc_rs;
 use ureq::{
@@ -24,6 +27,7 @@ use ureq::{
     tls::{Certificate, ClientCert, PrivateKey, RootCerts, TlsConfig},
 };
 
+use self::replies::{Failure, Lease, Pair, Renewed, Transacted};
 use crate::{
     Address,
     certificates::{self, Service},
@@ -87,16 +91,14 @@ impl Etcd {
     }
 
     fn ask(&self, request: &LogRequest) -> Result<LogReply> {
-        let answer = self.call("kv/txn", &self.transaction(request)?)?;
-        let [head, batches, leader] = list(&answer["responses"]).last_chunk().context("a read is missing")?;
-        let [head, batches, leader] =
-            [head, batches, leader].map(|read| list(&read["response_range"]["kvs"]));
+        let answer: Transacted = self.call("kv/txn", &self.transaction(request)?)?;
+        let [head, batches, leader] = answer.reads()?;
         let in_order =
-            (request.head.length..).zip(batches).take_while(|(at, it)| it["key"] == self.batch_key(*at));
+            (request.head.length..).zip(batches).take_while(|(at, it)| it.key == self.batch_key(*at));
         Ok(LogReply {
-            batches: in_order.map(|(_, batch)| Ok(value(batch)?.into())).collect::<Result<_>>()?,
+            batches: in_order.map(|(_, batch)| batch.value.into()).collect(),
             head: match head.first() {
-                Some(head) => postcard::from_bytes(&value(head)?)?,
+                Some(head) => postcard::from_bytes(&head.value)?,
                 None => Head::default(),
             },
             leader: self.elect(leader.first(), request.wants_lead)?,
@@ -127,25 +129,26 @@ impl Etcd {
     }
 
     /// Takes or renews the lead if that is wanted, and returns who has it.
-    fn elect(&self, leader: Option<&Value>, wants_lead: bool) -> Result<Option<BoatId>> {
+    fn elect(&self, leader: Option<&Pair>, wants_lead: bool) -> Result<Option<BoatId>> {
         if let Some(leader) = leader {
-            let id = BoatId(String::from_utf8(value(leader)?)?.parse()?);
+            let id = BoatId(str::from_utf8(&leader.value)?.parse()?);
             if id == self.own && wants_lead {
-                self.call("lease/keepalive", &json!({ "ID": leader["lease"] }))?;
+                let lease = leader.lease.as_ref().context("the key `leader` has no lease")?;
+                let renewed: Renewed = self.call("lease/keepalive", &json!({ "ID": lease }))?;
+                return Ok(renewed.result.is_alive().then_some(id));
             }
             return Ok(Some(id));
         }
         if !wants_lead {
             return Ok(None);
         }
-        let lease = self.call("lease/grant", &json!({ "TTL": LEASE.as_secs() }))?;
-        let lease = lease.get("ID").context("the lease has no ID")?;
-        let put = json!({ "key": self.key("leader"), "value": BASE64.encode(self.own.to_string()), "lease": lease });
+        let lease: Lease = self.call("lease/grant", &json!({ "TTL": LEASE.as_secs() }))?;
+        let put = json!({ "key": self.key("leader"), "value": BASE64.encode(self.own.to_string()), "lease": lease.id });
         let claim = json!({ "compare": [self.is_absent("leader")], "success": [{ "request_put": put }] });
-        Ok((self.call("kv/txn", &claim)?["succeeded"] == true).then_some(self.own))
+        Ok(self.call::<Transacted>("kv/txn", &claim)?.succeeded.then_some(self.own))
     }
 
-    fn call(&self, method: &str, body: &Value) -> Result<Value> {
+    fn call<T: DeserializeOwned>(&self, method: &str, body: &Value) -> Result<T> {
         // With this header, a member that has no majority says so at once.
         let request = self
             .agent
@@ -153,16 +156,16 @@ impl Etcd {
             .header("Grpc-Metadata-Hasleader", "true");
         let timeout = if self.misses < self.members.len() { REQUEST_TIMEOUT } else { SLOW_REQUEST_TIMEOUT };
         let mut response = request.config().timeout_global(Some(timeout)).build().send(body.to_string())?;
-        let answer = serde_json::from_slice::<Value>(&response.body_mut().with_config().read_to_vec()?);
+        let answer = response.body_mut().with_config().read_to_vec()?;
         if !response.status().is_success() {
-            match answer.unwrap_or_default()["message"].as_str() {
-                Some(message) => bail!("{message}"),
-                None => {
+            match serde_json::from_slice(&answer) {
+                Ok(Failure { message }) => bail!("{message}"),
+                Err(_) => {
                     bail!("HTTP status {}; etcd must not have its gRPC gateway turned off", response.status())
                 }
             }
         }
-        Ok(answer?)
+        serde_json::from_slice(&answer).with_context(|| format!("the answer to {method} is not etcd's"))
     }
 
     fn is_absent(&self, name: &str) -> Value {
@@ -176,13 +179,4 @@ impl Etcd {
     fn batch_key(&self, number: u64) -> String {
         self.key(&format!("log/{number:020}"))
     }
-}
-
-/// etcd leaves out a list that is empty.
-fn list(field: &Value) -> &[Value] {
-    field.as_array().map_or(&[], Vec::as_slice)
-}
-
-fn value(pair: &Value) -> Result<Vec<u8>> {
-    Ok(BASE64.decode(pair["value"].as_str().context("a key has no value")?)?)
 }
