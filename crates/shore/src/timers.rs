@@ -112,8 +112,6 @@ pub(crate) const CHUNK_TIMEOUT: Duration = seconds(10);
 pub const LEASE: Duration = seconds(8);
 /// A shore reads the shared log again at its first turn after this long. Shore has a turn at least once a second.
 pub(crate) const LOG_READ_INTERVAL: Duration = millis(500);
-/// A shore that has read nothing from the shared log this long after its start is cut off, and goes by its own disk.
-pub(crate) const FIRST_READ_TIMEOUT: Duration = seconds(5);
 /// How long an order waits for a majority. This lets etcd elect another leader, and a request to a member that hangs
 /// time out twice.
 pub(crate) const MAJORITY_TIMEOUT: Duration = seconds(12);

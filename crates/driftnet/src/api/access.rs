@@ -16,23 +16,31 @@ const LONGEST_NAME: usize = 80;
 
 type Tokens = BTreeMap<TokenHash, Token>;
 
-/// Holds `None` on a boat, and until shore has read its log.
 #[derive(Clone, Default)]
-pub struct Access(Arc<Mutex<Option<Tokens>>>);
+pub struct Access(Arc<Mutex<Known>>);
+
+#[derive(Default)]
+struct Known {
+    /// `None` on a boat, and until the protocol loop runs.
+    tokens: Option<Tokens>,
+    /// See [`Station::takes_tokens`](driftnet_shore::Station::takes_tokens).
+    is_ready: bool,
+}
 
 impl Access {
-    pub fn update(&self, valid: &Tokens) {
-        let mut tokens = self.lock();
-        if tokens.as_ref() != Some(valid) {
-            *tokens = Some(valid.clone());
+    pub fn update(&self, tokens: &Tokens, is_ready: bool) {
+        let mut known = self.lock();
+        known.is_ready = is_ready;
+        if known.tokens.as_ref() != Some(tokens) {
+            known.tokens = Some(tokens.clone());
         }
     }
 
     pub fn is_ready(&self) -> bool {
-        self.lock().is_some()
+        self.lock().is_ready
     }
 
-    /// Returns once shore has its tokens, or after longer than a shore that is cut off takes to fall back on its own.
+    /// Returns once shore takes tokens, or after longer than a start takes if etcd answers.
     pub async fn wait_until_ready(&self) {
         let until = Instant::now() + Duration::from_secs(8);
         while !self.is_ready() && Instant::now() < until {
@@ -41,12 +49,14 @@ impl Access {
     }
 
     pub fn token(&self, hash: &TokenHash) -> Result<Token, Denied> {
-        self.lock().as_ref().and_then(|tokens| tokens.get(hash).cloned()).ok_or(Denied::UnknownToken)
+        let known = self.lock();
+        let token = known.tokens.as_ref().and_then(|tokens| tokens.get(hash));
+        token.filter(|token| known.is_ready && !token.is_suspended).cloned().ok_or(Denied::UnknownToken)
     }
 
-    /// The valid tokens, in the order of their names.
+    /// The tokens that are not revoked, in the order of their names.
     pub fn tokens(&self) -> Option<Vec<Token>> {
-        let mut tokens = Vec::from_iter(self.lock().as_ref()?.values().cloned());
+        let mut tokens = Vec::from_iter(self.lock().tokens.as_ref()?.values().cloned());
         tokens.sort_by(|a, b| a.name.cmp(&b.name));
         Some(tokens)
     }
@@ -75,7 +85,7 @@ impl Access {
         }
     }
 
-    fn lock(&self) -> MutexGuard<'_, Option<Tokens>> {
+    fn lock(&self) -> MutexGuard<'_, Known> {
         self.0.lock().expect("a panic ends the daemon")
     }
 }

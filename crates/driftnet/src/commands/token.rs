@@ -27,7 +27,7 @@ pub enum Token {
         #[command(flatten)]
         station: ClientArgs,
     },
-    /// List the valid tokens
+    /// List the tokens that are not revoked
     List(ClientArgs),
     /// Make a token worthless, at once
     Revoke {
@@ -35,6 +35,8 @@ pub enum Token {
         #[command(flatten)]
         station: ClientArgs,
     },
+    /// After a restore, accept the suspended tokens again. First revoke any that was revoked after the backup
+    Confirm(ClientArgs),
 }
 
 #[derive(Args, Deserialize, ToSchema)]
@@ -69,6 +71,8 @@ struct Listed {
     role: Role,
     made_unix_s: u64,
     made_by: Option<String>,
+    /// Shore was restored, and refuses the token until `driftnet token confirm`.
+    suspended: bool,
 }
 
 #[derive(Serialize, ToSchema)]
@@ -85,7 +89,10 @@ fn role_schema() -> ObjectBuilder {
 
 impl Token {
     pub fn station(&self) -> &ClientArgs {
-        let (Self::Create { station, .. } | Self::List(station) | Self::Revoke { station, .. }) = self;
+        let (Self::Create { station, .. }
+        | Self::List(station)
+        | Self::Confirm(station)
+        | Self::Revoke { station, .. }) = self;
         station
     }
 
@@ -99,6 +106,10 @@ impl Token {
                 format.tell(&created, token)
             }
             Self::List(_) => format.print(&list(&shore)?),
+            Self::Confirm(_) => {
+                shore.on_track(TrackName::DEFAULT).order(Order::ConfirmTokens)?;
+                format.print(&list(&shore)?)
+            }
             Self::Revoke { name, .. } => {
                 let revoked = revoke(&shore, name)?;
                 if !revoked.out_of_touch.is_empty() {
@@ -125,11 +136,12 @@ impl NewToken {
 }
 
 pub fn list(shore: &Client) -> Result<Tokens> {
-    let listed = |driftnet_shore::Token { name, role, made_unix_s, made_by, .. }| Listed {
+    let listed = |driftnet_shore::Token { name, role, made_unix_s, made_by, is_suspended, .. }| Listed {
         name,
         role,
         made_unix_s,
         made_by,
+        suspended: is_suspended,
     };
     Ok(Tokens { tokens: shore.tokens()?.into_iter().map(listed).collect() })
 }
@@ -146,9 +158,13 @@ impl fmt::Display for Tokens {
             return write!(f, "There are no tokens. `driftnet token create` makes one.");
         };
         write!(f, "{:width$}  ROLE     MADE                  BY", "NAME")?;
-        self.tokens.iter().try_for_each(|Listed { name, role, made_unix_s, made_by }| {
+        self.tokens.iter().try_for_each(|Listed { name, role, made_unix_s, made_by, suspended }| {
             let made = humantime::format_rfc3339_seconds(UNIX_EPOCH + Duration::from_secs(*made_unix_s));
-            write!(f, "\n{name:width$}  {role:7}  {made}  {}", shown(made_by.as_deref().unwrap_or_default()))
+            let (by, mark) = (
+                shown(made_by.as_deref().unwrap_or_default()),
+                if *suspended { "  (suspended)" } else { "" },
+            );
+            write!(f, "\n{name:width$}  {role:7}  {made}  {by}{mark}")
         })
     }
 }

@@ -89,7 +89,9 @@ impl Request {
             ) => Some(Role::Release),
             // A boat's commands may print anything, so its log is more than a viewer should see.
             Self::BoatLogs(_) => Some(Role::Release),
-            Self::Order(Order::MakeToken { .. } | Order::RevokeToken(_)) => Some(Role::Admin),
+            Self::Order(Order::MakeToken { .. } | Order::RevokeToken(_) | Order::ConfirmTokens) => {
+                Some(Role::Admin)
+            }
             Self::Amend | Self::Backup | Self::Tokens | Self::TestNotify => Some(Role::Admin),
             // The dashboard's address holds a secret under which orders have no verified name.
             Self::Hold(_) | Self::Dashboard => None,
@@ -121,7 +123,9 @@ impl Request {
 /// The caller's token does not allow the request.
 #[derive(Debug, thiserror::Error, Serialize, Deserialize)]
 pub enum Denied {
-    #[error("the token is wrong, or has been revoked; `driftnet token create` at shore makes another")]
+    #[error(
+        "the token is wrong, or has been revoked, or is suspended after a restore; see `driftnet token list` at shore"
+    )]
     UnknownToken,
     #[error("{0}")]
     Forbidden(String),

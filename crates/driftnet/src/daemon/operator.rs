@@ -27,7 +27,7 @@ impl Operator {
 
     /// Call at each turn of the loop, since another shore may have made or revoked a token.
     pub fn share_tokens(&self, node: &Station) {
-        node.tokens().into_iter().for_each(|valid| self.access.update(valid));
+        node.tokens().into_iter().for_each(|tokens| self.access.update(tokens, node.takes_tokens()));
     }
 
     pub fn serve(

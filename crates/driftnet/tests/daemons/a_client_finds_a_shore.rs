@@ -95,14 +95,27 @@ fn an_order_passes_over_a_shore_that_answers_but_has_no_majority() {
     let harbour = &mut coast.harbour;
     harbour.publish(2);
     harbour.stop("shore", Signal::TERM);
-    let [etcd, nothing] = [0, 50].map(|place| etcd_address(harbour, place).to_string());
-    let config = harbour.read("shore/driftnet.toml").replace(&etcd, &nothing);
+    let (etcd, cut) = (etcd_address(harbour, 0).to_string(), harbour.path("cut"));
+    let relay = lossy_relay(etcd.clone(), move || cut.exists());
+    let config = harbour.read("shore/driftnet.toml").replace(&format!("https://{etcd}"), &relay);
     fs::write(harbour.path("shore/driftnet.toml"), config).unwrap();
     harbour.start("shore");
+    let (first, has_majority) = (ci.at(&harbour.api_url("shore")), || {
+        harbour.status("shore")["fleet"]["shores"][0]["log_error"].is_null()
+    });
+    harbour.wait_until("shore has read the log", has_majority);
+    fs::write(harbour.path("cut"), "").unwrap();
+    harbour.wait_until("shore has lost its majority", || !has_majority());
 
-    assert!(ci.at(&harbour.api_url("shore")).json("status")["fleet"]["shores"][0]["log_error"].is_string());
+    assert!(first.json("status")["fleet"]["shores"][0]["log_error"].is_string());
     ci.ok("stage 2 --percent 100");
     harbour.wait_running("auk", 2);
+
+    harbour.stop("shore", Signal::TERM);
+    harbour.start("shore");
+    first.refused("status", "has not reached etcd");
+    assert!(harbour.at_shore("token list").contains("ci"));
+    ci.ok("hold 0s auk --timeout 0s");
 }
 
 #[test]

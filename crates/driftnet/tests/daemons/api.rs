@@ -133,7 +133,7 @@ pub fn answer_of(curl: Output) -> (u16, Value) {
 
 /// Returns the URL of a relay to `address`. Once `is_cut` holds, it closes each connection in place of passing an answer on.
 pub fn lossy_relay(address: String, is_cut: impl Fn() -> bool + Clone + Send + 'static) -> String {
-    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let listener = TcpListener::bind((address.split_once(':').unwrap().0, 0)).unwrap();
     let url = format!("https://{}", listener.local_addr().unwrap());
     thread::spawn(move || {
         for mut client in listener.incoming().flatten() {

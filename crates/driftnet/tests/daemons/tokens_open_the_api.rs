@@ -208,6 +208,9 @@ fn tokens_and_revocations_outlast_a_crash_and_a_restore_and_no_file_holds_a_secr
             assert!(harbour.ok("restore backup --out shore").contains("driftnet token list"));
         }
         harbour.start("shore");
+        if is_lost {
+            harbour.at_shore("token confirm");
+        }
         kept.ok("status");
         revoked.refused("status", "revoked");
         harbour.copy("first-ca.pem", "shore/data/api-ca.pem");
@@ -237,7 +240,33 @@ fn a_backup_from_elsewhere_has_no_key_and_restores_once_the_keys_are_added() {
     harbour.copy("spare/identity", "copy");
     harbour.ok("restore copy --out shore");
     harbour.start("shore");
+    harbour.at_shore("token confirm");
     assert!(ana.ok("status --audit").contains("staged to 100% by the operator (tester)"));
+}
+
+#[test]
+fn a_restore_brings_back_no_token_that_was_revoked_after_the_backup() {
+    let mut harbour = Harbour::with_api(&["auk"]);
+    let (kept, leaked) = (harbour.holder("kept", "view"), harbour.holder("leaked", "admin"));
+    harbour.at_shore("backup backup");
+    harbour.at_shore("token revoke leaked");
+    harbour.stop("shore", Signal::KILL);
+    fs::remove_dir_all(harbour.path("shore")).unwrap();
+    harbour.ok("restore backup --out shore");
+    harbour.start("shore");
+    leaked.refused("token list", "suspended");
+
+    let new = harbour.holder("new", "admin");
+    harbour.stop("shore", Signal::KILL);
+    harbour.start("shore");
+    leaked.refused("token confirm", "suspended");
+    assert!(new.ok("status").contains("`driftnet token confirm`"));
+    assert_eq!(new.ok("token list").matches("(suspended)").count(), 2);
+    new.ok("token revoke leaked");
+    new.ok("token confirm");
+    assert!(!kept.ok("status").contains("`driftnet token confirm`"));
+    leaked.refused("status", "revoked");
+    new.refused("token confirm", "nothing to confirm");
 }
 
 #[test]

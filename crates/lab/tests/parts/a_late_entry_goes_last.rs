@@ -1,6 +1,6 @@
 //! What a shore enters while it is cut off reaches every log, at its end, and no revoked token comes back.
 
-use driftnet_shore::{AuditAction, Author, Order, Role, TokenHash};
+use driftnet_shore::{Alert, AuditAction, Author, Order, Plan, Role, TokenHash, notes_of_restore};
 
 use crate::{shore_alone::NEW, three_shores::*};
 
@@ -14,7 +14,10 @@ fn revoke(name: &str) -> Order {
 
 fn accepting(coast: &ThreeShores, secret: &str) -> Vec<usize> {
     let hash = TokenHash(secret.into());
-    let accepts = |&at: &usize| coast.shores[at].node.tokens().is_some_and(|it| it.contains_key(&hash));
+    let accepts = |&at: &usize| {
+        let shore = &coast.shores[at].node;
+        shore.takes_tokens() && shore.tokens().unwrap().get(&hash).is_some_and(|it| !it.is_suspended)
+    };
     ALL.into_iter().filter(accepts).collect()
 }
 
@@ -99,5 +102,50 @@ fn a_shore_has_heard_of_a_revocation_only_by_its_own_word() {
         coast.wait(1);
         let east = coast.view(FIRST).shores.into_iter().find(|it| it.name == NAMES[EAST]).unwrap();
         assert_eq!([east.has_revoked == ["ci"], accepting(&coast, "second").is_empty()], [has_said, refuses]);
+    }
+}
+
+#[test]
+fn a_shore_takes_no_token_until_it_has_read_the_log_however_long_that_takes() {
+    let mut coast = with_a_token();
+    coast.order(FIRST, make("ana", "kept"));
+    coast.set_reach(EAST, Reach::Off);
+    coast.order(FIRST, revoke("ci"));
+    coast.start(EAST, Reach::OnlyLinks);
+    coast.wait(600);
+    assert_eq!(accepting(&coast, "leaked"), [0; 0]);
+    for reach in [Reach::All, Reach::Nothing] {
+        coast.set_reach(EAST, reach);
+        coast.wait(60);
+        assert_eq!([accepting(&coast, "leaked"), accepting(&coast, "kept")], [vec![], ALL.into()]);
+    }
+}
+
+#[test]
+fn a_restore_pauses_rollouts_and_suspends_tokens_only_if_the_shared_log_is_lost_too() {
+    for is_log_lost in [false, true] {
+        let mut coast = with_a_token();
+        coast.order(FIRST, Order::Begin(NEW, Plan::default()));
+        coast.set_reach(EAST, Reach::Off);
+        let (east, restore) = (&mut coast.shores[EAST], |notes: &[_]| notes_of_restore(notes, 0, 7).0);
+        let notes = restore(&east.notes());
+        east.add_notes(notes.clone());
+        if is_log_lost {
+            ALL.into_iter().for_each(|shore| coast.set_reach(shore, Reach::Off));
+            coast.log = SharedLog::default();
+        }
+        coast.start(EAST, Reach::Nothing);
+        coast.wait(40);
+        for shore in [EAST, WEST, FIRST] {
+            coast.start(shore, Reach::All);
+            coast.wait(15);
+        }
+        assert_eq!(accepting(&coast, "leaked").len(), if is_log_lost { 0 } else { 3 });
+        assert_eq!(coast.shores[EAST].notes().contains(&notes[0]), is_log_lost);
+        for view in ALL.map(|shore| coast.view(shore)) {
+            assert!(view.audit == coast.view(FIRST).audit);
+            let is_suspended = view.alerts.contains(&Alert::TokensSuspended);
+            assert_eq!([view.rollout.unwrap().paused, is_suspended], [is_log_lost; 2]);
+        }
     }
 }

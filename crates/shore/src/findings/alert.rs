@@ -39,6 +39,8 @@ pub enum Alert {
     SignerFails(String),
     /// This version is sick, and shore has failed to sign its rollback. Shore goes on trying.
     CannotRecall(Version),
+    /// Shore was restored, and refuses the tokens from before that until the operator confirms them.
+    TokensSuspended,
 }
 
 impl Alert {

@@ -47,6 +47,9 @@ pub struct Basis {
     pub(crate) is_conditional: bool,
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub(crate) overtakes: BTreeSet<Position>,
+    /// With a restore: the tokens that were made before it await the operator's word.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub(crate) suspends_tokens: bool,
     /// With a stage of shore's own: its signed record.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) stage: Option<Bytes>,
@@ -142,6 +145,10 @@ pub enum AuditAction {
     },
     TokenRevoked {
         name: String,
+        hashes: Vec<TokenHash>,
+    },
+    /// The operator has said that these tokens, from before a restore, were not revoked.
+    TokensConfirmed {
         hashes: Vec<TokenHash>,
     },
     PastVerdict(Box<PastVerdict>),

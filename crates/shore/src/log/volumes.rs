@@ -24,6 +24,8 @@ pub(crate) struct Volumes {
     copy: Option<VolumeFile>,
     /// The names of such files that this run has saved. Only their new lines are kept, which may get another name.
     copied: BTreeSet<String>,
+    /// Notes that are to leave the disk for no file.
+    discarded: Vec<Bytes>,
 }
 
 /// What is on its way to a file.
@@ -34,7 +36,14 @@ enum Archiving {
 
 impl Volumes {
     pub fn new(kept: u32) -> Self {
-        Self { kept, archiving: None, archive_at: Time::default(), copy: None, copied: BTreeSet::new() }
+        Self {
+            kept,
+            archiving: None,
+            archive_at: Time::default(),
+            copy: None,
+            copied: BTreeSet::new(),
+            discarded: Vec::new(),
+        }
     }
 
     /// Whether the log is long enough for some shore to have archived a volume, and this one is ready to save another.
@@ -49,6 +58,10 @@ impl Volumes {
     /// Has another shore's file archived here too.
     pub fn add_copy(&mut self, file: VolumeFile) {
         self.copy.get_or_insert(file);
+    }
+
+    pub fn discard(&mut self, notes: Vec<Bytes>) {
+        self.discarded.extend(notes);
     }
 
     /// The heading of a new volume, if the newest is full. One is also due before the oldest volume is archived, if that
@@ -70,6 +83,11 @@ impl Volumes {
 
     /// The volume to put in a file now. Call [`handle_archived`](Self::handle_archived) when that has ended.
     pub fn poll_archive(&mut self, now: Time, log: &LocalLog, state: &State) -> Option<Volume> {
+        if !self.discarded.is_empty() && self.may_archive(now) {
+            let notes = self.discarded.clone();
+            self.archiving = Some(Archiving::Notes(notes.clone()));
+            return Some(Volume { number: u32::MAX, notes, text: Bytes::new(), oldest_kept: 0 });
+        }
         let (_, &Heading { oldest_kept, .. }) =
             headings(log.entries()).next_back().filter(|_| self.may_archive(now))?;
         // Several shores may have sent the same file.
@@ -99,7 +117,10 @@ impl Volumes {
     pub fn handle_archived(&mut self, now: Time, succeeded: bool) -> Vec<Bytes> {
         match self.archiving.take().expect("the job was sent from here") {
             _ if !succeeded => self.archive_at = now + ARCHIVE_RETRY_INTERVAL,
-            Archiving::Notes(notes) => return notes,
+            Archiving::Notes(notes) => {
+                self.discarded.retain(|note| !notes.contains(note));
+                return notes;
+            }
             Archiving::Copy { name } => _ = self.copied.insert(name),
         }
         Vec::new()

@@ -61,6 +61,8 @@ pub enum Order {
     },
     /// Revoke the token of this name.
     RevokeToken(String),
+    /// Accept the tokens that a restore has suspended.
+    ConfirmTokens,
 }
 
 impl Order {
@@ -75,7 +77,11 @@ impl Order {
             | Self::PromoteAsShown(Shown { version, .. })
             | Self::Abort(version)
             | Self::Retry(version, _) => Some(version),
-            Self::MakeToken { .. } | Self::RevokeToken(_) | Self::Hold { .. } | Self::Logs(_) => None,
+            Self::MakeToken { .. }
+            | Self::RevokeToken(_)
+            | Self::ConfirmTokens
+            | Self::Hold { .. }
+            | Self::Logs(_) => None,
         }
     }
 

@@ -96,9 +96,14 @@ impl Station {
         }
     }
 
-    /// The API's tokens that are valid. Only shore has them, and not while it is catching up after a start.
+    /// The API's tokens that are not known to be revoked. Only shore has them.
     pub fn tokens(&self) -> Option<&BTreeMap<TokenHash, Token>> {
-        if let Self::Shore(shore) = self { shore.tokens() } else { None }
+        if let Self::Shore(shore) = self { Some(shore.tokens()) } else { None }
+    }
+
+    /// Whether any token may be accepted. One of several shores must first have read their log.
+    pub fn takes_tokens(&self) -> bool {
+        matches!(self, Self::Shore(shore) if shore.knows_of_revocations())
     }
 
     /// False on a boat, and at one of several shores that lacks a majority, its key or its disk.

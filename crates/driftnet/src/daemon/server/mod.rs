@@ -41,7 +41,7 @@ use crate::{
     timed,
 };
 
-const NO_TOKENS: &str = "only shore has tokens, and one of several needs a few seconds after its start";
+const NO_TOKENS: &str = "only shore has tokens, and it needs a moment after its start";
 const UNNOTED: &str = "the second place does not count until the data folder has noted that it is in use";
 
 /// A request that the protocol loop can believe.

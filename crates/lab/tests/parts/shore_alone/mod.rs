@@ -218,9 +218,14 @@ impl ShoreAlone {
 
     /// Starts again, with these notes from a second place.
     pub fn restart_with(&mut self, notes: Vec<Bytes>) {
+        self.add_notes(notes);
+        self.restart();
+    }
+
+    /// Only the next start finds them.
+    pub fn add_notes(&mut self, notes: Vec<Bytes>) {
         let sure = notes.into_iter().map(|note| Noted { record: None, note: Some(note) }).collect();
         self.store.run(Job::SaveOrders { sure, refusable: Vec::new() });
-        self.restart();
     }
 
     /// `None` if the power was cut before the answer.

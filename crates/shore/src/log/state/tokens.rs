@@ -21,6 +21,9 @@ pub struct Token {
     pub role: Role,
     pub made_unix_s: u64,
     pub made_by: Option<String>,
+    /// Shore was restored, and may have lost the token's revocation. It refuses the token until the operator confirms it.
+    #[serde(default)]
+    pub is_suspended: bool,
     /// The position of its entry, or else of the first snapshot that is known to list it.
     made_at: Option<Position>,
 }
@@ -48,14 +51,26 @@ impl Tokens {
                 let (name, made_by, at) = (name.clone(), entry.who.clone(), entry.position());
                 self.note_made(at);
                 if !self.revoked.contains(hash) {
-                    let token =
-                        Token { name, role: *role, made_unix_s: entry.unix_s, made_by, made_at: Some(at) };
+                    let token = Token {
+                        name,
+                        role: *role,
+                        made_unix_s: entry.unix_s,
+                        made_by,
+                        is_suspended: false,
+                        made_at: Some(at),
+                    };
                     self.valid.insert(hash.clone(), token);
                 }
             }
             // The operator revokes a name, and the shore that was asked may not have known its newest token.
             AuditAction::TokenRevoked { name, hashes } => {
                 hashes.iter().chain(&self.named(name)).for_each(|hash| self.revoke(hash));
+            }
+            AuditAction::Restored if entry.basis.suspends_tokens => {
+                self.valid.values_mut().for_each(|token| token.is_suspended = true);
+            }
+            AuditAction::TokensConfirmed { hashes } => {
+                self.valid.iter_mut().for_each(|(hash, token)| token.is_suspended &= !hashes.contains(hash));
             }
             _ => {}
         }
@@ -64,6 +79,10 @@ impl Tokens {
     /// Two tokens that were made at the same moment can share a name.
     pub fn named(&self, name: &str) -> Vec<TokenHash> {
         self.valid.iter().filter(|(_, token)| token.name == name).map(|(hash, _)| hash.clone()).collect()
+    }
+
+    pub fn suspended(&self) -> Vec<TokenHash> {
+        self.valid.iter().filter(|(_, token)| token.is_suspended).map(|(hash, _)| hash.clone()).collect()
     }
 
     /// Whether the entry revokes a token that is valid here.

@@ -27,7 +27,6 @@ use crate::{
     backhaul::{Body, Input, Message, Output, Standing},
     keys::Membership,
     log::shared::SharedLog,
-    timers::FIRST_READ_TIMEOUT,
 };
 
 #[derive(Default)]
@@ -35,6 +34,8 @@ pub(crate) struct Cluster {
     name: String,
     is_founder: bool,
     log: SharedLog,
+    /// Whether this run has ever read a complete log to its end.
+    has_read_log: bool,
     /// What this shore had when the shared log was last found to lack none of it.
     shared_up_to: Option<replication::Mark>,
     archives: archives::ArchiveCopier,
@@ -135,12 +136,9 @@ impl Shore {
         self.cluster.as_ref().is_none_or(|it| self.leads() && !it.log.has_draft() && it.orders.is_idle())
     }
 
-    /// Whether this shore has yet to catch up after its start. Its disk may be old, and lack the revocation of a token.
-    pub(crate) fn is_reading_shared_log(&self) -> bool {
-        self.cluster.as_ref().is_some_and(|Cluster { log, .. }| {
-            let is_under_way = log.length() > 0 && log.failure.is_none();
-            log.current_as_of.is_none() && (is_under_way || self.now - self.started < FIRST_READ_TIMEOUT)
-        })
+    /// Whether this shore has every revocation from before its start. One of several may have been off, or have an old disk.
+    pub(crate) fn knows_of_revocations(&self) -> bool {
+        self.cluster.as_ref().is_none_or(|it| it.has_read_log)
     }
 
     pub(crate) fn leads(&self) -> bool {

@@ -31,14 +31,27 @@ impl Shore {
                 // Whatever shore decides meanwhile is drafted for the old head, and so is dropped.
                 self.take_in(&page.items);
                 let (now, log) = (self.now, &mut self.cluster().log);
-                let was_in_touch = log.is_in_touch(now);
+                let (was_in_touch, last_read) = (log.is_in_touch(now), log.current_as_of);
                 if log.handle_page(page) {
                     self.handle_draft_committed();
                 }
                 self.forget_entered(was_in_touch);
+                let cluster = self.cluster();
+                if !cluster.has_read_log && cluster.log.is_complete && cluster.log.current_as_of > last_read {
+                    cluster.has_read_log = true;
+                    self.retract_restore();
+                }
             }
         }
         self.review_peers();
+    }
+
+    /// A shore that was restored, or lost its data folder, has lost nothing if the others have kept the log. Its restore
+    /// then must not pause their rollouts or suspend their tokens.
+    fn retract_restore(&mut self) {
+        let Some(cluster) = &self.cluster else { return };
+        self.volumes.discard(self.log.retract_restores(|note| cluster.log.contains(note)));
+        self.state.follow(&self.log, &mut self.revision);
     }
 
     fn take_in(&mut self, items: &[Item]) {

@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use driftnet_node::Ticket;
 
 use crate::{
+    findings::Alert,
     log::{AuditAction, Token},
     orders::{Refusal, Role, TokenHash},
     shore::Shore,
@@ -16,8 +17,22 @@ const MOST_TOKENS: usize = 100;
 const LONGEST_NAME: usize = 48;
 
 impl Shore {
-    pub(crate) fn tokens(&self) -> Option<&BTreeMap<TokenHash, Token>> {
-        (!self.is_reading_shared_log()).then_some(&self.state.tokens.valid)
+    pub(crate) fn tokens(&self) -> &BTreeMap<TokenHash, Token> {
+        &self.state.tokens.valid
+    }
+
+    pub(crate) fn token_alert(&self) -> Option<Alert> {
+        (self.knows_of_revocations() && !self.state.tokens.suspended().is_empty())
+            .then_some(Alert::TokensSuspended)
+    }
+
+    pub(super) fn confirm_tokens(&mut self, ticket: Ticket) -> Result<(), Refusal> {
+        let hashes = self.state.tokens.suspended();
+        if hashes.is_empty() {
+            return Err(Refusal::NoSuspendedToken);
+        }
+        self.audit(self.newest_version(), AuditAction::TokensConfirmed { hashes }, Some(ticket));
+        Ok(())
     }
 
     pub(super) fn make_token(

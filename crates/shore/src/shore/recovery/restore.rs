@@ -11,7 +11,7 @@ use crate::{
 };
 
 /// What to add to a backup's `notes`, and the versions whose rollouts are then paused. Boats hold no orders, so shore can
-/// never learn whether a rollout was stopped later. `name` must be drawn at random.
+/// never learn whether a rollout was stopped later, or a token revoked. `name` must be drawn at random.
 pub fn notes_of_restore(notes: &[Bytes], unix_s: u64, name: u32) -> (Vec<Bytes>, Vec<(TrackName, Version)>) {
     let mut log = LocalLog::open(notes);
     let state = State::of(log.entries());
@@ -24,8 +24,9 @@ pub fn notes_of_restore(notes: &[Bytes], unix_s: u64, name: u32) -> (Vec<Bytes>,
     // Zero is the first term's ID.
     log.open_term(name.max(1), state.branches.heads());
     let pause = |&(track, version): &_| Entry { track, ..Entry::new(unix_s, version, AuditAction::Paused) };
-    let entries =
-        [Entry::new(unix_s, newest, AuditAction::Restored)].into_iter().chain(paused.iter().map(pause));
+    let mut restored = Entry::new(unix_s, newest, AuditAction::Restored);
+    restored.basis.suspends_tokens = true;
+    let entries = [restored].into_iter().chain(paused.iter().map(pause));
     (entries.map(|entry| log.note_for(entry)).collect(), paused)
 }
 
