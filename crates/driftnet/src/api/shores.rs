@@ -233,6 +233,7 @@ async fn refusal(response: Response<Body>) -> Result<Reply> {
     match (status, problem) {
         (StatusCode::UNAUTHORIZED, Ok(Problem { .. })) => Ok(Reply::Denied(Denied::UnknownToken)),
         (_, Ok(Problem { error })) if status.is_client_error() => Ok(Reply::Refused(error)),
+        (_, Ok(Problem { error })) => bail!("the answer was HTTP status {status}: {error}"),
         _ => bail!("the answer was HTTP status {status}"),
     }
 }

@@ -162,6 +162,7 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
             | Alert::SignerFails(_)
             | Alert::CannotRecall(_)
             | Alert::CannotSave
+            | Alert::TokensSuspended
             | Alert::Stuck(_)
             | Alert::HearsNoBoat,
         ) => Kind::CannotGoOn,

@@ -59,6 +59,7 @@ pub fn action(action: &AuditAction) -> String {
         ),
         AuditAction::TokenMade { name, role, .. } => format!("{role} token {name} made"),
         AuditAction::TokenRevoked { name, .. } => format!("token {name} revoked"),
+        AuditAction::TokensConfirmed { .. } => "the tokens from before the restore confirmed".into(),
         AuditAction::Paused => "rollout paused".into(),
         AuditAction::Resumed => "rollout resumed".into(),
         AuditAction::Judged { percent, finding } => {
@@ -124,6 +125,9 @@ pub fn alert(alert: &Alert) -> String {
         Alert::CannotRecall(_) => {
             "Shore goes on trying. See to the rollout key, or give `driftnet rollback --key` another way to it"
         }
+        Alert::TokensSuspended => {
+            "At shore, revoke any in `driftnet token list` that you had revoked, and give `driftnet token confirm`"
+        }
         Alert::CannotSave => "See to the disk of its data folder",
         Alert::Stuck(_) => "The audit log says why. Resume it, or begin it again with other picks",
         Alert::HearsNoBoat => "See to shore's radio. If that works, find out whether the boats still run",
@@ -153,6 +157,7 @@ fn trouble(alert: &Alert) -> String {
         Alert::CannotRecall(version) => {
             format!("version {version} is sick, and shore cannot sign its rollback")
         }
+        Alert::TokensSuspended => "shore refuses the tokens from before its restore".into(),
         Alert::CannotSave => "shore cannot save in its data folder".into(),
         Alert::Stuck(version) => {
             format!("shore has paused the rollout of version {version}, since it cannot go on")

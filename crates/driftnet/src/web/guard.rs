@@ -122,9 +122,10 @@ fn identify(door: Door, access: &Access, headers: &HeaderMap) -> Result<Option<W
             let name = headers.get(OPERATOR).map(|name| String::from_utf8_lossy(name.as_bytes()));
             Ok(Some(Who::Dashboard(name.unwrap_or_default().into())))
         }
-        _ if !access.is_ready() => {
-            Err(HttpError::new(StatusCode::SERVICE_UNAVAILABLE, "shore is still starting"))
-        }
+        _ if !access.is_ready() => Err(HttpError::new(
+            StatusCode::SERVICE_UNAVAILABLE,
+            "shore is still starting, or has not reached etcd since",
+        )),
         _ => {
             let hash = shown.parse::<TokenSecret>().map_err(|_| Denied::UnknownToken)?.hash();
             access.token(&hash)?;

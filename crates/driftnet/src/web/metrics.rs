@@ -109,6 +109,7 @@ fn alerts(out: &mut Metrics, alerts: &[Alert]) {
         ("signer_fails", count(|alert| matches!(alert, Alert::SignerFails(_)))),
         ("cannot_recall", count(|alert| matches!(alert, Alert::CannotRecall(_)))),
         ("cannot_save", count(|alert| *alert == Alert::CannotSave)),
+        ("tokens_suspended", count(|alert| *alert == Alert::TokensSuspended)),
         ("stuck", count(|alert| matches!(alert, Alert::Stuck(_)))),
         ("unrecorded_rollback", count(|alert| matches!(alert, Alert::UnrecordedRollback(_)))),
         ("hears_no_boat", count(|alert| *alert == Alert::HearsNoBoat)),

@@ -114,6 +114,8 @@ pub enum Refusal {
     NoSuchToken(String),
     #[error("the token has been revoked")]
     TokenRevoked,
+    #[error("no token is suspended, so there is nothing to confirm")]
+    NoSuspendedToken,
     #[error("only shore can do that; name its config with --config")]
     NotShore,
     #[error("the record would be refused by the boats: {0}")]

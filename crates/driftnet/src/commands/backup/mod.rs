@@ -134,7 +134,7 @@ impl Restore {
             );
         }
         if Config::load(&file).is_ok_and(|config| config.api.is_some()) {
-            text += "\nA token that was revoked after the backup may be valid again. Check with `driftnet token list`.";
+            text += "\nIts tokens are suspended. Check `driftnet token list`, and then give `driftnet token confirm`.";
         }
         let paused = paused.iter().find_map(|(track, version)| track.is_default().then_some(version));
         format.tell(json!({ "shore": self.out.to_string_lossy(), "paused": paused }), text)

@@ -31,6 +31,7 @@ impl Shore {
             self.recalled().map(Alert::Recalled),
             has_twin(ledger, live).then_some(Alert::Twins(live.version)),
             self.voided_stage(),
+            self.token_alert(),
             self.hears_no_boat(now).then_some(Alert::HearsNoBoat),
             self.lacks_rollout_key().then_some(Alert::NoRolloutKey),
             self.signer_failure().map(|why| Alert::SignerFails(why.into())),

@@ -160,6 +160,7 @@ impl Shore {
             Order::Logs(boats) => self.ask_for_logs(ticket, &boats)?,
             Order::MakeToken { name, role, hash } => self.make_token(ticket, name, role, hash)?,
             Order::RevokeToken(name) => self.revoke_token(ticket, name)?,
+            Order::ConfirmTokens => self.confirm_tokens(ticket)?,
         }
         Ok(())
     }
