@@ -41,6 +41,8 @@ pub enum Alert {
     CannotRecall(Version),
     /// Shore was restored, and refuses the tokens from before that until the operator confirms them.
     TokensSuspended,
+    /// Shore has had a report from a boat that its roster lacks.
+    UnknownBoats,
 }
 
 impl Alert {
