@@ -8,6 +8,8 @@ use driftnet_base::Time;
 use driftnet_node::Ledger;
 use driftnet_release::{Epoch, verdict::Clock};
 
+use crate::shore::Shore;
+
 #[derive(Clone)]
 pub(super) struct ShoreClock {
     started: Time,
@@ -41,5 +43,19 @@ impl ShoreClock {
 
     pub fn put_forward_to(&mut self, now: Time, reading: u32) {
         self.lead.0 += reading.saturating_sub(self.at(now).0);
+    }
+}
+
+impl Shore {
+    /// What the clock would read if nothing had put it forward.
+    pub(crate) fn counted_seconds(&self) -> u32 {
+        self.verdict_clock().0 - self.judging.clock.lead.0
+    }
+
+    pub(crate) fn set_counted_seconds(&mut self, seconds: u32) {
+        let started = self.judging.clock.started;
+        let at_start = u64::from(seconds).saturating_sub((self.now - started).as_secs());
+        self.judging.clock = ShoreClock::new(started, at_start);
+        self.on_each_track(|shore| shore.judging.stop());
     }
 }
