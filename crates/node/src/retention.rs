@@ -25,14 +25,14 @@ pub struct Retention {
 impl Retention {
     /// Two fallbacks, so that two rollbacks in a row need no download. Twelve deltas of 45 MB are still less than
     /// a model of 600, and the scrub comes round to that model every three minutes, at a twentieth of a slow disk.
-    /// A thousand releases are nineteen years of weekly ones, and would fill a fifth of the volumes.
+    /// A thousand releases are nineteen years of weekly ones. Nothing can replace the audit log, so all of it is kept.
     pub const BOAT: Self = Self {
         versions: 3,
         deltas: 12,
         shelved: 0,
         scrub_bytes_per_second: NonZero::new(5_000_000).unwrap(),
         releases: 1000,
-        audit_volumes: NonZero::new(200).unwrap(),
+        audit_volumes: NonZero::<u32>::MAX,
     };
     /// Only a version that is built at shore can be the base of a release. Any that boats still know can be staged.
     pub const SHORE: Self = Self { versions: 8, shelved: Charter::HISTORY as usize, ..Self::BOAT };

@@ -90,7 +90,20 @@ impl Access {
     }
 }
 
-/// Makes one short line of whatever was sent.
+/// Makes one short line of whatever was sent. Only a name that shore has verified may begin as a token's does.
 fn self_declared(name: &str) -> Caller {
-    Caller { name: name.chars().filter(|it| !it.is_control()).take(LONGEST_NAME).collect(), token: None }
+    let name: String = name.chars().filter(|it| !it.is_control()).take(LONGEST_NAME).collect();
+    let is_like_a_tokens = name.split_whitespace().next().is_some_and(|it| it.eq_ignore_ascii_case("token"));
+    Caller { name: if is_like_a_tokens { format!("\"{name}\"") } else { name }, token: None }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_local_order_cannot_be_put_down_to_a_token() {
+        let logged = |name: &str| Access::default().permit(&Who::User(name.into()), None).unwrap().name;
+        assert_eq!(["ana", "token ci", "to\nken ci"].map(logged), ["ana", "\"token ci\"", "\"token ci\""]);
+    }
 }

@@ -310,3 +310,12 @@ fn a_volume_is_not_archived_before_a_snapshot_has_all_that_it_holds() {
     run.write(2, heading());
     assert!(Volumes::new(9).poll_archive(Time(0), &run.log, &run.state).is_some());
 }
+
+#[test]
+fn by_default_no_volume_is_ever_removed() {
+    let mut run = Run::default();
+    run.write(2, AuditAction::Heading(Heading { volume: 5000, oldest_kept: 1, rollout: None }));
+    (0..500).for_each(|_| run.write(2, AuditAction::Paused));
+    let volumes = Volumes::new(driftnet_node::Retention::SHORE.audit_volumes.get());
+    assert_eq!(volumes.heading_due(Time(0), &run.log, &run.state).unwrap().oldest_kept, 1);
+}
