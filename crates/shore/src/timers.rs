@@ -112,6 +112,15 @@ pub(crate) const CHUNK_TIMEOUT: Duration = seconds(10);
 
 /// The lead lapses this long after the last request that asked for it.
 pub const LEASE: Duration = seconds(8);
+/// A shore that has not asked for the lead for this long has lost it, and another has had time to take it.
+pub(crate) const HANDOVER_TIME: Duration = seconds(LEASE.as_secs() + 3);
+/// A shore that has no link to another offers them the lead after this long, and then again at this interval.
+pub(crate) const FIRST_OFFER_DELAY: Duration = seconds(20);
+pub(crate) const OFFER_INTERVAL: Duration = seconds(600);
+/// How long the loss of a connection to a shore counts against that shore.
+pub(crate) const DROP_MEMORY: Duration = seconds(120);
+/// How long new shores wait for one that has the fleet's history, before they begin the shared log afresh.
+pub(crate) const FOUNDING_DELAY: Duration = seconds(30);
 /// A shore reads the shared log again at its first turn after this long. Shore has a turn at least once a second.
 pub(crate) const LOG_READ_INTERVAL: Duration = millis(500);
 /// How long an order waits for a majority. This lets etcd elect another leader, and a request to a member that hangs

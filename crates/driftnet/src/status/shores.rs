@@ -29,7 +29,7 @@ fn line(shore: &ShoreView) -> String {
 
 pub fn trouble(trouble: Trouble) -> &'static str {
     match trouble {
-        Trouble::Unreachable => "is out of reach on the backhaul",
+        Trouble::Unreachable => "is out of reach on the backhaul, or keeps dropping off it",
         Trouble::NoMajority => "reaches no majority, so it takes only rollbacks",
         Trouble::NoRolloutKey => "lacks the rollout key",
         Trouble::SignerFails => "gets no signature from the rollout key's signer",

@@ -20,6 +20,7 @@ mod doubt_is_not_forgotten;
 mod drawn_fleets_fit_the_brief;
 mod instructions_are_bounded;
 mod old_evidence_is_no_evidence;
+mod one_shore_harms_no_other;
 mod runs_are_drawn;
 mod shore_alerts_and_audits;
 mod shore_is_not_misled;

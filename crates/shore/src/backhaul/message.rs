@@ -41,6 +41,16 @@ pub(crate) enum Body {
     Archive(ArchiveMessage),
     /// The note of a token's revocation, which has just taken effect at the sender.
     Revoked(Bytes),
+    Clock(ClockReading),
+}
+
+/// The clock by which a shore dates its stages, holds and lists.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct ClockReading {
+    /// The boot of the run that started this clock, and how long ago that was.
+    pub origin: u32,
+    pub age_s: u32,
+    pub seconds: u32,
 }
 
 /// How shores copy the audit log's archived volumes to each other.

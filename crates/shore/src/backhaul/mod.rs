@@ -19,7 +19,7 @@ use driftnet_release::{BoatId, Record, Verified};
 
 use self::chunks::Exchange;
 pub use self::message::Message;
-pub(crate) use self::message::{ArchiveMessage, Body, PIECE, Standing};
+pub(crate) use self::message::{ArchiveMessage, Body, ClockReading, PIECE, Standing};
 use crate::timers::HELLO_INTERVAL;
 pub use crate::{
     log::shared::{Head, LogReply, LogRequest},
@@ -152,7 +152,7 @@ impl Backhaul {
                 return self.chunks.handle_piece(now, node, from, (chunk, offset, &bytes));
             }
             // Only one of several shores has a use for these, and takes them before they get here.
-            Body::Archive(_) | Body::Revoked(_) => {}
+            Body::Archive(_) | Body::Revoked(_) | Body::Clock(_) => {}
         }
         needs_review
     }

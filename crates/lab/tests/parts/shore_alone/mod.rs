@@ -161,6 +161,12 @@ impl ShoreAlone {
         station
     }
 
+    /// The next start is that of a new station.
+    pub fn lose_disk(&mut self) {
+        self.disk = Arc::new(MemoryDisk::new(Arc::default(), 100_000_000));
+        Store::provision(&*self.disk, &FLEET.trust, &FLEET.factory.model).unwrap();
+    }
+
     pub fn restart(&mut self) {
         self.restart_as(SHORE.clone());
     }

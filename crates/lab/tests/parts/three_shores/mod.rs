@@ -30,6 +30,8 @@ pub enum Reach {
 pub struct ThreeShores {
     pub shores: [ShoreAlone; 3],
     pub log: SharedLog,
+    /// Whether the first shore is still the one that the fleet began with.
+    pub has_founder: bool,
     reach: [Reach; 3],
     links: BTreeSet<(usize, usize)>,
 }
@@ -55,8 +57,13 @@ impl ThreeShores {
     /// The first shore leads.
     pub fn new() -> Self {
         let shores = ALL.map(|_| ShoreAlone::new());
-        let mut coast =
-            Self { shores, log: SharedLog::default(), reach: [Reach::Off; 3], links: BTreeSet::new() };
+        let mut coast = Self {
+            shores,
+            log: SharedLog::default(),
+            has_founder: true,
+            reach: [Reach::Off; 3],
+            links: BTreeSet::new(),
+        };
         coast.start(FIRST, Reach::All);
         coast.wait(25);
         coast.start(WEST, Reach::All);
@@ -69,8 +76,10 @@ impl ThreeShores {
     pub fn start(&mut self, shore: usize, reach: Reach) {
         self.set_reach(shore, Reach::Off);
         self.shores[shore].id = id(shore);
-        self.shores[shore]
-            .restart_as_member(Membership { name: NAMES[shore].into(), is_founder: shore == FIRST });
+        self.shores[shore].restart_as_member(Membership {
+            name: NAMES[shore].into(),
+            is_founder: self.has_founder && shore == FIRST,
+        });
         self.set_reach(shore, reach);
     }
 

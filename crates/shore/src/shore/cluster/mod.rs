@@ -5,11 +5,14 @@
 //! - `orders`: an order takes effect only by coming back from the shared log. Rollbacks do not wait for that.
 //! - `confirming`, `strays`: when an order is safe from the loss of this shore, and records that no shore took.
 //! - `revocations`: how a revocation reaches the other shores, and which of them have heard it.
-//! - `charge`: which shore judges the fleet and signs the missing-report lists.
+//! - `company`, `clocks`: the other shores that are known, and the one clock that they all go by.
+//! - `charge`: which shore leads, judges the fleet and signs the missing-report lists.
 //! - `view`: what the operator is shown of the shores.
 
 mod archives;
 mod charge;
+mod clocks;
+mod company;
 mod confirming;
 mod orders;
 mod replication;
@@ -33,6 +36,8 @@ use crate::{
 pub(crate) struct Cluster {
     name: String,
     is_founder: bool,
+    /// Since when every shore has been connected, and none has filled the empty log.
+    unfilled_since: Option<Time>,
     log: SharedLog,
     /// Whether this run has ever read a complete log to its end.
     has_read_log: bool,
@@ -45,20 +50,18 @@ pub(crate) struct Cluster {
     heard: BTreeMap<RecordId, (Time, Verified<Record>)>,
     revocations: revocations::Revocations,
     charge: charge::Charge,
-    /// The name of each other shore that has been heard since the start, and when it last was.
-    seen: BTreeMap<BoatId, (String, Time)>,
-    /// The addresses of the shores that have not been heard.
-    unanswered: Vec<String>,
+    company: company::Company,
+    pedigree: clocks::Pedigree,
     /// The longest log that a connected shore has told of.
     longest_heard: u64,
-    /// Whether this shore is fit to sign stages.
+    /// Whether this shore asks for the lead.
     wants_lead: bool,
 }
 
 impl Cluster {
     /// Counts this shore, and the others that it has heard since its start.
     pub fn shores(&self) -> usize {
-        1 + self.seen.len()
+        1 + self.company.seen.len()
     }
 
     pub fn new(Membership { name, is_founder }: Membership) -> Self {
@@ -69,8 +72,7 @@ impl Cluster {
         self.archives.handle_connected(peer);
         if peer.is_shore() {
             self.charge.has_missed_reports = true;
-            // Its name comes with its first hello.
-            self.seen.entry(peer).or_insert_with(|| (format!("shore number {peer}"), now));
+            self.company.note_connected(now, peer, None);
         }
     }
 }
@@ -82,7 +84,7 @@ impl Shore {
         self.now = now;
         let needs_review = match (input, &mut self.cluster) {
             (Input::Log(reply), Some(_)) => return self.handle_log_reply(reply),
-            (Input::Unanswered(addresses), Some(cluster)) => return cluster.unanswered = addresses,
+            (Input::Unanswered(addresses), Some(cluster)) => return cluster.company.unanswered = addresses,
             (Input::Message(from, Message(Body::Archive(message))), Some(_)) if from.is_shore() => {
                 return self.handle_archive_message(from, message);
             }
@@ -90,9 +92,14 @@ impl Shore {
                 self.handle_revoked(from, note);
                 true
             }
+            (Input::Message(from, Message(Body::Clock(reading))), Some(_)) if from.is_shore() => {
+                return self.handle_clock(from, reading);
+            }
             (input, cluster) => {
-                if let (Input::Connected(peer), Some(cluster)) = (&input, cluster) {
-                    cluster.handle_connected(now, *peer);
+                match (&input, cluster) {
+                    (&Input::Connected(peer), Some(cluster)) => cluster.handle_connected(now, peer),
+                    (&Input::Disconnected(peer), Some(cluster)) => cluster.company.note_dropped(now, peer),
+                    _ => {}
                 }
                 self.backhaul.handle(now, &mut self.node, input)
             }
@@ -114,7 +121,7 @@ impl Shore {
     pub(crate) fn review_peers(&mut self) {
         if let Some(cluster) = &mut self.cluster {
             for (id, peer) in self.backhaul.shores() {
-                cluster.seen.insert(id, (peer.name.clone(), self.now));
+                cluster.company.note_connected(self.now, id, Some(&peer.name));
             }
             cluster.revocations.forget_old(self.now);
             let longest = self.backhaul.shores().map(|(_, peer)| peer.log_length).max().unwrap_or(0);
@@ -123,6 +130,10 @@ impl Shore {
             {
                 cluster.log.read_now();
             }
+            if self.backhaul.is_hello_due(self.now) {
+                self.tell_clock();
+            }
+            self.found_log_again_if_lost();
             self.review_charge();
             self.review_orders();
             self.review_archives();

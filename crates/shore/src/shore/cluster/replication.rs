@@ -4,7 +4,7 @@
 //! restored shore up to date, and refills an etcd that has lost its data.
 
 use driftnet_node::{Urgency, wire::Digest};
-use driftnet_release::Record;
+use driftnet_release::{BoatId, Record};
 use driftnet_store::Noted;
 
 use super::Cluster;
@@ -14,7 +14,8 @@ use crate::{
         AuditAction, Entry, Revision,
         shared::{Item, LogReply, Page},
     },
-    shore::Shore,
+    shore::{Shore, notes_of_restore},
+    timers::FOUNDING_DELAY,
 };
 
 /// A batch is closed once it has this many bytes. By default etcd takes three times as much.
@@ -97,18 +98,47 @@ impl Shore {
         (self.revision, fingerprint(self.node.ledgers()), cluster.log.length())
     }
 
+    /// A further shore that is new must not pass an empty log off as the fleet's history.
+    fn knows_history(&self) -> bool {
+        let is_history =
+            |it: &Entry| matches!(it.action, AuditAction::Published { .. } | AuditAction::Heading(_));
+        self.cluster.as_ref().is_none_or(|it| it.is_founder) || self.log.split().0.iter().any(is_history)
+    }
+
+    /// Whether this shore has yet to join the others. It knows of no rollout or hold, so it must not speak for the fleet.
+    pub(super) fn is_newcomer(&self) -> bool {
+        self.cluster.as_ref().is_some_and(|it| !it.has_read_log) && !self.knows_history()
+    }
+
+    /// If every shore is new, the first one begins the log again, as a lone shore would in another's place. It must have
+    /// the boats' records by then, since the others take a complete log to hold every release.
+    pub(super) fn found_log_again_if_lost(&mut self) {
+        let may_found = self.node.id() == BoatId::SHORE && self.recovery.has_met_a_boat && self.is_newcomer();
+        let (now, connected) = (self.now, self.backhaul.shores().count());
+        let Cluster { log, company, unfilled_since, is_founder, .. } = self.cluster();
+        let are_all_here = company.unanswered.is_empty() && company.seen.len() == connected;
+        let is_unfilled = may_found && are_all_here && log.is_in_touch(now) && !log.is_complete;
+        *unfilled_since = is_unfilled.then(|| unfilled_since.unwrap_or(now));
+        if unfilled_since.is_some_and(|since| now - since >= FOUNDING_DELAY) {
+            *is_founder = true;
+            let known = Vec::from_iter(self.log.entries().iter().map(|it| it.basis.note.clone()));
+            for note in notes_of_restore(&known, self.clock.unix_s(now), self.node.rng().u32(1..)).0 {
+                // The entry must be in the first batch, which is drafted before the save takes effect.
+                self.handle_committed(&note);
+                self.node.save_order(Noted { record: None, note: Some(note) }, Urgency::Committed, None);
+            }
+        }
+    }
+
     /// Proposes what the shared log lacks. Returns whether it lacks nothing, and no draft is under way.
     pub(super) fn share(&mut self) -> bool {
+        let knows_history = self.knows_history();
         let (ledger, mark) = (self.node.ledgers(), self.cluster.as_ref().map(|it| self.mark(it)));
         let Some(cluster) = self.cluster.as_mut().filter(|it| !it.log.has_draft()) else { return false };
         let log = &mut cluster.log;
         if cluster.shared_up_to == mark {
             return true;
         }
-        // A further shore that is new must not pass an empty log off as the fleet's history.
-        let is_history =
-            |it: &Entry| matches!(it.action, AuditAction::Published { .. } | AuditAction::Heading(_));
-        let knows_history = cluster.is_founder || self.log.entries().iter().any(is_history);
         if !log.is_in_touch(self.now) || !log.is_complete && !knows_history {
             return false;
         }

@@ -3,7 +3,7 @@
 use driftnet_base::Time;
 use driftnet_release::{Part, Release};
 
-use super::Cluster;
+use super::{Cluster, company::Company};
 use crate::{
     findings::{Alert, Trouble},
     shore::Shore,
@@ -20,7 +20,8 @@ impl Cluster {
         match &self.log.failure {
             Some((_, why)) => why.clone(),
             None if self.log.current_as_of.is_some() && !self.log.is_complete => {
-                "the log is empty until the fleet's first shore, named `shore`, has been started on it".into()
+                "the log is empty until a shore with the fleet's history fills it; if none is left, start every shore, with a \
+                 boat in range of the one named `shore`".into()
             }
             None => "the log has not answered in time".into(),
         }
@@ -47,22 +48,23 @@ impl Shore {
             has_revoked: Vec::new(),
             holds: deltas.iter().filter_map(|(release, held)| whole(release, held.len())).collect(),
         };
+        let keeps_dropping = |id| cluster.company.keeps_dropping(now, id);
         let connected = self.backhaul.shores().map(|(id, peer)| ShoreView {
             name: peer.name.clone(),
             leads: peer.leads,
-            trouble: peer.trouble,
+            trouble: keeps_dropping(id).then_some(Trouble::Unreachable).or(peer.trouble),
             has_revoked: cluster.revocations.heard_by(id),
             holds: deltas.iter().filter_map(|(it, _)| whole(it, self.backhaul.chunks_at(id, it))).collect(),
             ..ShoreView::default()
         });
-        let lost =
-            cluster.seen.iter().filter(|(id, _)| self.backhaul.shores().all(|(other, _)| other != **id));
-        let lost = lost.map(|(_, (name, at))| (name, *at));
-        let unreachable = lost.chain(cluster.unanswered.iter().map(|address| (address, self.started)));
-        let unreachable = unreachable.map(|(name, since)| ShoreView {
+        let Company { seen, unanswered } = &cluster.company;
+        let lost = seen.iter().filter(|(id, _)| self.backhaul.shores().all(|(other, _)| other != **id));
+        let lost = lost.map(|(&id, seen)| (&seen.name, seen.at, keeps_dropping(id)));
+        let unreachable = lost.chain(unanswered.iter().map(|address| (address, self.started, false)));
+        let unreachable = unreachable.map(|(name, since, keeps_dropping)| ShoreView {
             name: name.clone(),
             unreachable_s: Some((now - since).as_secs()),
-            trouble: (now - since >= SHORE_ALERT_DELAY).then_some(Trouble::Unreachable),
+            trouble: (keeps_dropping || now - since >= SHORE_ALERT_DELAY).then_some(Trouble::Unreachable),
             ..ShoreView::default()
         });
         [here].into_iter().chain(connected).chain(unreachable).collect()
