@@ -95,14 +95,27 @@ fn an_order_passes_over_a_shore_that_answers_but_has_no_majority() {
     let harbour = &mut coast.harbour;
     harbour.publish(2);
     harbour.stop("shore", Signal::TERM);
-    let [etcd, nothing] = [0, 50].map(|place| etcd_address(harbour, place).to_string());
-    let config = harbour.read("shore/driftnet.toml").replace(&etcd, &nothing);
+    let (etcd, cut) = (etcd_address(harbour, 0).to_string(), harbour.path("cut"));
+    let relay = lossy_relay(etcd.clone(), move || cut.exists());
+    let config = harbour.read("shore/driftnet.toml").replace(&format!("https://{etcd}"), &relay);
     fs::write(harbour.path("shore/driftnet.toml"), config).unwrap();
     harbour.start("shore");
+    let (first, has_majority) = (ci.at(&harbour.api_url("shore")), || {
+        harbour.status("shore")["fleet"]["shores"][0]["log_error"].is_null()
+    });
+    harbour.wait_until("shore has read the log", has_majority);
+    fs::write(harbour.path("cut"), "").unwrap();
+    harbour.wait_until("shore has lost its majority", || !has_majority());
 
-    assert!(ci.at(&harbour.api_url("shore")).json("status")["fleet"]["shores"][0]["log_error"].is_string());
+    assert!(first.json("status")["fleet"]["shores"][0]["log_error"].is_string());
     ci.ok("stage 2 --percent 100");
     harbour.wait_running("auk", 2);
+
+    harbour.stop("shore", Signal::TERM);
+    harbour.start("shore");
+    first.refused("status", "has not reached etcd");
+    assert!(harbour.at_shore("token list").contains("ci"));
+    ci.ok("hold 0s auk --timeout 0s");
 }
 
 #[test]
@@ -117,13 +130,17 @@ fn a_shore_without_etcd_honours_and_revokes_its_tokens_and_makes_none() {
     ana.refused("token create new --role view", "reaches no majority");
     ci.ok("rollback 2");
     coast.harbour.wait_running("auk", 1);
-    assert_eq!(ana.at(&west).json("token revoke ci")["out_of_touch"][0], "shore");
+    ana.at(&west).ok("token revoke ci");
     ci.at(&west).refused("status", "revoked");
-
-    coast.restart_etcd();
     coast
         .harbour
-        .wait_until("the revocation has spread", || ci.at(&east).run("status").status.code() == Some(1));
+        .wait_until("the link has carried it", || ci.at(&east).run("status").status.code() == Some(1));
+
+    coast.harbour.stop("shore", Signal::KILL);
+    assert_eq!(ana.at(&west).json("token revoke ana")["out_of_touch"][0], "shore");
+    coast.restart_etcd();
+    coast.harbour.start("shore");
+    coast.harbour.wait_until("etcd has carried it", || ana.at(&east).curl("GET /v1/status", "").0 == 401);
     ci.refused("rollback 2", "revoked");
 }
 

@@ -5,8 +5,10 @@ mod common;
 mod faulty;
 mod sea;
 mod shore_alone;
+mod three_shores;
 
 mod a_few_boats_decide_nothing;
+mod a_late_entry_goes_last;
 mod a_race_shows_every_run;
 mod a_refusal_waits_behind_no_order;
 mod a_rollout_keeps_to_its_plan;
@@ -18,6 +20,7 @@ mod doubt_is_not_forgotten;
 mod drawn_fleets_fit_the_brief;
 mod instructions_are_bounded;
 mod old_evidence_is_no_evidence;
+mod one_shore_harms_no_other;
 mod runs_are_drawn;
 mod shore_alerts_and_audits;
 mod shore_among_several;
