@@ -4,7 +4,7 @@
 //!
 //! | Form | Example |
 //! |---|---|
-//! | A score from 0 to 1, which is the metric `score` | `0.93`, `0,93`, `93%` |
+//! | A score from 0 to 1, which is the metric `score`. Its line may have a label | `0.93`, `0,93`, `93%`, `mean recall: 0.93` |
 //! | Pairs, on one line or several. A score may follow them | `score=0.93 latency_ms=41` |
 //! | A JSON object | `{"score": 0.93, "latency_ms": 41}` |
 
@@ -76,20 +76,44 @@ fn trailing_json(text: &str) -> Option<BTreeMap<String, String>> {
 fn trailing_words(text: &str) -> BTreeMap<String, String> {
     let text = text.replace(" %", "%").replace("\u{a0}%", "%");
     let joined = text.replace(" =", "=").replace("= ", "=");
-    let mut words = words(&joined);
+    let line = |text: &str| text.rfind(['\n', '\r']).map_or(0, |at| at + 1);
+    let (mut all, last_line) = (words(&joined), words(&joined[line(&joined)..]));
     let mut values = BTreeMap::new();
-    if let Some(bare) = words.pop_if(|word| !word.contains('=') && number(word).is_some()) {
+    if let Some((&bare, before)) = last_line.split_last()
+        && number(bare).is_some()
+        && introduces_a_score(before, bare)
+    {
         values.insert(SCORE.to_owned(), bare.to_owned());
+        all.pop();
     }
-    for (name, value) in words.into_iter().rev().map_while(|word| word.split_once('=')) {
+    for (name, value) in all.into_iter().rev().map_while(|word| word.split_once('=')) {
         values.entry(name.to_owned()).or_insert_with(|| value.to_owned());
     }
-    // In `accuracy = 0.93` the last word is both a pair's value and a score.
-    let is_score = |word: &&str| number(word).is_some_and(|value| (0.0..=1.0).contains(&value));
-    if let Some(last) = text.split_whitespace().next_back().filter(is_score) {
+    // In `accuracy = 0.93` the last word is both the only pair's value and a score.
+    let is_score =
+        |word: &&str| is_fraction(word) && number(word).is_some_and(|it| (0.0..=1.0).contains(&it));
+    if let Some(last) = text.split_whitespace().next_back().filter(is_score)
+        && values.values().eq([last])
+    {
         values.entry(SCORE.to_owned()).or_insert_with(|| last.to_owned());
     }
     values
+}
+
+/// Whether a number is a score if these words come before it on its line. Error messages end in numbers too, and those
+/// are nearly always whole, as in `exit code 1` or `errors: 0`.
+fn introduces_a_score(before: &[&str], number: &str) -> bool {
+    let label: Vec<_> = before.iter().filter(|word| !word.contains('=')).collect();
+    match label[..] {
+        [] => true,
+        [.., last] if last.trim_end_matches(':').eq_ignore_ascii_case(SCORE) => true,
+        [_] => is_fraction(number),
+        [.., last] => is_fraction(number) && last.ends_with(':'),
+    }
+}
+
+fn is_fraction(number: &str) -> bool {
+    number.contains(['.', ',', '%'])
 }
 
 /// Splits at spaces and semicolons, and at each comma that is not followed by a digit.
@@ -173,6 +197,27 @@ mod tests {
         }
         assert_eq!(metrics("accuracy = 0.5"), [("accuracy".to_owned(), 0.5), ("score".to_owned(), 0.5)]);
         assert_eq!(HealthOutput::parse("fps=30").complaint([]), None);
+    }
+
+    #[test]
+    fn the_last_number_of_a_message_is_no_score() {
+        for printed in [
+            "inference failed with exit code 1",
+            "0.93\nerror 1",
+            "errors: 0",
+            "errors = 0",
+            "timed out after 0.5",
+            "failed on gpu=0 with 1",
+            "latency_ms = 41 errors = 0",
+            "latency_ms = 41 loss = 0.2",
+        ] {
+            assert!(!HealthOutput::parse(printed).metrics().contains_key("score"), "{printed:?}");
+        }
+        for printed in
+            ["1", "exit code 2\n1", "INFO the Score: 1", "recall 1.0", "mean recall: 100%", "fps=3 1"]
+        {
+            assert_eq!(HealthOutput::parse(printed).metrics().get("score"), Some(&1.0), "{printed:?}");
+        }
     }
 
     #[test]

@@ -181,12 +181,12 @@ impl Report {
         // A boat that has just started does not yet know what runs, and must still answer for its crashes.
         let running = self.state.running.or(self.health.last_ran);
         match self.health.stepped_back.filter(|it| it.from == version) {
-            _ if running > Some(version) => Runs::Excused,
+            _ if running > Some(version) => Runs::Newer,
             Some(SteppedBack { has_helped: true, .. }) => Runs::Rejected,
             Some(_) => Runs::Testing,
             None if self.state.refused == Some(version) => Runs::Rejected,
             None if running == Some(version) => Runs::This,
-            None if self.health.is_held => Runs::Excused,
+            None if self.health.is_held => Runs::Held,
             None => Runs::Older,
         }
     }

@@ -3,7 +3,7 @@
 use driftnet_base::BoatId;
 
 use crate::{
-    Clock, Measurements, Plan, Stage,
+    Clock, Measurements, Plan, Shortfall, Stage,
     constants::{FRESH_S, LOST_AFTER_S},
     measurements::Tag,
     plan::{in_order, newest_planned},
@@ -24,6 +24,8 @@ pub struct Case<'a> {
     pub next_size: Option<usize>,
     /// Whether shore has already noted that the newest stage passed. Reports are then wanted only for a recall.
     pub has_passed: bool,
+    /// Those of the last finding on the release.
+    pub shortfalls: &'a [Shortfall],
 }
 
 /// One boat, as its latest report shows it.
@@ -45,8 +47,19 @@ pub enum Runs {
     Rejected,
     /// The boat is trying its previous version, and has no result yet.
     Testing,
-    /// The boat is on `hold`, or has moved on to a newer version. Such a boat is no evidence, and raises no alert.
-    Excused,
+    /// The boat is on `hold`. It raises no alert, and leaves every count.
+    Held,
+    /// The boat has moved on to a newer version.
+    Newer,
+    /// The boat was last heard on a version that is rolled back, so nobody knows what it runs.
+    Unknown,
+}
+
+impl Runs {
+    /// Whether the boat's measurements tell of the release, or of the weather.
+    pub fn is_evidence(self) -> bool {
+        !matches!(self, Self::Held | Self::Newer | Self::Unknown)
+    }
 }
 
 /// A case, arranged for looking things up.
@@ -66,18 +79,18 @@ impl<'a> Scene<'a> {
         let stages = in_order(case.stages);
         let highest = case.boats.iter().map(|boat| boat.id.0).max().unwrap_or(0);
         let mut by_number = vec![None; usize::from(highest) + 1];
-        for boat in case.boats.iter().filter(|boat| boat.runs != Runs::Excused) {
+        for boat in case.boats.iter().filter(|boat| boat.runs.is_evidence()) {
             by_number[usize::from(boat.id.0)] = Some(boat);
         }
         Some(Self { case, plan: stages.last()?.plan, planned: newest_planned(&stages), stages, by_number })
     }
 
-    /// `None` if the boat is excused, or no longer enrolled.
+    /// `None` if the boat is no evidence, or no longer enrolled.
     pub fn boat(&self, id: BoatId) -> Option<&'a Boat<'a>> {
         *self.by_number.get(usize::from(id.0))?
     }
 
-    /// The boats that are not excused, by number.
+    /// The boats that are evidence, by number.
     pub fn boats(&self) -> impl Iterator<Item = &'a Boat<'a>> {
         self.by_number.iter().flatten().copied()
     }

@@ -73,11 +73,27 @@ pub const STEADY_GAIN: f64 = -0.5;
 pub const OTHERS_MAY_FALL: f64 = 0.25;
 /// The staged boats are compared with at most this many others.
 pub const MOST_OTHERS: usize = 32;
+/// One of the other boats has not had the same weather if it lost less than this share of what the staged boats did. A guess.
+pub const STEADY_SHARE: f64 = 0.25;
+
+// The test for "healthy".
+
 /// "Nearly all" boats. The rest may be captured or broken.
 pub const NEARLY_ALL: f64 = 0.9;
 
 /// One fallen boat does not hold up a stage of this many, so that one captured boat cannot.
 pub const ONE_MAY_FALL_AMONG: usize = 5;
+/// Fallen boats hold up a large stage once they exceed the other boats' share by one in this many. Twelve captured boats
+/// in 900 are fewer.
+pub const FALLEN_ONE_IN: usize = 50;
+/// The weather around a boat is that of so many unstaged boats, the fewest whose median outvotes a liar.
+pub const NEAREST: usize = 3;
+/// Shore asks at most this many unstaged boats about the weather. A guess.
+pub const MOST_ASKED_OTHERS: usize = 64;
+/// A shortfall is remembered once it has lasted this many slots, which is longer than a front takes to cross a group.
+pub const SHORTFALL_SLOTS: u32 = 6;
+/// A boat's usual level is the median of about this long, so a storm of half that does not change it. A guess.
+pub const USUAL_S: u32 = 8 * 3600;
 
 // Draws.
 

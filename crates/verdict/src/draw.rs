@@ -106,7 +106,8 @@ pub fn draw(
     }
     let among = if let Style::Again(widening) = &order.style { Some(&widening.among) } else { None };
     let (_, draw) = urn.draw(count, among, LARGEST_GROUP);
-    let lots = Lots { draws: Vec::from_iter(draw), is_extra: among.is_some(), ..Lots::default() };
+    let draws = draw.into_iter().chain(urn.pins(order.pinned)).collect();
+    let lots = Lots { draws, is_extra: among.is_some(), ..Lots::default() };
     Ok(Cohort { boats: Some(urn.taken), lots })
 }
 
@@ -137,6 +138,18 @@ impl Urn<'_> {
         turns.push(self.pool(|_| true).into_iter().map(|at| self.tour[at].id.0).collect());
         turns.remove(0);
         Lots { draws, turns, has_long_turns: fleet < SMALL_FLEET, held, is_extra: false }
+    }
+
+    /// Notes which boats the operator chose, and where they lie.
+    fn pins(&self, pinned: &[BoatId]) -> Option<Draw> {
+        let positions = (0..self.tour.len()).filter(|&at| pinned.contains(&self.tour[at].id));
+        let toss = |at| Toss { place: self.place(at), drawn: self.tour[at].id, controls: Vec::new() };
+        let tosses: Vec<_> = positions.map(toss).take(MOST_TOSSES).collect();
+        (!tosses.is_empty()).then_some(Draw { tosses })
+    }
+
+    fn place(&self, position: usize) -> u8 {
+        (position * 256 / self.tour.len()) as u8
     }
 
     /// The positions on the tour of the boats that are left and that suit.
@@ -176,7 +189,7 @@ impl Urn<'_> {
             // The stretch is cut without regard to the lot, so each member of the group was as likely to be drawn.
             let groups = stretch.len().div_ceil(group_size);
             let group = cut(stretch, groups).find(|group| group.contains(&lot)).unwrap_or_default();
-            let place = (pool[group.start] * 256 / self.tour.len()) as u8;
+            let place = self.place(pool[group.start]);
             let controls: Vec<_> = group.filter(|&at| at != lot).map(|at| self.tour[pool[at]].id).collect();
             if !controls.is_empty() {
                 tosses.push(Toss { place, drawn, controls });

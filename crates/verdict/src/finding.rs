@@ -3,7 +3,7 @@
 use driftnet_base::BoatId;
 use serde::{Deserialize, Serialize};
 
-use crate::Widening;
+use crate::{Shortfall, Widening};
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Finding {
@@ -13,6 +13,10 @@ pub struct Finding {
     /// The boats that shore should ask for reports.
     pub wanted: Vec<BoatId>,
     pub tally: Tally,
+    /// Whether the reports show the staged boats to be well now, even if the stage passed long ago.
+    pub is_well: bool,
+    /// For the next [`Case`](crate::Case) of this release.
+    pub shortfalls: Vec<Shortfall>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -87,6 +91,8 @@ pub struct Change {
 pub enum Reason {
     /// Too few of the stage's boats have run the release for the whole soak.
     Soaking,
+    /// The other boats are well, but a pinned one has not run the release for the whole soak.
+    Pinned,
     /// Too few of the boats that the verdict needs have been heard lately.
     Unheard,
     /// Boats that run the release give no value for this metric.
@@ -108,7 +114,7 @@ pub enum Alert {
     Unheard(Vec<BoatId>),
 }
 
-/// The boats, counted for display. Boats that are excused are in `excused` alone.
+/// The boats, counted for display. Boats on `hold`, or on a newer version, are in `excused` alone.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     pub staged: usize,

@@ -1,31 +1,42 @@
-//! Puts the lots and the plain rule together, and says what shore should do next.
+//! Puts the lots, the plain rule and the test for "healthy" together, and says what shore should do next.
 
 use driftnet_base::{BitSet, BoatId};
 
 use crate::{
-    Alert, Boat, Case, Evidence, Fault, Finding, Lots, Reason, Rule, Runs, Tally, Verdict, Widening,
+    Alert, Boat, Case, Evidence, Fault, Finding, Reason, Rule, Runs, Tally, Verdict, Widening,
     case::Scene,
     constants::{
         ANSWER_TIMEOUT_S, ASK_AFTER_S, ASK_WATCHED_AFTER_S, AWAY_AFTER_S, FEWEST_ACCUSING, FRESH_S,
         MOST_ADDED, MOST_EXTRA_DRAWS, MOST_WANTED, SOONEST_ASK_S,
     },
+    healthy::{Checkup, is_nearly_all},
     lots::Tosses,
-    plain::is_nearly_all,
+    neighbours::Neighbours,
+    shortfall::shortfalls,
     standing::Standings,
 };
 
 /// What shore should do about a release now.
 pub fn judge(case: &Case) -> Finding {
     let Some(scene) = Scene::new(case) else {
-        let verdict = Verdict::Wait(Reason::Soaking);
-        return Finding { verdict, alert: None, wanted: Vec::new(), tally: Tally::default() };
+        return Finding::bare(Verdict::Wait(Reason::Soaking), Tally::default());
     };
     let tosses = Tosses::new(&scene);
     let standings = Standings::new(&scene);
     let tally = standings.tally();
     let mut charge = tosses.charge();
     let lots_decide = tosses.can_decide();
-    let judge = Judge { scene: &scene, tosses: &tosses, standings: &standings, tally: &tally, lots_decide };
+    let neighbours = Neighbours::new(&scene, &standings.others);
+    let shortfalls = shortfalls(&standings, &neighbours);
+    let checkup = Checkup::new(&standings, &neighbours, &shortfalls);
+    let judge = Judge {
+        scene: &scene,
+        tosses: &tosses,
+        standings: &standings,
+        checkup: &checkup,
+        tally: &tally,
+        lots_decide,
+    };
     if !lots_decide {
         charge.suspects.extend(standings.falling());
     }
@@ -44,13 +55,21 @@ pub fn judge(case: &Case) -> Finding {
         charge.suspects.extend(&standings.others);
     }
     if let Some(evidence) = charge.recall {
-        return Finding { verdict: Verdict::Recall(evidence), alert: None, wanted: Vec::new(), tally };
+        return Finding::bare(Verdict::Recall(evidence), tally);
     }
 
-    let verdict = judge.verdict(charge.doubt, &charge.suspects);
+    let health = checkup.result();
+    let is_well = health.is_ok();
+    let verdict = judge.verdict(judge.clear(health), charge.doubt, &charge.suspects);
     let needed = if verdict == Verdict::Promote { Vec::new() } else { judge.needed_to_pass() };
     let alert = judge.alert(&verdict);
-    Finding { verdict, alert, wanted: wanted(&scene, &charge.suspects, &needed), tally }
+    Finding { verdict, alert, wanted: wanted(&scene, &charge.suspects, &needed), tally, is_well, shortfalls }
+}
+
+impl Finding {
+    fn bare(verdict: Verdict, tally: Tally) -> Self {
+        Self { verdict, alert: None, wanted: Vec::new(), tally, is_well: false, shortfalls: Vec::new() }
+    }
 }
 
 /// The boats to ask, of those that a recall or a promotion needs. The stalest come first, so that a long list is gone
@@ -76,27 +95,33 @@ struct Judge<'a, 'b> {
     scene: &'a Scene<'a>,
     tosses: &'b Tosses<'a>,
     standings: &'b Standings<'a>,
+    checkup: &'b Checkup<'a, 'b>,
     tally: &'b Tally,
     lots_decide: bool,
 }
 
 impl<'a> Judge<'a, '_> {
     /// The verdict on a release that is not to be recalled.
-    fn verdict(&self, doubt: Option<(Evidence, BitSet)>, suspects: &[&Boat]) -> Verdict {
-        let cleared = self.clear();
+    fn verdict(
+        &self,
+        cleared: Result<(), Reason>,
+        doubt: Option<(Evidence, BitSet)>,
+        suspects: &[&Boat],
+    ) -> Verdict {
         let is_overdue = self.overdue_s() > 0;
         match (doubt, cleared) {
             (None, Ok(())) => Verdict::Promote,
             (None, Err(reason)) => {
                 let may_help = match reason {
-                    Reason::Unmeasured(_) => false,
+                    Reason::Unmeasured(_) | Reason::Pinned => false,
                     // A wait can turn low scores into a recall, but it never mends an unlucky baseline.
-                    Reason::Inconclusive if !self.standings.most_are_low() => {
+                    Reason::Inconclusive if !self.checkup.most_are_down() => {
                         self.late_s() > self.scene.plan.soak_s.min(ANSWER_TIMEOUT_S)
                     }
                     _ => is_overdue,
                 };
                 let widening = may_help.then(|| self.widening(BitSet::default())).flatten();
+                let widening = widening.filter(|it| !self.checkup.would_still_wait(it.size));
                 widening.map_or(Verdict::Wait(reason), Verdict::TossAgain)
             }
             (Some((evidence, among)), cleared) => {
@@ -122,18 +147,18 @@ impl<'a> Judge<'a, '_> {
     }
 
     /// Whether a stage passes with a doubt that no extra draw has settled, since only the next stage gives more tosses.
-    /// Nearly all its boats must be well. The last stage has a holdback for that.
+    /// The doubt must spare nearly all its boats. The last stage has a holdback for that.
     fn may_go_on(&self, doubt: &Evidence) -> bool {
-        let fallen = if self.standings.others_show_weather() { 0 } else { self.tally.fallen.len() };
-        let well = self.tally.staged.saturating_sub(doubt.boats.len().max(fallen));
+        let well = self.tally.staged.saturating_sub(doubt.boats.len());
         self.lots_decide && self.scene.case.next_size.is_some() && is_nearly_all(well, self.tally.staged)
     }
 
     /// Whether only boats that the operator chose have crashed, and shore can draw others or has done so. Pinned boats
     /// may share a power supply, or be the ones that someone is working on.
     fn rests_on_pinned_crashes(&self, evidence: &Evidence) -> bool {
-        let is_pinned =
-            |&boat: &BoatId| self.scene.staging(boat).is_some_and(|it| it.plan.lots == Lots::default());
+        let is_pinned = |&boat: &BoatId| {
+            self.scene.staging(boat).is_some_and(|it| it.plan.lots.is_by_hand() && !it.plan.lots.is_extra)
+        };
         let has_crashed = |&boat: &BoatId| {
             self.scene
                 .boat(boat)
@@ -154,7 +179,8 @@ impl<'a> Judge<'a, '_> {
 
     /// Whether most staged boats are down, and they are not just two among more, which may be captured.
     fn most_are_down(&self) -> bool {
-        self.standings.down() >= (self.tally.staged / 2 + 1).max(FEWEST_ACCUSING.min(self.tally.staged))
+        let staged = self.standings.staged.len();
+        self.standings.down() >= (staged / 2 + 1).max(FEWEST_ACCUSING.min(staged))
             && !self.standings.others_show_weather()
     }
 
@@ -168,18 +194,16 @@ impl<'a> Judge<'a, '_> {
         is_thin && self.widening(BitSet::default()).is_some()
     }
 
-    fn clear(&self) -> Result<(), Reason> {
+    /// Whether the stage is `healthy`, and its lots agree. One that has passed stays so until many of its boats fall.
+    fn clear(&self, healthy: Result<(), Reason>) -> Result<(), Reason> {
         if self.scene.case.has_passed {
-            return Ok(());
+            let (fallen, staged) = (self.tally.fallen.len(), self.standings.staged.len());
+            let are_many = fallen >= FEWEST_ACCUSING && 10 * fallen >= staged;
+            let stands = !are_many || healthy.is_ok() || self.standings.others_show_weather();
+            return if stands { Ok(()) } else { Err(Reason::Inconclusive) };
         }
-        let by_lots = if self.scene.is_last() { None } else { self.tosses.clear() };
-        // Lots that can decide do without the boats that are cut off, but only once shore has waited for them.
-        if by_lots.is_none() || !self.lots_decide || self.overdue_s() == 0 {
-            self.standings.soaked()?;
-        }
-        by_lots.unwrap_or(Ok(()))?;
-        let is_well = self.lots_decide || self.standings.are_well() || self.standings.others_show_weather();
-        if is_well { Ok(()) } else { Err(Reason::Inconclusive) }
+        healthy?;
+        if self.scene.is_last() { Ok(()) } else { self.tosses.clear().unwrap_or(Ok(())) }
     }
 
     fn needed_to_pass(&self) -> Vec<&'a Boat<'a>> {
@@ -187,7 +211,7 @@ impl<'a> Judge<'a, '_> {
             return Vec::new();
         }
         let panel = self.tosses.panel_boats(self.scene.plan.soak_s).filter(|_| !self.scene.is_last());
-        panel.chain(self.standings.ripe()).collect()
+        panel.chain(self.checkup.wanted()).collect()
     }
 
     fn since_signed_s(&self) -> u32 {
@@ -256,9 +280,12 @@ impl<'a> Judge<'a, '_> {
     }
 
     fn alert(&self, verdict: &Verdict) -> Option<Alert> {
-        let overdue_s = self.overdue_s();
+        // Nothing waits for a stage that has passed, or that half its boats have left.
+        let Standings { staged, unknown, moved_on, .. } = self.standings;
+        let is_over = self.scene.case.has_passed || *moved_on >= (staged.len() + unknown.len()).max(1);
         if let Verdict::Wait(reason) = verdict
-            && overdue_s > ANSWER_TIMEOUT_S
+            && self.overdue_s() > ANSWER_TIMEOUT_S
+            && (!is_over || matches!(reason, Reason::Doubt(_)))
         {
             return Some(Alert::Stuck(reason.clone()));
         }

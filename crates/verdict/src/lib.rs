@@ -5,22 +5,25 @@
 //! not know the lot, so among eight boats it strikes the drawn one a time in eight. A sick release always does.
 //!
 //! Each boat keeps a [`Logbook`], and puts its [`Measurements`] in its reports. Shore passes the latest of each boat to
-//! [`judge()`], which remembers nothing between calls.
+//! [`judge()`], which remembers nothing between calls but the [`Shortfall`]s that shore hands back to it.
 
 mod case;
 mod constants;
 mod draw;
 mod finding;
 mod group;
+mod healthy;
 mod judge;
 mod logbook;
 mod lots;
 mod measurements;
+mod neighbours;
 mod odds;
 mod plain;
 mod plan;
 mod probe;
 mod sentences;
+mod shortfall;
 mod standing;
 mod step_back;
 
@@ -33,4 +36,5 @@ pub use judge::judge;
 pub use logbook::{Logbook, Radio, Saved, Urgency};
 pub use measurements::Measurements;
 pub use plan::{Better, Clock, Draw, Lots, MOST_METRICS, Metric, Plan, Stage, Toss, Turn, turn};
+pub use shortfall::Shortfall;
 pub use step_back::{StepBack, Trials};

@@ -264,7 +264,15 @@ impl<'a> Tosses<'a> {
                 || self.scene.case.now.since(self.scene.plan.signed_at) < self.scene.plan.soak_s;
             return Err(if is_waiting { Reason::Soaking } else { Reason::Unheard });
         }
-        for subject in Subject::metrics(self.scene.plan) {
+        for metric in &self.scene.plan.metrics {
+            let subject = Subject::of(metric);
+            let does_without = |group: &&&Group| {
+                group.drawn().measurements.is_some_and(|it| it.does_without(metric, self.scene.plan))
+            };
+            let without = ripe.iter().filter(does_without).count();
+            if without == ripe.len() {
+                continue;
+            }
             let favour = |group: &&Group| {
                 let Reading::Compared(comparison) = group.read(Probe::long(subject)) else {
                     return None;
@@ -285,7 +293,7 @@ impl<'a> Tosses<'a> {
                 return Err(Reason::Unmeasured(subject.name()));
             }
             let needed = ODDS_TO_PASS.ln().min(best.iter().sum::<f64>() / 2.0);
-            if !is_most(logs.len()) || trimmed_sum(&logs, groups.len()) < needed {
+            if !is_most(logs.len() + without) || trimmed_sum(&logs, groups.len() - without) < needed {
                 return Err(Reason::Inconclusive);
             }
         }

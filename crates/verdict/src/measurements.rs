@@ -9,7 +9,7 @@ use driftnet_base::BoatId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Clock, MOST_METRICS,
+    Clock, MOST_METRICS, Metric, Plan,
     constants::{SLOTS, STAY_SLOTS, WINDOW_SLOTS},
     odds::is_beyond_noise,
 };
@@ -44,7 +44,7 @@ pub struct Measurements {
 }
 
 /// Stands for a stage or a metric in two bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Tag([u8; 2]);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -75,6 +75,11 @@ pub(crate) struct Series {
 impl Tag {
     pub fn of_stage(signed_at: Clock) -> Self {
         Self((signed_at.0 as u16).to_le_bytes())
+    }
+
+    /// Names a boat's usual levels when it heard of the stage. They travel as the baseline of a stage that does not exist.
+    pub fn of_usual(signed_at: Clock) -> Self {
+        Self::of_stage(Clock(signed_at.0 ^ 0x8000))
     }
 
     /// The 32-bit FNV-1a hash of the name, folded in half.
@@ -142,6 +147,11 @@ impl Measurements {
     /// Whether the boat has any recent value of the metric on the version that it runs.
     pub(crate) fn measures(&self, metric: &str) -> bool {
         self.mean(Tag::of_metric(metric), self.current(SLOTS as u32)).is_some()
+    }
+
+    /// Whether the metric is optional, and the boat has given it neither before a stage nor since.
+    pub(crate) fn does_without(&self, metric: &Metric, plan: &Plan) -> bool {
+        metric.is_optional_among(&plan.metrics) && self.series(Tag::of_metric(&metric.name)).is_none()
     }
 
     /// Whether the boat measured before the stage, and has neither a value nor a fault since the span began.
@@ -231,14 +241,19 @@ impl Measurements {
         let stands_out = |slots: u32| {
             let slots = slots.min(self.current_slots.into());
             let change = self.mean(metric, self.last(slots))? - self.before(metric, stage)?;
-            let baseline_slots = f64::from(self.since(stage)?.measured_s.max(1)) / self.slot_s() as f64;
-            let series = self.series(metric)?;
-            let values = series.slots.iter().filter_map(|&byte| series.value(byte));
-            Some(is_beyond_noise(change, values, [slots.into(), baseline_slots]))
+            self.exceeds_noise(metric, stage, change, slots)
         };
         [2 * STAY_SLOTS, 4 * STAY_SLOTS, WINDOW_SLOTS[1]]
             .into_iter()
             .any(|slots| stands_out(slots) == Some(true))
+    }
+
+    /// Whether such a change, from the stage's baseline to the mean of so many slots, is more than noise.
+    pub(crate) fn exceeds_noise(&self, metric: Tag, stage: Tag, change: f64, slots: u32) -> Option<bool> {
+        let baseline_slots = f64::from(self.since(stage)?.measured_s.max(1)) / self.slot_s() as f64;
+        let series = self.series(metric)?;
+        let values = series.slots.iter().filter_map(|&byte| series.value(byte));
+        Some(is_beyond_noise(change, values, [slots.into(), baseline_slots]))
     }
 
     pub(crate) fn faults(&self, span: Range<i64>) -> f64 {

@@ -2,21 +2,21 @@
 //! compare with.
 //!
 //! A release is recalled when most staged boats, or more than chance explains, fell and stay down, while the others
-//! freshly report that they did not. If there are no others, only falls within the soak count. A stage passes when nearly
-//! all its boats have soaked well. A boat that is unheard counts for neither.
+//! freshly report that they did not. If there are no others, only falls within the soak count. A boat that is
+//! unheard counts for neither side.
 
 use std::ops::Range;
 
 use crate::{
-    Boat, Change, Evidence, Fault, Measurements, Reason, Rule, Runs,
+    Boat, Change, Evidence, Fault, Measurements, Rule, Runs,
     constants::{
-        AWAY_AFTER_S, CHANCE, CHANCE_WITHOUT_TWO, FEWEST_ACCUSING, MOST_OTHERS, NEARLY_ALL,
-        ONE_MAY_FALL_AMONG, OTHERS_MAY_FALL, SICK_PART, SLOTS, STEADY_GAIN,
+        AWAY_AFTER_S, CHANCE, CHANCE_WITHOUT_TWO, FEWEST_ACCUSING, MOST_OTHERS, OTHERS_MAY_FALL, SICK_PART,
+        SLOTS, STEADY_GAIN, STEADY_SHARE, WITNESSES,
     },
     measurements::Tag,
     odds::{chance_of, median},
     probe::Subject,
-    standing::{Fall, Staged, Standings, fall_in, halves, stay},
+    standing::{Fall, Staged, Standings, fall_in, stay},
 };
 
 /// What the rule makes of the falls, if they are enough to matter.
@@ -259,88 +259,29 @@ impl<'a> Standings<'a> {
         counts.then_some(change)
     }
 
-    /// Whether nearly all the boats that were planned have soaked, and measure every metric. If not, says why.
-    pub fn soaked(&self) -> Result<(), Reason> {
-        // A boat speaks when its scores change, so at the last stage its latest report stands, and the fleet is not polled.
-        let is_heard = |it: &&Staged| self.scene.is_last() || self.scene.fresh(it.boat).is_some();
-        let soaked: Vec<_> = self.present().filter(|it| it.has_soaked).filter(is_heard).collect();
-        let planned = self.scene.stages[self.scene.planned].boats.map_or(usize::MAX, |boats| boats.len());
-        let is_enough = |count: usize| {
-            is_nearly_all(count, self.present().count().min(planned))
-                && 2 * count > self.staged.len().min(planned)
+    /// Whether the boats that are not staged have fallen about as often as those that are, in the same way and about as
+    /// far. This spares a recall or an alert, and passes no stage. One boat's word is not enough, since it may be captured.
+    pub fn others_show_weather(&self) -> bool {
+        let latest = |boat: &Boat, subject: Subject, stage: usize| {
+            let heard = boat.measurements?;
+            fall_in(subject, heard, self.scene.tag(stage), stay(subject, heard.end(), heard.slot_s()))
         };
-        if !is_enough(soaked.len()) {
-            let unheard = self.ripe().filter(|boat| self.scene.fresh(boat).is_none()).count();
-            return Err(if is_enough(soaked.len() + unheard) { Reason::Unheard } else { Reason::Soaking });
-        }
-        for metric in &self.scene.plan.metrics {
-            let has_value = |it: &&&Staged| it.boat.measurements.is_some_and(|it| it.measures(&metric.name));
-            if 2 * soaked.iter().filter(has_value).count() <= soaked.len() {
-                return Err(Reason::Unmeasured(metric.name.clone()));
-            }
-            let has_baseline = |it: &&&Staged| {
-                let signed_at = self.scene.stages[it.stage].plan.signed_at;
-                it.boat.measurements.is_some_and(|heard| heard.baseline(&metric.name, signed_at).is_some())
-            };
-            if !self.scene.is_last() && 2 * soaked.iter().filter(has_baseline).count() <= soaked.len() {
-                return Err(Reason::Inconclusive);
-            }
-        }
-        Ok(())
-    }
-
-    /// Whether nearly all the staged boats that shore has heard on the release are well. A fall takes an unbroken run of low
-    /// scores, so a boat with gaps in its scores can be far from well and yet have no fall.
-    pub fn are_well(&self) -> bool {
-        let heard = self.staged.iter().filter(|it| it.has_soaked || it.fall.is_some()).count();
-        let is_down = |it: &&Staged| it.fall.is_some() || it.has_soaked && self.is_low_between_gaps(it);
-        let fallen = self.staged.iter().filter(is_down).count();
-        (heard - fallen) as f64 >= NEARLY_ALL * heard as f64 || fallen == 1 && heard >= ONE_MAY_FALL_AMONG
-    }
-
-    /// Whether some metric lacks a value that a fall would need, and its other values are low.
-    fn is_low_between_gaps(&self, staged: &Staged) -> bool {
-        let Some(heard) = staged.boat.measurements else { return false };
-        Subject::metrics(self.scene.plan).any(|metric| {
-            let change = |span| metric.change(heard, self.scene.tag(staged.stage), span);
-            halves(stay(metric, heard.end(), heard.slot_s())).into_iter().any(|half| change(half).is_none())
-                && self.is_low(staged, metric)
-        })
-    }
-
-    /// Whether most staged boats score low, with or without a fall.
-    pub fn most_are_low(&self) -> bool {
-        let is_low = |it: &&Staged| Subject::metrics(self.scene.plan).any(|metric| self.is_low(it, metric));
-        2 * self.staged.iter().filter(is_low).count() > self.staged.len()
-    }
-
-    /// Whether the metric's values on the boat's version average a whole drop low.
-    fn is_low(&self, staged: &Staged, metric: Subject) -> bool {
-        let stage = self.scene.tag(staged.stage);
-        let change = |heard: &Measurements| metric.change(heard, stage, heard.current(SLOTS as u32));
-        staged.boat.measurements.and_then(change).is_some_and(|change| metric.gain(change) <= -1.0)
-    }
-
-    /// The staged boats that should have soaked by now, and whose word a promotion needs.
-    pub fn ripe(&self) -> impl Iterator<Item = &'a Boat<'a>> {
-        let measures_all =
-            |heard: &Measurements| self.scene.plan.metrics.iter().all(|it| heard.measures(&it.name));
-        let is_needed = move |it: &&Staged| {
-            let is_well =
-                it.has_soaked && it.fall.is_none() && it.boat.measurements.is_some_and(measures_all);
-            !(self.scene.is_last() && is_well)
+        let usual_fall = |subject: Subject<'a>| {
+            let fallen = self.staged.iter().filter(|it| it.fall.is_some_and(|fall| fall.subject == subject));
+            let changes: Vec<_> = fallen.filter_map(|it| latest(it.boat, subject, it.stage)).collect();
+            (!changes.is_empty()).then(|| (subject, Change::median(&changes)))
         };
-        let boats = self.present().filter(is_needed).map(|it| it.boat);
-        // A boat that had not switched is most likely still downloading, and asking it would only take the release's air.
-        let soaks = |boat: &Boat| if boat.runs == Runs::Older { 3 } else { 1 };
-        boats
-            .filter(move |boat| self.ran_by_now_s(boat) >= self.scene.plan.soak_s.saturating_mul(soaks(boat)))
+        let falls: Vec<_> = Subject::all(self.scene.plan).filter_map(usual_fall).collect();
+        let fell_alike = |boat: &&&Boat| {
+            falls.iter().any(|&(subject, staged)| {
+                let mut own = (0..self.scene.stages.len()).filter_map(|stage| latest(boat, subject, stage));
+                own.any(|change| !is_steady(subject, change, staged))
+            })
+        };
+        let fallen = self.staged.iter().filter(|it| it.fall.is_some()).count();
+        let others_fallen = self.others.iter().filter(fell_alike).count();
+        others_fallen >= WITNESSES && 2 * others_fallen * self.staged.len() >= fallen * self.others.len()
     }
-}
-
-/// Whether so many are nine in ten of the boats. Two may always be missing, if that leaves three quarters.
-pub fn is_nearly_all(count: usize, of: usize) -> bool {
-    count as f64 >= NEARLY_ALL * of as f64 || count + (FEWEST_ACCUSING - 1).min(of / 4) >= of
 }
 
 /// Whether a fall counts where both sides run the release. Power cuts alone often give a few boats a few faults.
@@ -352,6 +293,9 @@ fn is_telling(fall: Fall) -> bool {
 fn is_steady(subject: Subject, other: Change, staged: Change) -> bool {
     match subject {
         Subject::Fault(_) => other.now < 1.0,
-        Subject::Metric(..) => subject.gain(other) > STEADY_GAIN.max(subject.gain(staged) + 1.0),
+        Subject::Metric(..) => {
+            let fall = subject.gain(staged);
+            subject.gain(other) > STEADY_GAIN.min(STEADY_SHARE * fall).max(fall + 1.0)
+        }
     }
 }

@@ -74,7 +74,8 @@ pub struct Draw {
     pub tosses: Vec<Toss>,
 }
 
-/// A group of neighbours, of which the lot picked one: to switch first, or to be held back.
+/// A group of neighbours, of which the lot picked one: to switch first, or to be held back. A pinned boat is
+/// written as a toss with no controls, in a draw of such tosses.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Toss {
     /// Where the group lay on the tour, from 0 to 255. This puts the tosses of different draws in one order.
@@ -110,7 +111,7 @@ impl Plan {
     /// Says what is wrong with a plan that must not be signed or believed.
     pub fn check(&self) -> Result<(), &'static str> {
         if !(1..=MOST_METRICS).contains(&self.metrics.len()) {
-            return Err("a stage watches from one to four metrics");
+            return Err("a stage watches from one to four metrics, of which the score is one");
         }
         let is_too_large = |draw: &Draw| {
             draw.tosses.len() > MOST_TOSSES
@@ -155,6 +156,11 @@ impl Metric {
         Self { name: Self::SCORE.to_owned(), better: Better::Higher, drop }
     }
 
+    /// Whether a boat need not give this one of the `watched` metrics. A `health` that prints others may have no score.
+    pub fn is_optional_among(&self, watched: &[Self]) -> bool {
+        self.name == Self::SCORE && watched.len() > 1
+    }
+
     /// A change in the metric, in drops, and positive if it is for the better.
     pub fn gain(&self, before: f64, now: f64) -> f64 {
         match self.better {
@@ -194,6 +200,22 @@ impl Toss {
 }
 
 impl Lots {
+    /// The boats that the operator chose.
+    pub(crate) fn pinned(&self) -> impl Iterator<Item = BoatId> {
+        let tosses = self.draws.iter().flat_map(|draw| &draw.tosses);
+        tosses.filter(|toss| toss.controls.is_empty()).map(|toss| toss.drawn)
+    }
+
+    /// Whether chance had no part in the stage.
+    pub(crate) fn is_by_hand(&self) -> bool {
+        self.by_lot().next().is_none() && self.turns.is_empty()
+    }
+
+    /// The draws that chance decided.
+    pub(crate) fn by_lot(&self) -> impl Iterator<Item = &Draw> {
+        self.draws.iter().filter(|draw| draw.tosses.iter().any(|toss| !toss.controls.is_empty()))
+    }
+
     /// Whether the lot picked this toss's boat to stay behind, and not to go first.
     pub(crate) fn holds_back(&self, toss: &Toss) -> bool {
         self.held.contains(toss.drawn.0)
@@ -219,6 +241,14 @@ pub(crate) fn newest_planned(stages: &[Stage]) -> usize {
     stages.iter().rposition(|stage| !stage.plan.lots.is_extra).unwrap_or(0)
 }
 
+/// When the stage was signed that left no boat on an older version, if no earlier one had the time for a soak. The stages
+/// must be in order.
+pub(crate) fn uncompared(stages: &[Stage]) -> Option<Clock> {
+    let first = stages.first()?.plan;
+    let whole = stages.iter().find(|stage| stage.boats.is_none() && stage.plan.lots.held.is_empty())?.plan;
+    (whole.signed_at.since(first.signed_at) < first.soak_s).then_some(whole.signed_at)
+}
+
 /// The boat's turn among the stages of one release, or `None` if none includes it.
 ///
 /// A stage without lots is the operator's own order, which waits for nothing.
@@ -226,7 +256,7 @@ pub fn turn(stages: &[Stage], boat: BoatId) -> Option<Turn> {
     let stages = in_order(stages);
     let turn_in = |(index, stage): (usize, &Stage)| {
         let lots = &stage.plan.lots;
-        if lots.draws.is_empty() && lots.turns.is_empty() {
+        if lots.is_by_hand() {
             return Turn::default();
         }
         let in_stage = lots.turns.iter().position(|turn| turn.contains(boat.0)).map_or(0, |turn| turn + 1);

@@ -22,8 +22,12 @@ pub enum Subject<'a> {
 }
 
 impl<'a> Subject<'a> {
+    pub fn of(metric: &'a Metric) -> Self {
+        Self::Metric(metric, Tag::of_metric(&metric.name))
+    }
+
     pub fn metrics(plan: &'a Plan) -> impl Iterator<Item = Self> {
-        plan.metrics.iter().map(|metric| Self::Metric(metric, Tag::of_metric(&metric.name)))
+        plan.metrics.iter().map(Self::of)
     }
 
     pub fn all(plan: &'a Plan) -> impl Iterator<Item = Self> {

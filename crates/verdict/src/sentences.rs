@@ -58,6 +58,7 @@ impl Display for Reason {
             Self::Soaking => {
                 f.write_str("too few of the stage's boats have run the release for the whole soak")
             }
+            Self::Pinned => f.write_str("a pinned boat has not run the release for the whole soak"),
             Self::Unheard => {
                 f.write_str("too few of the boats that the verdict needs have been heard lately")
             }

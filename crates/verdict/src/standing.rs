@@ -12,11 +12,15 @@ use crate::{
     probe::Subject,
 };
 
-/// The boats that are not excused.
+/// The boats that are evidence, and the staged ones that are not.
 pub struct Standings<'a> {
     pub scene: &'a Scene<'a>,
     pub staged: Vec<Staged<'a>>,
     pub others: Vec<&'a Boat<'a>>,
+    /// The staged boats that were last heard on a rolled-back version.
+    pub unknown: Vec<&'a Boat<'a>>,
+    /// How many staged boats run a newer version.
+    pub moved_on: usize,
     subjects: Vec<Subject<'a>>,
 }
 
@@ -43,7 +47,12 @@ pub struct Fall<'a> {
 impl<'a> Standings<'a> {
     pub fn new(scene: &'a Scene<'a>) -> Self {
         let subjects = Subject::all(scene.plan).collect();
-        let mut standings = Self { scene, staged: Vec::new(), others: Vec::new(), subjects };
+        let staged_on = |runs| {
+            scene.case.boats.iter().filter(move |boat| boat.runs == runs && scene.staging(boat.id).is_some())
+        };
+        let (unknown, moved_on) = (staged_on(Runs::Unknown).collect(), staged_on(Runs::Newer).count());
+        let mut standings =
+            Self { scene, staged: Vec::new(), others: Vec::new(), unknown, moved_on, subjects };
         let has_lost_some = |boat: &&Boat| boat.measurements.is_some_and(|it| !it.lost.is_empty());
         let witnesses: Vec<_> = scene.boats().filter(has_lost_some).collect();
 
@@ -64,7 +73,7 @@ impl<'a> Standings<'a> {
                     grave(Fault::Silence)
                 }
                 Runs::This => measured(&standings.subjects),
-                Runs::Older | Runs::Testing | Runs::Excused => None,
+                _ => None,
             };
             let has_soaked = boat.runs == Runs::This && ran_s >= scene.plan.soak_s;
             let inherits_faults = boat.measurements.is_some_and(|it| it.inherits_faults(scene.tag(stage)));
@@ -74,31 +83,26 @@ impl<'a> Standings<'a> {
     }
 
     pub fn tally(&self) -> Tally {
-        let ids = |test: fn(&&Staged) -> bool| self.staged.iter().filter(test).map(|it| it.boat.id).collect();
+        let ids = |test: fn(&&Staged) -> bool| self.staged.iter().filter(test).map(|it| it.boat.id);
+        let staged = self.staged.len() + self.unknown.len();
         let others_fallen = self.others.iter().filter(|boat| self.falls_of(boat).any(Fall::is_shown));
         Tally {
-            staged: self.staged.len(),
+            staged,
             soaked: self.staged.iter().filter(|it| !it.is_shown_fallen() && it.has_soaked).count(),
-            fallen: ids(|it| it.is_shown_fallen()),
-            awaited: ids(|it| !it.is_shown_fallen() && !it.has_soaked),
+            fallen: ids(|it| it.is_shown_fallen()).collect(),
+            awaited: ids(|it| !it.is_shown_fallen() && !it.has_soaked)
+                .chain(self.unknown.iter().map(|boat| boat.id))
+                .collect(),
             others: self.others.len(),
             others_fallen: others_fallen.map(|boat| boat.id).collect(),
-            excused: self.scene.case.boats.len() - self.staged.len() - self.others.len(),
+            excused: self.scene.case.boats.len() - staged - self.others.len(),
         }
     }
 
     /// The falls of a boat that is not staged, since each stage.
-    fn falls_of(&self, other: &Boat) -> impl Iterator<Item = Fall<'a>> {
+    pub fn falls_of(&self, other: &Boat) -> impl Iterator<Item = Fall<'a>> {
         let signed = self.scene.stages.iter().map(|stage| stage.plan.signed_at);
         signed.filter_map(|signed_at| Fall::of(other.measurements?, signed_at, &self.subjects))
-    }
-
-    /// Whether the boats that are not staged have fallen about as often as those that are. One boat's word is not
-    /// enough, since it may be captured.
-    pub fn others_show_weather(&self) -> bool {
-        let fallen = self.staged.iter().filter(|it| it.fall.is_some()).count();
-        let others_fallen = self.others.iter().filter(|boat| self.falls_of(boat).next().is_some()).count();
-        others_fallen >= WITNESSES && 2 * others_fallen * self.staged.len() >= fallen * self.others.len()
     }
 
     /// The staged boats, without those that have long been away and were not down when they went.

@@ -72,7 +72,7 @@ fn metrics<'de, D: Deserializer<'de>>(json: D) -> Result<Vec<Metric>, D::Error> 
 }
 
 impl Rules {
-    pub fn parse(self, labels: SelectionArgs, shore: &Client) -> Result<(Watch, Picks)> {
+    pub fn parse(self, labels: SelectionArgs, _shore: &Client) -> Result<(Watch, Picks)> {
         let Self { soak, mut drop, metric: mut metrics, step_back, pin, exclude } = self;
         let usual = Watch::default();
         let soak_s = soak.map_or(Ok(usual.soak_s), |soak| whole_seconds(soak, "--soak"))?;
@@ -91,12 +91,7 @@ impl Rules {
             drop.is_none_or(|drop| (0.001..=1.0).contains(&drop)),
             "the score's drop must be from 0.001 to 1; three points in a hundred are 0.03"
         );
-        let drop = match drop {
-            Some(drop) => Some(Score::new(drop)),
-            // A `health` that prints only other metrics has no score to wait for.
-            None if !metrics.is_empty() && shore.status()?.fleet.as_ref().is_some_and(gives_no_score) => None,
-            None => usual.drop,
-        };
+        let drop = drop.map(Score::new).or(usual.drop);
         Ok((Watch { soak_s, drop, metrics, step_back }, Picks { pin, exclude, labels: labels.into() }))
     }
 }
@@ -127,7 +122,7 @@ pub fn warn_of_weak_evidence(
              faulty or captured ones can stop a good version or hide a bad one."
         ));
     }
-    if watch.drop.is_some() && crate::own_tracks::kind_of(track).is_none() && gives_no_score(fleet) {
+    if watch.metrics.is_empty() && crate::own_tracks::kind_of(track).is_none() && gives_no_score(fleet) {
         warn(
             "Warning: no boat has reported a score. Without a `health` command in their configs, no stage is ever \
              found healthy. If it prints other metrics, name them with --metric.",

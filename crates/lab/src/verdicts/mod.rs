@@ -35,7 +35,7 @@ pub struct Options {
     /// Only the kinds with this text in their names
     #[arg(long, default_value = "")]
     pub only: String,
-    /// Print the story and shore's findings of each rollout that ends wrong, or needs a human
+    /// Print the story and shore's findings of each rollout that ends wrong, or does not end
     #[arg(long)]
     pub explain: bool,
 }
@@ -104,7 +104,7 @@ fn play(
         let dice = &mut dice(options.seed, &format!("{name} {boats}"), number);
         let world = World::new(tell(dice), dice.random());
         let outcome = rollout::play(&world, |_, _| {});
-        if options.explain && (outcome.is_wrong(world.story.release.is_sick) || outcome.needs_a_human()) {
+        if options.explain && (outcome.is_wrong(world.story.release.is_sick) || outcome.is_unfinished()) {
             eprintln!("{}", explanation(&world, number));
         }
         (world.story, outcome)

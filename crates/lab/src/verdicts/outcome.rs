@@ -53,6 +53,11 @@ impl Outcome {
         if is_sick { self.runs_on() && self.first_harm_at.is_some() } else { self.recalled_at.is_some() }
     }
 
+    /// Whether the rollout is neither recalled nor complete, at whatever stage.
+    pub fn is_unfinished(&self) -> bool {
+        self.recalled_at.is_none() && !self.is_complete
+    }
+
     /// Whether the rollout still waits, short of its last stage.
     pub fn needs_a_human(&self) -> bool {
         self.recalled_at.is_none() && !self.has_reached_all

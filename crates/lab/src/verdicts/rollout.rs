@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, VecDeque};
 
 use driftnet_base::{BitSet, Rng};
 use driftnet_verdict::{
-    self as verdict, Candidate, Case, Finding, Measurements, Metric, Order, Plan, Runs, Stage, Style,
-    Verdict, cohort_size, default_hold_back, draw, judge,
+    self as verdict, Candidate, Case, Finding, Measurements, Metric, Order, Plan, Runs, Shortfall, Stage,
+    Style, Verdict, cohort_size, default_hold_back, draw, judge,
 };
 
 use super::{
@@ -46,6 +46,7 @@ struct Shore {
     /// The index of the planned stage that was signed last.
     step: usize,
     is_complete: bool,
+    shortfalls: Vec<Shortfall>,
     started_at: i32,
     reports: Vec<Option<Report>>,
 }
@@ -73,6 +74,7 @@ pub fn play(world: &World, mut trace: impl FnMut(i32, &Finding)) -> Outcome {
             outcome.recalled_at = Some(now);
             break;
         }
+        rollout.shore.shortfalls = finding.shortfalls;
         rollout.shore.act(world, now, finding.verdict);
     }
     outcome.step = rollout.shore.step;
@@ -91,6 +93,7 @@ impl<'a> Rollout<'a> {
             stages: Vec::new(),
             step: 0,
             is_complete: false,
+            shortfalls: Vec::new(),
             started_at: now,
             reports: vec![None; fleet],
         };
@@ -161,11 +164,7 @@ impl Shore {
             let is_excused = world.boats[number].is_excused && now >= story.excused.1;
             let runs = report.as_ref().map_or(Runs::Older, |&(runs, _)| runs);
             let measurements = report.as_ref().map(|(_, measurements)| measurements);
-            verdict::Boat {
-                id: id(number),
-                runs: if is_excused { Runs::Excused } else { runs },
-                measurements,
-            }
+            verdict::Boat { id: id(number), runs: if is_excused { Runs::Held } else { runs }, measurements }
         });
         judge(&Case {
             now: clock(now),
@@ -175,6 +174,7 @@ impl Shore {
             boats: &boats.collect::<Vec<_>>(),
             next_size: story.stages.get(self.step + 1).map(|&percent| cohort_size(story.boats, percent)),
             has_passed: self.is_complete,
+            shortfalls: &self.shortfalls,
         })
     }
 

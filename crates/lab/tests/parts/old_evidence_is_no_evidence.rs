@@ -122,3 +122,61 @@ fn restarts_on_a_newer_version_are_not_held_against_its_fallback() {
     sea.restarting.clear();
     check!(sea, !sea.recalls(10 * MINUTE, well));
 }
+
+fn is_healthy(sea: &Sea) -> bool {
+    sea.shore.view().trial.and_then(|it| it.finding).is_some_and(|it| it.verdict == Verdict::Healthy)
+}
+
+fn publish_a_third(sea: &mut Sea) -> Version {
+    let third = FLEET.publish(&RELEASE, one_file(&noise(2, 2000)));
+    sea.shore.publish(&third);
+    third.release.version
+}
+
+#[test]
+fn boats_that_were_last_heard_on_a_rolled_back_version_have_soaked_no_other() {
+    for is_the_fallback in [false, true] {
+        let mut sea = Sea::calm();
+        let third = publish_a_third(&mut sea);
+        let (first, next) = if is_the_fallback { (third, NEW) } else { (NEW, third) };
+        sea.stage(first, 100.0);
+        sea.sail(MINUTE, well);
+        sea.away = (21..=BOATS).collect();
+        sea.order(Order::Abort(first));
+        sea.sail(2 * MINUTE, well);
+        sea.stage(next, 100.0);
+        check!(sea, sea.sail_until(10 * MINUTE, well, is_healthy).is_none(), is_the_fallback);
+        assert_eq!((sea.finding().evidence.soaked, sea.finding().evidence.included), (20, 200));
+    }
+}
+
+#[test]
+fn a_stage_does_not_inherit_the_verdict_of_another_with_its_share() {
+    let mut sea = Sea::calm();
+    sea.stage(NEW, 4.5);
+    check!(sea, sea.sail_until(7 * MINUTE, well, is_healthy).is_some());
+    sea.sail(2 * MINUTE, well);
+    let watch = Watch { soak_s: 3600, ..Watch::default() };
+    sea.order(Order::Stage(Staging { version: NEW, percent: 4.5, watch, picks: Picks::default() }));
+    sea.shore.restart();
+    check!(sea, sea.sail_until(5 * MINUTE, well, is_healthy).is_none());
+}
+
+#[test]
+fn no_holdback_ends_on_reports_that_cannot_show_a_fall() {
+    let hold_back = Some(HoldBack { percent: None, for_s: 1200 });
+    let mut sea = Sea::complete(Plan { hold_back, ..plan(NINE_CANARIES) });
+    let now = sea.shore.time();
+    sea.running(NEW).into_iter().for_each(|boat| sea.boat(boat).lose_baselines(now));
+    sea.sail(20 * MINUTE, sick(|_| true));
+    check!(sea, sea.running(Version::FACTORY).len() == 6 && sea.alerts());
+}
+
+/// Version 0.2.0 stored such a plan if no boat had given a score yet.
+#[test]
+fn a_plan_that_names_no_drop_still_watches_the_score() {
+    let metrics = vec![verdict::Metric { name: "latency".into(), better: verdict::Better::Lower, drop: 9.0 }];
+    let watch = Watch { drop: None, metrics, ..Watch::default() };
+    let mut sea = Sea::rolling_out(Plan { watch, ..plan(NINE_CANARIES) });
+    check!(sea, sea.recalls(5 * MINUTE, sick(|_| true)));
+}

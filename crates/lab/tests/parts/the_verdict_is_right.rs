@@ -50,9 +50,7 @@ fn small_fleets_get_no_more_wrong_verdicts_than_by_guessing_at_the_weather() {
     }
 }
 
-/// A known miss: the earlier judge recalled on the word of two boats of six, which may be captured.
 #[test]
-#[should_panic(expected = "wrong among 6 boats")]
 fn nor_do_fleets_of_six() {
     let [wrong, _] = random(6, 1000);
     assert!(wrong <= 290, "{wrong} wrong among 6 boats");

@@ -77,7 +77,8 @@ impl Monitor {
     /// Call before the activator chooses a version.
     pub fn steer(&mut self, now: Time, ledger: &Ledger, table: &ChunkTable, installed: &mut Installed) {
         let is_ready = |release: &Release| held_percent(installed, table, release) == 100;
-        self.turns.count(now, |version| ledger.release(version).is_some_and(is_ready));
+        let needs_baseline = self.logbook.needs_baseline(now);
+        self.turns.count(now, needs_baseline, |version| ledger.release(version).is_some_and(is_ready));
         if !self.followed.iter().copied().eq(stage_counts(ledger, self.boat)) {
             self.follow_stages(now, ledger);
         }
@@ -116,7 +117,8 @@ impl Monitor {
     /// Whether the boat should put off its first switch to this version: its turn has not come, or it has yet to
     /// measure what the version is to be compared with.
     pub fn delays(&self, now: Time, version: Version) -> bool {
-        self.turns.is_waiting(version) || self.logbook.needs_baseline(now)
+        self.turns.is_waiting(version)
+            || self.logbook.needs_baseline(now) && self.turns.has_time_for_a_baseline(version)
     }
 
     /// Follows what the detector runs, takes a sample if one is due, and saves what has changed.
@@ -234,8 +236,11 @@ fn stage_counts(ledger: &Ledger, boat: BoatId) -> impl Iterator<Item = (ReleaseI
     Staged::releases(ledger, boat).map(|release| (release.id(), ledger.stages(release).len()))
 }
 
-/// The metrics that the stages of this version, and of newer ones, are judged by.
+/// The metrics that the stages of this version, and of newer ones, cannot do without.
 pub(crate) fn wanted_metrics(ledger: &Ledger, boat: BoatId, version: Version) -> Vec<&str> {
     let staged = Staged::newest(ledger, boat).into_iter().filter(|it| it.release.version >= version);
-    staged.flat_map(|it| &it.plan_for(boat).metrics).map(|metric| metric.name.as_str()).collect()
+    let plans = staged.map(|it| it.plan_for(boat));
+    let needed =
+        plans.flat_map(|plan| plan.metrics.iter().filter(|metric| !metric.is_optional_among(&plan.metrics)));
+    needed.map(|metric| metric.name.as_str()).collect()
 }

@@ -55,5 +55,8 @@ pub(super) const SAVE_RETRY_DELAY: Duration = seconds(60);
 /// restart costs at most half of the run that it ends.
 pub(super) const MIN_SAVE_INTERVAL: Duration = seconds(1);
 pub(super) const MAX_SAVE_INTERVAL: Duration = seconds(30);
+/// A boat whose turn has come waits this long at most for a baseline, over all its starts. The version that keeps it from
+/// measuring may be just what the release mends.
+pub(super) const MAX_BASELINE_WAIT: Duration = seconds(400);
 /// No honest turn to switch comes this long after a boat is ready. An unstaged boat stops counting here, and so stops saving.
 pub(super) const MAX_TURN_WAIT: Duration = seconds(900);

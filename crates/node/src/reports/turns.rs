@@ -9,7 +9,7 @@ use driftnet_base::{Time, seconds};
 use driftnet_release::{Version, verdict::Turn};
 use serde::{Deserialize, Serialize};
 
-use super::timers::{MAX_SAVE_INTERVAL, MAX_TURN_WAIT, MIN_SAVE_INTERVAL};
+use super::timers::{MAX_BASELINE_WAIT, MAX_SAVE_INTERVAL, MAX_TURN_WAIT, MIN_SAVE_INTERVAL};
 
 /// For each version, the seconds waited since the boat was staged, and since it was ready.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -54,9 +54,10 @@ impl Turns {
     }
 
     /// Counts the time since the last call. `is_ready` says whether the boat has a version's bytes.
-    pub fn count(&mut self, now: Time, is_ready: impl Fn(Version) -> bool) {
+    pub fn count(&mut self, now: Time, needs_baseline: bool, is_ready: impl Fn(Version) -> bool) {
         let elapsed = now - std::mem::replace(&mut self.counted_until, now);
-        for (&version, wait) in self.waits.iter_mut().filter(|(_, wait)| !wait.is_over()) {
+        let is_waiting = |wait: &Wait| !wait.is_over() || needs_baseline && wait.has_time_for_a_baseline();
+        for (&version, wait) in self.waits.iter_mut().filter(|(_, wait)| is_waiting(wait)) {
             wait.since_staged += if wait.turn.is_some() { elapsed } else { Duration::ZERO };
             if wait.since_ready < MAX_TURN_WAIT && is_ready(version) {
                 wait.since_ready += elapsed;
@@ -67,6 +68,10 @@ impl Turns {
     /// Whether a stage includes the boat, and its turn is still to come.
     pub fn is_waiting(&self, version: Version) -> bool {
         self.waits.get(&version).is_some_and(|wait| wait.turn.is_some() && !wait.is_over())
+    }
+
+    pub fn has_time_for_a_baseline(&self, version: Version) -> bool {
+        self.waits.get(&version).is_some_and(Wait::has_time_for_a_baseline)
     }
 
     /// What to save, if it is time for that.
@@ -81,6 +86,10 @@ impl Turns {
 }
 
 impl Wait {
+    fn has_time_for_a_baseline(&self) -> bool {
+        self.turn.is_some_and(|turn| self.since_staged < turn.after_staged + MAX_BASELINE_WAIT)
+    }
+
     fn is_over(&self) -> bool {
         self.turn.is_some_and(|turn| {
             self.since_staged >= turn.after_staged && self.since_ready >= turn.after_ready.min(MAX_TURN_WAIT)

@@ -225,7 +225,7 @@ fn a_boat_on_hold_says_so_before_any_stage_includes_it() {
     boat.pass(30);
     boat.bench.node.hold(boat.bench.now, TrackName::DEFAULT, Duration::from_secs(60)).unwrap();
     boat.pass(30);
-    assert_eq!(boat.report().runs(Version(2)), Runs::Excused);
+    assert_eq!(boat.report().runs(Version(2)), Runs::Held);
     boat.pass(60);
     assert_eq!(boat.report().runs(Version(2)), Runs::Older);
 }

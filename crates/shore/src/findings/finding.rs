@@ -2,7 +2,7 @@
 
 use driftnet_release::{
     BoatId, Score,
-    verdict::{self, Reason, Tally},
+    verdict::{self, Clock, Reason, Shortfall, Tally},
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +18,12 @@ pub struct Finding {
     pub reason: String,
     /// If the verdict turns on a missing metric or on faults: a sentence with what one boat has said of the cause.
     pub cause: Option<String>,
+    /// When the stage that was judged was signed, which tells it from others of the same share. Old entries lack it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stage: Option<Clock>,
+    /// Some of the staged boats that have done clearly worse than their neighbours, and have not made that good.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shortfalls: Vec<Shortfall>,
     /// The comparison that decided a recall, or that raises a doubt.
     pub comparison: Option<verdict::Evidence>,
     pub evidence: Evidence,
@@ -86,6 +92,8 @@ impl Finding {
             verdict,
             alert: found.alert.is_some() && verdict != Verdict::Sick,
             reason,
+            stage: None,
+            shortfalls: found.shortfalls.iter().take(MOST_NAMED).cloned().collect(),
             cause,
             comparison,
             evidence: Evidence::new(&found.tally, groups),
@@ -100,7 +108,7 @@ fn classify(verdict: &verdict::Verdict) -> (Verdict, Option<verdict::Evidence>) 
         Recall(evidence) => (Verdict::Sick, Some(evidence.clone())),
         Promote => (Verdict::Healthy, None),
         TossAgain(_) | Wait(Reason::Inconclusive) => (doubt(Doubt::Inconclusive), None),
-        Wait(Reason::Soaking) => (doubt(Doubt::Soaking), None),
+        Wait(Reason::Soaking | Reason::Pinned) => (doubt(Doubt::Soaking), None),
         Wait(Reason::Unheard) => (doubt(Doubt::Absent), None),
         Wait(Reason::Unmeasured(_)) => (doubt(Doubt::Unmeasured), None),
         Wait(Reason::Doubt(evidence)) => (doubt(Doubt::Suspect), Some(evidence.clone())),

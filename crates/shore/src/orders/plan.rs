@@ -8,7 +8,7 @@ use std::{
 use driftnet_node::Ledger;
 use driftnet_release::{
     BoatId, Roster, Score, Selection, Stage, Version,
-    verdict::{self, Clock, Metric, Style, Widening, cohort_size, default_hold_back},
+    verdict::{self, Clock, MOST_METRICS, Metric, Style, Widening, cohort_size, default_hold_back},
 };
 use serde::{Deserialize, Serialize};
 
@@ -41,7 +41,7 @@ pub struct Plan {
 pub struct Watch {
     /// How long the boats of each stage must run the version.
     pub soak_s: u32,
-    /// The smallest fall in the score that matters. `None` if the score is not watched.
+    /// The smallest fall in the score that matters. `None` stands for the usual one.
     pub drop: Option<Score>,
     /// The metrics that are watched besides the score.
     #[serde(default)]
@@ -117,7 +117,9 @@ impl Watch {
 
     /// Every metric that is watched, the score first.
     pub fn all_metrics(&self) -> Vec<Metric> {
-        let score = self.drop.map(|drop| Metric::score(drop.value()));
+        // A stored plan may name so many other metrics that a report has no room for the score.
+        let usual = (self.metrics.len() < MOST_METRICS).then(|| Score::new(Stage::USUAL_DROP));
+        let score = self.drop.or(usual).map(|drop| Metric::score(drop.value()));
         score.into_iter().chain(self.metrics.iter().cloned()).collect()
     }
 

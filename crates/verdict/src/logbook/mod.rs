@@ -6,6 +6,7 @@ mod clock;
 mod role;
 mod samples;
 mod saved;
+mod usual;
 mod voice;
 
 use std::{ops::Range, time::Duration};
@@ -24,7 +25,7 @@ pub use self::{
     voice::{Radio, Urgency},
 };
 use crate::{
-    Clock, MOST_METRICS, Measurements, Stage,
+    Clock, MOST_METRICS, Measurements, Metric, Stage,
     constants::{
         BOOT_S, FAULTS_IN_A_FALL, FEWEST_IN_A_BASELINE, LONGEST_SLOT_S, LOST_AFTER_S, RECOVERY_S, SLOTS,
         STEADY_GAIN, STILL_THERE_S, WINDOW_SLOTS,
@@ -121,6 +122,12 @@ impl Logbook {
                 .baselines
                 .push(known.iter().find(|it| it.stage == fresh.stage).cloned().unwrap_or(fresh));
         }
+        if let Some(signed_at) = self.role.uncompared {
+            let find = |stage| known.iter().find(|it| it.stage == stage).cloned();
+            let is_new = find(Tag::of_stage(signed_at)).is_none();
+            let usual = if is_new { self.usual(now, signed_at) } else { find(Tag::of_usual(signed_at)) };
+            self.saved.baselines.extend(usual);
+        }
         self.has_changed |= known != self.saved.baselines;
         self.fill_baselines(now);
     }
@@ -155,6 +162,7 @@ impl Logbook {
                     baseline.crashes = 0;
                 }
             }
+            self.samples.forget_usual();
             self.begin_soak();
         }
         self.samples.forget(self.settling());
@@ -186,10 +194,9 @@ impl Logbook {
         if now >= self.settled_at() {
             self.recovers_until = now;
         }
-        let keep = self.memory();
-        for &(name, value) in values.iter().filter(|(_, value)| (*value as f32).is_finite()) {
-            self.samples.push(now, Tag::of_metric(name), value as f32, keep);
-        }
+        let score = Tag::of_metric(Metric::SCORE);
+        let is_watched = |metric| metric == score || self.role.metrics.iter().any(|(tag, _)| *tag == metric);
+        self.samples.push(now, values, self.memory(), is_watched);
         // A metric that the boat could measure before it was staged, and no longer can, is a fault.
         let has_vanished = |&(tag, _): &(Tag, _)| {
             self.samples.since(tag, now).next().is_none()
@@ -222,11 +229,9 @@ impl Logbook {
 
     /// One run of `health` that failed, or printed nothing that could be read.
     pub fn note_failed_sample(&mut self, now: Time) {
-        let boot = seconds(BOOT_S.min(self.role.soak_s).into());
-        let is_booting = !self.has_succeeded && now - self.started_at < boot;
         // A command that has never worked on this boat says nothing of any version.
         let has_worked = self.has_succeeded || self.saved.baselines.iter().any(|it| !it.means.is_empty());
-        if is_booting || !has_worked || now < self.settled_at() {
+        if self.is_booting(now) || !has_worked || now < self.settled_at() {
             return;
         }
         let keep = self.memory();
@@ -273,8 +278,10 @@ impl Logbook {
     pub fn needs_baseline(&self, now: Time) -> bool {
         let is_thin =
             |it: &Baseline| it.means.is_empty() || it.crashes > 0 && it.samples < FEWEST_IN_A_BASELINE;
-        let may_come =
-            self.loaded_at.and(self.sample_every).is_some_and(|every| now < self.settled_at() + 2 * every);
+        let is_loading = self.loaded_at.is_none() && now - self.started_at < seconds(BOOT_S.into());
+        let may_come = self
+            .sample_every
+            .is_some_and(|every| is_loading || self.is_booting(now) || now < self.settled_at() + 2 * every);
         may_come && self.saved.baselines.iter().any(|it| it.is_open && is_thin(it))
     }
 
@@ -358,6 +365,11 @@ impl Logbook {
         Some(Saved { ran_s: self.ran_s(now), crashes_ago_s, ..self.saved.clone() })
     }
 
+    /// Whether the boat has only just started, and `health` has yet to succeed.
+    fn is_booting(&self, now: Time) -> bool {
+        !self.has_succeeded && now - self.started_at < seconds(BOOT_S.min(self.role.soak_s).into())
+    }
+
     /// Whether the boat has had more than one fault lately.
     fn has_faults(&self, now: Time) -> bool {
         self.failures.iter().filter(|&&at| now - at < self.memory()).count() + self.saved.crashes_ago_s.len()
@@ -378,6 +390,23 @@ impl Logbook {
         self.has_told_of_soak = false;
         self.has_changed = true;
         self.voice.note_switch();
+    }
+
+    /// The usual level of each metric that is a drop worse than that now, as it is in a storm. `None` if none is.
+    fn usual(&self, now: Time, signed_at: Clock) -> Option<Baseline> {
+        let if_better = |(tag, metric): &(Tag, Metric)| {
+            let (usual, lately) =
+                (self.samples.usual(*tag)?, self.samples.mean(*tag, self.back(now, SLOTS as u32))?);
+            (metric.gain(usual, lately) <= -1.0).then_some((*tag, usual as f32))
+        };
+        let means: Vec<_> = self.role.metrics.iter().filter_map(if_better).collect();
+        let blank = Baseline::open(signed_at, self.clock.at(now), false);
+        (!means.is_empty()).then(|| Baseline {
+            stage: Tag::of_usual(signed_at),
+            means,
+            is_open: false,
+            ..blank
+        })
     }
 
     fn fill_baselines(&mut self, now: Time) {

@@ -8,7 +8,7 @@ use crate::{
     Clock, MOST_METRICS, Metric, Stage,
     constants::WATCHED_STAGE,
     measurements::{MOST_BASELINES, MOST_LOST, Tag},
-    plan::{in_order, newest_planned},
+    plan::{in_order, newest_planned, uncompared},
 };
 
 /// A boat measures for the newest staged release, and for the one before, whose holdback may still last.
@@ -22,6 +22,8 @@ pub(super) struct Role {
     pub soak_s: u32,
     /// The stages to keep a baseline for, the most needed first.
     pub baselines: Vec<Clock>,
+    /// The stage by which the newest release went to every boat untried. The boat notes its usual levels for that.
+    pub uncompared: Option<Clock>,
     /// The first stage that includes the boat, of the newest release that has one, and that release's version.
     pub staged_by: Option<(Tag, u64)>,
     /// The version of each release that has staged the boat, newest first.
@@ -50,6 +52,7 @@ impl Role {
             settle: newest.map_or(Duration::ZERO, |plan| plan.settle()),
             soak_s: newest.map_or(u32::MAX, |plan| plan.soak_s),
             baselines: Vec::new(),
+            uncompared: releases.first().and_then(|stages| uncompared(stages)),
             staged_by: staged.first().copied(),
             staged_versions: staged.iter().map(|&(_, version)| version).collect(),
             signed_at: newest.map_or(Clock(u32::MAX), |plan| plan.signed_at),
@@ -89,8 +92,9 @@ impl Role {
         }
         self.mates.sort_unstable();
         self.mates.dedup();
+        let room = MOST_BASELINES - usize::from(self.uncompared.is_some());
         for stage in needed.into_iter().chain(spare) {
-            if self.baselines.len() < MOST_BASELINES && !self.baselines.contains(&stage) {
+            if self.baselines.len() < room && !self.baselines.contains(&stage) {
                 self.baselines.push(stage);
             }
         }

@@ -1,36 +1,66 @@
 //! A boat's recent runs of `health`.
 
-use std::{collections::VecDeque, ops::Range, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    ops::Range,
+    time::Duration,
+};
 
 use driftnet_base::Time;
 
+use super::usual::Usual;
 use crate::{constants::SLOTS, measurements::Tag};
 
-/// A stage may name any metric that `health` prints, so a boat keeps more than a report can carry.
-const MOST_KEPT: usize = 32;
+/// A stage may name any metric that `health` prints, so a boat keeps this many besides those that are watched.
+const MOST_KEPT: usize = 256;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Samples {
-    metrics: Vec<(Tag, VecDeque<(Time, f32)>)>,
+    metrics: BTreeMap<Tag, Kept>,
+}
+
+#[derive(Clone, Debug, Default)]
+struct Kept {
+    recent: VecDeque<(Time, f32)>,
+    /// On the version that the boat runs.
+    usual: Usual,
 }
 
 impl Samples {
-    /// Adds a value, and forgets those that are older than `keep`.
-    pub fn push(&mut self, now: Time, metric: Tag, value: f32, keep: Duration) {
-        if self.metrics.len() < MOST_KEPT && self.metrics.iter().all(|(tag, _)| *tag != metric) {
-            self.metrics.push((metric, VecDeque::new()));
-        }
-        if let Some((_, values)) = self.metrics.iter_mut().find(|(tag, _)| *tag == metric) {
-            values.push_back((now, value));
-            while values.front().is_some_and(|&(at, _)| now - at >= keep) {
-                values.pop_front();
+    /// Adds one run's values. Forgets those that are older than `keep`, and the metrics that have none left.
+    pub fn push(
+        &mut self,
+        now: Time,
+        values: &[(&str, f64)],
+        keep: Duration,
+        is_watched: impl Fn(Tag) -> bool,
+    ) {
+        for &(name, value) in values.iter().filter(|(_, value)| (*value as f32).is_finite()) {
+            let metric = Tag::of_metric(name);
+            if self.metrics.len() < MOST_KEPT || self.metrics.contains_key(&metric) || is_watched(metric) {
+                let kept = self.metrics.entry(metric).or_default();
+                kept.recent.push_back((now, value as f32));
+                kept.usual.push(now, value as f32);
             }
         }
+        self.metrics.retain(|_, Kept { recent, .. }| {
+            recent.drain(..recent.partition_point(|&(at, _)| now - at >= keep));
+            !recent.is_empty()
+        });
+    }
+
+    pub fn usual(&self, metric: Tag) -> Option<f64> {
+        self.metrics.get(&metric)?.usual.level()
+    }
+
+    /// Another version has other levels.
+    pub fn forget_usual(&mut self) {
+        self.metrics.values_mut().for_each(|kept| kept.usual = Usual::default());
     }
 
     /// The values from `from` on, newest first.
     pub fn since(&self, metric: Tag, from: Time) -> impl Iterator<Item = (Time, f64)> {
-        let values = self.metrics.iter().find(|(tag, _)| *tag == metric).map(|(_, values)| values);
+        let values = self.metrics.get(&metric).map(|kept| &kept.recent);
         let newest_first = values.into_iter().flat_map(|values| values.iter().rev());
         newest_first.take_while(move |(at, _)| *at >= from).map(|&(at, value)| (at, value.into()))
     }
@@ -43,15 +73,15 @@ impl Samples {
 
     /// Forgets the values from this span, in which a version that has since been left was still settling.
     pub fn forget(&mut self, span: Range<Time>) {
-        self.metrics.iter_mut().for_each(|(_, values)| values.retain(|(at, _)| !span.contains(at)));
+        self.metrics.values_mut().for_each(|kept| kept.recent.retain(|(at, _)| !span.contains(at)));
     }
 
     /// How many of the slots before `end` it takes to hold every value from `from` on.
     pub fn slots_since(&self, from: Time, end: Time, slot_s: u32) -> usize {
         let oldest = self
             .metrics
-            .iter()
-            .filter_map(|(_, values)| values.get(values.partition_point(|(at, _)| *at < from)));
+            .values()
+            .filter_map(|Kept { recent, .. }| recent.get(recent.partition_point(|(at, _)| *at < from)));
         oldest
             .filter(|(at, _)| *at <= end)
             .map(|&(at, _)| slot_of(end - at, slot_s) + 1)

@@ -101,7 +101,10 @@ impl View<'_> {
 
     fn read(&self, gauge: Gauge, run: &BTreeMap<String, f64>) -> Option<f64> {
         let Some(Metric { name, better, drop }) = self.metrics.get(gauge) else {
-            let is_whole = self.metrics.iter().all(|metric| run.contains_key(&metric.name));
+            let is_given = |name: &String| self.samples.runs.iter().any(|(_, run)| run.contains_key(name));
+            let mut due =
+                self.metrics.iter().filter(|it| !it.is_optional_among(self.metrics) || is_given(&it.name));
+            let is_whole = due.all(|metric| run.contains_key(&metric.name));
             return Some(f64::from(is_whole) / FAILURE_DROP);
         };
         let sign = if *better == Better::Higher { 1.0 } else { -1.0 };

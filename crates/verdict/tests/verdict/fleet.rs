@@ -1,5 +1,7 @@
 //! A fleet whose boats all keep a logbook, switch as soon as they are staged, and are heard at once.
 
+use std::cell::RefCell;
+
 use driftnet_base::{BitSet, BoatId, Rng, Time, seconds};
 use driftnet_verdict::*;
 
@@ -13,8 +15,11 @@ pub struct Fleet {
     pub sample_every_s: u32,
     pub next_size: Option<usize>,
     pub in_transit_until: Clock,
+    pub has_passed: bool,
     pub stages: Vec<(Option<BitSet>, Plan)>,
     pub boats: Vec<Member>,
+    /// What the last finding left for the next.
+    shortfalls: RefCell<Vec<Shortfall>>,
     rng: Rng,
 }
 
@@ -71,9 +76,11 @@ impl Fleet {
             soak_s: 300,
             sample_every_s,
             next_size: None,
+            has_passed: false,
             in_transit_until: Clock::default(),
             stages: Vec::new(),
             boats,
+            shortfalls: RefCell::default(),
             rng: Rng::with_seed(1),
         };
         fleet.sail_with(300, |_| vec![(Metric::SCORE, WELL), ("latency", 40.0)]);
@@ -133,15 +140,18 @@ impl Fleet {
             runs: boat.report.as_ref().map_or(Runs::Older, |&(runs, _)| runs),
             measurements: boat.report.as_ref().map(|(_, measurements)| measurements),
         });
-        judge(&Case {
+        let finding = judge(&Case {
             now: Clock(self.now),
             listening_since: Clock(START),
             in_transit_until: self.in_transit_until,
             stages: &self.views(),
             boats: &boats.collect::<Vec<_>>(),
             next_size: self.next_size,
-            has_passed: false,
-        })
+            has_passed: self.has_passed,
+            shortfalls: &self.shortfalls.take(),
+        });
+        self.shortfalls.replace(finding.shortfalls.clone());
+        finding
     }
 
     pub fn recall(&self) -> Option<Evidence> {

@@ -107,8 +107,8 @@ fn with_no_other_boats_only_a_fall_within_the_soak_recalls() {
 fn a_boat_on_hold_is_no_evidence_and_raises_no_alert() {
     let mut fleet = staged(12, 3);
     fleet.next_size = Some(12);
-    fleet.boats.iter_mut().filter(|it| it.runs == Runs::This).for_each(|it| it.runs = Runs::Excused);
-    fleet.sail(700, |boat| if boat.runs == Runs::Excused { 0.0 } else { WELL });
+    fleet.boats.iter_mut().filter(|it| it.runs == Runs::This).for_each(|it| it.runs = Runs::Held);
+    fleet.sail(700, |boat| if boat.runs == Runs::Held { 0.0 } else { WELL });
     let finding = fleet.finding();
     assert!(matches!(finding.verdict, Verdict::TossAgain(_)), "{finding:?}");
     assert_eq!((finding.alert, finding.tally.excused, finding.tally.fallen), (None, 3, Vec::new()));

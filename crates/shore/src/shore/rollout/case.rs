@@ -2,7 +2,7 @@
 
 use driftnet_release::{
     Release, Report, Roster, Score, Stage,
-    verdict::{self, Boat, Case, Clock, Metric, Reason, Runs, cohort_size},
+    verdict::{self, Boat, Case, Clock, Metric, Reason, Runs, Shortfall, cohort_size},
 };
 
 use crate::{
@@ -42,6 +42,9 @@ impl Shore {
             Boat { id, runs, measurements: report.map(|report| &report.health.measurements) }
         };
         let boats: Vec<_> = roster.boats.iter().map(|member| boat(member.id)).collect();
+        let ledger = self.node.ledger_of(self.track);
+        let newest = ledger.staged().find(|(it, _)| it.id() == release.id());
+        let is_awaited = newest.is_some_and(|(_, stage)| self.holdback_is_over(stage));
         let answer = verdict::judge(&Case {
             now: self.verdict_clock(),
             listening_since: self.judging.clock.at_start(),
@@ -49,11 +52,41 @@ impl Shore {
             stages: &stages,
             boats: &boats,
             next_size: prospect.next_percent.map(|percent| cohort_size(boats.len(), percent)),
-            has_passed: prospect.has_passed && self.hears_most_of(&stages, &boats),
+            has_passed: prospect.has_passed && !is_awaited && self.hears_most_of(&stages, &boats),
+            shortfalls: self.shortfalls(release),
         });
         let cause = self.cause_of_missing_metric(&answer, release, roster);
         let finding = Finding::new(&answer, groups(&stages, &boats), cause);
-        (answer, finding)
+        (answer, Finding { stage: newest.map(|(_, stage)| stage.plan.signed_at), ..finding })
+    }
+
+    /// Whether a finding at this share is about the stage. One that names no stage is about the first of its share.
+    pub(super) fn is_about(&self, finding: &Finding, percent: f64, stage: &Stage) -> bool {
+        let ledger = self.node.ledger_of(self.track);
+        let first = || {
+            let alike =
+                ledger.stages(ledger.release(stage.version)?).iter().filter(|it| it.percent == percent);
+            alike.map(|it| it.plan.signed_at).min()
+        };
+        percent == stage.percent && finding.stage.or_else(first) == Some(stage.plan.signed_at)
+    }
+
+    /// Whether the stage holds boats back, and they wait only for the version to be found healthy once more.
+    pub(super) fn holdback_is_over(&self, stage: &Stage) -> bool {
+        let under_way = self.state.track(self.track).rollout().map(|rollout| rollout.version);
+        under_way != Some(stage.version)
+            && self
+                .hold_back_left_s(stage)
+                .is_some_and(|left_s| left_s == 0 || under_way > Some(stage.version))
+    }
+
+    /// Those of the last look at the release, or after a start those that the log has.
+    fn shortfalls(&self, release: &Release) -> &[Shortfall] {
+        let stages = self.node.ledger_of(self.track).stages(release);
+        if let Some(trial) = stages.iter().find_map(|stage| self.judging.trial(stage)) {
+            return &trial.answer.shortfalls;
+        }
+        stages.iter().find_map(|stage| self.logged_finding(stage)).map_or(&[], |it| &it.shortfalls)
     }
 
     /// Whether a delta is moving near shore, and no boat has been heard to try this release.
@@ -66,7 +99,9 @@ impl Shore {
     fn hears_most_of(&self, stages: &[verdict::Stage], boats: &[Boat]) -> bool {
         let staged = || boats.iter().filter(|boat| stages.iter().any(|stage| stage.includes(boat.id)));
         let is_heard = |boat: &&Boat| {
-            boat.measurements.is_some() && self.reports.heard(boat.id, self.now) != Heard::Never
+            boat.measurements.is_some()
+                && boat.runs != Runs::Unknown
+                && self.reports.heard(boat.id, self.now) != Heard::Never
         };
         2 * staged().filter(is_heard).count() > staged().count()
     }
@@ -74,9 +109,9 @@ impl Shore {
     fn runs(&self, release: &Release, report: &Report) -> Runs {
         let ledger = self.node.ledger_of(self.track);
         let running = report.state.running.and_then(|version| ledger.release(version));
-        // What a rolled-back version scores tells nothing of the weather.
+        // What a rolled-back version scores tells nothing of the weather, nor of the version that the boat goes to.
         match report.runs(release.version) {
-            Runs::Older if running.is_some_and(|it| ledger.is_rolled_back(it)) => Runs::Excused,
+            Runs::Older | Runs::Newer if running.is_some_and(|it| ledger.is_rolled_back(it)) => Runs::Unknown,
             runs => runs,
         }
     }
@@ -111,7 +146,7 @@ fn groups(stages: &[verdict::Stage], boats: &[Boat]) -> [Group; 2] {
     let first = stages.iter().map(|stage| stage.plan.signed_at).min().unwrap_or(Clock::default());
     [true, false].map(|is_staged| {
         let belongs = |boat: &&Boat| {
-            boat.runs != Runs::Excused && stages.iter().any(|stage| stage.includes(boat.id)) == is_staged
+            boat.runs.is_evidence() && stages.iter().any(|stage| stage.includes(boat.id)) == is_staged
         };
         let heard: Vec<_> = boats.iter().filter(belongs).filter_map(|boat| boat.measurements).collect();
         Group {

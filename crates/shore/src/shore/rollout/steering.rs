@@ -113,12 +113,8 @@ impl Shore {
 
     /// The stage that takes in the boats that a version has held back, if that is due.
     fn end_of_holdback(&self) -> Option<Step> {
-        let under_way = self.state.track(self.track).rollout().map(|rollout| rollout.version);
         let is_due = |stage: &&Stage| {
-            let is_over = self.hold_back_left_s(stage) == Some(0) || under_way > Some(stage.version);
-            !stage.plan.lots.held.is_empty()
-                && is_over
-                && under_way != Some(stage.version)
+            self.holdback_is_over(stage)
                 && self.judging.trial(stage).is_some_and(|trial| is_beyond_doubt(&trial.answer))
         };
         let stage = self.node.ledger_of(self.track).staged().map(|(_, stage)| stage).find(is_due)?;
@@ -173,5 +169,6 @@ impl Shore {
 /// Boats that are merely out of contact cast no doubt on a version. Some always are.
 fn is_beyond_doubt(answer: &verdict::Finding) -> bool {
     answer.verdict == verdict::Verdict::Promote
+        && answer.is_well
         && matches!(answer.alert, None | Some(verdict::Alert::Unheard(_)))
 }

@@ -218,10 +218,12 @@ impl Shore {
         }
     }
 
-    /// The last verdict in the log on the stage's version, if that was at the same share.
-    fn logged_finding(&self, stage: &Stage) -> Option<&Finding> {
+    /// The last verdict in the log on the stage's version, if that was about this very stage.
+    pub(super) fn logged_finding(&self, stage: &Stage) -> Option<&Finding> {
         match &self.state.track(self.track).releases.last_verdict(stage.version)?.action {
-            AuditAction::Judged { percent, finding } if *percent == stage.percent => Some(finding),
+            AuditAction::Judged { percent, finding } if self.is_about(finding, *percent, stage) => {
+                Some(finding)
+            }
             _ => None,
         }
     }
