@@ -265,6 +265,7 @@ mod tests {
                 alert,
                 reason: String::new(),
                 cause: None,
+                epoch: None,
                 comparison: None,
                 evidence: Evidence::default(),
             };
