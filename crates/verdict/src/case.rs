@@ -18,6 +18,9 @@ pub struct Case<'a> {
     pub in_transit_until: Clock,
     /// Every stage of the release, in any order.
     pub stages: &'a [Stage<'a>],
+    /// The stages of newer releases: of the live ones, and of those that are rolled back.
+    pub newer: &'a [Stage<'a>],
+    pub newer_rolled_back: &'a [Stage<'a>],
     /// Every enrolled boat, in any order.
     pub boats: &'a [Boat<'a>],
     /// How many boats the next stage will have. `None` if no stage is planned, and then no more are drawn.
@@ -133,12 +136,26 @@ impl<'a> Scene<'a> {
         }
         let last_word = boat.measurements.map_or(Clock(0), |it| it.until);
         let heard = mates.iter().filter_map(|mate| self.fresh(mate));
-        // Until a mate hears of this release, it also names boats that it lost earlier.
-        let knows_the_release =
-            |mate: &&Measurements| (0..self.stages.len()).any(|stage| mate.since(self.tag(stage)).is_some());
-        heard
-            .filter(|mate| mate.until > last_word && mate.lost.contains(&boat.id))
-            .filter(knows_the_release)
-            .count()
+        // Until a mate hears that this release has staged the boat, it may name it for a silence that began earlier.
+        let staged = self.stages.iter().position(|stage| stage.includes(boat.id)).unwrap_or(0);
+        let knows_the_stage = |mate: &&Measurements| {
+            (staged..self.stages.len()).any(|stage| mate.since(self.tag(stage)).is_some())
+        };
+        let have_lost_it = heard.filter(|mate| mate.until > last_word && mate.lost.contains(&boat.id));
+        let witnesses = have_lost_it.filter(knows_the_stage).count();
+        if witnesses > 0 && self.may_have_moved_on(boat) { 0 } else { witnesses }
+    }
+
+    /// Whether the boat may have loaded a newer release since its last report. A boat drops a release's baselines when it
+    /// hears of the rollback.
+    fn may_have_moved_on(&self, boat: &Boat) -> bool {
+        let has_outlived = |stage: &Stage| {
+            let signed_at = stage.plan.signed_at;
+            boat.measurements.is_some_and(|it| {
+                it.until.since(signed_at) > FRESH_S && it.since(Tag::of_stage(signed_at)).is_none()
+            })
+        };
+        self.case.newer.iter().any(|stage| stage.includes(boat.id))
+            || self.case.newer_rolled_back.iter().any(|stage| stage.includes(boat.id) && !has_outlived(stage))
     }
 }

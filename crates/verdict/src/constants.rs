@@ -163,6 +163,8 @@ pub const WATCH_S: u32 = 600;
 pub const BOOT_S: u32 = 180;
 /// After a revert, a score that is a moving average may stay low for this long without blame. As in version 0.1.0.
 pub const RECOVERY_S: u32 = 300;
+/// Shore has judged nineteen falls in twenty within this long.
+pub const UNJUDGED_S: u32 = 700;
 /// A boat that keeps crashing gets a sample or so in each run, and does not switch until its baseline has this many.
 pub const FEWEST_IN_A_BASELINE: u8 = 3;
 /// A boat may tell of changes in its scores this many times in a row, and then once in each period.

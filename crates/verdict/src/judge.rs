@@ -12,12 +12,22 @@ use crate::{
     healthy::{Checkup, is_nearly_all},
     lots::Tosses,
     neighbours::Neighbours,
+    rebase::rebased,
     shortfall::shortfalls,
     standing::Standings,
 };
 
 /// What shore should do about a release now.
 pub fn judge(case: &Case) -> Finding {
+    let rebased = Scene::new(case).map(|scene| rebased(&scene)).unwrap_or_default();
+    let mut boats = case.boats.to_vec();
+    for (index, measurements) in &rebased {
+        boats[*index].measurements = Some(measurements);
+    }
+    judge_like_with_like(&Case { boats: &boats, ..*case })
+}
+
+fn judge_like_with_like(case: &Case) -> Finding {
     let Some(scene) = Scene::new(case) else {
         return Finding::bare(Verdict::Wait(Reason::Soaking), Tally::default());
     };

@@ -22,6 +22,7 @@ mod odds;
 mod plain;
 mod plan;
 mod probe;
+mod rebase;
 mod sentences;
 mod shortfall;
 mod standing;

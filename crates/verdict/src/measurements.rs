@@ -50,7 +50,8 @@ pub(crate) struct Tag([u8; 2]);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SinceStage {
     pub stage: Tag,
-    /// How long after the stage was signed the boat heard of it, and so took its baseline.
+    /// How long after the stage was signed the boat heard of it, and so took its baseline. The highest value says
+    /// that the baseline is [of another version](Self::is_of_another_version).
     pub minutes_late: u8,
     /// Whether the boat kept having faults in the minutes before.
     pub had_faults: bool,
@@ -88,6 +89,15 @@ impl Tag {
             .bytes()
             .fold(0x811c_9dc5_u32, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193));
         Self(((hash ^ (hash >> 16)) as u16).to_le_bytes())
+    }
+}
+
+impl SinceStage {
+    pub const ANOTHER_VERSION: u8 = u8::MAX;
+
+    /// Whether the baseline was taken on an older version than the one that the release follows.
+    pub fn is_of_another_version(&self) -> bool {
+        self.minutes_late == Self::ANOTHER_VERSION
     }
 }
 
@@ -165,6 +175,18 @@ impl Measurements {
         let series = self.series(metric)?;
         let index = self.stages.iter().position(|since| since.stage == stage)?;
         series.value(*series.baselines.get(index)?)
+    }
+
+    /// Replaces a baseline that the boat has.
+    pub(crate) fn set_baseline(&mut self, metric: Tag, stage: Tag, value: f64, minutes_late: u8) {
+        let Some(index) = self.stages.iter().position(|since| since.stage == stage) else { return };
+        self.stages[index].minutes_late = minutes_late;
+        for series in self.series.iter_mut().filter(|series| series.metric == metric) {
+            let values = |bytes: &[u8]| Vec::from_iter(bytes.iter().map(|&byte| series.value(byte)));
+            let mut baselines = values(&series.baselines);
+            baselines[index] = Some(value);
+            *series = Series::new(metric, &baselines, &values(&series.slots)).expect("it has a value");
+        }
     }
 
     pub(crate) fn since(&self, stage: Tag) -> Option<&SinceStage> {

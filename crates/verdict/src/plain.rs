@@ -99,8 +99,8 @@ impl<'a> Standings<'a> {
         let alike = alike.into_iter().filter(|it| is_comparable(&it.boat));
         let (boats, changes): (_, Vec<_>) =
             alike.filter_map(|it| Some((it.boat.id, self.fall(it, yardstick)?))).unzip();
-        let others = sides.others.iter().filter(|boat| is_comparable(boat));
-        let others: Vec<_> = others.filter_map(|boat| self.change(boat, yardstick)).collect();
+        let others = self.closest_in_time(sides.others.clone(), &sides.fallen, yardstick.stage);
+        let others: Vec<_> = others.iter().filter_map(|boat| self.change(boat, yardstick)).collect();
         let evidence = Evidence {
             rule: Rule::Plain,
             metric: subject.name(),
@@ -123,8 +123,9 @@ impl<'a> Standings<'a> {
         let (waiting, switched): (Vec<_>, Vec<_>) =
             self.present().partition(|it| it.boat.runs == Runs::Older && it.fall.is_none());
         let boats = |side: &[&Staged<'a>]| side.iter().map(|it| it.boat).collect::<Vec<_>>();
-        let mut others = [self.others.clone(), boats(&waiting)].concat();
-        others.retain(self.heard_with(&switched, self.scene.tag(planned)));
+        let is_on_time = self.heard_with(&switched, self.scene.tag(planned));
+        let mut others = self.closest_in_time(self.others.clone(), &switched, self.scene.tag(planned));
+        others.extend(boats(&waiting).into_iter().filter(&is_on_time));
         let most = (self.present().count() / 2 + 1).max(self.staged.len().min(2));
         let mut sides = Vec::new();
         if others.is_empty() {
@@ -154,7 +155,6 @@ impl<'a> Standings<'a> {
             switched.iter().filter_map(|it| it.fall.filter(|&it| counts(it))).map(|it| it.at_s.into()),
         );
         // Boats that came late are young by no lot, and share their weather.
-        let is_on_time = self.heard_with(&switched, self.scene.tag(planned));
         let (earlier, mut later): (Vec<_>, Vec<_>) =
             switched.iter().copied().partition(|it| f64::from(self.ran_by_now_s(it.boat)) >= age_s);
         later.retain(|it| is_on_time(&it.boat));
@@ -178,10 +178,17 @@ impl<'a> Standings<'a> {
             others.retain(is_present);
         }
         let step = others.len().div_ceil(MOST_OTHERS).max(1);
+        let fallen: Vec<_> = exposed.iter().copied().filter(|it| it.fall.is_some_and(&counts)).collect();
+        // A stage that has passed did so with the falls of its soak, and with the good soaks of the boats that have left.
+        let is_known = |it: &&&Staged| it.fall.is_some_and(|fall| fall.at_s <= self.scene.plan.soak_s);
+        let is_old_news =
+            self.scene.case.has_passed && 2 * fallen.iter().filter(is_known).count() > fallen.len();
+        let soaked_well = if is_old_news { self.moved_on } else { 0 };
         Sides {
-            fallen: exposed.iter().copied().filter(|it| it.fall.is_some_and(&counts)).collect(),
-            exposed: exposed.len(),
-            enough,
+            fallen,
+            exposed: exposed.len() + soaked_well,
+            // The last boat or two on a version are not most of its boats.
+            enough: (enough + soaked_well / 2).max(FEWEST_ACCUSING.min(enough + self.moved_on)),
             others: others.into_iter().step_by(step).collect(),
         }
     }
@@ -192,6 +199,21 @@ impl<'a> Standings<'a> {
         let minutes_late = move |boat: &Boat| Some(f64::from(boat.measurements?.since(stage)?.minutes_late));
         let usual = median(boats.iter().filter_map(|it| minutes_late(it.boat)));
         move |boat| minutes_late(boat).is_none_or(|it| (it - usual).abs() <= 1.0)
+    }
+
+    /// Those of the `others` that heard of the stage with these boats. If none did, all of them still show the weather.
+    fn closest_in_time(
+        &self,
+        mut others: Vec<&'a Boat<'a>>,
+        boats: &[&Staged],
+        stage: Tag,
+    ) -> Vec<&'a Boat<'a>> {
+        let is_on_time = self.heard_with(boats, stage);
+        let knows_the_stage = |boat: &Boat| boat.measurements.is_some_and(|it| it.since(stage).is_some());
+        if others.iter().any(|boat| knows_the_stage(boat) && is_on_time(boat)) {
+            others.retain(is_on_time);
+        }
+        others
     }
 
     /// The subject of most of the falls, up to a moment that most boats of each side have reported on.

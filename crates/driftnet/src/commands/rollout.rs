@@ -66,10 +66,10 @@ pub struct PlanArgs {
 }
 
 impl PlanArgs {
-    pub fn parse(self, shore: &Client) -> Result<Plan> {
+    pub fn parse(self, version: Version, shore: &Client) -> Result<Plan> {
         let stages = self.stages.map_or_else(|| Ok(Plan::default().stages), |stages| percents(&stages))?;
         let hold_back = self.hold_back.parse()?;
-        let (watch, picks) = self.rules.parse(self.labels, shore)?;
+        let (watch, picks) = self.rules.parse(self.labels, version, shore)?;
         Ok(Plan { stages, watch, gate: self.gate, picks, hold_back })
     }
 }
@@ -155,7 +155,7 @@ impl Rollout {
     }
 
     fn begin(self, shore: &Client, version: Version) -> Result<(FleetView, String)> {
-        let plan = self.plan.parse(shore)?;
+        let plan = self.plan.parse(version, shore)?;
         let no_route = match self.station.is_remote() {
             true => shore.about()?.no_route,
             false => self.station.config()?.notify.check().err().map(|error| error.to_string()),

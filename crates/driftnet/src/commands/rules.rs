@@ -1,4 +1,6 @@
 //! The options that `rollout` and `stage` share: whom a stage includes, and how it is judged.
+//!
+//! The newest stage's rules judge all the boats of a version, so an order changes only the rules that it names.
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -33,15 +35,14 @@ pub struct Rules {
     #[arg(long, value_name = "SCORE")]
     drop: Option<f64>,
     /// Also watch a metric that `health` prints, as in latency_ms:lower:20. Say whether higher or lower is better, and
-    /// the smallest change for the worse that matters
+    /// the smallest change for the worse that matters. NAME:off stops watching one
     #[arg(long, value_name = "NAME:BETTER:DROP", value_delimiter = ',', value_parser = metric)]
     #[serde(default, deserialize_with = "metrics")]
     #[schema(value_type = Vec<String>)]
-    metric: Vec<Metric>,
+    metric: Vec<MetricRule>,
     /// Let a boat whose own metrics have fallen try its previous version, even with no shore in reach
-    #[arg(long)]
-    #[serde(default)]
-    step_back: bool,
+    #[arg(long, value_name = "BOOL", num_args = 0..=1, require_equals = true, default_missing_value = "true", hide_possible_values = true)]
+    step_back: Option<bool>,
     /// Boats that must be among the canaries
     #[arg(long, value_name = "NAMES", value_delimiter = ',', value_parser = name)]
     #[serde(default)]
@@ -52,7 +53,24 @@ pub struct Rules {
     exclude: Vec<String>,
 }
 
-fn metric(text: &str) -> Result<Metric> {
+#[derive(Clone, Debug, PartialEq)]
+enum MetricRule {
+    Watch(Metric),
+    Off(String),
+}
+
+impl MetricRule {
+    fn name(&self) -> &str {
+        let (Self::Watch(Metric { name, .. }) | Self::Off(name)) = self;
+        name
+    }
+}
+
+fn metric(text: &str) -> Result<MetricRule> {
+    if let Some((name, _)) = text.split_once(':').filter(|(_, rest)| rest.trim().eq_ignore_ascii_case("off"))
+    {
+        return Ok(MetricRule::Off(name.trim().to_owned()));
+    }
     let [name, better, drop] = text.split(':').map(str::trim).collect::<Vec<_>>()[..] else {
         bail!("give a name, `higher` or `lower` for what is better, and a drop, as in latency_ms:lower:20");
     };
@@ -64,35 +82,47 @@ fn metric(text: &str) -> Result<Metric> {
     let drop = drop.parse().ok().context("the drop is a plain number, in the unit that `health` prints")?;
     let metric = Metric { name: name.to_owned(), better, drop };
     metric.check().map_err(anyhow::Error::msg)?;
-    Ok(metric)
+    Ok(MetricRule::Watch(metric))
 }
 
-fn metrics<'de, D: Deserializer<'de>>(json: D) -> Result<Vec<Metric>, D::Error> {
+fn metrics<'de, D: Deserializer<'de>>(json: D) -> Result<Vec<MetricRule>, D::Error> {
     Vec::<String>::deserialize(json)?.iter().map(|text| metric(text).map_err(de::Error::custom)).collect()
 }
 
 impl Rules {
-    pub fn parse(self, labels: SelectionArgs, _shore: &Client) -> Result<(Watch, Picks)> {
-        let Self { soak, mut drop, metric: mut metrics, step_back, pin, exclude } = self;
-        let usual = Watch::default();
-        let soak_s = soak.map_or(Ok(usual.soak_s), |soak| whole_seconds(soak, "--soak"))?;
-        if let Some(at) = metrics.iter().position(|metric| metric.name == Metric::SCORE) {
-            let score = metrics.remove(at);
-            ensure!(
-                score.better == Better::Higher,
-                "a higher score is always better; give that metric another name"
-            );
-            ensure!(drop.replace(score.drop).is_none(), "the score's drop is given twice");
-        }
-        for (at, metric) in metrics.iter().enumerate() {
-            ensure!(metrics[..at].iter().all(|it| it.name != metric.name), "{} is given twice", metric.name);
+    pub fn parse(self, labels: SelectionArgs, version: Version, shore: &Client) -> Result<(Watch, Picks)> {
+        let ledger = shore.ledger()?;
+        let newest = ledger.staged().find(|(release, _)| release.version == version);
+        let watch = self.applied_to(newest.map(|(_, stage)| Watch::of(&stage.plan)).unwrap_or_default())?;
+        Ok((watch, Picks { pin: self.pin, exclude: self.exclude, labels: labels.into() }))
+    }
+
+    fn applied_to(&self, before: Watch) -> Result<Watch> {
+        let soak_s = self.soak.map_or(Ok(before.soak_s), |soak| whole_seconds(soak, "--soak"))?;
+        let (mut drop, mut metrics) = (self.drop, before.metrics);
+        for (at, rule) in self.metric.iter().enumerate() {
+            let name = rule.name();
+            ensure!(self.metric[..at].iter().all(|it| it.name() != name), "{name} is given twice");
+            match (rule, metrics.iter().position(|it| it.name == name)) {
+                (MetricRule::Off(_), _) if name == Metric::SCORE => bail!("the score is always watched"),
+                (MetricRule::Watch(score), _) if name == Metric::SCORE => {
+                    ensure!(
+                        score.better == Better::Higher,
+                        "a higher score is always better; give that metric another name"
+                    );
+                    ensure!(drop.replace(score.drop).is_none(), "the score's drop is given twice");
+                }
+                (MetricRule::Watch(metric), Some(known)) => metrics[known] = metric.clone(),
+                (MetricRule::Watch(metric), None) => metrics.push(metric.clone()),
+                (MetricRule::Off(_), _) => metrics.retain(|it| it.name != name),
+            }
         }
         ensure!(
             drop.is_none_or(|drop| (0.001..=1.0).contains(&drop)),
             "the score's drop must be from 0.001 to 1; three points in a hundred are 0.03"
         );
-        let drop = drop.map(Score::new).or(usual.drop);
-        Ok((Watch { soak_s, drop, metrics, step_back }, Picks { pin, exclude, labels: labels.into() }))
+        let drop = drop.map(Score::new).or(before.drop);
+        Ok(Watch { soak_s, drop, metrics, step_back: self.step_back.unwrap_or(before.step_back) })
     }
 }
 
@@ -152,9 +182,33 @@ mod tests {
     use super::*;
 
     #[test]
+    fn an_order_changes_only_the_rules_that_it_names() {
+        #[derive(clap::Parser)]
+        struct Order {
+            #[command(flatten)]
+            rules: Rules,
+        }
+        let after = |before: &Watch, options: &str| {
+            let order: Order = clap::Parser::parse_from(format!("stage {options}").split_whitespace());
+            order.rules.applied_to(before.clone())
+        };
+        let first = "--soak 1h --drop 0.15 --step-back --metric fps:higher:2,lag:lower:9";
+        let first = after(&Watch::default(), first).unwrap();
+        assert!(first.step_back && first.metrics.len() == 2);
+        assert_eq!(after(&first, "").unwrap(), first);
+        assert_eq!(after(&first, "--soak 1m").unwrap(), Watch { soak_s: 60, ..first.clone() });
+        let fps = Metric { name: "fps".into(), better: Better::Higher, drop: 5.0 };
+        assert_eq!(
+            after(&first, "--step-back=false --metric lag:off,fps:higher:5").unwrap(),
+            Watch { metrics: vec![fps], step_back: false, ..first.clone() }
+        );
+        assert!(after(&first, "--metric score:off").is_err());
+    }
+
+    #[test]
     fn a_metric_has_a_name_a_direction_and_a_drop() {
         let latency = Metric { name: "latency_ms".into(), better: Better::Lower, drop: 20.0 };
-        assert_eq!(metric(" latency_ms : Lower : 20").unwrap(), latency);
+        assert_eq!(metric(" latency_ms : Lower : 20").unwrap(), MetricRule::Watch(latency));
         for wrong in
             ["latency", "latency:20", "latency:up:20", "latency:lower:20ms", "a:lower:0", "a b:lower:1"]
         {

@@ -171,6 +171,8 @@ impl Shore {
             listening_since: clock(self.started_at),
             in_transit_until: Default::default(),
             stages: &self.stages(),
+            newer: &[],
+            newer_rolled_back: &[],
             boats: &boats.collect::<Vec<_>>(),
             next_size: story.stages.get(self.step + 1).map(|&percent| cohort_size(story.boats, percent)),
             has_passed: self.is_complete,

@@ -36,7 +36,18 @@ impl Saved {
 
     fn decode(file: &[u8]) -> Option<Self> {
         let (hash, body) = file.strip_prefix(&[FORMAT])?.split_first_chunk()?;
-        postcard::from_bytes(body).ok().filter(|_| Hash::of(body) == Hash(*hash))
+        let (mut saved, rest) = postcard::take_from_bytes::<Self>(body).ok()?;
+        saved.logbook.ran_before = postcard::from_bytes(rest).unwrap_or_default();
+        (Hash::of(body) == Hash(*hash)).then_some(saved)
+    }
+
+    /// Version 0.2.0 ignores what follows the fields that it knows.
+    fn encode(&self) -> Vec<u8> {
+        let body = match &self.logbook.ran_before[..] {
+            [] => postcard::to_stdvec(self),
+            ran_before => postcard::to_stdvec(&(self, ran_before)),
+        };
+        body.expect("a Vec always has room")
     }
 }
 
@@ -65,7 +76,7 @@ impl Saver {
         if self.is_writing || now < self.retry_at {
             return;
         }
-        let body = postcard::to_stdvec(saved).expect("a Vec always has room");
+        let body = saved.encode();
         if body != self.written {
             out.job(Job::SaveMeasurements(
                 out.track,

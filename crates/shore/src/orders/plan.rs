@@ -124,7 +124,7 @@ impl Watch {
     }
 
     /// The rules that a stage was signed with.
-    pub(crate) fn of(plan: &verdict::Plan) -> Self {
+    pub fn of(plan: &verdict::Plan) -> Self {
         let (score, metrics): (Vec<_>, _) =
             plan.metrics.iter().cloned().partition(|metric| *metric == Metric::score(metric.drop));
         let drop = score.first().map(|score| Score::new(score.drop));

@@ -2,6 +2,7 @@
 //!
 //! A boat only measures. Whether a fall is the weather or the release is for shore to say.
 
+mod baselines;
 mod clock;
 mod role;
 mod samples;
@@ -9,7 +10,7 @@ mod saved;
 mod usual;
 mod voice;
 
-use std::{ops::Range, time::Duration};
+use std::{cmp::Reverse, collections::BTreeMap, ops::Range, time::Duration};
 
 use driftnet_base::{BoatId, Time, seconds};
 
@@ -62,8 +63,8 @@ pub struct Logbook {
     said: [Option<f64>; MOST_METRICS],
     has_told_of_soak: bool,
     lost: Vec<BoatId>,
-    /// The newest staged version, and when the boat heard of it. A mate that had gone by then says nothing of it.
-    newest_release: (u64, Time),
+    /// When the boat heard of each staged version. A mate that had gone by then says nothing of it.
+    heard_of: BTreeMap<u64, Time>,
 }
 
 impl Logbook {
@@ -77,7 +78,7 @@ impl Logbook {
             sample_every,
             started_at: now,
             clock: ShoreClock::default(),
-            role: Role::new(boat, &[]),
+            role: Role::new(boat, None, &[]),
             voice: Voice::default(),
             saved,
             has_changed: false,
@@ -91,7 +92,7 @@ impl Logbook {
             said: [None; MOST_METRICS],
             has_told_of_soak: false,
             lost: Vec::new(),
-            newest_release: (0, now),
+            heard_of: BTreeMap::new(),
         }
     }
 
@@ -102,11 +103,18 @@ impl Logbook {
 
     /// Takes the version and the stages of each live release, oldest first. Call it at the start, and when they change.
     pub fn follow(&mut self, now: Time, releases: &[(u64, &[Stage])]) {
-        let old = std::mem::replace(&mut self.role, Role::new(self.boat, releases));
-        let newest = releases.iter().rfind(|(_, stages)| !stages.is_empty());
-        if let Some(&(version, _)) = newest.filter(|(version, _)| *version > self.newest_release.0) {
-            self.newest_release = (version, now);
-            self.lost.clear();
+        let old = std::mem::replace(&mut self.role, Role::new(self.boat, self.saved.version, releases));
+        let staged = releases.iter().filter(|(_, stages)| !stages.is_empty());
+        self.heard_of =
+            staged.map(|(version, _)| (*version, *self.heard_of.get(version).unwrap_or(&now))).collect();
+        let answerable =
+            |role: &Role, mate: &BoatId| Some(role.answerable[role.mates.binary_search(mate).ok()?]);
+        self.lost.retain(|mate| answerable(&old, mate) == answerable(&self.role, mate));
+        for gone in old.stagings.iter().filter(|it| self.role.staging_of(Some(it.version)).is_none()) {
+            let crashes =
+                self.saved.baselines.iter().find(|it| it.stage == gone.stage()).map(|it| it.crashes);
+            self.saved
+                .forget_crashes(crashes.filter(|_| Some(gone.version) > self.saved.version).unwrap_or(0));
         }
         if old.watched != self.role.watched {
             self.voice.watch(now, self.role.watched.map(|(_, group)| group));
@@ -114,22 +122,7 @@ impl Logbook {
         if old.metrics != self.role.metrics {
             self.said = self.levels(now);
         }
-        let known = std::mem::take(&mut self.saved.baselines);
-        let had_faults = self.has_faults(now);
-        for &signed_at in &self.role.baselines {
-            let fresh = Baseline::open(signed_at, self.clock.at(now), had_faults);
-            self.saved
-                .baselines
-                .push(known.iter().find(|it| it.stage == fresh.stage).cloned().unwrap_or(fresh));
-        }
-        if let Some(signed_at) = self.role.uncompared {
-            let find = |stage| known.iter().find(|it| it.stage == stage).cloned();
-            let is_new = find(Tag::of_stage(signed_at)).is_none();
-            let usual = if is_new { self.usual(now, signed_at) } else { find(Tag::of_usual(signed_at)) };
-            self.saved.baselines.extend(usual);
-        }
-        self.has_changed |= known != self.saved.baselines;
-        self.fill_baselines(now);
+        self.choose_baselines(now);
     }
 
     /// The detector has loaded the version with this number: at a start, or by a switch in either direction.
@@ -149,21 +142,12 @@ impl Logbook {
                 self.saved.fell_at_s = Some(0);
             }
         }
-        if self.saved.version.replace(version).is_some_and(|last| last != version) {
-            for baseline in &mut self.saved.baselines {
-                // Faults from while the boat waited for its turn are not the new version's either.
-                baseline.had_faults |= had_faults;
-                // A version that the boat has had to leave may have been sick, and would make the next look well.
-                baseline.is_open = baseline.version > Some(version);
-                if baseline.is_open {
-                    baseline.means.clear();
-                    baseline.earlier = Default::default();
-                    baseline.had_faults = false;
-                    baseline.crashes = 0;
-                }
-            }
+        if let Some(last) = self.saved.version.replace(version).filter(|&last| last != version) {
+            self.review_baselines(now, version, had_faults);
             self.samples.forget_usual();
+            let ran_s = self.saved.switch(last, version);
             self.begin_soak();
+            self.saved.ran_s = ran_s;
         }
         self.samples.forget(self.settling());
         self.loaded_at = Some(now);
@@ -171,7 +155,10 @@ impl Logbook {
 
     /// Begins the soak again, because the operator has ordered a retry.
     pub fn note_retry(&mut self, now: Time) {
+        // A fall from after the last soak must not come to lie within this one.
+        let late_fall = self.saved.fell_at_s.filter(|at_s| !(1..=self.role.soak_s).contains(at_s));
         self.forget_troubles();
+        self.saved.fell_at_s = late_fall;
         self.begin_soak();
         self.loaded_at = self.loaded_at.map(|_| now);
     }
@@ -184,6 +171,11 @@ impl Logbook {
     /// One run of `health`, with every metric that it printed.
     pub fn note_sample(&mut self, now: Time, values: &[(&str, f64)]) {
         self.has_succeeded = true;
+        if self.is_still_low && now >= self.recovers_until {
+            // The boat has been low since before it came back to this version.
+            self.saved.fell_at_s = Some(0);
+            self.has_changed = true;
+        }
         self.is_still_low = now < self.recovers_until && self.is_below_baseline(values);
         if self.is_still_low {
             // The detector has not settled yet.
@@ -195,20 +187,15 @@ impl Logbook {
             self.recovers_until = now;
         }
         let score = Tag::of_metric(Metric::SCORE);
-        let is_watched = |metric| metric == score || self.role.metrics.iter().any(|(tag, _)| *tag == metric);
+        let is_watched = |metric| metric == score || self.role.measured.contains(&metric);
         self.samples.push(now, values, self.memory(), is_watched);
-        // A metric that the boat could measure before it was staged, and no longer can, is a fault.
-        let has_vanished = |&(tag, _): &(Tag, _)| {
-            self.samples.since(tag, now).next().is_none()
-                && self.baseline().is_some_and(|it| it.mean(tag).is_some())
-        };
-        if self.role.metrics.iter().any(has_vanished) {
+        if self.has_lost_a_metric(now) {
             self.note_failed_sample(now);
         }
         self.fill_baselines(now);
         let levels = self.levels(now);
         let sureness = self.sureness(now);
-        self.follow_fall(now, &levels);
+        self.follow_fall(now);
         for (index, (_, metric)) in self.role.metrics.iter().enumerate() {
             let gain =
                 self.said[index].zip(levels[index]).map_or(0.0, |(said, level)| metric.gain(said, level));
@@ -220,7 +207,7 @@ impl Logbook {
             }
             self.said[index] = self.said[index].or(levels[index]);
         }
-        if !self.has_told_of_soak && self.role.staged_by.is_some() && self.ran_s(now) >= self.role.soak_s {
+        if !self.has_told_of_soak && !self.role.stagings.is_empty() && self.ran_s(now) >= self.role.soak_s {
             self.has_told_of_soak = true;
             let first_sample = self.settled_at() + self.sample_every.unwrap_or_default();
             self.voice.note_news_from(self.slot_end(first_sample.min(now)), Urgency::News);
@@ -263,11 +250,13 @@ impl Logbook {
     /// Notes which group mates have gone silent. `last_heard` says when the boat's own radio last heard another boat,
     /// if it has since its start.
     pub fn look_around(&mut self, now: Time, last_heard: impl Fn(BoatId) -> Option<Time>) {
-        let was_there = |at: &Time| self.newest_release.1 - *at <= seconds(STILL_THERE_S.into());
-        let is_lost = |mate: &BoatId| {
-            last_heard(*mate).filter(was_there).is_some_and(|at| now - at >= seconds(LOST_AFTER_S.into()))
+        let is_lost = |&(&mate, version): &(&BoatId, &u64)| {
+            let was_there = |&at: &Time| self.heard_of[version] - at <= seconds(STILL_THERE_S.into());
+            last_heard(mate).filter(was_there).is_some_and(|at| now - at >= seconds(LOST_AFTER_S.into()))
         };
-        let lost: Vec<_> = self.role.mates.iter().copied().filter(is_lost).take(MOST_LOST).collect();
+        let mut lost: Vec<_> = self.role.mates.iter().zip(&self.role.answerable).filter(is_lost).collect();
+        lost.sort_by_key(|&(_, &version)| Reverse(version));
+        let lost: Vec<_> = lost.into_iter().map(|(&mate, _)| mate).take(MOST_LOST).collect();
         if lost.iter().any(|mate| !self.lost.contains(mate)) {
             self.voice.note_news(Urgency::News);
         }
@@ -294,7 +283,7 @@ impl Logbook {
     pub fn is_low(&self, now: Time) -> bool {
         let faults = self.fault_counts(now, self.reported_slot_s(now)).iter().sum::<u32>();
         self.has_fallen() && self.is_on_trial(now)
-            || self.role.staged_by.is_some() && f64::from(faults) >= FAULTS_IN_A_FALL
+            || !self.role.stagings.is_empty() && f64::from(faults) >= FAULTS_IN_A_FALL
     }
 
     /// Whether a report should leave now. The answer changes only at a call that notes something, or at `next_wake`.
@@ -365,6 +354,15 @@ impl Logbook {
         Some(Saved { ran_s: self.ran_s(now), crashes_ago_s, ..self.saved.clone() })
     }
 
+    /// Whether the latest sample lacks a metric that the running release is judged by, and that the boat had before it.
+    fn has_lost_a_metric(&self, now: Time) -> bool {
+        let Some(running) = self.role.staging_of(self.saved.version) else { return false };
+        running.metrics.iter().any(|&(tag, _)| {
+            self.samples.since(tag, now).next().is_none()
+                && self.baseline_for(running).is_some_and(|it| it.mean(tag).is_some())
+        })
+    }
+
     /// Whether the boat has only just started, and `health` has yet to succeed.
     fn is_booting(&self, now: Time) -> bool {
         !self.has_succeeded && now - self.started_at < seconds(BOOT_S.min(self.role.soak_s).into())
@@ -392,56 +390,12 @@ impl Logbook {
         self.voice.note_switch();
     }
 
-    /// The usual level of each metric that is a drop worse than that now, as it is in a storm. `None` if none is.
-    fn usual(&self, now: Time, signed_at: Clock) -> Option<Baseline> {
-        let if_better = |(tag, metric): &(Tag, Metric)| {
-            let (usual, lately) =
-                (self.samples.usual(*tag)?, self.samples.mean(*tag, self.back(now, SLOTS as u32))?);
-            (metric.gain(usual, lately) <= -1.0).then_some((*tag, usual as f32))
-        };
-        let means: Vec<_> = self.role.metrics.iter().filter_map(if_better).collect();
-        let blank = Baseline::open(signed_at, self.clock.at(now), false);
-        (!means.is_empty()).then(|| Baseline {
-            stage: Tag::of_usual(signed_at),
-            means,
-            is_open: false,
-            ..blank
-        })
-    }
-
-    fn fill_baselines(&mut self, now: Time) {
-        // A boat that has lost its baseline must not take another on the release, which would then always look well.
-
-        if let Some((stage, _)) =
-            self.role.staged_by.filter(|&(_, version)| Some(version) == self.saved.version)
-        {
-            self.saved.baselines.iter_mut().for_each(|it| it.is_open &= it.stage != stage);
-        }
-        if !self.saved.baselines.iter().any(|baseline| baseline.is_open) {
-            return;
-        }
-        let from = self.back(now, SLOTS as u32);
-        let mean = |&(metric, _): &(Tag, _)| Some((metric, self.samples.mean(metric, from)? as f32));
-        let means: Vec<_> = self.role.metrics.iter().filter_map(mean).collect();
-        if means.is_empty() {
-            return;
-        }
-        let is_enough = self.back(now, WINDOW_SLOTS[0]) > self.settled_at();
-        let samples = self.samples.since(means[0].0, from).count().try_into().unwrap_or(u8::MAX);
-        for baseline in self.saved.baselines.iter_mut().filter(|baseline| baseline.is_open) {
-            self.has_changed |= is_enough || samples <= FEWEST_IN_A_BASELINE;
-            baseline.measure(&means, samples);
-            baseline.version = self.saved.version;
-            baseline.is_open = !is_enough && baseline.earlier.1 < 2 * FEWEST_IN_A_BASELINE;
-        }
-    }
-
     /// A fall begins at a whole drop below the baseline, if that is beyond the boat's noise. It ends within half a drop,
     /// so that noise does not restart it.
-    fn follow_fall(&mut self, now: Time, levels: &[Option<f64>]) {
-        let baseline = self.baseline();
-        let changes = self.role.metrics.iter().zip(levels).filter_map(|((tag, metric), level)| {
-            let (before, level) = (baseline?.mean(*tag)?, (*level)?);
+    fn follow_fall(&mut self, now: Time) {
+        let (baseline, from) = (self.baseline(), self.back(now, WINDOW_SLOTS[0]));
+        let changes = self.own_metrics().iter().filter_map(|(tag, metric)| {
+            let (before, level) = (baseline?.mean(*tag)?, self.samples.mean(*tag, from)?);
             Some((metric.gain(before, level), *tag, level - before))
         });
         let stands_out = |metric, change| {
@@ -472,16 +426,15 @@ impl Logbook {
     /// Whether any of these values is more than half a drop worse than before the boat was staged.
     fn is_below_baseline(&self, values: &[(&str, f64)]) -> bool {
         let gain = |&(name, value): &(&str, f64)| {
-            let (tag, metric) = self.role.metrics.iter().find(|(_, it)| it.name == name)?;
+            let (tag, metric) = self.own_metrics().iter().find(|(_, it)| it.name == name)?;
             Some(metric.gain(self.baseline()?.mean(*tag)?, value))
         };
         values.iter().filter_map(gain).any(|gain| gain < STEADY_GAIN)
     }
 
-    /// The baseline from when the boat was staged.
-    fn baseline(&self) -> Option<&Baseline> {
-        let (stage, _) = self.role.staged_by?;
-        self.saved.baselines.iter().find(|it| it.stage == stage)
+    /// The metrics of the newest release that has staged the boat.
+    fn own_metrics(&self) -> &[(Tag, Metric)] {
+        self.role.stagings.first().map_or(&[], |it| &it.metrics)
     }
 
     /// The mean of each of the role's metrics over the short window.
@@ -507,12 +460,12 @@ impl Logbook {
     /// its scores accuse no release, and alarms about their noise would take the air from the download.
     fn is_on_trial(&self, now: Time) -> bool {
         let is_soaking = self.ran_s(now) <= self.role.soak_s;
-        let mut staged = self.role.staged_versions.iter().take(if is_soaking { usize::MAX } else { 1 });
-        staged.any(|&version| Some(version) == self.saved.version)
+        let mut staged = self.role.stagings.iter().take(if is_soaking { usize::MAX } else { 1 });
+        staged.any(|it| Some(it.version) == self.saved.version)
     }
 
     fn bad_news(&self, now: Time) -> Urgency {
-        let is_soaking = self.role.staged_by.is_some() && self.ran_s(now) <= self.role.soak_s;
+        let is_soaking = !self.role.stagings.is_empty() && self.ran_s(now) <= self.role.soak_s;
         if is_soaking { Urgency::Alarm } else { Urgency::News }
     }
 

@@ -5,18 +5,21 @@ use std::time::Duration;
 use driftnet_base::BoatId;
 
 use crate::{
-    Clock, MOST_METRICS, Metric, Stage,
+    Clock, MOST_METRICS, Metric, Plan, Stage,
     constants::WATCHED_STAGE,
     measurements::{MOST_BASELINES, MOST_LOST, Tag},
     plan::{in_order, newest_planned, uncompared},
 };
 
-/// A boat measures for the newest staged release, and for the one before, whose holdback may still last.
-const RELEASES: usize = 2;
+/// A boat measures for this many of the newest releases, and for every one that it runs or may yet run.
+const NEWEST_RELEASES: usize = 2;
 
 #[derive(Clone, Debug)]
 pub(super) struct Role {
+    /// The metrics that the boat reports.
     pub metrics: Vec<(Tag, Metric)>,
+    /// Those that it keeps baselines of, for which a report may have no room.
+    pub measured: Vec<Tag>,
     pub slot_s: u32,
     pub settle: Duration,
     pub soak_s: u32,
@@ -24,61 +27,105 @@ pub(super) struct Role {
     pub baselines: Vec<Clock>,
     /// The stage by which the newest release went to every boat untried. The boat notes its usual levels for that.
     pub uncompared: Option<Clock>,
-    /// The first stage that includes the boat, of the newest release that has one, and that release's version.
-    pub staged_by: Option<(Tag, u64)>,
-    /// The version of each release that has staged the boat, newest first.
-    pub staged_versions: Vec<u64>,
+    /// Each release that has staged the boat, newest first.
+    pub stagings: Vec<Staging>,
     /// When the newest stage was signed.
     pub signed_at: Clock,
     /// The newest stage for which the boat reports unasked, and a number that its whole group shares.
     pub watched: Option<(Tag, u32)>,
     /// The boats whose silence this boat reports.
     pub mates: Vec<BoatId>,
+    /// In step with `mates`: the version that would answer for the silence.
+    pub answerable: Vec<u64>,
+}
+
+/// One release that has staged the boat.
+#[derive(Clone, Debug)]
+pub(super) struct Staging {
+    pub version: u64,
+    /// When the first stage that includes the boat was signed.
+    pub signed_at: Clock,
+    pub soak_s: u32,
+    pub metrics: Vec<(Tag, Metric)>,
+    pub is_for_everyone: bool,
+    /// The newest older version that is staged for everyone, which is what the fleet runs before this one.
+    pub follows: Option<u64>,
+}
+
+/// A release's stages in order, of which it has at least one.
+struct Release<'a> {
+    version: u64,
+    stages: Vec<Stage<'a>>,
+    /// The newest stage's.
+    plan: &'a Plan,
 }
 
 impl Role {
-    pub fn new(boat: BoatId, releases: &[(u64, &[Stage])]) -> Self {
-        let newest_first = releases.iter().rev().filter(|(_, stages)| !stages.is_empty());
-        let (versions, releases): (Vec<_>, Vec<_>) =
-            newest_first.take(RELEASES).map(|&(version, stages)| (version, in_order(stages))).unzip();
-        let staged =
-            |(version, stages): (u64, &Vec<Stage>)| Some((Tag::of_stage(staging(stages, boat)?), version));
-        let staged: Vec<_> = versions.into_iter().zip(&releases).filter_map(staged).collect();
-        let plans = || releases.iter().filter_map(|stages| stages.last()).map(|stage| stage.plan);
-        let newest = plans().next();
+    /// `releases` come oldest first.
+    pub fn new(boat: BoatId, running: Option<u64>, releases: &[(u64, &[Stage])]) -> Self {
+        let mut releases: Vec<_> =
+            releases.iter().rev().filter_map(|&(version, stages)| Release::new(version, stages)).collect();
+        let stagings: Vec<_> =
+            (0..releases.len()).filter_map(|at| Staging::new(boat, &releases[at..])).collect();
+        let own = [stagings.first().map(|it| it.version), running];
+        let oldest = own.into_iter().flatten().min();
+        releases.truncate(releases.partition_point(|it| Some(it.version) >= oldest).max(NEWEST_RELEASES));
+        let newest = releases.first();
         let mut role = Self {
             metrics: Vec::new(),
-            slot_s: newest.map_or(1, |plan| plan.slot_s()),
-            settle: newest.map_or(Duration::ZERO, |plan| plan.settle()),
-            soak_s: newest.map_or(u32::MAX, |plan| plan.soak_s),
+            measured: Vec::new(),
+            slot_s: newest.map_or(1, |it| it.plan.slot_s()),
+            settle: newest.map_or(Duration::ZERO, |it| it.plan.settle()),
+            soak_s: newest.map_or(u32::MAX, |it| it.plan.soak_s),
             baselines: Vec::new(),
-            uncompared: releases.first().and_then(|stages| uncompared(stages)),
-            staged_by: staged.first().copied(),
-            staged_versions: staged.iter().map(|&(_, version)| version).collect(),
-            signed_at: newest.map_or(Clock(u32::MAX), |plan| plan.signed_at),
-            watched: releases.first().and_then(|stages| watching(stages, boat)),
+            uncompared: newest.and_then(|it| uncompared(&it.stages)),
+            stagings,
+            signed_at: newest.map_or(Clock(u32::MAX), |it| it.plan.signed_at),
+            watched: newest.and_then(|it| watching(&it.stages, boat)),
             mates: Vec::new(),
+            answerable: Vec::new(),
         };
-        // With no stage at all, the score is still reported, for display.
-        let score = newest.is_none().then(|| Metric::score(f64::INFINITY));
-        for metric in plans().flat_map(|plan| &plan.metrics).chain(&score) {
-            let tag = Tag::of_metric(&metric.name);
-            if role.metrics.len() < MOST_METRICS && role.metrics.iter().all(|(known, _)| *known != tag) {
-                role.metrics.push((tag, metric.clone()));
-            }
-        }
-        role.join_groups(boat, &releases);
+        // A late fall shows only against the baselines of the boats that run a release, and of those that it holds back.
+        let anchor = |it: &Release| match it.staging(boat) {
+            Some(signed_at) => own.contains(&Some(it.version)).then_some(signed_at),
+            None => it.holding(boat),
+        };
+        let anchored = releases.iter().filter(|it| anchor(it).is_some());
+        role.choose_metrics(newest.into_iter().chain(anchored).chain(&releases));
+        role.join_groups(
+            boat,
+            &releases,
+            releases.iter().filter_map(anchor).take(MOST_BASELINES / 2).collect(),
+        );
         role
     }
 
+    /// The release with this version, if it has staged the boat.
+    pub fn staging_of(&self, version: Option<u64>) -> Option<&Staging> {
+        self.stagings.iter().find(|it| Some(it.version) == version)
+    }
+
+    fn choose_metrics<'a>(&mut self, most_needed_first: impl Iterator<Item = &'a Release<'a>>) {
+        for (tag, metric) in most_needed_first.flat_map(Release::metrics) {
+            if !self.measured.contains(&tag) {
+                self.measured.push(tag);
+                self.metrics.push((tag, metric));
+            }
+        }
+        self.metrics.truncate(MOST_METRICS);
+        // With no stage at all, the score is still reported, for display.
+        if self.metrics.is_empty() {
+            self.metrics.push((Tag::of_metric(Metric::SCORE), Metric::score(f64::INFINITY)));
+        }
+    }
+
     /// Finds the boat's group mates, and the stages whose baselines shore will compare them by.
-    fn join_groups(&mut self, boat: BoatId, releases: &[Vec<Stage>]) {
-        let mut needed = Vec::new();
+    fn join_groups(&mut self, boat: BoatId, releases: &[Release], mut needed: Vec<Clock>) {
         let mut spare = Vec::new();
-        for stages in releases {
-            needed.extend(staging(stages, boat));
-            needed.extend(stages.last().map(|stage| stage.plan.signed_at));
-            for stage in stages.iter().rev() {
+        for release in releases {
+            needed.extend(release.staging(boat));
+            needed.push(release.plan.signed_at);
+            for stage in release.stages.iter().rev() {
                 let tosses = stage.plan.lots.draws.iter().flat_map(|draw| &draw.tosses);
                 for toss in tosses.filter(|toss| toss.members().any(|member| member == boat)) {
                     self.mates.extend(toss.members().filter(|&member| member != boat));
@@ -92,6 +139,8 @@ impl Role {
         }
         self.mates.sort_unstable();
         self.mates.dedup();
+        let staged_by = |mate| releases.iter().find(|it| it.staging(mate).is_some()).unwrap_or(&releases[0]);
+        self.answerable = self.mates.iter().map(|&mate| staged_by(mate).version).collect();
         let room = MOST_BASELINES - usize::from(self.uncompared.is_some());
         for stage in needed.into_iter().chain(spare) {
             if self.baselines.len() < room && !self.baselines.contains(&stage) {
@@ -101,8 +150,48 @@ impl Role {
     }
 }
 
-fn staging(stages: &[Stage], boat: BoatId) -> Option<Clock> {
-    stages.iter().find(|stage| stage.includes(boat)).map(|stage| stage.plan.signed_at)
+impl Staging {
+    /// Of the first of these releases. The rest are the older ones.
+    fn new(boat: BoatId, releases: &[Release]) -> Option<Self> {
+        let (release, older) = releases.split_first()?;
+        Some(Self {
+            version: release.version,
+            signed_at: release.staging(boat)?,
+            soak_s: release.plan.soak_s,
+            metrics: release.metrics().collect(),
+            is_for_everyone: release.is_for_everyone(),
+            follows: older.iter().find(|it| it.is_for_everyone()).map(|it| it.version),
+        })
+    }
+
+    pub fn stage(&self) -> Tag {
+        Tag::of_stage(self.signed_at)
+    }
+}
+
+impl<'a> Release<'a> {
+    fn new(version: u64, stages: &[Stage<'a>]) -> Option<Self> {
+        let stages = in_order(stages);
+        Some(Self { version, plan: stages.last()?.plan, stages })
+    }
+
+    fn metrics(&self) -> impl Iterator<Item = (Tag, Metric)> {
+        self.plan.metrics.iter().map(|metric| (Tag::of_metric(&metric.name), metric.clone()))
+    }
+
+    fn is_for_everyone(&self) -> bool {
+        self.stages.iter().any(|stage| stage.boats.is_none())
+    }
+
+    /// When the first stage that includes the boat was signed.
+    fn staging(&self, boat: BoatId) -> Option<Clock> {
+        self.stages.iter().find(|stage| stage.includes(boat)).map(|stage| stage.plan.signed_at)
+    }
+
+    /// When the stage that holds the boat back was signed.
+    fn holding(&self, boat: BoatId) -> Option<Clock> {
+        self.stages.iter().find(|it| it.plan.lots.held.contains(boat.0)).map(|stage| stage.plan.signed_at)
+    }
 }
 
 /// Looks at the newest planned stage, and the extra ones since.

@@ -145,6 +145,8 @@ impl Fleet {
             listening_since: Clock(START),
             in_transit_until: self.in_transit_until,
             stages: &self.views(),
+            newer: &[],
+            newer_rolled_back: &[],
             boats: &boats.collect::<Vec<_>>(),
             next_size: self.next_size,
             has_passed: self.has_passed,

@@ -27,6 +27,12 @@ pub(super) fn drawn_stages(stages: &[Stage]) -> Vec<verdict::Stage<'_>> {
     stages.iter().filter(|stage| stage.retry == 0).map(Stage::for_verdict).collect()
 }
 
+/// A stage as the trial of another release sees it, where "everyone" is only the boats that its labels pick.
+fn with_its_audience(stage: &Stage) -> verdict::Stage<'_> {
+    let boats = stage.boats.as_ref().or(stage.audience.as_ref().map(|it| &it.boats));
+    verdict::Stage { boats, plan: &stage.plan }
+}
+
 impl Shore {
     /// The verdict's answer about a release, and the same in the form that is stored.
     pub(super) fn try_case(
@@ -45,11 +51,18 @@ impl Shore {
         let ledger = self.node.ledger_of(self.track);
         let newest = ledger.staged().find(|(it, _)| it.id() == release.id());
         let is_awaited = newest.is_some_and(|(_, stage)| self.holdback_is_over(stage));
+        let [newer, newer_rolled_back] = [false, true].map(|is_rolled_back| {
+            let newer = ledger.releases().into_iter().take_while(|it| it.version > release.version);
+            let newer = newer.filter(|it| ledger.is_rolled_back(it) == is_rolled_back);
+            Vec::from_iter(newer.flat_map(|it| ledger.stages(it)).map(with_its_audience))
+        });
         let answer = verdict::judge(&Case {
             now: self.verdict_clock(),
             listening_since: self.judging.clock.at_start(),
             in_transit_until: prospect.in_transit_until,
             stages: &stages,
+            newer: &newer,
+            newer_rolled_back: &newer_rolled_back,
             boats: &boats,
             next_size: prospect.next_percent.map(|percent| cohort_size(boats.len(), percent)),
             has_passed: prospect.has_passed && !is_awaited && self.hears_most_of(&stages, &boats),

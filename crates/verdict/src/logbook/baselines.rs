@@ -1,0 +1,141 @@
+//! What a boat compares each release with: its metrics on the version before, when it heard of the stage.
+
+use driftnet_base::Time;
+
+use super::{Logbook, role::Staging, saved::Baseline};
+use crate::{
+    Clock, Metric,
+    constants::{FEWEST_IN_A_BASELINE, SLOTS, STEADY_GAIN, UNJUDGED_S, WINDOW_SLOTS},
+    measurements::{SinceStage, Tag},
+};
+
+impl Logbook {
+    /// The baseline from when the boat was staged for the newest release that has staged it.
+    pub(super) fn baseline(&self) -> Option<&Baseline> {
+        self.baseline_for(self.role.stagings.first()?)
+    }
+
+    pub(super) fn baseline_for(&self, staging: &Staging) -> Option<&Baseline> {
+        self.saved.baselines.iter().find(|it| it.stage == staging.stage())
+    }
+
+    /// Keeps just the baselines that the role asks for, and takes those that are new.
+    pub(super) fn choose_baselines(&mut self, now: Time) {
+        let known = std::mem::take(&mut self.saved.baselines);
+        let find = |stage| known.iter().find(|it| it.stage == stage).cloned();
+        let open = |signed_at| Baseline::open(signed_at, self.clock.at(now), self.has_faults(now));
+        let kept = |&signed_at: &Clock| find(Tag::of_stage(signed_at)).unwrap_or_else(|| open(signed_at));
+        let usual = self.role.uncompared.and_then(|signed_at| match find(Tag::of_stage(signed_at)) {
+            Some(_) => find(Tag::of_usual(signed_at)),
+            None => self.usual(now, signed_at),
+        });
+        self.saved.baselines = self.role.baselines.iter().map(kept).chain(usual).collect();
+        self.has_changed |= known != self.saved.baselines;
+        self.fill_baselines(now);
+    }
+
+    /// The boat has switched to this version, in either direction.
+    pub(super) fn review_baselines(&mut self, now: Time, version: u64, had_faults: bool) {
+        for baseline in &mut self.saved.baselines {
+            let own = self.role.stagings.iter().find(|it| it.stage() == baseline.stage);
+            // Faults from while the boat waited for its turn are not the new version's either.
+            baseline.had_faults |= had_faults;
+            // A version that the boat has had to leave may have been sick, and would make the next look well.
+            baseline.is_open = baseline.version > Some(version);
+            if baseline.is_open {
+                baseline.means.clear();
+                baseline.earlier = Default::default();
+                baseline.had_faults = false;
+                baseline.crashes = 0;
+            } else if let Some(next) =
+                own.filter(|it| it.version > version && baseline.version < Some(version))
+            {
+                // That release is to answer only for what it changes after this one.
+                *baseline = Baseline::open(next.signed_at, self.clock.at(now), baseline.had_faults);
+            }
+        }
+    }
+
+    pub(super) fn fill_baselines(&mut self, now: Time) {
+        // A boat that has lost its baseline must not take another on the release, which would then always look well.
+        for reached in self.role.stagings.iter().filter(|it| Some(it.version) <= self.saved.version) {
+            self.saved.baselines.iter_mut().for_each(|it| it.is_open &= it.stage != reached.stage());
+        }
+        if !self.saved.baselines.iter().any(|baseline| baseline.is_open) {
+            return;
+        }
+        let from = self.back(now, SLOTS as u32);
+        let mean = |&metric: &Tag| Some((metric, self.samples.mean(metric, from)? as f32));
+        let means: Vec<_> = self.role.measured.iter().filter_map(mean).collect();
+        if means.is_empty() {
+            return;
+        }
+        let is_enough = self.back(now, WINDOW_SLOTS[0]) > self.settled_at();
+        let samples = self.samples.since(means[0].0, from).count().try_into().unwrap_or(u8::MAX);
+        let in_doubt = self
+            .version_in_doubt(now)
+            .and_then(|it| Some((it.is_for_everyone, self.baseline_for(it)?.clone())));
+        for baseline in self.saved.baselines.iter_mut().filter(|baseline| baseline.is_open) {
+            self.has_changed |= is_enough || samples <= FEWEST_IN_A_BASELINE;
+            baseline.measure(&means, samples);
+            baseline.version = self.saved.version;
+            baseline.is_open = !is_enough && baseline.earlier.1 < 2 * FEWEST_IN_A_BASELINE;
+            let Some(next) = self.role.stagings.iter().find(|it| it.stage() == baseline.stage) else {
+                continue;
+            };
+            if self.saved.version < next.follows {
+                baseline.minutes_late = SinceStage::ANOTHER_VERSION;
+            }
+            // A version that the rest of the fleet goes on running is judged there.
+            let replaces_it_everywhere = self.role.uncompared == Some(next.signed_at);
+            if let Some((is_everywhere, before)) = &in_doubt
+                && (!is_everywhere || replaces_it_everywhere)
+            {
+                baseline.keep_what_was_better(before, &next.metrics);
+            }
+        }
+    }
+
+    /// The release that the boat runs, unless that has passed here. It has not if the boat is still soaking it, fell in
+    /// the soak, or fell so lately that shore has yet to judge that.
+    fn version_in_doubt(&self, now: Time) -> Option<&Staging> {
+        let (running, ran_s) = (self.role.staging_of(self.saved.version)?, self.ran_s(now));
+        let is_suspect = |at_s: u32| match at_s {
+            0 => !running.is_for_everyone,
+            _ => at_s <= running.soak_s || ran_s.saturating_sub(at_s) < UNJUDGED_S,
+        };
+        (ran_s < running.soak_s || self.saved.fell_at_s.is_some_and(is_suspect)).then_some(running)
+    }
+
+    /// The usual level of each metric that is a drop worse than that now, as it is in a storm. `None` if none is.
+    fn usual(&self, now: Time, signed_at: Clock) -> Option<Baseline> {
+        let if_better = |(tag, metric): &(Tag, Metric)| {
+            let (usual, lately) =
+                (self.samples.usual(*tag)?, self.samples.mean(*tag, self.back(now, SLOTS as u32))?);
+            (metric.gain(usual, lately) <= -1.0).then_some((*tag, usual as f32))
+        };
+        let means: Vec<_> = self.role.metrics.iter().filter_map(if_better).collect();
+        let blank = Baseline::open(signed_at, self.clock.at(now), false);
+        (!means.is_empty()).then(|| Baseline {
+            stage: Tag::of_usual(signed_at),
+            means,
+            is_open: false,
+            ..blank
+        })
+    }
+}
+
+impl Baseline {
+    /// Goes back to the earlier baseline for each metric that has got worse since.
+    fn keep_what_was_better(&mut self, earlier: &Self, metrics: &[(Tag, Metric)]) {
+        for (tag, mean) in &mut self.means {
+            if let Some((_, metric)) = metrics.iter().find(|(it, _)| it == tag)
+                && let Some(before) = earlier.mean(*tag)
+                && metric.gain(before, (*mean).into()) < STEADY_GAIN
+            {
+                *mean = before as f32;
+                self.minutes_late = SinceStage::ANOTHER_VERSION;
+            }
+        }
+    }
+}

@@ -1,0 +1,64 @@
+//! Takes out of the reports what belongs to another release than the one that is judged.
+
+use crate::{
+    Boat, Measurements,
+    case::Scene,
+    constants::{FAULTS_IN_A_FALL, WITNESSES},
+    measurements::Tag,
+    odds::median,
+};
+
+/// The measurements to judge some boats by, each with its boat's index in the case. Of two for a boat, the later counts.
+pub fn rebased(scene: &Scene) -> Vec<(usize, Measurements)> {
+    let boats = scene.case.boats.iter().enumerate();
+    let uncrashed = boats.filter_map(|(at, boat)| Some((at, without_newer_crashes(scene, boat)?)));
+    with_comparable_baselines(scene).into_iter().chain(uncrashed).collect()
+}
+
+/// A boat that a newer release crashes as it loads comes back on this one each time. So crashes that began only when
+/// the newer release staged the boat are that one's.
+fn without_newer_crashes(scene: &Scene, boat: &Boat) -> Option<Measurements> {
+    let heard = boat.measurements?;
+    let all = heard.stages.iter().map(|it| it.crashes).max().filter(|&all| all > 0)?;
+    let newer = scene.case.newer.iter().chain(scene.case.newer_rolled_back).filter(|it| it.includes(boat.id));
+    let since = newer.filter_map(|it| Some(heard.since(Tag::of_stage(it.plan.signed_at))?.crashes)).max()?;
+    (since > 0 && f64::from(all - since) < FAULTS_IN_A_FALL).then(|| {
+        let mut heard = Measurements { faults: 0, ..heard.clone() };
+        heard.stages.iter_mut().for_each(|it| it.crashes = it.crashes.saturating_sub(since));
+        heard
+    })
+}
+
+/// A boat that skips a release would blame the next for what both changed. One that keeps its baseline from before a
+/// release in doubt took it in other weather. So such a boat has fallen only if it is worse than its own baseline, and
+/// also than the baselines of the other boats.
+fn with_comparable_baselines(scene: &Scene) -> Vec<(usize, Measurements)> {
+    let mut rebased = Vec::new();
+    let heard =
+        || scene.case.boats.iter().enumerate().filter_map(|(at, it)| Some((at, it.id, it.measurements?)));
+    for stage in &scene.stages {
+        let tag = Tag::of_stage(stage.plan.signed_at);
+        let is_odd = |boat: &Measurements| boat.since(tag).is_some_and(|it| it.is_of_another_version());
+        let is_added = |id| scene.staging(id).is_some_and(|it| std::ptr::eq(it.plan, stage.plan));
+        let odd = heard().filter(|&(_, id, boat)| is_odd(boat) && is_added(id));
+        let mut odd: Vec<_> = odd.map(|(at, _, boat)| (at, boat.clone())).collect();
+        let rest = || scene.boats().filter_map(|it| it.measurements).filter(|it| !is_odd(it));
+        if odd.is_empty() {
+            continue;
+        }
+        let minutes_late = median(rest().filter_map(|it| Some(it.since(tag)?.minutes_late.into()))) as u8;
+        for metric in &scene.plan.metrics {
+            let name = Tag::of_metric(&metric.name);
+            let baselines: Vec<_> = rest().filter_map(|it| it.before(name, tag)).collect();
+            let usual = (baselines.len() >= WITNESSES).then(|| median(baselines));
+            for (_, boat) in &mut odd {
+                if let Some((own, usual)) = boat.before(name, tag).zip(usual) {
+                    let worse = if metric.gain(own, usual) < 0.0 { usual } else { own };
+                    boat.set_baseline(name, tag, worse, minutes_late);
+                }
+            }
+        }
+        rebased.append(&mut odd);
+    }
+    rebased
+}

@@ -1,0 +1,168 @@
+//! A fleet that takes one release after another. Boats switch as soon as they are staged, and are heard at once.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use driftnet_base::{BitSet, BoatId, Rng, seconds};
+use driftnet_verdict::*;
+
+use crate::fleet::{WELL, time, tour};
+
+const START: u32 = 1_000_000;
+
+pub struct Voyage {
+    pub now: u32,
+    /// The rules of the next stage.
+    pub metrics: Vec<Metric>,
+    pub soak_s: u32,
+    pub boats: Vec<Vessel>,
+    /// The versions that shore has found healthy.
+    pub passed: BTreeSet<u64>,
+    stages: BTreeMap<u64, Vec<(Option<BitSet>, Plan)>>,
+    rolled_back: BTreeSet<u64>,
+}
+
+pub struct Vessel {
+    pub id: BoatId,
+    pub version: u64,
+    logbook: Logbook,
+    /// Since when the boat has been cut off, both ways.
+    pub away_since: Option<u32>,
+    pub can_switch: bool,
+    report: Option<(u64, Measurements)>,
+}
+
+impl Voyage {
+    /// After five minutes of good scores and latencies on version 1.
+    pub fn new(size: usize) -> Self {
+        let vessel = |Candidate { id, .. }| {
+            let mut logbook = Logbook::new(time(START), id, Some(seconds(10)), Saved::default());
+            logbook.set_clock(time(START), Clock(START));
+            logbook.note_load(time(START), 1);
+            Vessel { id, version: 1, logbook, away_since: None, can_switch: true, report: None }
+        };
+        let (boats, metrics) = (tour(size).into_iter().map(vessel).collect(), vec![Metric::score(0.03)]);
+        let (passed, stages, rolled_back) = Default::default();
+        let mut voyage = Self { now: START, metrics, soak_s: 300, boats, passed, stages, rolled_back };
+        voyage.sail_with(300, |_| vec![(Metric::SCORE, WELL), ("latency", 40.0)]);
+        voyage
+    }
+
+    pub fn stage(&mut self, version: u64, size: usize, pinned: &[u16], style: Style) {
+        let pinned = Vec::from_iter(pinned.iter().copied().map(BoatId));
+        let order = Order { fleet: self.boats.len(), size, pinned: &pinned, style };
+        let earlier = self.views(|it| it == version);
+        let cohort = draw(&order, &earlier, &tour(order.fleet), &mut Rng::with_seed(version)).unwrap();
+        let plan =
+            Plan { lots: cohort.lots, ..Plan::new(Clock(self.now), self.soak_s, self.metrics.clone()) };
+        self.stages.entry(version).or_default().push((cohort.boats, plan));
+    }
+
+    pub fn pin(&mut self, version: u64, boats: &[u16]) {
+        self.stage(version, boats.len(), boats, Style::ByHand);
+    }
+
+    pub fn stage_all(&mut self, version: u64) {
+        self.stage(version, self.boats.len(), &[], Style::ByHand);
+    }
+
+    pub fn roll_back(&mut self, version: u64) {
+        self.rolled_back.insert(version);
+    }
+
+    /// The boat starts again at once, on the version that it ran.
+    pub fn crash(&mut self, number: u16) {
+        let (now, index) = (time(self.now), usize::from(number) - 1);
+        let Vessel { id, logbook, .. } = &mut self.boats[index];
+        *logbook = Logbook::new(now, *id, Some(seconds(10)), logbook.take_unsaved(now).unwrap());
+        logbook.set_clock(now, Clock(self.now));
+        self.spread_the_news();
+        let Vessel { version, logbook, .. } = &mut self.boats[index];
+        logbook.note_crash(now);
+        logbook.note_load(now, *version);
+    }
+
+    pub fn running(&self, version: u64) -> Vec<u16> {
+        self.boats.iter().filter(|boat| boat.version == version).map(|boat| boat.id.0).collect()
+    }
+
+    pub fn sail(&mut self, span_s: u32, score: impl Fn(&Vessel) -> f64) {
+        self.sail_with(span_s, |boat| vec![(Metric::SCORE, score(boat))]);
+    }
+
+    pub fn sail_with(&mut self, span_s: u32, health: impl Fn(&Vessel) -> Vec<(&'static str, f64)>) {
+        self.spread_the_news();
+        let away: Vec<_> = self.boats.iter().map(|boat| boat.away_since).collect();
+        for _ in 0..span_s / 10 {
+            self.now += 10;
+            let now = time(self.now);
+            for boat in &mut self.boats {
+                boat.logbook.note_sample(now, &health(boat));
+                if boat.away_since.is_none() {
+                    boat.logbook
+                        .look_around(now, |mate| Some(away[usize::from(mate.0) - 1].map_or(now, time)));
+                    boat.report = Some((boat.version, boat.logbook.measurements(now)));
+                }
+            }
+        }
+    }
+
+    /// Whether any look in this time finds the version sick.
+    pub fn recalls(&mut self, version: u64, span_s: u32, score: impl Fn(&Vessel) -> f64) -> bool {
+        (0..span_s / 10).any(|_| {
+            self.sail(10, &score);
+            self.is_sick(version)
+        })
+    }
+
+    pub fn is_sick(&self, version: u64) -> bool {
+        matches!(self.verdict(version), Verdict::Recall(_))
+    }
+
+    pub fn verdict(&self, version: u64) -> Verdict {
+        let boats = self.boats.iter().map(|boat| Boat {
+            id: boat.id,
+            runs: match boat.report.as_ref().map_or(1, |&(running, _)| running) {
+                running if self.rolled_back.contains(&running) => Runs::Unknown,
+                running if running > version => Runs::Newer,
+                running if running == version => Runs::This,
+                _ => Runs::Older,
+            },
+            measurements: boat.report.as_ref().map(|(_, measurements)| measurements),
+        });
+        let case = Case {
+            now: Clock(self.now),
+            listening_since: Clock(START),
+            in_transit_until: Clock::default(),
+            stages: &self.views(|it| it == version),
+            newer: &self.views(|it| it > version && !self.rolled_back.contains(&it)),
+            newer_rolled_back: &self.views(|it| it > version && self.rolled_back.contains(&it)),
+            boats: &boats.collect::<Vec<_>>(),
+            next_size: None,
+            has_passed: self.passed.contains(&version),
+            shortfalls: &[],
+        };
+        judge(&case).verdict
+    }
+
+    fn spread_the_news(&mut self) {
+        let mut boats = std::mem::take(&mut self.boats);
+        let live = self.stages.keys().copied().filter(|it| !self.rolled_back.contains(it));
+        let live: Vec<_> = live.map(|version| (version, self.views(|it| it == version))).collect();
+        let live: Vec<_> = live.iter().map(|(version, stages)| (*version, &stages[..])).collect();
+        for boat in boats.iter_mut().filter(|boat| boat.away_since.is_none()) {
+            boat.logbook.follow(time(self.now), &live);
+            let target = live.iter().rfind(|(_, stages)| stages.iter().any(|it| it.includes(boat.id)));
+            let target = target.map_or(1, |&(version, _)| version);
+            if target != boat.version && boat.can_switch {
+                boat.version = target;
+                boat.logbook.note_load(time(self.now), target);
+            }
+        }
+        self.boats = boats;
+    }
+
+    fn views(&self, is_wanted: impl Fn(u64) -> bool) -> Vec<Stage<'_>> {
+        let stages = self.stages.iter().filter(|(version, _)| is_wanted(**version)).flat_map(|(_, it)| it);
+        stages.map(|(boats, plan)| Stage { boats: boats.as_ref(), plan }).collect()
+    }
+}
