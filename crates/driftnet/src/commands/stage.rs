@@ -57,7 +57,7 @@ pub struct StagingArgs {
 
 impl StagingArgs {
     pub fn parse(self, version: Version, shore: &Client) -> Result<Staging> {
-        let (watch, picks) = self.rules.parse(self.labels, shore)?;
+        let (watch, picks) = self.rules.parse(self.labels, version, shore)?;
         Ok(Staging { version, percent: percents(&[self.percent])?[0], watch, picks })
     }
 }

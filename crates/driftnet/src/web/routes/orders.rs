@@ -58,7 +58,9 @@ pub async fn begin(
     Path(of): Path<OfVersion>,
     Input(options): Input<PlanArgs>,
 ) -> Answer {
-    let plan = holder.ask(Lane::Order, |shore| options.parse(shore).map_err(as_bad_request)).await?;
+    let plan = holder
+        .ask(Lane::Order, move |shore| options.parse(Version(of.version), shore).map_err(as_bad_request))
+        .await?;
     obey(&holder, Order::Begin(Version(of.version), plan)).await
 }
 
