@@ -153,7 +153,6 @@ impl Shore {
         if second_is_blank {
             shore.on_each_track(Self::handle_blank_second);
         }
-        shore.on_each_track(Self::log_lost_rollbacks);
         shore
     }
 
@@ -192,7 +191,7 @@ impl Shore {
         let ledger = self.node.ledger();
         match notice {
             Notice::ChunkRead(..) | Notice::ChunkSaved { .. } => {}
-            Notice::Held(ticket) => self.await_majority(ticket, None),
+            Notice::Held(ticket) => self.enqueue(ticket, TrackName::DEFAULT, None),
             Notice::Saving(records, None) if self.cluster.is_some() => self.await_entries(records),
             Notice::Report(bytes) | Notice::ForwardedReport(bytes) => {
                 let Ok(report) = Report::verify(&bytes, &self.credentials.roster, ledger.trust()) else {
@@ -255,6 +254,7 @@ impl Shore {
             self.log_catching_up();
             self.note_arrived_logs();
             self.on_each_track(|shore| {
+                shore.log_lost_rollbacks();
                 shore.follow_delivery();
                 shore.watch_for_lost_bytes();
                 shore.log_boats_without_fallback();
