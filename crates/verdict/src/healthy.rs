@@ -108,12 +108,22 @@ impl<'a, 'b> Checkup<'a, 'b> {
         2 * self.count(Condition::is_low) > self.standings.staged.len()
     }
 
+    /// How many staged boats are clearly worse off than the weather explains.
+    pub fn down(&self) -> usize {
+        self.count(|it| it == Condition::Down)
+    }
+
     /// Whether most boats have soaked, and yet too many are awaited for a stage of this size to do without them. Such a
-    /// stage can only wait until they answer, or are out of contact.
+    /// stage can only wait until they answer, or are out of contact. What keeps several boats away would keep away that
+    /// share of the new ones too.
     pub fn would_still_wait(&self, size: usize) -> bool {
         let awaited = self.count(|it| matches!(it, Condition::Unsoaked | Condition::Unheard));
-        2 * self.count(|it| it != Condition::Unsoaked) > self.standings.staged.len()
-            && !is_nearly_all(size.saturating_sub(awaited), size)
+        let (staged, soaked) = (self.standings.staged.len(), self.count(|it| it != Condition::Unsoaked));
+        let missing = staged - soaked;
+        let to_come =
+            if missing < FEWEST_ACCUSING { 0 } else { missing * size.saturating_sub(staged) / staged };
+        let is_too_many = |awaited: usize, of: usize| !is_nearly_all(of.saturating_sub(awaited), of);
+        2 * soaked > staged && is_too_many(awaited, self.boats.len()) && is_too_many(awaited + to_come, size)
     }
 
     fn count(&self, test: impl Fn(Condition<'a>) -> bool) -> usize {
@@ -202,14 +212,18 @@ impl<'a, 'b> Checkup<'a, 'b> {
     }
 
     fn others_have_faults(&self) -> bool {
-        self.neighbours.heard.iter().any(|boat| self.has_faults(boat))
+        self.others().any(|boat| self.has_faults(boat))
     }
 
     /// How many of so many staged boats would be in some state, if they had it as often as the others.
     fn expected(&self, staged: usize, is_so: impl Fn(&Boat) -> bool) -> f64 {
-        let others = &self.neighbours.heard;
-        let count = others.iter().filter(|boat| is_so(boat)).count();
-        if others.len() < WITNESSES { 0.0 } else { (count * staged) as f64 / others.len() as f64 }
+        let (count, others) = (self.others().filter(|boat| is_so(boat)).count(), self.others().count());
+        if others < WITNESSES { 0.0 } else { (count * staged) as f64 / others as f64 }
+    }
+
+    /// The unstaged boats in contact. Those with fresh reports would be no fair sample, since boats speak of changes.
+    fn others(&self) -> impl Iterator<Item = &'a Boat<'a>> {
+        self.standings.others.iter().copied().filter(|boat| self.standings.scene.age_s(boat) < AWAY_AFTER_S)
     }
 
     /// How many of the `faulty` boats the others' share accounts for, with two standard errors for bad luck.

@@ -276,7 +276,9 @@ impl<'a> Judge<'a, '_> {
         let size = |index: usize| self.scene.stages[index].boats.map(BitSet::len);
         let planned = size(self.scene.planned)?;
         let staged = size(self.scene.stages.len() - 1)?;
-        let at_once = planned.clamp(FEWEST_ACCUSING, MOST_ADDED);
+        // A stage with several fallen boats will not pass, so only its own growth can give the tosses that a recall takes.
+        let grows_from = if self.checkup.down() >= FEWEST_ACCUSING { staged } else { planned };
+        let at_once = grows_from.clamp(FEWEST_ACCUSING, MOST_ADDED);
         // A stage never grows into the next one, but a lone canary may always have a second beside it.
         let room = self.scene.case.next_size?.saturating_sub(1).max(self.scene.case.next_size?.min(2));
         let most = (planned + 2 * at_once).min(room).min(self.scene.case.boats.len().saturating_sub(1));

@@ -18,7 +18,7 @@ pub struct Neighbours<'a> {
     /// Where on the tour each boat lay, if any toss had it.
     places: BoatMap<u8>,
     /// The unstaged boats with fresh reports.
-    pub heard: Vec<&'a Boat<'a>>,
+    heard: Vec<&'a Boat<'a>>,
     /// Those of them that have a place, in its order.
     placed: Vec<(u8, &'a Boat<'a>)>,
 }

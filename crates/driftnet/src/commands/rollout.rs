@@ -79,7 +79,7 @@ enum Action {
     /// Sign no more stages. Shore still rolls a sick version back
     Pause,
     Resume,
-    /// Sign the next stage now, whatever the verdict
+    /// Sign the next stage now, whatever the verdict. If the last stage is stuck, complete the rollout
     Promote,
     /// Roll the version back, for good
     Abort,
@@ -150,6 +150,8 @@ impl Rollout {
             None => return self.begin(shore, version),
         };
         let fleet = shore.order(order)?;
+        let is_accepted = matches!(self.action, Some(Action::Promote)) && fleet.rollout.is_none();
+        let outcome = if is_accepted { "is complete" } else { outcome };
         let taken_in = matches!(self.action, Some(Action::Promote)).then(|| taken_in(&fleet, version));
         Ok((fleet, format!("The rollout of version {version} {outcome}.{}", taken_in.unwrap_or_default())))
     }

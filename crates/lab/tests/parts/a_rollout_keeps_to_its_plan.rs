@@ -222,3 +222,14 @@ fn a_shore_that_has_restarted_neither_calls_a_version_healthy_nor_ends_its_holdb
     sea.unheard.clear();
     check!(sea, sea.sail_until(11 * MINUTE, well, is_everywhere).is_some());
 }
+
+#[test]
+fn promote_completes_a_rollout_only_once_its_last_stage_is_stuck() {
+    let mut sea = Sea::rolling_out(plan(&[100.0]));
+    sea.unheard = (51..=BOATS).collect();
+    sea.sail(MINUTE, well);
+    assert!(sea.shore.order(Order::Promote(NEW)).unwrap().unwrap_err().contains("no further stage"));
+    check!(sea, sea.sail_until(30 * MINUTE, well, Sea::alerts).is_some() && !sea.is_complete());
+    sea.order(Order::Promote(NEW));
+    check!(sea, sea.is_complete() && sea.shore.view().rollout.is_none());
+}

@@ -242,3 +242,18 @@ fn a_sick_release_that_goes_straight_to_every_boat_is_noticed() {
         check!(sea, sea.recalls(10 * MINUTE, scores(FAIR, STORM)), (at_signing, minutes));
     }
 }
+
+/// Three canaries of nine are too few for a recall. The storm takes every other boat down to just their score.
+#[test]
+fn a_sick_release_does_not_pass_when_a_storm_makes_the_scores_meet() {
+    for restarts in [false, true] {
+        let mut sea = after(&[(FAIR, 10)], TWO_STAGES);
+        let harmed = sea.canaries()[..3].to_vec();
+        sea.sail(5 * MINUTE, sick(|boat| harmed.contains(&boat)));
+        check!(sea, !sea.reaches(100.0, 6 * MINUTE, |_| SICK) && !sea.is_recalled());
+        if restarts {
+            sea.shore.restart();
+        }
+        check!(sea, !sea.reaches(100.0, 30 * MINUTE, |_| SICK) && sea.alerts(), restarts);
+    }
+}

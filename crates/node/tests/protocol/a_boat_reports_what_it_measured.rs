@@ -311,3 +311,28 @@ fn a_hold_puts_off_stepping_back() {
     boat.pass(40);
     assert_eq!(boat.running(), Some(1));
 }
+
+#[test]
+fn the_time_on_a_fallback_outlasts_a_newer_version_and_a_restart() {
+    let mut boat = Boat::new([0.9, 0.9]);
+    boat.stage(|_| {});
+    boat.pass(100);
+    let mut boat = boat.crash();
+    boat.pass(60);
+    assert_eq!(boat.running(), Some(2));
+    boat.bench.hear(&FLEET.rollback(&boat.second.release));
+    boat.pass(60);
+    assert!(boat.running() == Some(1) && boat.report().health.watched_s >= 290, "{:?}", boat.report());
+}
+
+#[test]
+fn a_boat_that_keeps_restarting_before_it_can_measure_still_takes_the_release() {
+    let mut boat = Boat::new([f64::NAN, 0.9]).crash();
+    boat.stage(|_| {});
+    for start in 0..8 {
+        boat.pass(100);
+        assert!(start > 1 || boat.running() == Some(1), "it did not wait for a baseline");
+        boat = boat.restart_in_good_order();
+    }
+    assert!(boat.on_second > 0);
+}

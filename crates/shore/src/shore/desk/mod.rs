@@ -16,7 +16,7 @@ use self::queue::{Pending, Queue};
 use super::Shore;
 use crate::{
     findings::Verdict,
-    log::{AuditAction, Author},
+    log::{AuditAction, Author, Ending},
     orders::{Caller, Order, Plan, Refusal, Shown, Staging, Step, published},
     timers::STAGE_ORDER_TIMEOUT,
 };
@@ -153,6 +153,7 @@ impl Shore {
             Order::Stage(Staging { version, .. }) | Order::Begin(version, _) => {
                 self.check_not_cleared(version)?
             }
+            Order::Promote(version) if self.is_stuck_at_its_end(version) => {}
             // Shore may since have signed the very stage that was meant, and this would then sign the one after.
             Order::Promote(version) => {
                 let percent = self.next_stage(version)?.staging.percent;
@@ -192,6 +193,10 @@ impl Shore {
             Order::Resume(version) => {
                 self.audit(under_way(version)?.version, AuditAction::Resumed, Some(ticket))
             }
+            Order::Promote(version) if self.is_stuck_at_its_end(version) => {
+                self.check_not_sick(version)?;
+                self.audit(version, AuditAction::Ended(Ending::Complete), Some(ticket))
+            }
             Order::Promote(version) | Order::PromoteAsShown(Shown { version, .. }) => {
                 self.stage(ticket, &self.next_stage(version)?, Author::Operator)?
             }
@@ -222,6 +227,13 @@ impl Shore {
 
     fn verdict_shown(&self, version: Version) -> Option<Verdict> {
         Some(self.view(self.now).trial.filter(|trial| trial.version == version)?.finding?.verdict)
+    }
+
+    /// Whether the version's rollout has no further stage, and shore has left the verdict on the last to the operator.
+    fn is_stuck_at_its_end(&self, version: Version) -> bool {
+        let newest = self.node.ledger_of(self.track).on_trial().filter(|(it, _)| it.version == version);
+        matches!(self.next_stage(version), Err(Refusal::LastStage(_)))
+            && newest.and_then(|(_, stage)| self.judging.trial(stage)).is_some_and(|it| it.finding.alert)
     }
 
     fn next_stage(&self, version: Version) -> Result<Step, Refusal> {

@@ -165,7 +165,9 @@ impl Shore {
             .map(|(release, stage)| self.look(release, stage, &audience::among(&roster, stage)))
             .collect();
         for (place, trial) in trials.iter_mut().enumerate() {
-            if self.is_in_charge() && trial.is_news(self.now, place == 0, self.audit_rest()) {
+            let is_news =
+                trial.is_news(self.now, place == 0, self.audit_rest()) || self.has_new_shortfalls(trial);
+            if self.is_in_charge() && is_news {
                 let finding = Box::new(trial.finding.clone());
                 trial.logged = Some(Logged { verdict: finding.verdict, alert: finding.alert, at: self.now });
                 self.audit(trial.version, AuditAction::Judged { percent: trial.percent, finding }, None);
@@ -175,6 +177,15 @@ impl Shore {
             self.judging.scores.note(newest.version, self.clock.unix_s(self.now), &newest.finding.evidence);
         }
         self.judging.trials = trials;
+    }
+
+    /// Whether the log lacks a shortfall, which a restart of shore must not forget.
+    fn has_new_shortfalls(&self, trial: &Trial) -> bool {
+        let last = self.state.track(self.track).releases.last_verdict(trial.version);
+        let Some(AuditAction::Judged { finding, .. }) = last.map(|entry| &entry.action) else { return false };
+        trial.finding.verdict != Verdict::Healthy
+            && trial.finding.shortfalls.len() > finding.shortfalls.len()
+            && trial.logged.is_some_and(|logged| self.now - logged.at >= self.audit_rest())
     }
 
     fn look(&self, release: &Release, stage: &Stage, roster: &Roster) -> Trial {
