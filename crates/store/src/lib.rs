@@ -14,10 +14,12 @@ mod forget;
 mod format;
 mod job;
 mod log;
+mod memos;
 mod packs;
 mod parity;
 mod paths;
 mod provision;
+mod reading;
 mod records;
 mod repair;
 mod scrub;
@@ -37,11 +39,13 @@ pub use files::ModelFiles;
 pub use forget::Past;
 pub use format::{FORMAT, check_format};
 pub use job::{ChunkRef, Done, Fate, Job, JobError, Lacks, Lane, Noted, Repairs, Scrub};
+pub use memos::{Memo, MemoWriter, Saving};
 pub use packs::{StoredDelta, chunks_in};
 pub use paths::{
     AUDIT, CHUNKS, CURRENT, RECORDS, VERSIONS, chunk_file, current_link, of_track, parity_file,
     version_folder, version_in,
 };
+pub use reading::Reading;
 pub use second::{Kept, Remembered, SECOND_CHARTER, SECOND_RECORDS, SecondChange};
 pub use spares::{SECOND_DELTAS, SpareDelta, Spared};
 pub use store::{Store, StoreError};
