@@ -27,6 +27,8 @@ use crate::{
 };
 
 const ADVICE: &str = "`data` must name a folder made by `driftnet enrol` or `driftnet new-shore`";
+pub const SECOND_IS_UNREAD: &str = "the second place cannot be read, and may hold a rollback of this version; `driftnet boat` \
+                                    starts the detector once it has listened for one";
 /// How long a start waits for the second place. What a slower one holds is taken in once the station runs.
 pub const SECOND_PLACE: Duration = Duration::from_millis(500);
 /// The limit on all the writes and syncs of opening a station's folder, which leaves a boat half of the time that it
@@ -157,7 +159,7 @@ fn lost_charter(config: &Config, remembered: &Remembered, is_shore: bool) -> Opt
     };
     let records = remembered.entries.iter().filter_map(|entry| match entry {
         Kept::Record(bytes) => Some(bytes.clone()),
-        Kept::Note(_) | Kept::Summary(_) => None,
+        _ => None,
     });
     anchor::fits(config, &charter, records.collect()).then_some(charter)
 }

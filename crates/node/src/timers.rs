@@ -36,6 +36,9 @@ pub const SECOND_PLACE_INTERVAL: Duration = seconds(60);
 pub const SECOND_PLACE_RETRY: Duration = seconds(5);
 /// A save in the second place that takes this long is reported as a failure, though it may yet end.
 pub const SECOND_PLACE_TIMEOUT: Duration = seconds(30);
+/// How long after a start a place or a file may stay unread, before it counts as lost. Until then the boat does not move
+/// forward, since it may be missing a rollback or a hold.
+pub const UNREAD_TIMEOUT: Duration = seconds(60);
 
 // Shore's spare copies in its second place.
 
@@ -59,3 +62,5 @@ pub const MIN_HOLD_SAVE_INTERVAL: Duration = seconds(2);
 pub const MAX_HOLD_SAVE_INTERVAL: Duration = seconds(600);
 /// The wait after the disk fails to save a hold.
 pub const HOLD_SAVE_RETRY: Duration = seconds(30);
+/// How long a boat holds itself if no copy of shore's hold is sound. That is two of the slowest routine reports.
+pub const UNREADABLE_HOLD: Duration = seconds(600);

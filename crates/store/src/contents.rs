@@ -9,6 +9,8 @@ use driftnet_release::{
 };
 use serde::{Deserialize, Serialize};
 
+use crate::{Kept, Reading};
+
 /// Found from names and records alone, so opening is quick. Bytes are checked when they are read.
 ///
 /// The fields that tell of versions and of the detector are about one track: that of `factory`.
@@ -44,8 +46,10 @@ pub struct Contents {
     pub checkpoints: BTreeMap<ReleaseId, Checkpoint>,
     /// What a boat has measured of its detector, in the node's own format. `None` if that cannot be read.
     pub measurements: Option<Bytes>,
-    /// The boat's last hold from shore, in the node's own format. `None` if that cannot be read.
-    pub hold: Option<Bytes>,
+    /// The boat's last hold from shore, in the node's own format.
+    pub hold: Reading<Bytes>,
+    /// What the second place has of the holds on every track.
+    pub holds_in_second: Vec<Kept>,
     /// Those that version 0.1.0 left in either place, if the key in force signed them.
     pub summaries: Vec<Verified<Summary>>,
     /// How many starts in a row ended before the boat had reported what it ran, or had switched. Zero if that cannot be read.
@@ -82,7 +86,8 @@ impl Contents {
             is_unsettled: false,
             checkpoints: BTreeMap::new(),
             measurements: None,
-            hold: None,
+            hold: Reading::Absent,
+            holds_in_second: Vec::new(),
             summaries: Vec::new(),
             short_starts: 0,
             is_planned_start: false,

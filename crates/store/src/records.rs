@@ -359,7 +359,7 @@ fn lacking(remembered: Vec<Kept>, records: &[Bytes], notes: &[Bytes]) -> (BTreeS
         match entry {
             Kept::Record(bytes) => other_records.insert(bytes),
             Kept::Note(note) => other_notes.insert(note),
-            Kept::Summary(_) => continue,
+            Kept::Summary(_) | Kept::Hold(..) | Kept::HeldOn(..) => continue,
         };
     }
     records.iter().for_each(|bytes| _ = other_records.remove(bytes));

@@ -14,13 +14,14 @@ use std::{
 };
 
 use bytes::Bytes;
-use driftnet_release::{Content, Record, Trust};
+use driftnet_release::{Content, Record, TrackName, Trust, Version};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Disk, check_format,
     durable::{Drafts, file_len, or_later, tidy},
     log::{frame, scan},
+    versions::twice,
     watched::is_shortage,
 };
 
@@ -42,9 +43,17 @@ pub enum Kept {
     Note(Bytes),
     /// A summary that version 0.1.0 left. It is not verified.
     Summary(Bytes),
+    /// A copy of [`Contents::hold`](crate::Contents::hold).
+    Hold(TrackName, Bytes),
+    /// The version that a hold, shore's or the crew's, is keeping the boat on.
+    HeldOn(TrackName, Version),
 }
 
 impl Kept {
+    pub fn is_of_a_hold(&self) -> bool {
+        matches!(self, Self::Hold(..) | Self::HeldOn(..))
+    }
+
     /// A boat keeps only what takes a version away, and what is needed to verify that.
     /// If a manifest or a stage is lost, a boat merely stays where it is.
     pub fn of(record: &Record) -> Option<Self> {
@@ -79,7 +88,7 @@ impl Remembered {
 
     /// Writes nothing. A place that does not exist is empty.
     pub fn read(disk: &dyn Disk) -> io::Result<Self> {
-        let bytes = read_all(disk, SECOND_RECORDS).or_else(|_| salvage(disk))?;
+        let bytes = twice(|| read_all(disk, SECOND_RECORDS)).or_else(|_| salvage(disk))?;
         let entries = scan(&bytes).0.iter().filter_map(|entry| postcard::from_bytes(entry).ok()).collect();
         let charter = Trust::from_bytes(read_charter(disk)).ok();
         Ok(Self { charter, entries, ..Self::default() })
@@ -131,6 +140,8 @@ impl Second {
         found: &mut Option<Vec<Kept>>,
     ) -> io::Result<()> {
         let state = &mut *self.state.lock().expect("no job panics");
+        // A hold's entry may be wanted again before its removal has succeeded.
+        change.add.iter().filter(|it| it.is_of_a_hold()).for_each(|it| _ = state.spent.remove(&encode(it)));
         state.wanted.extend(change.add.iter().map(encode));
         state.spent.extend(change.remove.iter().map(encode));
         check_format(&*self.disk)?;
@@ -153,10 +164,12 @@ impl Second {
         if is_sound && held.iter().all(|entry| state.synced.contains(entry) && state.wanted.contains(entry)) {
             return self.append(state, &held, end, file.len() as u64);
         }
-        // On a full disk, the reserve still takes what is new.
+        // On a full disk, the reserve still takes what is new. A hold changes often, and would use up the rollbacks' room.
         self.rewrite(state).inspect_err(|_| {
             if is_sound {
-                or_later(self.append(state, &held, end, file.len() as u64));
+                let is_a_hold = |entry: &&Bytes| matches!(postcard::from_bytes(entry), Ok(Kept::Hold(..)));
+                let left_out = state.wanted.iter().filter(is_a_hold).chain(&held).cloned().collect();
+                or_later(self.append(state, &left_out, end, file.len() as u64));
             }
         })
     }

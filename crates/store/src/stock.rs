@@ -3,11 +3,11 @@
 use driftnet_release::{BitSet, Part, Record, Release, Verified};
 
 use crate::{
-    Contents, Mark, Store,
+    Contents, Mark, Reading, Store,
     durable::or_later,
     packs::ChunkFiles,
     paths::{self, of_track},
-    store::read_all,
+    store::read_whole,
 };
 
 /// What was found of all tracks when the store was opened.
@@ -25,9 +25,15 @@ impl Stock<'_> {
     /// Fills in the fields that tell of the track's versions and its detector.
     pub fn take(&self, mut contents: Contents) -> Contents {
         let (store, track) = (self.store, contents.factory.track());
-        let read = |file| read_all(&*store.disk, &of_track(file, track)).ok().flatten();
-        let number = |file| read(file).and_then(|it| it[..].try_into().ok()).map_or(0, u32::from_le_bytes);
-        contents.measurements = read(paths::MEASUREMENTS);
+        let read = |file| read_whole(&*store.disk, &of_track(file, track));
+        // The boat can measure and count these again.
+        let dispensable = |file| match read(file) {
+            Reading::Found(bytes) => Some(bytes),
+            Reading::Absent | Reading::Unknown(_) => None,
+        };
+        let number =
+            |file| dispensable(file).and_then(|it| it[..].try_into().ok()).map_or(0, u32::from_le_bytes);
+        contents.measurements = dispensable(paths::MEASUREMENTS);
         contents.hold = read(paths::SHORE_HOLD);
         (contents.short_starts, contents.slowest_load_s) =
             (number(paths::STARTS), number(paths::SLOWEST_LOAD));

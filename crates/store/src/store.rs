@@ -10,7 +10,7 @@ use bytes::Bytes;
 use driftnet_release::{Math, ModelError, Part, Record, Release, Trust, Verified};
 
 use crate::{
-    Contents, Disk, Done, Job, JobError, Noted, Remembered, Spared, check_format,
+    Contents, Disk, Done, Job, JobError, Kept, Noted, Reading, Remembered, Spared, check_format,
     chunks::Served,
     durable::{Drafts, file_len, or_later, tidy, tidy_leaving},
     forget::sweep_unclaimed,
@@ -19,6 +19,7 @@ use crate::{
     records::{Found, Offers, Records},
     second::Second,
     stock::Stock,
+    versions::twice,
     watched::Watched,
 };
 
@@ -76,6 +77,7 @@ impl Store {
         let second_is_unread = remembered.is_unread;
         let second_is_blank = second.is_some() && remembered.is_blank();
         let remembered = if remembered.is_foreign(&trust) { Vec::new() } else { remembered.entries };
+        let (holds_in_second, remembered) = remembered.into_iter().partition(Kept::is_of_a_hold);
         let (log, Found { records, withdrawn, notes, checkpoints, from_second, summaries }) =
             Records::open(disk.clone(), &mut trust, remembered)?;
 
@@ -113,6 +115,7 @@ impl Store {
             records,
             notes,
             from_second: store.second.is_some().then(|| from_second.clone()),
+            holds_in_second,
             second_is_unread,
             second_is_blank,
             ..Contents::empty(trust, factory)
@@ -280,7 +283,7 @@ impl Store {
 fn open_charter(disk: &dyn Disk) -> Result<Trust, StoreError> {
     check_format(disk)?;
     let open = |path| {
-        let bytes = read_all(disk, path)?.ok_or(StoreError::NotProvisioned)?;
+        let bytes = twice(|| read_all(disk, path))?.ok_or(StoreError::NotProvisioned)?;
         Trust::from_bytes(bytes).map_err(|_| StoreError::NotProvisioned)
     };
     open(CHARTERS[0]).or_else(|error: StoreError| open(CHARTERS[1]).map_err(|_| error))
@@ -292,6 +295,10 @@ pub(crate) fn repair_charter(disk: &dyn Disk, drafts: &Drafts, charter: &Bytes) 
         .into_iter()
         .filter(|path| !is_sound(*path))
         .try_for_each(|path| drafts.save(disk, Path::new(path), charter))
+}
+
+pub(crate) fn read_whole(disk: &dyn Disk, path: &str) -> Reading<Bytes> {
+    Reading::of(|| read_all(disk, path)?.ok_or(io::ErrorKind::NotFound.into()))
 }
 
 pub(crate) fn read_all(disk: &dyn Disk, path: &str) -> io::Result<Option<Bytes>> {

@@ -269,7 +269,7 @@ impl Store {
 }
 
 /// One failed read is not worth beginning a long job again.
-pub(crate) fn twice<T>(read: impl Fn() -> Result<T, JobError>) -> Result<T, JobError> {
+pub(crate) fn twice<T, E>(read: impl Fn() -> Result<T, E>) -> Result<T, E> {
     read().or_else(|_| read())
 }
 

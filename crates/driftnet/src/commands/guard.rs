@@ -1,18 +1,18 @@
 //! Keeps a detector from starting on a `current` that is rolled back or corrupt, and could not be moved.
 
-use std::sync::Arc;
+use std::{fs, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use driftnet_node::Status;
 use driftnet_release::{Direct, Version};
-use driftnet_store::{RealDisk, Store};
+use driftnet_store::{RealDisk, Remembered, Store, version_in};
 use serde_json::json;
 
 use super::{Format, timers};
 use crate::{
     config::Config,
     control::Client,
-    data::{of_track, read_second},
+    data::{SECOND_IS_UNREAD, of_track, read_second},
 };
 
 const REFUSAL: &str = "`current` is missing, rolled back or corrupt; `driftnet boat` starts the detector once it has a sound model";
@@ -21,15 +21,25 @@ pub fn run(config: &Config, format: Format) -> Result<()> {
     let daemon =
         Client::new(config).with_timeout(timers::GUARD_TIMEOUT).status().ok().map(|station| station.status);
     // This runs in every `activate`, where there is no time to read the model again.
-    let version = match daemon.as_ref().and_then(|daemon| daemon.current) {
+    let version = match daemon.as_ref().and_then(|daemon| vouched_for(config, daemon)) {
         Some(version) => version,
         None => verify(config, daemon.as_ref())?,
     };
     format.tell(json!({ "current": version }), format_args!("The detector may start on version {version}."))
 }
 
+/// The version that the daemon has verified, if `current` still leads there. An old data folder may have come back since.
+fn vouched_for(config: &Config, daemon: &Status) -> Option<Version> {
+    let target = fs::read_link(config.current()).ok()?;
+    let name = target.file_name()?.to_str()?;
+    let (_, hash) = name.rsplit_once('-')?;
+    let is_rolled_back = daemon.releases.iter().any(|it| it.rolled_back && it.id.starts_with(hash));
+    daemon.current.filter(|&version| version_in(name, config.track) == Some(version) && !is_rolled_back)
+}
+
 fn verify(config: &Config, daemon: Option<&Status>) -> Result<Version> {
-    let remembered = read_second(&config.second, timers::GUARD_TIMEOUT).unwrap_or_default();
+    let remembered =
+        read_second(&config.second, timers::GUARD_TIMEOUT).unwrap_or_else(|_| Remembered::unread());
     let disk = Arc::new(RealDisk::only_to_read(&config.data));
     let (store, contents) = Store::open_with(disk, Arc::new(Direct), None, remembered)
         .with_context(|| format!("cannot read {}", config.data.display()))?;
@@ -37,5 +47,7 @@ fn verify(config: &Config, daemon: Option<&Status>) -> Result<Version> {
     // The daemon may know of a rollback that no disk would take.
     let mut known = daemon.iter().flat_map(|daemon| &daemon.releases);
     ensure!(!known.any(|release| release.rolled_back && release.id == current.id().0.to_string()), REFUSAL);
+    let has_loaded_it = daemon.is_some_and(|daemon| daemon.running == Some(current.version));
+    ensure!(!contents.second_is_unread || current.is_factory() || has_loaded_it, SECOND_IS_UNREAD);
     Ok(current.version)
 }

@@ -2,10 +2,10 @@
 
 use std::{thread, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use clap::Args;
 use driftnet_release::Release;
-use driftnet_store::{Contents, current_link};
+use driftnet_store::{Contents, Job, current_link};
 use serde_json::json;
 
 use super::{
@@ -14,8 +14,9 @@ use super::{
     timers,
 };
 use crate::{
-    data::{Data, of_track},
-    doctor,
+    data::{Data, SECOND_IS_UNREAD, of_track},
+    doctor, identity,
+    own_tracks::kind_of,
 };
 
 pub const NOT_SHORE: &str = "only shore knows the fleet; name its config with --config";
@@ -43,6 +44,15 @@ impl Doctor {
 pub fn recover(station: &StationArgs, format: Format) -> Result<()> {
     let config = station.config()?;
     let data = Data::open_both(&config, timers::RECOVER_SECOND_PLACE_TIMEOUT)?;
+    let is_unsure = data.contents.second_is_unread && !identity::roster_path(&config.identity).exists();
+    let recover_track = |data: &Data, contents| {
+        let release = recover_track(data, contents)?;
+        if is_unsure && !release.is_factory() && kind_of(release.track()).is_none() {
+            data.store.run(Job::Unlink(release));
+            bail!(SECOND_IS_UNREAD);
+        }
+        Ok(release)
+    };
     let release = recover_track(&data, of_track(&data.contents, config.track)?);
     for contents in data.contents.tracks.iter().filter(|it| it.has_run && station.track.is_none()) {
         if let Err(error) = recover_track(&data, contents) {

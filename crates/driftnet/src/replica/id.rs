@@ -3,10 +3,10 @@
 use std::{fs, io, time::SystemTime};
 
 use anyhow::Result;
-use driftnet_store::SECOND_CHARTER;
+use driftnet_store::{Reading, SECOND_CHARTER};
 use serde::{Deserialize, Serialize};
 
-use super::{Replica, insist};
+use super::Replica;
 
 const FILE: &str = "id";
 
@@ -30,7 +30,8 @@ impl ReplicaId {
 impl Replica {
     /// `None` for a place that has no charter yet.
     pub fn id(&self) -> io::Result<Option<ReplicaId>> {
-        let Some(founded) = insist(|| fs::metadata(self.path(SECOND_CHARTER))?.modified())? else {
+        let Some(founded) = Reading::of(|| fs::metadata(self.path(SECOND_CHARTER))?.modified()).known()?
+        else {
             return Ok(None);
         };
         let random = self.read(FILE)?.map(|bytes| String::from_utf8_lossy(&bytes).into());

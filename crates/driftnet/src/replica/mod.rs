@@ -5,8 +5,8 @@
 //!
 //! | What | Kept by | Where the two differ |
 //! |---|---|---|
-//! | Signed records, and the audit log | The store, on [`Replica::disk`] | Every entry of either counts. |
-//! | A hold | A [`Mirror`] | The one that was taken last counts. |
+//! | Signed records, shore's hold, and the audit log | The store, on [`Replica::disk`] | Every entry of either counts. |
+//! | The crew's hold, and other small state | A [memo](driftnet_store::Memo) | The later sound copy counts. |
 //! | The deadline for `stop` | A [`Mirror`] | The earliest counts. |
 //! | The config | [`Replica::keep`] | The operator's file counts, unless it cannot be used. |
 
@@ -23,7 +23,7 @@ use std::{
 };
 
 use anyhow::Result;
-use driftnet_store::{RealDisk, Remembered, SECOND_CHARTER, check_format};
+use driftnet_store::{Reading, RealDisk, Remembered, SECOND_CHARTER, check_format};
 
 pub use self::{
     id::ReplicaId,
@@ -31,8 +31,6 @@ pub use self::{
 };
 use crate::{config::Config, files};
 
-/// One error from a disk is not taken for its answer.
-const READS: usize = 3;
 /// How soon to try again if a kept file cannot be written, and how often to look that it is still there.
 const RETRY_INTERVAL: Duration = Duration::from_secs(1);
 const CHECK_INTERVAL: Duration = Duration::from_secs(60);
@@ -52,6 +50,11 @@ pub struct Replicas {
 impl Replicas {
     pub fn of(config: &Config) -> Self {
         Self { data: Replica::at(&config.data), second: Replica::at(&config.second) }
+    }
+
+    /// The data folder and the second place, as [memos](driftnet_store::Memo) take them.
+    pub fn folders(&self) -> [&Path; 2] {
+        [&self.data.folder, &self.second.folder]
     }
 }
 
@@ -80,7 +83,7 @@ impl Replica {
 
     /// `None` if there is no such file.
     pub fn read(&self, name: &str) -> io::Result<Option<Vec<u8>>> {
-        insist(|| fs::read(self.path(name)))
+        Reading::of(|| fs::read(self.path(name))).known()
     }
 
     /// Replaces the file whole, and syncs it.
@@ -135,13 +138,4 @@ impl Replica {
     fn check_format(&self) -> io::Result<()> {
         check_format(&self.disk())
     }
-}
-
-/// Looks a few times before it believes an error. `None` means that there is no such file.
-fn insist<T>(look: impl Fn() -> io::Result<T>) -> io::Result<Option<T>> {
-    let look = || match look() {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-        seen => seen.map(Some),
-    };
-    (1..READS).fold(look(), |seen, _| seen.or_else(|_| look()))
 }

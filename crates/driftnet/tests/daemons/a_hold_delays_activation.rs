@@ -1,6 +1,8 @@
-use std::{process::Command, thread, time::Duration};
+use std::{fs, process::Command, thread, time::Duration};
 
+use driftnet_store::{Kept, Memo, MemoWriter, Reading, RealDisk, Remembered};
 use rustix::process::Signal;
+use serde_json::{Value, json};
 
 use crate::{
     faulty_disk::{Calls, EIO, Effect, FaultyDisk},
@@ -80,19 +82,100 @@ fn shore_has_nothing_to_hold() {
     harbour.refused("hold 1h --config shore/driftnet.toml", &["nothing to hold", "pause"]);
 }
 
-#[test]
-fn a_reboot_ends_a_hold() {
+/// Makes both copies of the crew's hold look as they would after a reboot.
+fn reboot(harbour: &mut Harbour) {
+    harbour.stop("auk", Signal::KILL);
+    let places = ["auk/data", "auk/second"].map(|place| harbour.path(place));
+    let places = places.each_ref().map(|place| place.as_path());
+    let Reading::Found(mut lease) = Memo::<Value>::read_latest(places, "hold", Duration::from_secs(60))
+    else {
+        panic!("no hold was saved");
+    };
+    lease["boot"] = "an earlier boot".into();
+    let saving = MemoWriter::start(places).unwrap().save("hold", &lease);
+    [saving.data, saving.second].iter().for_each(|answer| answer.recv().unwrap().unwrap());
+    harbour.start("auk");
+}
+
+fn held_for_s(harbour: &Harbour) -> u64 {
+    harbour.status("auk")["held_for_s"].as_u64().unwrap()
+}
+
+/// The boat runs, and has made its second place.
+fn alone() -> Harbour {
     let mut harbour = Harbour::new(&["auk"]);
     harbour.start("auk");
+    harbour.wait_until("it has a second place", || harbour.path("auk/second/charter").exists());
+    harbour
+}
+
+#[test]
+fn a_reboot_neither_ends_a_hold_nor_renews_it() {
+    let mut harbour = alone();
     harbour.ok(&format!("hold 1h {AUK}"));
+    reboot(&mut harbour);
+    assert!((3400..=3600).contains(&held_for_s(&harbour)));
+
+    harbour.ok(&format!("hold 20s {AUK}"));
+    harbour.wait_until("its end is saved", || {
+        serde_json::from_str::<Value>(&harbour.read("auk/data/hold")).unwrap()["left"]
+            == json!(Duration::ZERO)
+    });
+    reboot(&mut harbour);
+    assert_eq!(held_for_s(&harbour), 0);
+}
+
+#[test]
+fn a_damaged_copy_of_a_hold_that_has_ended_holds_nothing() {
+    let mut harbour = alone();
+    harbour.ok(&format!("hold 0s {AUK}"));
+    harbour.wait_until("both places have it", || harbour.path("auk/second/hold").exists());
     harbour.stop("auk", Signal::KILL);
-    let this_boot = std::fs::read_to_string("/proc/sys/kernel/random/boot_id").unwrap();
-    for file in ["auk/data/hold", "auk/second/hold"] {
-        let note = harbour.read(file).replace(this_boot.trim(), "an earlier boot");
-        std::fs::write(harbour.path(file), note).unwrap();
-    }
+    fs::write(harbour.path("auk/data/hold"), "x").unwrap();
     harbour.start("auk");
-    assert_eq!(harbour.status("auk")["held_for_s"], 0);
+    assert_eq!(held_for_s(&harbour), 0);
+}
+
+#[test]
+fn a_hold_that_only_a_slow_second_place_has_is_taken_up() {
+    let (mut harbour, disk) = (alone(), FaultyDisk::new());
+    harbour.ok(&format!("hold 1h {AUK}"));
+    harbour.wait_until("both places have it", || harbour.path("auk/second/hold").exists());
+    harbour.stop("auk", Signal::KILL);
+    fs::remove_file(harbour.path("auk/data/hold")).unwrap();
+    let hung = disk.fault(Calls::READ, "auk/second/hold", Effect::Hang);
+    harbour.start_with("auk", disk.driftnet());
+    drop(hung);
+    harbour.wait_until("it is held", || held_for_s(&harbour) > 3000);
+}
+
+#[test]
+fn a_held_boat_that_loses_its_data_folder_returns_to_the_held_version_and_no_further() {
+    thread::scope(|scope| {
+        for hold in ["hold 6h auk --wait --config shore/driftnet.toml", "hold 6h --config auk/driftnet.toml"]
+        {
+            scope.spawn(move || {
+                let mut harbour = Harbour::running(&["brant", "auk"]);
+                harbour.release(2);
+                harbour.wait_running("auk", 2);
+                harbour.ok(hold);
+                harbour.release(3);
+                harbour.wait_running("brant", 3);
+                harbour.wait_for("auk", "built", 3);
+                harbour.wait_until("the second place has the held version", || {
+                    let second = Remembered::read(&RealDisk::new(harbour.path("auk/second"))).unwrap();
+                    second.entries.iter().any(|entry| matches!(entry, Kept::HeldOn(..)))
+                });
+                ["shore", "auk"].into_iter().for_each(|station| _ = harbour.stop(station, Signal::TERM));
+                fs::remove_dir_all(harbour.path("auk/data")).unwrap();
+                fs::create_dir(harbour.path("auk/data")).unwrap();
+                harbour.start("auk");
+                assert!(held_for_s(&harbour) > 20_000);
+                harbour.wait_running("auk", 2);
+                assert_eq!(harbour.count("auk", "activated", 3), 0);
+            });
+        }
+    });
 }
 
 /// F8. The start is held up once its socket is open, so that the status is the first thing that the node is given.
@@ -101,12 +184,11 @@ fn a_status_that_comes_before_the_first_step_tells_of_no_hold() {
     let (mut harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
     let note = r#"{"boot": "an earlier boot", "until": {"secs": 3600, "nanos": 0}}"#;
     std::fs::write(harbour.path("auk/data/hold"), note).unwrap();
-    let (hung, folder) = (disk.fault(Calls::READ, "auk/data/hold", Effect::Hang), harbour.path("auk"));
+    let (hung, folder) = (disk.fault(Calls::READ, "auk/identity/charter", Effect::Hang), harbour.path("auk"));
     let output = thread::scope(|scope| {
         let driftnet = disk.driftnet();
         let starting = scope.spawn(|| harbour.start_with("auk", driftnet));
-        // The thread that keeps the note reads it too.
-        while hung.struck() < 2 && !starting.is_finished() {
+        while hung.struck() == 0 && !starting.is_finished() {
             thread::sleep(Duration::from_millis(10));
         }
         let status =

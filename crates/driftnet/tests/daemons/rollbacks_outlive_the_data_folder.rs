@@ -87,13 +87,16 @@ fn even_if_it_can_never_be_written() {
 }
 
 #[test]
-#[should_panic(expected = "the guard passed it")]
-fn one_that_does_not_answer_is_as_good_as_lost() {
+fn one_that_cannot_be_read_keeps_a_detector_from_starting_by_itself() {
     let (harbour, disk) = (after_a_rollback(), FaultyDisk::new());
-    bring_back(&harbour, "a");
-    let _hung = disk.fault(Calls::READ, "a/second/records", Effect::Hang);
-    let guard = harbour.run_with(disk.driftnet(), "guard --config a/driftnet.toml");
-    assert!(!guard.status.success(), "the guard passed it");
+    for effect in [Effect::Hang, EIO] {
+        bring_back(&harbour, "a");
+        let _fault = disk.fault(Calls::READ, "a/second/records", effect);
+        let guard = harbour.run_with(disk.driftnet(), "guard --config a/driftnet.toml");
+        assert!(!guard.status.success(), "the guard passed it");
+        assert!(!harbour.run_with(disk.driftnet(), "recover --config a/driftnet.toml").status.success());
+        assert!(!harbour.is_current("a", 2));
+    }
 }
 
 #[test]

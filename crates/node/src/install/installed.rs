@@ -33,6 +33,8 @@ pub(crate) struct Installed {
     tried: BTreeMap<ReleaseId, u8>,
     /// The versions that the boat has stepped back from, as their stages allow.
     set_aside: Vec<Version>,
+    /// The version that a hold is keeping the boat on.
+    pub held_on: Option<Version>,
     /// How many fallbacks to keep, the running one among them, besides the factory version.
     kept: usize,
     /// The most urgent version that found no place since the last [`clear_out`](Self::clear_out).
@@ -226,9 +228,19 @@ impl Installed {
     /// The versions that the boat may move forward to, newest first.
     pub fn targets<'a>(&self, ledger: &'a Ledger, boat: BoatId) -> impl Iterator<Item = &'a Release> {
         let floor = self.last_known_good(ledger).map(|release| release.version);
-        let newer = ledger.live().take_while(move |release| Some(release.version) > floor);
-        let wanted = newer.filter(|release| !self.is_given_up(release) && !self.is_set_aside(release));
-        wanted.filter(move |release| ledger.allows(release, boat))
+        let allowed = move || {
+            let newer = ledger.live().take_while(move |release| Some(release.version) > floor);
+            let wanted = newer.filter(|release| !self.is_given_up(release) && !self.is_set_aside(release));
+            wanted.filter(move |release| ledger.allows(release, boat))
+        };
+        let must_return = self.held_on > floor && allowed().any(|release| self.lost_in_a_hold(release));
+        allowed().filter(move |release| !must_return || self.lost_in_a_hold(release))
+    }
+
+    /// Whether the boat is held on this version, and its data folder has forgotten running it. The hold then lets the
+    /// boat move to this version, and to no other.
+    pub fn lost_in_a_hold(&self, release: &Release) -> bool {
+        self.held_on == Some(release.version) && !self.has_loaded(release)
     }
 
     /// The newest model that the boat may run and never has, since it built it only as a base or for a neighbour. It is

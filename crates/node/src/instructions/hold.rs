@@ -4,11 +4,15 @@
 //! - The time left is counted on the boat's own clock. Shore's clock, in any later list, can only shorten it.
 //! - The time left is saved as it runs down. A boat cannot tell how long it was off, so it goes on from there.
 //! - Reports name the order only once it is saved, and no move to a newer version is under way.
+//! - The hold is saved in both places. Of two sound copies the later order counts, and then the one with less time left.
+//! - With a damaged copy and no sound one, the boat holds itself for long enough that shore can send the order again.
+
+use std::cmp::Reverse;
 
 use bytes::Bytes;
 use driftnet_base::{Time, seconds};
 use driftnet_release::{BoatId, Hash, Hold, MissingList, Public, Task, role};
-use driftnet_store::Job;
+use driftnet_store::{Job, Reading};
 use serde::{Deserialize, Serialize};
 
 use super::AnswerTimer;
@@ -17,6 +21,9 @@ use crate::{
     output::{Event, Outputs},
     timers,
 };
+
+/// The number of the hold that stands in for one which cannot be read. Every order of shore's outranks it.
+const STAND_IN: u32 = 0;
 
 #[derive(Default)]
 pub(crate) struct ShoreHold(Option<Box<TakenHold>>);
@@ -28,6 +35,8 @@ struct TakenHold {
     /// The order that the disk has, and the one that it is being given.
     saved: Option<HoldOrder>,
     saving: Option<HoldOrder>,
+    /// What the disk was last given.
+    bytes: Option<Bytes>,
     is_in_force: bool,
     answer_timer: AnswerTimer,
 }
@@ -41,12 +50,38 @@ struct HoldOrder {
 }
 
 impl ShoreHold {
-    /// Takes up what an earlier run saved. If that is lost, the boat's reports show it, and shore sends the order again.
-    pub fn resume(now: Time, saved: Option<&Bytes>) -> Self {
-        let resume = |(order, left_s)| {
-            Box::new(TakenHold { saved: Some(order), ..TakenHold::new(now, order, left_s) })
+    /// Takes up what an earlier run saved in the data folder.
+    pub fn resume(now: Time, ledger: &Ledger, saved: &Reading<Bytes>) -> Self {
+        let taken = match saved.clone().parse(|bytes| decode(&bytes)) {
+            Reading::Found((order, left_s)) => TakenHold::resumed(now, order, left_s, Some(order)),
+            Reading::Absent => return Self(None),
+            Reading::Unknown(_) => {
+                let length_s = timers::UNREADABLE_HOLD.as_secs() as u32;
+                let hold = Hold { track: None, since: u32::MAX, length_s };
+                let order = HoldOrder { key: ledger.trust().keys().rollout, number: STAND_IN, hold };
+                // A restart soon may yet read the file.
+                TakenHold { save_at: now + timers::UNREAD_TIMEOUT, ..TakenHold::new(now, order, length_s) }
+            }
         };
-        Self(saved.and_then(decode).map(resume))
+        Self(Some(Box::new(taken)))
+    }
+
+    /// Takes up what an earlier run saved in the second place.
+    pub fn recall(&mut self, now: Time, ledger: &Ledger, saved: &Bytes) {
+        let Some((order, left_s)) = decode(saved) else { return };
+        let copy = TakenHold::resumed(now, order, left_s, None);
+        let rank = |TakenHold { order, ends_at, .. }: &TakenHold| {
+            let is_in_force = order.key == ledger.trust().keys().rollout;
+            (order.number != STAND_IN, is_in_force, order.number, Reverse(*ends_at))
+        };
+        if self.0.as_deref().is_none_or(|own| rank(own) < rank(&copy)) {
+            let (saved, saving) = self.0.as_ref().map_or((None, None), |own| (own.saved, own.saving));
+            self.0 = Some(Box::new(TakenHold { saved, saving, ..copy }));
+        }
+    }
+
+    pub fn last_saved(&self) -> Option<Bytes> {
+        self.0.as_ref()?.bytes.clone()
     }
 
     pub fn ends_at(&self) -> Time {
@@ -55,7 +90,7 @@ impl ShoreHold {
 
     /// The number of the order that reports are to confirm.
     pub fn confirmed(&self) -> Option<u32> {
-        let taken = self.0.as_ref()?;
+        let taken = self.0.as_ref().filter(|taken| taken.order.number != STAND_IN)?;
         (taken.is_in_force && taken.saved == Some(taken.order)).then_some(taken.order.number)
     }
 
@@ -112,7 +147,8 @@ impl ShoreHold {
             } else {
                 now + (left / 10).clamp(timers::MIN_HOLD_SAVE_INTERVAL, timers::MAX_HOLD_SAVE_INTERVAL)
             };
-            out.job(Job::SaveHold(out.track, encode(taken.order, left.as_secs_f64().ceil() as u32)));
+            let bytes = taken.bytes.insert(encode(taken.order, left.as_secs_f64().ceil() as u32));
+            out.job(Job::SaveHold(out.track, bytes.clone()));
         }
     }
 
@@ -126,6 +162,10 @@ impl ShoreHold {
 }
 
 impl TakenHold {
+    fn resumed(now: Time, order: HoldOrder, left_s: u32, saved: Option<HoldOrder>) -> Self {
+        Self { saved, bytes: Some(encode(order, left_s)), ..Self::new(now, order, left_s) }
+    }
+
     fn new(now: Time, order: HoldOrder, left_s: u32) -> Self {
         let ends_at = now + seconds(left_s.into());
         Self {
@@ -134,6 +174,7 @@ impl TakenHold {
             save_at: now,
             saved: None,
             saving: None,
+            bytes: None,
             is_in_force: false,
             answer_timer: AnswerTimer::default(),
         }

@@ -104,7 +104,7 @@ impl Node {
             Link::new(settings.id, settings.radio, &settings.frame_key, prover, settings.seed, now);
         let at_shore = settings.id.is_shore();
         let boot = if at_shore { link.rng.u32(1..) } else { link.rng.u16(..).into() };
-        let second = SecondPlace::new(&contents, at_shore);
+        let second = SecondPlace::new(now, &contents, at_shore);
         let mut ledgers = Ledgers::with_records(contents.trust.clone(), &contents.records);
         if !at_shore {
             contents.summaries.iter().for_each(|summary| ledgers.heed_stored(summary.clone()));
@@ -144,6 +144,7 @@ impl Node {
         for (release, chunks) in contents.of_each_track().flat_map(|contents| &contents.deltas) {
             node.table.add(&mut node.out, release, chunks.iter());
         }
+        node.recall_holds(contents.holds_in_second);
         if let Some(records) = contents.from_second.filter(|records| !records.is_empty()) {
             node.saves.push(Save::new(now, Urgency::Routine, records.into_iter().map(Into::into).collect()));
         }

@@ -1,4 +1,4 @@
-//! Keeps the second place in step with the ledger, both ways. Nothing else ever waits for it.
+//! Keeps the second place in step with the ledger and the holds, both ways. Only a move forward ever waits for it.
 //!
 //! One job is under way at a time, so a place that hangs costs no more memory than what it should hold.
 
@@ -27,14 +27,20 @@ pub(super) struct SecondPlace {
     /// The entries of the jobs that failed. The store remembers them, and writes them with the next.
     unsynced: Vec<Kept>,
     synced: BTreeSet<Kept>,
+    /// The entries about holds that the place has, or is being given.
+    holds: Vec<Kept>,
     check_at: Time,
+    /// If the place did not answer at the start: until when it is awaited.
+    awaited_until: Time,
     pub was_read: bool,
     pub error: Option<String>,
 }
 
 impl SecondPlace {
-    pub fn new(contents: &Contents, keeps_all: bool) -> Self {
-        let mut second = Self { exists: contents.from_second.is_some(), keeps_all, ..Self::default() };
+    pub fn new(now: Time, contents: &Contents, keeps_all: bool) -> Self {
+        let awaited_until = if contents.second_is_unread { now + timers::UNREAD_TIMEOUT } else { now };
+        let mut second =
+            Self { exists: contents.from_second.is_some(), keeps_all, awaited_until, ..Self::default() };
         contents.records.iter().for_each(|record| second.add_record(record));
         contents.notes.iter().for_each(|note| second.add(Kept::Note(note.clone())));
         second
@@ -109,7 +115,40 @@ impl Node {
         self.review_second();
     }
 
+    /// Takes the entries about holds that an earlier run left in the second place.
+    pub(super) fn recall_holds(&mut self, entries: Vec<Kept>) {
+        for entry in entries {
+            if !self.second.holds.contains(&entry) {
+                self.with_each_track(|track, shared| {
+                    track.recall_hold(shared.link.now, shared.ledger, &entry)
+                });
+                self.second.holds.push(entry);
+            }
+        }
+    }
+
+    fn keep_holds(&mut self) {
+        let mut wanted = Vec::new();
+        self.with_each_track(|track, shared| {
+            wanted.extend(track.holds_to_keep(shared.link.now, shared.ledger))
+        });
+        let second = &mut self.second;
+        if wanted != second.holds {
+            let mut spent = mem::replace(&mut second.holds, wanted.clone());
+            spent.retain(|entry| !wanted.contains(entry));
+            second.remove(spent);
+            second.waiting.remove.retain(|entry| !wanted.contains(entry));
+            second.waiting.add.retain(|entry| !entry.is_of_a_hold());
+            second.waiting.add.extend(wanted);
+        }
+    }
+
     pub(super) fn review_second(&mut self) {
+        let is_awaited = self.link.now < self.second.awaited_until && !self.link.id.is_shore();
+        self.gossip.waking.awaits_a_place = is_awaited;
+        if self.second.exists && !is_awaited {
+            self.keep_holds();
+        }
         let (now, second) = (self.link.now, &mut self.second);
         let has_news = !second.waiting.add.is_empty() || !second.waiting.remove.is_empty();
         match &second.saving {
@@ -131,7 +170,11 @@ impl Node {
         let notes = self.merge(found.unwrap_or_default());
         let second = &mut self.second;
         second.was_read |= was_read;
+        if was_read {
+            second.awaited_until = self.link.now;
+        }
         second.unsynced.extend(second.saving.take().expect("it was sent from here").0);
+        second.unsynced.retain(|entry| !entry.is_of_a_hold());
         second.check_at = self.link.now
             + if result.is_ok() { timers::SECOND_PLACE_INTERVAL } else { timers::SECOND_PLACE_RETRY };
         match result {
@@ -152,6 +195,9 @@ impl Node {
         let (was_read, was_blank) = (!remembered.is_unread, remembered.is_blank());
         let is_foreign = remembered.is_foreign(self.ledgers.trust());
         let found = if is_foreign { Vec::new() } else { self.merge(remembered.entries) };
+        if was_read {
+            self.second.awaited_until = now;
+        }
         self.out.notice(Notice::SecondAnswered { found, was_read, was_blank });
         self.review();
     }
@@ -159,16 +205,19 @@ impl Node {
     /// Takes in the records that stand, has those that a rotation put out removed, and returns the notes.
     fn merge(&mut self, found: Vec<Kept>) -> Vec<Bytes> {
         let (mut records, mut notes, mut summaries) = (Vec::new(), Vec::new(), Vec::new());
+        let mut holds = Vec::new();
         for entry in found {
             match entry {
                 Kept::Record(bytes) => records.push(bytes),
                 Kept::Note(note) => notes.push(note),
                 Kept::Summary(summary) => summaries.push(summary),
+                Kept::Hold(..) | Kept::HeldOn(..) => holds.push(entry),
             }
         }
         for record in self.ledgers.trust().clone().replay(records.clone()) {
             self.take_in(record, false);
         }
+        self.recall_holds(holds);
         for summary in summaries.iter().filter(|_| !self.link.id.is_shore()) {
             Summary::verify(summary, self.ledgers.trust())
                 .into_iter()

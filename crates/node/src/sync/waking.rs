@@ -18,6 +18,8 @@ pub(crate) struct Waking {
     is_sure: bool,
     /// Whether [witnesses](super::witnesses) have agreed. That is enough to load a model, but not to move forward.
     is_borne_out: bool,
+    /// Whether the second place has yet to be read. It may have a rollback or a hold that the data folder lacks.
+    pub awaits_a_place: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,6 +39,7 @@ impl Waking {
             phase: WakePhase::Listening,
             is_sure: false,
             is_borne_out: false,
+            awaits_a_place: false,
         }
     }
 
@@ -53,7 +56,7 @@ impl Waking {
     }
 
     pub fn may_advance(&self) -> bool {
-        self.phase == WakePhase::Met && self.is_sure
+        self.phase == WakePhase::Met && self.is_sure && !self.awaits_a_place
     }
 
     pub fn heard_a_station(&mut self, now: Time) {

@@ -149,3 +149,23 @@ fn the_next_rollout_key_ends_a_thiefs_hold_whatever_its_number() {
     assert_eq!(left_after(&mut boat, &stolen), 0);
     assert_eq!(left_after(&mut boat.restart(), &stolen), 0);
 }
+
+#[test]
+fn with_no_sound_copy_a_boat_holds_itself_until_shore_can_repeat_the_order() {
+    let order = list(1000, Some((1000, 6000)));
+    let damaged = || {
+        let mut boat = Bench::new();
+        left_after(&mut boat, &order);
+        std::fs::remove_file(boat.path("shore-hold")).unwrap();
+        std::fs::write(boat.path("shore-hold"), "rot").unwrap();
+        boat.restart()
+    };
+    let mut boat = damaged();
+    assert!(left_after(&mut boat, &list(1001, None)) > 590);
+    assert_eq!(confirmed(&mut boat, &Lane::ALL), None);
+    assert!(left_after(&mut boat, &list(1002, Some((1000, 6000)))) > 5900);
+
+    let mut alone = damaged();
+    alone.pass(610);
+    assert_eq!(left_after(&mut alone.restart(), &list(1001, None)), 0, "a restart renewed it");
+}

@@ -1,0 +1,34 @@
+//! What the second place keeps of a track's holds, so that a boat which loses its data folder stays on its mission's model.
+
+use driftnet_base::Time;
+use driftnet_store::Kept;
+
+use super::Track;
+use crate::ledger::Ledger;
+
+impl Track {
+    /// The entries that the second place should have: shore's hold, and the version that any hold is keeping.
+    pub fn holds_to_keep(&mut self, now: Time, ledger: &Ledger) -> impl Iterator<Item = Kept> + use<> {
+        if let Some(running) = self.activator.running() {
+            let is_live = |&version: &_| ledger.release(version).is_none_or(|it| !ledger.is_rolled_back(it));
+            let held_on = self.installed.held_on.filter(is_live).max(Some(running.version));
+            self.installed.held_on = held_on.filter(|_| !self.activator.held_for(now).is_zero());
+        }
+        let hold = self.shore_hold.last_saved().map(|saved| Kept::Hold(self.name, saved));
+        hold.into_iter().chain(self.installed.held_on.map(|version| Kept::HeldOn(self.name, version)))
+    }
+
+    /// Takes an entry that an earlier run left in the second place.
+    pub fn recall_hold(&mut self, now: Time, ledger: &Ledger, entry: &Kept) {
+        match entry {
+            Kept::Hold(track, saved) if *track == self.name => {
+                self.shore_hold.recall(now, ledger, saved);
+                self.activator.set_shores_hold(self.shore_hold.ends_at());
+            }
+            &Kept::HeldOn(track, version) if track == self.name => {
+                self.installed.held_on = self.installed.held_on.max(Some(version));
+            }
+            _ => {}
+        }
+    }
+}
