@@ -25,6 +25,8 @@ pub enum Input {
     Done(Done),
     Detector(Exit),
     Diagnosis(TrackName, Diagnosis),
+    /// What is left of a hold by the crew, which the second place was too slow to tell of at the start.
+    HeldFor(TrackName, Duration),
     Launcher(driftnet_launcher::protocol::ToDaemon),
     Operator(VerifiedCall),
     Position(Position),

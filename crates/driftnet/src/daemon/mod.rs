@@ -161,7 +161,7 @@ fn start(
     let dashboard = web::start(config, role == Role::Shore, &access);
     let note = (role == Role::Shore).then(|| Note::read(&replicas));
     let tracks = Vec::from_iter(contents.trust.tracks());
-    let leases = lease::LeaseWriter::start(&replicas, &tracks)?;
+    let (leases, holds) = lease::LeaseWriter::start(&replicas, &tracks, &post)?;
     let boat_logs = server::open(config, about, access.clone(), leases, dashboard, note.clone(), &post)
         .context("cannot make the control socket")?;
     config.position.map(|source| position::start(source, post.clone())).transpose()?;
@@ -174,8 +174,6 @@ fn start(
     }
     last_config::keep(config, charter.to_vec())?;
 
-    let held_for = |&track| (track, lease::remaining(&config.data, Some(&config.second), track));
-    let holds = Vec::from_iter(tracks.iter().map(held_for));
     let upgrader = Upgrader::new(launcher.cloned(), config, &mut contents);
     let clock = Clock::start();
     let unix_s = station::unix_s();

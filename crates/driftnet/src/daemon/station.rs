@@ -98,6 +98,7 @@ impl ProtocolLoop {
                 self.tracks.of(exit.call.track).finish_command(now, node, exit)
             }
             Input::Diagnosis(track, diagnosis) => node.set_diagnosis(track, diagnosis),
+            Input::HeldFor(track, left) => node.resume_hold(track, left),
             Input::Launcher(message) => self.upgrader.handle_launcher(now, node, &mut self.tracks, message),
             Input::Operator(call) => self.operator.serve(call, node, self.udp.traffic, now),
             Input::Position(fix) => node.handle_position(now, Some(fix)),

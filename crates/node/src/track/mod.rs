@@ -5,6 +5,7 @@
 
 mod corruption;
 mod health;
+mod holds;
 mod jobs;
 mod status;
 mod versions;
@@ -106,7 +107,7 @@ impl Track {
             builder: Builder::new(now, &link.radio),
             search: Search::default(),
             activator,
-            shore_hold: ShoreHold::resume(now, contents.hold.as_ref()),
+            shore_hold: ShoreHold::resume(now, ledger, &contents.hold),
             retries: Retries::default(),
             scrubber: Scrubber::new(now, retention.scrub_bytes_per_second, !at_shore),
             parities: at_shore.then(|| Parities::new(now)),
