@@ -74,6 +74,7 @@ pub(crate) mod kind {
     pub const SCOPED_STAGE: u8 = 42;
     pub const TRACK_ROLLBACK: u8 = 43;
     pub const TRACK_REPORT: u8 = 44;
+    pub const TRACK_SUMMARY: u8 = 49;
     pub const WARRANT: u8 = 50;
     pub const LOG_PIECE: u8 = 51;
 }

@@ -1,15 +1,26 @@
-//! A signed list of rolled-back versions, as version 0.1.0 stored it. Nothing signs or sends one now. But a boat's disk may
-//! hold one as its only proof of a rollback, and a signature cannot be migrated.
+//! Shore's signed list of a track's rolled-back versions. One signature proves them all, so it fits in a hello, and tells
+//! even a boat that cannot ask for the rollbacks themselves.
 
+use std::ops::RangeInclusive;
+
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Epoch, Release, Trust, Verified, VerifyError, role,
-    signed::{self, Statement, kind},
+    Epoch, Release, SigningKey, TrackName, Trust, Verified, VerifyError, Version, role,
+    signed::{self, Statement, Tracked, kind},
 };
+
+/// A summary leaves out its oldest versions to stay within this many bytes, which hold some 150 runs of small numbers.
+const MAX_SIZE: usize = 400;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Summary {
+    #[serde(skip)]
+    track: TrackName,
+    /// Empty until it is verified.
+    #[serde(skip)]
+    signed: Bytes,
     epoch: Epoch,
     /// How many versions had a rollback.
     rollbacks: u32,
@@ -31,10 +42,74 @@ impl Statement for Summary {
     type Signer = role::Rollout;
 }
 
+impl Tracked for Summary {
+    const TRACK_KIND: u8 = kind::TRACK_SUMMARY;
+}
+
 impl Summary {
+    /// The `versions` must come newest first.
+    pub fn new(
+        track: TrackName,
+        (epoch, rollbacks): (Epoch, u32),
+        versions: impl Iterator<Item = Version>,
+    ) -> Self {
+        let (mut runs, mut last) = (Vec::<Run>::new(), None);
+        for Version(version) in versions {
+            let step = last.replace(version).map_or(version, |last| last - version);
+            match runs.last_mut() {
+                Some(run) if step == 1 => run.more += 1,
+                _ => runs.push(Run { step, more: 0 }),
+            }
+        }
+        runs.truncate(MAX_SIZE / 2);
+        let mut named = (track, Self { track, signed: Bytes::new(), epoch, rollbacks, runs });
+        while signed::size(&named) > MAX_SIZE {
+            named.1.runs.pop();
+        }
+        named.1
+    }
+
+    pub fn sign<K: SigningKey<role::Rollout>>(self, key: &K, trust: &Trust) -> Result<Bytes, K::Error> {
+        let track = self.track;
+        self.sign_on(track, key, trust.fleet())
+    }
+
+    /// What the bytes say, true or not.
+    pub fn claimed(bytes: &[u8]) -> Option<Self> {
+        let (track, summary) = Self::peek_on(bytes).ok().filter(|_| bytes.len() <= MAX_SIZE)?;
+        Some(Self { track, ..summary })
+    }
+
     /// Only the key in force will do, since a rotation must end a thief's.
     pub fn verify(bytes: &[u8], trust: &Trust) -> Result<Verified<Self>, VerifyError> {
-        Ok(Verified(signed::verify(bytes, &trust.keys().rollout, trust.fleet())?.0))
+        let claimed = Self::claimed(bytes).ok_or(VerifyError::Malformed)?;
+        Self::verify_on(bytes, &trust.keys().rollout, trust.fleet())?;
+        Ok(Verified(Self { signed: Bytes::copy_from_slice(bytes), ..claimed }))
+    }
+
+    pub fn track(&self) -> TrackName {
+        self.track
+    }
+
+    pub fn signed(&self) -> &Bytes {
+        &self.signed
+    }
+
+    /// The signer's epoch, and how many versions had a rollback. Of two summaries, the greater is the later.
+    pub fn edition(&self) -> (Epoch, u32) {
+        (self.epoch, self.rollbacks)
+    }
+
+    pub fn versions(&self) -> impl Iterator<Item = Version> {
+        self.ranges().flatten().map(Version)
+    }
+
+    fn ranges(&self) -> impl Iterator<Item = RangeInclusive<u32>> {
+        let mut oldest = None;
+        self.runs.iter().map(move |run| {
+            let newest = oldest.map_or(run.step, |oldest: u32| oldest.saturating_sub(run.step));
+            *oldest.insert(newest.saturating_sub(run.more))..=newest
+        })
     }
 
     /// Whether a summary that was once verified stands now.
@@ -43,16 +118,11 @@ impl Summary {
     }
 
     /// Like a rollback, a summary forbids every release with one of its numbers, except those of a later epoch.
-    /// A summary never covers the factory version, or any track but the default one.
+    /// A summary never covers the factory version.
     pub fn forbids(&self, release: &Release) -> bool {
-        let mut oldest = None;
-        let has_it = |run: &Run| {
-            let newest = oldest.map_or(run.step, |oldest: u32| oldest.saturating_sub(run.step));
-            (*oldest.insert(newest.saturating_sub(run.more))..=newest).contains(&release.version.0)
-        };
-        release.track().is_default()
+        release.track() == self.track
             && !release.is_factory()
             && release.epoch <= self.epoch
-            && self.runs.iter().any(has_it)
+            && self.ranges().any(|range| range.contains(&release.version.0))
     }
 }

@@ -50,8 +50,10 @@ pub struct Contents {
     pub hold: Reading<Bytes>,
     /// What the second place has of the holds on every track.
     pub holds_in_second: Vec<Kept>,
-    /// Those that version 0.1.0 left in either place, if the key in force signed them.
+    /// Those of any track that either place has as proof of a rollback, if the key in force signed them.
     pub summaries: Vec<Verified<Summary>>,
+    /// The summary that went with the last run's hellos.
+    pub latest_summary: Option<Verified<Summary>>,
     /// How many starts in a row ended before the boat had reported what it ran, or had switched. Zero if that cannot be read.
     pub short_starts: u32,
     /// The last run was ended to make way for this one, and so did not crash. Only the daemon can know that, and sets it.
@@ -89,6 +91,7 @@ impl Contents {
             hold: Reading::Absent,
             holds_in_second: Vec::new(),
             summaries: Vec::new(),
+            latest_summary: None,
             short_starts: 0,
             is_planned_start: false,
             slowest_load_s: 0,

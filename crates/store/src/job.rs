@@ -3,7 +3,9 @@
 use std::{collections::BTreeSet, ops::Range};
 
 use bytes::Bytes;
-use driftnet_release::{BadChunk, BitSet, Chunk, Part, Record, Release, Symbol, TrackName, Verified, XorSet};
+use driftnet_release::{
+    BadChunk, BitSet, Chunk, Part, Record, Release, Symbol, TrackName, Verified, Version, XorSet,
+};
 
 use crate::{Kept, Mark, Past, SecondChange, SpareDelta, Spared, Volume, VolumeFile};
 
@@ -37,7 +39,14 @@ pub enum Job {
         sure: Vec<Noted>,
         refusable: Vec<Noted>,
     },
-    /// Moves notes from there into a file of their own.
+    /// Replaces [`Contents::latest_summary`](crate::Contents::latest_summary). A summary that `forbids` some versions, of
+    /// which the boat has no rollback, goes into the log instead, as a rollback would.
+    SaveSummary {
+        track: TrackName,
+        signed: Bytes,
+        forbids: Vec<Version>,
+    },
+    /// Moves notes from the log into a file of their own.
     Archive(Volume),
     /// Lists the files that `Archive` has made.
     ListVolumes,
@@ -161,6 +170,8 @@ impl Job {
             | Self::Archive(_)
             | Self::Forget(_)
             | Self::Scrub(Scrub::Records) => Lane::Records,
+            Self::SaveSummary { forbids, .. } if forbids.is_empty() => Lane::Spares,
+            Self::SaveSummary { .. } => Lane::Records,
             Self::Verify(_) | Self::VerifyFactory(_) => Lane::Verifies,
             // Only shore asks for it, and shore has no other use for this lane.
             Self::KeepParity(_) => Lane::Verifies,
@@ -203,6 +214,7 @@ impl Job {
 pub enum Done {
     SaveRecords(Vec<Verified<Record>>, Result<(), JobError>),
     SaveOrders(Result<(), JobError>),
+    SaveSummary(TrackName, Vec<Version>, Result<(), JobError>),
     Archive(Result<(), JobError>),
     ListVolumes(Result<Vec<String>, JobError>),
     ReadVolume(Option<VolumeFile>),

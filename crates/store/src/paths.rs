@@ -17,6 +17,7 @@ pub(crate) const CHARTERS: [&str; 2] = ["charter.a", "charter.b"];
 pub(crate) const STARTS: &str = "starts";
 pub(crate) const MEASUREMENTS: &str = "measurements";
 pub(crate) const SHORE_HOLD: &str = "shore-hold";
+pub(crate) const SUMMARY: &str = "summary";
 pub(crate) const SLOWEST_LOAD: &str = "slowest-load";
 
 /// The name of a track's own copy of one of the data folder's files, such as `current@classifier`.

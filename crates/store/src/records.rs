@@ -47,8 +47,9 @@ enum Entry {
         release: ReleaseId,
         checkpoint: Checkpoint,
     },
-    /// Version 0.1.0 wrote summaries as either of these. They are kept for good.
+    /// Only version 0.1.0 wrote these, which count as a `Proof` does.
     Summary(Bytes),
+    /// A summary that was a boat's only proof of some rollback. It is kept for good.
     Proof(Bytes),
     /// Like `Offered`, for a track other than the default one.
     TrackOffered(TrackName, Offered),
@@ -224,6 +225,10 @@ impl Records {
             unsettles.then(|| state.entry(track))
         };
         self.tracks.iter_mut().filter_map(note).collect()
+    }
+
+    pub fn save_proof(&mut self, summary: Bytes) -> io::Result<()> {
+        self.append([Entry::Proof(summary)].into_iter())
     }
 
     pub fn drop_notes(&mut self, notes: &[Bytes], drafts: &Drafts) -> io::Result<()> {

@@ -41,7 +41,7 @@ pub enum Kept {
     Record(Bytes),
     /// An entry of shore's audit log.
     Note(Bytes),
-    /// A summary that version 0.1.0 left. It is not verified.
+    /// A summary that was a boat's only proof of some rollback. It is not verified.
     Summary(Bytes),
     /// A copy of [`Contents::hold`](crate::Contents::hold).
     Hold(TrackName, Bytes),

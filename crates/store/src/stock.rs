@@ -1,6 +1,6 @@
 //! Finds what a data folder holds of one track, from the names of its files and from its log.
 
-use driftnet_release::{BitSet, Part, Record, Release, Verified};
+use driftnet_release::{BitSet, Part, Record, Release, Summary, Verified};
 
 use crate::{
     Contents, Mark, Reading, Store,
@@ -26,7 +26,7 @@ impl Stock<'_> {
     pub fn take(&self, mut contents: Contents) -> Contents {
         let (store, track) = (self.store, contents.factory.track());
         let read = |file| read_whole(&*store.disk, &of_track(file, track));
-        // The boat can measure and count these again.
+        // The boat can measure, count or hear these again.
         let dispensable = |file| match read(file) {
             Reading::Found(bytes) => Some(bytes),
             Reading::Absent | Reading::Unknown(_) => None,
@@ -34,6 +34,8 @@ impl Stock<'_> {
         let number =
             |file| dispensable(file).and_then(|it| it[..].try_into().ok()).map_or(0, u32::from_le_bytes);
         contents.measurements = dispensable(paths::MEASUREMENTS);
+        contents.latest_summary =
+            dispensable(paths::SUMMARY).and_then(|it| Summary::verify(&it, &contents.trust).ok());
         contents.hold = read(paths::SHORE_HOLD);
         (contents.short_starts, contents.slowest_load_s) =
             (number(paths::STARTS), number(paths::SLOWEST_LOAD));

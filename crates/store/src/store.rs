@@ -103,6 +103,7 @@ impl Store {
             let own = records.iter().filter(|it| it.content.track() == Some(factory.track()));
             stock.take(Contents {
                 records: own.cloned().collect(),
+                summaries: summaries.clone(),
                 ..Contents::empty(trust.clone(), factory.clone())
             })
         };
@@ -206,6 +207,14 @@ impl Store {
                 Done::SaveRecords(records, self.records().save(&entries, &[]))
             }
             Job::SaveOrders { sure, refusable } => Done::SaveOrders(self.records().save(&sure, &refusable)),
+            Job::SaveSummary { track, signed, forbids } => {
+                let result = if forbids.is_empty() {
+                    self.drafts.save(&*self.disk, of_track(paths::SUMMARY, track).as_ref(), &signed)
+                } else {
+                    self.records().save_proof(signed)
+                };
+                Done::SaveSummary(track, forbids, result.map_err(Into::into))
+            }
             Job::Archive(volume) => Done::Archive(self.archive(&volume).map_err(Into::into)),
             Job::ListVolumes => Done::ListVolumes(crate::archive::volumes(&*self.disk).map_err(Into::into)),
             Job::ReadVolume(known) => Done::ReadVolume(self.volume_not_among(&known)),

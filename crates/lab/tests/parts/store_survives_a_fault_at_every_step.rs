@@ -177,6 +177,7 @@ fn is_kept(job: &Job, begun: &[Job], contents: &Contents, disk: &dyn Disk) -> bo
         | Job::KeepParity(_)
         | Job::ListVolumes
         | Job::ReadVolume(_)
+        | Job::SaveSummary { .. }
         | Job::Scrub(_) => true,
     }
 }

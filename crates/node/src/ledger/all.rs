@@ -47,8 +47,15 @@ impl Ledgers {
         self.all.sort_by_key(Ledger::track);
     }
 
-    pub(crate) fn heed_stored(&mut self, summary: Verified<Summary>) {
-        self.all[0].heed_stored(summary);
+    pub(crate) fn heed(&mut self, summary: Verified<Summary>) {
+        if let Ok(place) = self.place_of(summary.track()) {
+            self.all[place].heed(summary);
+        }
+    }
+
+    /// A fleet's only rollback goes with the hellos itself.
+    pub fn need_summaries(&self) -> bool {
+        self.iter().flat_map(Ledger::rolled_back_versions).nth(1).is_some()
     }
 
     /// The default track's ledger.

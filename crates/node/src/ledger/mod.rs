@@ -10,6 +10,7 @@ mod closing;
 mod past;
 mod publishing;
 mod quota;
+mod summaries;
 mod window;
 
 use std::{
@@ -40,9 +41,9 @@ pub struct Ledger {
     stages: BTreeMap<ReleaseId, Vec<Stage>>,
     /// For each version, the rollback of the latest epoch, which forbids all that the others do.
     rollbacks: BTreeMap<Version, (Rollback, RecordTag)>,
-    /// The summaries of rollbacks that version 0.1.0 stored on this boat. They are not records: no digest counts them,
-    /// and none is sent.
+    /// The summaries that were this boat's only proof of some rollback.
     summaries: Vec<Verified<Summary>>,
+    latest_summary: Option<Verified<Summary>>,
 }
 
 impl Ledger {
@@ -59,6 +60,7 @@ impl Ledger {
             stages: BTreeMap::new(),
             rollbacks: BTreeMap::new(),
             summaries: Vec::new(),
+            latest_summary: None,
         }
     }
 
@@ -76,14 +78,8 @@ impl Ledger {
     fn rebuild(&mut self, records: impl IntoIterator<Item = Verified<Record>>) {
         let after = Self::founded_on(self.factory.clone(), self.trust.clone()).filled(records);
         let before = mem::replace(self, after);
-        before.summaries.into_iter().for_each(|summary| self.heed_stored(summary));
-    }
-
-    /// Takes a summary that a boat's disk holds for the rollback of each release in it.
-    pub(crate) fn heed_stored(&mut self, summary: Verified<Summary>) {
-        if summary.stands(&self.trust) && !self.summaries.contains(&summary) {
-            self.summaries.push(summary);
-        }
+        before.summaries.into_iter().for_each(|summary| self.heed(summary));
+        before.latest_summary.into_iter().for_each(|summary| self.pass_on(summary));
     }
 
     /// Returns whether the record is new, stands, and is not another track's.

@@ -9,6 +9,7 @@ mod saving;
 mod second;
 mod spares;
 mod status;
+mod summaries;
 mod tracks;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -107,7 +108,10 @@ impl Node {
         let second = SecondPlace::new(now, &contents, at_shore);
         let mut ledgers = Ledgers::with_records(contents.trust.clone(), &contents.records);
         if !at_shore {
-            contents.summaries.iter().for_each(|summary| ledgers.heed_stored(summary.clone()));
+            contents.summaries.iter().for_each(|summary| ledgers.heed(summary.clone()));
+        }
+        for summary in contents.of_each_track().filter_map(|track| track.latest_summary.clone()) {
+            ledgers.of_mut(summary.track()).pass_on(summary);
         }
         let table = ChunkTable::new(settings.strategy.moves_one_stream_at_a_time());
         let vouching = Vouching::new(link.rng.fork());
@@ -207,6 +211,7 @@ impl Node {
         match message {
             _ if !link.egress.prover.heeds(link.now, proven, message) => {}
             Message::Transfer(payload) => self.tell_strategy(Input::Message { from, payload }),
+            Message::Summary(signed) => self.hear_summary(signed),
             Message::WantVouchers => self.transfer.vouching.asked(link.now),
             Message::Voucher(voucher) => self.table.handle_voucher(link.now, out, from, voucher),
             Message::Search(adverts) => self.with_each_track(|track, shared| {
@@ -278,6 +283,7 @@ impl Node {
             Done::SaveChunk(chunk, result) => self.handle_chunk_saved(chunk, result),
             Done::SaveRecords(_, result) | Done::SaveOrders(result) => self.handle_saved(result),
             Done::SaveSecond(found, result) => self.handle_second_saved(found, result),
+            Done::SaveSummary(track, forbids, result) => self.handle_summary_saved(track, forbids, result),
             Done::SpareDelta(release, spared, result) => {
                 return self.handle_delta_spared(release, spared, result);
             }

@@ -43,6 +43,7 @@ impl SecondPlace {
             Self { exists: contents.from_second.is_some(), keeps_all, awaited_until, ..Self::default() };
         contents.records.iter().for_each(|record| second.add_record(record));
         contents.notes.iter().for_each(|note| second.add(Kept::Note(note.clone())));
+        contents.summaries.iter().for_each(|summary| second.add(Kept::Summary(summary.signed().clone())));
         second
     }
 
@@ -87,6 +88,11 @@ impl Node {
             notes.for_each(|note| self.second.add(Kept::Note(note.clone())));
             self.review_second();
         }
+    }
+
+    pub(super) fn keep_summary_in_second(&mut self, signed: Bytes) {
+        self.second.add(Kept::Summary(signed));
+        self.review_second();
     }
 
     pub(super) fn drop_from_second(&mut self, notes: Vec<Bytes>) {
@@ -219,9 +225,7 @@ impl Node {
         }
         self.recall_holds(holds);
         for summary in summaries.iter().filter(|_| !self.link.id.is_shore()) {
-            Summary::verify(summary, self.ledgers.trust())
-                .into_iter()
-                .for_each(|it| self.ledgers.heed_stored(it));
+            Summary::verify(summary, self.ledgers.trust()).into_iter().for_each(|it| self.ledgers.heed(it));
         }
         records
             .retain(|bytes| matches!(self.ledgers.trust().verify(bytes.clone()), Err(VerifyError::Outdated)));

@@ -1,6 +1,8 @@
 //! Amendments can be verified only in order, and a revocation is as large as 30 frames. So they are left out of
 //! inventories and listed apart, with their places, and a boat fetches only the one that it needs next.
 
+use driftnet_release::BoatId;
+
 use crate::{
     ledger::Ledgers,
     link::Link,
@@ -28,8 +30,18 @@ pub(super) fn latest(ledgers: &Ledgers, count: usize) -> Option<Message> {
     (!tags.is_empty()).then_some(Message::Chain { first: first as u32, tags })
 }
 
-/// The amendment that this boat needs next, if the listing has it.
-pub(super) fn next(ledgers: &Ledgers, first: u32, tags: &[RecordTag]) -> Option<RecordTag> {
-    let at = ledgers.trust().changes().count().checked_sub(first as usize)?;
-    tags.get(at).copied().filter(|&tag| ledgers.record(tag).is_none())
+/// The last listing that had the amendment which this boat needed next. It is kept so that the boat can ask for each
+/// amendment as soon as the one before has come.
+pub(super) struct Listing {
+    pub sender: BoatId,
+    pub first: u32,
+    pub tags: Vec<RecordTag>,
+}
+
+impl Listing {
+    /// The amendment that this boat needs next, if the listing has it.
+    pub fn next(&self, ledgers: &Ledgers) -> Option<RecordTag> {
+        let at = ledgers.trust().changes().count().checked_sub(self.first as usize)?;
+        self.tags.get(at).copied().filter(|&tag| ledgers.record(tag).is_none())
+    }
 }

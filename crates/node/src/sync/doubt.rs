@@ -17,6 +17,8 @@ pub(super) struct Doubt {
     /// Until when more rollbacks are expected, for each track and epoch. A retired key can still sign rollbacks, and must not
     /// delay a later key's release.
     behind_until: BTreeMap<(TrackName, Epoch), Time>,
+    /// Until when an amendment, which may be the key to a rollback on any track, counts as a new rollback does.
+    amended_until: Time,
 }
 
 impl Doubt {
@@ -24,12 +26,15 @@ impl Doubt {
         let mut own_digests = Recent::default();
         own_digests.push(Digest::default());
         own_digests.push(ledgers.digest());
-        Self { own_digests, behind_until: BTreeMap::new() }
+        Self { own_digests, behind_until: BTreeMap::new(), amended_until: Time(0) }
     }
 
     /// Call once the ledger holds the record.
     pub fn learnt(&mut self, now: Time, ledgers: &Ledgers, record: &Record) {
         self.own_digests.push(ledgers.digest());
+        if let Content::Amendment(_) = record.content {
+            self.amended_until = now + timers::BEHIND_PER_ROLLBACK;
+        }
         if let Content::Rollback(rollback) = &record.content {
             let until = self.expects_rollbacks_until(now, rollback.track, rollback.epoch)
                 + timers::BEHIND_PER_ROLLBACK;
@@ -53,9 +58,9 @@ impl Doubt {
             .any(|(_, it)| link.now - it.greeted_at < timers::DOUBT_TIMEOUT && self.differs(it))
     }
 
-    /// Whether new rollbacks arrived recently and a neighbour still differs, so that the rollback of `next` may be missing.
+    /// Whether new rollbacks or amendments arrived recently and a neighbour still differs, so that the rollback of `next` may be missing.
     pub fn is_behind(&self, link: &Link, next: &Release) -> bool {
-        link.now < self.expects_rollbacks_until(link.now, next.track(), next.epoch)
+        link.now < self.expects_rollbacks_until(link.now, next.track(), next.epoch).max(self.amended_until)
             && link.neighbours.iter().any(|(_, neighbour)| self.differs(neighbour))
     }
 

@@ -56,6 +56,7 @@ const MAX_ABREAST: usize = 32;
 const MAX_NEWS: usize = 4;
 
 pub(crate) struct Gossip {
+    chain: Option<chain::Listing>,
     doubt: Doubt,
     fetcher: Fetcher,
     partials: Partials,
@@ -95,6 +96,7 @@ impl Gossip {
         trickle.disagree(link.now, &mut link.rng);
         let census = link.egress.census.map_or(Duration::ZERO, |census| census.hellos_take);
         Self {
+            chain: None,
             doubt: Doubt::new(ledgers),
             fetcher: Fetcher::default(),
             partials: Partials::default(),
@@ -145,6 +147,10 @@ impl Gossip {
             link.egress.refill(class);
         }
         self.urgent_until = link.now + timers::URGENT_TIME;
+        if let Content::Amendment(_) = record.content {
+            self.waking.note_amendment(link.now);
+            self.chain.take().into_iter().for_each(|listing| self.follow_chain(link, ledgers, listing));
+        }
         if is_rollback(record) {
             self.burst.begin(link, replies::piece(ledgers, record, 0));
         } else if record.bytes.len() <= PIECE_SIZE {
@@ -187,13 +193,9 @@ impl Gossip {
                 self.witnesses.answer(link, ledgers, sender, challenge)
             }
             Message::Testimony(signed) => self.witnesses.hear(link, ledgers, signed),
-            Message::Chain { first, tags } => match chain::next(ledgers, *first, tags) {
-                Some(tag) if self.partials.has_begun(tag) => {
-                    _ = self.fetcher.begun.offered(link, sender, tag)
-                }
-                Some(tag) => _ = self.fetcher.amendments.offered(link, sender, tag),
-                None => {}
-            },
+            Message::Chain { first, tags } => {
+                self.follow_chain(link, ledgers, chain::Listing { sender, first: *first, tags: tags.clone() })
+            }
             Message::WantRecord { from, record, have } => {
                 self.hear_want(link, ledgers, sender, *from, *record, have)
             }
@@ -207,6 +209,16 @@ impl Gossip {
             _ => {}
         }
         None
+    }
+
+    fn follow_chain(&mut self, link: &mut Link, ledgers: &Ledgers, listing: chain::Listing) {
+        let Some(tag) = listing.next(ledgers) else { return };
+        if self.partials.has_begun(tag) {
+            self.fetcher.begun.offered(link, listing.sender, tag);
+        } else {
+            self.fetcher.amendments.offered(link, listing.sender, tag);
+        }
+        self.chain = Some(listing);
     }
 
     fn hear_inventory(&mut self, link: &mut Link, ledgers: &Ledgers, sender: BoatId, tags: &[RecordTag]) {

@@ -38,6 +38,8 @@ pub(super) const LISTEN_TIME: Duration = seconds(2);
 pub(super) const WITNESS_LISTEN_TIME: Duration = seconds(5);
 /// How long to wait for agreement. A liar can withhold it for ever.
 pub(super) const AGREEMENT_TIMEOUT: Duration = seconds(20);
+/// The longest that a first load waits for a boat that is still getting amendments. Only the root key can sign one.
+pub(super) const MAX_CATCHING_UP: Duration = seconds(120);
 /// The mean time between a boat's challenges to witnesses, so that several fit in the time for which it listens anyway.
 pub(super) const CHALLENGE_INTERVAL: Duration = millis(800);
 

@@ -2,7 +2,8 @@
 //! trusts them.
 //!
 //! A boat that is alone must still run a model, so its wait to load one has a timeout. Its wait to move to a newer one
-//! has none.
+//! has none. Each amendment that it had missed begins the timeout again, up to a bound: that proves that the boat is
+//! behind, and a rollback may be among the records that it cannot verify yet.
 
 use driftnet_base::Time;
 
@@ -11,6 +12,7 @@ use super::timers;
 pub(crate) struct Waking {
     started: Time,
     first_heard: Option<Time>,
+    amended_at: Option<Time>,
     /// Whether the crew has imported stages. Their bundle speaks for the fleet where no radio does.
     has_imported: bool,
     phase: WakePhase,
@@ -35,6 +37,7 @@ impl Waking {
         Self {
             started: now,
             first_heard: None,
+            amended_at: None,
             has_imported: false,
             phase: WakePhase::Listening,
             is_sure: false,
@@ -69,6 +72,10 @@ impl Waking {
         self.phase = self.phase.max(WakePhase::Alone);
     }
 
+    pub fn note_amendment(&mut self, now: Time) {
+        self.amended_at = Some(now);
+    }
+
     pub fn note_import(&mut self) {
         self.has_imported = true;
     }
@@ -78,7 +85,10 @@ impl Waking {
         let has_passed = |since: Option<Time>, span| since.is_some_and(|since| now - since >= span);
         let has_given_up = has_passed(Some(self.started), timers::AGREEMENT_TIMEOUT);
         let agrees = agrees && has_passed(Some(self.started), timers::LISTEN_TIME);
-        self.is_sure |= agrees && hears_shore || has_given_up;
+        let is_catching_up = !agrees
+            && self.amended_at.is_some_and(|at| now - at < timers::AGREEMENT_TIMEOUT)
+            && !has_passed(Some(self.started), timers::MAX_CATCHING_UP);
+        self.is_sure |= agrees && hears_shore || has_given_up && !is_catching_up;
         self.is_borne_out |=
             agrees && has_witnesses && has_passed(Some(self.started), timers::WITNESS_LISTEN_TIME);
         if agrees

@@ -89,5 +89,6 @@ fn is_gossip(message: &Message) -> bool {
             | Message::Piece(..)
             | Message::Chain { .. }
             | Message::Installed(..)
+            | Message::Summary(..)
     )
 }

@@ -96,6 +96,8 @@ pub enum Message {
     Testimony(Bytes),
     /// The versions that I run or might on tracks other than the default one, and know no rollback of.
     InstalledOnTracks(Vec<(TrackName, Vec<Version>)>),
+    /// A signed [`Summary`](driftnet_release::Summary) of one track's rollbacks.
+    Summary(Bytes),
 }
 
 impl<M: Protocol> From<M> for Message {

@@ -266,3 +266,14 @@ fn a_piece_of_a_log() {
     );
     expect_vectors("log.txt", pieces.iter().map(|piece| ("piece", piece)));
 }
+
+#[test]
+fn a_summary_of_rollbacks() {
+    let fleet = delta::fleet();
+    let sign = |track: &'static str| {
+        let summary =
+            Summary::new(track.parse().unwrap(), (Epoch::FIRST, 3), [6, 5, 2].map(Version).into_iter());
+        (track, summary.sign(&fleet.rollout_key, &fleet.trust).unwrap())
+    };
+    expect_vectors("summaries.txt", ["default", "sorter"].map(sign));
+}

@@ -183,6 +183,7 @@ fn messages() -> Vec<(&'static str, Message)> {
             "installed_on_tracks",
             Message::InstalledOnTracks(vec![("sorter".parse().unwrap(), vec![Version(2), Version(300)])]),
         ),
+        ("summary", Message::Summary("summary".into())),
     ]
 }
 

@@ -141,6 +141,68 @@ fn from_one_that_has_restarted_since() {
     assert_they_bring_all(&hellos(knowing(Bench::new()).restart(), 1, 3 * ROLLBACKS, |_| {}));
 }
 
+/// The station has heard the summary that shore signs of its rollbacks.
+fn summed_up(mut station: Bench) -> Bench {
+    let summary =
+        station.node.ledger().summary_due().unwrap().sign(&FLEET.rollout_key, &FLEET.trust).unwrap();
+    station.receive(BoatId(2), Body::Messages(vec![Message::Summary(summary)]));
+    station.pass(1);
+    station
+}
+
+#[track_caller]
+fn assert_each_is_enough(hellos: Vec<Vec<Message>>) {
+    for hello in hellos {
+        for (mut boat, second) in [ready(), running()] {
+            boat.receive_as_it_is(BoatId(3), Body::Messages(hello.clone()));
+            boat.pass(3);
+            assert!(
+                boat.runs(&FLEET.factory)
+                    && boat.events.contains(&Event::HeardRollback { version: Version(2) })
+            );
+            assert!(!ever_runs(&mut boat, &second) && !ever_runs(&mut boat.restart(), &second));
+        }
+    }
+}
+
+#[test]
+fn any_one_hello_proves_the_oldest_from_a_lone_station_a_pair_or_a_crowd() {
+    for (share, neighbours) in [(1.0, 0), (1.0, 1), (1.0, 30), (1.0, 900), (0.5, 30)] {
+        let station = summed_up(knowing(Bench::capped(RadioKind::Channel, share)));
+        assert_each_is_enough(hellos(station, neighbours, 6, |_| {}));
+    }
+}
+
+#[test]
+fn or_from_a_station_that_is_in_a_schedule_or_has_restarted() {
+    let (mut station, moving) =
+        (summed_up(knowing(Bench::on(RadioKind::Channel))), publish(17, &FLEET.factory));
+    station.deliver(&moving);
+    assert_each_is_enough(hellos(station, 5, 6, |station| station.hear_beacons(&moving, Fraction::ONE)));
+    assert_each_is_enough(hellos(summed_up(knowing(Bench::new())).restart(), 1, 6, |_| {}));
+}
+
+#[test]
+fn a_summary_counts_only_from_the_rollout_key_for_its_own_track_and_spreads_only_with_its_rollbacks() {
+    let of = |track| Summary::new(track, (Epoch::FIRST, 1), [Version(2)].into_iter());
+    let (mut boat, second) = running();
+    let sorter = "sorter".parse().unwrap();
+    for (track, key, reverts) in [
+        (TrackName::DEFAULT, &Secret::from_seed([66; 32]), false),
+        (sorter, &FLEET.rollout_key, false),
+        (TrackName::DEFAULT, &FLEET.rollout_key, true),
+    ] {
+        boat.receive(
+            BoatId(3),
+            Body::Messages(vec![Message::Summary(of(track).sign(key, &FLEET.trust).unwrap())]),
+        );
+        boat.pass(3);
+        assert_eq!((boat.runs(&second), boat.node.ledger().summary()), (!reverts, None));
+    }
+    let signed = of(sorter).sign(&FLEET.rollout_key, &FLEET.trust).unwrap();
+    assert_eq!(Summary::verify(&signed, &FLEET.trust).unwrap().track(), sorter);
+}
+
 #[test]
 fn a_hello_ends_a_move_that_is_under_way() {
     let (mut boat, second) = ready();

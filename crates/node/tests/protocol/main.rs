@@ -12,6 +12,7 @@ mod a_boat_steps_only_where_it_may;
 mod a_boat_that_has_gone_gets_few_offers;
 mod a_boat_that_has_just_started_asks_first;
 mod a_boat_that_is_not_heard_learns_every_rollback;
+mod a_boat_that_missed_changes_of_keys_catches_up_first;
 mod a_capped_crowd_does_not_all_speak_at_once;
 mod a_crowd_does_not_hold_up_a_rollback;
 mod a_delta_of_a_later_format_is_done_without;

@@ -19,6 +19,7 @@ mod lists;
 mod recovery;
 mod rollout;
 mod signing;
+mod summaries;
 mod tracks;
 mod view;
 
@@ -79,6 +80,7 @@ pub struct Shore {
     reports: ReportTable,
     judging: Judging,
     look_at: Time,
+    summary_due_since: Option<Time>,
 
     /// The track that shore is attending to, whose `troubles`, `tracker`, `reports` and `judging` those above are.
     track: TrackName,
@@ -119,6 +121,7 @@ impl Shore {
             second_shore: SecondShore::new(node.boot(), cluster.is_none()),
             missing_lists: MissingLists::new(now),
             logs: Logs::default(),
+            summary_due_since: None,
             questions: Questions::new(now, node.boot()),
             node,
             out: Outputs::default(),
@@ -209,6 +212,7 @@ impl Shore {
             Notice::Reviewed { has_neighbours, in_doubt } => {
                 self.recovery.review(self.now, has_neighbours, in_doubt);
                 self.review_signer();
+                self.review_summaries();
                 self.review_peers();
                 self.review();
             }

@@ -80,6 +80,7 @@ pub fn outcome(done: Done) -> Result<(), JobError> {
         | Done::SaveChunk(_, result)
         | Done::SaveMeasurements(_, result)
         | Done::SaveHold(_, result)
+        | Done::SaveSummary(.., result)
         | Done::SaveStarts(_, result)
         | Done::SaveSlowestLoad(_, result)
         | Done::SaveRecords(_, result)

@@ -2,7 +2,8 @@
 //!
 //! A station may never hear that a boat lacks one: a link can work one way, and a thief with a signing key can make two
 //! digests alike. So hellos carry the newest rollbacks, and all the others in turn. Made-up names cannot put hellos more than
-//! 30 s apart, so this is also the floor under the exchange of records.
+//! 30 s apart, so this is also the floor under the exchange of records. They also carry shore's summary of one track's
+//! rollbacks, so that a boat need not wait for the turn of an old one.
 
 use std::collections::VecDeque;
 
@@ -28,9 +29,10 @@ const AMENDMENT_PIECES: f64 = 0.25;
 
 pub(in crate::sync) struct InHellos {
     hellos: u8,
-    /// Places in the two cycles. Each starts at random, so that neighbours send different records.
+    /// Places in the three cycles. Each starts at random, so that neighbours send different records.
     next_older: usize,
     next_piece: usize,
+    next_summary: usize,
     /// The rollbacks of versions that a neighbour says it has, and how many more times each is to go. Longest waiting first.
     asked: VecDeque<(RecordTag, u8)>,
 }
@@ -38,12 +40,13 @@ pub(in crate::sync) struct InHellos {
 impl InHellos {
     pub fn new(link: &mut Link) -> Self {
         let start = link.rng.u16(..).into();
-        Self { hellos: 0, next_older: start, next_piece: start, asked: VecDeque::new() }
+        Self { hellos: 0, next_older: start, next_piece: start, next_summary: start, asked: VecDeque::new() }
     }
 
     /// Half of the places go to the newest rollbacks, and the other half to the rest in turn.
     pub fn fill(&mut self, link: &Link, ledgers: &Ledgers, hello: &mut Vec<Message>) {
         self.hellos = (self.hellos + 1) % HELLOS_TO_A_TURN;
+        self.add_summary(link, ledgers, hello);
         let (places, all) = (self.places(link, ledgers, hello), ledgers.rollbacks());
         let (newest, older) = all.split_at(places.div_ceil(2).min(all.len()));
         let turns = (places / 2).min(older.len());
@@ -51,6 +54,20 @@ impl InHellos {
         self.next_older += turns;
         for rollback in newest.iter().chain(in_turn) {
             add(hello, ledgers, rollback);
+        }
+    }
+
+    /// The tracks take turns.
+    fn add_summary(&mut self, link: &Link, ledgers: &Ledgers, hello: &mut Vec<Message>) {
+        let summaries: Vec<_> = ledgers.iter().filter_map(Ledger::summary).collect();
+        let Some(turn) = self.next_summary.checked_rem(summaries.len()) else { return };
+        hello.push(Message::Summary(summaries[turn].signed().clone()));
+        if wire::fits(hello)
+            && (self.hellos == 0 || !link.egress.hellos_strain_a_cap(link.now, wire::size(hello)))
+        {
+            self.next_summary += 1;
+        } else {
+            hello.pop();
         }
     }
 
@@ -69,8 +86,12 @@ impl InHellos {
             link.egress.period(link.now, Class::Hello, hello_len + places * rollback_len)
                 <= timers::HELLO_INTERVAL / 2
         };
+        let room = match hello.last() {
+            Some(Message::Summary(summary)) => MAX_PER_HELLO - summary.len().div_ceil(rollback_len),
+            _ => MAX_PER_HELLO,
+        };
         // In a schedule hellos go with beacons, whose slots are short.
-        let most = if link.egress.has_control_slots() { 0 } else { wanted.min(MAX_PER_HELLO) };
+        let most = if link.egress.has_control_slots() { 0 } else { wanted.min(room) };
         let least = match self.hellos {
             0 => 2,
             _ if link.egress.hellos_strain_a_cap(link.now, hello_len) => 0,

@@ -1,0 +1,54 @@
+//! Shore's [summaries](Summary) of a track's rollbacks. They are not records, and no digest counts them.
+//!
+//! - A station passes a summary on only if it holds the rollback of every version in it. So one that a thief of the rollout
+//!   key has made up goes no further than the thief's own radio.
+//! - A boat takes a summary for the rollback of each release in it. It keeps one only if it forbids some release that
+//!   nothing else does, so there are never more than releases.
+
+use driftnet_release::{Release, Summary, Verified, Version};
+
+use super::Ledger;
+
+impl Ledger {
+    pub(crate) fn heed(&mut self, summary: Verified<Summary>) {
+        if summary.stands(&self.trust) && !self.summaries.contains(&summary) {
+            self.summaries.push(summary);
+        }
+    }
+
+    /// The live releases that the summary would forbid.
+    pub(crate) fn struck_by<'a>(&'a self, summary: &'a Summary) -> impl Iterator<Item = &'a Release> {
+        self.by_version.values().filter(|release| summary.forbids(release) && !self.is_rolled_back(release))
+    }
+
+    /// The summary that goes with this station's hellos.
+    pub fn summary(&self) -> Option<&Verified<Summary>> {
+        self.latest_summary.as_ref()
+    }
+
+    /// Whether the summary is later than that one, and the records bear it out.
+    pub(crate) fn is_worth_passing_on(&self, summary: &Summary) -> bool {
+        self.summary().is_none_or(|held| held.edition() < summary.edition())
+            && summary.stands(&self.trust)
+            && summary.edition().1 as usize <= self.rollbacks.len()
+            && summary.versions().all(|version| self.forbids_all(version))
+    }
+
+    pub(crate) fn pass_on(&mut self, summary: Verified<Summary>) {
+        if self.is_worth_passing_on(&summary) {
+            self.latest_summary = Some(summary);
+        }
+    }
+
+    /// The summary for shore to sign, if the one that it has is out of date. It leaves out a number whose rollback is
+    /// from before a rotation, unless that number is taken, because a new release may yet have it.
+    pub fn summary_due(&self) -> Option<Summary> {
+        let edition = (self.trust.epoch(), self.rollbacks.len() as u32);
+        let is_spent = |&version: &Version| {
+            self.rollbacks[&version].0.epoch == edition.0
+                || self.release(version).is_some() && self.forbids_all(version)
+        };
+        let is_due = edition.1 > 0 && self.summary().is_none_or(|held| held.edition() < edition);
+        is_due.then(|| Summary::new(self.track(), edition, self.rolled_back_versions().filter(is_spent)))
+    }
+}
