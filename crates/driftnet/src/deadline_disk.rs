@@ -79,6 +79,10 @@ impl Disk for DeadlineDisk {
         self.disk.entries(folder)
     }
 
+    fn entry(&self, path: &Path) -> io::Result<Option<Entry>> {
+        self.disk.entry(path)
+    }
+
     fn read(&self, file: &Path, range: Range<u64>) -> io::Result<Bytes> {
         self.disk.read(file, range)
     }

@@ -82,9 +82,10 @@ impl Store {
                 if !exists {
                     return disk.rename(draft, &folder);
                 }
-                let flaws = self.flaws(release, &index)?;
-                if flaws.diverted || flaws.correct(disk).is_err() {
-                    return self.replace_folder(&folder, draft);
+                match twice(|| self.flaws(release, &index)) {
+                    Err(error) if is_shortage(&error) => return Err(error),
+                    Ok(flaws) if !flaws.diverted && flaws.correct(disk).is_ok() => {}
+                    _ => return self.replace_folder(&folder, draft),
                 }
                 fill_folder(disk, &folder, index.files(), |file, to| {
                     disk.rename(&draft.join(&file.path), to)
@@ -94,7 +95,7 @@ impl Store {
         })
     }
 
-    /// For a folder that holds something that cannot be removed. It could not have been run as it was.
+    /// For a folder that holds something that cannot be looked at or removed. It could not have been run as it was.
     fn replace_folder(&self, folder: &Path, draft: &Path) -> io::Result<()> {
         let disk = &*self.disk;
         self.drafts.with(disk, folder, |aside| {

@@ -47,6 +47,11 @@ pub trait Disk: Send + Sync {
     fn list(&self, folder: &Path) -> io::Result<Vec<String>>;
     /// The names in a folder, each with its kind. Names that are not text are left as they are.
     fn entries(&self, folder: &Path) -> io::Result<Vec<(OsString, Entry)>>;
+    /// What one name stands for, if there is such a name. A disk on which a name can be damaged must look at no other.
+    fn entry(&self, path: &Path) -> io::Result<Option<Entry>> {
+        let entries = self.entries(path.parent().unwrap_or(path))?;
+        Ok(entries.into_iter().find(|(name, _)| path.ends_with(name)).map(|(_, entry)| entry))
+    }
     /// Exactly these bytes, or [`ErrorKind::UnexpectedEof`].
     fn read(&self, file: &Path, range: Range<u64>) -> io::Result<Bytes>;
     /// Sees to it that the next read of this file is of what the disk holds. Linux keeps the bytes of a write that failed
@@ -181,6 +186,13 @@ impl Disk for RealDisk {
             }
             Ok(entries)
         })
+    }
+
+    fn entry(&self, path: &Path) -> io::Result<Option<Entry>> {
+        match self.at(path, entry_at) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+            entry => entry.map(Some),
+        }
     }
 
     fn read(&self, file: &Path, range: Range<u64>) -> io::Result<Bytes> {

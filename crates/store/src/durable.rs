@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 
-use crate::{Disk, Kind};
+use crate::{Disk, Kind, versions::twice};
 
 const DRAFT: &str = ".draft";
 
@@ -61,7 +61,7 @@ pub(crate) fn tidy(disk: &dyn Disk, folder: &Path) -> io::Result<Vec<String>> {
 
 /// Does what [`tidy`] does, and also returns the drafts that could not be removed.
 pub(crate) fn tidy_leaving(disk: &dyn Disk, folder: &Path) -> io::Result<(Vec<String>, Vec<String>)> {
-    let names = match disk.list(folder) {
+    let names = match twice(|| disk.list(folder)) {
         // What it held is lost, but the boat can fetch that again.
         Err(error) if error.kind() == ErrorKind::NotFound => {
             or_later(disk.create_folder(folder).and_then(|()| disk.sync(parent(folder))));

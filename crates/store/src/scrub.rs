@@ -35,6 +35,7 @@ impl Store {
                 Ok(repairs)
             }
             Scrub::Records => {
+                or_later(self.restore_folders());
                 let records = self.records().scrub(&self.drafts);
                 records.and(repair_charter(&*self.disk, &self.drafts, &self.charter))?;
                 Ok(Repairs::default())
@@ -44,6 +45,19 @@ impl Store {
             }
             Scrub::Parity(factory) => self.scrub_parity(factory).map(|()| Repairs::default()),
         }
+    }
+
+    /// The data folder may be emptied at any time, and nothing can be fetched or built without these.
+    fn restore_folders(&self) -> io::Result<()> {
+        for folder in [CHUNKS, VERSIONS].map(Path::new) {
+            if self.disk.kind(folder).is_err_and(|error| error.kind() == io::ErrorKind::NotFound) {
+                // The data folder itself is never made, since it may only be away for a moment.
+                self.disk.kind(Path::new(""))?;
+                self.disk.create_folder(folder)?;
+                self.disk.sync(Path::new(""))?;
+            }
+        }
+        Ok(())
     }
 
     pub(crate) fn keep_parity(&self, release: &Release) -> Result<(), JobError> {

@@ -82,8 +82,7 @@ impl Store {
         let mut folders: BTreeSet<_> = inner.map(|inner| root.join(inner)).chain([root.clone()]).collect();
 
         let mut flaws = Flaws::default();
-        let mut unseen = within(&*self.disk, Path::new(VERSIONS))?;
-        unseen.retain(|(path, _)| *path == root);
+        let mut unseen = Vec::from_iter(self.disk.entry(&root)?.map(|entry| (root, entry)));
         while let Some((path, entry)) = unseen.pop() {
             match (entry, files.get(&path)) {
                 (Entry::File { len, executable, sealed }, Some(file)) => {

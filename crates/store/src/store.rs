@@ -1,13 +1,14 @@
 //! Opening a data folder, and running jobs on it.
 
 use std::{
+    collections::BTreeSet,
     io,
     path::Path,
     sync::{Arc, Mutex, MutexGuard},
 };
 
 use bytes::Bytes;
-use driftnet_release::{Math, ModelError, Part, Record, Release, Trust, Verified};
+use driftnet_release::{Math, ModelError, Part, Record, Release, TrackName, Trust, Verified};
 
 use crate::{
     Contents, Disk, Done, Job, JobError, Kept, Noted, Reading, Remembered, Spared, check_format,
@@ -49,6 +50,8 @@ pub struct Store {
     pub(crate) offers: Offers,
     /// Held while a version's folder gains or loses its name, and never while one is read or written.
     built: Arc<Mutex<Vec<Release>>>,
+    /// The tracks whose `current` this process has moved, and not yet synced.
+    unsynced_links: Arc<Mutex<BTreeSet<TrackName>>>,
     pub(crate) second: Option<Arc<Second>>,
 }
 
@@ -96,6 +99,7 @@ impl Store {
             offers: log.offers.clone(),
             records: Mutex::new(log).into(),
             built: Arc::default(),
+            unsynced_links: Arc::default(),
             second: second.map(|disk| Arc::new(Second::new(disk))),
         };
         let stock = Stock { store: &store, releases, chunks, folders, from_second: &from_second };
@@ -196,6 +200,7 @@ impl Store {
             records: self.records.clone(),
             offers: self.offers.clone(),
             built: self.built.clone(),
+            unsynced_links: self.unsynced_links.clone(),
             second: self.second.clone(),
         }
     }
@@ -281,6 +286,10 @@ impl Store {
 
     pub(crate) fn records(&self) -> MutexGuard<'_, Records> {
         self.records.lock().expect("no job panics")
+    }
+
+    pub(crate) fn unsynced_links(&self) -> MutexGuard<'_, BTreeSet<TrackName>> {
+        self.unsynced_links.lock().expect("no job panics")
     }
 
     pub(crate) fn built(&self) -> MutexGuard<'_, Vec<Release>> {

@@ -3,13 +3,7 @@
 //! Invariants: `current` changes only by one rename. Swapping and removing need no new space. The factory
 //! version is never removed.
 
-use std::{
-    io::{
-        self,
-        ErrorKind::{ReadOnlyFilesystem, StorageFull},
-    },
-    path::Path,
-};
+use std::{io, path::Path};
 
 use bytes::Bytes;
 use driftnet_release::{Chunk, Hash, Index, ModelSource, Part, Release, Verified};
@@ -134,11 +128,12 @@ impl Store {
         let (disk, current, folder) = (&*self.disk, &current_link(release.track()), version_folder(release));
         disk.kind(&folder).map_err(damage_if_absent)?;
         self.offer(release)?;
-        // A boat that starts on a disk which cannot be written must still be able to load what `current` has.
+        // A boat whose disk fails or hangs on every write must still be able to load what `current` has.
         if self.is_current(release).unwrap_or(false) {
-            return match disk.sync(parent(current)) {
-                Err(error) if !matches!(error.kind(), ReadOnlyFilesystem | StorageFull) => Err(error.into()),
-                _ => Ok(()),
+            return if self.unsynced_links().contains(&release.track()) {
+                self.sync_link(release)
+            } else {
+                Ok(())
             };
         }
         self.drafts.with(disk, current, |draft| {
@@ -152,10 +147,17 @@ impl Store {
                     .or_else(|_| disk.remove(current).and_then(|()| disk.rename(draft, current)))?,
                 renamed => renamed?,
             }
+            self.unsynced_links().insert(release.track());
             // Renaming one name of a file onto another of its names leaves both.
             disk.remove(draft)
         })?;
-        Ok(disk.sync(parent(current))?)
+        self.sync_link(release)
+    }
+
+    fn sync_link(&self, release: &Release) -> Result<(), JobError> {
+        self.disk.sync(Path::new(""))?;
+        self.unsynced_links().remove(&release.track());
+        Ok(())
     }
 
     /// A copy in the link's place may hold any version, so that goes too.
@@ -169,14 +171,13 @@ impl Store {
     }
 
     pub(crate) fn is_current(&self, release: &Release) -> io::Result<bool> {
-        let link = (current_link(release.track()).into(), Entry::Symlink(version_folder(release)));
-        Ok(self.disk.entries(Path::new(""))?.contains(&link))
+        Ok(twice(|| self.disk.entry(&current_link(release.track())))?
+            == Some(Entry::Symlink(version_folder(release))))
     }
 
     /// Whether `current` is a plain folder with a model's files. A folder of anything else is not the store's to remove.
     fn is_current_a_copy(&self, current: &Path) -> io::Result<bool> {
-        let entries = self.disk.entries(parent(current))?;
-        if !entries.iter().any(|(name, entry)| name == current && matches!(entry, Entry::Folder { .. })) {
+        if !matches!(self.disk.entry(current)?, Some(Entry::Folder { .. })) {
             return Ok(false);
         }
         let (names, built) = (self.disk.list(current)?, self.built().clone());
@@ -196,9 +197,9 @@ impl Store {
 
     /// Whether the spare symlink is there, and still leads to the version's folder.
     fn has_spare_link(&self, release: &Release) -> bool {
-        let (link, sound) = (spare_link(release), Entry::Symlink(version_folder(release)));
-        let entries = self.disk.entries(Path::new(VERSIONS)).unwrap_or_default();
-        entries.iter().any(|(name, entry)| link.ends_with(name) && *entry == sound)
+        self.disk
+            .entry(&spare_link(release))
+            .is_ok_and(|it| it == Some(Entry::Symlink(version_folder(release))))
     }
 
     /// Every step is tried whatever became of the others, since this may be all that keeps a restart from
@@ -212,7 +213,8 @@ impl Store {
             built.retain(|other| other != release);
             // Renaming first means that a crash cannot leave half a folder under the version's name.
             disk.rename(&folder, draft).or_else(|_| disk.remove(&folder))?;
-            disk.remove(&spare_link(release))?;
+            // A link that cannot be removed must not keep a whole model on the disk.
+            or_later(disk.remove(&spare_link(release)));
             disk.sync(Path::new(VERSIONS))?;
             drop(built);
             disk.remove(draft)

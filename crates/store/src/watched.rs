@@ -90,6 +90,10 @@ impl<P: Fn() -> io::Result<()> + Send + Sync> Disk for Watched<P> {
         self.note(self.disk.entries(folder))
     }
 
+    fn entry(&self, path: &Path) -> io::Result<Option<Entry>> {
+        self.note(self.disk.entry(path))
+    }
+
     fn read(&self, file: &Path, range: Range<u64>) -> io::Result<Bytes> {
         self.note((self.pace)().and_then(|()| self.disk.read(file, range)))
     }
