@@ -8,8 +8,9 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use bytes::Bytes;
 use driftnet_node::LedgerError;
-use driftnet_release::{Direct, TrackName, Trust};
+use driftnet_release::{Direct, Summary, TrackName, Trust};
 use driftnet_store::{
     Contents, Disk, Done, Job, Kept, RECORDS, RealDisk, Remembered, SecondChange, Store, StoreError,
     check_format,
@@ -19,7 +20,7 @@ use crate::{
     anchor,
     config::Config,
     deadline_disk::DeadlineDisk,
-    identity,
+    identity, kept_configs,
     lock::Lock,
     notify, owner,
     replica::{Replica, Replicas, last_second::Last},
@@ -36,6 +37,8 @@ pub const SECOND_PLACE: Duration = Duration::from_millis(500);
 const OPENING_WRITES_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a shore that has lost its data folder waits for its second place.
 const LAST_COPY_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long a start waits for a kept config to be copied back into a data folder that has lost it.
+const RESTORE_TIMEOUT: Duration = Duration::from_secs(1);
 
 pub struct Data {
     /// Keep the lock for as long as the store is in use.
@@ -55,9 +58,10 @@ impl Data {
     pub fn open_both(config: &Config, timeout: Duration) -> Result<Self> {
         let Replicas { data, second } = Replicas::of(config);
         let (last, second_disk) = (Last::noted_in(&data), Arc::new(second.disk()));
+        let folder = config.second.clone();
         let read = move || {
             let is_another = last.may_differ_from(&second);
-            Remembered { is_another, ..second.records().unwrap_or_else(|_| Remembered::unread()) }
+            Remembered { is_another, ..remembered_in(&folder).unwrap_or_else(|_| Remembered::unread()) }
         };
         let reading = timed::begin(read).ok();
         let is_lost = has_lost_its_charter(&config.data);
@@ -79,6 +83,9 @@ impl Data {
     /// Opens both places for a boat's daemon, which has the radio. If the boat has no charter anywhere, it asks its
     /// neighbours.
     pub fn open_aboard(config: &Config, timeout: Duration) -> Result<Self> {
+        let (second, data) = (config.second.clone(), config.data.clone());
+        // The launcher has verified the second place's copy, and the boat runs on that whatever becomes of this.
+        let _ = timed::within(RESTORE_TIMEOUT, move || kept_configs::restore(&second, &data));
         let opened = Self::open_both(config, timeout);
         if opened.is_err()
             && has_lost_its_charter(&config.data)
@@ -157,11 +164,15 @@ fn lost_charter(config: &Config, remembered: &Remembered, is_shore: bool) -> Opt
     let Some(charter) = remembered.charter.clone() else {
         return anchor::charter(config).filter(|_| !is_shore);
     };
+    anchor::fits(config, &charter, records_in(remembered)).then_some(charter)
+}
+
+fn records_in(remembered: &Remembered) -> Vec<Bytes> {
     let records = remembered.entries.iter().filter_map(|entry| match entry {
         Kept::Record(bytes) => Some(bytes.clone()),
         _ => None,
     });
-    anchor::fits(config, &charter, records.collect()).then_some(charter)
+    records.collect()
 }
 
 /// Reads what both places hold, with no change to either and no lock.
@@ -173,6 +184,30 @@ pub fn glance(config: &Config) -> Result<Contents> {
 
 /// Changes nothing there, and needs no lock.
 pub fn read_second(folder: &Path, timeout: Duration) -> Result<Remembered> {
-    let second = Replica::at(folder);
-    timed::within(timeout, move || Ok(second.records()?))
+    let folder = folder.to_owned();
+    timed::within(timeout, move || remembered_in(&folder))
+}
+
+fn remembered_in(second: &Path) -> Result<Remembered> {
+    let mut remembered = Replica::at(second).records()?;
+    remembered.entries.extend(kept_configs::records(second).into_iter().map(Kept::Record));
+    Ok(remembered)
+}
+
+/// The records of a boat's second place alone, for when its data folder cannot be read.
+pub fn glance_at_second(config: &Config) -> Result<Contents> {
+    let mut remembered = read_second(&config.second, LAST_COPY_TIMEOUT)?;
+    remembered.entries.extend(anchor::chain(config).into_iter().map(Kept::Record));
+    let mut trust =
+        lost_charter(config, &remembered, false).context("the second place is another fleet's")?;
+    let records = trust.replay(records_in(&remembered));
+    let summaries = remembered.entries.iter().filter_map(|entry| match entry {
+        Kept::Summary(bytes) => Summary::verify(bytes, &trust).ok(),
+        _ => None,
+    });
+    Ok(Contents {
+        records,
+        summaries: summaries.collect(),
+        ..Contents::empty(trust.clone(), trust.factory().clone())
+    })
 }

@@ -2,7 +2,10 @@
 
 use std::{
     fs,
+    io::{self, ErrorKind},
     path::{Path, PathBuf},
+    thread,
+    time::Duration,
 };
 
 use anyhow::{Context, Result, bail, ensure};
@@ -11,6 +14,7 @@ use driftnet_release::{
     BoatId, FrameKey, Licence, Public, Role, Roster, Secret, SigningKey, Trust, Verified, role,
 };
 use serde::{Deserialize, Serialize};
+use signal_hook::{consts::SIGTERM, low_level::raise};
 
 use crate::{
     files,
@@ -21,6 +25,8 @@ const FRAME_KEY: &str = "frame.key";
 const LICENCE: &str = "licence";
 const NAMEPLATE: &str = "boat.toml";
 const ROSTER: &str = "roster";
+/// How often a boat that runs without one of its keys tries to read it again.
+const REREAD_INTERVAL: Duration = Duration::from_secs(5);
 
 /// What a station is called, on the air and by people.
 #[derive(Clone, Serialize, Deserialize)]
@@ -50,6 +56,22 @@ impl Nameplate {
         let advice =
             || format!("cannot use {}; a boat needs a folder made by `driftnet enrol`", path.display());
         toml::from_str(&fs::read_to_string(&path).with_context(advice)?).with_context(advice)
+    }
+
+    /// A boat's nameplate. Its licence also has its number, under a signature, so that stands in for a damaged one.
+    pub fn aboard(folder: &Path, trust: &Trust) -> Result<Self> {
+        let licensed = || {
+            let licence = Licence::verify(&read_licence(folder).ok()?, trust).ok()?;
+            Some(licence.station).filter(|it| {
+                !it.is_shore() && read_station_key(folder).is_ok_and(|key| key.public() == licence.key)
+            })
+        };
+        match (Self::read(folder).or_else(|_| Self::read(folder)), licensed()) {
+            (plate, None) => plate,
+            (plate, Some(number)) => {
+                Ok(Self { number, name: plate.map_or_else(|_| format!("boat{:04}", number.0), |it| it.name) })
+            }
+        }
     }
 
     pub fn write(&self, folder: &Path) -> Result<()> {
@@ -109,6 +131,42 @@ pub fn find_key<R: Role>(folder: &Path, wanted: &Public<R>) -> Result<Key<R>> {
 
 pub fn read_station_key(folder: &Path) -> Result<Secret<role::Boat>> {
     parse_key(&key_path::<role::Boat>(folder), role::Boat::NAME, |text| Ok(Secret::from_text(text)?))
+}
+
+/// What a station needs in order to use the radio: the frame key, its own key, and its licence.
+type RadioKeys = (FrameKey, Secret<role::Boat>, Bytes);
+
+pub fn read_for_radio(folder: &Path) -> Result<RadioKeys> {
+    Ok((read_frame_key(folder)?, read_station_key(folder)?, read_licence(folder)?))
+}
+
+/// A boat must load its model and obey rollbacks whatever has become of its keys. So it takes a random one for any that
+/// is damaged: without its own it is not believed, and without the frame key it hears nothing. The daemon is ended once all
+/// can be read. A folder that has no frame key at all, or that is another user's, is a slip of the operator's.
+pub fn read_aboard(folder: &Path) -> Result<RadioKeys> {
+    let error = match read_for_radio(folder).or_else(|_| read_for_radio(folder)) {
+        Ok(keys) => return Ok(keys),
+        Err(error) => error,
+    };
+    let is_denied =
+        error.downcast_ref().is_some_and(|it: &io::Error| it.kind() == ErrorKind::PermissionDenied);
+    if is_denied || frame_key_path(folder).try_exists().is_ok_and(|exists| !exists) {
+        return Err(error);
+    }
+    let watched = folder.to_owned();
+    let watch = move || {
+        while read_for_radio(&watched).is_err() {
+            thread::sleep(REREAD_INTERVAL);
+        }
+        tracing::warn!("this boat's keys can be read again; ending, to be started with them");
+        raise(SIGTERM).expect("it is a valid signal");
+    };
+    thread::Builder::new().name("keys".into()).spawn(watch)?;
+    Ok((
+        read_frame_key(folder).unwrap_or_else(|_| FrameKey(random_seed())),
+        read_station_key(folder).unwrap_or_else(|_| Secret::from_seed(random_seed())),
+        read_licence(folder).unwrap_or_default(),
+    ))
 }
 
 /// Saves a key that succeeds another, under a name of its own. Returns its file.

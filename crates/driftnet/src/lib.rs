@@ -32,6 +32,7 @@ mod files;
 mod forecast;
 mod health_output;
 mod identity;
+mod kept_configs;
 mod keys;
 mod last_config;
 mod lock;

@@ -6,7 +6,7 @@
 use std::{
     fs::{self, File, OpenOptions, Permissions, TryLockError},
     io,
-    os::unix::fs::{OpenOptionsExt, PermissionsExt},
+    os::unix::fs::{MetadataExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
     thread,
     time::{Duration, Instant},
@@ -21,9 +21,14 @@ const FILE: &str = "lock";
 /// command holds the folder for a moment longer, and its successor must wait that out.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_millis(10);
+/// How often a daemon looks whether its file is still the folder's.
+const CHECK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Lasts until it is dropped, or this process dies.
-pub struct Lock(#[expect(dead_code, reason = "it is only kept open")] File);
+pub struct Lock {
+    file: File,
+    folder: PathBuf,
+}
 
 #[derive(Debug, thiserror::Error)]
 #[error("another driftnet is already running on {0}; stop it first")]
@@ -33,6 +38,22 @@ impl Lock {
     /// Makes the file while there is sure to be room for it.
     pub fn provide(folder: &Path) -> io::Result<File> {
         OpenOptions::new().append(true).create(true).mode(SECRET).open(folder.join(FILE))
+    }
+
+    /// Holds the folder until this process dies, and takes it again if it is emptied or replaced.
+    pub fn keep_for_good(mut self) -> io::Result<()> {
+        let keep = move || {
+            loop {
+                thread::sleep(CHECK_INTERVAL);
+                let inode = |about: io::Result<fs::Metadata>| about.ok().map(|it| (it.dev(), it.ino()));
+                if inode(fs::metadata(self.folder.join(FILE))) != inode(self.file.metadata())
+                    && let Some(file) = Self::provide(&self.folder).ok().filter(|it| it.try_lock().is_ok())
+                {
+                    self.file = file;
+                }
+            }
+        };
+        thread::Builder::new().name("lock".into()).spawn(keep).map(drop)
     }
 
     pub fn take(folder: &Path) -> Result<Self> {
@@ -48,7 +69,7 @@ impl Lock {
         let began = Instant::now();
         loop {
             match file.try_lock() {
-                Ok(()) => return Ok(Self(file)),
+                Ok(()) => return Ok(Self { file, folder: folder.to_owned() }),
                 Err(TryLockError::WouldBlock) if began.elapsed() < HANDOVER_TIMEOUT => {
                     thread::sleep(RETRY_INTERVAL)
                 }

@@ -40,6 +40,10 @@ impl Overlay {
         Self::parse(&fs::read_to_string(file).with_context(|| format!("cannot read {}", file.display()))?)
     }
 
+    pub fn has_commands(&self) -> bool {
+        self.0.contains_key("detector") || self.0.contains_key("tracks")
+    }
+
     /// Why no typical boat would accept the overlay, if none would.
     pub fn doubt(&self) -> Option<Error> {
         let [on_a_channel, on_links] = TYPICAL.map(|own| self.on(own).and_then(Config::checked).err());

@@ -10,13 +10,14 @@
 //! | [`protocol`] | What it says to the daemon and to the packaged program. Every later program must still speak this. |
 //! | [`machine`] | Every decision, as a state machine that does no I/O. |
 //! | [`timers`] | Every time limit. |
-//! | `driver`, `daemon`, `packaged`, `slots_file`, [`systemd`] | The processes, the clock and the disk. |
+//! | `driver`, `daemon`, `packaged`, `retry`, `slots_file`, [`systemd`] | The processes, the clock and the disk. |
 
 mod daemon;
 mod driver;
 pub mod machine;
 mod packaged;
 pub mod protocol;
+mod retry;
 mod slots;
 mod slots_file;
 pub mod systemd;

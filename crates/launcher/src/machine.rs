@@ -3,20 +3,24 @@
 //! - Only a slot that has just been verified is started.
 //! - A trial is one run of the daemon, and only the daemon before it can ask for it. However it ends, even by a power
 //!   cut, the next run is on slots that are kept.
-//! - Kept slots that keep failing are left one at a time, the most recently kept first.
+//! - Kept slots that keep failing are left one at a time, the most recently kept first. Each start is counted on the
+//!   disk beforehand, since a slot may take the computer down. They are taken back if the packaged program fails too, and
+//!   from time to time while shore is silent.
 //! - A look back is one run too. It changes nothing, unless its daemon reaches shore and so asks for a trial.
 //! - When the packaged program fails on the boat's own config, the launcher ends, and systemd starts it afresh.
 
 use crate::{
     Slot, Slots,
-    protocol::{Launch, LookBack, ToDaemon, ToLauncher, Trial},
+    protocol::{CANNOT_SAVE, Launch, LookBack, ToDaemon, ToLauncher, Trial},
     timers,
 };
 
-/// A kept slot is left after this many failed runs in a row, each shorter than [`timers::STEADY_S`].
+/// A kept slot is left after this many failed runs in a row, each shorter than [`timers::STEADY_S`], or after twice as many
+/// that took the launcher with them.
 pub const MOST_CRASHES: u8 = 3;
+const MOST_STRIKES: u8 = 2 * MOST_CRASHES;
 
-/// Call [`begin`](Self::begin) and start the daemon that it names. Pass each event to [`handle`](Self::handle) while that
+/// Call [`begin`](Self::begin), save the slots, and start the daemon that it names. Pass each event to [`handle`](Self::handle) while that
 /// daemon runs, and then call [`end`](Self::end).
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Machine {
@@ -24,8 +28,6 @@ pub struct Machine {
     run: Run,
     next_trial: Option<Trial>,
     next_look_back: Option<LookBack>,
-    /// How many short runs in a row have failed.
-    crashes: u8,
     is_stopping: bool,
 }
 
@@ -43,6 +45,7 @@ struct Run {
     to_be_kept: Option<u32>,
     to_leave: Option<u32>,
     to_be_steady: Option<u32>,
+    to_take_back: Option<u32>,
     lacking: Option<String>,
     failure: Option<String>,
 }
@@ -54,6 +57,10 @@ pub enum Event {
     Heard(ToLauncher),
     /// The end of an [`Action::Commit`] of this run.
     Committed(Result<(), String>),
+    /// What could not be read or verified when this run began has been now, so a new run would do better.
+    Recovered,
+    /// The slots have been read, which they could not be when the launcher started.
+    Recalled(Slots),
     /// A signal has told the launcher to end.
     Stop,
 }
@@ -83,16 +90,15 @@ pub struct Ending {
 }
 
 impl Machine {
-    pub fn new(slots: Slots) -> Self {
+    pub fn new(mut slots: Slots) -> Self {
+        if let Some(least_proven) = slots.kept.first().cloned().filter(|_| slots.strikes >= MOST_STRIKES) {
+            slots.set_aside(&least_proven, "the boat kept restarting");
+        }
         Self { slots, ..Self::default() }
     }
 
     pub fn slots(&self) -> &Slots {
         &self.slots
-    }
-
-    pub fn crashes(&self) -> u8 {
-        self.crashes
     }
 
     /// Chooses the best slot of each kind that passes `verify`. A kept slot that does not pass is only skipped, since
@@ -110,7 +116,12 @@ impl Machine {
                 slots.push(slot.clone());
             }
         }
+        let is_plain = trial.is_none() && look_back.is_none();
+        self.slots.strikes = self.slots.strikes.saturating_add((is_plain && !slots.is_empty()).into());
+        let patience_s = timers::SET_ASIDE_S.saturating_mul(4_u32.saturating_pow(self.slots.returns.into()));
         self.run = Run {
+            to_take_back: (is_plain && !self.slots.set_aside.is_empty())
+                .then_some(patience_s.min(timers::LONGEST_SET_ASIDE_S)),
             slots: slots.clone(),
             on_trial,
             left_out,
@@ -130,11 +141,18 @@ impl Machine {
             Event::Heard(message) => self.hear(message),
             Event::Committed(_) if self.run.failure.is_some() => Vec::new(),
             Event::Committed(Ok(())) => {
-                let Some(slot) = self.run.end_trial() else { return Vec::new() };
-                self.slots.clear_attempts(&slot);
+                let Some(_) = self.run.end_trial() else { return Vec::new() };
+                self.slots.strikes = 1;
                 vec![Action::Save, Action::Tell(ToDaemon::Kept)]
             }
-            Event::Committed(Err(error)) => self.run.kill(format!("cannot save the slots: {error}")),
+            Event::Committed(Err(error)) => self.run.kill(format!("{CANNOT_SAVE}: {error}")),
+            Event::Recovered => self.run.restart(),
+            // Once shore has answered and a trial is counted, the boat earns its slots anew.
+            Event::Recalled(_) if self.slots != Slots::default() => Vec::new(),
+            Event::Recalled(slots) => {
+                self.slots = Self::new(slots).slots;
+                self.run.restart()
+            }
             Event::Stop => {
                 self.is_stopping = true;
                 self.run.to_leave.get_or_insert(timers::LEAVING_S);
@@ -145,28 +163,27 @@ impl Machine {
 
     fn wait(&mut self, seconds: u32) -> Vec<Action> {
         let run = &mut self.run;
-        let runs_out = |left: &mut Option<u32>| {
-            *left = left.map(|left| left.saturating_sub(seconds));
-            *left == Some(0)
-        };
-        if runs_out(&mut run.to_be_steady) {
-            self.crashes = 0;
+        let runs_out = |left: &mut _| runs_out(left, seconds);
+        let before = self.slots.clone();
+        if runs_out(&mut run.to_be_steady) && run.on_trial.is_none() {
+            run.slots
+                .iter()
+                .filter(|it| self.next_trial.as_ref().is_none_or(|next| next.slot != **it))
+                .for_each(|slot| self.slots.clear_attempts(slot));
+            self.slots.strikes = 0;
+            if run.to_take_back.is_none() && self.slots.set_aside.is_empty() {
+                self.slots.returns = 0;
+            }
         }
-        let reason = if runs_out(&mut run.to_answer) {
-            "the daemon hung"
-        } else if runs_out(&mut run.to_make_contact) {
-            "the daemon found no way to shore"
-        } else if runs_out(&mut run.to_be_kept) {
-            run.lacking.as_deref().unwrap_or("the trial ran out of time")
-        } else if runs_out(&mut run.to_leave) {
-            "the daemon would not end"
-        } else if runs_out(&mut run.to_look_back) && run.to_leave.is_none() {
-            run.to_leave = Some(timers::LEAVING_S);
-            return vec![Action::Terminate];
-        } else {
-            return vec![Action::Tell(ToDaemon::Ping)];
-        };
-        run.kill(reason.to_owned())
+        let mut actions = Vec::new();
+        if runs_out(&mut run.to_take_back) && !self.slots.set_aside.is_empty() {
+            self.slots.take_back();
+            self.slots.returns = self.slots.returns.saturating_add(1);
+            actions = run.restart();
+        }
+        actions.extend((self.slots != before).then_some(Action::Save));
+        actions.extend(run.wait(seconds));
+        actions
     }
 
     fn hear(&mut self, message: ToLauncher) -> Vec<Action> {
@@ -179,8 +196,9 @@ impl Machine {
             ToLauncher::Failing(error) => _ = run.failure.get_or_insert(error),
             ToLauncher::Try(trial) if is_staying && run.on_trial.is_none() => {
                 run.to_leave = Some(timers::LEAVING_S);
-                // Shore has answered this daemon, so whatever a look back left out must prove itself again.
+                // Shore has answered this daemon, so whatever was left out or set aside must prove itself again.
                 slots.kept.retain(|slot| !run.left_out.contains(slot));
+                slots.set_aside.clear();
                 if !slots.attempts_on(&trial.slot).is_some_and(|it| it.are_used_up()) {
                     slots.count_trial(&trial.slot);
                     self.next_trial = Some(trial);
@@ -194,7 +212,7 @@ impl Machine {
             ToLauncher::Keep => {
                 if let Some(slot) = run.on_trial.as_ref().filter(|_| is_staying) {
                     slots.keep(slot);
-                    run.lacking = Some("cannot save the slots: the disk does not answer".into());
+                    run.lacking = Some(format!("{CANNOT_SAVE}: the disk does not answer"));
                     return vec![Action::Commit];
                 }
             }
@@ -211,31 +229,74 @@ impl Machine {
 
     /// The daemon has ended, or could not be started. `how` is the reason to give if no better one is known.
     pub fn end(&mut self, how: &str) -> Ending {
-        let Run { slots, on_trial, left_out, to_leave, failure, .. } = std::mem::take(&mut self.run);
+        let Run { slots, on_trial, left_out, to_leave, to_be_steady, failure, .. } =
+            std::mem::take(&mut self.run);
         if to_leave.is_some() || !left_out.is_empty() {
-            self.crashes = 0;
-            return Ending { failure, is_planned: true, must_save: false, goes_on: !self.is_stopping };
+            let must_save = std::mem::take(&mut self.slots.strikes) > 0;
+            return Ending { failure, is_planned: true, must_save, goes_on: !self.is_stopping };
         }
+        let must_save = !slots.is_empty() || !self.slots.set_aside.is_empty();
         let reason = failure.unwrap_or_else(|| how.to_owned());
         if let Some(slot) = &on_trial {
             self.slots.count_failure(slot, &reason);
         } else if let Some(least_proven) = slots.first() {
-            self.crashes = (self.crashes + 1) % MOST_CRASHES;
-            if self.crashes == 0 {
-                // This is not saved until some daemon works, because the fault may be the boat's, and pass.
-                self.slots.count_failure(least_proven, &reason);
+            self.slots.strikes = self.slots.strikes.saturating_add(1);
+            if self.slots.strikes >= MOST_STRIKES {
+                self.slots.set_aside(least_proven, &reason);
             }
+        } else if to_be_steady != Some(0) {
+            // The packaged program fails too, so the fault is the boat's.
+            self.slots.set_aside.clone().iter().for_each(|slot| self.slots.clear_attempts(slot));
+            self.slots.take_back();
         }
         Ending {
             failure: Some(reason),
             is_planned: on_trial.is_some(),
-            must_save: on_trial.is_some(),
+            must_save,
             goes_on: !slots.is_empty(),
         }
     }
 }
 
+/// Counts a time down, and returns whether none is left.
+fn runs_out(left: &mut Option<u32>, seconds: u32) -> bool {
+    *left = left.map(|left| left.saturating_sub(seconds));
+    *left == Some(0)
+}
+
 impl Run {
+    fn wait(&mut self, seconds: u32) -> Vec<Action> {
+        let runs_out = |left: &mut _| runs_out(left, seconds);
+        let reason = if runs_out(&mut self.to_answer) {
+            "the daemon hung"
+        } else if runs_out(&mut self.to_make_contact) {
+            "the daemon found no way to shore"
+        } else if runs_out(&mut self.to_be_kept) {
+            self.lacking.as_deref().unwrap_or("the trial ran out of time")
+        } else if runs_out(&mut self.to_leave) {
+            "the daemon would not end"
+        } else if runs_out(&mut self.to_look_back) && self.to_leave.is_none() {
+            self.to_leave = Some(timers::LEAVING_S);
+            return vec![Action::Terminate];
+        } else {
+            return vec![Action::Tell(ToDaemon::Ping)];
+        };
+        self.kill(reason.to_owned())
+    }
+
+    /// Asks the daemon to end, unless its run will soon end anyway.
+    fn restart(&mut self) -> Vec<Action> {
+        if self.on_trial.is_some()
+            || self.to_look_back.is_some()
+            || self.to_leave.is_some()
+            || self.failure.is_some()
+        {
+            return Vec::new();
+        }
+        self.to_leave = Some(timers::LEAVING_S);
+        vec![Action::Terminate]
+    }
+
     fn kill(&mut self, reason: String) -> Vec<Action> {
         self.failure.get_or_insert(reason);
         vec![Action::Kill]

@@ -6,7 +6,7 @@ use std::{
     process::{Command, Stdio},
     sync::mpsc,
     thread,
-    time::Duration,
+    time::Instant,
 };
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// Runs a boat's daemon, and upgrades its program and config when the fleet releases new ones.
-#[derive(clap::Parser)]
+#[derive(Clone, clap::Parser)]
 #[command(name = "driftnet-launcher", version)]
 pub struct Packaged {
     /// The packaged program, such as /usr/bin/driftnet
@@ -39,12 +39,12 @@ impl Packaged {
     }
 
     pub fn station(&self) -> Result<Station, String> {
-        self.ask(None)
+        self.ask(None, Instant::now() + timers::QUERY_TIMEOUT)
     }
 
     /// Returns the slot's file, if the boat may run it.
-    pub fn verify(&self, slot: &Slot) -> Result<PathBuf, String> {
-        self.ask(Some(&slot.name)).map(|Verified { file }| file)
+    pub fn verify(&self, slot: &Slot, deadline: Instant) -> Result<PathBuf, String> {
+        self.ask(Some(&slot.name), deadline).map(|Verified { file }| file)
     }
 
     fn command(&self, program: &Path, verb: &str) -> Command {
@@ -54,20 +54,28 @@ impl Packaged {
         command
     }
 
-    fn ask<T: DeserializeOwned>(&self, name: Option<&str>) -> Result<T, String> {
+    /// A refusal may come of one failed read, so it is believed only the second time.
+    fn ask<T: DeserializeOwned>(&self, name: Option<&str>, deadline: Instant) -> Result<T, String> {
+        self.ask_once(name, deadline).or_else(|_| self.ask_once(name, deadline))
+    }
+
+    fn ask_once<T: DeserializeOwned>(&self, name: Option<&str>, deadline: Instant) -> Result<T, String> {
+        const SILENT: &str = "the disk does not answer";
+        let time_left = || deadline.checked_duration_since(Instant::now());
+        time_left().ok_or(SILENT)?;
         let mut command = self.command(&self.program, "slot");
         command.arg("--").args(name).stdin(Stdio::null()).stdout(Stdio::piped()).stderr(Stdio::piped());
         let child =
             command.spawn().map_err(|error| format!("cannot run {}: {error}", self.program.display()))?;
         let (pid, (done, result)) = (Pid::from_child(&child), mpsc::channel());
         thread::spawn(move || done.send(child.wait_with_output()));
-        let output = (0..timers::QUERY_TIMEOUT.as_secs()).find_map(|_| {
+        let output = std::iter::from_fn(time_left).find_map(|left| {
             crate::systemd::feed_watchdog();
-            result.recv_timeout(Duration::from_secs(1)).ok()
+            result.recv_timeout(left.min(timers::TICK)).ok()
         });
         let Some(output) = output else {
             let _ = kill_process(pid, Signal::KILL);
-            return Err("the disk does not answer".into());
+            return Err(SILENT.into());
         };
         let output = output.map_err(|error| error.to_string())?;
         if !output.status.success() {

@@ -13,6 +13,9 @@ use crate::{Slot, Slots};
 /// to the launcher, which carries one [`ToDaemon`] or [`ToLauncher`] on each line.
 pub const BRIEFING: &str = "DRIFTNET_LAUNCH";
 
+/// Begins the reason for a trial that passed, and could not be saved.
+pub const CANNOT_SAVE: &str = "cannot save the slots";
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Briefing {
     /// The launcher's process. What `activate` leaves running lives as long as that does.
@@ -55,6 +58,11 @@ pub struct Trial {
     pub limit_s: u32,
 }
 
+impl Trial {
+    /// The `contact_s` of a return to a slot that has passed a trial before, for which the boat needs no shore.
+    pub const NO_CONTACT: u32 = u32::MAX;
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ToLauncher {
@@ -91,6 +99,8 @@ pub enum ToDaemon {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Station {
     pub data: PathBuf,
+    /// `None` if the second place is another fleet's.
+    pub second: Option<PathBuf>,
     /// The number of the user as whom the daemon runs. A daemon that root starts becomes the data folder's owner.
     pub user: u32,
     /// The newest format of the data folder that this program reads.

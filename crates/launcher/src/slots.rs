@@ -26,8 +26,18 @@ pub struct Slots {
     /// At most two of each kind, the most recently kept first. Behind them are the packaged program and the boat's own
     /// config file.
     pub kept: Vec<Slot>,
-    /// For each kind, the slot that was last tried, unless it was then kept.
+    /// For each kind, the slot that was last tried, unless it has had a steady run since.
     pub attempts: Vec<Attempts>,
+    /// Since the last run that was steady or ended in order: one for each start on kept slots, and one more for each
+    /// failure that the launcher lived to see.
+    #[serde(default)]
+    pub strikes: u8,
+    /// The slots that were left for those strikes, in their order. They may have been power cuts.
+    #[serde(default)]
+    pub set_aside: Vec<Slot>,
+    /// How often such slots have been taken back, with no steady run.
+    #[serde(default)]
+    pub returns: u8,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -60,6 +70,16 @@ impl Slots {
         self.charge(slot, reason);
     }
 
+    pub(crate) fn set_aside(&mut self, slot: &Slot, reason: &str) {
+        self.count_failure(slot, reason);
+        self.set_aside.push(slot.clone());
+        self.strikes = 0;
+    }
+
+    pub(crate) fn take_back(&mut self) {
+        self.kept.splice(..0, self.set_aside.drain(..));
+    }
+
     fn charge(&mut self, slot: &Slot, reason: &str) {
         let credit = self.attempts_on(slot).map_or(CREDIT, |it| it.credit).saturating_sub(1);
         self.attempts.retain(|it| it.slot.kind != slot.kind);
@@ -79,6 +99,7 @@ impl Slots {
 
     pub fn forget(&mut self, slot: &Slot) {
         self.kept.retain(|other| other != slot);
+        self.set_aside.retain(|other| other != slot);
         self.clear_attempts(slot);
     }
 }

@@ -1,48 +1,84 @@
-//! The file `slots.json` in the data folder. A thread of its own reads and writes it, because the launcher must go on
-//! watching the daemon while the disk hangs.
+//! The [memo](Memo) `slots.json`, in the data folder and the second place. The launcher must go on watching the daemon
+//! while a disk hangs, so every wait here is bounded.
 
 use std::{
-    fs::{self, File},
-    io::{self, Write},
+    io,
     path::{Path, PathBuf},
-    sync::mpsc::{self, Receiver, Sender},
+    sync::mpsc::Receiver,
     thread,
+    time::Instant,
 };
 
-use crate::{Slots, timers};
+use driftnet_store::{Memo, MemoWriter, Reading, VERSIONS};
+
+use crate::{Slots, protocol::Station, timers};
 
 const NAME: &str = "slots.json";
-const DRAFT: &str = "slots.json.new";
 
-pub struct SlotsFile(Sender<(Slots, Sender<io::Result<()>>)>);
+#[derive(Clone)]
+pub struct SlotsFile {
+    data: PathBuf,
+    second: PathBuf,
+    writer: MemoWriter,
+}
+
+/// A save, which has succeeded once either place has synced it.
+pub struct Save(Vec<Receiver<io::Result<()>>>);
 
 impl SlotsFile {
-    /// A file that is missing or unreadable counts as empty. The packaged program then runs, and tries the newest
-    /// releases again.
-    pub fn open(data: PathBuf) -> (Self, Slots) {
-        let (found, reading) = mpsc::channel();
-        let (writes, queue) = mpsc::channel::<(Slots, Sender<_>)>();
-        thread::spawn(move || {
-            let bytes = fs::read(data.join(NAME)).unwrap_or_default();
-            let _ = found.send(serde_json::from_slice(&bytes).unwrap_or_default());
-            queue.into_iter().for_each(|(slots, done)| _ = done.send(write(&data, &slots)));
-        });
-        (Self(writes), reading.recv_timeout(timers::SLOTS_READ_TIMEOUT).unwrap_or_default())
+    pub fn of(station: &Station) -> io::Result<Self> {
+        let data = station.data.clone();
+        // A folder that does not exist has nothing, and takes no write.
+        let second = station.second.clone().unwrap_or_else(|| data.join("no-second-place"));
+        Ok(Self { writer: MemoWriter::start([&data, &second])?, data, second })
     }
 
-    /// Returns where the result will come, once the file is synced.
-    pub fn save(&self, slots: &Slots) -> Receiver<io::Result<()>> {
-        let (done, result) = mpsc::channel();
-        self.0.send((slots.clone(), done)).expect("the thread lasts as long as its queue");
-        result
+    /// To remove the file from a data folder that still has a kept release is the operator's way to start afresh.
+    pub fn read(&self) -> Reading<Slots> {
+        match self.read_each() {
+            [Reading::Absent, Reading::Found(copy)] if has_any(&self.data, &copy.value) => {
+                Reading::Found(Slots::default())
+            }
+            [own, copy] => own.or_copy(copy, |memo| memo.serial).parse(|memo| Some(memo.value)),
+        }
+    }
+
+    pub fn is_removed(&self) -> bool {
+        self.read_each()[0] == Reading::Absent
+    }
+
+    fn read_each(&self) -> [Reading<Memo<Slots>>; 2] {
+        Memo::read_each([&self.data, &self.second], NAME, timers::SLOTS_TIMEOUT)
+    }
+
+    pub fn save(&self, slots: &Slots) -> Save {
+        let saving = self.writer.save(NAME, slots);
+        Save(vec![saving.second, saving.data])
     }
 }
 
-/// A power cut leaves either the old file or the new one.
-fn write(data: &Path, slots: &Slots) -> io::Result<()> {
-    let mut draft = File::create(data.join(DRAFT))?;
-    draft.write_all(&serde_json::to_vec_pretty(slots)?)?;
-    draft.sync_all()?;
-    fs::rename(data.join(DRAFT), data.join(NAME))?;
-    File::open(data)?.sync_all()
+fn has_any(data: &Path, slots: &Slots) -> bool {
+    slots.kept.iter().any(|slot| data.join(VERSIONS).join(&slot.name).exists())
+}
+
+impl Save {
+    /// Gives the result once, when there is one.
+    pub fn poll(&mut self) -> Option<io::Result<()>> {
+        loop {
+            let (at, result) =
+                self.0.iter().enumerate().find_map(|(at, it)| Some((at, it.try_recv().ok()?)))?;
+            self.0.remove(at);
+            if result.is_ok() || self.0.is_empty() {
+                self.0.clear();
+                return Some(result);
+            }
+        }
+    }
+
+    pub fn wait(mut self) {
+        let began = Instant::now();
+        while self.poll().is_none() && began.elapsed() < timers::SLOTS_TIMEOUT {
+            thread::sleep(timers::EXIT_POLL);
+        }
+    }
 }

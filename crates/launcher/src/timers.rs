@@ -13,6 +13,9 @@ pub const START_S: u32 = 30;
 pub const LEAVING_S: u32 = 45;
 /// A run that lasts this long ends a series of crashes.
 pub const STEADY_S: u32 = 60;
+/// A slot that was left for its crashes is tried again after this long without shore, and four times as long each time.
+pub const SET_ASIDE_S: u32 = 120;
+pub const LONGEST_SET_ASIDE_S: u32 = 86_400;
 
 // Processes and the disk.
 
@@ -20,9 +23,12 @@ pub const STEADY_S: u32 = 60;
 pub(crate) const TICK: Duration = Duration::from_secs(1);
 /// A killed process that a hung disk holds up will never run again, so after this long the launcher goes on without it.
 pub(crate) const KILL_TIMEOUT: Duration = Duration::from_secs(2);
-/// How often to look for the end of a daemon that has closed its socket.
+/// How often to look for the end of a daemon that has closed its socket, or of a save.
 pub(crate) const EXIT_POLL: Duration = Duration::from_millis(10);
-/// Bounds a question to the packaged program. The slowest supported disk reads a release of the program in a tenth of this.
+/// Bounds all the questions of one start together. The slowest supported disk reads a release of the program in a tenth of this.
 pub(crate) const QUERY_TIMEOUT: Duration = Duration::from_secs(20);
-/// A `slots.json` that cannot be read in this time counts as empty.
-pub(crate) const SLOTS_READ_TIMEOUT: Duration = Duration::from_secs(5);
+/// The longest that the launcher waits for `slots.json` to be read or saved.
+pub(crate) const SLOTS_TIMEOUT: Duration = Duration::from_secs(2);
+/// The bounds of the wait before a question that failed is asked again. It doubles each time.
+pub(crate) const FIRST_RETRY: Duration = Duration::from_secs(4);
+pub(crate) const SLOWEST_RETRY: Duration = Duration::from_secs(60);

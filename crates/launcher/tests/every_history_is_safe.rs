@@ -136,9 +136,9 @@ fn every_history_is_safe() {
 }
 
 /// States that differ only in the wording of reasons, or in the order of the attempts, count as one.
-fn identity((machine, _): &State) -> (Slots, u8, Launch) {
+fn identity((machine, _): &State) -> (Slots, Launch) {
     let mut slots = machine.slots().clone();
     slots.attempts.iter_mut().for_each(|attempts| attempts.reason.clear());
     slots.attempts.sort_by_key(|attempts| attempts.slot.kind);
-    (slots, machine.crashes(), machine.clone().begin(|_| Ok(())))
+    (slots, machine.clone().begin(|_| Ok(())))
 }

@@ -6,7 +6,7 @@ use driftnet_launcher::{
     Kind, Slot, Slots,
     machine::{Action, Event, Machine},
     protocol::{LookBack, ToDaemon, ToLauncher, Trial},
-    timers::{LEAVING_S, SILENCE_S, START_S},
+    timers::{LEAVING_S, SET_ASIDE_S, SILENCE_S, START_S, STEADY_S},
 };
 
 const STEP_S: u32 = 5;
@@ -30,7 +30,7 @@ fn begin_trial(machine: &mut Machine) -> bool {
 }
 
 fn on_a_kept_slot() -> Machine {
-    Machine::new(Slots { kept: vec![program("old")], attempts: Vec::new() })
+    Machine::new(Slots { kept: vec![program("old")], ..Slots::default() })
 }
 
 /// The seconds since each thing became owed by the daemon, and the most that it may take.
@@ -137,8 +137,7 @@ fn on_a_slot_that_is_kept() {
 
 #[test]
 fn in_a_look_back() {
-    let mut machine =
-        Machine::new(Slots { kept: vec![program("new"), program("old")], attempts: Vec::new() });
+    let mut machine = Machine::new(Slots { kept: vec![program("new"), program("old")], ..Slots::default() });
     machine.begin(|_| Ok(()));
     let look_back = LookBack { without: vec![program("new")], limit_s: LIMIT_S };
     machine.handle(Event::Heard(ToLauncher::LookBack(look_back)));
@@ -156,4 +155,55 @@ fn a_slot_gets_three_trials_that_fail_or_six_that_lose_their_power() {
     };
     assert_eq!(count_trials(|machine| _ = machine.end("it crashed")), 3);
     assert_eq!(count_trials(|machine| *machine = Machine::new(machine.slots().clone())), 6);
+}
+
+/// Returns how long the daemon ran before it was asked to end, if that was within `seconds`.
+fn run_for(machine: &mut Machine, seconds: u32) -> Option<u32> {
+    (1..=seconds).find(|_| {
+        machine.handle(Event::Heard(ToLauncher::Alive));
+        machine.handle(Event::Waited(1)).contains(&Action::Terminate)
+    })
+}
+
+/// Cuts the power after each run of `seconds`, and returns how many of up to 20 starts were on a slot.
+fn count_starts(machine: &mut Machine, seconds: u32) -> usize {
+    let start = |_: &_| {
+        *machine = Machine::new(machine.slots().clone());
+        !machine.begin(|_| Ok(())).slots.is_empty() && run_for(machine, seconds).is_none()
+    };
+    (0..20).take_while(start).count()
+}
+
+#[test]
+fn a_kept_slot_that_takes_the_computer_down_is_left_and_tried_again_ever_more_seldom() {
+    assert_eq!(count_starts(&mut on_a_kept_slot(), STEADY_S), 20);
+    let mut machine = on_a_kept_slot();
+    for wait_s in [SET_ASIDE_S, 4 * SET_ASIDE_S, 16 * SET_ASIDE_S] {
+        assert_eq!(count_starts(&mut machine, 2), 6);
+        assert_eq!(run_for(&mut machine, u32::MAX), Some(wait_s));
+    }
+}
+
+#[test]
+fn kept_slots_are_not_blamed_if_the_packaged_program_fails_too() {
+    let mut machine = on_a_kept_slot();
+    while (machine.begin(|_| Ok(())), machine.end("it crashed")).1.goes_on {}
+    assert_eq!(machine.slots(), on_a_kept_slot().slots());
+}
+
+#[test]
+fn a_slot_that_crashes_soon_after_each_trial_gets_three() {
+    let mut machine = on_a_kept_slot();
+    let pass_and_crash = |machine: &mut Machine| {
+        machine.handle(Event::Heard(ToLauncher::Keep));
+        machine.handle(Event::Committed(Ok(())));
+        machine.end("it crashed");
+        while machine.slots().kept.contains(&program("new")) {
+            machine.begin(|_| Ok(()));
+            machine.end("it crashed");
+        }
+    };
+    let trials =
+        (0..100).take_while(|_| begin_trial(&mut machine).then(|| pass_and_crash(&mut machine)).is_some());
+    assert_eq!(trials.count(), 3);
 }

@@ -32,7 +32,7 @@ mod review;
 pub(crate) mod rollout;
 mod rules;
 mod shores;
-mod slot;
+pub mod slot;
 pub(crate) mod stage;
 mod station;
 pub(crate) mod status;

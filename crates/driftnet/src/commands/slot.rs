@@ -11,12 +11,21 @@ use driftnet_launcher::{
     protocol::{Station, Verified},
 };
 use driftnet_node::Ledgers;
-use driftnet_release::{Direct, Index, ModelSource};
-use driftnet_store::{FORMAT, ModelFiles, version_folder};
+use driftnet_release::ModelSource;
+use driftnet_store::{FORMAT, version_folder};
 use rustix::process::geteuid;
 
 use super::{StationArgs, terminal::say};
-use crate::{config::Config, data, identity::Nameplate, own_tracks};
+use crate::{
+    anchor,
+    config::Config,
+    data,
+    identity::Nameplate,
+    kept_configs::{self, open_intact},
+    own_tracks,
+    replica::Replica,
+    timed,
+};
 
 #[derive(Args)]
 pub struct Slot {
@@ -32,6 +41,7 @@ impl Slot {
         say(match self.name {
             Some(name) => serde_json::to_string(&Verified { file: verify(&config, &name)? })?,
             None => serde_json::to_string(&Station {
+                second: (!has_a_foreign_second(&config)).then_some(config.second),
                 data: config.data,
                 user: geteuid().as_raw(),
                 format: FORMAT,
@@ -40,26 +50,32 @@ impl Slot {
     }
 }
 
-/// Returns the file that this boat needs from the release.
-fn verify(config: &Config, name: &str) -> Result<PathBuf> {
-    let contents = data::glance(config)?;
-    let built = contents.of_each_track().flat_map(|track| &track.built);
-    let mut slots = built.filter_map(|release| Some((own_tracks::slot_of(release)?, release)));
-    let (slot, release) =
-        slots.find(|(slot, _)| slot.name == name).context("no such release is built here")?;
+fn has_a_foreign_second(config: &Config) -> bool {
+    let (second, Some(ours)) = (Replica::at(&config.second), anchor::charter(config)) else { return false };
+    timed::within(data::SECOND_PLACE, move || Ok(second.has_charter(ours.bytes())))
+        .is_ok_and(|it| it == Some(false))
+}
 
-    let (ledgers, track) =
-        (Ledgers::with_records(contents.trust.clone(), &contents.records), release.track());
+/// Returns the file that this boat needs from the release, in whichever place has it intact.
+pub fn verify(config: &Config, name: &str) -> Result<PathBuf> {
+    let contents = data::glance(config).or_else(|error| data::glance_at_second(config).map_err(|_| error))?;
+    let ledgers = Ledgers::with_records(contents.trust.clone(), &contents.records);
+    let mut slots = ledgers.releases().filter_map(|release| Some((own_tracks::slot_of(release)?, release)));
+    let (slot, release) =
+        slots.find(|(slot, _)| slot.name == name).context("no such release is known here")?;
+
+    let track = release.track();
     let has_own_key = contents.trust.founding(track).is_some_and(|founding| founding.key.is_some());
     ensure!(has_own_key, "the track {track} has no release key of its own");
-    ensure!(!ledgers.is_rolled_back(release), "the release is rolled back");
-    let boat = Nameplate::read(&config.identity)?.number;
-    ensure!(ledgers.of(track)?.allows(release, boat), "no stage of the release includes this boat");
+    ensure!(!contents.must_not_run(release), "the release is rolled back");
+    let boat = Nameplate::aboard(&config.identity, &contents.trust)?.number;
+    // Labels decide what a boat may move to, and not what it keeps.
+    let is_staged = ledgers.of(track)?.stages(release).iter().any(|stage| stage.includes(boat));
+    ensure!(is_staged, "no stage of the release includes this boat");
 
-    let folder = config.data.join(version_folder(release));
-    let files = ModelFiles::open(&folder)?.expecting(release.model);
-    let is_intact = Index::of(&files, &Direct).is_ok_and(|index| index.model() == release.model);
-    ensure!(is_intact, "the files are not those that were signed");
+    let open = |folder: PathBuf| open_intact(&folder, release).map(|files| (folder, files));
+    let (folder, files) = open(config.data.join(version_folder(release)))
+        .or_else(|error| open(kept_configs::folder_of(&config.second, release)).map_err(|_| error))?;
     let wanted = (slot.kind == Kind::Program).then(own_tracks::program_for_this_boat);
     let file = files.files().iter().find(|file| wanted.as_ref().is_none_or(|wanted| file.path == *wanted));
     let file = file.with_context(|| format!("the release has no {}", wanted.unwrap_or_default()))?;

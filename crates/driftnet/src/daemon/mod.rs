@@ -35,7 +35,7 @@ mod workers;
 
 use std::{
     collections::BTreeSet,
-    fs, io, mem,
+    fs, io,
     os::unix::fs::MetadataExt,
     panic,
     path::{Path, PathBuf},
@@ -104,10 +104,12 @@ fn run_under(launcher: Option<&Launcher>, config_file: &Path, role: Role) -> Res
         Role::Boat => last_config::load(config_file)?,
         Role::Shore => (last_config::load_as_written(config_file)?, None),
     };
-    let config = &match launcher {
+    let mut launcher = launcher.cloned();
+    let config = &match &mut launcher {
         Some(launcher) => launcher.prepare(config)?,
         None => config,
     };
+    let launcher = launcher.as_ref();
     memory::give_back_large_buffers();
     let _log = log::start(&config.log)?;
     if let Some(error) = &spoilt {
@@ -140,7 +142,7 @@ fn start(
 ) -> Result<(ProtocolLoop, Inbox)> {
     let Data { lock, store, mut contents, late } = data;
     // A worker may still be writing when the daemon stops, so the lock must last until the process is gone.
-    mem::forget(lock);
+    lock.keep_for_good()?;
     let (post, inbox) = inbox::open()?;
     stop_on_signal(post.clone())?;
     launcher.map(|launcher| launcher.listen(post.clone())).transpose()?;
@@ -174,7 +176,7 @@ fn start(
     }
     last_config::keep(config, charter.to_vec())?;
 
-    let upgrader = Upgrader::new(launcher.cloned(), config, &mut contents);
+    let upgrader = Upgrader::new(launcher.cloned(), config, id, &mut contents)?;
     let clock = Clock::start();
     let unix_s = station::unix_s();
     let mut node = driftnet_shore::Station::new(settings, credentials, contents, clock.now(), unix_s);
@@ -211,7 +213,7 @@ fn settings(
 ) -> Result<(String, Settings, Option<Credentials>)> {
     let folder = &config.identity;
     let (Nameplate { number, name }, credentials, retention) = match role {
-        Role::Boat => (Nameplate::read(folder)?, None, Retention::BOAT),
+        Role::Boat => (Nameplate::aboard(folder, trust)?, None, Retention::BOAT),
         Role::Shore => {
             let credentials = signers.credentials(identity::read_roster(folder, trust)?);
             (
@@ -225,11 +227,15 @@ fn settings(
     if let Err(error) = identity::check(folder, number, trust) {
         tracing::warn!(error = format!("{error:#}"), "this station's keys are not in order");
     }
+    let (frame_key, key, licence) = match role {
+        Role::Boat => identity::read_aboard(folder)?,
+        Role::Shore => identity::read_for_radio(folder)?,
+    };
     let settings = Settings {
         id: number,
-        frame_key: identity::read_frame_key(folder)?,
-        key: identity::read_station_key(folder)?,
-        licence: identity::read_licence(folder)?,
+        frame_key,
+        key,
+        licence,
         radio: config.radio.nominal(),
         strategy: config.strategy()?,
         sample_every: config

@@ -41,6 +41,7 @@ mod named_metrics_decide_a_rollout;
 mod no_build_waits_for_parity;
 mod nothing_waits_for_what_is_gone;
 mod old_data_opens_whole;
+mod one_fault_leaves_a_boat_its_model;
 mod only_a_model_that_kept_still_is_signed;
 mod only_a_sound_model_is_shipped;
 mod publishing_tells_the_cost_first;

@@ -326,6 +326,11 @@ impl Node {
         self.log_sender.send(&mut self.link, &mut self.router, log, &self.key, self.ledgers.trust());
     }
 
+    /// No move to a newer version begins on these tracks, until the next call leaves them out.
+    pub fn bar_moves_forward(&mut self, tracks: Vec<TrackName>) {
+        self.gossip.waking.barred = tracks;
+    }
+
     /// The daemon has been told to end. Go on as before until [`may_end`](Self::may_end).
     pub fn end(&mut self, now: Time) {
         self.link.now = now;

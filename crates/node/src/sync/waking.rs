@@ -6,6 +6,7 @@
 //! behind, and a rollback may be among the records that it cannot verify yet.
 
 use driftnet_base::Time;
+use driftnet_release::TrackName;
 
 use super::timers;
 
@@ -22,6 +23,8 @@ pub(crate) struct Waking {
     is_borne_out: bool,
     /// Whether the second place has yet to be read. It may have a rollback or a hold that the data folder lacks.
     pub awaits_a_place: bool,
+    /// The tracks that the driver keeps from moving forward, while the program or config that was started is unproven.
+    pub barred: Vec<TrackName>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,6 +46,7 @@ impl Waking {
             is_sure: false,
             is_borne_out: false,
             awaits_a_place: false,
+            barred: Vec::new(),
         }
     }
 

@@ -74,7 +74,8 @@ impl Track {
                 let is_first_switch = activator.stop().is_none() && !installed.has_loaded(next);
                 is_first_switch && self.monitor.as_ref().is_some_and(|it| it.delays(link.now, next.version))
             };
-            let next = goals.next.as_ref().filter(|next| gossip.waking.may_advance() && !is_delayed(next));
+            let may_advance = gossip.waking.may_advance() && !gossip.waking.barred.contains(&ledger.track());
+            let next = goals.next.as_ref().filter(|next| may_advance && !is_delayed(next));
             // A stage spreads faster than a list, and the list that shore signed with it may hold this boat.
             let is_ahead_of_lists = |next| {
                 let mut own = ledger.stages(next).iter().filter(|stage| stage.includes(link.id));

@@ -17,6 +17,7 @@ use driftnet_node::Hook;
 use driftnet_store::FORMAT;
 
 use crate::{
+    commands::slot,
     config::Config,
     daemon::{
         inbox::{Input, Post},
@@ -24,11 +25,14 @@ use crate::{
     },
     doctor::why_unrunnable,
     overlay::Overlay,
+    timed,
 };
 
 #[derive(Clone)]
 pub struct Launcher {
     pub briefing: Briefing,
+    /// Whether the config's slot says anything of the detectors.
+    pub has_released_commands: bool,
     socket: Arc<UnixStream>,
 }
 
@@ -37,21 +41,46 @@ impl Launcher {
     pub fn find() -> Result<Option<Self>> {
         let Ok(briefing) = env::var(BRIEFING) else { return Ok(None) };
         let briefing = serde_json::from_str(&briefing).with_context(|| format!("cannot read ${BRIEFING}"))?;
-        Ok(Some(Self { briefing, socket: Arc::new(io::stdin().as_fd().try_clone_to_owned()?.into()) }))
+        Ok(Some(Self {
+            briefing,
+            has_released_commands: false,
+            socket: Arc::new(io::stdin().as_fd().try_clone_to_owned()?.into()),
+        }))
     }
 
     /// Returns the config to run on. Call it before anything is written.
-    pub fn prepare(&self, own: Config) -> Result<Config> {
+    pub fn prepare(&mut self, own: Config) -> Result<Config> {
         ensure!(
             self.briefing.format.is_none_or(|readable| FORMAT <= readable),
             "this program writes format {FORMAT}, which the package cannot read"
         );
+        self.take_up_skipped_config(&own);
         let Some(file) = &self.briefing.overlay else { return Ok(own) };
-        let config = Overlay::read(file)?.apply(own)?;
+        let overlay = Overlay::read(file).or_else(|_| Overlay::read(file))?;
+        self.has_released_commands = overlay.has_commands();
+        let config = overlay.apply(own)?;
         if self.briefing.launch.trial.as_ref().is_some_and(|trial| trial.slot.kind == Kind::Config) {
             check_commands(&config)?;
         }
         Ok(config)
+    }
+
+    /// The packaged program may refuse a kept config after one failed read, or for a label that the boat has lost. So a
+    /// program that came by radio verifies it again.
+    fn take_up_skipped_config(&mut self, own: &Config) {
+        let Briefing { launch, slots, overlay, .. } = &mut self.briefing;
+        let is_meant = launch.look_back.is_some()
+            || launch.trial.as_ref().is_some_and(|it| it.slot.kind == Kind::Config);
+        if let Some(kept) = slots.kept.iter().find(|slot| slot.kind == Kind::Config)
+            && launch.slots.iter().any(|slot| slot.kind == Kind::Program)
+            && !(is_meant || launch.slots.contains(kept))
+            && let (own, name) = (own.clone(), kept.name.clone())
+            && let Ok(file) = timed::briefly(move || slot::verify(&own, &name))
+        {
+            launch.slots.retain(|slot| slot.kind != Kind::Config);
+            launch.slots.push(kept.clone());
+            *overlay = Some(file);
+        }
     }
 
     /// Posts what the launcher says. The daemon dies with its launcher, so that the next launcher finds the boat free.

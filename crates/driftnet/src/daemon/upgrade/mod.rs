@@ -15,14 +15,14 @@ mod launcher;
 mod proof;
 mod silence;
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, io, sync::mpsc::Sender, time::Duration};
 
 use driftnet_launcher::{
     Attempts, Kind, Slot,
-    protocol::{ToDaemon, ToLauncher, Trial},
+    protocol::{CANNOT_SAVE, ToDaemon, ToLauncher, Trial},
 };
 use driftnet_node::{Activity, DetectorCall, Hook, Node, Time};
-use driftnet_release::{Release, TrackName};
+use driftnet_release::{BoatId, Content, Release, TrackName};
 use driftnet_store::{Contents, Mark, version_folder};
 
 pub use self::{handover::Handover, launcher::Launcher};
@@ -30,57 +30,107 @@ use self::{proof::SlotProof, silence::ShoreSilence};
 use super::{detector::Exit, timers, tracks::Tracks};
 use crate::{
     config::Config,
+    kept_configs::{self, KeptConfig},
     own_tracks::{kind_of, slot_of, track_of},
     supervisor::Failure,
 };
 
 const NO_LAUNCHER: &str = "the daemon was not started by driftnet-launcher";
+/// The wait after a trial that failed for a fault of the boat's own.
+const REST_AFTER_EXCUSE: Duration = Duration::from_secs(100);
 
 pub struct Upgrader {
     launcher: Option<Launcher>,
     /// The releases in the launcher's slots, whether running or fallbacks.
     in_slots: Vec<Release>,
+    /// The built releases that have passed a trial here. The launcher remembers only two of each kind.
+    proven: Vec<Release>,
+    boat: BoatId,
+    /// This and `silence` are there only under the launcher.
+    kept_configs: Option<Sender<Vec<KeptConfig>>>,
     /// Set until the launcher has kept the slot on trial.
     proof: Option<SlotProof>,
     /// The calls that have yet to be answered.
     calls: BTreeMap<Kind, DetectorCall>,
-    silence: ShoreSilence,
+    silence: Option<ShoreSilence>,
     rests_until: Time,
     is_ending: bool,
 }
 
 impl Upgrader {
     /// Also corrects `contents`, so that the node starts from the versions that really run.
-    pub fn new(launcher: Option<Launcher>, config: &Config, contents: &mut Contents) -> Self {
+    pub fn new(
+        launcher: Option<Launcher>,
+        config: &Config,
+        boat: BoatId,
+        contents: &mut Contents,
+    ) -> io::Result<Self> {
         let briefing = launcher.as_ref().map(|launcher| launcher.briefing.clone()).unwrap_or_default();
         let among =
             |slots: &[Slot], release: &Release| slot_of(release).is_some_and(|it| slots.contains(&it));
         let (running, kept) = (&briefing.launch.slots, &briefing.slots.kept);
         contents.is_planned_start = briefing.is_planned;
         contents.tracks.iter_mut().for_each(|track| track.is_planned_start = briefing.is_planned);
-        let mut in_slots = Vec::new();
+        let (mut in_slots, mut proven) = (Vec::new(), Vec::new());
         for track in contents.tracks.iter_mut().filter(|it| kind_of(it.factory.track()).is_some()) {
-            in_slots.extend(track.built.iter().filter(|it| among(running, it) || among(kept, it)).cloned());
+            let known = track.records.iter().filter_map(|record| record.content.release());
+            let known = known.filter(|it| !track.built.contains(it)).chain(&track.built);
+            let is_in_a_slot = |it: &&Release| {
+                [running, kept, &briefing.slots.set_aside].iter().any(|slots| among(slots, it))
+            };
+            in_slots.extend(known.filter(is_in_a_slot).cloned());
+            let loaded =
+                track.marks.iter().filter(|(it, mark)| mark.has_loaded() && track.built.contains(it));
+            proven.extend(loaded.map(|(release, _)| release.clone()));
             let release = track.built.iter().find(|it| among(running, it)).unwrap_or(&track.factory).clone();
             start_from(track, release, |release| among(kept, release));
         }
-        let proof = briefing.launch.trial.map(|trial| SlotProof::new(track_of(trial.slot.kind), config));
-        Self {
+        let proof = briefing.launch.trial.map(|trial| SlotProof::new(&trial, config));
+        let charter = contents.trust.bytes().clone();
+        Ok(Self {
+            kept_configs: launcher.as_ref().map(|_| kept_configs::keep(config, charter)).transpose()?,
+            silence: launcher.as_ref().map(|_| ShoreSilence::resume(config)).transpose()?,
             launcher,
             in_slots,
+            proven,
+            boat,
             proof,
             calls: BTreeMap::new(),
-            silence: ShoreSilence::new(config.upgrade.look_back_after),
             rests_until: Time(0) + timers::TRIAL_DELAY,
             is_ending: false,
+        })
+    }
+
+    /// Has the second place keep a copy of each config that the launcher has kept.
+    fn copy_configs(&self, node: &Node) {
+        let Some((copies, Launcher { briefing, .. })) =
+            self.kept_configs.as_ref().zip(self.launcher.as_ref())
+        else {
+            return;
+        };
+        let slots = briefing.slots.kept.iter().chain(&briefing.slots.set_aside);
+        let with_records = |slot: &Slot| {
+            let release = self.in_slots.iter().find(|it| slot_of(it).as_ref() == Some(slot))?;
+            let records = || node.ledger_of(release.track()).records();
+            let manifest = records().find(|it| it.content.release() == Some(release))?;
+            let stages = records().filter(|it| matches!(&it.content, Content::Stage(it) if it.release == release.id() && it.includes(self.boat)));
+            Some((release.clone(), stages.chain([manifest]).map(|record| record.bytes.clone()).collect()))
+        };
+        let kept: Option<Vec<_>> = slots.filter(|slot| slot.kind == Kind::Config).map(with_records).collect();
+        // Slots or records that could not be read must not cost the copies.
+        if let Some(kept) = kept.filter(|kept| !kept.is_empty()) {
+            copies.send(kept).expect("a panic ends the daemon");
         }
     }
 
-    /// Logs each live release that the boat has gone back from, and has the boat's reports say why.
+    /// Call once the daemon has started. Logs each live release that the boat has gone back from, and has the boat's
+    /// reports say why.
     pub fn tell_of_returns(&self, node: &Node, tracks: &mut Tracks) {
+        self.copy_configs(node);
         let Some(Launcher { briefing, .. }) = &self.launcher else { return };
         for release in node.ledgers().iter().flat_map(|ledger| ledger.live()) {
-            let left = slot_of(release).filter(|slot| !briefing.launch.slots.contains(slot));
+            let left = slot_of(release)
+                .filter(|slot| !briefing.launch.slots.contains(slot) && !briefing.slots.kept.contains(slot));
             let Some(attempts) = left.and_then(|slot| briefing.slots.attempts_on(&slot)) else { continue };
             let (track, version, gave_up) = (release.track(), release.version, attempts.are_used_up());
             tracing::warn!(
@@ -99,8 +149,9 @@ impl Upgrader {
     pub fn start_command(&mut self, now: Time, node: &mut Node, tracks: &mut Tracks, call: DetectorCall) {
         let slot = slot_for(&call);
         let attempts = self.launcher.as_ref().and_then(|it| it.briefing.slots.attempts_on(&slot));
-        if let Some(failure) =
-            attempts.filter(|it| it.are_used_up() && call.hook == Hook::Check).map(failure_of)
+        if let Some(failure) = attempts
+            .filter(|it| it.are_used_up() && !it.reason.starts_with(CANNOT_SAVE) && call.hook == Hook::Check)
+            .map(failure_of)
         {
             // The node now remembers the failure. If the operator orders a retry, the count begins again.
             self.forget(now, node, &slot);
@@ -123,6 +174,7 @@ impl Upgrader {
                 if let Some(Launcher { briefing, .. }) = &mut self.launcher {
                     briefing.launch.trial.iter().for_each(|trial| briefing.slots.keep(&trial.slot));
                 }
+                self.copy_configs(node);
             }
         }
         self.review(now, node, tracks);
@@ -149,21 +201,16 @@ impl Upgrader {
     fn review(&mut self, now: Time, node: &mut Node, tracks: &mut Tracks) {
         let rolled_back = self.in_slots.extract_if(.., |release| node.ledgers().is_rolled_back(release));
         for slot in Vec::from_iter(rolled_back.filter_map(|release| slot_of(&release))) {
+            self.return_if_need_be(now, node, slot.kind);
             self.forget(now, node, &slot);
         }
         if let (Some(proof), Some(launcher), false) = (&mut self.proof, &self.launcher, self.is_ending) {
             proof.review(node, launcher);
         }
-        let briefing = self.launcher.as_ref().map(|launcher| &launcher.briefing);
-        let kept = briefing.filter(|it| it.launch.look_back.is_none()).map_or(&[][..], |it| &it.slots.kept);
-        if let Some(look_back) = self.silence.review(now, node, kept).filter(|_| self.may_switch(now, node)) {
-            tracing::warn!(
-                event = "looking_back",
-                "shore has long been silent; trying older releases for a moment"
-            );
-            self.tell(ToLauncher::LookBack(look_back));
-            self.end(now, node);
-        }
+        // One thing changes at a time, so that a model is never judged by a config or program that is itself in doubt.
+        let is_in_doubt = self.proof.is_some() || self.is_looking_back();
+        node.bar_moves_forward(model_tracks(node).filter(|_| is_in_doubt).collect());
+        self.review_silence(now, node);
         // The program goes before the config, which may have keys that only the new program knows.
         for (kind, call) in std::mem::take(&mut self.calls) {
             match self.advance(now, node, &call) {
@@ -171,6 +218,65 @@ impl Upgrader {
                 None => _ = self.calls.insert(kind, call),
             }
         }
+    }
+
+    fn is_looking_back(&self) -> bool {
+        self.launcher.as_ref().is_some_and(|launcher| launcher.briefing.launch.look_back.is_some())
+    }
+
+    fn review_silence(&mut self, now: Time, node: &mut Node) {
+        let (may_switch, is_looking_back) = (self.may_switch(now, node), self.is_looking_back());
+        let Some((silence, launcher)) = self.silence.as_mut().zip(self.launcher.as_ref()) else { return };
+        let kept = &launcher.briefing.slots.kept;
+        let Some(newest) = kept.first().filter(|_| !is_looking_back && !self.is_ending) else { return };
+        silence.review(now, node);
+        if self.proof.is_none() && !self.calls.contains_key(&newest.kind) {
+            node.ask_shore(track_of(newest.kind), silence.is_long() && node.hops_to_shore().is_some());
+        }
+        if silence.is_too_long() && may_switch {
+            tracing::warn!(
+                event = "looking_back",
+                "shore has long been silent; trying older releases for a moment"
+            );
+            launcher.tell(ToLauncher::LookBack(silence.look_back(
+                node,
+                kept,
+                launcher.has_released_commands,
+            )));
+            self.end(now, node);
+        }
+    }
+
+    /// Call when a slot is rolled back, before the launcher is told. If the boat's last good release is one that the
+    /// launcher has dropped, the way back to it is a trial that needs no shore.
+    fn return_if_need_be(&mut self, now: Time, node: &mut Node, kind: Kind) {
+        let live = self
+            .proven
+            .iter()
+            .chain(&self.in_slots)
+            .filter(|it| it.track() == track_of(kind) && !node.ledgers().is_rolled_back(it));
+        let dropped = live.max_by_key(|release| release.version).filter(|it| !self.in_slots.contains(it));
+        if let Some(slot) = dropped.and_then(slot_of)
+            && self.proof.is_none()
+            && !(self.is_ending || self.is_looking_back())
+        {
+            let limit_s = timers::TRIAL_TIMEOUT.as_secs() as u32;
+            self.tell(ToLauncher::Try(Trial { slot, contact_s: Trial::NO_CONTACT, limit_s }));
+            self.end(now, node);
+        }
+    }
+
+    /// Whether the slot's last trial says nothing against it: the disk refused its result, or a detector is down without
+    /// the slot too.
+    fn is_excused(&self, node: &Node, slot: &Slot) -> bool {
+        let attempts = self.launcher.as_ref().and_then(|it| {
+            it.briefing.slots.attempts_on(slot).filter(|_| !it.briefing.slots.kept.contains(slot))
+        });
+        attempts.is_some_and(|attempts| {
+            attempts.reason.starts_with(CANNOT_SAVE)
+                || proof::blames_a_detector(&attempts.reason)
+                    && model_tracks(node).any(|track| node.activity(track) == Activity::Down)
+        })
     }
 
     /// Returns the call's answer, once it has one.
@@ -194,6 +300,10 @@ impl Upgrader {
 
     /// Shore's answer to this daemon is the control for the trial: if the next gets none, the slot is the likely cause.
     fn try_when_ready(&mut self, now: Time, node: &mut Node, call: &DetectorCall) {
+        if self.may_switch(now, node) && self.is_excused(node, &slot_for(call)) {
+            self.forget(now, node, &slot_for(call));
+            self.rests_until = now + REST_AFTER_EXCUSE;
+        }
         node.ask_shore(call.track, self.may_switch(now, node) && node.hops_to_shore().is_some());
         if node.has_answer(call.track) {
             let [contact_s, limit_s] = [timers::TRIAL_CONTACT_TIMEOUT, timers::TRIAL_TIMEOUT]

@@ -2,15 +2,25 @@
 
 use std::collections::BTreeSet;
 
-use driftnet_launcher::protocol::ToLauncher;
+use driftnet_launcher::protocol::{ToLauncher, Trial};
 use driftnet_node::{Activity, Hook, Node};
 use driftnet_release::TrackName;
 
 use super::{Launcher, model_tracks};
-use crate::{config::Config, daemon::detector::Exit, health_output::HealthOutput};
+use crate::{config::Config, daemon::detector::Exit, health_output::HealthOutput, own_tracks::track_of};
+
+const NO_SIGN: &str = "the detector gave no sign of running";
+const LOAD_FAILED: &str = "`activate` failed";
+
+/// Whether a trial that ended for this reason may have ended for a detector's own fault.
+pub fn blames_a_detector(reason: &str) -> bool {
+    reason == NO_SIGN || reason.starts_with(LOAD_FAILED)
+}
 
 pub struct SlotProof {
     pub track: TrackName,
+    /// The slot has passed a trial before, and a rollback has sent the boat back to it.
+    is_a_return: bool,
     is_in_contact: bool,
     hops: Option<u8>,
     is_answered: bool,
@@ -20,15 +30,24 @@ pub struct SlotProof {
 }
 
 impl SlotProof {
-    pub fn new(track: TrackName, config: &Config) -> Self {
+    pub fn new(trial: &Trial, config: &Config) -> Self {
+        let (track, is_a_return) = (track_of(trial.slot.kind), trial.contact_s == Trial::NO_CONTACT);
         let scored = config.tracks.iter().filter(|(_, detector)| detector.health.is_some());
         let unscored = scored.map(|(&track, _)| track).collect();
-        Self { track, is_in_contact: false, hops: None, is_answered: false, unscored, last_said: None }
+        Self {
+            track,
+            is_a_return,
+            is_in_contact: false,
+            hops: None,
+            is_answered: false,
+            unscored,
+            last_said: None,
+        }
     }
 
     /// Tells the launcher what is still lacking, or that the slot is to be kept.
     pub fn review(&mut self, node: &mut Node, launcher: &Launcher) {
-        self.is_answered |= node.has_answer(self.track);
+        self.is_answered |= self.is_a_return || node.has_answer(self.track);
         node.ask_shore(self.track, !self.is_answered);
         if std::mem::replace(&mut self.hops, node.hops_to_shore()) != self.hops {
             // The boats behind this one may be on trial too, and have lost their way to shore with its restart.
@@ -44,10 +63,9 @@ impl SlotProof {
             activity => activity == Activity::Running && !self.unscored.contains(&track),
         };
         let message = match () {
+            () if self.is_a_return => ToLauncher::Keep,
             () if !self.is_answered => ToLauncher::Lacking("shore did not answer".into()),
-            () if !model_tracks(node).all(runs) => {
-                ToLauncher::Lacking("the detector gave no sign of running".into())
-            }
+            () if !model_tracks(node).all(runs) => ToLauncher::Lacking(NO_SIGN.into()),
             () => ToLauncher::Keep,
         };
         if self.last_said.replace(message.clone()).as_ref() != Some(&message) {
@@ -59,7 +77,7 @@ impl SlotProof {
     /// because the detector may be off until the boat has gone back.
     pub fn note(&mut self, Exit { call, result, .. }: &Exit) -> Result<(), String> {
         match result {
-            Err(failure) if call.hook.loads() => return Err(format!("`activate` failed: {failure}")),
+            Err(failure) if call.hook.loads() => return Err(format!("{LOAD_FAILED}: {failure}")),
             Ok(printed)
                 if call.hook == Hook::Health && !HealthOutput::parse(printed).metrics().is_empty() =>
             {

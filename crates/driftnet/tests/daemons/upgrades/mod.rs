@@ -2,8 +2,10 @@
 //! itself supervises, since that is the kind most easily lost.
 
 mod a_boat_goes_back;
+mod a_boat_keeps_what_it_has_earned;
 mod a_fleet_upgrades_itself;
 mod a_power_cut_strands_no_boat;
+mod no_one_file_breaks_a_promise;
 mod only_what_is_signed_starts;
 
 use std::{
@@ -16,7 +18,10 @@ use std::{
 
 use serde_json::Value;
 
-use crate::harbour::{DRIFTNET, Harbour};
+use crate::{
+    faulty_disk::FaultyDisk,
+    harbour::{DRIFTNET, Harbour},
+};
 
 const LAUNCHER: &str = env!("CARGO_BIN_EXE_driftnet-launcher");
 const PROGRAM: &str = "driftnet";
@@ -36,6 +41,13 @@ health_every = '1s'
 fn launcher() -> Command {
     let mut launcher = Command::new(LAUNCHER);
     launcher.arg(DRIFTNET);
+    launcher
+}
+
+/// The launcher, and all that it starts, on a faulty disk.
+fn launcher_on(disk: &FaultyDisk) -> Command {
+    let mut launcher = launcher();
+    launcher.envs(disk.driftnet().get_envs().map(|(name, value)| (name, value.unwrap())));
     launcher
 }
 

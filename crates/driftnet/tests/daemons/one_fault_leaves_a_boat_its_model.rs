@@ -1,0 +1,86 @@
+//! Damage costs a boat only what the damaged file holds.
+
+use std::fs;
+
+use rustix::process::Signal;
+
+use crate::{
+    faulty_disk::{Calls, EIO, Effect, FaultyDisk},
+    harbour::Harbour,
+};
+
+fn on_version_2() -> Harbour {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.configure("auk", "[detector]\nactivate = 'cat data/current/name > runs'\nstop = ': > runs'");
+    harbour.start_all();
+    harbour.release(2);
+    harbour.wait_for("auk", "activated", 2);
+    harbour
+}
+
+fn switch_off(harbour: &mut Harbour) {
+    harbour.stop("auk", Signal::TERM);
+    fs::remove_file(harbour.path("auk/runs")).unwrap();
+}
+
+fn wait_loaded(harbour: &Harbour, version: &str) {
+    harbour
+        .wait_until(&format!("the detector has version {version}"), || harbour.read("auk/runs") == version);
+}
+
+#[test]
+fn a_name_that_cannot_be_looked_at() {
+    let (mut harbour, disk) = (on_version_2(), FaultyDisk::new());
+    switch_off(&mut harbour);
+    let faults = [".link", "auk/data/log-tail"].map(|name| disk.fault(Calls::STAT, name, EIO));
+    assert!(harbour.run_with(disk.driftnet(), "guard --config auk/driftnet.toml").status.success());
+    harbour.start_with("auk", disk.driftnet());
+    wait_loaded(&harbour, "2");
+    harbour.at_shore("rollback 2");
+    wait_loaded(&harbour, "1");
+    assert!(faults[0].struck() > 0);
+}
+
+#[test]
+fn a_disk_that_fails_or_hangs_on_every_write() {
+    let (mut harbour, disk) = (on_version_2(), FaultyDisk::new());
+    switch_off(&mut harbour);
+    let failing = disk.fault(Calls::CHANGE, "auk/data", EIO);
+    harbour.start_with("auk", disk.driftnet());
+    wait_loaded(&harbour, "2");
+    drop(failing);
+
+    switch_off(&mut harbour);
+    harbour.stop("shore", Signal::TERM);
+    harbour.start_with("auk", disk.driftnet());
+    let _hung = disk.fault(Calls::CHANGE, "auk/data", Effect::Hang);
+    wait_loaded(&harbour, "2");
+}
+
+#[test]
+fn a_damaged_file_of_its_identity() {
+    let mut harbour = on_version_2();
+    for name in ["boat.key", "frame.key", "boat.toml", "licence"] {
+        switch_off(&mut harbour);
+        let file = harbour.path("auk/identity").join(name);
+        fs::rename(&file, harbour.path("sound")).unwrap();
+        if name != "licence" {
+            fs::write(&file, "rot").unwrap();
+        }
+        harbour.start("auk");
+        wait_loaded(&harbour, "2");
+        fs::rename(harbour.path("sound"), file).unwrap();
+    }
+}
+
+#[test]
+fn a_data_folder_that_is_emptied_under_the_daemon() {
+    let harbour = on_version_2();
+    fs::rename(harbour.path("auk/data"), harbour.path("gone")).unwrap();
+    fs::create_dir_all(harbour.path("auk/data")).unwrap();
+    harbour.wait_until("the scrub has noticed", || harbour.path("auk/data/charter.a").exists());
+    harbour
+        .wait_until("it has a model again", || harbour.is_current("auk", 1) || harbour.is_current("auk", 2));
+    harbour.wait_running("auk", 2);
+    harbour.refused("recover --config auk/driftnet.toml", &["already running"]);
+}
