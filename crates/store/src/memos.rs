@@ -4,11 +4,13 @@
 //!   bit, and `serial` tells the later of two copies. A file with neither was written by such a program, and is the earlier.
 //! - Each place is written by a thread of its own, so neither waits for the other, and no caller waits for either.
 //! - A write that fails is tried again until it succeeds.
+//! - Only the station's user can read a memo, since one may quote the config.
 
 use std::{
     collections::BTreeMap,
     fs::{self, File},
     io::{self, Write},
+    os::unix::fs::OpenOptionsExt,
     path::{Path, PathBuf},
     sync::{
         atomic::{AtomicU64, Ordering},
@@ -160,7 +162,7 @@ fn serve(place: PathBuf, refills: bool, orders: Receiver<Order>) {
 fn write(place: &Path, name: &str, bytes: &[u8]) -> io::Result<()> {
     check_format(&RealDisk::new(place))?;
     let path = place.join(format!("{name}.new"));
-    let mut draft = File::create(&path)?;
+    let mut draft = File::options().write(true).create(true).truncate(true).mode(0o600).open(&path)?;
     draft.write_all(bytes)?;
     draft.sync_all()?;
     fs::rename(path, place.join(name))?;

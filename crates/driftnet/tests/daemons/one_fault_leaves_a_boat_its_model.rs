@@ -1,7 +1,9 @@
 //! Damage costs a boat only what the damaged file holds.
 
-use std::fs;
+use std::{fs, sync::Arc};
 
+use driftnet_release::{Content, Direct};
+use driftnet_store::{RealDisk, Store};
 use rustix::process::Signal;
 
 use crate::{
@@ -83,4 +85,24 @@ fn a_data_folder_that_is_emptied_under_the_daemon() {
         .wait_until("it has a model again", || harbour.is_current("auk", 1) || harbour.is_current("auk", 2));
     harbour.wait_running("auk", 2);
     harbour.refused("recover --config auk/driftnet.toml", &["already running"]);
+}
+
+/// A known issue. A full copy-on-write file system refuses even a write into the log's reserve, in both places.
+#[test]
+#[should_panic(expected = "the rollback is lost")]
+fn a_full_disk_on_which_no_reserve_works() {
+    let (mut harbour, disk) = (on_version_2(), FaultyDisk::new());
+    switch_off(&mut harbour);
+    harbour.start_with("auk", disk.driftnet());
+    let _full =
+        ["auk/data", "auk/second"].map(|place| disk.fault(Calls::WRITE, place, Effect::Fail(libc::ENOSPC)));
+    harbour.at_shore("rollback 2");
+    harbour.wait_for("auk", "heard_rollback", 2);
+    ["shore", "auk"].into_iter().for_each(|station| _ = harbour.stop(station, Signal::KILL));
+    let (_, contents) =
+        Store::open(Arc::new(RealDisk::only_to_read(harbour.path("auk/data"))), Arc::new(Direct)).unwrap();
+    assert!(
+        contents.records.iter().any(|it| matches!(it.content, Content::Rollback(_))),
+        "the rollback is lost"
+    );
 }

@@ -313,9 +313,10 @@ impl Installed {
 
     pub fn add(&mut self, release: &Release, now: Time) {
         self.unfinished.retain(|other| other != release);
+        // This may be the base that a newer version's repair lacked, and that repair is then worth waiting for.
+        self.built.range_mut(key(release)..).for_each(|(_, built)| built.needs_help = false);
         let built = self.built.entry(key(release)).or_insert_with(|| Built::new(release, None));
         built.damaged = false;
-        built.needs_help = false;
         built.made_at = Some(now);
         // A factory version that has come over the air is a fallback from the start, as a provisioned one is.
         built.loaded |= release.is_factory();

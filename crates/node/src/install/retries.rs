@@ -5,12 +5,12 @@
 //! so the tries are few. A failed `activate` is held against a version only once the control has loaded: until then the
 //! computer may just be going down.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use driftnet_base::{Time, backoff};
-use driftnet_release::Release;
+use driftnet_release::{Release, ReleaseId};
 
-use super::{Activator, Installed, streak::Streak, timers};
+use super::{Activator, Installed, timers};
 use crate::output::{Event, Outputs};
 
 const MOST_TRIES: u32 = 3;
@@ -19,9 +19,10 @@ const MOST_TRIES: u32 = 3;
 pub(crate) struct Retries {
     /// Whether the last `health` gave no score.
     pub unscored: bool,
-    latest: Option<LoadFailure>,
+    /// The failures that are still to be judged or excused. Several versions may fail during one outage.
+    open: Vec<LoadFailure>,
     /// How often a release has been tried again in this run of the daemon.
-    tried: Streak,
+    tried: BTreeMap<ReleaseId, u32>,
 }
 
 struct LoadFailure {
@@ -43,15 +44,32 @@ enum Control {
 impl Retries {
     pub fn review(&mut self, now: Time, out: &mut Outputs, installed: &mut Installed, activator: &Activator) {
         if let Some(release) = installed.take_latest_failure() {
-            self.latest = Some(LoadFailure { release, at: now, down_at: None, control: Control::Awaited });
+            self.open.retain(|failure| failure.release != release);
+            self.open.push(LoadFailure { release, at: now, down_at: None, control: Control::Awaited });
         }
-        self.judge(now, out, installed, activator);
-        self.excuse(now, out, installed, activator);
+        self.open.retain_mut(|failure| {
+            let tries = self.tried.entry(failure.release.id()).or_default();
+            let is_open = failure.judge(now, out, installed, activator, *tries);
+            if is_open && *tries < MOST_TRIES {
+                let wait = backoff(timers::VERSION_RETRY, *tries, Duration::MAX);
+                *tries += u32::from(failure.excuse(now, out, installed, activator, self.unscored, wait));
+            }
+            is_open
+        });
     }
+}
 
-    fn judge(&mut self, now: Time, out: &mut Outputs, installed: &mut Installed, activator: &Activator) {
-        let Some(LoadFailure { release, at, down_at, control }) = &mut self.latest else { return };
-        let tries = self.tried.of(release);
+impl LoadFailure {
+    /// Returns whether the failure is still open.
+    fn judge(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        installed: &mut Installed,
+        activator: &Activator,
+        tries: u32,
+    ) -> bool {
+        let Self { release, at, down_at, control } = self;
         if *control == Control::Awaited && activator.refuses_any() {
             *control = Control::Refused;
         }
@@ -62,29 +80,33 @@ impl Retries {
             *control = Control::Loaded;
         }
         let is_final = tries == MOST_TRIES || down_at.is_none() && now - *at > timers::DETECTOR_DOWN_WINDOW;
-        if !installed.is_given_up(release) || is_final && *control == Control::Loaded {
-            self.latest = None;
-        }
+        installed.is_given_up(release) && !(is_final && *control == Control::Loaded)
     }
 
-    fn excuse(&mut self, now: Time, out: &mut Outputs, installed: &mut Installed, activator: &Activator) {
-        let Some(LoadFailure { release, down_at, .. }) = &mut self.latest else { return };
-        let tries = self.tried.of(release);
-        if tries == MOST_TRIES {
-            return;
-        }
-        if self.unscored || activator.refuses_any() {
+    /// Gives the version another try once a detector that was down has been back for `wait`, and returns whether it has.
+    fn excuse(
+        &mut self,
+        now: Time,
+        out: &mut Outputs,
+        installed: &mut Installed,
+        activator: &Activator,
+        unscored: bool,
+        wait: Duration,
+    ) -> bool {
+        let Self { release, down_at, .. } = self;
+        if unscored || activator.refuses_any() {
             if down_at.is_none() && activator.is_verifying() {
-                return;
+                return false;
             }
             // The cure may well be a restart, so the disk must not go on saying that the version failed.
             if down_at.replace(now).is_none() {
                 installed.save_tries(out, release, false);
             }
-        } else if down_at.is_some_and(|at| now - at >= backoff(timers::VERSION_RETRY, tries, Duration::MAX)) {
+        } else if down_at.is_some_and(|at| now - at >= wait) {
             out.event(Event::Retrying { version: release.version });
             installed.excuse(release);
-            self.tried.add(release);
+            return true;
         }
+        false
     }
 }

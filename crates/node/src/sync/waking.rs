@@ -80,6 +80,11 @@ impl Waking {
         self.amended_at = Some(now);
     }
 
+    /// When the last amendment came, unless the time for catching up is over.
+    pub fn amended_at(&self, now: Time) -> Option<Time> {
+        self.amended_at.filter(|_| now - self.started < timers::MAX_CATCHING_UP)
+    }
+
     pub fn note_import(&mut self) {
         self.has_imported = true;
     }
@@ -89,9 +94,8 @@ impl Waking {
         let has_passed = |since: Option<Time>, span| since.is_some_and(|since| now - since >= span);
         let has_given_up = has_passed(Some(self.started), timers::AGREEMENT_TIMEOUT);
         let agrees = agrees && has_passed(Some(self.started), timers::LISTEN_TIME);
-        let is_catching_up = !agrees
-            && self.amended_at.is_some_and(|at| now - at < timers::AGREEMENT_TIMEOUT)
-            && !has_passed(Some(self.started), timers::MAX_CATCHING_UP);
+        let is_catching_up =
+            !agrees && self.amended_at(now).is_some_and(|at| now - at < timers::AGREEMENT_TIMEOUT);
         self.is_sure |= agrees && hears_shore || has_given_up && !is_catching_up;
         self.is_borne_out |=
             agrees && has_witnesses && has_passed(Some(self.started), timers::WITNESS_LISTEN_TIME);

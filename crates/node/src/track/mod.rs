@@ -149,6 +149,7 @@ impl Track {
         self.follow_shores_hold(shared);
         let Shared { link, out, ledger, gossip, .. } = shared;
         if !self.activator.may_load() {
+            self.activator.note_amendment(gossip.waking.amended_at(link.now));
             self.activator.note_fade(gossip.may_be_in_a_fade(link));
         }
         self.activator.command(link.now, out, ledger, &mut self.installed);

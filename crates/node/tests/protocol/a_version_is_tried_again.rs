@@ -91,3 +91,16 @@ fn an_order_does_not_change_which_stage_is_judged() {
     bench.hear(&order(&second, 1, 1));
     assert_eq!(bench.node.ledger().on_trial().unwrap().1.boats, None);
 }
+
+#[test]
+fn a_broken_version_that_fails_in_the_same_outage_does_not_hide_the_good_one() {
+    let (mut bench, second) = staged();
+    pass(&mut bench, 5, |_| false);
+    // The detector is back for a moment, in which the next version comes.
+    while bench.node.status().running.is_none() {
+        pass(&mut bench, 1, |version| version == 1);
+    }
+    bench.deliver(&publish(3, &second));
+    pass(&mut bench, 600, |version| version != 3);
+    assert!(bench.runs(&second));
+}

@@ -39,6 +39,7 @@ mod a_version_is_tried_again;
 mod a_voucher_counts_only_with_its_senders_proof;
 mod any_order_keeps_the_promises;
 mod corruption_never_reaches_the_detector;
+mod damage_costs_only_what_it_strikes;
 mod disk_use_stays_bounded;
 mod every_want_is_advertised;
 mod lies_about_reports_are_bounded;

@@ -20,6 +20,8 @@ pub(super) struct Startup {
     has_company: bool,
     /// Whether shore may be about to tell the boat what no boat in range knows.
     may_be_in_a_fade: bool,
+    /// Until when the boat counts as still getting amendments that it had missed.
+    amending_until: Time,
     /// Whether an earlier run may have spent some of this revert's time.
     is_resumed: bool,
     /// Whether the daemon has started into a revert, after several runs that may each have ended while the fallback waited.
@@ -53,7 +55,9 @@ impl Startup {
         self.woke_at.is_none()
             && !self.keeps_restarting
             && (self.has_company || uptime < USUAL_WAKING)
-            && (reverting_for < usual_wait || self.may_be_in_a_fade && has_time_to_spare)
+            && (reverting_for < usual_wait
+                || now < self.amending_until
+                || self.may_be_in_a_fade && has_time_to_spare)
     }
 }
 
@@ -111,6 +115,13 @@ impl Activator {
 
     pub fn resume_slowest_load(&mut self, took: Duration) {
         self.speeds.slowest_load = took;
+    }
+
+    /// `at` is when the last missed amendment came, while the boat is catching up. The rollback of its own version may be
+    /// behind the next. So a mere suspicion goes on waiting, and is ended by `stop` if need be. A revert does not wait.
+    pub fn note_amendment(&mut self, at: Option<Time>) {
+        self.startup.amending_until =
+            at.filter(|_| !self.detector.is_reverting()).map_or(Time(0), |at| at + WAKING_TIMEOUT);
     }
 
     pub fn note_fade(&mut self, is_possible: bool) {
