@@ -100,6 +100,29 @@ fn one_that_cannot_be_read_keeps_a_detector_from_starting_by_itself() {
 }
 
 #[test]
+fn guard_looks_at_the_link_though_the_daemon_vouches_for_a_version() {
+    let mut harbour = after_a_rollback();
+    harbour.start("a");
+    harbour.wait_running("a", 1);
+    fs::rename(harbour.path("a/data"), harbour.path("a/newer")).unwrap();
+    fs::rename(harbour.path("a/old"), harbour.path("a/data")).unwrap();
+    let passes = harbour.run("guard --config a/driftnet.toml").status.success();
+    assert!(!passes || !harbour.is_current("a", 2), "the guard passed it");
+}
+
+#[test]
+fn shore_signs_a_summary_and_boats_pass_it_on() {
+    let harbour = Harbour::running(&["a", "b"]);
+    (2..=3).for_each(|version| harbour.publish(version));
+    (2..=3).for_each(|version| _ = harbour.at_shore(&format!("rollback {version}")));
+    harbour.wait_until("the far boat has it", || {
+        let summary =
+            driftnet_release::Summary::claimed(&fs::read(harbour.path("b/data/summary")).unwrap_or_default());
+        summary.is_some_and(|it| it.versions().map(|version| version.0).eq([2, 3]))
+    });
+}
+
+#[test]
 fn recover_merges_the_two_places_both_ways() {
     let harbour = after_a_rollback();
     bring_back(&harbour, "a");
