@@ -2,15 +2,18 @@
 //! trusts them.
 //!
 //! A boat that is alone must still run a model, so its wait to load one has a timeout. Its wait to move to a newer one
-//! has none.
+//! has none. Each amendment that it had missed begins the timeout again, up to a bound: that proves that the boat is
+//! behind, and a rollback may be among the records that it cannot verify yet.
 
 use driftnet_base::Time;
+use driftnet_release::TrackName;
 
 use super::timers;
 
 pub(crate) struct Waking {
     started: Time,
     first_heard: Option<Time>,
+    amended_at: Option<Time>,
     /// Whether the crew has imported stages. Their bundle speaks for the fleet where no radio does.
     has_imported: bool,
     phase: WakePhase,
@@ -18,6 +21,10 @@ pub(crate) struct Waking {
     is_sure: bool,
     /// Whether [witnesses](super::witnesses) have agreed. That is enough to load a model, but not to move forward.
     is_borne_out: bool,
+    /// Whether the second place has yet to be read. It may have a rollback or a hold that the data folder lacks.
+    pub awaits_a_place: bool,
+    /// The tracks that the driver keeps from moving forward, while the program or config that was started is unproven.
+    pub barred: Vec<TrackName>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,10 +40,13 @@ impl Waking {
         Self {
             started: now,
             first_heard: None,
+            amended_at: None,
             has_imported: false,
             phase: WakePhase::Listening,
             is_sure: false,
             is_borne_out: false,
+            awaits_a_place: false,
+            barred: Vec::new(),
         }
     }
 
@@ -53,7 +63,7 @@ impl Waking {
     }
 
     pub fn may_advance(&self) -> bool {
-        self.phase == WakePhase::Met && self.is_sure
+        self.phase == WakePhase::Met && self.is_sure && !self.awaits_a_place
     }
 
     pub fn heard_a_station(&mut self, now: Time) {
@@ -66,6 +76,15 @@ impl Waking {
         self.phase = self.phase.max(WakePhase::Alone);
     }
 
+    pub fn note_amendment(&mut self, now: Time) {
+        self.amended_at = Some(now);
+    }
+
+    /// When the last amendment came, unless the time for catching up is over.
+    pub fn amended_at(&self, now: Time) -> Option<Time> {
+        self.amended_at.filter(|_| now - self.started < timers::MAX_CATCHING_UP)
+    }
+
     pub fn note_import(&mut self) {
         self.has_imported = true;
     }
@@ -75,7 +94,9 @@ impl Waking {
         let has_passed = |since: Option<Time>, span| since.is_some_and(|since| now - since >= span);
         let has_given_up = has_passed(Some(self.started), timers::AGREEMENT_TIMEOUT);
         let agrees = agrees && has_passed(Some(self.started), timers::LISTEN_TIME);
-        self.is_sure |= agrees && hears_shore || has_given_up;
+        let is_catching_up =
+            !agrees && self.amended_at(now).is_some_and(|at| now - at < timers::AGREEMENT_TIMEOUT);
+        self.is_sure |= agrees && hears_shore || has_given_up && !is_catching_up;
         self.is_borne_out |=
             agrees && has_witnesses && has_passed(Some(self.started), timers::WITNESS_LISTEN_TIME);
         if agrees

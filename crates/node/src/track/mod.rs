@@ -5,6 +5,7 @@
 
 mod corruption;
 mod health;
+mod holds;
 mod jobs;
 mod status;
 mod versions;
@@ -104,7 +105,7 @@ impl Track {
             builder: Builder::new(now, &link.radio),
             search: Search::default(),
             activator,
-            shore_hold: ShoreHold::resume(now, contents.hold.as_ref()),
+            shore_hold: ShoreHold::resume(now, ledger, &contents.hold),
             retries: Retries::default(),
             scrubber: Scrubber::new(now, retention.scrub_bytes_per_second, !at_shore),
             parities: at_shore.then(|| Parities::new(now)),
@@ -148,6 +149,7 @@ impl Track {
         self.follow_shores_hold(shared);
         let Shared { link, out, ledger, gossip, .. } = shared;
         if !self.activator.may_load() {
+            self.activator.note_amendment(gossip.waking.amended_at(link.now));
             self.activator.note_fade(gossip.may_be_in_a_fade(link));
         }
         self.activator.command(link.now, out, ledger, &mut self.installed);
