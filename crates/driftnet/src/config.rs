@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use driftnet_node::{Coordinates, Hook, LEAST_SHARE, Position, RadioKind, Retention, transfer};
 use driftnet_release::TrackName;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 
 /// What `enrol` and `new-shore` write, for the operator to edit.
 pub const STARTER: &str = include_str!("starter.toml");
@@ -244,7 +244,7 @@ impl TryFrom<PositionKeys> for PositionSource {
     }
 }
 
-#[derive(Clone, Debug, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Detector {
     pub check: Option<CommandLine>,
@@ -252,13 +252,13 @@ pub struct Detector {
     pub activate_folder: Option<CommandLine>,
     pub health: Option<CommandLine>,
     pub stop: Option<CommandLine>,
-    #[serde(deserialize_with = "duration")]
+    #[serde(deserialize_with = "duration", serialize_with = "as_written")]
     check_limit: Duration,
-    #[serde(deserialize_with = "duration")]
+    #[serde(deserialize_with = "duration", serialize_with = "as_written")]
     pub activate_limit: Duration,
-    #[serde(deserialize_with = "duration")]
+    #[serde(deserialize_with = "duration", serialize_with = "as_written")]
     health_limit: Duration,
-    #[serde(deserialize_with = "duration")]
+    #[serde(deserialize_with = "duration", serialize_with = "as_written")]
     pub health_every: Duration,
 }
 
@@ -266,7 +266,17 @@ fn duration<'de, D: serde::Deserializer<'de>>(text: D) -> Result<Duration, D::Er
     crate::commands::quantities::duration(&String::deserialize(text)?).map_err(serde::de::Error::custom)
 }
 
+fn as_written<S: serde::Serializer>(duration: &Duration, out: S) -> Result<S::Ok, S::Error> {
+    out.collect_str(&humantime::format_duration(*duration))
+}
+
 impl Detector {
+    /// Takes the other's commands that load and stop a model, and keeps its own that judge one.
+    pub fn take_control_from(&mut self, other: Self) {
+        let Self { activate, activate_folder, stop, activate_limit, .. } = other;
+        *self = Self { activate, activate_folder, stop, activate_limit, ..self.clone() };
+    }
+
     /// The heading under which a track's commands are written.
     pub fn table(track: TrackName) -> String {
         if track.is_default() { "[detector]".into() } else { format!("[tracks.{track}]") }
@@ -318,8 +328,8 @@ impl Default for Detector {
     }
 }
 
-#[derive(Clone, Debug, Deserialize)]
-#[serde(try_from = "toml::Value")]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "toml::Value", into = "Vec<String>")]
 pub struct CommandLine {
     pub program: String,
     pub arguments: Vec<String>,
@@ -344,6 +354,12 @@ pub fn non_blank_command<'de, D: serde::Deserializer<'de>>(
         return Err(serde::de::Error::custom("the command is blank; write one, or remove this key"));
     }
     Ok(Some(line))
+}
+
+impl From<CommandLine> for Vec<String> {
+    fn from(line: CommandLine) -> Self {
+        [vec![line.program], line.arguments].concat()
+    }
 }
 
 impl TryFrom<toml::Value> for CommandLine {

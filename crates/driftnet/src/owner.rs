@@ -5,6 +5,7 @@
 
 use std::{
     fs::{self, Metadata},
+    iter,
     os::unix::fs::MetadataExt,
     path::{self, Path, PathBuf},
 };
@@ -19,7 +20,7 @@ use rustix::{
 
 use crate::{
     config::{self, Config},
-    files, identity, last_config,
+    files, identity, last_config, timed,
 };
 
 /// If this is root, it becomes the user whose station that is, for good. Call it before any thread is started: each
@@ -32,18 +33,25 @@ pub fn become_owner(config_file: &Path, is_daemon: bool) -> Result<()> {
     let usual = path::absolute(config_file)?.with_file_name(config::DATA);
     let config = last_config::load(config_file).ok().map(|(config, _)| config);
     let data = config.as_ref().map_or(usual, |config| config.data.clone());
-    let Some(folder) = data.ancestors().find_map(|folder| fs::metadata(folder).ok()) else { return Ok(()) };
-    let above: Vec<_> = data.ancestors().filter_map(|above| fs::metadata(above).ok()).collect();
+    // On a disk that hangs the daemon must still run `stop`, so the station's other folders stand in.
+    let others = config.iter().flat_map(|config| [config.second.clone(), config.folder.clone()]);
+    let above = iter::once(data.clone()).chain(others).find_map(with_those_above).unwrap_or_default();
+    let Some(folder) = above.first() else { return Ok(()) };
     let is_roots_own = is_daemon && config.is_some_and(|config| has_keys_of_root(&config));
-    if folder.uid() == 0 || is_roots_own || above.iter().any(|above| shuts_out(above, &folder)) {
+    if folder.uid() == 0 || is_roots_own || above.iter().any(|above| shuts_out(above, folder)) {
         return Ok(());
     }
-    let groups: Vec<_> = above.iter().filter_map(|above| group_to_enter(above, &folder)).collect();
+    let groups: Vec<_> = above.iter().filter_map(|above| group_to_enter(above, folder)).collect();
     let (user, group) = (Uid::from_raw(folder.uid()), Gid::from_raw(folder.gid()));
     set_thread_groups(&groups)
         .and_then(|()| set_thread_res_gid(group, group, group))
         .and_then(|()| set_thread_res_uid(user, user, user))
         .with_context(|| format!("cannot become the owner of {}; run this as that user", data.display()))
+}
+
+/// The folder and all that lead to it, nearest first, without those that do not exist. `None` if the disk does not answer.
+fn with_those_above(folder: PathBuf) -> Option<Vec<Metadata>> {
+    timed::briefly(move || Ok(folder.ancestors().filter_map(|it| fs::metadata(it).ok()).collect())).ok()
 }
 
 /// Puts a copy of this user's own in the place of each file that is another's and cannot be written, as an earlier

@@ -38,7 +38,7 @@ pub mod wire;
 pub use cut::cut;
 pub use driftnet_base::{Coordinates, EARTH_RADIUS, LEAST_SHARE, Position, Radio, RadioKind, Time};
 pub use driftnet_transfer as transfer;
-pub use install::{LOADED_BY, Stop};
+pub use install::{LOADED_BY, STOP_AFTER, STOP_LIMIT, Stop};
 pub use ledger::{Ledger, LedgerError, Ledgers, Withdrawal};
 pub use node::{Node, ReleaseStatus, Settings, Status};
 pub use output::{Answer, DetectorCall, Event, Hook, Notice, Output, Outputs, Ticket, Unconfirmed};

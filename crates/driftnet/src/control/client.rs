@@ -114,7 +114,8 @@ impl Client {
         let Reply::Status { name, status, traffic, fleet } = self.ask(Request::Status)? else {
             bail!(MISMATCH)
         };
-        let unconfirmed = status.running.is_some() && !self.with_activate.contains(&self.track);
+        let is_controlled = status.controls_detector.unwrap_or(self.with_activate.contains(&self.track));
+        let unconfirmed = status.running.is_some() && !is_controlled;
         Ok(StationStatus { name, status, traffic, unconfirmed, fleet })
     }
 

@@ -4,21 +4,28 @@
 //! - Nothing that a command starts outlives it, with one exception. What a successful `activate` leaves running
 //!   may be the detector itself, so it lives until the next `activate` or `stop`, or the end of the daemon.
 //!   Under the launcher it lives until the launcher ends, so that it outlasts an upgrade.
-//! - While some process of an earlier command cannot be killed, no `activate` or `stop` counts as a success: that
-//!   process could still load a model.
+//! - Another user's process cannot be killed. If a load has left one, `stop` runs before the next load, in place of the
+//!   kill. If its command was cut short, it may yet undo a later command, which is then done again.
 //! - A command that the shell cannot find or run says nothing of its version, unless it runs for another version.
 
 use std::{
-    collections::BTreeMap, fs, io, net::Shutdown, os::unix::net::UnixStream, path::PathBuf, process,
-    sync::mpsc, time::Duration,
+    collections::BTreeMap,
+    fs, io,
+    net::Shutdown,
+    os::unix::net::UnixStream,
+    path::PathBuf,
+    process,
+    sync::mpsc,
+    time::{Duration, Instant},
 };
 
 use driftnet_launcher::{protocol::BRIEFING, systemd};
-use driftnet_node::{Answer, DetectorCall, Hook};
+use driftnet_node::{Answer, DetectorCall, Hook, STOP_LIMIT};
 use driftnet_release::{TrackName, Version};
-use driftnet_store::{current_link, version_in};
+use driftnet_store::{Saving, current_link, version_in};
 
 use super::{
+    detector_record::DetectorRecord,
     inbox::{Input, Post},
     spawn_thread, timers,
 };
@@ -26,12 +33,14 @@ use crate::{
     config::{self, CommandLine, Config},
     doctor::why_unrunnable,
     health_output::HealthOutput,
-    supervisor::{Brand, Failure, Supervisor, kill_tagged},
+    supervisor::{Brand, Failure, Outcome, Supervisor, kill_tagged},
 };
 
 /// The protocol loop's handle on the thread that runs the commands.
 pub struct HookRunner {
+    track: TrackName,
     commands: config::Detector,
+    record: DetectorRecord,
     tasks: mpsc::Sender<(HookTask, mpsc::Sender<()>)>,
     /// Counts calls, so that the exit of an aborted command is not taken for its successor's.
     serial: u64,
@@ -43,6 +52,8 @@ struct Running {
     sockets: Vec<UnixStream>,
     /// Hangs up once all of the command's processes are gone.
     ended: mpsc::Receiver<()>,
+    /// If this command changed the record: the commands that were in it before.
+    replaced: Option<Option<config::Detector>>,
 }
 
 struct HookTask {
@@ -52,6 +63,10 @@ struct HookTask {
     limit: Duration,
     /// Both ends of a socket for each run that may be needed. A `check` may be run again, on the old version.
     sockets: Vec<(UnixStream, UnixStream)>,
+    /// The `stop` that goes with a load.
+    stop: Option<CommandLine>,
+    /// A change to the record of the detectors, which should be on a disk before the command runs.
+    saving: Option<Saving>,
 }
 
 impl HookTask {
@@ -65,7 +80,7 @@ impl HookTask {
         let runs = if call.hook == Hook::Check { 2 } else { 1 };
         let sockets = (0..runs).map(|_| UnixStream::pair()).collect::<io::Result<Vec<_>>>()?;
         let handles = sockets.iter().map(|(near, _)| near.try_clone()).collect::<io::Result<_>>()?;
-        Ok((Self { call, serial, line: line.clone(), limit, sockets }, handles))
+        Ok((Self { call, serial, line: line.clone(), limit, sockets, stop: None, saving: None }, handles))
     }
 }
 
@@ -77,16 +92,34 @@ pub struct Exit {
 }
 
 impl HookRunner {
-    pub fn new(config: &Config, boat: &str, post: Post) -> io::Result<Self> {
+    pub fn new(config: &Config, boat: &str, record: &DetectorRecord, post: Post) -> io::Result<Self> {
         let (tasks, queue) = mpsc::channel();
         let runner = HookThread::new(config, boat);
         spawn_thread("detector", move || runner.serve(queue, &post))?;
-        Ok(Self { commands: config.detector.clone(), tasks, serial: 0, running: None })
+        let (track, commands, record) = (config.track, config.detector.clone(), record.clone());
+        Ok(Self { track, commands, record, tasks, serial: 0, running: None })
+    }
+
+    pub fn commands(&self) -> &config::Detector {
+        &self.commands
+    }
+
+    /// Takes the recorded commands if it has none. Returns whether it did.
+    pub fn recall_commands(&mut self) -> bool {
+        let recorded = self.commands.activate.is_none().then(|| self.record.commands(self.track)).flatten();
+        recorded.map(|recorded| self.commands.take_control_from(recorded)).is_some()
+    }
+
+    /// Records that the detector may have a model, and that these commands control it. Returns the save, if that is news.
+    pub fn take_charge(&self) -> Option<Saving> {
+        self.record.note(self.track, self.commands.activate.is_some().then(|| self.commands.clone()))
     }
 
     /// Returns the answer if it is known at once. Otherwise an [`Exit`] comes to the inbox.
     pub fn start(&mut self, call: DetectorCall) -> Option<Answer> {
         assert!(self.running.is_none(), "the node makes one call at a time");
+        let recorded = self.record.commands(self.track);
+        let saving = call.hook.loads().then(|| self.take_charge()).flatten();
         let Some((line, limit)) = self.commands.command(call.hook) else {
             return Some(Answer::unset(call.hook));
         };
@@ -94,7 +127,9 @@ impl HookRunner {
             Ok((task, sockets)) => {
                 let (alive, ended) = mpsc::channel();
                 self.serial = task.serial;
-                self.running = Some(Running { sockets, ended });
+                let replaced = saving.is_some().then_some(recorded);
+                let task = HookTask { stop: self.commands.stop.clone(), saving, ..task };
+                self.running = Some(Running { sockets, ended, replaced });
                 self.tasks.send((task, alive)).expect("the thread lives as long as the daemon");
                 None
             }
@@ -107,7 +142,7 @@ impl HookRunner {
 
     /// Waits for the command to die, or it could load a model after the boat has said that it heard its rollback.
     pub fn abort(&mut self) {
-        if let Some(Running { sockets, ended }) = self.running.take() {
+        if let Some(Running { sockets, ended, .. }) = self.running.take() {
             // This fails only if the command has ended already.
             sockets.iter().for_each(|socket| _ = socket.shutdown(Shutdown::Both));
             let _ = ended.recv_timeout(timers::ABORT_TIMEOUT);
@@ -116,8 +151,12 @@ impl HookRunner {
 
     /// The answer for the node, unless the command was aborted.
     pub fn finish(&mut self, exit: &Exit) -> Option<Answer> {
-        self.running.take_if(|_| exit.serial == self.serial)?;
+        let running = self.running.take_if(|_| exit.serial == self.serial)?;
         let Err(failure) = &exit.result else { return Some(Answer::Passed) };
+        if let Some(earlier) = running.replaced {
+            // Commands that have never worked must not outlast the config that brought them.
+            self.record.note(self.track, earlier);
+        }
         complain(&exit.call, &failure.to_string());
         Some(failure.answer())
     }
@@ -142,13 +181,24 @@ impl Exit {
 /// Runs `stop` with no node, and so for no known version. Returns whether it succeeded.
 pub fn stop(config: &Config, boat: &str) -> bool {
     let Some((line, limit)) = config.detector.command(Hook::Stop) else { return false };
-    let call = DetectorCall {
-        track: config.track,
-        hook: Hook::Stop,
-        version: Version::UNKNOWN,
-        folder: current_link(config.track),
-    };
-    HookTask::new(call, 1, line, limit).is_ok_and(|(task, _)| HookThread::new(config, boat).run(task).is_ok())
+    HookThread::new(config, boat).run_unasked(blind_stop(config.track), line, limit)
+}
+
+/// Starts a supervisor that runs this `stop` if the daemon has died by the time that it is `due`, on the boot clock.
+pub fn stop_if_dead(
+    config: &Config,
+    boat: &str,
+    line: &CommandLine,
+    due: Duration,
+    socket: UnixStream,
+) -> io::Result<Supervisor> {
+    let (runner, call) = (HookThread::new(config, boat), blind_stop(config.track));
+    let command = runner.prepare(Supervisor::deputy(line, runner.brand(), due), &call);
+    Supervisor::start(command, format!("{}Deputy", runner.this_run()), socket.try_clone()?, socket)
+}
+
+fn blind_stop(track: TrackName) -> DetectorCall {
+    DetectorCall { track, hook: Hook::Stop, version: Version::UNKNOWN, folder: current_link(track) }
 }
 
 /// Runs `check` or `health` for the doctor. `None` if the command is not set.
@@ -174,12 +224,24 @@ struct HookThread {
     spared: Option<Supervisor>,
     /// Whether what earlier daemons left running has been killed. Until a model is loaded or stopped, that may be the detector.
     has_cleared: bool,
-    /// The supervisors that were told to end, and have not.
-    unkilled: Vec<Supervisor>,
+    /// Whether a load has left a process that could not be killed, and no `stop` has run since.
+    owes_a_stop: bool,
+    stragglers: Vec<Straggler>,
+    /// The last command that loaded or stopped the detector, with its limit, if it succeeded.
+    in_force: Option<(DetectorCall, CommandLine, Duration)>,
     /// The last call for which the shell could run its command, of each hook that has had one.
     last_run: Vec<DetectorCall>,
     /// Whether what the commands print is dropped, as it must be where stdout carries the doctor's findings.
     is_quiet: bool,
+}
+
+/// A command whose processes were told to end, and have not.
+struct Straggler {
+    supervisor: Supervisor,
+    /// Whether the command loads or stops a model, and was cut short before it had done so.
+    may_act: bool,
+    /// When such a command has had its whole time limit again, and so has most likely done what it was going to.
+    overdue_at: Option<Instant>,
 }
 
 impl HookThread {
@@ -192,23 +254,88 @@ impl HookThread {
             data,
             spared: None,
             has_cleared: false,
-            unkilled: Vec::new(),
+            owes_a_stop: false,
+            stragglers: Vec::new(),
+            in_force: None,
             last_run: Vec::new(),
             is_quiet: false,
         }
     }
 
     fn serve(mut self, queue: mpsc::Receiver<(HookTask, mpsc::Sender<()>)>, post: &Post) {
-        for (task, alive) in queue {
-            let (call, serial) = (task.call.clone(), task.serial);
-            let result = self.run(task);
-            drop(alive);
-            post.send(Input::Detector(Exit { call, serial, result }));
+        loop {
+            let poll = |it: &Straggler| {
+                it.overdue_at.map_or(timers::OVERDUE_STRAGGLER_POLL, |_| timers::STRAGGLER_POLL)
+            };
+            match queue.recv_timeout(self.stragglers.iter().map(poll).min().unwrap_or(Duration::MAX)) {
+                Ok((task, alive)) => {
+                    let (call, serial) = (task.call.clone(), task.serial);
+                    let result = self.run(task);
+                    drop(alive);
+                    post.send(Input::Detector(Exit { call, serial, result }));
+                }
+                Err(mpsc::RecvTimeoutError::Timeout) if self.may_have_been_undone() => self.redo(post),
+                Err(mpsc::RecvTimeoutError::Timeout) => {}
+                Err(mpsc::RecvTimeoutError::Disconnected) => return,
+            }
+        }
+    }
+
+    /// Whether a straggler that may act has just ended, or just become overdue.
+    fn may_have_been_undone(&mut self) -> bool {
+        let mut may_have_acted = false;
+        self.stragglers.retain_mut(|it| {
+            let has_ended = it.supervisor.has_ended();
+            let is_overdue = it.overdue_at.take_if(|at| *at <= Instant::now()).is_some();
+            may_have_acted |= it.may_act && (has_ended || is_overdue);
+            // A supervisor must be reaped. What it leaves is the daemon's orphan.
+            !has_ended && (it.may_act || !it.supervisor.has_exited())
+        });
+        may_have_acted
+    }
+
+    /// Only the node may load a model, since it verifies that first.
+    fn redo(&mut self, post: &Post) {
+        match self.in_force.clone() {
+            Some((call, line, limit)) if call.hook == Hook::Stop => _ = self.run_unasked(call, &line, limit),
+            Some(_) => post.send(Input::DetectorInDoubt(self.track)),
+            None => {}
+        }
+    }
+
+    /// Runs a command for which no node waits. Returns whether it succeeded.
+    fn run_unasked(&mut self, call: DetectorCall, line: &CommandLine, limit: Duration) -> bool {
+        HookTask::new(call, 0, line, limit).is_ok_and(|(task, _)| self.run(task).is_ok())
+    }
+
+    /// Ends what the last load left running, in this run of the daemon or an earlier one.
+    fn end_last_load(&mut self) {
+        if !std::mem::replace(&mut self.has_cleared, true) {
+            let (station, this_run) = (self.station(), self.this_run());
+            self.owes_a_stop |= !kill_tagged(|tag| tag.starts_with(&station) && !tag.starts_with(&this_run));
+            self.owes_a_stop |= !self.brand().kill_earlier_runs();
+        }
+        if let Some(spared) = self.spared.take() {
+            self.owes_a_stop |= !self.end(spared, None);
         }
     }
 
     fn run(&mut self, mut task: HookTask) -> Result<String, Failure> {
         let call = task.call.clone();
+        if let Some(Saving { data, second }) = &task.saving {
+            // No disk may hold up a revert, and a save that fails is tried again.
+            let deadline = Instant::now() + timers::DETECTOR_RECORD_TIMEOUT;
+            [data, second]
+                .iter()
+                .for_each(|it| _ = it.recv_timeout(deadline.saturating_duration_since(Instant::now())));
+        }
+        if changes_model(call.hook) {
+            self.end_last_load();
+        }
+        if let Some(stop) = task.stop.as_ref().filter(|_| call.hook.loads() && self.owes_a_stop) {
+            // A `stop` may fail only because it found nothing to stop, so the load has the last word.
+            self.run_unasked(blind_stop(self.track), stop, STOP_LIMIT);
+        }
         match self.run_once(&mut task) {
             Err(failure) if failure.is_shells() => {
                 Err(Failure { ran: self.runs_for_another_version(task), ..failure })
@@ -244,24 +371,32 @@ impl HookThread {
 
     fn run_once(
         &mut self,
-        HookTask { call, serial, line, limit, sockets }: &mut HookTask,
+        HookTask { call, serial, line, limit, sockets, .. }: &mut HookTask,
     ) -> Result<String, Failure> {
-        let (serial, sockets) = (*serial, sockets.pop().expect("a task has sockets for each run"));
-        let station = format!("{}{} in {}, run ", self.boat, self.track.flag(), self.data.display());
-        let this_run = format!("{station}{}, ", process::id());
-        let brand = Brand::new(&station, process::id());
-        let changes_model = call.hook.loads() || call.hook == Hook::Stop;
-        if changes_model && !std::mem::replace(&mut self.has_cleared, true) {
-            kill_tagged(|tag| tag.starts_with(&station) && !tag.starts_with(&this_run));
-            brand.kill_earlier_runs();
+        let (hook, sockets) = (call.hook, sockets.pop().expect("a task has sockets for each run"));
+        let command =
+            self.prepare(Supervisor::command(line, self.brand(), hook == Hook::Health, hook.loads()), call);
+        let tag = format!("{}{hook:?} {serial}", self.this_run());
+        let mut supervisor = Supervisor::start(command, tag, sockets.0, sockets.1)
+            .map_err(|error| format!("cannot start its supervisor: {error}"))?;
+        let Outcome { result, left_running } = supervisor.wait(*limit);
+        if changes_model(hook) {
+            self.in_force = result.is_ok().then(|| (call.clone(), line.clone(), *limit));
+            self.owes_a_stop &= hook != Hook::Stop;
         }
-        if let Some(spared) = self.spared.take_if(|_| changes_model) {
-            self.end(spared);
+        if !left_running {
+            supervisor.end();
+        } else if hook.loads() && result.is_ok() {
+            self.spared = Some(supervisor);
+        } else {
+            let may_act_for = (changes_model(hook) && result.is_err()).then_some(*limit);
+            self.owes_a_stop |= !self.end(supervisor, may_act_for) && hook.loads();
         }
-        self.unkilled.retain_mut(|supervisor| !supervisor.has_ended());
-        let may_be_undone = changes_model && !self.unkilled.is_empty();
+        result
+    }
 
-        let mut command = Supervisor::command(line, brand, call.hook == Hook::Health, call.hook.loads());
+    /// Gives a supervisor the folder and the variables that the manual promises its command.
+    fn prepare(&self, mut command: process::Command, call: &DetectorCall) -> process::Command {
         command
             .current_dir(&self.working_folder)
             .env("DRIFTNET_BOAT", &self.boat)
@@ -275,28 +410,39 @@ impl HookThread {
         if self.is_quiet {
             command.stdout(process::Stdio::null()).stderr(process::Stdio::null());
         }
-        let tag = format!("{this_run}{:?} {serial}", call.hook);
-        let mut supervisor = Supervisor::start(command, tag, sockets.0, sockets.1)
-            .map_err(|error| format!("cannot start its supervisor: {error}"))?;
-        let outcome = supervisor.wait(*limit);
-        if !outcome.left_running {
-            supervisor.end();
-        } else if call.hook.loads() && outcome.result.is_ok() {
-            self.spared = Some(supervisor);
-        } else {
-            self.end(supervisor);
-        }
-        if may_be_undone {
-            return Err("a process of an earlier command still runs, and cannot be killed".to_owned().into());
-        }
-        outcome.result
+        command
     }
 
-    fn end(&mut self, mut supervisor: Supervisor) {
-        if !supervisor.end() {
-            self.unkilled.push(supervisor);
-        }
+    /// Begins the tag of every process of this track's, in any run of the daemon.
+    fn station(&self) -> String {
+        format!("{}{} in {}, run ", self.boat, self.track.flag(), self.data.display())
     }
+
+    fn this_run(&self) -> String {
+        format!("{}{}, ", self.station(), process::id())
+    }
+
+    fn brand(&self) -> Brand {
+        Brand::new(&self.station(), process::id())
+    }
+
+    /// Returns whether all of the command's processes are gone.
+    fn end(&mut self, mut supervisor: Supervisor, may_act_for: Option<Duration>) -> bool {
+        let has_ended = supervisor.end();
+        if !has_ended && (may_act_for.is_some() || !supervisor.has_exited()) {
+            let overdue_at = may_act_for.and_then(|limit| Instant::now().checked_add(limit));
+            // The daemon cannot tell its orphans apart, so this straggler ends only when the overdue ones have.
+            self.stragglers.retain_mut(|it| {
+                may_act_for.is_none() || it.overdue_at.is_some() || !it.supervisor.has_exited()
+            });
+            self.stragglers.push(Straggler { supervisor, may_act: may_act_for.is_some(), overdue_at });
+        }
+        has_ended
+    }
+}
+
+fn changes_model(hook: Hook) -> bool {
+    hook.loads() || hook == Hook::Stop
 }
 
 fn complain(call: &DetectorCall, reason: &str) {

@@ -30,6 +30,8 @@ pub struct Symptoms(Option<mpsc::SyncSender<Symptom>>);
 pub enum Symptom {
     Ended(DetectorCall, Option<Failure>),
     DiskError(String),
+    /// The commands that the config lacks have been found in the record of the detectors.
+    CommandsFound,
 }
 
 /// What outlasts a restart.
@@ -50,7 +52,7 @@ impl Symptoms {
             no_health: takes_commands && config.detector.health.is_none(),
             ..Diagnosis::default()
         };
-        spawn_thread("diagnosis", move || serve(data, track, is_planned_start, &fixed, &symptoms, &post))?;
+        spawn_thread("diagnosis", move || serve(data, track, is_planned_start, fixed, &symptoms, &post))?;
         Ok(Self(Some(sender)))
     }
 
@@ -59,12 +61,12 @@ impl Symptoms {
     }
 }
 
-/// `fixed` has what cannot change while the daemon runs.
+/// `fixed` has what the program and the config settle.
 fn serve(
     data: PathBuf,
     track: TrackName,
     is_planned_start: bool,
-    fixed: &Diagnosis,
+    mut fixed: Diagnosis,
     symptoms: &mpsc::Receiver<Symptom>,
     post: &Post,
 ) {
@@ -99,6 +101,7 @@ fn serve(
         match symptoms.recv_timeout(timers::DIAGNOSIS_INTERVAL) {
             Ok(Symptom::Ended(call, failed)) => failure = after(failure, &call, failed),
             Ok(Symptom::DiskError(text)) => error = Some((trouble(&text), Instant::now())),
+            Ok(Symptom::CommandsFound) => fixed.no_activate = false,
             Err(mpsc::RecvTimeoutError::Timeout) => {}
             Err(mpsc::RecvTimeoutError::Disconnected) => return,
         }

@@ -24,6 +24,8 @@ pub enum Input {
     Backhaul(driftnet_shore::backhaul::Input),
     Done(Done),
     Detector(Exit),
+    /// Something other than the node's last command may have changed what the track's detector has.
+    DetectorInDoubt(TrackName),
     Diagnosis(TrackName, Diagnosis),
     Launcher(driftnet_launcher::protocol::ToDaemon),
     Operator(VerifiedCall),

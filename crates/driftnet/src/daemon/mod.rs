@@ -12,6 +12,7 @@ mod addresses;
 pub mod backhaul;
 mod boat_logs;
 pub mod detector;
+mod detector_record;
 mod diagnosis;
 mod inbox;
 pub mod lease;
@@ -59,6 +60,7 @@ use signal_hook::{
 pub use self::udp::bind;
 use self::{
     addresses::Addresses,
+    detector_record::DetectorRecord,
     inbox::{Inbox, Input, Post},
     operator::Operator,
     signers::Signers,
@@ -120,7 +122,11 @@ fn run_under(launcher: Option<&Launcher>, config_file: &Path, role: Role) -> Res
     die_with_any_thread();
     supervisor::adopt_orphans();
     launcher.iter().for_each(|launcher| supervisor::spare_until_end_of(launcher.briefing.pid));
-    let (station, inbox) = starting::guard(config, role, |data| start(config, role, launcher, data))?;
+    let mut handover = launcher.cloned().map(Handover::inherit);
+    let (mut station, inbox) = starting::guard(config, role, handover.as_mut(), |config, record, data| {
+        start(config, role, launcher, record, data)
+    })?;
+    station.handover = handover.inspect(|handover| handover.resume_listening(&mut station.node));
     let no_data = spoilt.as_ref().and_then(|error| error.downcast_ref()).cloned();
     let tracks = station.node.ledgers().trust().tracks();
     no_data.map(|no_data| end_once_mounted(no_data, config.data.clone(), tracks)).transpose()?;
@@ -136,6 +142,7 @@ fn start(
     config: &Config,
     role: Role,
     launcher: Option<&Launcher>,
+    record: DetectorRecord,
     data: Data,
 ) -> Result<(ProtocolLoop, Inbox)> {
     let Data { lock, store, mut contents, late } = data;
@@ -183,7 +190,7 @@ fn start(
     holds.into_iter().for_each(|(track, left)| node.resume_hold(track, left));
     let is_planned = launcher.is_some_and(|it| it.briefing.is_planned);
     let station = ProtocolLoop {
-        handover: launcher.map(|launcher| Handover::new(launcher.clone(), config, &mut node)),
+        handover: None,
         upgrader,
         node,
         id,
@@ -192,7 +199,7 @@ fn start(
         backhaul,
         addresses: Addresses::new(config.radio.neighbours.clone()),
         workers: Workers::start(store, &post)?,
-        tracks: Tracks::start(config, role, is_planned, &name, &tracks, post)?,
+        tracks: Tracks::start(config, role, is_planned, &name, &tracks, record, post)?,
         operator: Operator::new(name.clone(), access),
         signers,
         boat_logs,

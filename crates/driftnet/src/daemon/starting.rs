@@ -5,55 +5,116 @@
 //! A daemon that is started by some other user than the station's leaves it alone too.
 
 use std::{
+    collections::BTreeSet,
     io,
-    sync::{OnceLock, mpsc},
-    thread,
+    sync::{
+        OnceLock,
+        mpsc::{self, Receiver, RecvTimeoutError},
+    },
+    thread::{self, Scope},
 };
 
 use anyhow::Result;
 use driftnet_release::TrackName;
 use driftnet_store::Contents;
 
-use super::{Role, detector, timers};
+use super::{Role, detector, detector_record::DetectorRecord, stop_deadline, timers, upgrade::Handover};
 use crate::{
     config::Config,
     control::Client,
     data::{Data, SECOND_PLACE, glance},
     identity::{self, Nameplate},
     lock::Taken,
+    replica::boot_clock::since_boot,
 };
 
-/// Opens the data folder, and hands it to `start`, which must do all else that can fail or hang.
-pub fn guard<T>(config: &Config, role: Role, start: impl FnOnce(Data) -> Result<T>) -> Result<T> {
+/// Opens the data folder, and hands it to `start`, which must do all else that can fail or hang. `start` also gets the
+/// record of the detectors, and the config as that completes it.
+pub fn guard<T>(
+    config: &Config,
+    role: Role,
+    handover: Option<&mut Handover>,
+    start: impl FnOnce(&Config, DetectorRecord, Data) -> Result<T>,
+) -> Result<T> {
     if role == Role::Shore {
-        return start(Data::open_both(config, SECOND_PLACE)?);
+        return start(config, DetectorRecord::default(), Data::open_both(config, SECOND_PLACE)?);
     }
-    let boat = Nameplate::read(&config.identity).map(|plate| plate.name).unwrap_or_default();
-    let safe_tracks = &OnceLock::<Vec<_>>::new();
+    let is_partial = handover.as_ref().is_some_and(|handover| handover.lacks_kept_config());
+    let guard = &Guard {
+        config,
+        boat: Nameplate::read(&config.identity).map(|plate| plate.name).unwrap_or_default(),
+        record: DetectorRecord::open(config)?,
+        at_risk: OnceLock::new(),
+    };
     thread::scope(|scope| {
         let (tell, started) = mpsc::channel();
-        scope.spawn(move || {
-            if started.recv_timeout(timers::START_TIMEOUT) != Ok(true) {
-                let is_unsafe =
-                    |track: &&TrackName| safe_tracks.get().is_none_or(|safe| !safe.contains(*track));
-                stop_all(config, &boat, config.tracks.keys().filter(is_unsafe).copied().collect());
-            }
-        });
+        scope.spawn(move || guard.watch(scope, &started, handover));
         let data = Data::open_aboard(config, SECOND_PLACE);
-        safe_tracks.get_or_init(|| need_no_stop(config, &data));
-        let result = data.and_then(start);
-        // Nobody listens if the limit has passed.
-        let _ = tell.send(result.is_ok());
+        at_risk(config, &data).into_iter().for_each(|tracks| _ = guard.at_risk.set(tracks));
+        guard.record.wait_until_read();
+        let result = data
+            .and_then(|data| start(&guard.record.complete(config, is_partial), guard.record.clone(), data));
+        tell.send(result.is_ok()).expect("the watch lasts until it has heard this");
         result
     })
 }
 
-/// Stops all the tracks at once, so that one `stop` that hangs holds up no other.
-fn stop_all(config: &Config, boat: &str, tracks: Vec<TrackName>) {
-    thread::scope(|scope| {
-        for track in tracks {
+struct Guard<'a> {
+    config: &'a Config,
+    boat: String,
+    record: DetectorRecord,
+    /// The tracks whose detectors may have a rolled-back version. Until that is known, all may.
+    at_risk: OnceLock<Vec<TrackName>>,
+}
+
+impl Guard<'_> {
+    /// Stops each detector that is at risk once the start has failed, or has used up that detector's time.
+    fn watch<'scope>(
+        &'scope self,
+        scope: &'scope Scope<'scope, '_>,
+        started: &Receiver<bool>,
+        mut handover: Option<&mut Handover>,
+    ) {
+        let limit = since_boot() + timers::START_TIMEOUT;
+        let mut outcome = started.recv_timeout(timers::SLOW_START);
+        let notes = outcome.err().and_then(|_| stop_deadline::left_owed(self.config, self.tracks()).ok());
+        let (mut owed, mut stopped) = (Vec::new(), BTreeSet::new());
+        while outcome != Ok(true) {
+            let (now, has_failed) = (since_boot(), outcome != Err(RecvTimeoutError::Timeout));
+            owed.extend(notes.iter().flat_map(Receiver::try_iter).flatten());
+            for track in self.tracks() {
+                let is_due =
+                    has_failed || now >= limit || owed.iter().any(|&(it, due)| it == track && now >= due);
+                if is_due && self.at_risk.get().is_none_or(|it| it.contains(&track)) && stopped.insert(track)
+                {
+                    handover.iter_mut().for_each(|handover| handover.forget(track));
+                    self.stop(scope, track);
+                }
+            }
+            if has_failed {
+                return;
+            }
+            outcome = started.recv_timeout(timers::SLOW_START_POLL);
+        }
+    }
+
+    fn tracks(&self) -> Vec<TrackName> {
+        Vec::from_iter(BTreeSet::from_iter(self.config.tracks.keys().copied().chain(self.record.tracks())))
+    }
+
+    /// If the config's `stop` is not the recorded one, either may be the one that works, so both run. Each has a thread
+    /// of its own, so that one which hangs holds up no other.
+    fn stop<'scope>(&'scope self, scope: &'scope Scope<'scope, '_>, track: TrackName) {
+        let config = self.config.on_track(track);
+        let mut all = Vec::from_iter(self.record.commands(track));
+        if all.iter().all(|recorded| config.detector.stop.is_some() && config.detector.stop != recorded.stop)
+        {
+            all.push(config.detector.clone());
+        }
+        for detector in all {
+            let config = Config { detector, ..config.clone() };
             let stop = move || {
-                let stopped = detector::stop(&config.on_track(track), boat);
+                let stopped = detector::stop(&config, &self.boat);
                 let track = Some(track.as_str()).filter(|_| !track.is_default());
                 tracing::error!(
                     event = "cannot_start",
@@ -62,26 +123,26 @@ fn stop_all(config: &Config, boat: &str, tracks: Vec<TrackName>) {
                     "the detector may have a rolled-back version"
                 );
             };
-            thread::Builder::new().spawn_scoped(scope, stop).map_or_else(|_| stop(), drop);
+            thread::Builder::new().spawn_scoped(scope, stop.clone()).map_or_else(|_| stop(), drop);
         }
-    });
+    }
 }
 
-fn need_no_stop(config: &Config, data: &Result<Data>) -> Vec<TrackName> {
-    let all_if = |is_so: bool| config.tracks.keys().copied().filter(|_| is_so).collect();
-    let clear_in = |contents: &Contents| {
-        config.tracks.keys().copied().filter(|&track| contents.of(track).is_none_or(is_clear)).collect()
+/// `None` if nothing shows which tracks are at risk.
+fn at_risk(config: &Config, data: &Result<Data>) -> Option<Vec<TrackName>> {
+    let unclear_in = |contents: &Contents| {
+        contents.of_each_track().filter(|it| !is_clear(it)).map(|it| it.factory.track()).collect()
     };
     match data {
-        Ok(data) => clear_in(&data.contents),
+        Ok(data) => Some(unclear_in(&data.contents)),
         // A daemon that is killed keeps its lock for as long as one of its threads is stuck on the disk.
         Err(error) if error.is::<Taken>() => {
             match Client::new(config).with_timeout(timers::OTHER_DAEMON_TIMEOUT).status() {
-                Ok(_) => all_if(true),
-                Err(_) => glance(config).as_ref().map(clear_in).unwrap_or_default(),
+                Ok(_) => Some(Vec::new()),
+                Err(_) => glance(config).as_ref().map(unclear_in).ok(),
             }
         }
-        Err(error) => all_if(is_denied(error) && is_a_stranger(config)),
+        Err(error) => (is_denied(error) && is_a_stranger(config)).then(Vec::new),
     }
 }
 

@@ -10,7 +10,7 @@ use std::{
 
 use anyhow::Result;
 use driftnet_node::{DetectorCall, Event, Frame, Output, Time, wire::MAX_DATAGRAM};
-use driftnet_release::BoatId;
+use driftnet_release::{BoatId, TrackName};
 use driftnet_shore::{self as shore, AuditAction, Verdict};
 
 use super::{
@@ -97,6 +97,7 @@ impl ProtocolLoop {
                 self.upgrader.note_exit(now, node, &exit);
                 self.tracks.of(exit.call.track).finish_command(now, node, exit)
             }
+            Input::DetectorInDoubt(track) => node.doubt_detector(track),
             Input::Diagnosis(track, diagnosis) => node.set_diagnosis(track, diagnosis),
             Input::Launcher(message) => self.upgrader.handle_launcher(now, node, &mut self.tracks, message),
             Input::Operator(call) => self.operator.serve(call, node, self.udp.traffic, now),
@@ -142,10 +143,8 @@ impl ProtocolLoop {
         let (now, node) = (self.clock.now(), &mut self.node);
         if kind_of(call.track).is_some() {
             self.upgrader.start_command(now, node, &mut self.tracks, call);
-        } else if self.handover.as_mut().is_some_and(|handover| handover.skips(&call)) {
-            self.tracks.of(call.track).answer(now, node, call, None);
         } else {
-            self.tracks.of(call.track).start_command(now, node, call);
+            self.tracks.of(call.track).start_command(now, node, self.handover.as_mut(), call);
         }
     }
 
@@ -163,17 +162,23 @@ impl ProtocolLoop {
                 self.node.handle_signature(self.clock.now(), request, Err(why));
             }
         }
-        self.tracks.follow_stop_deadlines(&self.node);
+        self.handover.iter_mut().for_each(|handover| handover.follow(&self.node));
+        self.tracks.follow(&mut self.node);
         self.workers.set_reverting(self.node.is_reverting());
     }
 
     /// Tells the parts of the daemon that follow what the node does.
     fn observe(&mut self, output: &Output<shore::Event>) {
+        if let Output::Event(track, shore::Event::Node(event)) = output {
+            self.observe_event(*track, event);
+        }
         self.handover.iter_mut().for_each(|handover| handover.observe(output));
-        let Output::Event(track, shore::Event::Node(event)) = output else { return };
+    }
+
+    fn observe_event(&mut self, track: TrackName, event: &Event) {
         match event {
             Event::DiskError { error } => self.tracks.note_disk_error(error),
-            Event::Activated { .. } => self.tracks.of(*track).stop_deadline.end(),
+            Event::Activated { .. } => self.tracks.of(track).stop_deadline.end(),
             Event::HeardRollback { .. } => self.upgrader.note_rollback(self.clock.now()),
             Event::HeardLogRequest => self.node.send_log(&log_tail::read()),
             _ => {}

@@ -1,29 +1,36 @@
 //! Since when the detector may have had a rolled-back version. That time is noted in both places, so that a restart of the
 //! daemon does not put off `stop`. If neither place takes the note, a version from before this run gets no time at all.
 //!
+//! While `stop` is owed, a deputy process stands by to run it if the daemon dies and no other comes in time.
+//!
 //! A reboot ends the suspicion, since the detector then starts on `current`. So the note is never synced.
 
 use std::{
-    io, iter,
+    io::{self, Write},
+    iter,
+    os::unix::net::UnixStream,
     sync::mpsc::{self, Receiver, Sender},
     time::Duration,
 };
 
 use anyhow::Result;
-use driftnet_node::{LOADED_BY, Node};
+use driftnet_node::{LOADED_BY, Node, STOP_AFTER};
 use driftnet_release::TrackName;
 use driftnet_store::of_track;
 use serde::{Deserialize, Serialize};
 
 use super::{
+    detector,
     inbox::{Input, Post},
     spawn_thread, timers,
 };
 use crate::{
+    config::{CommandLine, Config, Detector},
     replica::{
         Mirror, Replica, Replicas,
         boot_clock::{since_boot, this_boot},
     },
+    supervisor::Supervisor,
     timed,
 };
 
@@ -41,33 +48,71 @@ type Answers = Receiver<Option<Duration>>;
 /// Keeps one track's notes in step with the node. The protocol's loop never waits for them.
 pub struct StopDeadline {
     track: TrackName,
+    config: Config,
+    boat: String,
+    deputy: Option<Deputy>,
     mirror: Mirror,
     is_noted: bool,
     /// Takes this run's first suspicion, which is the only one that can have begun in an earlier run.
     first: Option<Sender<(Duration, Answers)>>,
 }
 
+/// The daemon's end of a deputy. To drop this is no dismissal, so a daemon that ends while `stop` fails leaves it at work.
+struct Deputy {
+    due: Duration,
+    /// `None` if it could not be started.
+    socket: Option<UnixStream>,
+}
+
 impl StopDeadline {
-    pub fn start(replicas: &Replicas, track: TrackName, post: Post) -> io::Result<Self> {
-        let (first, begun) = mpsc::channel();
+    pub fn start(config: &Config, boat: &str, post: Post) -> io::Result<Self> {
+        let ((first, begun), track) = (mpsc::channel(), config.track);
         let wait = move || begun.recv().map(|(since, answers)| post_time_spent(track, since, answers, &post));
         spawn_thread("stop-deadline", wait)?;
         Ok(Self {
             track,
-            mirror: Mirror::start("stop-deadline", replicas)?,
+            config: config.clone(),
+            boat: boat.to_owned(),
+            deputy: None,
+            mirror: Mirror::start("stop-deadline", &Replicas::of(config))?,
             is_noted: false,
             first: Some(first),
         })
     }
 
-    pub fn follow(&mut self, node: &Node) {
-        let spent = node.suspicion(self.track);
-        if self.is_noted != spent.is_some() {
-            self.is_noted = spent.is_some();
-            match spent {
-                Some(spent) => self.begin(since_boot().saturating_sub(spent)),
-                None => self.end(),
+    pub fn follow(&mut self, node: &Node, commands: &Detector) {
+        let Some(since) = node.suspicion(self.track).map(|spent| since_boot().saturating_sub(spent)) else {
+            if std::mem::take(&mut self.is_noted) {
+                self.end();
             }
+            return;
+        };
+        if !std::mem::replace(&mut self.is_noted, true) {
+            self.begin(since);
+        }
+        // The deadline comes forward once the node has learnt what earlier runs spent of it.
+        let due = since + STOP_AFTER;
+        let is_covered = self.deputy.as_ref().is_some_and(|it| it.due <= due + timers::DEPUTY_TOLERANCE);
+        if let Some(stop) = commands.stop.as_ref().filter(|_| !is_covered) {
+            self.dismiss_deputy();
+            self.deputy =
+                Some(Deputy { due, socket: self.appoint_deputy(stop, due).map_err(no_deputy).ok() });
+        }
+    }
+
+    fn appoint_deputy(&self, stop: &CommandLine, due: Duration) -> io::Result<UnixStream> {
+        let (near, far) = UnixStream::pair()?;
+        let (config, boat, stop) = (self.config.clone(), self.boat.clone(), stop.clone());
+        let start = move || {
+            detector::stop_if_dead(&config, &boat, &stop, due, far).map_or_else(no_deputy, Supervisor::reap)
+        };
+        spawn_thread("deputy", start).map(|()| near)
+    }
+
+    fn dismiss_deputy(&mut self) {
+        if let Some(mut socket) = self.deputy.take().and_then(|deputy| deputy.socket) {
+            // This fails only if the deputy is gone already.
+            let _ = socket.write_all(&[0]);
         }
     }
 
@@ -88,6 +133,7 @@ impl StopDeadline {
     /// A load has succeeded. That also ends the suspicion of an earlier run, whose rollback this one has yet to hear.
     pub fn end(&mut self) {
         self.first = None;
+        self.dismiss_deputy();
         let file = of_track(FILE, self.track);
         self.mirror.on_both(move |replica| replica.remove(&file));
     }
@@ -97,6 +143,10 @@ impl StopDeadline {
         let caught_up = self.mirror.on_both(|_| ());
         let _ = timed::briefly(move || Ok(caught_up.into_iter().count()));
     }
+}
+
+fn no_deputy(error: io::Error) {
+    tracing::warn!(%error, "cannot start the process that runs `stop` if this daemon dies");
 }
 
 /// The earliest note counts. With none, the next start could not tell how much time is left.
@@ -117,11 +167,28 @@ fn post_time_spent(track: TrackName, since: Duration, answers: Answers, post: &P
 
 /// A note that cannot be read is not written over, since it may be the earlier.
 fn earlier_or_new(replica: &Replica, file: &str, since: Duration) -> Result<Duration> {
-    let boot = this_boot()?;
-    let earlier = replica.read(file)?.and_then(|bytes| serde_json::from_slice::<DeadlineNote>(&bytes).ok());
-    if let Some(note) = earlier.filter(|note| note.boot == boot) {
-        return Ok(note.since);
+    if let Some(earlier) = noted(replica, file)? {
+        return Ok(earlier);
     }
-    replica.write_unsynced(file, &serde_json::to_vec(&DeadlineNote { boot, since })?)?;
+    replica.write_unsynced(file, &serde_json::to_vec(&DeadlineNote { boot: this_boot()?, since })?)?;
     Ok(since)
+}
+
+fn noted(replica: &Replica, file: &str) -> Result<Option<Duration>> {
+    let boot = this_boot()?;
+    let note = replica.read(file)?.and_then(|bytes| serde_json::from_slice::<DeadlineNote>(&bytes).ok());
+    Ok(note.filter(|note| note.boot == boot).map(|note| note.since))
+}
+
+/// For each of these tracks on which an earlier run has left `stop` owed, when it is due on the boot clock. The notes
+/// come as the places answer.
+pub fn left_owed(
+    config: &Config,
+    tracks: Vec<TrackName>,
+) -> io::Result<Receiver<Vec<(TrackName, Duration)>>> {
+    Ok(Mirror::start("stop-deadline", &Replicas::of(config))?.on_both(move |replica| {
+        let due =
+            |track| Some((track, noted(replica, &of_track(FILE, track)).ok()??.saturating_add(STOP_AFTER)));
+        tracks.into_iter().filter_map(due).collect()
+    }))
 }

@@ -6,6 +6,10 @@ use std::time::Duration;
 
 /// A start that takes longer has hung, and stops the detector. Starting takes well under a second on any disk that works.
 pub const START_TIMEOUT: Duration = Duration::from_secs(20);
+/// A start that takes this long looks whether an earlier run has left it less than [`START_TIMEOUT`].
+pub const SLOW_START: Duration = Duration::from_secs(2);
+/// How often such a start looks whether a `stop` has fallen due.
+pub const SLOW_START_POLL: Duration = Duration::from_millis(100);
 /// How long a daemon that holds the data folder has to answer. Its own watchdog allows twice as long.
 pub const OTHER_DAEMON_TIMEOUT: Duration = Duration::from_secs(5);
 /// How often shore looks whether another folder has been mounted over its data folder.
@@ -17,6 +21,15 @@ pub const DATA_FOLDER_POLL: Duration = Duration::from_millis(100);
 pub const ABORT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A place that has not taken the note of when `stop` is due by this time counts as hung.
 pub const STOP_NOTE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A deputy is replaced if it would run `stop` more than this late.
+pub const DEPUTY_TOLERANCE: Duration = Duration::from_secs(1);
+/// The longest that a start waits to read the record of the detectors, or a load to save it.
+pub const DETECTOR_RECORD_TIMEOUT: Duration = Duration::from_millis(500);
+/// The wait after a place has failed to read that record.
+pub const DETECTOR_RECORD_REREAD: Duration = Duration::from_secs(1);
+/// How often to look whether a command that could not be killed has ended: within its time limit, and after that.
+pub const STRAGGLER_POLL: Duration = Duration::from_millis(500);
+pub const OVERDUE_STRAGGLER_POLL: Duration = Duration::from_secs(5);
 /// The longest hold by the crew. It outlasts any survey line, and a forgotten hold costs less than a day.
 pub const MAX_HOLD: Duration = Duration::from_secs(12 * 3600);
 /// The longest that a hold or a start waits for the second place's copy of a lease.

@@ -8,11 +8,13 @@ use driftnet_release::TrackName;
 use super::{
     Role,
     detector::{Exit, HookRunner},
+    detector_record::DetectorRecord,
     diagnosis::{Symptom, Symptoms},
     inbox::Post,
     stop_deadline::StopDeadline,
+    upgrade::Handover,
 };
-use crate::{config::Config, replica::Replicas, supervisor::Failure};
+use crate::{config::Config, supervisor::Failure};
 
 pub struct Tracks {
     all: BTreeMap<TrackName, TrackThreads>,
@@ -25,6 +27,7 @@ struct TrackSetup {
     role: Role,
     is_planned_start: bool,
     station: String,
+    record: DetectorRecord,
     post: Post,
 }
 
@@ -43,10 +46,11 @@ impl Tracks {
         is_planned_start: bool,
         station: &str,
         known: &[TrackName],
+        record: DetectorRecord,
         post: Post,
     ) -> io::Result<Self> {
         let (config, station) = (config.clone(), station.to_owned());
-        let setup = TrackSetup { config, role, is_planned_start, station, post };
+        let setup = TrackSetup { config, role, is_planned_start, station, record, post };
         let all = known.iter().map(|&track| Ok((track, setup.start(track)?))).collect::<io::Result<_>>()?;
         Ok(Self { all, setup })
     }
@@ -62,8 +66,17 @@ impl Tracks {
         self.all.values().for_each(|track| track.symptoms.note(Symptom::DiskError(error.to_owned())));
     }
 
-    pub fn follow_stop_deadlines(&mut self, node: &Node) {
-        node.ledgers().iter().for_each(|ledger| self.of(ledger.track()).stop_deadline.follow(node));
+    /// Tells the node what the record of the detectors says, which a slow place may add to at any time, and notes the
+    /// node's deadlines.
+    pub fn follow(&mut self, node: &mut Node) {
+        node.ledgers().iter().for_each(|ledger| _ = self.of(ledger.track()));
+        for (&track, threads) in &mut self.all {
+            if self.setup.record.has(track) {
+                node.mind(track);
+            }
+            threads.recall_commands(node, track);
+            threads.stop_deadline.follow(node, threads.detector.commands());
+        }
     }
 
     pub fn finish(self) {
@@ -73,23 +86,41 @@ impl Tracks {
 
 impl TrackSetup {
     fn start(&self, track: TrackName) -> io::Result<TrackThreads> {
-        let Self { station, post, .. } = self;
+        let Self { station, record, post, .. } = self;
         let config = &self.config.on_track(track);
         Ok(TrackThreads {
-            stop_deadline: StopDeadline::start(&Replicas::of(config), track, post.clone())?,
+            stop_deadline: StopDeadline::start(config, station, post.clone())?,
             symptoms: match self.role {
                 Role::Boat => Symptoms::start(config, self.is_planned_start, post.clone())?,
                 Role::Shore => Symptoms::default(),
             },
-            detector: HookRunner::new(config, station, post.clone())?,
-            sampler: HookRunner::new(config, station, post.clone())?,
+            detector: HookRunner::new(config, station, record, post.clone())?,
+            sampler: HookRunner::new(config, station, record, post.clone())?,
         })
     }
 }
 
 impl TrackThreads {
-    pub fn start_command(&mut self, now: Time, node: &mut Node, call: DetectorCall) {
-        if let Some(answer) = self.detector.start(call.clone()) {
+    /// Whatever was confirmed while the commands were missing was no proof.
+    fn recall_commands(&mut self, node: &mut Node, track: TrackName) {
+        if self.detector.recall_commands() {
+            node.doubt_detector(track);
+            self.symptoms.note(Symptom::CommandsFound);
+        }
+    }
+
+    pub fn start_command(
+        &mut self,
+        now: Time,
+        node: &mut Node,
+        handover: Option<&mut Handover>,
+        call: DetectorCall,
+    ) {
+        self.recall_commands(node, call.track);
+        if handover.is_some_and(|handover| handover.skips(&call, self.detector.commands())) {
+            self.detector.take_charge();
+            self.answer(now, node, call, None);
+        } else if let Some(answer) = self.detector.start(call.clone()) {
             node.handle_detector(now, call.track, call.hook, answer);
             let failure = (answer != Answer::Passed)
                 .then(|| "it is not set, or could not be started".to_owned().into());
@@ -115,7 +146,7 @@ impl TrackThreads {
 
     pub fn start_sample(&mut self, now: Time, node: &mut Node, call: DetectorCall) {
         if self.sampler.start(call.clone()).is_some() {
-            node.handle_no_sample(now, call.track);
+            node.handle_unrunnable_sample(now, call.track);
             let failure = "it could not be started".to_owned().into();
             self.note(call, Some(failure));
         }
@@ -128,7 +159,7 @@ impl TrackThreads {
             let (metrics, failure) = exit.read_health(node.wanted_metrics(call.track, call.version));
             let metrics: Vec<_> = metrics.iter().map(|(name, &value)| (name.as_str(), value)).collect();
             match answer {
-                Some(Answer::DidNotRun) => node.handle_no_sample(now, call.track),
+                Some(Answer::DidNotRun) => node.handle_unrunnable_sample(now, call.track),
                 _ => node.handle_sample(now, call.track, &metrics),
             }
             failure

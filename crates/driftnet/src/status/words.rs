@@ -12,7 +12,7 @@ use super::verdict::Judgement;
 /// A list names this many boats, and counts the rest.
 const NAMES_SHOWN: usize = 10;
 
-pub const NO_ACTIVATE: &str = "unconfirmed, since it has no `activate`";
+pub const NO_ACTIVATE: &str = "unconfirmed, since it has no `activate` and controls no detector";
 pub const ONLY_RELAYS: &str = "it only relays this track, since its labels leave it out";
 
 /// What follows a version's number, unless it is of the default track.

@@ -13,6 +13,7 @@
 //!
 //! This file is the daemon's side, and `serve` is the supervisor's.
 
+mod deputy;
 mod last_line;
 mod orphans;
 mod processes;
@@ -109,10 +110,23 @@ pub struct Supervisor {
 impl Supervisor {
     /// The command inherits the folder and environment that this is given.
     pub fn command(line: &CommandLine, brand: Brand, capture: bool, spare: bool) -> Command {
+        let flags = [capture.then_some("--capture"), spare.then_some("--spare")];
+        Self::command_with(line, brand, flags.into_iter().flatten())
+    }
+
+    /// A supervisor that runs its command only if the daemon dies, and then not before it is `due` on the boot clock.
+    pub fn deputy(line: &CommandLine, brand: Brand, due: Duration) -> Command {
+        Self::command_with(line, brand, [format!("--deputy={}", due.as_millis()).as_str()])
+    }
+
+    fn command_with<'a>(
+        line: &CommandLine,
+        brand: Brand,
+        flags: impl IntoIterator<Item = &'a str>,
+    ) -> Command {
         // The file that was started may have been replaced by an upgrade.
         let mut command = Command::new("/proc/self/exe");
-        command.arg0("driftnet").arg("supervise").args(brand.words());
-        command.args(capture.then_some("--capture")).args(spare.then_some("--spare"));
+        command.arg0("driftnet").arg("supervise").args(brand.words()).args(flags);
         command.args(LAUNCHER.get().map(|pid| format!("--launcher={pid}")));
         command.arg("--").arg(&line.program).args(&line.arguments);
         // A signal to the daemon's group must not reach the supervisor. Stderr is the daemon's log, which programs
@@ -153,15 +167,25 @@ impl Supervisor {
     pub fn end(&mut self) -> bool {
         // This fails only if the supervisor has gone already.
         let _ = self.socket.shutdown(Shutdown::Both);
-        if LAUNCHER.get().is_some() && matches!(self.process.try_wait(), Ok(None)) {
+        if LAUNCHER.get().is_some() && !self.has_exited() {
             // A supervisor that outlives the daemon no longer watches its socket.
             let _ = kill_process(Pid::from_child(&self.process), Signal::TERM);
         }
-        if !wait_until(KILL_TIMEOUT, || !matches!(self.process.try_wait(), Ok(None))) {
+        if !wait_until(KILL_TIMEOUT, || self.has_exited()) {
             // The supervisor may be paused. The daemon adopts whatever it leaves.
             let _ = self.process.kill();
         }
         wait_until(KILL_TIMEOUT / 2, || self.has_ended())
+    }
+
+    /// Whether the supervisor's own process is gone, whatever it has left.
+    pub fn has_exited(&mut self) -> bool {
+        !matches!(self.process.try_wait(), Ok(None))
+    }
+
+    /// Waits for a deputy that has been dismissed, or is going to be.
+    pub fn reap(mut self) {
+        let _ = self.process.wait();
     }
 
     /// Call after [`end`](Self::end). A supervisor that has not ended is stuck, or has a process that is stuck or may

@@ -9,7 +9,10 @@ use std::{
 
 use rustix::{
     io::Errno,
-    process::{Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, kill_process, setrlimit, waitid},
+    process::{
+        Pid, Resource, Rlimit, Signal, WaitId, WaitIdOptions, kill_process, setrlimit, test_kill_process,
+        waitid,
+    },
 };
 
 use crate::replica::boot_clock::since_boot;
@@ -35,6 +38,11 @@ impl Brand {
         Self { station: number >> 2 | 1 << 62, run: daemon.into() }
     }
 
+    /// The process of the daemon.
+    pub fn daemon(self) -> u32 {
+        self.run as u32
+    }
+
     /// The brand as arguments for the supervisor.
     pub fn words(self) -> [String; 2] {
         [format!("--station={}", self.station), format!("--run={}", self.run)]
@@ -48,14 +56,16 @@ impl Brand {
 
     /// Kills what the station's earlier daemons have left. A detector among that must have let go of its port and its
     /// device before the next one starts, so this waits for them to go, as long as for this run's own.
-    pub fn kill_earlier_runs(self) {
+    /// Returns false if one belongs to another user, and lives on.
+    pub fn kill_earlier_runs(self) -> bool {
         let is_earlier = |pid| brand(pid).is_some_and(|it| it.station == self.station && it.run != self.run);
         let earlier = || all().filter(|&pid| pid != process::id() as i32 && is_earlier(pid));
         let found: Vec<_> = earlier().collect();
-        if !found.is_empty() {
-            kill_families(|| earlier().collect());
-            super::wait_until(super::KILL_TIMEOUT * 3 / 2, || !found.iter().copied().any(is_earlier));
-        }
+        let allowed = found.is_empty() || kill_families(|| earlier().collect());
+        super::wait_until(super::KILL_TIMEOUT * 3 / 2, || {
+            !found.iter().any(|&pid| is_earlier(pid) && may_kill(pid))
+        });
+        allowed
     }
 }
 
@@ -64,17 +74,27 @@ pub fn kill_descendants() -> bool {
     kill_all(|| descendants(vec![process::id() as i32]))
 }
 
-/// Kills the processes that have such a tag, and their descendants.
-pub fn kill_tagged(is_wanted: impl Fn(&str) -> bool) {
-    kill_families(|| all().filter(|&pid| tag(pid).is_some_and(|tag| is_wanted(&tag))).collect());
+/// Kills the processes that have such a tag, and their descendants. Returns false if one may not be killed.
+pub fn kill_tagged(is_wanted: impl Fn(&str) -> bool) -> bool {
+    kill_families(|| all().filter(|&pid| tag(pid).is_some_and(|tag| is_wanted(&tag))).collect())
 }
 
-/// Kills the processes that `find` names, and their descendants.
-pub fn kill_families(find: impl Fn() -> Vec<i32>) {
+/// Kills the processes that `find` names, and their descendants. Returns false if one may not be killed.
+pub fn kill_families(find: impl Fn() -> Vec<i32>) -> bool {
     kill_all(|| {
         let found = find();
         if found.is_empty() { found } else { [found.clone(), descendants(found)].concat() }
-    });
+    })
+}
+
+fn may_kill(pid: i32) -> bool {
+    Pid::from_raw(pid).is_some_and(|pid| test_kill_process(pid).is_ok())
+}
+
+/// Whether that process is this one's parent, and alive. One that was killed while a thread of its was stuck on a disk
+/// keeps its children and its sockets, but its first thread is a zombie.
+pub fn is_living_parent(pid: u32) -> bool {
+    std::os::unix::process::parent_id() == pid && stat_field(pid as i32, 3) != Some('Z')
 }
 
 /// The children of this process. The kernel says at once if there are none, where a search of `/proc` can take a busy

@@ -12,9 +12,10 @@ use std::{
         },
     },
     process::{ChildStdout, Command, ExitStatus, Stdio},
+    time::Duration,
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use rustix::{
     event::{PollFd, PollFlags, Timespec, poll},
     io::{Errno, ioctl_fionbio},
@@ -29,7 +30,7 @@ use signal_hook::{
 };
 
 use super::{
-    Failure, Outcome,
+    Failure, Outcome, deputy,
     last_line::LastLine,
     processes::{Brand, TAG, kill_descendants},
 };
@@ -52,6 +53,9 @@ pub struct Supervise {
     /// With --spare, let that run on until this process ends, even if the daemon hangs up
     #[arg(long, value_name = "PID")]
     launcher: Option<i32>,
+    /// Run it only if the daemon dies, and not before this many milliseconds after the boot
+    #[arg(long, value_name = "MS")]
+    deputy: Option<u64>,
     #[command(flatten)]
     brand: Brand,
     program: OsString,
@@ -61,22 +65,30 @@ pub struct Supervise {
 impl Supervise {
     pub fn run(self) -> Result<()> {
         self.brand.wear();
+        let daemon = io::stdin().as_fd().try_clone_to_owned()?.into();
+        match self.deputy.map(Duration::from_millis) {
+            Some(due) => deputy::serve(&daemon, self.brand.daemon(), due, |socket| self.run_for(socket)),
+            None => self.run_for(daemon),
+        }
+    }
+
+    /// Runs the command once, and tells its outcome on this socket.
+    fn run_for(&self, daemon: UnixStream) -> Result<()> {
         // Only an emulator lacks this, and there the tag must do.
         let is_reaper = set_child_subreaper(Some(getpid())).is_ok();
         let (last_line, output) = LastLine::start()?;
-        let watched = Watch::new().and_then(|mut watch| {
+        let watched = Watch::new(daemon).and_then(|mut watch| {
             let watched = self.supervise(&mut watch, &last_line, output);
             watch.group.into_iter().for_each(kill_group);
             watched
         });
-        if has_children() && !kill_descendants() {
-            // The daemon believes no other command until this one is gone.
-            while let Ok(_) | Err(Errno::INTR) = wait(WaitOptions::empty()) {}
-        }
+        let has_killed_all = !has_children() || kill_descendants();
         if let (false, Ok(own)) = (is_reaper, env::var(TAG_TO_GIVE)) {
             super::kill_tagged(|tag| tag == own);
         }
         last_line.finish();
+        // The daemon adopts what is left.
+        ensure!(has_killed_all, "{} has left a process of another user running", self.program.display());
         Ok(watched?)
     }
 
@@ -137,9 +149,9 @@ struct Watch {
 }
 
 impl Watch {
-    fn new() -> io::Result<Self> {
+    fn new(daemon: UnixStream) -> io::Result<Self> {
         Ok(Self {
-            daemon: io::stdin().as_fd().try_clone_to_owned()?.into(),
+            daemon,
             launcher: None,
             terminated: readable_on(&[SIGHUP, SIGINT, SIGTERM])?,
             child_ended: readable_on(&[SIGCHLD])?,

@@ -7,6 +7,7 @@ mod harbour;
 mod signers;
 
 mod a_backup_is_whole;
+mod a_boat_answers_for_its_detectors;
 mod a_boat_needs_little_to_start;
 mod a_boat_steps_back;
 mod a_client_finds_a_shore;

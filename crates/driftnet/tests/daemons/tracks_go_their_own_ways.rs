@@ -261,3 +261,19 @@ fn an_unknown_track_is_refused_with_those_that_exist() {
         .refused("new-track other --fleet fleet --model sorter1 --only gpus", &["no label gpus", "gpu (1)"]);
     assert_eq!(harbour.run("status --track ../up").status.code(), Some(2));
 }
+
+#[test]
+fn a_boat_that_has_lost_its_label_and_its_data_folder_still_obeys_a_rollback() {
+    let (mut harbour, _) = Harbour::with_sorter("");
+    harbour.release_sorter(2, "fleet/release.key");
+    harbour.wait_sorting("brant", 2);
+    harbour.ok("label brant --remove gpu --fleet fleet");
+    harbour.at_shore("import fleet/amendments");
+    harbour.wait_until("the label is gone", || harbour.status("brant")["labels"] == json!([]));
+    harbour.stop("brant", Signal::TERM);
+    fs::remove_dir_all(harbour.path("brant/data")).unwrap();
+    fs::create_dir(harbour.path("brant/data")).unwrap();
+    harbour.start("brant");
+    harbour.on_sorter("rollback 2");
+    harbour.wait_until("version 2 is off", || !harbour.read("brant/loads").ends_with("s2\n"));
+}

@@ -38,4 +38,7 @@ pub(crate) use self::{
     search::Search,
     upgrade::is_at_hand,
 };
-pub use self::{timers::LOADED_BY, watchdog::Stop};
+pub use self::{
+    timers::{LOADED_BY, STOP_AFTER, STOP_LIMIT},
+    watchdog::Stop,
+};

@@ -36,13 +36,15 @@ const DAY: u64 = 24 * HOUR;
 // The watchdog.
 
 /// The time from a rollback to `stop`.
-pub(super) const STOP_AFTER: Duration = seconds(20);
+pub const STOP_AFTER: Duration = seconds(20);
 /// A fallback that is loading when `stop` falls due gets this much longer.
 pub(super) const LAST_CHANCE: Duration = seconds(6);
 /// The time from a rollback that a revert has, to verify its fallback and load it.
 pub const LOADED_BY: Duration = STOP_AFTER.saturating_add(LAST_CHANCE);
-/// How long `stop` may take. The timeout doubles from the third try on, in case the command is only slow.
-pub(super) const STOP_TIMEOUT: Backoff = Backoff::seconds(4, 60);
+/// How long `stop` may take.
+pub const STOP_LIMIT: Duration = seconds(4);
+/// That limit doubles from the third try on, in case the command is only slow.
+pub(super) const STOP_TIMEOUT: Backoff = Backoff::seconds(STOP_LIMIT.as_secs(), 60);
 /// The wait after `stop` fails.
 pub(super) const STOP_RETRY: Backoff = Backoff::seconds(5, 60);
 /// A `stop` that has failed runs again by these times after the rollback, even if it must interrupt a load.

@@ -21,6 +21,10 @@ pub struct Status {
     pub track_names: Vec<TrackName>,
     /// What the detector has confirmed, unless it has stopped giving scores. `None` at shore, and on a boat whenever that is not known.
     pub running: Option<Version>,
+    /// Whether a command loads the track's detector. If none does, `running` is only what `current` leads to. `None` from
+    /// a daemon that does not say.
+    #[serde(default)]
+    pub controls_detector: Option<bool>,
     /// What `current` leads to, once this run of the daemon has verified that, and while it is not forbidden.
     pub current: Option<Version>,
     /// Set from the end of the detector's `stop` until it confirms a version.
@@ -92,6 +96,7 @@ impl Node {
             only_relays: !self.link.id.is_shore() && !trust.is_run_by(name, self.link.id),
             labels: trust.labels_of(self.link.id).into_iter().cloned().collect(),
             running: track.running(self.link.now),
+            controls_detector: Some(!self.link.id.is_shore() && !track.lacks_activate()),
             current: track.current(),
             stop: track.stop(),
             awake: self.gossip.awake(),

@@ -42,7 +42,14 @@ impl Node {
         wanted_metrics(self.ledger_of(track), self.link.id, version)
     }
 
-    /// The `health` command could not be run. That says nothing of the version: it is no score, and no failure.
+    /// The `health` command could not be run. That says nothing of the version, but the command may have gone with its
+    /// detector, so it counts towards a reload.
+    pub fn handle_unrunnable_sample(&mut self, now: Time, track: TrackName) {
+        self.with_track(track, |track, _| track.note_no_score(now));
+        self.handle_no_sample(now, track);
+    }
+
+    /// No sample was taken. That is no score, and no failure.
     pub fn handle_no_sample(&mut self, now: Time, track: TrackName) {
         self.link.now = now;
         self.with_track(track, |track, shared| track.handle_sample(shared, None));
@@ -58,6 +65,17 @@ impl Node {
     /// round.
     pub fn doubt(&mut self, track: TrackName, version: Version) {
         self.with_track(track, |track, shared| track.doubt(shared.ledger, version));
+    }
+
+    /// Call if the track's detector may not have what it last confirmed. Its model is loaded again.
+    pub fn doubt_detector(&mut self, track: TrackName) {
+        self.with_track(track, |track, _| track.doubt_detector());
+    }
+
+    /// Call if the boat has ever given the track's detector a model. It then obeys the track's rollbacks, whatever its
+    /// labels and its data folder say.
+    pub fn mind(&mut self, track: TrackName) {
+        self.with_track(track, |track, shared| track.mind(shared.link.now, shared.ledger));
     }
 
     /// Keeps the track from moving forward for this long, in place of any earlier hold. A rollback is not held. The

@@ -129,8 +129,7 @@ impl Track {
     pub fn handle_record(&mut self, shared: &mut Shared, record: &Record) {
         let Shared { link, out, ledger, .. } = shared;
         if self.only_relays && ledger.trust().is_run_by(self.name, link.id) {
-            self.only_relays = false;
-            self.suspect(link.now, ledger);
+            self.mind(link.now, ledger);
         }
         if let Content::Stage(stage) = &record.content {
             self.installed.note_order(stage, link.id);
@@ -138,6 +137,23 @@ impl Track {
             self.monitor.iter_mut().for_each(|monitor| monitor.handle_stage(link.now, stage));
         }
         self.activator.command(link.now, out, ledger, &mut self.installed);
+    }
+
+    /// From now on the boat answers for the track's detector, of which its disk may know nothing.
+    pub fn mind(&mut self, now: Time, ledger: &Ledger) {
+        if std::mem::take(&mut self.only_relays) {
+            self.suspect(now, ledger);
+        }
+    }
+
+    pub fn doubt_detector(&mut self) {
+        self.activator.doubt();
+    }
+
+    pub fn note_no_score(&mut self, now: Time) {
+        if !self.activator.is_changing() {
+            self.activator.handle_sample(now, false);
+        }
     }
 
     /// Call for each message from a neighbour.

@@ -41,6 +41,11 @@ impl Track {
         self.activator.current().map(|release| release.version)
     }
 
+    /// Whether the driver has said that no command controls the detector.
+    pub fn lacks_activate(&self) -> bool {
+        self.reporter.as_ref().is_some_and(|reporter| reporter.diagnosis.no_activate)
+    }
+
     pub fn stop(&self) -> Option<Stop> {
         self.activator.stop()
     }

@@ -2,10 +2,14 @@
 //!
 //! A daemon normally runs `activate` at its start, because it cannot know what the detector has. Under the launcher,
 //! each daemon leaves word of what is loaded, and the next skips the `activate` that would only load the same again.
+//! The launcher never reads or clears that word, so whatever runs `stop` must first take the track out of it.
 
-use std::{collections::BTreeMap, path::PathBuf};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    path::PathBuf,
+};
 
-use driftnet_launcher::protocol::ToLauncher;
+use driftnet_launcher::{Kind, protocol::ToLauncher};
 use driftnet_node::{Activity, DetectorCall, Event, Hook, Node, Output};
 use driftnet_release::{TrackName, Version};
 use driftnet_shore as shore;
@@ -13,15 +17,16 @@ use driftnet_store::{Job, version_folder};
 use serde::{Deserialize, Serialize};
 
 use super::{Launcher, model_tracks};
-use crate::{config::Config, own_tracks::kind_of};
+use crate::{config::Detector, own_tracks::track_of};
 
 pub struct Handover {
     launcher: Launcher,
-    config: Config,
     /// What the launcher has been told. A track is taken out before anything is done that could change its detector.
     loaded: BTreeMap<TrackName, Loaded>,
     /// What each track's latest `activate` in this run was given.
     offered: BTreeMap<TrackName, Loaded>,
+    /// The tracks on which this run has activated a version, Driftnet's own among them.
+    activated: BTreeSet<TrackName>,
 }
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
@@ -33,29 +38,37 @@ struct Loaded {
 }
 
 impl Handover {
-    pub fn new(launcher: Launcher, config: &Config, node: &mut Node) -> Self {
-        let loaded: BTreeMap<_, _> = serde_json::from_str(&launcher.briefing.handover).unwrap_or_default();
-        // A track that is missing may have been reverting, on a rollback that only the neighbours still know of.
+    pub fn inherit(launcher: Launcher) -> Self {
+        let loaded = serde_json::from_str(&launcher.briefing.handover).unwrap_or_default();
+        Self { launcher, loaded, offered: BTreeMap::new(), activated: BTreeSet::new() }
+    }
+
+    /// Whether this run lacks the newest config that the boat has kept, as in a look back.
+    pub fn lacks_kept_config(&self) -> bool {
+        let briefing = &self.launcher.briefing;
+        let on_trial = briefing.launch.trial.iter().map(|trial| &trial.slot);
+        let newest = on_trial.chain(&briefing.slots.kept).find(|slot| slot.kind == Kind::Config);
+        newest.is_some_and(|slot| !briefing.launch.slots.contains(slot))
+    }
+
+    /// Spares the node its wait for missed rollbacks, unless a track is missing. That one may have been reverting, on a
+    /// rollback that only the neighbours still know of.
+    pub fn resume_listening(&self, node: &mut Node) {
         if model_tracks(node)
-            .all(|track| loaded.contains_key(&track) || node.activity(track) == Activity::Absent)
+            .all(|track| self.loaded.contains_key(&track) || node.activity(track) == Activity::Absent)
         {
             node.resume_listening();
         }
-        Self { launcher, config: config.clone(), loaded, offered: BTreeMap::new() }
     }
 
     /// Call for each command before it is started. Returns whether the command can be skipped, as a success.
-    pub fn skips(&mut self, call: &DetectorCall) -> bool {
+    pub fn skips(&mut self, call: &DetectorCall, commands: &Detector) -> bool {
         if call.hook == Hook::Check {
             return false;
         }
-        let activate = self.config.tracks.get(&call.track).and_then(|detector| detector.activate.as_ref());
+        let activate = commands.activate.as_ref();
         let words = activate.map(|line| [line.program.as_str(), &line.arguments.join("\0")].join("\0"));
-        // A look back lasts two minutes, which is no reason to reload a detector with an older config's command.
-        let inherited =
-            self.loaded.get(&call.track).filter(|_| self.launcher.briefing.launch.look_back.is_some());
-        let own = || blake3::hash(words.unwrap_or_default().as_bytes()).to_string();
-        let command = inherited.map_or_else(own, |loaded| loaded.command.clone());
+        let command = blake3::hash(words.unwrap_or_default().as_bytes()).to_string();
         let wanted = Loaded { version: call.version, folder: call.folder.clone(), command };
         let is_loaded = call.hook == Hook::Activate && self.loaded.get(&call.track) == Some(&wanted);
         // A second `activate` of one version means that the node doubts the detector.
@@ -70,8 +83,9 @@ impl Handover {
             Output::Job(Job::Swap(release)) => {
                 self.take_out(release.track(), |loaded| loaded.folder != version_folder(release))
             }
-            Output::Event(track, shore::Event::Node(event)) if kind_of(*track).is_none() => match *event {
+            Output::Event(track, shore::Event::Node(event)) => match *event {
                 Event::Activated { .. } => {
+                    self.activated.insert(*track);
                     self.loaded.extend(self.offered.get(track).map(|offered| (*track, offered.clone())));
                     self.tell_launcher();
                 }
@@ -82,6 +96,24 @@ impl Handover {
             },
             _ => {}
         }
+    }
+
+    /// Takes out each track whose detector is owed a `stop`, or seems to be off. A daemon on trial may be wrong about the
+    /// latter, and the one that follows it will see for itself.
+    pub fn follow(&mut self, node: &Node) {
+        let trial = self.launcher.briefing.launch.trial.as_ref();
+        let is_proven = trial.is_none_or(|trial| self.activated.contains(&track_of(trial.slot.kind)));
+        for track in model_tracks(node) {
+            let knows = is_proven && self.activated.contains(&track);
+            self.take_out(track, |_| {
+                node.suspicion(track).is_some() || knows && node.activity(track) == Activity::Down
+            });
+        }
+    }
+
+    /// Call before a `stop` that the node did not ask for.
+    pub fn forget(&mut self, track: TrackName) {
+        self.take_out(track, |_| true);
     }
 
     fn take_out(&mut self, track: TrackName, is_in_doubt: impl FnOnce(&Loaded) -> bool) {

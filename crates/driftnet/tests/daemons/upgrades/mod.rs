@@ -4,6 +4,7 @@
 mod a_boat_goes_back;
 mod a_fleet_upgrades_itself;
 mod a_power_cut_strands_no_boat;
+mod no_detector_is_lost_on_the_way;
 mod only_what_is_signed_starts;
 
 use std::{

@@ -142,6 +142,11 @@ impl Activator {
         }
     }
 
+    /// Has the model loaded again.
+    pub fn doubt(&mut self) {
+        self.detector.doubt();
+    }
+
     /// The scrub has found that `current` does not lead to this version. Unless this boat has moved it, or failed to,
     /// someone else has, and a detector that restarted may have anything.
     pub fn handle_stray_link(&mut self, release: &Release) {

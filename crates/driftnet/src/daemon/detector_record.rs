@@ -1,0 +1,143 @@
+//! The boat's record of its detectors: which tracks it has loaded a model on, and with which commands.
+//!
+//! A detector outlives the daemon, the data folder, the boat's labels and the config that started it. So the record is
+//! kept in both places, and the boat answers for every track in it. Only [`HookRunner`](super::detector::HookRunner)
+//! changes the record, and does so before it runs a command that loads.
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs, io,
+    os::unix::fs::MetadataExt,
+    path::Path,
+    sync::{Arc, Condvar, Mutex, MutexGuard},
+    thread,
+};
+
+use driftnet_release::TrackName;
+use driftnet_store::{Memo, MemoWriter, Reading, Saving};
+use rustix::process::geteuid;
+use serde::{Deserialize, Serialize};
+
+use super::{spawn_thread, timers};
+use crate::config::{Config, Detector};
+
+const FILE: &str = "detectors.json";
+
+#[derive(Default, Serialize, Deserialize)]
+struct Entries {
+    /// `None` for a track on which the boat has only moved `current`.
+    commands: BTreeMap<TrackName, Option<Detector>>,
+}
+
+/// The default record lies in memory alone, which suits shore.
+#[derive(Clone, Default)]
+pub struct DetectorRecord(Arc<(Mutex<State>, Condvar)>);
+
+#[derive(Default)]
+struct State {
+    entries: Entries,
+    /// The serial number of the latest copy that has been read.
+    serial: u64,
+    /// How many places have yet to be read.
+    unread: u8,
+    /// The tracks that this run has noted. Until there is one, the places may be another daemon's to write.
+    noted: BTreeSet<TrackName>,
+    writer: Option<MemoWriter>,
+}
+
+impl State {
+    fn save(&self) -> Option<Saving> {
+        self.writer.as_ref().filter(|_| !self.noted.is_empty()).map(|writer| writer.save(FILE, &self.entries))
+    }
+}
+
+impl DetectorRecord {
+    /// Begins to read both places, and waits for neither.
+    pub fn open(config: &Config) -> io::Result<Self> {
+        let record = Self::default();
+        record.state().writer = Some(MemoWriter::start([&config.data, &config.second])?);
+        for place in [config.data.clone(), config.second.clone()] {
+            record.state().unread += 1;
+            let record = record.clone();
+            spawn_thread("detector-record", move || record.add(read_once_possible(&place)))?;
+        }
+        Ok(record)
+    }
+
+    /// Waits a moment for both places. What a slower one holds is added when it answers.
+    pub fn wait_until_read(&self) {
+        drop(self.0.1.wait_timeout_while(self.state(), timers::DETECTOR_RECORD_TIMEOUT, |it| it.unread > 0));
+    }
+
+    pub fn tracks(&self) -> Vec<TrackName> {
+        self.state().entries.commands.keys().copied().collect()
+    }
+
+    pub fn has(&self, track: TrackName) -> bool {
+        self.state().entries.commands.contains_key(&track)
+    }
+
+    /// The commands with which the track's detector was last loaded.
+    pub fn commands(&self, track: TrackName) -> Option<Detector> {
+        self.state().entries.commands.get(&track)?.clone()
+    }
+
+    /// Returns the save that this began, if the record has changed.
+    pub(super) fn note(&self, track: TrackName, commands: Option<Detector>) -> Option<Saving> {
+        let mut state = self.state();
+        let is_news = state.entries.commands.insert(track, commands.clone()) != Some(commands);
+        // Each run saves once even with no news, since one place may have lost its copy.
+        (state.noted.insert(track) || is_news).then(|| state.save())?.filter(|_| is_news)
+    }
+
+    /// The config, with the recorded commands for each detector that it has none for. A config that `is_partial` lacks a
+    /// release that the boat has kept, so whatever it says of a recorded detector may be out of date.
+    pub fn complete(&self, config: &Config, is_partial: bool) -> Config {
+        let mut config = config.clone();
+        for track in self.tracks() {
+            let Some(recorded) = self.commands(track) else { continue };
+            let written = config.tracks.entry(track).or_default();
+            if is_partial {
+                *written = recorded;
+            } else if written.activate.is_none() {
+                let table = Detector::table(track);
+                tracing::warn!("{table} has no `activate`; using the commands that loaded that detector");
+                written.take_control_from(recorded);
+            }
+        }
+        config.on_track(config.track)
+    }
+
+    /// The later commands count, and no copy takes a track or its commands away.
+    fn add(&self, copy: Option<Memo<Entries>>) {
+        let state = &mut *self.state();
+        if let Some(Memo { serial, value }) = copy {
+            for (track, commands) in value.commands {
+                let known = state.entries.commands.entry(track).or_default();
+                let is_later = serial > state.serial && !state.noted.contains(&track);
+                *known = if is_later { commands.or(known.take()) } else { known.take().or(commands) };
+            }
+            state.serial = state.serial.max(serial);
+            state.save();
+        }
+        state.unread -= 1;
+        self.0.1.notify_all();
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.0.lock().expect("a panic ends the daemon")
+    }
+}
+
+/// Another user's copy counts as none, since this daemon must not run that user's commands.
+fn read_once_possible(place: &Path) -> Option<Memo<Entries>> {
+    loop {
+        match (Memo::read(place, FILE), fs::metadata(place.join(FILE))) {
+            (Reading::Found(copy), Ok(file)) => {
+                return [0, geteuid().as_raw()].contains(&file.uid()).then_some(copy);
+            }
+            (Reading::Absent, _) => return None,
+            _ => thread::sleep(timers::DETECTOR_RECORD_REREAD),
+        }
+    }
+}

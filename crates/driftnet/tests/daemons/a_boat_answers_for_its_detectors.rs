@@ -1,0 +1,191 @@
+//! The detector here is another service, which outlives the daemon. The file `has` names its version.
+
+use std::{
+    fs,
+    os::unix::fs::PermissionsExt,
+    process::{Command, Stdio},
+    thread,
+    time::{Duration, Instant},
+};
+
+use rustix::process::{Pid, Signal, geteuid, kill_process};
+
+use crate::{
+    faulty_disk::{Calls, Effect, FaultyDisk},
+    harbour::{DRIFTNET, Harbour},
+};
+
+const LOAD: &str = "echo $DRIFTNET_VERSION > has";
+/// Begins a command of another user's, as `sudo` does.
+const AS_ANOTHER: &str = "setpriv --reuid 65534";
+
+fn commands(activate: &str) -> String {
+    format!("[detector]\nactivate = '''{activate}'''\nstop = 'echo off > has; echo >> stops'\n")
+}
+
+impl Harbour {
+    fn wait_until_it_has(&self, what: &str) {
+        self.wait_until(&format!("the detector has {what}"), || self.read("auk/has").trim() == what);
+    }
+
+    fn touch(&self, file: &str) {
+        fs::write(self.path("auk").join(file), "").unwrap();
+    }
+
+    fn wait_for_file(&self, file: &str) {
+        self.wait_until(&format!("there is a file {file}"), || self.path("auk").join(file).exists());
+    }
+}
+
+fn on_version_2(config: &str) -> Harbour {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.configure("auk", config);
+    harbour.start_all();
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    harbour
+}
+
+#[test]
+fn a_config_that_has_lost_its_commands_confirms_no_revert_without_them() {
+    let mut harbour = on_version_2(&commands(LOAD));
+    harbour.wait_for_file("second/detectors.json");
+    harbour.stop("auk", Signal::TERM);
+    harbour.configure("auk", "");
+    // The one copy that is left answers only after the start.
+    fs::remove_file(harbour.path("auk/data/detectors.json")).unwrap();
+    let disk = FaultyDisk::new();
+    let slow = disk.fault(Calls::ALL, "second/detectors.json", Effect::Hang);
+    let _unwritten = disk.fault(Calls::ALL, "second/detectors.json.new", Effect::Hang);
+    harbour.start_with("auk", disk.driftnet());
+    harbour.wait_running("auk", 2);
+    harbour.wait_until("it knows of no command", || harbour.status("auk")["unconfirmed"] == true);
+    drop(slow);
+    harbour.wait_until("it has its commands again", || harbour.status("auk")["unconfirmed"] == false);
+    harbour.at_shore("rollback 2");
+    harbour.wait_running("auk", 1);
+    assert_eq!(harbour.read("auk/has"), "1\n");
+}
+
+#[test]
+fn a_health_command_that_went_with_its_detector_brings_a_reload() {
+    let activate = format!("{LOAD}; echo 'echo 0.9' > health; chmod +x health");
+    let harbour = on_version_2(&(commands(&activate) + "health = './health'\nhealth_every = '1s'"));
+    ["auk/health", "auk/has"].iter().for_each(|file| fs::remove_file(harbour.path(file)).unwrap());
+    harbour.wait_until("status doubts the detector", || harbour.status("auk")["running"].is_null());
+    thread::sleep(Duration::from_secs(150));
+    harbour.wait_until_it_has("2");
+}
+
+/// A boat on version 1, whose daemon may not kill another user's processes. `None` unless this is root.
+fn that_cannot_kill(activate: &str) -> Option<Harbour> {
+    if !geteuid().is_root() {
+        assert!(std::env::var("CI").as_deref() != Ok("true"), "this test needs root");
+        eprintln!("passed over: this test needs root");
+        return None;
+    }
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.configure("auk", &commands(activate));
+    ["has", "wait"].iter().for_each(|file| harbour.touch(file));
+    for (path, mode) in [("auk", 0o755), ("auk/has", 0o666)] {
+        fs::set_permissions(harbour.path(path), fs::Permissions::from_mode(mode)).unwrap();
+    }
+    let mut daemon = Command::new("setpriv");
+    daemon.args(["--bounding-set=-kill", "--inh-caps=-kill", DRIFTNET]);
+    harbour.start("shore");
+    harbour.start_with("auk", daemon);
+    harbour.wait_running("auk", 1);
+    Some(harbour)
+}
+
+const WAIT: &str = "while [ -e wait ]; do sleep 0.2; done";
+
+#[test]
+fn a_process_that_cannot_be_killed_bars_no_later_command() {
+    let activate = format!("[ ! -e refuse ] || exit 1; {AS_ANOTHER} sh -c '({WAIT}) &'; {LOAD}");
+    let Some(harbour) = that_cannot_kill(&activate) else { return };
+    for version in [2, 3] {
+        harbour.release(version);
+        harbour.wait_running("auk", version);
+    }
+    assert_eq!(harbour.read("auk/stops").lines().count(), 2, "what is left over may be the detector itself");
+    harbour.at_shore("rollback 3");
+    harbour.wait_running("auk", 2);
+    harbour.touch("refuse");
+    harbour.at_shore("rollback 2");
+    harbour.wait_until("`stop` counts", || harbour.status("auk")["stop"] == "confirmed");
+}
+
+#[test]
+fn what_such_a_process_loads_late_is_taken_off_again() {
+    for (fallback, outcome) in [(LOAD, "1"), ("false", "off")] {
+        let activate = format!(
+            "if [ $DRIFTNET_VERSION = 2 ]; then touch begun; {AS_ANOTHER} sh -c 'echo begun > has; {WAIT}; {LOAD}; echo >&3' 3> ended
+            elif [ -e begun ]; then {fallback}; fi"
+        );
+        let Some(harbour) = that_cannot_kill(&activate) else { return };
+        harbour.release(2);
+        harbour.wait_until_it_has("begun");
+        harbour.at_shore("rollback 2");
+        harbour.wait_until("the revert has ended", || {
+            let status = harbour.status("auk");
+            status["running"] == 1 || status["stop"] == "confirmed"
+        });
+        fs::remove_file(harbour.path("auk/wait")).unwrap();
+        harbour.wait_until("version 2 has loaded after all", || !harbour.read("auk/ended").is_empty());
+        harbour.wait_until_it_has(outcome);
+    }
+}
+
+/// The daemon has been killed as it began to revert from version 2.
+fn killed_in_a_revert() -> Harbour {
+    let mut harbour =
+        on_version_2(&commands(&format!("if [ -e slow ]; then touch hung; sleep 600; fi; {LOAD}")));
+    harbour.touch("slow");
+    harbour.at_shore("rollback 2");
+    ["hung", "second/suspicion"].iter().for_each(|file| harbour.wait_for_file(file));
+    harbour.wait_until("there is a deputy", || deputy(&harbour).is_some());
+    harbour.stop("auk", Signal::KILL);
+    harbour
+}
+
+fn deputy(harbour: &Harbour) -> Option<Pid> {
+    fs::read_dir("/proc").unwrap().flatten().find_map(|process| {
+        let is_aboard = fs::read_link(process.path().join("cwd")).ok()? == harbour.path("auk");
+        let is_deputy =
+            is_aboard && fs::read_to_string(process.path().join("cmdline")).ok()?.contains("--deputy");
+        Pid::from_raw(process.file_name().to_str()?.parse().ok()?).filter(|_| is_deputy)
+    })
+}
+
+#[test]
+fn a_rolled_back_model_is_stopped_though_no_daemon_follows_the_one_that_died() {
+    killed_in_a_revert().wait_until_it_has("off");
+}
+
+#[test]
+fn but_the_fallback_that_the_next_daemon_has_loaded_is_not() {
+    let mut harbour = killed_in_a_revert();
+    fs::remove_file(harbour.path("auk/slow")).unwrap();
+    harbour.start("auk");
+    harbour.wait_running("auk", 1);
+    harbour.wait_until("every deputy is gone", || deputy(&harbour).is_none());
+    assert_eq!(harbour.read("auk/has"), "1\n");
+}
+
+/// The service manager has ended the deputy too. In CI it is root who starts the daemon, and so first looks at the
+/// data folder's owner.
+#[test]
+fn a_start_on_a_hung_disk_keeps_the_deadline_of_the_run_before() {
+    let (harbour, disk) = (killed_in_a_revert(), FaultyDisk::new());
+    deputy(&harbour).into_iter().for_each(|deputy| kill_process(deputy, Signal::KILL).unwrap());
+    thread::sleep(Duration::from_secs(20));
+    let _hung = disk.fault(Calls::ALL, "auk/data", Effect::Hang);
+    let (mut daemon, began) = (disk.driftnet(), Instant::now());
+    daemon.arg("boat").current_dir(harbour.path("auk")).stdout(Stdio::null()).stderr(Stdio::null());
+    let mut daemon = harbour.group.spawn(&mut daemon).unwrap();
+    harbour.wait_until_it_has("off");
+    assert!(began.elapsed() < Duration::from_secs(20), "the 20 s began again");
+    daemon.kill().unwrap();
+    daemon.wait().unwrap();
+}

@@ -1,0 +1,66 @@
+use std::fs;
+
+use rustix::process::Signal;
+
+use super::{CONFIG, PROGRAM};
+use crate::harbour::Harbour;
+
+/// A detector that is another service. The file `has` names its version.
+const SERVICE: &str = "[detector]\nactivate = 'echo $DRIFTNET_VERSION > has'\nstop = 'echo off > has'\n";
+
+/// The boat runs version 2 by commands that came in a release of the config. `own` is in its own file.
+fn with_released_commands(own: &str) -> Harbour {
+    let harbour = Harbour::upgradable(&["auk"]);
+    harbour.configure("auk", own);
+    let harbour = harbour.launch(&["auk"]);
+    harbour.publish_config(2, SERVICE);
+    harbour.stage_on(CONFIG, 2);
+    harbour.wait_on("auk", CONFIG, 2);
+    harbour.release(2);
+    harbour.wait_running("auk", 2);
+    assert_eq!(harbour.read("auk/has"), "2\n");
+    harbour
+}
+
+fn assert_reverts_in_a_look_back(own: &str) {
+    let mut harbour = with_released_commands(&format!("{own}\n[upgrade]\nlook_back_after = '1m'"));
+    harbour.stop("shore", Signal::TERM);
+    harbour.wait_until("it looks back", || !harbour.events("auk", "looking_back").is_empty());
+    harbour.wait_on("auk", CONFIG, 1);
+    harbour.ok("rollback 2 --key fleet/rollout.key --config auk/driftnet.toml");
+    harbour.wait_on("auk", "default", 1);
+    assert_eq!(harbour.read("auk/has"), "1\n");
+}
+
+#[test]
+fn a_look_back_reverts_with_the_commands_that_came_by_radio() {
+    assert_reverts_in_a_look_back("");
+}
+
+#[test]
+fn and_not_with_those_that_they_replaced() {
+    assert_reverts_in_a_look_back("[detector]\nactivate = 'true'\nstop = 'true'");
+}
+
+#[test]
+fn a_boat_that_cannot_open_its_data_folder_runs_the_stop_that_came_by_radio() {
+    let mut harbour = with_released_commands("");
+    harbour.stop("auk", Signal::TERM);
+    fs::rename(harbour.path("auk/data"), harbour.path("auk/away")).unwrap();
+    harbour.refused("boat --config auk/driftnet.toml", &[]);
+    assert_eq!(harbour.read("auk/has"), "off\n");
+}
+
+#[test]
+fn a_detector_that_a_failed_start_has_stopped_is_started_again() {
+    let harbour = Harbour::upgradable(&["auk"]);
+    harbour.configure("auk", SERVICE);
+    let harbour = harbour.launch(&["auk"]);
+    let astray = format!("data = 'gone'\n{}", harbour.read("auk/driftnet.toml"));
+    fs::write(harbour.path("auk/astray.toml"), astray).unwrap();
+    harbour.publish_script(2, "set -- boat --config astray.toml");
+    harbour.stage_on(PROGRAM, 2);
+    harbour.wait_until("it goes back", || harbour.read("auk/log").contains("went_back"));
+    assert!(harbour.read("auk/log").contains(r#""stopped":true"#));
+    harbour.wait_until("the detector runs again", || harbour.read("auk/has") == "1\n");
+}
