@@ -164,6 +164,7 @@ impl ProtocolLoop {
         }
         self.handover.iter_mut().for_each(|handover| handover.follow(&self.node));
         self.tracks.follow(&mut self.node);
+        self.node.verifications_in_the_way().for_each(|track| self.workers.give_up_verifying(track));
         self.workers.set_reverting(self.node.is_reverting());
     }
 

@@ -60,6 +60,10 @@ impl Workers {
         queue.send((job, verification)).expect("a worker lives as long as the daemon");
     }
 
+    pub fn give_up_verifying(&self, track: TrackName) {
+        self.gate.count_verification(track);
+    }
+
     pub fn set_reverting(&self, reverting: bool) {
         if std::mem::replace(&mut self.gate.state().reverting, reverting) && !reverting {
             self.gate.opened.notify_all();

@@ -79,6 +79,11 @@ impl Lanes {
         self.on_second.push((now + (here.took + there.took).as_micros() as Micros, done));
     }
 
+    pub fn give_up_verifying(&mut self, now: Micros, track: TrackName) {
+        self.running.iter_mut().for_each(|job| job.give_up_verifying(now, track, &self.disk));
+        self.arrange(now);
+    }
+
     pub fn set_reverting(&mut self, now: Micros, reverting: bool) {
         if std::mem::replace(&mut self.reverting, reverting) != reverting {
             self.arrange(now);

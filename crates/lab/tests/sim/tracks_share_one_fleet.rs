@@ -82,3 +82,25 @@ fn a_small_release_passes_a_large_one_and_both_revert_at_once() {
         assert_eq!([large.ever_ran, small.ever_ran], [report.boats; 2]);
     }
 }
+
+/// The disk reads a model in 11 s. Whenever the rollback comes in the other track's switch, the revert must be in time.
+#[test]
+fn a_switch_on_one_track_gives_way_to_a_revert_on_another() {
+    for delay in (0..40).step_by(4) {
+        let text = format!(
+            "limit = '60m'\nexpect.running = 2\nevent = [
+                {{ at = '0s', do = 'publish', version = 2, delta = '100kB' }},
+                {{ at = '0s', do = 'publish', version = 3, delta = '100kB', track = 'sorter' }},
+                {{ at = '1m', do = 'stage', version = 3, percent = 100 }},
+                {{ at = '9m', do = 'hold', boats = 'auk', for = '5m' }},
+                {{ at = '10m', do = 'stage', version = 2, percent = 100 }},
+                {{ at = '{}s', do = 'rollback', version = 3 }},
+            ]\n[fleet]\npositions = ''\nmodel = '11MB'\ndisk = '1MB/s'\n[fleet.tracks.sorter]\nmodel = '11MB'",
+            14 * 60 + delay
+        );
+        play(Scenario::parse(
+            &text,
+            Chart::read("name,x,y,group\nshore,0,0,shore\nauk,0.5,0,bay\n".as_bytes()).unwrap(),
+        ));
+    }
+}

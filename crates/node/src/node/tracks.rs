@@ -102,6 +102,15 @@ impl Node {
         self.review();
     }
 
+    /// Ask whenever the outputs are empty. The queued verifications of these tracks must be given up, since they stand in
+    /// the way of one that is to replace a forbidden model.
+    pub fn verifications_in_the_way(&self) -> impl Iterator<Item = TrackName> {
+        let is_needed = self.tracks.iter().any(|track| track.verifies_urgently() == Some(true));
+        let in_the_way =
+            self.tracks.iter().filter(move |it| is_needed && it.verifies_urgently() == Some(false));
+        in_the_way.map(|track| track.name)
+    }
+
     pub(super) fn track(&self, name: TrackName) -> &Track {
         self.tracks.iter().find(|track| track.name == name).expect(UNKNOWN)
     }

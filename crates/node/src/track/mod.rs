@@ -175,6 +175,10 @@ impl Track {
     pub fn handle_detector(&mut self, shared: &mut Shared, hook: Hook, answer: Answer) {
         let Shared { link, out, ledger, .. } = shared;
         self.activator.handle_detector(link.now, out, ledger, &mut self.installed, hook, answer);
+        // The detector has read the files after their verification, and they may have been corrupted in between.
+        if let Some(loaded) = self.activator.confirmed().filter(|_| hook.loads()) {
+            self.scrubber.doubt_model(loaded);
+        }
     }
 
     /// Holds the track for the length of the `lease`. The error names a version that the detector is already being
@@ -214,6 +218,10 @@ impl Track {
 
     pub fn resume_suspicion(&mut self, spent: Duration) {
         self.activator.resume_suspicion(spent);
+    }
+
+    pub fn verifies_urgently(&self) -> Option<bool> {
+        self.activator.verifies_urgently()
     }
 
     pub fn is_reverting(&self) -> bool {

@@ -574,3 +574,10 @@ fn a_fallback_whose_load_left_no_trace_on_the_disk_is_stopped_in_time() {
     boat.pass(30, |hook, _| (hook == Hook::Stop).then_some(Answer::Passed));
     assert_eq!(boat.has, None, "it is left running");
 }
+
+#[test]
+fn a_boat_says_what_it_has_loaded_at_a_start_though_the_mark_hangs() {
+    let mut boat = Aboard { hung: Some(driftnet_store::Lane::Marks), ..Aboard::on(2).restart() };
+    boat.pass(30, obeys);
+    assert_eq!([boat.has, boat.says()], [Some(2); 2]);
+}

@@ -54,3 +54,19 @@ fn even_while_the_version_is_verified_again_after_a_hung_swap() {
     bench.pass(10);
     assert!(bench.runs(&second));
 }
+
+#[test]
+fn but_not_once_a_swap_has_failed_and_the_detector_has_kept_its_version() {
+    let mut bench = checking();
+    bench.answer(true);
+    for _verify_then_offer in 0..2 {
+        bench.run_job(Lane::Swaps);
+        bench.report_jobs();
+    }
+    bench.fail_swaps();
+    bench.report_jobs();
+    bench.work(&Lane::ALL);
+    assert_eq!(bench.node.hold(bench.now, TrackName::DEFAULT, MINUTE), Ok(()));
+    bench.pass(59);
+    assert!(bench.runs(&FLEET.factory));
+}

@@ -48,8 +48,8 @@ fn corrupted_as_it_is_opened() -> Aboard {
 }
 
 #[test]
-fn a_model_that_is_corrupted_as_it_is_opened_is_repaired_and_loaded_again_by_the_next_scrub() {
-    assert!(corrupted_as_it_is_opened().pass_until(obeys, |boat| boat.has == Some(2)) <= 90);
+fn a_model_that_is_corrupted_as_it_is_opened_is_repaired_and_loaded_again_at_once() {
+    assert!(corrupted_as_it_is_opened().pass_until(obeys, |boat| boat.has == Some(2)) <= 5);
 }
 
 /// L5.

@@ -366,6 +366,10 @@ impl Boat {
         while let Some(output) = daemon.node.poll_backhaul() {
             self.to_backhaul.push((self.now, output));
         }
+        daemon
+            .node
+            .verifications_in_the_way()
+            .for_each(|track| daemon.lanes.give_up_verifying(self.awake(), track));
         daemon.lanes.set_reverting(self.awake(), daemon.node.is_reverting());
         if !self.corruption_due.is_empty() && !daemon.is_about_to_load() {
             self.corrupt_what_waited();

@@ -65,7 +65,7 @@ impl Activator {
         if let Some(seconds) = self.speeds.note_load(now - change.step_began) {
             out.job(Job::SaveSlowestLoad(out.track, seconds));
         }
-        self.refuses = None;
+        (self.refuses, self.is_unreachable) = (None, false);
         self.waits.failures = 0;
         if change.forward {
             self.waits.unanswered = 0;
@@ -88,6 +88,8 @@ impl Activator {
             installed.save_tries(out, &change.release, false);
             return self.waits.note_unanswered(now);
         }
+        // A detector that cannot be given its old version is down, whatever it has just said of a new one.
+        self.is_unreachable |= change.step == (Step::Activate { swapped: true });
         self.finish(now, out, change.release, LoadState::Unloaded);
         if change.step == (Step::Activate { swapped: false }) {
             // Most likely there is no such command.
@@ -109,7 +111,7 @@ impl Activator {
     ) {
         let Change { release, forward, .. } = change;
         out.event(Event::LoadFailed { version: release.version, hook });
-        if forward && self.refuses.is_some() {
+        if forward && self.is_down() {
             installed.save_tries(out, &release, false);
             self.waits.advance_at = self.waits.after_failure(now);
         } else if forward {

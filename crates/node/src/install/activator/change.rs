@@ -12,6 +12,8 @@
 //! `stop` is no step of a change. The watchdog runs it when a revert is late, whatever step the change
 //! has reached.
 
+use std::io::ErrorKind;
+
 use driftnet_base::Time;
 use driftnet_release::{Release, Version};
 use driftnet_store::{Job, JobError, Mark};
@@ -200,11 +202,14 @@ impl Activator {
         }
     }
 
-    /// A verification ended with no answer. Unless it was given up for a later one, it is tried again.
+    /// A verification ended with no answer. Unless it was given up for a later one, it is tried again. One that
+    /// gave way to another track is no fault of the disk's.
     pub fn handle_unverified(&mut self, now: Time, out: &mut Outputs, error: &JobError) {
         self.verifying.pop_front();
         if self.verifying.is_empty() {
-            out.disk_error(error);
+            if !matches!(error, JobError::Disk(error) if error.kind() == ErrorKind::Interrupted) {
+                out.disk_error(error);
+            }
             self.verify_again_at = now + VERIFY_RETRY;
             self.standby = None;
         }

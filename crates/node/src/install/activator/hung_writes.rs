@@ -21,6 +21,12 @@ pub(super) struct HungWrites {
 
 impl Activator {
     pub(super) fn leave_overdue_write(&mut self, now: Time, out: &mut Outputs, installed: &mut Installed) {
+        if let Some(Change { release, forward: false, step: Step::Mark, step_began, .. }) = &self.change
+            && now - *step_began >= WRITE_TIMEOUT
+        {
+            // The detector has confirmed a version that had loaded before, and no disk need say so.
+            self.chosen = Some(release.clone());
+        }
         let is_armed = !self.detector.watchdog.is_idle();
         let is_overdue = |change: &mut Change| {
             is_armed

@@ -61,6 +61,8 @@ pub(crate) struct Activator {
     /// A version that had loaded before, if the detector has refused it and loaded nothing since. Such a detector is
     /// broken, so its refusal of a new version does not count against that version.
     refuses: Option<Version>,
+    /// The `activate` of such a version could not be run, and nothing has loaded since.
+    is_unreachable: bool,
     /// A revert has fallen past some version, and is not over until that version has had one more try.
     owes_a_try: bool,
     /// The first load may go back up to this version, which an earlier run left for damage.
@@ -122,6 +124,7 @@ impl Activator {
             standby: None,
             hung: HungWrites::default(),
             refuses: None,
+            is_unreachable: false,
             owes_a_try: false,
             returns_to: None,
             unlink_at: now,
@@ -157,9 +160,11 @@ impl Activator {
     }
 
     /// Gives up a move forward that has not yet touched `current`. One that has must run its course, and if it has
-    /// failed or was cut short, the detector must be back on the old version.
+    /// failed or was cut short, the detector must be back on the old version. It never left that if only the swap failed.
     pub fn halt(&mut self, out: &mut Outputs, installed: &mut Installed) -> Result<(), Version> {
-        let unconfirmed = self.unconfirmed(installed).next().map(|release| release.version);
+        let is_back = self.running().is_some() && self.load_state >= LoadState::Unmarked;
+        let unconfirmed =
+            self.unconfirmed(installed).next().filter(|_| !is_back).map(|release| release.version);
         let returning = self.returns_to.filter(|_| self.chosen.is_none());
         if let Some(version) = unconfirmed.or(returning) {
             return Err(version);

@@ -14,6 +14,11 @@ impl Activator {
         self.chosen.as_ref().filter(|&chosen| self.detector.confirmed() == Some(chosen))
     }
 
+    /// What the detector has confirmed, even if the change that brought it has yet to end.
+    pub fn confirmed(&self) -> Option<&Release> {
+        self.detector.confirmed()
+    }
+
     /// Whether `health` has given no score for a while, so that the detector may well be off.
     pub fn is_silent(&self, now: Time) -> bool {
         self.silence.casts_doubt(now)
@@ -32,6 +37,11 @@ impl Activator {
     /// Whether the detector has refused a version that it once ran, and loaded nothing since.
     pub fn refuses_any(&self) -> bool {
         self.refuses.is_some()
+    }
+
+    /// Whether the detector has failed to load a version that it once ran, for whatever reason, and loaded nothing since.
+    pub fn is_down(&self) -> bool {
+        self.refuses_any() || self.is_unreachable
     }
 
     pub fn refuses(&self, release: &Release) -> bool {
@@ -55,6 +65,13 @@ impl Activator {
     pub fn is_reverting(&self) -> bool {
         self.detector.is_reverting()
             && (self.standby.is_some() || self.change.as_ref().is_some_and(|change| !change.forward))
+    }
+
+    /// Whether a verification is queued, and if so, whether it is to replace a forbidden model.
+    pub fn verifies_urgently(&self) -> Option<bool> {
+        let is_replacing = self.detector.is_reverting() || self.detector.watchdog.is_owed_a_stop();
+        let falls_back = self.standby.is_some() || self.change.as_ref().is_some_and(|change| !change.forward);
+        (!self.verifying.is_empty()).then_some(is_replacing && falls_back)
     }
 
     pub fn is_changing(&self) -> bool {
