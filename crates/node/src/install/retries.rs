@@ -52,7 +52,7 @@ impl Retries {
     fn judge(&mut self, now: Time, out: &mut Outputs, installed: &mut Installed, activator: &Activator) {
         let Some(LoadFailure { release, at, down_at, control }) = &mut self.latest else { return };
         let tries = self.tried.of(release);
-        if *control == Control::Awaited && activator.refuses_any() {
+        if *control == Control::Awaited && activator.is_down() {
             *control = Control::Refused;
         }
         if *control != Control::Loaded && activator.running().is_some() {
@@ -73,7 +73,7 @@ impl Retries {
         if tries == MOST_TRIES {
             return;
         }
-        if self.unscored || activator.refuses_any() {
+        if self.unscored || activator.is_down() {
             if down_at.is_none() && activator.is_verifying() {
                 return;
             }

@@ -55,6 +55,19 @@ fn a_failed_activate_counts_only_once_the_old_version_has_loaded() {
 }
 
 #[test]
+fn and_not_if_that_versions_activate_could_not_be_run_either() {
+    let mut boat = offered_second();
+    boat.pass(20, |hook, version| match (hook, version) {
+        (Hook::Activate, 2) => Some(Answer::Failed),
+        (Hook::Activate, _) => Some(Answer::DidNotRun),
+        _ => Some(Answer::Passed),
+    });
+    assert!(boat.loads().contains(&2));
+    boat.pass(120, obeys);
+    assert!(boat.says() == Some(2) && boat.refused.is_empty());
+}
+
+#[test]
 fn shutdowns_are_not_crashes() {
     let mut boat = offered_second();
     for _ in 0..6 {
