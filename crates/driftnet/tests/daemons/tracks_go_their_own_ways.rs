@@ -277,3 +277,24 @@ fn a_boat_that_has_lost_its_label_and_its_data_folder_still_obeys_a_rollback() {
     harbour.on_sorter("rollback 2");
     harbour.wait_until("version 2 is off", || !harbour.read("brant/loads").ends_with("s2\n"));
 }
+
+#[test]
+fn a_boat_that_has_lost_its_label_is_unreverted_until_it_says_otherwise() {
+    let (mut harbour, _) = Harbour::with_sorter("");
+    harbour.release_sorter(2, "fleet/release.key");
+    harbour.wait_sorting("brant", 2);
+    harbour.stop("brant", Signal::KILL);
+    harbour.ok("label brant --remove gpu --fleet fleet");
+    harbour.at_shore("import fleet/amendments");
+    harbour.stop("shore", Signal::KILL);
+    harbour.start("shore");
+    harbour.on_sorter("rollback 2");
+    let status = harbour.on_sorter("status");
+    assert!(
+        status.contains("1 boat has not reverted from version 2, as far as shore knows: brant"),
+        "{status}"
+    );
+    harbour.start("brant");
+    harbour
+        .wait_until("brant has answered", || harbour.on_sorter("status").contains("Each boat of its stages"));
+}
