@@ -11,7 +11,7 @@
 //! | `notify` | Tells a person what shore cannot settle alone. |
 //! | `config`, `last_config`, `overlay` | Read a station's settings. |
 //! | `identity`, `keys`, `anchor` | Read and write keys, and what else says who a station is. |
-//! | `data`, `replica`, `files`, `bundle` | Open a station's two places, and write files that survive a power cut. |
+//! | `data`, `replica`, `unsaved`, `files`, `bundle` | Open a station's two places, and write files that survive a power cut. |
 
 // These panic if the reader has left. `say` and `warn` do not.
 #![deny(clippy::print_stderr, clippy::print_stdout)]
@@ -48,6 +48,7 @@ mod sockets;
 mod status;
 mod supervisor;
 mod timed;
+mod unsaved;
 mod web;
 
 pub use api::Access;

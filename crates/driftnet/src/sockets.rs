@@ -36,9 +36,10 @@ const ROOT: u32 = 0;
 #[derive(Clone)]
 pub struct Sockets {
     pub data: PathBuf,
-    name: String,
+    /// Tells the station from any other on this computer.
+    pub name: String,
     /// Whoever owns the station's keys.
-    user: u32,
+    pub user: u32,
 }
 
 impl Sockets {

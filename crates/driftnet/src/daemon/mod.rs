@@ -80,7 +80,9 @@ use crate::{
     probe::{Listener, ProbeKey},
     replica::{Replicas, last_second::Note},
     sockets::Sockets,
-    supervisor, timed, web,
+    supervisor, timed,
+    unsaved::Unsaved,
+    web,
 };
 
 #[derive(Clone, Copy, PartialEq)]
@@ -189,6 +191,7 @@ fn start(
     let is_planned = launcher.is_some_and(|it| it.briefing.is_planned);
     let station = ProtocolLoop {
         handover: None,
+        unsaved: (role == Role::Boat).then(|| Unsaved::of(config)),
         upgrader,
         node,
         id,

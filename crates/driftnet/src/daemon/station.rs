@@ -26,7 +26,7 @@ use super::{
     watchdog::SystemdWatchdog,
     workers::Workers,
 };
-use crate::{own_tracks::kind_of, probe::Listener};
+use crate::{own_tracks::kind_of, probe::Listener, unsaved::Unsaved};
 
 /// One turn of the loop reads at most this many datagrams, so that neither slow reviews nor a flood can shut out the
 /// other.
@@ -44,6 +44,8 @@ pub struct ProtocolLoop {
     pub upgrader: Upgrader,
     /// Only under the launcher.
     pub handover: Option<Handover>,
+    /// Only on a boat.
+    pub unsaved: Option<Unsaved>,
     pub operator: Operator,
     pub boat_logs: BoatLogs,
     pub signers: Signers,
@@ -149,6 +151,7 @@ impl ProtocolLoop {
     }
 
     fn carry_out(&mut self) {
+        self.unsaved.iter_mut().for_each(|unsaved| unsaved.follow(&self.node));
         while let Some(output) = self.node.poll_output() {
             self.observe(&output);
             self.perform(output);

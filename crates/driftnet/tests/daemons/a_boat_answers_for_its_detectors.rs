@@ -189,3 +189,41 @@ fn a_start_on_a_hung_disk_keeps_the_deadline_of_the_run_before() {
     daemon.kill().unwrap();
     daemon.wait().unwrap();
 }
+
+const GUARD: &str = "guard --config auk/driftnet.toml";
+
+#[test]
+fn a_rollback_that_neither_place_takes_outlasts_the_daemon() {
+    for effect in [Effect::Fail(libc::EROFS), Effect::Hang] {
+        let (mut harbour, disk) = (on_version_2(&commands(LOAD)), FaultyDisk::new());
+        harbour.stop("auk", Signal::TERM);
+        harbour.start_with("auk", disk.driftnet());
+        harbour.wait_running("auk", 2);
+        let faults = ["auk/data", "auk/second"].map(|place| disk.fault(Calls::CHANGE, place, effect));
+        harbour.at_shore("rollback 2");
+        harbour.wait_until_it_has("off");
+        for station in ["shore", "auk"] {
+            harbour.stop(station, Signal::KILL);
+        }
+        drop(faults);
+        harbour.refused(GUARD, &["rolled back"]);
+        harbour.start("auk");
+        harbour.wait_running("auk", 1);
+        assert_eq!(harbour.count("auk", "activated", 2), 0);
+    }
+}
+
+#[test]
+fn the_guard_passes_no_version_while_the_daemon_listens_for_missed_rollbacks() {
+    let mut harbour = on_version_2(&commands(LOAD));
+    harbour.stop("shore", Signal::TERM);
+    // On a busy computer the wait may be over before the guard has run.
+    let guard = (0..20).find_map(|_| {
+        harbour.stop("auk", Signal::TERM);
+        harbour.start("auk");
+        Some(harbour.run(GUARD)).filter(|_| harbour.status("auk")["awake"] == false)
+    });
+    assert!(String::from_utf8(guard.unwrap().stderr).unwrap().contains("listened"));
+    harbour.wait_running("auk", 2);
+    harbour.ok(GUARD);
+}

@@ -2,6 +2,7 @@
 
 use driftnet_base::UNREACHABLE;
 use driftnet_release::TrackName;
+use driftnet_store::Kept;
 
 use super::Node;
 use crate::track::Activity;
@@ -36,6 +37,12 @@ impl Node {
 
     pub fn activity(&self, track: TrackName) -> Activity {
         self.track(track).activity(self.link.now, self.ledger_of(track))
+    }
+
+    /// The rollbacks that neither place is known to have, with the root's records that are needed to verify them.
+    pub fn unsaved_rollbacks(&self) -> Vec<Kept> {
+        let at_risk = self.unsaved().into_iter().flat_map(|_| self.ledgers.records());
+        at_risk.filter_map(|record| Kept::of(record)).filter(|it| !self.is_synced_in_second(it)).collect()
     }
 
     /// Skips the wait for missed rollbacks at a start, because the daemon before this one was listening until a moment

@@ -103,3 +103,51 @@ fn a_slow_repair_of_its_fallback_sends_a_revert_no_further_back() {
     boat.pass(40, obeys);
     assert!(boat.has != Some(1), "it fell past its last-known-good");
 }
+
+fn is_slow_to_confirm(hook: Hook, _: u32) -> Option<Answer> {
+    (!hook.loads()).then_some(Answer::Passed)
+}
+
+/// The detector has loaded this version, and the daemon is killed before it hears so.
+fn killed_as_it_loads(mut boat: Aboard, version: u32) -> Aboard {
+    boat.pass_until(is_slow_to_confirm, |boat| boat.is_calling(Hook::Activate, version));
+    boat.restart_detector();
+    let mut boat = boat.restart();
+    boat.pass(60, obeys);
+    assert_eq!(boat.has, Some(version));
+    boat
+}
+
+/// 1.12.
+#[test]
+#[should_panic(expected = "it stepped back")]
+fn a_restart_before_a_load_is_confirmed_costs_no_step_back() {
+    let mut boat = Aboard::on(1);
+    boat.deliver(2);
+    assert!(!killed_as_it_loads(boat, 2).loads().contains(&1), "it stepped back");
+}
+
+/// 1.12.
+#[test]
+#[should_panic(expected = "a sound detector was stopped")]
+fn nor_a_stop_of_the_fallback() {
+    let mut boat = Aboard::on(3);
+    boat.roll_back(3);
+    let calls = killed_as_it_loads(boat, 2).calls;
+    assert!(calls.iter().all(|&(hook, _)| hook != Hook::Stop), "a sound detector was stopped");
+}
+
+/// 1.12. The fallback's own rollback comes two seconds after the last start.
+#[test]
+#[should_panic(expected = "it loaded before it had listened")]
+fn a_daemon_that_keeps_crashing_in_a_revert_still_listens_before_it_loads() {
+    let mut boat = Aboard::on(3);
+    boat.roll_back(3);
+    boat.pass(1, is_slow_to_confirm);
+    let mut bench = boat.bench;
+    for _ in 0..6 {
+        bench = bench.restart_alone();
+        bench.pass(2);
+        assert!(bench.node.status().running.is_none(), "it loaded before it had listened");
+    }
+}
