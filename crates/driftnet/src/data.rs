@@ -24,6 +24,7 @@ use crate::{
     notify, owner,
     replica::{Replica, Replicas, last_second::Last},
     timed,
+    unsaved::Unsaved,
 };
 
 const ADVICE: &str = "`data` must name a folder made by `driftnet enrol` or `driftnet new-shore`";
@@ -65,6 +66,7 @@ impl Data {
         let late = reading.filter(|_| in_time.is_none()).map(Mutex::new);
         let mut remembered = in_time.unwrap_or_else(Remembered::unread);
         remembered.entries.extend(anchor::chain(config).into_iter().map(Kept::Record));
+        remembered.entries.extend(Unsaved::of(config).read());
         if is_lost && let Some(trust) = lost_charter(config, &remembered, is_shore) {
             found_again(&config.data, &trust, is_shore.then_some(&remembered))?;
         }
@@ -164,7 +166,8 @@ fn lost_charter(config: &Config, remembered: &Remembered, is_shore: bool) -> Opt
 
 /// Reads what both places hold, with no change to either and no lock.
 pub fn glance(config: &Config) -> Result<Contents> {
-    let remembered = read_second(&config.second, SECOND_PLACE).unwrap_or_default();
+    let mut remembered = read_second(&config.second, SECOND_PLACE).unwrap_or_default();
+    remembered.entries.extend(Unsaved::of(config).read());
     let disk = Arc::new(RealDisk::only_to_read(&config.data));
     Ok(Store::open_with(disk, Arc::new(Direct), None, remembered)?.1)
 }

@@ -13,9 +13,12 @@ use crate::{
     config::Config,
     control::Client,
     data::{of_track, read_second},
+    unsaved::Unsaved,
 };
 
 const REFUSAL: &str = "`current` is missing, rolled back or corrupt; `driftnet boat` starts the detector once it has a sound model";
+const LISTENING: &str =
+    "`driftnet boat` has just started, and starts the detector once it has listened for missed rollbacks";
 
 pub fn run(config: &Config, format: Format) -> Result<()> {
     let daemon =
@@ -29,7 +32,8 @@ pub fn run(config: &Config, format: Format) -> Result<()> {
 }
 
 fn verify(config: &Config, daemon: Option<&Status>) -> Result<Version> {
-    let remembered = read_second(&config.second, timers::GUARD_TIMEOUT).unwrap_or_default();
+    let mut remembered = read_second(&config.second, timers::GUARD_TIMEOUT).unwrap_or_default();
+    remembered.entries.extend(Unsaved::of(config).read());
     let disk = Arc::new(RealDisk::only_to_read(&config.data));
     let (store, contents) = Store::open_with(disk, Arc::new(Direct), None, remembered)
         .with_context(|| format!("cannot read {}", config.data.display()))?;
@@ -37,5 +41,8 @@ fn verify(config: &Config, daemon: Option<&Status>) -> Result<Version> {
     // The daemon may know of a rollback that no disk would take.
     let mut known = daemon.iter().flat_map(|daemon| &daemon.releases);
     ensure!(!known.any(|release| release.rolled_back && release.id == current.id().0.to_string()), REFUSAL);
+    // Both places may be older than a rollback that a neighbour is about to tell of.
+    let is_listening = daemon.is_some_and(|daemon| !daemon.awake && daemon.running.is_none());
+    ensure!(!is_listening || current.is_factory(), LISTENING);
     Ok(current.version)
 }
