@@ -227,3 +227,16 @@ fn the_guard_passes_no_version_while_the_daemon_listens_for_missed_rollbacks() {
     harbour.wait_running("auk", 2);
     harbour.ok(GUARD);
 }
+
+#[test]
+fn shore_has_no_detector_to_stop_when_its_model_is_damaged() {
+    let mut harbour = Harbour::running(&["auk"]);
+    harbour.wait_until("shore has a second place", || harbour.path("shore/second/charter").exists());
+    harbour.stop("shore", Signal::TERM);
+    fs::remove_dir_all(harbour.path("shore/data")).unwrap();
+    fs::create_dir(harbour.path("shore/data")).unwrap();
+    harbour.start("shore");
+    harbour.wait_for("shore", "damaged", 1);
+    thread::sleep(Duration::from_secs(25));
+    assert!(harbour.status("shore")["stop"].is_null() && harbour.events("shore", "stop_failed").is_empty());
+}

@@ -112,6 +112,8 @@ impl Activator {
         may_have: Vec<Release>,
         current: Option<Release>,
     ) -> Self {
+        // Shore keeps models, but has no detector that could have one.
+        let may_have = if boat.is_shore() { Vec::new() } else { may_have };
         Self {
             boat,
             detector: Detector::new(now, ledger, installed, may_have, current),
