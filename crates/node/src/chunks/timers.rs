@@ -22,8 +22,8 @@ pub(super) const STREAM_IDLE_TIMEOUT: Duration = seconds(30);
 /// A large release waits no longer than this for a small one, which may be on offer nowhere.
 pub(super) const MAX_PAUSE: Duration = seconds(60);
 /// Where one stream takes nearly all of the air, the pause goes on for this long, so that the boat can pass the small
-/// release on.
-pub(super) const PAUSE_TO_RELAY: Duration = seconds(15);
+/// release on. One hop can take over 15 s.
+pub(super) const PAUSE_TO_RELAY: Duration = seconds(30);
 /// Where streams share the air, the pause only has to last until the wants are next reviewed.
 pub(super) const PAUSE_UNTIL_REVIEW: Duration = seconds(3);
 
