@@ -27,6 +27,8 @@ pub enum Input {
     /// Something other than the node's last command may have changed what the track's detector has.
     DetectorInDoubt(TrackName),
     Diagnosis(TrackName, Diagnosis),
+    /// What is left of a hold by the crew, which the second place was too slow to tell of at the start.
+    HeldFor(TrackName, Duration),
     Launcher(driftnet_launcher::protocol::ToDaemon),
     Operator(VerifiedCall),
     Position(Position),

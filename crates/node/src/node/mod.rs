@@ -9,6 +9,7 @@ mod saving;
 mod second;
 mod spares;
 mod status;
+mod summaries;
 mod tracks;
 
 use std::{collections::BTreeMap, time::Duration};
@@ -104,10 +105,13 @@ impl Node {
             Link::new(settings.id, settings.radio, &settings.frame_key, prover, settings.seed, now);
         let at_shore = settings.id.is_shore();
         let boot = if at_shore { link.rng.u32(1..) } else { link.rng.u16(..).into() };
-        let second = SecondPlace::new(&contents, at_shore);
+        let second = SecondPlace::new(now, &contents, at_shore);
         let mut ledgers = Ledgers::with_records(contents.trust.clone(), &contents.records);
         if !at_shore {
-            contents.summaries.iter().for_each(|summary| ledgers.heed_stored(summary.clone()));
+            contents.summaries.iter().for_each(|summary| ledgers.heed(summary.clone()));
+        }
+        for summary in contents.of_each_track().filter_map(|track| track.latest_summary.clone()) {
+            ledgers.of_mut(summary.track()).pass_on(summary);
         }
         let table = ChunkTable::new(settings.strategy.moves_one_stream_at_a_time());
         let vouching = Vouching::new(link.rng.fork());
@@ -144,6 +148,7 @@ impl Node {
         for (release, chunks) in contents.of_each_track().flat_map(|contents| &contents.deltas) {
             node.table.add(&mut node.out, release, chunks.iter());
         }
+        node.recall_holds(contents.holds_in_second);
         if let Some(records) = contents.from_second.filter(|records| !records.is_empty()) {
             node.saves.push(Save::new(now, Urgency::Routine, records.into_iter().map(Into::into).collect()));
         }
@@ -206,6 +211,7 @@ impl Node {
         match message {
             _ if !link.egress.prover.heeds(link.now, proven, message) => {}
             Message::Transfer(payload) => self.tell_strategy(Input::Message { from, payload }),
+            Message::Summary(signed) => self.hear_summary(signed),
             Message::WantVouchers => self.transfer.vouching.asked(link.now),
             Message::Voucher(voucher) => self.table.handle_voucher(link.now, out, from, voucher),
             Message::Search(adverts) => self.with_each_track(|track, shared| {
@@ -277,6 +283,7 @@ impl Node {
             Done::SaveChunk(chunk, result) => self.handle_chunk_saved(chunk, result),
             Done::SaveRecords(_, result) | Done::SaveOrders(result) => self.handle_saved(result),
             Done::SaveSecond(found, result) => self.handle_second_saved(found, result),
+            Done::SaveSummary(track, forbids, result) => self.handle_summary_saved(track, forbids, result),
             Done::SpareDelta(release, spared, result) => {
                 return self.handle_delta_spared(release, spared, result);
             }
@@ -317,6 +324,11 @@ impl Node {
     /// Answers [`Event::HeardLogRequest`](crate::Event::HeardLogRequest) with the end of the station's log.
     pub fn send_log(&mut self, log: &[u8]) {
         self.log_sender.send(&mut self.link, &mut self.router, log, &self.key, self.ledgers.trust());
+    }
+
+    /// No move to a newer version begins on these tracks, until the next call leaves them out.
+    pub fn bar_moves_forward(&mut self, tracks: Vec<TrackName>) {
+        self.gossip.waking.barred = tracks;
     }
 
     /// The daemon has been told to end. Go on as before until [`may_end`](Self::may_end).
