@@ -16,6 +16,11 @@ impl Ledger {
         }
     }
 
+    /// Those that were this boat's only proof of some rollback.
+    pub(crate) fn heeded_summaries(&self) -> &[Verified<Summary>] {
+        &self.summaries
+    }
+
     /// The live releases that the summary would forbid.
     pub(crate) fn struck_by<'a>(&'a self, summary: &'a Summary) -> impl Iterator<Item = &'a Release> {
         self.by_version.values().filter(|release| summary.forbids(release) && !self.is_rolled_back(release))

@@ -42,7 +42,14 @@ impl Node {
     /// The rollbacks that neither place is known to have, with the root's records that are needed to verify them.
     pub fn unsaved_rollbacks(&self) -> Vec<Kept> {
         let at_risk = self.unsaved().into_iter().flat_map(|_| self.ledgers.records());
-        at_risk.filter_map(|record| Kept::of(record)).filter(|it| !self.is_synced_in_second(it)).collect()
+        let records = at_risk.filter_map(|record| Kept::of(record));
+        records.filter(|it| !self.is_synced_in_second(it)).chain(self.unsaved_summaries()).collect()
+    }
+
+    /// The summaries among those rollbacks. This is cheap enough to ask at every turn.
+    pub fn unsaved_summaries(&self) -> impl Iterator<Item = Kept> {
+        let heeded = self.ledgers.iter().flat_map(|ledger| ledger.heeded_summaries());
+        heeded.map(|it| Kept::Summary(it.signed().clone())).filter(|it| !self.is_synced_in_second(it))
     }
 
     /// Skips the wait for missed rollbacks at a start, because the daemon before this one was listening until a moment
