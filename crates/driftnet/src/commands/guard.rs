@@ -13,9 +13,12 @@ use crate::{
     config::Config,
     control::Client,
     data::{SECOND_IS_UNREAD, of_track, read_second},
+    unsaved::Unsaved,
 };
 
 const REFUSAL: &str = "`current` is missing, rolled back or corrupt; `driftnet boat` starts the detector once it has a sound model";
+const LISTENING: &str =
+    "`driftnet boat` has just started, and starts the detector once it has listened for missed rollbacks";
 
 pub fn run(config: &Config, format: Format) -> Result<()> {
     let daemon =
@@ -38,8 +41,9 @@ fn vouched_for(config: &Config, daemon: &Status) -> Option<Version> {
 }
 
 fn verify(config: &Config, daemon: Option<&Status>) -> Result<Version> {
-    let remembered =
+    let mut remembered =
         read_second(&config.second, timers::GUARD_TIMEOUT).unwrap_or_else(|_| Remembered::unread());
+    remembered.entries.extend(Unsaved::of(config).read());
     let disk = Arc::new(RealDisk::only_to_read(&config.data));
     let (store, contents) = Store::open_with(disk, Arc::new(Direct), None, remembered)
         .with_context(|| format!("cannot read {}", config.data.display()))?;
@@ -47,6 +51,9 @@ fn verify(config: &Config, daemon: Option<&Status>) -> Result<Version> {
     // The daemon may know of a rollback that no disk would take.
     let mut known = daemon.iter().flat_map(|daemon| &daemon.releases);
     ensure!(!known.any(|release| release.rolled_back && release.id == current.id().0.to_string()), REFUSAL);
+    // Both places may be older than a rollback that a neighbour is about to tell of.
+    let is_listening = daemon.is_some_and(|daemon| !daemon.awake && daemon.running.is_none());
+    ensure!(!is_listening || current.is_factory(), LISTENING);
     let has_loaded_it = daemon.is_some_and(|daemon| daemon.running == Some(current.version));
     ensure!(!contents.second_is_unread || current.is_factory() || has_loaded_it, SECOND_IS_UNREAD);
     Ok(current.version)

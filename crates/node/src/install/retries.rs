@@ -70,7 +70,7 @@ impl LoadFailure {
         tries: u32,
     ) -> bool {
         let Self { release, at, down_at, control } = self;
-        if *control == Control::Awaited && activator.refuses_any() {
+        if *control == Control::Awaited && activator.is_down() {
             *control = Control::Refused;
         }
         if *control != Control::Loaded && activator.running().is_some() {
@@ -94,7 +94,7 @@ impl LoadFailure {
         wait: Duration,
     ) -> bool {
         let Self { release, down_at, .. } = self;
-        if unscored || activator.refuses_any() {
+        if unscored || activator.is_down() {
             if down_at.is_none() && activator.is_verifying() {
                 return false;
             }
