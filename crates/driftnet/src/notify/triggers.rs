@@ -315,6 +315,8 @@ mod tests {
                 alert,
                 reason: String::new(),
                 cause: None,
+                stage: None,
+                shortfalls: Vec::new(),
                 epoch: None,
                 comparison: None,
                 evidence: Evidence::default(),

@@ -51,8 +51,7 @@ impl Shore {
     fn unentered_records(&mut self) -> Vec<Verified<Record>> {
         let Some(cluster) = &self.cluster else { return Vec::new() };
         let log = &cluster.log;
-        if !log.is_complete || !log.is_in_touch(self.now) || cluster.shared_up_to == Some(self.mark(cluster))
-        {
+        if !log.is_complete || !log.is_in_touch(self.now) || self.has_shared_all(cluster) {
             return Vec::new();
         }
         let is_lacking =
