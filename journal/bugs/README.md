@@ -1,0 +1,319 @@
+# Every bug since release 0.2.0, and its state
+
+Independent checks on real daemons found most of these, and the project had recorded the rest. They are sorted by cause.
+Of the 309, 122 are fixed, 18 are partly fixed, 146 are open, and 23 are limits that no station can avoid, or that break no promise.
+A bug's file says how it showed, what caused it, what was tried, what is left of it, and which test shows it.
+An open bug has a test that is expected to fail, among the Rust tests or in [verify/open-bugs](../../verify/open-bugs/README.md), unless nobody can yet repeat it.
+The files here whose names begin with a letter are about bugs from before that release.
+
+| Cause | Bug | State | Journal |
+|---|---|---|---|
+| 1. What the detector has loaded | A look back leaves a rolled-back model running | fixed | [1.1](1.1-a-look-back-loses-the-commands.md), [260](../260-the-record-of-the-detectors.md) |
+| 1. What the detector has loaded | An unopenable data folder skips a released stop | fixed | [1.2](1.2-a-failed-start-skips-a-released-stop.md) |
+| 1. What the detector has loaded | An unlabelled boat with a new data folder ignores a rollback | fixed | [1.3](1.3-an-unlabelled-boat-forgets-its-track.md) |
+| 1. What the detector has loaded | A process left by `sudo` fails every later command | fixed | [1.5](1.5-a-leftover-process-bars-every-command.md) |
+| 1. What the detector has loaded | A boat with no commands only moves `current` | fixed | [1.6](1.6-a-boat-with-no-commands.md) |
+| 1. What the detector has loaded | A failed start stops the detector and nobody starts it | fixed | [1.4](1.4-a-failed-start-leaves-the-detector-off.md) |
+| 1. What the detector has loaded | A health command that went with its detector brings no reload | fixed | [1.7](1.7-an-unrunnable-health-brings-no-reload.md) |
+| 1. What the detector has loaded | `guard` passes a rolled-back `current` that came back | fixed | [2.5](2.5-an-unread-second-place-passes-a-rolled-back-version.md) |
+| 1. What the detector has loaded | A restart forgets a rollback that neither place could save | partly fixed | [1.10](1.10-a-restart-forgets-an-unsaved-rollback.md) |
+| 1. What the detector has loaded | A detector that starts by itself loads before anyone has listened for rollbacks | partly fixed | [1.11](1.11-the-guard-passes-before-the-daemon-has-listened.md) |
+| 1. What the detector has loaded | After three crashes in a revert, a boat loads without listening | open | [1.12](1.12-what-a-restart-cannot-know.md) |
+| 1. What the detector has loaded | On a read-only disk, a detector with no `guard` restarts on the rolled-back model | open | [1.12](1.12-what-a-restart-cannot-know.md) |
+| 1. What the detector has loaded | A model that is corrupted as it loads runs for minutes | partly fixed | [1.9](1.9-corrupted-as-it-loads.md) |
+| 1. What the detector has loaded | One failed swap refuses every later hold | fixed | [1.8](1.8-a-failed-swap-refuses-every-hold.md) |
+| 1. What the detector has loaded | On a read-only disk, a detector that loads only `current` is stopped | open | [1.12](1.12-what-a-restart-cannot-know.md) |
+| 1. What the detector has loaded | A restart before a load is confirmed makes a boat step back | open | [1.12](1.12-what-a-restart-cannot-know.md) |
+| 1. What the detector has loaded | A daemon that has just started can stop a sound detector | open | [1.12](1.12-what-a-restart-cannot-know.md) |
+| 2. Unknown taken for absent | One failed read drops the kept config | fixed | [2.1](2.1-one-failed-read-drops-the-kept-config.md) |
+| 2. Unknown taken for absent | A lost data folder takes the released config and program with it | partly fixed | [2.2](2.2-a-lost-data-folder-takes-the-config-with-it.md) |
+| 2. Unknown taken for absent | One failed read ends shore's hold | fixed | [2.3](2.3-shores-hold-is-lost-with-one-read-or-one-folder.md) |
+| 2. Unknown taken for absent | A confirmed hold is lost with the data folder | fixed | [2.3](2.3-shores-hold-is-lost-with-one-read-or-one-folder.md) |
+| 2. Unknown taken for absent | A reboot ends the crew's hold | fixed | [2.4](2.4-a-reboot-ends-the-crews-hold.md) |
+| 2. Unknown taken for absent | `guard` and `recover` pass a version when the second place cannot be read | fixed | [2.5](2.5-an-unread-second-place-passes-a-rolled-back-version.md) |
+| 2. Unknown taken for absent | A boat stops waiting between two changes of keys that it missed | fixed | [2.6](2.6-a-boat-gives-up-waiting-between-two-amendments.md) |
+| 2. Unknown taken for absent | A boat that cannot transmit learns old rollbacks late | partly fixed | [2.7](2.7-a-mute-boat-waits-minutes-for-an-old-rollback.md) |
+| 2. Unknown taken for absent | One bad inode condemns every version | fixed | [2.8](2.8-one-bad-inode-condemns-every-version.md) |
+| 2. Unknown taken for absent | A disk that fails writes keeps a sound model from loading | fixed | [2.9](2.9-a-failing-sync-keeps-a-sound-model-from-loading.md) |
+| 2. Unknown taken for absent | A data folder emptied at sea is never refilled | fixed | [2.10](2.10-an-emptied-data-folder-is-never-refilled.md) |
+| 2. Unknown taken for absent | A damaged key file leaves a boat without a model | fixed | [2.11](2.11-a-damaged-key-leaves-a-boat-without-a-model.md) |
+| 2. Unknown taken for absent | A spoilt note of an ended hold holds the boat for 12 hours | fixed | [2.12](2.12-a-spoilt-copy-of-an-ended-hold-holds-for-12-hours.md) |
+| 2. Unknown taken for absent | An old or doubly damaged data folder makes a boat step back | open | [2.13](2.13-what-is-left-open.md) |
+| 2. Unknown taken for absent | The factory version runs while a lost model is rebuilt | partly fixed | [2.14](2.14-the-factory-version-runs-on-the-way-back.md) |
+| 2. Unknown taken for absent | A forgotten fallback stays damaged | open | [2.13](2.13-what-is-left-open.md) |
+| 2. Unknown taken for absent | The reserve for rollbacks does not work on btrfs or ZFS | open | [2.13](2.13-what-is-left-open.md) |
+| 2. Unknown taken for absent | After three rollbacks a boat reverts to the factory model, and a held boat stays on it | open |  |
+| 3. The 30 seconds | The launcher puts off stop on a hung disk | fixed | [3.1](3.1-the-launcher-puts-off-stop.md), [261](../261-a-deputy-keeps-the-deadline.md) |
+| 3. The 30 seconds | A daemon started by root never runs stop on a hung disk | fixed | [3.2](3.2-root-never-runs-stop.md) |
+| 3. The 30 seconds | A switch on one track makes another's revert late | fixed | [3.3](3.3-a-switch-delays-anothers-revert.md) |
+| 3. The 30 seconds | Two large reverts at once are late on a slow disk | open |  |
+| 3. The 30 seconds | A long `check` delays the fallback | open |  |
+| 4. Upgrades | A kept program that takes the boat down is never left | fixed | [4.1](4.1-a-program-that-takes-the-computer-down-is-never-left.md) |
+| 4. Upgrades | A deaf boat that restarts never looks back | fixed | [4.2](4.2-a-deaf-boat-that-restarts-never-looks-back.md) |
+| 4. Upgrades | Two rollbacks send a boat past its last good config | fixed | [4.3](4.3-two-rollbacks-send-a-boat-past-its-last-good-config.md) |
+| 4. Upgrades | A boat that loses a label drops its config at a restart | fixed | [4.4](4.4-a-lost-label-drops-the-config.md) |
+| 4. Upgrades | An upgrade passes its trial though the boat no longer relays | open | [267](../267-counts-that-rescue-a-boat.md) |
+| 4. Upgrades | A failing config trial gets a good model blamed | fixed | [4.5](4.5-a-config-on-trial-gets-a-good-model-blamed.md) |
+| 4. Upgrades | A boat that lost a label fails every trial | open |  |
+| 4. Upgrades | Trials put off the reload of a dead detector | open |  |
+| 4. Upgrades | A full disk is blamed on the release on trial | fixed | [4.6](4.6-a-trial-is-blamed-for-the-boats-own-fault.md) |
+| 4. Upgrades | A missing program blames the new version | fixed | [4.20](4.20-a-missing-program-blames-the-new-version.md) |
+| 4. Upgrades | Of two versions that fail in one outage, only the last is tried again | fixed | [4.9](4.9-a-second-failure-hides-the-first.md) |
+| 4. Upgrades | A program that crashes after its trial is tried for ever | fixed | [4.7](4.7-a-program-that-crashes-after-its-trial-is-tried-for-ever.md) |
+| 4. Upgrades | A boat beside shore looks back | fixed | [4.8](4.8-a-boat-beside-shore-looks-back.md) |
+| 4. Upgrades | A new track's first model runs with no stage | open | [267](../267-counts-that-rescue-a-boat.md) |
+| 4. Upgrades | A boat never steps back from a version that crashes it within a minute | open | [267](../267-counts-that-rescue-a-boat.md) |
+| 4. Upgrades | A confirmed `retry` that arrives during a failing try is lost | open |  |
+| 4. Upgrades | A rotation during a config's trial sends a false `no_model` | open |  |
+| 5. Healthy by default | Boats that boot into a release are always healthy | fixed |  |
+| 5. Healthy by default | Light haze passes canaries that have collapsed | fixed |  |
+| 5. Healthy by default | The last stage passes with a fifth of the fleet sick | fixed |  |
+| 5. Healthy by default | A sick release that goes to every boat in a storm passes | partly fixed |  |
+| 5. Healthy by default | Changing weather lets a sick release pass | partly fixed |  |
+| 5. Healthy by default | After a rollback stages pass with no soak | fixed |  |
+| 5. Healthy by default | A repeated stage is healthy at once | fixed |  |
+| 5. Healthy by default | A share that has not soaked is called healthy | fixed |  |
+| 5. Healthy by default | An overdue stage passes on a mere majority | fixed |  |
+| 5. Healthy by default | A rollout begun before the first scores never watches them | fixed |  |
+| 5. Healthy by default | A health with many metrics hides the score | fixed |  |
+| 5. Healthy by default | An error message is read as a perfect score | fixed |  |
+| 6. Evidence and its release | Two newer stages blind shore to a late fall | fixed |  |
+| 6. Evidence and its release | A quick fix is measured against the sick release | fixed |  |
+| 6. Evidence and its release | A release that silences its boats can escape recall | partly fixed |  |
+| 6. Evidence and its release | A newer download delays a recall | open |  |
+| 6. Evidence and its release | A release that kills its canaries takes the last one with it | fixed |  |
+| 6. Evidence and its release | A rollback in poor weather recalls the fallback too | fixed |  |
+| 6. Evidence and its release | The last boat on a good version gets it recalled | fixed |  |
+| 6. Evidence and its release | The last rollout's metric recalls a good release | fixed |  |
+| 6. Evidence and its release | Ending a holdback by hand resets the drop | fixed |  |
+| 6. Evidence and its release | Held back canaries blame the next release | fixed |  |
+| 6. Evidence and its release | Canaries that hear late are compared with nobody | fixed |  |
+| 6. Evidence and its release | A sound boat is sometimes called unhealthy | open |  |
+| 7. Thin evidence | A late sickness with no holdback only alerts | open |  |
+| 7. Thin evidence | A sickness of a few boats only alerts | open |  |
+| 7. Thin evidence | Small fleets miss many sick releases | open |  |
+| 7. Thin evidence | Power cuts hide a release's crashes in the last stage | open |  |
+| 7. Thin evidence | A release that keeps `health` from running can escape recall | open |  |
+| 7. Thin evidence | Shore only waits if it has no boats to compare with | open |  |
+| 7. Thin evidence | Some recalls are slower than in 0.1.0 | open |  |
+| 7. Thin evidence | A gate lets crashes of pinned boats recall | open |  |
+| 7. Thin evidence | Unrelated crashes of the canaries recall a good release | open |  |
+| 7. Thin evidence | A storm recalls a good release that every boat runs | open |  |
+| 7. Thin evidence | Boats that sail out of range recall a good release | open |  |
+| 7. Thin evidence | An uneven storm recalls a good release | open |  |
+| 7. Thin evidence | Captured boats recall a good release | open |  |
+| 7. Thin evidence | Captured or absent canaries hold up a good release | open |  |
+| 7. Thin evidence | Slow reports lengthen a short soak | open |  |
+| 8. Stages as shares | A pause in the last stage is forgotten | open |  |
+| 8. Stages as shares | A repeated pipeline undoes a pause | open |  |
+| 8. Stages as shares | A staged boat is said to be excluded | open |  |
+| 8. Stages as shares | Revoked boats fill a stage's share | open |  |
+| 8. Stages as shares | The holdback's end stages newly labelled boats | open |  |
+| 8. Stages as shares | A rotation silently voids a repeated stage | open |  |
+| 8. Stages as shares | Enrolling boats stops a rollout in doubt | open |  |
+| 8. Stages as shares | A stuck last stage cannot be promoted | fixed |  |
+| 8. Stages as shares | A rollout is called complete without naming who is held back | open |  |
+| 9. Duties in memory | A restart forgets a decided recall | fixed | [9.1](9.1-a-restart-forgets-a-recall.md) |
+| 9. Duties in memory | A new leader promotes a version that was found sick | fixed | [9.1](9.1-a-restart-forgets-a-recall.md) |
+| 9. Duties in memory | A withdrawal at a follower is never entered | fixed | [9.2](9.2-a-withdrawal-is-never-entered.md) |
+| 9. Duties in memory | A restart drops the entry of a rollback from a boat | fixed | [9.3](9.3-a-restart-drops-an-entry.md) |
+| 9. Duties in memory | A rollback given again at shore is not audited | fixed | [9.4](9.4-a-repeated-rollback-is-not-audited.md) |
+| 9. Duties in memory | A stop within the minute is never notified | fixed | [9.5](9.5-a-brief-stop-is-never-notified.md) |
+| 9. Duties in memory | Each shore gives a boat's trouble its own id | partly fixed | [9.6](9.6-each-shore-makes-its-own-id.md) |
+| 9. Duties in memory | A new shore sends old notifications again | fixed | [9.7](9.7-a-new-shore-sends-old-notifications.md) |
+| 9. Duties in memory | Waiting notifications can be lost | fixed | [9.8](9.8-waiting-notifications-are-lost.md) |
+| 9. Duties in memory | A boat's log counts as received before it is saved | fixed |  |
+| 9. Duties in memory | A shore that is lost during `publish` uses up the number | open |  |
+| 9. Duties in memory | Each restart of shore begins the 15 minutes of `unreverted` again | open |  |
+| 10. The order of the log | A revocation at a cut-off shore is lost | fixed | [10.1](10.1-a-late-revocation-is-lost.md), [280](../280-a-late-entry-goes-last.md) |
+| 10. The order of the log | An old second place brings back a revoked token | fixed | [10.2](10.2-an-old-log-revives-a-token.md), [281](../281-when-a-token-is-trusted.md) |
+| 10. The order of the log | A refilled etcd brings back a revoked token | fixed | [10.2](10.2-an-old-log-revives-a-token.md), [281](../281-when-a-token-is-trusted.md) |
+| 10. The order of the log | A revocation by name misses the newer token | fixed | [10.3](10.3-a-revocation-misses-the-newer-token.md) |
+| 10. The order of the log | A shore that starts on an old disk takes a revoked token | fixed | [10.4](10.4-an-old-disk-is-trusted-after-five-seconds.md) |
+| 10. The order of the log | A restore brings back a revoked token | fixed | [10.5](10.5-a-restore-revives-a-token.md), [281](../281-when-a-token-is-trusted.md) |
+| 10. The order of the log | Shores' audit logs differ, and etcd grows without bound | partly fixed | [10.1](10.1-a-late-revocation-is-lost.md) |
+| 10. The order of the log | The audit log drops old entries, and believes the caller's name | partly fixed | [10.7](10.7-the-audit-log-forgets-and-believes.md) |
+| 10. The order of the log | A rotation keeps only so many releases and stages | open |  |
+| 10. The order of the log | A partial answer from etcd is taken for an absent key | fixed |  |
+| 11. Checked early, signed late | A promotion is signed after a confirmed pause | fixed | [11.1](11.1-an-order-is-signed-after-a-pause.md) |
+| 11. Checked early, signed late | A revoked token's waiting order is signed | fixed | [11.2](11.2-a-revoked-tokens-order-is-signed.md) |
+| 11. Checked early, signed late | A rollback is resent to the shore that hangs | fixed | [11.3](11.3-a-rollback-is-resent-to-the-shore-that-hangs.md) |
+| 11. Checked early, signed late | A fifth rollback is turned away | fixed | [11.4](11.4-a-fifth-rollback-is-turned-away.md) |
+| 11. Checked early, signed late | Rollbacks at once fail on a SoftHSM token | fixed | [11.5](11.5-rollbacks-at-once-fail-on-a-token.md) |
+| 11. Checked early, signed late | An entry too large for etcd stops every shore | fixed | [11.6](11.6-an-entry-too-large-for-etcd.md) |
+| 11. Checked early, signed late | A busy shore starves a far shore's pause | fixed | [11.7](11.7-a-busy-shore-starves-a-far-one.md) |
+| 11. Checked early, signed late | A hold is taken that cannot be signed | fixed | [11.8](11.8-a-hold-is-taken-that-cannot-be-signed.md) |
+| 11. Checked early, signed late | A shore that is cut off cannot pause, and refuses late | partly fixed |  |
+| 12. Stale state | One hello before a fade ends a restore | open |  |
+| 12. Stale state | A restored shore publishes by API before it meets a boat | open |  |
+| 12. Stale state | A restored shore on an empty etcd uses a number twice | open |  |
+| 12. Stale state | A reused number hides a boat on a withdrawn model | open |  |
+| 12. Stale state | A shore that is restored with its release key's folder uses a number twice | open |  |
+| 12. Stale state | An export at a cut-off shore withdraws a release | open |  |
+| 12. Stale state | A stale first boat lets a rotation withdraw a release | open |  |
+| 12. Stale state | An old copy of the fleet's folder can split the fleet | open |  |
+| 12. Stale state | A rotation voids what was confirmed after its export | open |  |
+| 12. Stale state | A refilled etcd forgets a pause | open |  |
+| 12. Stale state | A forced etcd cluster forgets a pause | open |  |
+| 12. Stale state | A shore that starts before its disks are mounted can hide an order | open |  |
+| 12. Stale state | An etcd member on an old disk forgets what it agreed to | open |  |
+| 12. Stale state | A wait at a shore just cut off says done | open |  |
+| 12. Stale state | A wait misses a rollback while etcd is down | open |  |
+| 12. Stale state | A cut-off shore calls a rolled-back model published | open |  |
+| 12. Stale state | A repeated publish skips the second copy | open |  |
+| 12. Stale state | `backup` at a cut-off shore silently lacks confirmed releases | open |  |
+| 13. A troubled shore | A leader that keeps crashing keeps the lead | fixed | [13.1](13.1-a-crashing-leader-keeps-the-lead.md), [282](../282-earning-the-lead.md) |
+| 13. A troubled shore | A thief's shore makes the true one stop judging | open |  |
+| 13. A troubled shore | A leader with no links to the other shores keeps leading | partly fixed | [13.6](13.6-a-leader-without-links-keeps-leading.md) |
+| 13. A troubled shore | Of two shores that were not set up together, one stops judging | open |  |
+| 13. A troubled shore | A shore with a fast clock ends every hold | fixed | [13.2](13.2-a-fast-clock-ends-every-hold.md), [283](../283-one-clock-for-all-shores.md) |
+| 13. A troubled shore | A jump of shore's clock ends or lengthens holds | partly fixed | [283](../283-one-clock-for-all-shores.md) |
+| 13. A troubled shore | A follower's empty disk silently pauses the rollout | fixed | [13.3](13.3-a-followers-empty-disk-pauses-the-rollout.md) |
+| 13. A troubled shore | A new shore ends the first one's rollout | fixed | [13.4](13.4-a-new-shore-ends-a-rollout.md) |
+| 13. A troubled shore | New shores on an empty etcd never take orders | fixed | [13.5](13.5-new-shores-never-take-orders.md) |
+| 13. A troubled shore | A replaced shore never gets the model after 64 releases | open |  |
+| 13. A troubled shore | A shore with two empty places cannot start | open |  |
+| 14. False all-clears | A rollback at another shore gives a false all clear | fixed | [14.1](14.1-an-old-report-clears-a-boat.md) |
+| 14. False all-clears | A boat that lost a label is never unreverted | fixed | [14.2](14.2-a-boat-that-lost-its-label-is-dropped.md) |
+| 14. False all-clears | A restored shore drops a boat enrolled since the backup | partly fixed | [14.3](14.3-a-boat-that-the-roster-lacks.md) |
+| 14. False all-clears | A boat that loaded a version just before its rollback is not listed | fixed | [14.1](14.1-an-old-report-clears-a-boat.md) |
+| 14. False all-clears | A hold that was replaced is called confirmed | fixed | [14.5](14.5-a-hold-is-called-confirmed.md) |
+| 14. False all-clears | A hold is called confirmed by a shore that never heard it | fixed | [14.5](14.5-a-hold-is-called-confirmed.md) |
+| 14. False all-clears | `logs` succeeds with no log of a revoked boat | fixed | [14.6](14.6-logs-succeeds-with-no-log.md) |
+| 14. False all-clears | A revocation names no shore though one cannot hear it | fixed | [10.6](10.6-a-revocation-names-no-shore.md) |
+| 14. False all-clears | A restored shore shows a hold that has ended | fixed | [14.7](14.7-a-restored-shore-shows-an-ended-hold.md) |
+| 14. False all-clears | A repaired shore says for ever that stop failed | fixed | [14.20](14.20-shore-says-that-stop-failed.md) |
+| 14. False all-clears | Twins repeat series in the metrics | fixed | [14.8](14.8-twins-in-the-metrics.md) |
+| 14. False all-clears | An old report looks newer than it is | open |  |
+| 14. False all-clears | An expired certificate passes doctor | fixed | [14.9](14.9-an-expired-certificate-passes.md) |
+| 14. False all-clears | `stage` takes a fraction for a percentage | fixed | [14.10](14.10-stage-takes-a-fraction.md) |
+| 14. False all-clears | A lost race to publish says that shore lost a release | open |  |
+| 14. False all-clears | A repeated publish fails once its base is withdrawn | open |  |
+| 14. False all-clears | An export calls a rolled-back delta corrupt | fixed | [14.11](14.11-a-cleared-delta-is-called-corrupt.md) |
+| 14. False all-clears | `doctor` passes commands that cannot run | open |  |
+| 14. False all-clears | A link far below its rate raises no alert | open |  |
+| 14. False all-clears | `doctor` can pass a fast radio that floods broadcasts | open |  |
+| 14. False all-clears | `rollout --wait` exits 0 for a rollout that was replaced | fixed | [14.12](14.12-a-wait-takes-another-rollout-for-its-own.md) |
+| 14. False all-clears | Shores in radio range of each other never page for "no boat" | fixed | [14.13](14.13-rules-that-never-page.md) |
+| 14. False all-clears | A recall between two scrapes never pages | fixed | [14.13](14.13-rules-that-never-page.md) |
+| 14. False all-clears | `GET /v1/releases/N/model` serves a corrupt model with 200 | fixed | [14.14](14.14-corruption-on-the-way-out.md) |
+| 14. False all-clears | A rotation voids the wider stage of a rolled-back version, and shore gives a false all-clear | fixed | [14.4](14.4-sixteen-rollbacks-hide-an-older-one.md) |
+| 14. False all-clears | `rollout wait` denies a complete rollout once its entries are archived | open |  |
+| 14. False all-clears | A corrupt delta that `export` finds is neither logged nor repaired | fixed | [14.14](14.14-corruption-on-the-way-out.md) |
+| 14. False all-clears | The changelog does not name the fields that `status --json` lost | fixed |  |
+| 14. False all-clears | A dead etcd member raises no alert | open |  |
+| 15. The dashboard | A cut-off shore shows a recalled version as rolling out, and its one button rolls back the good version | open |  |
+| 15. The dashboard | A cut-off shore shows a pause that has ended, and does not say that it may be old | open |  |
+| 15. The dashboard | A cut-off shore offers orders that cannot work | open |  |
+| 15. The dashboard | After a recall there is no button to roll back the fallback | open |  |
+| 15. The dashboard | A silent boat is called unhealthy | open |  |
+| 15. The dashboard | The question before a rollback does not name the track | open |  |
+| 15. The dashboard | Names are cut short, nobody can sign out, and several texts mislead | open |  |
+| 16. Backups and bundles | An API backup cannot be restored after a root rotation | fixed | [16.1](16.1-an-api-backup-after-a-root-rotation.md) |
+| 16. Backups and bundles | A backup passes a corrupt audit file | fixed | [16.2](16.2-a-backup-passes-a-corrupt-audit-file.md) |
+| 16. Backups and bundles | A backup lacks the API's certificate | fixed | [16.3](16.3-a-backup-lacks-the-apis-certificate.md) |
+| 16. Backups and bundles | An island refuses a rollback bundle after a withdrawal | open |  |
+| 16. Backups and bundles | An export lacks the deltas that an island needs | open |  |
+| 16. Backups and bundles | An order that one disk alone saved is lost with it | open |  |
+| 16. Backups and bundles | The loss of shore's data folder can lose a model | open |  |
+| 16. Backups and bundles | Damage beyond a model's parity loses it | open |  |
+| 16. Backups and bundles | A full second place saves only a few recalls | open |  |
+| 16. Backups and bundles | A refused new track leaves a signed bundle | open |  |
+| 16. Backups and bundles | A repeated enrol doubles the fleet | open |  |
+| 16. Backups and bundles | `backup` succeeds without the live model | fixed | [16.4](16.4-a-backup-without-the-live-model.md) |
+| 16. Backups and bundles | `backup` does not verify the backhaul's keys | fixed | [16.5](16.5-a-backup-passes-a-damaged-backhaul-key.md) |
+| 17. Security | A view token crashes shore with a duration | fixed | [17.1](17.1-a-view-token-crashes-shore.md) |
+| 17. Security | An API backup has the keys that lie in data | fixed | [17.2](17.2-an-api-backup-holds-keys.md) |
+| 17. Security | `publish` signs a private key in an archive or behind a link | fixed | [17.3](17.3-publish-signs-a-packed-key.md) |
+| 17. Security | A track's key outlives the rotation of a stolen fleet folder | open |  |
+| 17. Security | `--withdraw unstaged` spares other tracks | open |  |
+| 17. Security | A thief's stages can hide a missing rollback from a digest | open |  |
+| 17. Security | Another user can take the radio's port, and a flood blocks the API | open |  |
+| 17. Security | A boat's text reaches notifications with its markup | open |  |
+| 17. Security | Any user of shore's computer can read the dashboard | open |  |
+| 17. Security | Endless pings starve a holder's neighbours under a cap | open |  |
+| 17. Security | A made-up crowd delays a backlog by hours | open |  |
+| 17. Security | Made-up names delay reports and recalls | open |  |
+| 17. Security | A replayed request delays a starving boat | open |  |
+| 17. Security | A recorded beacon draws a boat into a false schedule | open |  |
+| 17. Security | A captured boat makes others repeat rollbacks | open |  |
+| 17. Security | `publish` signs a private key in DER, unencrypted PKCS#12 or UTF-16 PEM | fixed | [17.3](17.3-publish-signs-a-packed-key.md) |
+| 17. Security | Four stalled downloads shut a token out of publishing for as long as their sockets live | fixed | [17.4](17.4-slow-and-stalled-downloads.md) |
+| 17. Security | A steady download at 8 kB/s is cut off, so `publish` fails | fixed | [17.4](17.4-slow-and-stalled-downloads.md) |
+| 18. `fit` and `publish` | `fit` shifts the external data of an ONNX model | fixed |  |
+| 18. `fit` and `publish` | One large tensor hides `fit`'s error | fixed |  |
+| 18. `fit` and `publish` | `fit` measures its error against the base | fixed |  |
+| 18. `fit` and `publish` | `fit` rounds a renamed tensor that did not change | fixed |  |
+| 18. `fit` and `publish` | `fit` moves unchanged weights of a merged LoRA | fixed |  |
+| 18. `fit` and `publish` | `fit` does not copy a tied model within budget | fixed |  |
+| 18. `fit` and `publish` | `publish` signs truncated GGUF and NumPy files | fixed |  |
+| 18. `fit` and `publish` | A lost reply lets rolled-back weights return unasked | fixed |  |
+| 18. `fit` and `publish` | A complex tensor stops fit and publish | fixed |  |
+| 18. `fit` and `publish` | `publish` signs infinite weights, and some files that are cut short | partly fixed |  |
+| 18. `fit` and `publish` | `publish` misses a fitted model's wrong base | open |  |
+| 18. `fit` and `publish` | Rolled-back weights return unasked at another shore, or after `data/` is lost | open |  |
+| 18. `fit` and `publish` | `publish` signs weights that are all NaN in quantised GGUF and three kinds of PyTorch file | open |  |
+| 19. The backhaul | A rollback never reaches a gateway whose link fades | open |  |
+| 19. The backhaul | A rollback waits behind forgotten manifests | open |  |
+| 19. The backhaul | An island behind a gateway never catches up | open |  |
+| 19. The backhaul | A label's release is forgotten while it is current | open |  |
+| 19. The backhaul | A gateway throws away all that it is sent | open |  |
+| 19. The backhaul | A gateway whose link fades gets no chunk | open |  |
+| 19. The backhaul | A restart throws away a half-fetched model | open |  |
+| 19. The backhaul | A shore that hears only a gateway signs no stage | open |  |
+| 19. The backhaul | `publish` refuses a large delta on links | open |  |
+| 20. Stalls and the cap | Some random fleets settle late | open |  |
+| 20. Stalls and the cap | A backlog takes hours on a slow or capped radio | open |  |
+| 20. Stalls and the cap | A crowd delays a rollback on the slowest radio | open |  |
+| 20. Stalls and the cap | Long delays of frames stall a channel | open |  |
+| 20. Stalls and the cap | Two parts of a fleet break the cap as they meet | open |  |
+| 20. Stalls and the cap | Many canaries' reports break the cap | open |  |
+| 20. Stalls and the cap | Rollbacks in a crowd, and whole models, break the cap | open |  |
+| 20. Stalls and the cap | A few random fleets break the cap | open |  |
+| 20. Stalls and the cap | Recalls and routine reports break the cap on the slowest radio | open |  |
+| 20. Stalls and the cap | Some fleets miss 15 minutes on a plain shared channel | open |  |
+| 20. Stalls and the cap | A daemon was once killed by an unknown sender | open |  |
+| 20. Stalls and the cap | Three failures under load have no explanation | open |  |
+| 20. Stalls and the cap | The outside check fails some random runs, and no real radio has been tried | open |  |
+| 20. Stalls and the cap | A small release falls behind a large one | partly fixed | [20.20](20.20-a-small-release-falls-behind-a-large-one.md) |
+| 21. Rotations | An upload that crosses a rotation is called published, and does not exist | open |  |
+| 21. Rotations | Two joined rollback bundles get 204, and the second is dropped | open |  |
+| 21. Rotations | `--withdraw unstaged` erases a rollback, and the same model then runs under the same number | open |  |
+| 21. Rotations | A confirmed rollback at a cut-off shore lapses, though the audit log has it | open |  |
+| 21. Rotations | Two fleets that were made with one HSM key take each other's records | open |  |
+| 21. Rotations | The runbook's steps make a thief's version number permanent, so the fleet can never publish again | open |  |
+| 21. Rotations | After the steps for a stolen `fleet/`, the stolen copy still gets every new model | open |  |
+| 21. Rotations | A gateway whose clock is at 1970 hears no rollback | open |  |
+| 21. Rotations | A refused `new-shore --name` makes the next replacement shore unable to start | open |  |
+| 21. Rotations | A rotation voids a stage that was in the export, and it cannot be signed again | open |  |
+| 21. Rotations | A spoilt file of a retired key blocks `rollback`, and shore's start | open |  |
+| 21. Rotations | A restored shore says nothing of a withdrawal, and drops the boat that still runs that version | open |  |
+| 21. Rotations | After a rotation of the rollout key, an older order ends a confirmed hold | open |  |
+| 21. Rotations | A rotation silently erases a confirmed rollback, and boats run the same version and bytes again | open |  |
+| 21. Rotations | Once a label has changed, `import` refuses every bundle from before the change, rollbacks too | open |  |
+| 21. Rotations | One withdrawn delta makes `import` refuse an island's whole export, with its rollback | open |  |
+| 22. The API under strain | No delta over 2 MiB can be published on a link under about 70 kB/s | open |  |
+| 22. The API under strain | One token's pollers shut out another token's rollback from the same address | open |  |
+| 23. Limits | A lone boat that loses both places forgets a rollback | limit |  |
+| 23. Limits | A boat loads a rolled-back fallback while the only station that knows is in a long fade | limit |  |
+| 23. Limits | A detector that obeys no command keeps its model | limit |  |
+| 23. Limits | A slow or stuck disk makes a revert late | limit |  |
+| 23. Limits | A revert is late if nothing loads | limit |  |
+| 23. Limits | One failed load in a revert costs a further step back | limit |  |
+| 23. Limits | Shore loses what no backup or boat has, if it loses both places | limit |  |
+| 23. Limits | A rollback that was signed aboard is lost with both of the boat's places | limit |  |
+| 23. Limits | Nobody recalls while the only shore or its signer is down | limit |  |
+| 23. Limits | The forecast can be too early | limit |  |
+| 23. Limits | A captured boat reads every model | limit |  |
+| 23. Limits | Captured boats shift a neighbour's waits, and the first draw of canaries | limit |  |
+| 23. Limits | A retired rollout key can still roll back | limit |  |
+| 23. Limits | Retired keys work on a boat that missed the rotation | limit |  |
+| 23. Limits | On a computer with one disk, both places fail together | limit |  |
+| 23. Limits | The detector has no model for some seconds after a start | limit |  |
+| 23. Limits | Harsh air and very deep fleets miss 15 minutes | limit |  |
+| 23. Limits | Frequent restarts slow a delivery | limit |  |
+| 23. Limits | A captured boat slows a delivery | limit |  |
+| 23. Limits | Very large fleets meet limits on enrolments and reports | limit |  |
+| 23. Limits | A relay can read or drop a boat's log | limit |  |
+| 23. Limits | Nothing expires, and no role has a threshold of keys | limit |  |
+| 23. Limits | Nothing ties two tracks' versions together | limit |  |
