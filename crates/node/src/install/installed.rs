@@ -29,6 +29,8 @@ pub(crate) struct Installed {
     latest_failure: Option<Release>,
     /// For each release, the operator's latest order that this boat try it again.
     orders: BTreeMap<ReleaseId, RetryOrder>,
+    /// The latest such order when the last try began. One that comes during a try asks for another.
+    order_in_hand: Option<RetryOrder>,
     /// How many earlier runs of the daemon ended while the detector had this version.
     tried: BTreeMap<ReleaseId, u8>,
     /// The versions that the boat has stepped back from, as their stages allow.
@@ -47,7 +49,7 @@ pub(crate) struct Installed {
 
 #[derive(Default)]
 struct Failed {
-    /// The latest order to try again that was known when the version failed. Only a later one gives it another try.
+    /// The latest order to try again that was known when the failed try began. Only a later one gives it another try.
     after: Option<RetryOrder>,
     /// The detector was down at the time, so the version may be tried again.
     excused: bool,
@@ -117,10 +119,15 @@ impl Installed {
         self.failed.get(&release.id()).is_some_and(|failed| !failed.excused && failed.after >= order)
     }
 
+    pub fn begin_try(&mut self, out: &mut Outputs, release: &Release) {
+        self.order_in_hand = self.orders.get(&release.id()).copied();
+        self.save_tries(out, release, true);
+    }
+
     /// Keeps the version from being tried again in this run of the daemon, unless it is excused or the operator orders
     /// a retry.
     pub fn give_up(&mut self, release: Release) {
-        let (after, blamed) = (self.orders.get(&release.id()).copied(), self.has_failed(&release));
+        let (after, blamed) = (self.order_in_hand, self.has_failed(&release));
         self.failed.insert(release.id(), Failed { after, excused: false, blamed });
         self.built
             .entry(key(&release))

@@ -104,3 +104,17 @@ fn a_broken_version_that_fails_in_the_same_outage_does_not_hide_the_good_one() {
     pass(&mut bench, 600, |version| version != 3);
     assert!(bench.runs(&second));
 }
+
+#[test]
+fn an_order_that_comes_during_a_failing_try_gives_another() {
+    let (mut bench, second) = staged();
+    while bench.call.as_ref().is_none_or(|call| call.version.0 != 2) {
+        if bench.call.is_some() {
+            bench.answer(true);
+        }
+        bench.wait(1.0);
+        bench.work(&Lane::ALL);
+    }
+    bench.hear(&order(&second, 1, 1));
+    assert_eq!(pass(&mut bench, 600, |version| version != 2), 2);
+}

@@ -290,7 +290,7 @@ impl Activator {
 
     fn advance(&mut self, now: Time, out: &mut Outputs, installed: &mut Installed, target: &Release) {
         if self.waits.may_advance(now, self.startup.began, installed.times_tried(target)) {
-            installed.save_tries(out, target, true);
+            installed.begin_try(out, target);
             let fresh = installed.made_at(target).is_some_and(|at| now - at < BUILD_IS_FRESH);
             let step = if fresh { Step::Check } else { Step::Verify };
             self.begin_step(now, out, Change::new(now, target, true, step), step);
