@@ -155,7 +155,8 @@ fn ending(station: &StationStatus, fleet: &FleetView, version: Version) -> Resul
     let is_amended_since = amended.zip(last).is_some_and(|(amended, last)| last.serial < amended.serial);
     // Until shore has compared records, a release may only be missing from an old data folder.
     let is_withdrawn = !is_known && (fleet.recovered || is_amended_since);
-    Ok(Some(match last.map(|entry| &entry.action) {
+    let archived = fleet.history.endings.get(&version).copied().map(AuditAction::Ended);
+    Ok(Some(match last.map(|entry| &entry.action).or(archived.as_ref()) {
         Some(last) if is_withdrawn || *last == AuditAction::Ended(Ending::RolledBack) => {
             (Outcome::Recalled, format!("Version {version} is recalled."))
         }

@@ -86,7 +86,8 @@ fn is_complete(fleet: &FleetView, version: Version) -> bool {
     let mut actions = fleet.audit.iter().rev().filter(|entry| entry.version == version).map(|it| &it.action);
     let last = actions
         .find(|it| matches!(it, AuditAction::Began(_) | AuditAction::Staged { .. } | AuditAction::Ended(_)));
-    last == Some(&AuditAction::Ended(Ending::Complete))
+    let is_complete = fleet.history.endings.get(&version) == Some(&Ending::Complete);
+    last.map_or(is_complete, |last| *last == AuditAction::Ended(Ending::Complete))
 }
 
 impl<'a> Headline<'a> {

@@ -155,3 +155,17 @@ fn a_wait_ends_when_another_plan_takes_the_place_of_its_own() {
         assert_eq!(waiting.join().unwrap().status.code(), Some(5));
     });
 }
+
+#[test]
+fn a_complete_rollout_stays_complete_once_its_entries_are_archived() {
+    let harbour = fleet("echo 0.40");
+    harbour.publish(2);
+    assert_eq!(rollout(&harbour, "2 --stages 100 --soak 2s --wait --timeout 4m").0, 0);
+    for _ in 0..1020 {
+        harbour.at_shore("hold 0s auk --timeout 0s");
+    }
+    harbour
+        .wait_until("they are archived", || !harbour.at_shore("status --audit").contains("rollout complete"));
+    let (code, result) = rollout(&harbour, "2 wait --timeout 10s");
+    assert!(code == 0 && result["outcome"] == "done", "{result}");
+}

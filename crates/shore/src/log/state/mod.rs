@@ -24,7 +24,7 @@ use self::{
     branches::Branches, instructions::Instructions, releases::Releases, steering::Steering, tokens::Tokens,
 };
 pub use self::{releases::PastRollback, tokens::Token};
-use super::{AuditAction, Author, Changes, Entry, OrderLog, Position, Revision};
+use super::{AuditAction, Author, Changes, Ending, Entry, OrderLog, Position, Revision};
 use crate::{
     delivery::forecast::{PastDelivery, REMEMBERED},
     findings::WithoutFallback,
@@ -67,6 +67,9 @@ pub struct History {
     pub rollbacks: Vec<PastRollback>,
     /// The widest stage that this shore has signed of each recent version, in percent.
     pub staged_here: BTreeMap<Version, f64>,
+    /// How the latest rollout of each recent version ended.
+    #[serde(default)]
+    pub endings: BTreeMap<Version, Ending>,
     pub deliveries: Vec<PastDelivery>,
 }
 
@@ -172,6 +175,7 @@ impl State {
         History {
             rollbacks: self.releases.rollbacks.clone(),
             staged_here: staged_here.filter(|&(_, percent)| percent > 0.0).collect(),
+            endings: self.releases.all().filter_map(|(version, it)| Some((version, it.ending?))).collect(),
             deliveries: self.deliveries.clone(),
         }
     }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     findings::{Alert, Finding, Verdict},
-    log::{AuditAction, Author, Basis, Entry},
+    log::{AuditAction, Author, Basis, Ending, Entry},
 };
 
 /// These bound the size of a snapshot.
@@ -42,6 +42,9 @@ pub(crate) struct Facts {
     pub staged_here_before_amendment: f64,
     /// Set while the release is staged, and no rollback or withdrawal of it has been entered.
     pub exposure: Option<Exposure>,
+    /// How its latest rollout ended, unless by a rollback, of which the signed records tell.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub ending: Option<Ending>,
     pub is_delivered: bool,
     pub is_rolled_back: bool,
     /// Set after a recall, while the operator has neither ordered its rollback nor moved on to a newer version.
@@ -85,6 +88,8 @@ impl Releases {
         match entry.action {
             AuditAction::Published { .. } => self.publish(version),
             AuditAction::Staged { percent, by } => self.stage(version, percent, by),
+            AuditAction::Began(_) | AuditAction::Ended(Ending::RolledBack) => self.end(version, None),
+            AuditAction::Ended(ending) => self.end(version, Some(ending)),
             AuditAction::Delivered { .. } => self.touch(version).is_delivered = true,
             AuditAction::Judged { .. } | AuditAction::PastVerdict(_) => self.judge(entry),
             AuditAction::RolledBack { by } => self.roll_back(entry, by),
@@ -170,6 +175,12 @@ impl Releases {
         }
         if is_from_here || facts.exposure.is_none() && !facts.is_rolled_back {
             facts.exposure = Some(Exposure::default());
+        }
+    }
+
+    fn end(&mut self, version: Version, ending: Option<Ending>) {
+        if let Some((_, facts)) = self.recent.iter_mut().find(|(other, _)| *other == version) {
+            facts.ending = ending;
         }
     }
 
