@@ -24,3 +24,9 @@ Only the last was built.
   that the two never compete for the signer.
 - A rotation of the rollout key still ends a summary. A mute boat whose only proof that was may run the version until it
   hears the next one. 0.1.0 also dropped the stages of such a version, which we have not brought back.
+
+## A test that passed by luck
+
+`a_cap_holds_in_a_crowd::as_it_repeats_a_rollback_on_links` failed after these changes. It has one rollback, and so no
+summary. Of shifts 0 to 15 it fails 0, 2 and 9, and on c835775c it fails 6, 11 and 13. In the two failures that we read, the
+cap held, and the rollback was late or missing at some boat. That fault is open.

@@ -18,6 +18,9 @@ Wherever it could be, a fix was put in the daemon, and says only what the launch
 a trial, and a `Try` with no limit on contact returns to an older release. Those fixes reach boats at sea. The strikes
 cannot. The wait before a slot is taken back begins again at each start.
 
+A look back does not leave out a program together with a config that gives the detectors' commands, since an older
+program would then confirm a revert with no command. So it cannot rescue a boat that each of the two makes deaf.
+
 ## Left open
 
 No attempt was made on these: a trial passes a boat that no longer relays, a new track's first model has no stage, and
