@@ -9,7 +9,7 @@ use driftnet_base::BoatId;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Clock, MOST_METRICS,
+    Clock, MOST_METRICS, Metric, Plan,
     constants::{SLOTS, STAY_SLOTS, WINDOW_SLOTS},
     odds::is_beyond_noise,
 };
@@ -44,13 +44,14 @@ pub struct Measurements {
 }
 
 /// Stands for a stage or a metric in two bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Tag([u8; 2]);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct SinceStage {
     pub stage: Tag,
-    /// How long after the stage was signed the boat heard of it, and so took its baseline.
+    /// How long after the stage was signed the boat heard of it, and so took its baseline. The highest value says
+    /// that the baseline is [of another version](Self::is_of_another_version).
     pub minutes_late: u8,
     /// Whether the boat kept having faults in the minutes before.
     pub had_faults: bool,
@@ -77,12 +78,26 @@ impl Tag {
         Self((signed_at.0 as u16).to_le_bytes())
     }
 
+    /// Names a boat's usual levels when it heard of the stage. They travel as the baseline of a stage that does not exist.
+    pub fn of_usual(signed_at: Clock) -> Self {
+        Self::of_stage(Clock(signed_at.0 ^ 0x8000))
+    }
+
     /// The 32-bit FNV-1a hash of the name, folded in half.
     pub fn of_metric(name: &str) -> Self {
         let hash = name
             .bytes()
             .fold(0x811c_9dc5_u32, |hash, byte| (hash ^ u32::from(byte)).wrapping_mul(0x0100_0193));
         Self(((hash ^ (hash >> 16)) as u16).to_le_bytes())
+    }
+}
+
+impl SinceStage {
+    pub const ANOTHER_VERSION: u8 = u8::MAX;
+
+    /// Whether the baseline was taken on an older version than the one that the release follows.
+    pub fn is_of_another_version(&self) -> bool {
+        self.minutes_late == Self::ANOTHER_VERSION
     }
 }
 
@@ -144,6 +159,11 @@ impl Measurements {
         self.mean(Tag::of_metric(metric), self.current(SLOTS as u32)).is_some()
     }
 
+    /// Whether the metric is optional, and the boat has given it neither before a stage nor since.
+    pub(crate) fn does_without(&self, metric: &Metric, plan: &Plan) -> bool {
+        metric.is_optional_among(&plan.metrics) && self.series(Tag::of_metric(&metric.name)).is_none()
+    }
+
     /// Whether the boat measured before the stage, and has neither a value nor a fault since the span began.
     pub(crate) fn has_stopped_measuring(&self, stage: Tag, span: Range<i64>) -> bool {
         self.faults == 0
@@ -155,6 +175,18 @@ impl Measurements {
         let series = self.series(metric)?;
         let index = self.stages.iter().position(|since| since.stage == stage)?;
         series.value(*series.baselines.get(index)?)
+    }
+
+    /// Replaces a baseline that the boat has.
+    pub(crate) fn set_baseline(&mut self, metric: Tag, stage: Tag, value: f64, minutes_late: u8) {
+        let Some(index) = self.stages.iter().position(|since| since.stage == stage) else { return };
+        self.stages[index].minutes_late = minutes_late;
+        for series in self.series.iter_mut().filter(|series| series.metric == metric) {
+            let values = |bytes: &[u8]| Vec::from_iter(bytes.iter().map(|&byte| series.value(byte)));
+            let mut baselines = values(&series.baselines);
+            baselines[index] = Some(value);
+            *series = Series::new(metric, &baselines, &values(&series.slots)).expect("it has a value");
+        }
     }
 
     pub(crate) fn since(&self, stage: Tag) -> Option<&SinceStage> {
@@ -231,14 +263,19 @@ impl Measurements {
         let stands_out = |slots: u32| {
             let slots = slots.min(self.current_slots.into());
             let change = self.mean(metric, self.last(slots))? - self.before(metric, stage)?;
-            let baseline_slots = f64::from(self.since(stage)?.measured_s.max(1)) / self.slot_s() as f64;
-            let series = self.series(metric)?;
-            let values = series.slots.iter().filter_map(|&byte| series.value(byte));
-            Some(is_beyond_noise(change, values, [slots.into(), baseline_slots]))
+            self.exceeds_noise(metric, stage, change, slots)
         };
         [2 * STAY_SLOTS, 4 * STAY_SLOTS, WINDOW_SLOTS[1]]
             .into_iter()
             .any(|slots| stands_out(slots) == Some(true))
+    }
+
+    /// Whether such a change, from the stage's baseline to the mean of so many slots, is more than noise.
+    pub(crate) fn exceeds_noise(&self, metric: Tag, stage: Tag, change: f64, slots: u32) -> Option<bool> {
+        let baseline_slots = f64::from(self.since(stage)?.measured_s.max(1)) / self.slot_s() as f64;
+        let series = self.series(metric)?;
+        let values = series.slots.iter().filter_map(|&byte| series.value(byte));
+        Some(is_beyond_noise(change, values, [slots.into(), baseline_slots]))
     }
 
     pub(crate) fn faults(&self, span: Range<i64>) -> f64 {

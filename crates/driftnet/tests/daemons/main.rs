@@ -7,11 +7,13 @@ mod harbour;
 mod signers;
 
 mod a_backup_is_whole;
+mod a_boat_answers_for_its_detectors;
 mod a_boat_needs_little_to_start;
 mod a_boat_steps_back;
 mod a_client_finds_a_shore;
 mod a_clone_starves_nobody;
 mod a_copied_folder_is_repaired;
+mod a_download_is_sound_or_says_why;
 mod a_failed_publish_leaves_nothing;
 mod a_fitted_model_reaches_the_boats;
 mod a_hold_delays_activation;

@@ -1,5 +1,7 @@
 //! Keeps the local log short. It is cut into volumes, each under a heading that holds a snapshot of the state. The
 //! newest two stay in memory, and older ones go to files that only people read.
+//!
+//! Invariant: a volume is archived only once a later snapshot sums up all of it.
 
 use std::collections::BTreeSet;
 
@@ -8,7 +10,7 @@ use driftnet_base::Time;
 use driftnet_store::{Volume, VolumeFile};
 
 use super::{AuditAction, Entry, Heading, LocalLog, State};
-use crate::timers::ARCHIVE_RETRY_INTERVAL;
+use crate::timers::{ARCHIVE_RETRY_INTERVAL, JUDGE_INTERVAL};
 
 /// Entries in a volume, unless more came at once.
 const VOLUME: usize = 500;
@@ -22,6 +24,8 @@ pub(crate) struct Volumes {
     copy: Option<VolumeFile>,
     /// The names of such files that this run has saved. Only their new lines are kept, which may get another name.
     copied: BTreeSet<String>,
+    /// Notes that are to leave the disk for no file.
+    discarded: Vec<Bytes>,
 }
 
 /// What is on its way to a file.
@@ -32,7 +36,14 @@ enum Archiving {
 
 impl Volumes {
     pub fn new(kept: u32) -> Self {
-        Self { kept, archiving: None, archive_at: Time::default(), copy: None, copied: BTreeSet::new() }
+        Self {
+            kept,
+            archiving: None,
+            archive_at: Time::default(),
+            copy: None,
+            copied: BTreeSet::new(),
+            discarded: Vec::new(),
+        }
     }
 
     /// Whether the log is long enough for some shore to have archived a volume, and this one is ready to save another.
@@ -49,6 +60,10 @@ impl Volumes {
         self.copy.get_or_insert(file);
     }
 
+    pub fn discard(&mut self, notes: Vec<Bytes>) {
+        self.discarded.extend(notes);
+    }
+
     /// The heading of a new volume, if the newest is full. One is also due before the oldest volume is archived, if that
     /// holds an entry which came too late for the snapshots that follow it.
     pub fn heading_due(&self, now: Time, log: &LocalLog, state: &State) -> Option<Heading> {
@@ -57,7 +72,7 @@ impl Volumes {
         let would_lose_some = || {
             let oldest =
                 oldest_volume(entries).filter(|_| self.may_archive(now) && begins + 1 < entries.len());
-            oldest.is_some_and(|(len, _)| State::of(&entries[len..]) != *state)
+            oldest.is_some_and(|(len, _)| !is_summed_up(entries, len, state))
         };
         (entries.len() - begins >= VOLUME || would_lose_some()).then(|| Heading {
             volume,
@@ -67,7 +82,12 @@ impl Volumes {
     }
 
     /// The volume to put in a file now. Call [`handle_archived`](Self::handle_archived) when that has ended.
-    pub fn poll_archive(&mut self, now: Time, log: &LocalLog) -> Option<Volume> {
+    pub fn poll_archive(&mut self, now: Time, log: &LocalLog, state: &State) -> Option<Volume> {
+        if !self.discarded.is_empty() && self.may_archive(now) {
+            let notes = self.discarded.clone();
+            self.archiving = Some(Archiving::Notes(notes.clone()));
+            return Some(Volume { number: u32::MAX, notes, text: Bytes::new(), oldest_kept: 0 });
+        }
         let (_, &Heading { oldest_kept, .. }) =
             headings(log.entries()).next_back().filter(|_| self.may_archive(now))?;
         // Several shores may have sent the same file.
@@ -78,6 +98,10 @@ impl Volumes {
             return Some(Volume { number, notes: Vec::new(), text, oldest_kept });
         }
         let (len, next) = oldest_volume(log.entries())?;
+        if !is_summed_up(log.entries(), len, state) {
+            self.archive_at = now + JUDGE_INTERVAL;
+            return None;
+        }
         let notes = log.notes_before(len);
         self.archiving = Some(Archiving::Notes(notes.clone()));
         let line = |entry| serde_json::to_string(entry).expect("an entry is plain data") + "\n";
@@ -93,7 +117,10 @@ impl Volumes {
     pub fn handle_archived(&mut self, now: Time, succeeded: bool) -> Vec<Bytes> {
         match self.archiving.take().expect("the job was sent from here") {
             _ if !succeeded => self.archive_at = now + ARCHIVE_RETRY_INTERVAL,
-            Archiving::Notes(notes) => return notes,
+            Archiving::Notes(notes) => {
+                self.discarded.retain(|note| !notes.contains(note));
+                return notes;
+            }
             Archiving::Copy { name } => _ = self.copied.insert(name),
         }
         Vec::new()
@@ -102,6 +129,11 @@ impl Volumes {
     fn may_archive(&self, now: Time) -> bool {
         self.archiving.is_none() && now >= self.archive_at
     }
+}
+
+/// Whether the state can be had without the first `len` entries.
+fn is_summed_up(entries: &[Entry], len: usize, state: &State) -> bool {
+    headings(entries).any(|(at, _)| at >= len && State::of(&entries[at..]) == *state)
 }
 
 /// If two volumes follow the oldest: its length, and the next one's heading.

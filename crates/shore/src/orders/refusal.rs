@@ -9,6 +9,8 @@ pub enum Refusal {
     Ledger(#[from] LedgerError),
     #[error("two releases are numbered {0}; roll it back, and publish the right one under a higher number")]
     Twins(Version),
+    #[error("version {0} was found sick, and is rolled back as soon as shore can sign; publish a mended one")]
+    Sick(Version),
     #[error("version 1 is the factory version: every boat may run it, and it cannot be rolled back")]
     Factory,
     #[error("a stage is more than 0% and at most 100% of the fleet, not {0}%")]
@@ -79,6 +81,15 @@ pub enum Refusal {
     #[error("the stage or the verdict has changed since this was asked for; look at it again")]
     NotAsShown,
     #[error(
+        "the rollout of version {0} was paused while this order waited; give it again if it is still wanted"
+    )]
+    PausedMeanwhile(Version),
+    #[error(
+        "the plan is too large: those of all rollouts under way may take {most} bytes together; name each boat once, or \
+         choose boats by their labels"
+    )]
+    LargePlan { most: usize },
+    #[error(
         "shore has not compared records with a boat since it started, and until then signs only rollbacks; \
          check its radio, and try again"
     )]
@@ -114,6 +125,8 @@ pub enum Refusal {
     NoSuchToken(String),
     #[error("the token has been revoked")]
     TokenRevoked,
+    #[error("no token is suspended, so there is nothing to confirm")]
+    NoSuspendedToken,
     #[error("only shore can do that; name its config with --config")]
     NotShore,
     #[error("the record would be refused by the boats: {0}")]

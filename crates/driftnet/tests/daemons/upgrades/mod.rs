@@ -5,6 +5,7 @@ mod a_boat_goes_back;
 mod a_boat_keeps_what_it_has_earned;
 mod a_fleet_upgrades_itself;
 mod a_power_cut_strands_no_boat;
+mod no_detector_is_lost_on_the_way;
 mod no_one_file_breaks_a_promise;
 mod only_what_is_signed_starts;
 

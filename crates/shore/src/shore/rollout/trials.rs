@@ -31,8 +31,8 @@ pub(crate) struct Judging {
     pub scores: Scores,
     /// The version and share of the last stage that shore signed by itself, and when. The disk may have refused it.
     pub(super) attempt: Option<((Version, f64), Time)>,
-    /// A version that was found sick, and whose rollback is not yet signed. No later report takes that finding back.
-    pub(super) recalling: Option<Version>,
+    /// The sick versions whose rollbacks are signed, and on their way to the disk.
+    pub(super) recalls_being_saved: BTreeSet<Version>,
 }
 
 /// The latest look at one release.
@@ -69,7 +69,13 @@ impl Judging {
     }
 
     fn with_clock(clock: ShoreClock) -> Self {
-        Self { clock, trials: Vec::new(), scores: Scores::default(), attempt: None, recalling: None }
+        Self {
+            clock,
+            trials: Vec::new(),
+            scores: Scores::default(),
+            attempt: None,
+            recalls_being_saved: BTreeSet::new(),
+        }
     }
 
     /// Boats take one clock from shore's lists, so every track must date its stages by that one.
@@ -89,8 +95,11 @@ impl Judging {
         self.trials.clear();
     }
 
-    pub(super) fn end_trial(&mut self, version: Version) {
-        self.trials.retain(|trial| trial.version != version);
+    /// Whether the latest look found the release sick, and made the entry that says so.
+    pub(super) fn has_entered_sickness(&self, release: &Release) -> bool {
+        self.trials
+            .iter()
+            .any(|trial| trial.verdict() == Some(Verdict::Sick) && trial.release == release.id())
     }
 
     /// The trial of which this is the newest stage. There is none in the second after a stage is signed.
@@ -156,7 +165,9 @@ impl Shore {
             .map(|(release, stage)| self.look(release, stage, &audience::among(&roster, stage)))
             .collect();
         for (place, trial) in trials.iter_mut().enumerate() {
-            if trial.is_news(self.now, place == 0, self.audit_rest()) {
+            let is_news =
+                trial.is_news(self.now, place == 0, self.audit_rest()) || self.has_new_shortfalls(trial);
+            if self.is_in_charge() && is_news {
                 let finding = Box::new(trial.finding.clone());
                 trial.logged = Some(Logged { verdict: finding.verdict, alert: finding.alert, at: self.now });
                 self.audit(trial.version, AuditAction::Judged { percent: trial.percent, finding }, None);
@@ -166,6 +177,15 @@ impl Shore {
             self.judging.scores.note(newest.version, self.clock.unix_s(self.now), &newest.finding.evidence);
         }
         self.judging.trials = trials;
+    }
+
+    /// Whether the log lacks a shortfall, which a restart of shore must not forget.
+    fn has_new_shortfalls(&self, trial: &Trial) -> bool {
+        let last = self.state.track(self.track).releases.last_verdict(trial.version);
+        let Some(AuditAction::Judged { finding, .. }) = last.map(|entry| &entry.action) else { return false };
+        trial.finding.verdict != Verdict::Healthy
+            && trial.finding.shortfalls.len() > finding.shortfalls.len()
+            && trial.logged.is_some_and(|logged| self.now - logged.at >= self.audit_rest())
     }
 
     fn look(&self, release: &Release, stage: &Stage, roster: &Roster) -> Trial {
@@ -201,6 +221,12 @@ impl Shore {
             finding.reason.clone_from(&logged.reason);
         }
         finding.alert = alarm.is_raised();
+        finding.epoch = Some(release.epoch);
+        let mut logged = before.and_then(|trial| trial.logged);
+        if let Some(sickness) = self.logged_sickness(release) {
+            finding.clone_from(sickness);
+            logged = Some(Logged { verdict: finding.verdict, alert: finding.alert, at: self.now });
+        }
         let wants_more_since = matches!(answer.verdict, verdict::Verdict::TossAgain(_))
             .then(|| before.and_then(|trial| trial.wants_more_since).unwrap_or(self.now));
         Trial {
@@ -213,15 +239,17 @@ impl Shore {
             answer,
             finding,
             alarm,
-            logged: before.and_then(|trial| trial.logged),
+            logged,
             was_healthy,
         }
     }
 
-    /// The last verdict in the log on the stage's version, if that was at the same share.
-    fn logged_finding(&self, stage: &Stage) -> Option<&Finding> {
+    /// The last verdict in the log on the stage's version, if that was about this very stage.
+    pub(super) fn logged_finding(&self, stage: &Stage) -> Option<&Finding> {
         match &self.state.track(self.track).releases.last_verdict(stage.version)?.action {
-            AuditAction::Judged { percent, finding } if *percent == stage.percent => Some(finding),
+            AuditAction::Judged { percent, finding } if self.is_about(finding, *percent, stage) => {
+                Some(finding)
+            }
             _ => None,
         }
     }
@@ -237,16 +265,6 @@ impl Shore {
             newest.into_iter().chain(staged.filter(|(it, _)| in_use.contains(&it.version))).collect();
         let twins = watched.chunk_by(|(one, _), (other, _)| one.version == other.version);
         twins.flat_map(|twins| twins.iter().copied().take(MOST_TWINS)).collect()
-    }
-
-    /// A live version that has been found sick.
-    pub(super) fn sick_version(&self) -> Option<Version> {
-        let is_live = |trial: &Trial| {
-            self.node.ledger_of(self.track).live().any(|release| release.id() == trial.release)
-        };
-        Some(
-            self.judging.trials.iter().find(|it| it.verdict() == Some(Verdict::Sick) && is_live(it))?.version,
-        )
     }
 }
 
