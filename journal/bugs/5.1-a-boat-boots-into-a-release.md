@@ -1,0 +1,20 @@
+# A boat that boots into a release was always healthy
+
+**Found by** an independent check of staged rollouts, on real daemons.
+
+**How it showed.** Eight of twelve boats were off when 100% was signed. Switched on, they scored 0.10 for 0.95, and the
+rollout exited with 0.
+
+**Cause.** A boat waited for a baseline only once its first load was noted, and the switch was decided before that. A
+boat with no baseline cannot fall, and the last stage asked for none.
+
+**Fix.** A boat also waits while its old version loads, and while `health` has yet to work. At shore, a boat with no
+baseline is not well ([entry 270](../270-healthy-is-shown.md)). The wait ends after 400 s over all starts, or a version
+that keeps restarting its boat would bar its own repair.
+
+**Tests.** `a_boat_that_boots_into_a_stage_waits_for_its_baseline` and
+`boats_with_no_baseline_do_not_pass_the_last_stage`, in `verdict`, `healthy_must_be_shown`.
+`a_boat_that_keeps_restarting_before_it_can_measure_still_takes_the_release`, in `protocol`.
+
+**Cost.** Such a boat switches about 40 s later, or up to three minutes if `health` fails. A release that mends a dead
+`health` has no baseline, so a person must promote its last stage too.
