@@ -10,6 +10,9 @@ three canaries that had been held back on version 1.
 **Fix.** A boat that is a release behind marks its baseline, and shore takes the worse of that and the other boats'
 ([entry 271](../271-evidence-names-its-release.md)).
 
+**What failed.** At first a boat dropped its baseline when it loaded the release between. On real daemons it was by then
+already switching on, so it had none, and the stage was held.
+
 **Tests.** `held_back_canaries_blame_the_next_release_only_for_its_own_change`, in `verdict`,
 `evidence_names_its_release`.
 

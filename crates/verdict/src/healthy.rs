@@ -215,12 +215,6 @@ impl<'a, 'b> Checkup<'a, 'b> {
         self.others().any(|boat| self.has_faults(boat))
     }
 
-    /// How many of so many staged boats would be in some state, if they had it as often as the others.
-    fn expected(&self, staged: usize, is_so: impl Fn(&Boat) -> bool) -> f64 {
-        let (count, others) = (self.others().filter(|boat| is_so(boat)).count(), self.others().count());
-        if others < WITNESSES { 0.0 } else { (count * staged) as f64 / others as f64 }
-    }
-
     /// The unstaged boats in contact. Those with fresh reports would be no fair sample, since boats speak of changes.
     fn others(&self) -> impl Iterator<Item = &'a Boat<'a>> {
         self.standings.others.iter().copied().filter(|boat| self.standings.scene.age_s(boat) < AWAY_AFTER_S)
@@ -231,12 +225,12 @@ impl<'a, 'b> Checkup<'a, 'b> {
         if faulty == 0 {
             return 0;
         }
-        let usual = self.expected(staged, |boat| self.has_faults(boat));
+        let usual = expected(staged, self.others().map(|boat| self.has_faults(boat)));
         faulty.min((usual + 2.0 * usual.sqrt()).ceil() as usize)
     }
 
     /// Whether the boats that fell on the release exceed the others' share by more than a few liars could. Extra draws
-    /// are made where the doubt lies, so their boats would swell the share, and are left out.
+    /// are made where the doubt lies, so their boats count among the others, as they were before they switched.
     fn too_many_fell(&self) -> bool {
         let Standings { scene, staged, .. } = self.standings;
         let planned = || self.boats.iter().filter(|(it, _)| it.stage <= scene.planned);
@@ -250,12 +244,18 @@ impl<'a, 'b> Checkup<'a, 'b> {
         let is_low = |other: &Boat, metric: Subject| {
             let heard = other.measurements?;
             let span = heard.current(WINDOW_SLOTS[1]);
-            let gain = metric.gain(metric.change(heard, scene.tag(scene.planned), span.clone())?);
+            let mut change = metric.change(heard, scene.tag(scene.planned), span.clone())?;
+            if let Some(extra) = scene.staging(other.id) {
+                change.now = heard.baseline(&metric.name(), extra.plan.signed_at)?;
+            }
+            let gain = metric.gain(change);
             Some(gain <= -1.0 && gain - self.neighbours.usual_loss(metric, scene.planned, span) <= -1.0)
         };
         let is_down = |other: &Boat| Subject::metrics(scene.plan).any(|it| is_low(other, it) == Some(true));
         let beyond = planned().filter(has_fallen).count().checked_sub(too_many);
-        beyond.is_some_and(|beyond| beyond as f64 >= self.expected(planned().count(), is_down))
+        let others =
+            self.others().chain(staged.iter().filter(|it| it.stage > scene.planned).map(|it| it.boat));
+        beyond.is_some_and(|beyond| beyond as f64 >= expected(planned().count(), others.map(is_down)))
     }
 
     /// The operator who promoted an earlier stage did without its pinned boats.
@@ -269,6 +269,12 @@ impl<'a, 'b> Checkup<'a, 'b> {
                     .any(|it| it.boat.id == id && !it.has_soaked && it.boat.runs != Runs::Rejected)
         })
     }
+}
+
+/// How many of so many staged boats would be in some state, given whether each of the `others` is.
+fn expected(staged: usize, others: impl Iterator<Item = bool>) -> f64 {
+    let (count, all) = others.fold((0, 0), |(count, all), is_so| (count + usize::from(is_so), all + 1));
+    if all < WITNESSES { 0.0 } else { (count * staged) as f64 / all as f64 }
 }
 
 /// Whether so many are nine in ten of the boats. Two may always be missing, if that leaves three quarters.

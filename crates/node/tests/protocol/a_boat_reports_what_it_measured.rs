@@ -142,14 +142,14 @@ fn a_checkpoint_of_the_first_release_becomes_the_baseline() {
 
 #[test]
 fn a_baseline_that_was_measured_on_a_rolled_back_version_is_dropped_for_good() {
-    let mut boat = Boat::new([0.55, 0.5]);
+    let mut boat = Boat::new([0.55, 0.54]);
     boat.stage(|stage| stage.plan.signed_at = Clock(1));
     boat.pass(300);
     let third = publish(3, &boat.second);
     boat.bench.hear(&third.records[0]);
     boat.stage(|stage| (stage.release, stage.version) = (third.release.id(), Version(3)));
     boat.pass(100);
-    assert_eq!(boat.baseline(), Some(Score::new(0.5)));
+    assert_eq!(boat.baseline(), Some(Score::new(0.54)));
     boat.bench.hear(&FLEET.rollback(&boat.second.release));
     for _ in 0..2 {
         boat.pass(100);
@@ -327,11 +327,13 @@ fn the_time_on_a_fallback_outlasts_a_newer_version_and_a_restart() {
 
 #[test]
 fn a_boat_that_keeps_restarting_before_it_can_measure_still_takes_the_release() {
-    let mut boat = Boat::new([f64::NAN, 0.9]).crash();
+    let mut boat = Boat::new([f64::NAN, 0.9]);
+    boat.pass(20);
+    boat = boat.crash();
     boat.stage(|_| {});
     for start in 0..8 {
         boat.pass(100);
-        assert!(start > 1 || boat.running() == Some(1), "it did not wait for a baseline");
+        assert!(start > 1 || boat.on_second == 0, "it did not wait for a baseline, in start {start}");
         boat = boat.restart_in_good_order();
     }
     assert!(boat.on_second > 0);

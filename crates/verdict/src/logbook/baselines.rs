@@ -35,7 +35,7 @@ impl Logbook {
     }
 
     /// The boat has switched to this version, in either direction.
-    pub(super) fn review_baselines(&mut self, now: Time, version: u64, had_faults: bool) {
+    pub(super) fn review_baselines(&mut self, version: u64, had_faults: bool) {
         for baseline in &mut self.saved.baselines {
             let own = self.role.stagings.iter().find(|it| it.stage() == baseline.stage);
             // Faults from while the boat waited for its turn are not the new version's either.
@@ -47,11 +47,11 @@ impl Logbook {
                 baseline.earlier = Default::default();
                 baseline.had_faults = false;
                 baseline.crashes = 0;
-            } else if let Some(next) =
-                own.filter(|it| it.version > version && baseline.version < Some(version))
-            {
-                // That release is to answer only for what it changes after this one.
-                *baseline = Baseline::open(next.signed_at, self.clock.at(now), baseline.had_faults);
+            } else if own.is_some_and(|next| next.version > version) && baseline.version < Some(version) {
+                // That release answers only for what it changes after this one. The old means stay until there are new
+                // ones, since the boat may already be switching on.
+                baseline.is_open = true;
+                baseline.earlier = Default::default();
             }
         }
     }

@@ -143,7 +143,7 @@ impl Logbook {
             }
         }
         if let Some(last) = self.saved.version.replace(version).filter(|&last| last != version) {
-            self.review_baselines(now, version, had_faults);
+            self.review_baselines(version, had_faults);
             self.samples.forget_usual();
             let ran_s = self.saved.switch(last, version);
             self.begin_soak();

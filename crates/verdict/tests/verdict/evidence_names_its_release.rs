@@ -3,7 +3,7 @@
 use driftnet_verdict::*;
 
 use crate::{
-    fleet::WELL,
+    fleet::{WELL, time},
     voyage::{Vessel, Voyage},
 };
 
@@ -163,7 +163,7 @@ fn a_metric_of_the_last_rollout_is_not_asked_of_the_next() {
 
 #[test]
 fn held_back_canaries_blame_the_next_release_only_for_its_own_change() {
-    for on_three in [100.0, 150.0] {
+    for (on_three, passes_through) in [(100.0, false), (100.0, true), (150.0, false), (150.0, true)] {
         let mut voyage = on_version_two(15, 3);
         let health = |boat: &Vessel| {
             vec![(Metric::SCORE, WELL), ("latency", [40.0, 100.0, on_three][boat.version as usize - 1])]
@@ -173,6 +173,14 @@ fn held_back_canaries_blame_the_next_release_only_for_its_own_change() {
         voyage.now += 1;
         voyage.metrics.push(latency());
         voyage.pin(3, &voyage.running(1));
+        voyage.boats.iter_mut().for_each(|boat| boat.can_switch = false);
+        voyage.sail_with(10, health);
+        for boat in &mut voyage.boats {
+            boat.can_switch = true;
+            if passes_through && boat.version == 1 {
+                boat.logbook.note_load(time(voyage.now), 2);
+            }
+        }
         voyage.sail_with(300, health);
         let found = (voyage.is_sick(3), voyage.verdict(3) == Verdict::Promote);
         assert_eq!(found, (on_three > 100.0, on_three == 100.0));

@@ -24,7 +24,7 @@ pub struct Voyage {
 pub struct Vessel {
     pub id: BoatId,
     pub version: u64,
-    logbook: Logbook,
+    pub logbook: Logbook,
     /// Since when the boat has been cut off, both ways.
     pub away_since: Option<u32>,
     pub can_switch: bool,
