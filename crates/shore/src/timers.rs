@@ -117,8 +117,8 @@ pub(crate) const LOG_READ_INTERVAL: Duration = millis(500);
 /// A shore that has read nothing from the shared log this long after its start is cut off, and goes by its own disk.
 pub(crate) const FIRST_READ_TIMEOUT: Duration = seconds(5);
 /// How long an order waits for a majority. This lets etcd elect another leader, and a request to a member that hangs
-/// time out twice.
-pub(crate) const MAJORITY_TIMEOUT: Duration = seconds(12);
+/// time out twice. The refusal comes at shore's next turn, and must reach the caller within 12 seconds.
+pub(crate) const MAJORITY_TIMEOUT: Duration = millis(10_500);
 /// An order that has been sent to the log can no longer be refused, so shore waits this long to learn how it ended.
 pub(crate) const COMMIT_TIMEOUT: Duration = seconds(30);
 /// How long the confirmation of a rollback waits for the shared log to have it.

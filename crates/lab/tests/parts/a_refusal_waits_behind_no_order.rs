@@ -41,5 +41,6 @@ fn an_order_behind_one_that_was_sent_is_refused_within_twelve_seconds() {
         let is_refusal = |result: Result<(), String>| result.unwrap_err().contains("it takes only rollbacks");
         answers.extend(shore.answers.drain(..).map(|(ticket, result)| (second, ticket, is_refusal(result))));
     }
-    assert_eq!(answers, [(12, behind, true), (30, sent, false)]);
+    // An order can come at any moment between two of shore's turns, which takes up the twelfth second.
+    assert_eq!(answers, [(11, behind, true), (30, sent, false)]);
 }
