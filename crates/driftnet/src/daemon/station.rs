@@ -157,7 +157,7 @@ impl ProtocolLoop {
         if let Some(backhaul) = &self.backhaul {
             std::iter::from_fn(|| self.node.poll_backhaul()).for_each(|output| backhaul.send(output));
         }
-        std::iter::from_fn(|| self.node.poll_boat_log()).for_each(|log| self.boat_logs.save(log));
+        self.boat_logs.serve(&mut self.node);
         while let Some(request) = self.node.poll_signing_request() {
             if let Err(why) = self.signers.ask(request) {
                 self.node.handle_signature(self.clock.now(), request, Err(why));

@@ -9,7 +9,7 @@ use std::{
 
 use driftnet_base::Time;
 use driftnet_node::{BundlePart, Node, Output, Settings, Ticket};
-use driftnet_release::{Signature, TrackName};
+use driftnet_release::{BoatId, Signature, TrackName};
 use driftnet_store::Contents;
 
 use self::boat::Boat;
@@ -126,6 +126,13 @@ impl Station {
     /// The next log that a boat has sent. Shore keeps none, so its driver empties this with the other outputs.
     pub fn poll_boat_log(&mut self) -> Option<BoatLog> {
         if let Self::Shore(shore) = self { shore.poll_boat_log() } else { None }
+    }
+
+    /// Call once for each log that was polled. Its boat counts as having answered only if the log is saved.
+    pub fn handle_boat_log_saved(&mut self, boat: BoatId, is_saved: bool) {
+        if let Self::Shore(shore) = self {
+            shore.handle_boat_log_saved(boat, is_saved);
+        }
     }
 
     /// All that shore knows of the default track. A boat has no such view.

@@ -400,6 +400,7 @@ impl Boat {
             }
         }
         while let Some(log) = daemon.node.poll_boat_log() {
+            daemon.node.handle_boat_log_saved(log.boat, true);
             self.note(Some(super::logs::check(&log, &world.chart)));
         }
     }
