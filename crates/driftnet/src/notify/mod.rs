@@ -22,6 +22,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use driftnet_release::TrackName;
+use driftnet_store::Contents;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
@@ -90,8 +91,10 @@ fn id_of(event: &str) -> String {
 }
 
 /// A route with no queue is either new, and should not tell of the past, or has lost its queue, and must. Each route
-/// leaves a mark in the second place to tell the two apart. A blank second place proves nothing, so the past is told.
-pub fn start(config: &Config, charter: &[u8], second_is_blank: bool) -> io::Result<()> {
+/// leaves a mark in the second place to tell the two apart. A blank second place proves nothing, so the past is told,
+/// unless this shore has no entries: the past that it then reads from the shared log was the other shores' to tell.
+pub fn start(config: &Config, charter: &[u8], contents: &Contents) -> io::Result<()> {
+    let may_have_lost_marks = contents.second_is_blank && !contents.notes.is_empty();
     for route in Route::all(config) {
         let keeper = Keeper::start(format!("notify-{}.json", route.name), Replicas::of(config), charter)?;
         let (shore, started_s) = (Client::new(config), unix_s());
@@ -100,7 +103,7 @@ pub fn start(config: &Config, charter: &[u8], second_is_blank: bool) -> io::Resu
             let mark = format!("notify-{}", route.name);
             let sought = second.path(&mark);
             let is_new =
-                !second_is_blank && timed::briefly(move || Ok(!sought.try_exists()?)).unwrap_or(false);
+                !may_have_lost_marks && timed::briefly(move || Ok(!sought.try_exists()?)).unwrap_or(false);
             if let Err(error) = second.keep_once_founded(mark, String::new(), charter) {
                 tracing::warn!(%error, "cannot note the route in the second place");
             }

@@ -39,7 +39,7 @@ fn start_etcd(harbour: &Harbour) -> Child {
     harbour.group.spawn(&mut etcd).expect("these tests need Debian's etcd-server")
 }
 
-fn make_shore(harbour: &Harbour, name: &str) {
+pub fn make_shore(harbour: &Harbour, name: &str) {
     let (own, etcd) = (harbour.address(name), etcd_address(harbour, 0));
     harbour.ok(&format!("new-shore --fleet fleet --name {name} --out {name}"));
     harbour.ok(&format!("certify --fleet fleet {name} --host {} --out {name}/identity", own.ip()));

@@ -14,6 +14,7 @@ use serde_json::Value;
 use crate::{
     faulty_disk::{Calls, EIO, Effect, FaultyDisk},
     harbour::{DRIFTNET, Harbour},
+    several_shores_share_one_log::{Coast, make_shore},
     stations_can_be_watched::http,
 };
 
@@ -498,6 +499,30 @@ fn a_route_whose_file_is_gone_is_not_taken_for_a_new_one() {
     thread::sleep(Duration::from_secs(2));
     harbour.start("shore");
     assert_the_first_recall_is_told(&harbour);
+}
+
+#[test]
+fn a_replaced_shore_tells_nothing_of_the_past_that_it_reads_from_the_shared_log() {
+    let mut coast = Coast::running();
+    let harbour = &mut coast.harbour;
+    harbour.release(2);
+    recall_at_sea(harbour, 2);
+    harbour.wait_until("it is entered", || {
+        harbour.at_shore("status --audit").contains("version 2 was recalled")
+    });
+    harbour.stop("shore-west", Signal::KILL);
+    fs::remove_dir_all(harbour.path("shore-west")).unwrap();
+    make_shore(harbour, "shore-west");
+    harbour.edit("shore-west/driftnet.toml", "[notify]", &format!("[notify]\n{COMMAND}"));
+    // So that the recall is from an earlier second than the start.
+    thread::sleep(Duration::from_secs(2));
+    harbour.start("shore-west");
+    harbour.release(3);
+    recall_at_sea(harbour, 3);
+    harbour.wait_until("the new shore tells", || {
+        harbour.read("shore-west/woken").contains("recalled Version 3")
+    });
+    assert!(!harbour.read("shore-west/woken").contains("recalled Version 2"));
 }
 
 #[test]
