@@ -6,7 +6,11 @@ use std::{
 use rustix::process::Signal;
 use serde_json::{Value, json};
 
-use crate::{harbour::Harbour, several_shores_share_one_log::Coast};
+use crate::{
+    faulty_disk::{Calls, EIO, FaultyDisk},
+    harbour::Harbour,
+    several_shores_share_one_log::Coast,
+};
 
 const SHORE: &str = "--config shore/driftnet.toml";
 
@@ -98,15 +102,28 @@ fn both_orders_wait_for_a_boat_that_is_away_across_a_restart_of_shore() {
 
 #[test]
 fn a_log_that_came_and_was_lost_is_no_success() {
-    let harbour = Harbour::running(&["auk"]);
-    // With a file in the folder's place, shore counts the boat as answered and has no log, as after a power cut.
-    fs::write(harbour.path("shore/data/logs"), "").unwrap();
+    let (mut harbour, disk) = (Harbour::new(&["auk"]), FaultyDisk::new());
+    harbour.start_with("shore", disk.driftnet());
+    harbour.start("auk");
+    let lost = disk.fault(Calls::READ, "logs/1.json", EIO);
     let output = harbour.run(&format!("logs auk {SHORE}"));
     assert_eq!(output.status.code(), Some(8), "{output:?}");
     assert!(String::from_utf8_lossy(&output.stderr).contains("ask again"), "{output:?}");
 
-    fs::remove_file(harbour.path("shore/data/logs")).unwrap();
+    drop(lost);
     assert!(harbour.at_shore("logs auk").contains("auk| "));
+}
+
+#[test]
+fn a_log_that_cannot_be_saved_is_asked_for_until_it_is() {
+    let harbour = Harbour::running(&["auk"]);
+    fs::write(harbour.path("shore/data/logs"), "").unwrap();
+    let output = harbour.run(&format!("logs auk --timeout 15s {SHORE}"));
+    assert_eq!(output.status.code(), Some(4), "{output:?}");
+    harbour.wait_until("a save has failed", || harbour.read("shore/log").contains("cannot be kept"));
+
+    fs::remove_file(harbour.path("shore/data/logs")).unwrap();
+    harbour.wait_until("the log is saved", || harbour.at_shore("logs auk --saved").contains("auk| "));
 }
 
 #[test]

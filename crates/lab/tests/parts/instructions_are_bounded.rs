@@ -35,12 +35,32 @@ fn a_whole_fleets_logs_are_fetched_a_few_at_a_time_past_boats_that_never_answer(
         for asked in listed(&shore).into_iter().filter(|(boat, _)| boat.0 > 40) {
             pieces(b"well\n", asked).into_iter().for_each(|piece| shore.deliver(piece));
         }
-        got.extend(std::iter::from_fn(|| shore.node.poll_boat_log()).map(|log| log.boat.0));
+        while let Some(log) = shore.node.poll_boat_log() {
+            shore.node.handle_boat_log_saved(log.boat, true);
+            got.push(log.boat.0);
+        }
     }
     got.sort();
     assert_eq!(got, Vec::from_iter(41..=BOATS));
     shore.restart();
     assert!(shore.view().boats.iter().all(|boat| boat.log_awaited == (boat.id.0 <= 40)));
+}
+
+#[test]
+fn a_boat_has_not_answered_until_its_log_is_saved() {
+    let mut shore = ShoreAlone::new();
+    shore.order(Order::Logs(boat(7))).unwrap().unwrap();
+    for is_saved in [None, Some(false), Some(true)] {
+        shore.wait(70);
+        pieces(b"well\n", listed(&shore)[0]).into_iter().for_each(|piece| shore.deliver(piece));
+        let log = shore.node.poll_boat_log().unwrap();
+        shore.wait(70);
+        match is_saved {
+            None => shore.restart(),
+            Some(is_saved) => shore.node.handle_boat_log_saved(log.boat, is_saved),
+        }
+        assert_eq!(shore.view().boats[6].log_awaited, is_saved != Some(true));
+    }
 }
 
 #[test]

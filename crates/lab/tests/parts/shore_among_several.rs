@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use driftnet_node::Time;
+use driftnet_node::{BundlePart, Time};
 use driftnet_release::{BoatId, Change, Direct, Keys, Record, Rotation, Secret, Verified};
 use driftnet_shore::{
     Addressees, AuditAction, Author, Order, Plan,
@@ -33,7 +33,8 @@ impl Coast {
 
     fn serve(&mut self, now: Time) {
         let head = |log: &[Bytes]| log.iter().fold(Head::default(), |head, batch| head.after(batch));
-        while let Some(Output::Log(request)) = self.shore.node.poll_backhaul() {
+        while let Some(output) = self.shore.node.poll_backhaul() {
+            let Output::Log(request) = output else { continue };
             let reply = if request.append.as_ref().is_some_and(|batch| batch.len() > self.largest_batch) {
                 Err("request is too large".into())
             } else {
@@ -143,4 +144,15 @@ fn a_stream_of_orders_leaves_the_log_alone_now_and_then_for_a_far_shore() {
     assert!(written_at.windows(2).any(|pair| pair[1] - pair[0] >= Duration::from_millis(800)));
     coast.wait(3);
     assert_eq!(coast.shore.answers.iter().filter(|(_, result)| result.is_ok()).count(), 100);
+}
+
+#[test]
+#[should_panic(expected = "the number is taken")]
+fn a_number_is_taken_only_once_a_second_shore_holds_the_delta() {
+    let (mut coast, next) = (Coast::new(), FLEET.publish(&RELEASE, fleet::one_file(&fleet::noise(2, 2000))));
+    let now = coast.shore.time();
+    coast.shore.node.handle_backhaul(now, Input::Connected(BoatId(65_001)));
+    coast.shore.node.submit(now, BundlePart { records: next.records, chunks: next.chunks });
+    coast.wait(5);
+    assert!(coast.shore.node.ledger().release(next.release.version).is_none(), "the number is taken");
 }

@@ -37,12 +37,21 @@ struct Fetch {
     turn: Option<(Time, bool)>,
     /// The pieces so far of its last two answers, by digest.
     answers: Recent<([u8; 4], BTreeMap<u8, Bytes>), 2>,
+    /// Whether the whole log has come, and whether the driver has then saved it.
     is_done: bool,
+    is_saved: bool,
 }
 
 impl Shore {
     pub(crate) fn poll_boat_log(&mut self) -> Option<BoatLog> {
         self.logs.arrived.pop_front()
+    }
+
+    /// A log that could not be saved is asked for again.
+    pub(crate) fn handle_boat_log_saved(&mut self, boat: BoatId, is_saved: bool) {
+        if let Some(fetch) = self.logs.fetches.get_mut(&boat).filter(|fetch| fetch.is_done) {
+            (fetch.is_done, fetch.is_saved) = (is_saved, is_saved);
+        }
     }
 
     /// Call when the state's requests may have changed.
@@ -93,19 +102,19 @@ impl Shore {
 
     pub(crate) fn awaited_logs(&self) -> BitSet {
         let has_come =
-            |boat, number| self.logs.fetches.get(&boat).is_some_and(|it| it.is_done && it.number == number);
+            |boat, number| self.logs.fetches.get(&boat).is_some_and(|it| it.is_saved && it.number == number);
         let requests = self.state.instructions.log_requests().into_iter();
         requests.filter(|&(boat, number)| !has_come(boat, number)).map(|(boat, _)| boat.0).collect()
     }
 
-    /// Writes in the audit log which logs have come, so that no shore asks for them again.
+    /// Writes in the audit log which logs have been saved, so that no shore asks for them again.
     pub(crate) fn note_arrived_logs(&mut self) {
         if self.now < self.logs.next_entry_from {
             return;
         }
         self.follow_log_requests();
         let mut by_request = BTreeMap::<_, BitSet>::new();
-        for (boat, fetch) in self.logs.fetches.iter().filter(|(_, fetch)| fetch.is_done) {
+        for (boat, fetch) in self.logs.fetches.iter().filter(|(_, fetch)| fetch.is_saved) {
             by_request.entry(fetch.number).or_default().insert(boat.0);
         }
         for (number, boats) in by_request {
