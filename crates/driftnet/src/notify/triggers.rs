@@ -211,6 +211,7 @@ fn of_entry(entry: &Entry, fleet: &FleetView, releases: &[ReleaseStatus]) -> Opt
             | Alert::SignerFails(_)
             | Alert::CannotRecall(_)
             | Alert::CannotSave
+            | Alert::TokensSuspended
             | Alert::Stuck(_)
             | Alert::UnknownBoats
             | Alert::HearsNoBoat,
@@ -314,6 +315,8 @@ mod tests {
                 alert,
                 reason: String::new(),
                 cause: None,
+                stage: None,
+                shortfalls: Vec::new(),
                 epoch: None,
                 comparison: None,
                 evidence: Evidence::default(),

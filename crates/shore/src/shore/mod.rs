@@ -21,6 +21,7 @@ mod recovery;
 mod reverts;
 mod rollout;
 mod signing;
+mod summaries;
 mod tracks;
 mod view;
 
@@ -81,6 +82,7 @@ pub struct Shore {
     reports: ReportTable,
     judging: Judging,
     look_at: Time,
+    summary_due_since: Option<Time>,
     /// The last boat that was heard of and that the roster lacked.
     stranger: Option<BoatId>,
 
@@ -110,7 +112,7 @@ impl Shore {
         unix_s: u64,
     ) -> Self {
         let cluster = credentials.membership.clone().map(Cluster::new);
-        let log = LocalLog::open(&contents.notes);
+        let log = LocalLog::open(&contents.notes).shared_as(cluster.is_some().then_some(settings.id));
         let volumes = Volumes::new(settings.retention.audit_volumes.get());
         let recovery = Recovery::new(now, &contents, log.entries(), cluster.is_none());
         let second_is_blank = contents.second_is_blank;
@@ -123,6 +125,7 @@ impl Shore {
             second_shore: SecondShore::new(node.boot(), cluster.is_none()),
             missing_lists: MissingLists::new(now),
             logs: Logs::default(),
+            summary_due_since: None,
             questions: Questions::new(now, node.boot()),
             node,
             out: Outputs::default(),
@@ -214,6 +217,7 @@ impl Shore {
             Notice::Reviewed { has_neighbours, in_doubt } => {
                 self.recovery.review(self.now, has_neighbours, in_doubt);
                 self.review_signer();
+                self.review_summaries();
                 self.review_peers();
                 self.review();
             }

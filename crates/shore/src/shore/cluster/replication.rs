@@ -4,7 +4,7 @@
 //! restored shore up to date, and refills an etcd that has lost its data.
 
 use driftnet_node::{Urgency, wire::Digest};
-use driftnet_release::Record;
+use driftnet_release::{BoatId, Record};
 use driftnet_store::Noted;
 
 use super::Cluster;
@@ -14,7 +14,8 @@ use crate::{
         AuditAction, Entry, Revision,
         shared::{Item, LogReply, Page},
     },
-    shore::Shore,
+    shore::{Shore, notes_of_restore},
+    timers::FOUNDING_DELAY,
 };
 
 /// A batch is closed once it has this many bytes. By default etcd takes three times as much.
@@ -31,14 +32,27 @@ impl Shore {
                 // Whatever shore decides meanwhile is drafted for the old head, and so is dropped.
                 self.take_in(&page.items);
                 let (now, log) = (self.now, &mut self.cluster().log);
-                let was_in_touch = log.is_in_touch(now);
+                let (was_in_touch, last_read) = (log.is_in_touch(now), log.current_as_of);
                 if log.handle_page(page) {
                     self.handle_draft_committed();
                 }
                 self.forget_entered(was_in_touch);
+                let cluster = self.cluster();
+                if !cluster.has_read_log && cluster.log.is_complete && cluster.log.current_as_of > last_read {
+                    cluster.has_read_log = true;
+                    self.retract_restore();
+                }
             }
         }
         self.review_peers();
+    }
+
+    /// A shore that was restored, or lost its data folder, has lost nothing if the others have kept the log. Its restore
+    /// then must not pause their rollouts or suspend their tokens.
+    fn retract_restore(&mut self) {
+        let Some(cluster) = &self.cluster else { return };
+        self.volumes.discard(self.log.retract_restores(|note| cluster.log.contains(note)));
+        self.state.follow(&self.log, &mut self.revision);
     }
 
     fn take_in(&mut self, items: &[Item]) {
@@ -48,7 +62,8 @@ impl Shore {
             // A record that does not verify is one that a later rotation has dropped.
             let record = item.record.clone().and_then(|bytes| ledger.trust().verify(bytes).ok());
             let record = record.filter(|record| ledger.record(record.id.into()).is_none());
-            let note = item.note.clone().filter(|note| self.log.lacks(note));
+            let note =
+                item.note.clone().filter(|note| self.log.lacks(note, |it| self.state.tokens.has_missed(it)));
             let brings_keys = record.as_ref().is_some_and(|it| it.content.is_roots());
             if record.is_some() || note.is_some() {
                 self.node.save_order(Noted { record, note }, Urgency::Committed, None);
@@ -64,22 +79,66 @@ impl Shore {
         }
     }
 
-    pub(super) fn mark(&self, cluster: &Cluster) -> Mark {
+    /// Whether the shared log has every record and entry that this shore has.
+    pub(super) fn has_shared_all(&self, cluster: &Cluster) -> bool {
+        cluster.shared_up_to == Some(self.mark(cluster))
+    }
+
+    /// Whether a snapshot of the state may be entered now. Any shore may need one, for an entry that only it has.
+    pub(crate) fn may_sum_up(&self) -> bool {
+        self.cluster.as_ref().is_none_or(|it| {
+            it.log.is_in_touch(self.now)
+                && !it.log.has_draft()
+                && self.desk.queue.is_empty()
+                && self.has_shared_all(it)
+        })
+    }
+
+    fn mark(&self, cluster: &Cluster) -> Mark {
         (self.revision, fingerprint(self.node.ledgers()), cluster.log.length())
+    }
+
+    /// A further shore that is new must not pass an empty log off as the fleet's history.
+    fn knows_history(&self) -> bool {
+        let is_history =
+            |it: &Entry| matches!(it.action, AuditAction::Published { .. } | AuditAction::Heading(_));
+        self.cluster.as_ref().is_none_or(|it| it.is_founder) || self.log.split().0.iter().any(is_history)
+    }
+
+    /// Whether this shore has yet to join the others. It knows of no rollout or hold, so it must not speak for the fleet.
+    pub(super) fn is_newcomer(&self) -> bool {
+        self.cluster.as_ref().is_some_and(|it| !it.has_read_log) && !self.knows_history()
+    }
+
+    /// If every shore is new, the first one begins the log again, as a lone shore would in another's place. It must have
+    /// the boats' records by then, since the others take a complete log to hold every release.
+    pub(super) fn found_log_again_if_lost(&mut self) {
+        let may_found = self.node.id() == BoatId::SHORE && self.recovery.has_met_a_boat && self.is_newcomer();
+        let (now, connected) = (self.now, self.backhaul.shores().count());
+        let Cluster { log, company, unfilled_since, is_founder, .. } = self.cluster();
+        let are_all_here = company.unanswered.is_empty() && company.seen.len() == connected;
+        let is_unfilled = may_found && are_all_here && log.is_in_touch(now) && !log.is_complete;
+        *unfilled_since = is_unfilled.then(|| unfilled_since.unwrap_or(now));
+        if unfilled_since.is_some_and(|since| now - since >= FOUNDING_DELAY) {
+            *is_founder = true;
+            let known = Vec::from_iter(self.log.entries().iter().map(|it| it.basis.note.clone()));
+            for note in notes_of_restore(&known, self.clock.unix_s(now), self.node.rng().u32(1..)).0 {
+                // The entry must be in the first batch, which is drafted before the save takes effect.
+                self.handle_committed(&note);
+                self.node.save_order(Noted { record: None, note: Some(note) }, Urgency::Committed, None);
+            }
+        }
     }
 
     /// Proposes what the shared log lacks. Returns whether it lacks nothing, and no draft is under way.
     pub(super) fn share(&mut self) -> bool {
+        let knows_history = self.knows_history();
         let (ledger, mark) = (self.node.ledgers(), self.cluster.as_ref().map(|it| self.mark(it)));
         let Some(cluster) = self.cluster.as_mut().filter(|it| !it.log.has_draft()) else { return false };
         let log = &mut cluster.log;
         if cluster.shared_up_to == mark {
             return true;
         }
-        // A further shore that is new must not pass an empty log off as the fleet's history.
-        let is_history =
-            |it: &Entry| matches!(it.action, AuditAction::Published { .. } | AuditAction::Heading(_));
-        let knows_history = cluster.is_founder || self.log.entries().iter().any(is_history);
         if !log.is_in_touch(self.now) || !log.is_complete && !knows_history {
             return false;
         }
@@ -91,8 +150,8 @@ impl Shore {
         let records = in_verifiable_order(ledger)
             .filter(|it| !waits(it))
             .map(|it| Item { record: Some(it.bytes.clone()), note: None });
-        let notes =
-            self.log.entries().iter().map(|it| Item { record: None, note: Some(it.basis.note.clone()) });
+        let notes = self.log.split().0.iter().map(|it| it.basis.note.clone()).chain(self.log.placings());
+        let notes = notes.map(|note| Item { record: None, note: Some(note) });
         let mut lacking = records.chain(notes).filter(|item| !item.parts().all(|part| log.contains(part)));
         let (mut items, mut size) = (Vec::new(), 0);
         while size < BATCH
