@@ -513,7 +513,7 @@ fn a_replaced_shore_tells_nothing_of_the_past_that_it_reads_from_the_shared_log(
     harbour.stop("shore-west", Signal::KILL);
     fs::remove_dir_all(harbour.path("shore-west")).unwrap();
     make_shore(harbour, "shore-west");
-    harbour.edit("shore-west/driftnet.toml", "[notify]", &format!("[notify]\n{COMMAND}"));
+    harbour.edit("shore-west/driftnet.toml", "notify.required = false", &format!("notify.{COMMAND}"));
     // So that the recall is from an earlier second than the start.
     thread::sleep(Duration::from_secs(2));
     harbour.start("shore-west");
