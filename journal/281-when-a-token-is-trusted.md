@@ -20,6 +20,10 @@ The marks are consulted only once that list is full, since a few stray entries i
 
 One of several shores takes no token until it has read a complete shared log. A lone shore has nothing to ask, so after a restore the operator must say.
 
+That first rule was not enough. If etcd was emptied, a shore that had missed a revocation could start first, fill the log from its own disk, and believe it.
+So if a log was filled with tokens, most shores must also have merged theirs into it. A shore has done so if it wrote a batch, or has stayed level with the log for three seconds.
+Waiting for every shore would end the API for as long as one is broken.
+
 Letting a doubted token still roll back was considered. A rollback is for good, so it is the most harmful thing that a stolen `release` token can do, and commands at shore need no token.
 Only raising an alert was considered too, but a revoked admin token needs one second to make itself another.
 
@@ -30,4 +34,4 @@ A restore suspends tokens by a field of its entry, and not by its kind. Otherwis
 A running shore that is cut off from etcd and from every other shore cannot tell a revocation elsewhere from none. It keeps the tokens that it has seen confirmed, so that a pipeline can still roll back there,
 and `token revoke` names it.
 
-If etcd is emptied, and a shore that missed a revocation is the first to start, it refills the log and believes it. The token works there until a shore that knows better has started.
+A revocation that only one of three shores has heard is unknown to the other two, if etcd is emptied while that shore is off. The token works until it has started.

@@ -106,4 +106,12 @@ mod tests {
         let logged = |name: &str| Access::default().permit(&Who::User(name.into()), None).unwrap().name;
         assert_eq!(["ana", "token ci", "to\nken ci"].map(logged), ["ana", "\"token ci\"", "\"token ci\""]);
     }
+
+    /// A known limit: any other local name is the caller's own word.
+    #[test]
+    #[should_panic(expected = "the name is taken on trust")]
+    fn nor_to_another_person() {
+        let caller = Access::default().permit(&Who::User("someone else".into()), None).unwrap();
+        assert!(caller.name != "someone else", "the name is taken on trust");
+    }
 }

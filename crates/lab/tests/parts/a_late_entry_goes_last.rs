@@ -149,3 +149,39 @@ fn a_restore_pauses_rollouts_and_suspends_tokens_only_if_the_shared_log_is_lost_
         }
     }
 }
+
+#[test]
+fn a_shore_that_is_first_on_an_emptied_log_revives_no_token() {
+    let mut coast = with_a_token();
+    coast.order(FIRST, make("ana", "kept"));
+    coast.set_reach(EAST, Reach::Off);
+    coast.order(FIRST, revoke("ci"));
+    ALL.into_iter().for_each(|shore| coast.set_reach(shore, Reach::Off));
+    coast.log = SharedLog::default();
+    for _ in 0..2 {
+        coast.start(EAST, Reach::All);
+        coast.wait(60);
+        assert_eq!(accepting(&coast, "leaked"), [0; 0]);
+    }
+    coast.start(WEST, Reach::All);
+    coast.wait(6);
+    assert_eq!([accepting(&coast, "leaked"), accepting(&coast, "kept")], [vec![], ALL.into()]);
+
+    // A shore that has nothing to add writes nothing, and counts all the same.
+    ALL.into_iter().for_each(|shore| coast.set_reach(shore, Reach::Off));
+    coast.log = SharedLog::default();
+    [EAST, WEST].into_iter().for_each(|shore| coast.start(shore, Reach::All));
+    coast.wait(6);
+    assert_eq!(accepting(&coast, "kept"), ALL);
+}
+
+/// A known limit: nothing ever leaves the shared log.
+#[test]
+#[should_panic(expected = "it read what is archived")]
+fn a_start_reads_only_the_end_of_the_shared_log() {
+    let mut coast = ThreeShores::new();
+    (0..1100).for_each(|_| coast.order(FIRST, hold(0)));
+    coast.log.batches_read = 0;
+    coast.start(EAST, Reach::All);
+    assert!(coast.log.batches_read < 1100, "it read what is archived");
+}

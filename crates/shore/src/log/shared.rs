@@ -76,17 +76,23 @@ impl Item {
 pub(crate) struct Page {
     reply: LogReply,
     pub items: Vec<Item>,
+    /// How many of the items come no later than the first batch that is complete.
+    pub filling: usize,
+    pub writers: BTreeSet<BoatId>,
     is_complete: bool,
 }
 
 impl Page {
     /// Fails rather than pass over a batch, which might hold a pause.
     pub fn decode(reply: LogReply) -> Result<Self, String> {
-        let mut page = Self { items: Vec::new(), is_complete: false, reply };
+        let mut page =
+            Self { items: Vec::new(), filling: 0, writers: BTreeSet::new(), is_complete: false, reply };
         for batch in &page.reply.batches {
-            let Ok(Batch::First { items, is_complete, .. }) = postcard::from_bytes(batch) else {
+            let Ok(Batch::First { writer, items, is_complete }) = postcard::from_bytes(batch) else {
                 return Err("a later release of Driftnet has written to the log; upgrade this shore".into());
             };
+            page.filling += if page.is_complete { 0 } else { items.len() };
+            page.writers.insert(writer);
             page.items.extend(items);
             page.is_complete |= is_complete;
         }
@@ -167,7 +173,7 @@ impl SharedLog {
 
     /// Call once the page's items have taken effect. Returns whether the draft was among them. If another batch has taken
     /// its place, the draft is dropped, and its writer must decide again.
-    pub fn handle_page(&mut self, Page { reply, items, is_complete }: Page) -> bool {
+    pub fn handle_page(&mut self, Page { reply, items, is_complete, .. }: Page) -> bool {
         let sent_at = self.sent_at.take();
         self.failure = None;
         self.leader = reply.leader;

@@ -34,10 +34,13 @@ pub struct ThreeShores {
     pub has_founder: bool,
     reach: [Reach; 3],
     links: BTreeSet<(usize, usize)>,
+    /// For each shore, those that it has not reached since its start.
+    unanswered: [Vec<usize>; 3],
 }
 
 #[derive(Default)]
 pub struct SharedLog {
+    pub batches_read: usize,
     batches: Vec<Bytes>,
     head: Head,
     /// Who leads, and for how many more seconds.
@@ -63,6 +66,7 @@ impl ThreeShores {
             has_founder: true,
             reach: [Reach::Off; 3],
             links: BTreeSet::new(),
+            unanswered: Default::default(),
         };
         coast.start(FIRST, Reach::All);
         coast.wait(25);
@@ -80,6 +84,7 @@ impl ThreeShores {
             name: NAMES[shore].into(),
             is_founder: self.has_founder && shore == FIRST,
         });
+        self.unanswered[shore] = ALL.into_iter().filter(|&other| other != shore).collect();
         self.set_reach(shore, reach);
     }
 
@@ -92,6 +97,13 @@ impl ThreeShores {
                 false if self.links.remove(&(one, other)) => self.tell(one, Input::Disconnected(id(other))),
                 _ => {}
             }
+        }
+        for one in ALL {
+            self.unanswered[one].retain(|&other| !self.links.contains(&(one, other)));
+            self.tell(
+                one,
+                Input::Unanswered(self.unanswered[one].iter().map(|&it| NAMES[it].into()).collect()),
+            );
         }
         self.carry();
     }
@@ -183,7 +195,9 @@ impl SharedLog {
         if request.wants_lead && self.lease.is_none_or(|(leader, _)| leader == shore) {
             self.lease = Some((shore, LEASE.as_secs()));
         }
-        let batches = self.batches.iter().skip(request.head.length as usize).take(64).cloned().collect();
+        let batches =
+            Vec::from_iter(self.batches.iter().skip(request.head.length as usize).take(64).cloned());
+        self.batches_read += batches.len();
         LogReply { head: self.head, batches, leader: self.lease.map(|(leader, _)| leader) }
     }
 }

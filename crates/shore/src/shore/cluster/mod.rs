@@ -5,6 +5,7 @@
 //! - `orders`: an order takes effect only by coming back from the shared log. Rollbacks do not wait for that.
 //! - `confirming`, `strays`: when an order is safe from the loss of this shore, and records that no shore took.
 //! - `revocations`: how a revocation reaches the other shores, and which of them have heard it.
+//! - `vouching`: when a shore that has started may trust its tokens.
 //! - `company`, `clocks`: the other shores that are known, and the one clock that they all go by.
 //! - `charge`: which shore leads, judges the fleet and signs the missing-report lists.
 //! - `view`: what the operator is shown of the shores.
@@ -19,6 +20,7 @@ mod replication;
 mod revocations;
 mod strays;
 mod view;
+mod vouching;
 
 use std::collections::BTreeMap;
 
@@ -49,6 +51,7 @@ pub(crate) struct Cluster {
     /// The records that came without an entry and are not in the shared log, with when each came.
     heard: BTreeMap<RecordId, (Time, Verified<Record>)>,
     revocations: revocations::Revocations,
+    vouching: vouching::Vouching,
     charge: charge::Charge,
     company: company::Company,
     pedigree: clocks::Pedigree,
@@ -134,6 +137,7 @@ impl Shore {
                 self.tell_clock();
             }
             self.found_log_again_if_lost();
+            self.review_vouching();
             self.review_charge();
             self.review_orders();
             self.review_archives();
@@ -145,11 +149,6 @@ impl Shore {
     /// Whether this shore may now decide something by itself that the others must agree on, such as the next stage.
     pub(crate) fn may_steer(&self) -> bool {
         self.cluster.as_ref().is_none_or(|it| self.leads() && !it.log.has_draft() && it.orders.is_idle())
-    }
-
-    /// Whether this shore has every revocation from before its start. One of several may have been off, or have an old disk.
-    pub(crate) fn knows_of_revocations(&self) -> bool {
-        self.cluster.as_ref().is_none_or(|it| it.has_read_log)
     }
 
     pub(crate) fn leads(&self) -> bool {

@@ -31,6 +31,7 @@ impl Shore {
             Ok(page) => {
                 // Whatever shore decides meanwhile is drafted for the old head, and so is dropped.
                 self.take_in(&page.items);
+                self.cluster().note_origin_of(&page);
                 let (now, log) = (self.now, &mut self.cluster().log);
                 let (was_in_touch, last_read) = (log.is_in_touch(now), log.current_as_of);
                 if log.handle_page(page) {
