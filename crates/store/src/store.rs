@@ -1,16 +1,17 @@
 //! Opening a data folder, and running jobs on it.
 
 use std::{
+    collections::BTreeSet,
     io,
     path::Path,
     sync::{Arc, Mutex, MutexGuard},
 };
 
 use bytes::Bytes;
-use driftnet_release::{Math, ModelError, Part, Record, Release, Trust, Verified};
+use driftnet_release::{Math, ModelError, Part, Record, Release, TrackName, Trust, Verified};
 
 use crate::{
-    Contents, Disk, Done, Job, JobError, Noted, Remembered, Spared, check_format,
+    Contents, Disk, Done, Job, JobError, Kept, Noted, Reading, Remembered, Spared, check_format,
     chunks::Served,
     durable::{Drafts, file_len, or_later, tidy, tidy_leaving},
     forget::sweep_unclaimed,
@@ -19,6 +20,7 @@ use crate::{
     records::{Found, Offers, Records},
     second::Second,
     stock::Stock,
+    versions::twice,
     watched::Watched,
 };
 
@@ -48,6 +50,8 @@ pub struct Store {
     pub(crate) offers: Offers,
     /// Held while a version's folder gains or loses its name, and never while one is read or written.
     built: Arc<Mutex<Vec<Release>>>,
+    /// The tracks whose `current` this process has moved, and not yet synced.
+    unsynced_links: Arc<Mutex<BTreeSet<TrackName>>>,
     pub(crate) second: Option<Arc<Second>>,
 }
 
@@ -76,6 +80,7 @@ impl Store {
         let second_is_unread = remembered.is_unread;
         let second_is_blank = second.is_some() && remembered.is_blank();
         let remembered = if remembered.is_foreign(&trust) { Vec::new() } else { remembered.entries };
+        let (holds_in_second, remembered) = remembered.into_iter().partition(Kept::is_of_a_hold);
         let (log, Found { records, withdrawn, notes, checkpoints, from_second, summaries }) =
             Records::open(disk.clone(), &mut trust, remembered)?;
 
@@ -94,6 +99,7 @@ impl Store {
             offers: log.offers.clone(),
             records: Mutex::new(log).into(),
             built: Arc::default(),
+            unsynced_links: Arc::default(),
             second: second.map(|disk| Arc::new(Second::new(disk))),
         };
         let stock = Stock { store: &store, releases, chunks, folders, from_second: &from_second };
@@ -101,6 +107,7 @@ impl Store {
             let own = records.iter().filter(|it| it.content.track() == Some(factory.track()));
             stock.take(Contents {
                 records: own.cloned().collect(),
+                summaries: summaries.clone(),
                 ..Contents::empty(trust.clone(), factory.clone())
             })
         };
@@ -113,6 +120,7 @@ impl Store {
             records,
             notes,
             from_second: store.second.is_some().then(|| from_second.clone()),
+            holds_in_second,
             second_is_unread,
             second_is_blank,
             ..Contents::empty(trust, factory)
@@ -192,6 +200,7 @@ impl Store {
             records: self.records.clone(),
             offers: self.offers.clone(),
             built: self.built.clone(),
+            unsynced_links: self.unsynced_links.clone(),
             second: self.second.clone(),
         }
     }
@@ -203,6 +212,14 @@ impl Store {
                 Done::SaveRecords(records, self.records().save(&entries, &[]))
             }
             Job::SaveOrders { sure, refusable } => Done::SaveOrders(self.records().save(&sure, &refusable)),
+            Job::SaveSummary { track, signed, forbids } => {
+                let result = if forbids.is_empty() {
+                    self.drafts.save(&*self.disk, of_track(paths::SUMMARY, track).as_ref(), &signed)
+                } else {
+                    self.records().save_proof(signed)
+                };
+                Done::SaveSummary(track, forbids, result.map_err(Into::into))
+            }
             Job::Archive(volume) => Done::Archive(self.archive(&volume).map_err(Into::into)),
             Job::ListVolumes => Done::ListVolumes(crate::archive::volumes(&*self.disk).map_err(Into::into)),
             Job::ReadVolume(known) => Done::ReadVolume(self.volume_not_among(&known)),
@@ -271,6 +288,10 @@ impl Store {
         self.records.lock().expect("no job panics")
     }
 
+    pub(crate) fn unsynced_links(&self) -> MutexGuard<'_, BTreeSet<TrackName>> {
+        self.unsynced_links.lock().expect("no job panics")
+    }
+
     pub(crate) fn built(&self) -> MutexGuard<'_, Vec<Release>> {
         self.built.lock().expect("no job panics")
     }
@@ -280,7 +301,7 @@ impl Store {
 fn open_charter(disk: &dyn Disk) -> Result<Trust, StoreError> {
     check_format(disk)?;
     let open = |path| {
-        let bytes = read_all(disk, path)?.ok_or(StoreError::NotProvisioned)?;
+        let bytes = twice(|| read_all(disk, path))?.ok_or(StoreError::NotProvisioned)?;
         Trust::from_bytes(bytes).map_err(|_| StoreError::NotProvisioned)
     };
     open(CHARTERS[0]).or_else(|error: StoreError| open(CHARTERS[1]).map_err(|_| error))
@@ -292,6 +313,10 @@ pub(crate) fn repair_charter(disk: &dyn Disk, drafts: &Drafts, charter: &Bytes) 
         .into_iter()
         .filter(|path| !is_sound(*path))
         .try_for_each(|path| drafts.save(disk, Path::new(path), charter))
+}
+
+pub(crate) fn read_whole(disk: &dyn Disk, path: &str) -> Reading<Bytes> {
+    Reading::of(|| read_all(disk, path)?.ok_or(io::ErrorKind::NotFound.into()))
 }
 
 pub(crate) fn read_all(disk: &dyn Disk, path: &str) -> io::Result<Option<Bytes>> {

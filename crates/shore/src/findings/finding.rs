@@ -1,8 +1,8 @@
 //! The verdict in the form that the audit log stores, and that status shows.
 
 use driftnet_release::{
-    BoatId, Score,
-    verdict::{self, Reason, Tally},
+    BoatId, Epoch, Score,
+    verdict::{self, Clock, Reason, Shortfall, Tally},
 };
 use serde::{Deserialize, Serialize};
 
@@ -18,9 +18,18 @@ pub struct Finding {
     pub reason: String,
     /// If the verdict turns on a missing metric or on faults: a sentence with what one boat has said of the cause.
     pub cause: Option<String>,
+    /// When the stage that was judged was signed, which tells it from others of the same share. Old entries lack it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stage: Option<Clock>,
+    /// Some of the staged boats that have done clearly worse than their neighbours, and have not made that good.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub shortfalls: Vec<Shortfall>,
     /// The comparison that decided a recall, or that raises a doubt.
     pub comparison: Option<verdict::Evidence>,
     pub evidence: Evidence,
+    /// The epoch of the release, which tells it from one that takes its number after a rotation. Old entries lack it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub epoch: Option<Epoch>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -86,9 +95,12 @@ impl Finding {
             verdict,
             alert: found.alert.is_some() && verdict != Verdict::Sick,
             reason,
+            stage: None,
+            shortfalls: found.shortfalls.iter().take(MOST_NAMED).cloned().collect(),
             cause,
             comparison,
             evidence: Evidence::new(&found.tally, groups),
+            epoch: None,
         }
     }
 }
@@ -100,7 +112,7 @@ fn classify(verdict: &verdict::Verdict) -> (Verdict, Option<verdict::Evidence>) 
         Recall(evidence) => (Verdict::Sick, Some(evidence.clone())),
         Promote => (Verdict::Healthy, None),
         TossAgain(_) | Wait(Reason::Inconclusive) => (doubt(Doubt::Inconclusive), None),
-        Wait(Reason::Soaking) => (doubt(Doubt::Soaking), None),
+        Wait(Reason::Soaking | Reason::Pinned) => (doubt(Doubt::Soaking), None),
         Wait(Reason::Unheard) => (doubt(Doubt::Absent), None),
         Wait(Reason::Unmeasured(_)) => (doubt(Doubt::Unmeasured), None),
         Wait(Reason::Doubt(evidence)) => (doubt(Doubt::Suspect), Some(evidence.clone())),

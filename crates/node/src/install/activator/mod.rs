@@ -61,6 +61,8 @@ pub(crate) struct Activator {
     /// A version that had loaded before, if the detector has refused it and loaded nothing since. Such a detector is
     /// broken, so its refusal of a new version does not count against that version.
     refuses: Option<Version>,
+    /// The `activate` of such a version could not be run, and nothing has loaded since.
+    is_unreachable: bool,
     /// A revert has fallen past some version, and is not over until that version has had one more try.
     owes_a_try: bool,
     /// The first load may go back up to this version, which an earlier run left for damage.
@@ -110,6 +112,8 @@ impl Activator {
         may_have: Vec<Release>,
         current: Option<Release>,
     ) -> Self {
+        // Shore keeps models, but has no detector that could have one.
+        let may_have = if boat.is_shore() { Vec::new() } else { may_have };
         Self {
             boat,
             detector: Detector::new(now, ledger, installed, may_have, current),
@@ -122,6 +126,7 @@ impl Activator {
             standby: None,
             hung: HungWrites::default(),
             refuses: None,
+            is_unreachable: false,
             owes_a_try: false,
             returns_to: None,
             unlink_at: now,
@@ -142,6 +147,11 @@ impl Activator {
         }
     }
 
+    /// Has the model loaded again.
+    pub fn doubt(&mut self) {
+        self.detector.doubt();
+    }
+
     /// The scrub has found that `current` does not lead to this version. Unless this boat has moved it, or failed to,
     /// someone else has, and a detector that restarted may have anything.
     pub fn handle_stray_link(&mut self, release: &Release) {
@@ -152,9 +162,11 @@ impl Activator {
     }
 
     /// Gives up a move forward that has not yet touched `current`. One that has must run its course, and if it has
-    /// failed or was cut short, the detector must be back on the old version.
+    /// failed or was cut short, the detector must be back on the old version. It never left that if only the swap failed.
     pub fn halt(&mut self, out: &mut Outputs, installed: &mut Installed) -> Result<(), Version> {
-        let unconfirmed = self.unconfirmed(installed).next().map(|release| release.version);
+        let is_back = self.running().is_some() && self.load_state >= LoadState::Unmarked;
+        let unconfirmed =
+            self.unconfirmed(installed).next().filter(|_| !is_back).map(|release| release.version);
         let returning = self.returns_to.filter(|_| self.chosen.is_none());
         if let Some(version) = unconfirmed.or(returning) {
             return Err(version);
@@ -250,7 +262,7 @@ impl Activator {
             may_move_forward: self.may_move_forward(now, ledger, installed),
             staged,
             is_relapsing: staged.is_some_and(|release| self.relapses.must_wait(now, release)),
-            is_held: !self.held_for(now).is_zero(),
+            is_held: !self.held_for(now).is_zero() && !staged.is_some_and(|it| installed.lost_in_a_hold(it)),
             passed_over: installed.passed_over(ledger, self.boat),
             owes_a_try: self.owes_a_try,
             is_stopped: self.stop().is_some(),

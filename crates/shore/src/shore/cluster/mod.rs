@@ -114,6 +114,7 @@ impl Shore {
     }
 
     pub(crate) fn poll_backhaul(&mut self) -> Option<Output> {
+        self.drop_own_draft_after_failure();
         self.backhaul.poll_output().or_else(|| {
             let cluster = self.cluster.as_mut()?;
             cluster.log.poll_request(self.now, cluster.wants_lead).map(Output::Log)
@@ -148,7 +149,9 @@ impl Shore {
 
     /// Whether this shore may now decide something by itself that the others must agree on, such as the next stage.
     pub(crate) fn may_steer(&self) -> bool {
-        self.cluster.as_ref().is_none_or(|it| self.leads() && !it.log.has_draft() && it.orders.is_idle())
+        self.cluster
+            .as_ref()
+            .is_none_or(|it| self.leads() && !it.log.has_draft() && self.desk.queue.is_empty())
     }
 
     pub(crate) fn leads(&self) -> bool {

@@ -90,7 +90,7 @@ impl Shore {
         self.cluster.as_ref().is_none_or(|it| {
             it.log.is_in_touch(self.now)
                 && !it.log.has_draft()
-                && it.orders.is_idle()
+                && self.desk.queue.is_empty()
                 && self.has_shared_all(it)
         })
     }
