@@ -22,6 +22,7 @@ pub(crate) struct Band {
 
 impl Band {
     /// The bands of the tensor that begins at `start` in the new model. `noted` is the model that has the view's factors.
+    /// Those are added only to the weights that may be rounded.
     pub fn all<'a>(
         start: u64,
         view: View,
@@ -32,8 +33,17 @@ impl Band {
         let place = move |number| start + number * view.width().bytes() as u64;
         ranges(view.new).map(move |numbers| {
             let columns = (numbers.end - numbers.start).min(view.new[1].into()) as usize;
-            let new = models.new.read(place(numbers.start)..place(numbers.end))?.into();
-            Ok(Self { precision, columns, old: view.read(numbers, models.base, noted)?, new })
+            let new: Vec<u8> = models.new.read(place(numbers.start)..place(numbers.end))?.into();
+            let mut old = View { low_rank: None, ..view }.read(numbers.clone(), models.base, noted)?;
+            if view.low_rank.is_some() {
+                let (factored, width) = (view.read(numbers, models.base, noted)?, view.width().bytes());
+                let weights = old.chunks_exact_mut(width).zip(new.chunks_exact(width));
+                for ((old, new), factored) in weights.zip(factored.chunks_exact(width)) {
+                    let is_free = may_be_rounded(precision.read(old), precision.read(new));
+                    old.copy_from_slice(if is_free { factored } else { new });
+                }
+            }
+            Ok(Self { precision, columns, old, new })
         })
     }
 

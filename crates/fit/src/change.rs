@@ -15,8 +15,8 @@ pub(crate) struct Change {
     pub weights: u64,
     /// The sum of the squares of their moves.
     pub moved: f64,
-    /// The sum of the squares of their values, old or new, whichever is larger.
-    pub size: f64,
+    /// The sum of the squares of their trained values.
+    size: f64,
 }
 
 impl Change {
@@ -25,7 +25,7 @@ impl Change {
         for band in bands {
             for (old, new) in band?.pairs().filter(|&(old, new)| may_be_rounded(old, new)) {
                 moves.add(new - old);
-                sizes.add(old.abs().max(new.abs()));
+                sizes.add(new);
             }
         }
         Ok(Self { weights: moves.count(), moved: moves.without_outliers(), size: sizes.without_outliers() })
@@ -42,12 +42,12 @@ impl Change {
 }
 
 /// For each exponent of a float, how many numbers have it, and the sum of their squares.
-struct Squares([(u64, f64); 256]);
+pub(crate) struct Squares([(u64, f64); 256]);
 
 impl Squares {
-    const EMPTY: Self = Self([(0, 0.0); 256]);
+    pub const EMPTY: Self = Self([(0, 0.0); 256]);
 
-    fn add(&mut self, number: f32) {
+    pub fn add(&mut self, number: f32) {
         let (count, sum) = &mut self.0[usize::from((number.to_bits() >> 23) as u8)];
         *count += 1;
         *sum += f64::from(number).powi(2);
@@ -57,7 +57,7 @@ impl Squares {
         self.0.iter().map(|(count, _)| count).sum()
     }
 
-    fn without_outliers(&self) -> f64 {
+    pub fn without_outliers(&self) -> f64 {
         let (mut seen, all) = (0, self.count());
         let usual = self.0.iter().take_while(|(count, _)| {
             seen += count;

@@ -61,8 +61,8 @@ fn round(mut factors: [DMatrix<f32>; 2], unit: f32) -> FactorText {
     let mut scales = vec![unit; factors[0].nrows()];
     for factor in &mut factors {
         for (mut row, scale) in factor.row_iter_mut().zip(&mut scales) {
-            let step = row.amax() / f32::from(LowRank::MAX_FACTOR);
-            row /= step;
+            let step = best_step(&row.iter().copied().collect::<Vec<_>>());
+            row.apply(|number| *number = digit(*number, step));
             *scale *= step;
         }
     }
@@ -70,6 +70,19 @@ fn round(mut factors: [DMatrix<f32>; 2], unit: f32) -> FactorText {
     let exponent = (largest / f32::from(LowRank::MAX_SCALE)).log2().ceil() as i8;
     let whole = |scale: &f32| ((scale / f32::from(exponent).exp2()).round() as u16).min(LowRank::MAX_SCALE);
     let scales: Vec<_> = scales.iter().map(whole).collect();
-    let digits = factors.iter().flatten().map(|factor| factor.round() as i8);
+    let digits = factors.iter().flatten().map(|factor| *factor as i8);
     FactorText { rank: scales.len() as u8, exponent, text: LowRank::text(&scales, digits) }
+}
+
+fn digit(number: f32, step: f32) -> f32 {
+    let most = f32::from(LowRank::MAX_FACTOR);
+    (number / step).round().clamp(-most, most)
+}
+
+/// The step whose digits come nearest to these numbers. A finer one than the largest needs may serve the rest better.
+fn best_step(numbers: &[f32]) -> f32 {
+    let coarsest = numbers.iter().fold(0.0, |most, it| it.abs().max(most)) / f32::from(LowRank::MAX_FACTOR);
+    let error = |step: f32| numbers.iter().map(|&it| (it - step * digit(it, step)).abs()).sum::<f32>();
+    let steps = (0..64_u8).map(|finer| coarsest * (1.0 - f32::from(finer) / 400.0));
+    steps.map(|step| (error(step), step)).min_by(|a, b| a.0.total_cmp(&b.0)).expect("there are steps").1
 }

@@ -1,6 +1,7 @@
 //! Fits a fine-tuned model to a budget, by writing a model that is near to it and far cheaper to send.
 //!
-//! Each weight of the fitted model is the base's, moved by a whole number of steps. [`fit`] goes as follows:
+//! Each weight of the fitted model is the base's, moved by a whole number of steps. A model that is within the budget is
+//! merely copied. With any other, [`fit`] goes as follows:
 //!
 //! 1. `selection` chooses the tensors to fit. All else is kept exactly.
 //! 2. `factors` looks for a change of low rank, as a merged LoRA has.
@@ -8,6 +9,7 @@
 //! 4. `target` measures how far each tensor moved, and takes a sample of its weights.
 //! 5. `plan` finds the finest steps that the budget allows, going by the samples.
 //! 6. `rounding` and `steering` move the weights. The real delta is then measured, and `trials` corrects the steps until it fits.
+//! 7. `read_back` checks the files that were written, and measures their error.
 
 mod band;
 mod change;
@@ -17,6 +19,7 @@ mod factors;
 mod outcome;
 mod plan;
 mod progress;
+mod read_back;
 mod rounding;
 mod selection;
 mod steering;
@@ -71,8 +74,13 @@ pub fn fit(
     let threads = thread::available_parallelism().map_or(1, NonZero::get).min(MAX_THREADS);
     let pool = rayon::ThreadPoolBuilder::new().num_threads(threads).build().map_err(io::Error::other)?;
     let models = Models { base, new: &with_fixed_widths(new)? };
-    let job = Job { models, as_given: new, budget, folder, progress: Progress(watcher) };
+    let job = Job { models, budget, folder, progress: Progress(watcher) };
     pool.install(|| {
+        let len = job.measure(new, budget)?;
+        if len <= budget {
+            Draft::copy(new, folder)?.sync()?;
+            return Ok(Outcome::exact(len));
+        }
         let mut selection = Selection::new(job.models, job.progress)?;
         match job.run(&selection) {
             Err(FitError::OverBudget { .. }) if selection.drop_factors() => job.run(&selection),
@@ -83,17 +91,9 @@ pub fn fit(
 
 struct Job<'a> {
     models: Models<'a>,
-    /// The new model, byte for byte.
-    as_given: &'a ModelFiles,
     budget: u64,
     folder: &'a Path,
     progress: Progress<'a>,
-}
-
-/// The delta's bytes after one attempt, and each tensor's sum of squared errors.
-struct Attempt {
-    len: u64,
-    errors: Vec<f64>,
 }
 
 impl Job<'_> {
@@ -103,36 +103,29 @@ impl Job<'_> {
         let note = Note { base_index, base_weights: hash_of_weights(base)?, budget };
         let draft = Draft::copy(&Edited::new(new, selection.edits(&note, new)?), self.folder)?;
         let targets = Target::survey_all(selection, self.models, &draft, self.progress)?;
-
-        let was_fitted = Note::of(new).is_some_and(|earlier| earlier.base_weights == note.base_weights);
-        if was_fitted || plan::may_fit_exactly(&targets, budget) {
-            let len = self.measure(self.as_given)?;
-            if len <= budget {
-                Draft::copy(self.as_given, self.folder)?.sync()?;
-                return Ok(Outcome::exact(len));
-            }
-        }
-        let floor = self.attempt(&targets, plan::COARSEST, &draft)?.len;
+        let floor = self.attempt(&targets, plan::COARSEST, &draft)?;
         if floor > budget {
             return Err(FitError::OverBudget { least: floor, kept: selection.kept.clone() });
         }
-        let Attempt { len, errors } = self.use_the_budget(&targets, floor, &draft)?;
+        let len = self.use_the_budget(&targets, floor, &draft)?;
         draft.sync()?;
-        Ok(Outcome::fitted(selection, &targets, &errors, len, floor))
+        let tensors: Vec<_> = selection.chosen.iter().zip(&targets).collect();
+        let tensors = read_back::compare(&tensors, self.models, draft.model(), self.progress)?;
+        Ok(Outcome::fitted(selection, tensors, len, floor))
     }
 
-    /// `floor` is the delta's length if no fitted weight moves, which is within the budget.
-    fn use_the_budget(&self, targets: &[Target], floor: u64, draft: &Draft) -> Result<Attempt, FitError> {
+    /// Returns the delta's length. `floor` is its length if no fitted weight moves, which is within the budget.
+    fn use_the_budget(&self, targets: &[Target], floor: u64, draft: &Draft) -> Result<u64, FitError> {
         let room = (self.budget - floor) as f64;
         let weights = targets.iter().map(|target| target.change.weights).sum();
         let mut coarseness = plan::estimate(targets, room, self.progress)?;
         let (mut margin, mut trials) = (FIRST_MARGIN, Trials::default());
         // Once the margin is the whole budget, the next attempt repeats one that was within it.
         while margin < 4.0 {
-            let attempt = self.attempt(targets, coarseness, draft)?;
-            let used = attempt.len.saturating_sub(floor) as f64;
+            let len = self.attempt(targets, coarseness, draft)?;
+            let used = len.saturating_sub(floor) as f64;
             if used <= room && used >= room * (1.0 - NEAR_ENOUGH * margin) {
-                return Ok(attempt);
+                return Ok(len);
             }
             let side = if used <= room { &mut trials.under } else { &mut trials.over };
             *side = Some(Trial { coarseness, used });
@@ -142,15 +135,17 @@ impl Job<'_> {
         Err(io::Error::other(CHANGED).into())
     }
 
-    fn attempt(&self, targets: &[Target], coarseness: f64, draft: &Draft) -> Result<Attempt, FitError> {
+    fn attempt(&self, targets: &[Target], coarseness: f64, draft: &Draft) -> Result<u64, FitError> {
         let write = |target: &Target| target.write(coarseness, self.models, draft);
-        let errors = self.progress.map("Fitting", targets, |target| target.count, write)?;
-        Ok(Attempt { len: self.measure(draft.model())?, errors })
+        self.progress.map("Fitting", targets, |target| target.count, write)?;
+        Ok(self.measure(draft.model(), u64::MAX)?)
     }
 
-    /// Packs the delta just as `publish` will.
-    fn measure(&self, model: &ModelFiles) -> Result<u64, ModelError> {
+    /// Packs the delta just as `publish` will, but stops once it has over `most` bytes.
+    fn measure(&self, model: &ModelFiles, most: u64) -> Result<u64, ModelError> {
         let (hints, _) = hints(self.models.base, model);
-        delta_len(self.models.base, model, &hints, |done, total| self.progress.0("Measuring", done, total))
+        delta_len(self.models.base, model, &hints, most, |done, total| {
+            self.progress.0("Measuring", done, total)
+        })
     }
 }

@@ -6,12 +6,14 @@ use driftnet_release::ModelError;
 use driftnet_tensors::Defect;
 use serde::Serialize;
 
-use crate::{selection::Selection, target::Target};
+use crate::selection::Selection;
 
 #[derive(Debug, thiserror::Error)]
 pub enum FitError {
     #[error("what must be sent exactly takes {least} bytes")]
     OverBudget { least: u64, kept: Vec<Kept> },
+    #[error("the tensor {0:?} would be damaged; publish the model as it is")]
+    Damaged(String),
     #[error(transparent)]
     Model(#[from] ModelError),
     #[error(transparent)]
@@ -40,7 +42,7 @@ pub struct Kept {
     pub bytes: u64,
 }
 
-/// A fitted tensor. Distances are root mean squares, as shares of that of the weights that moved.
+/// A fitted tensor. Distances are root mean squares, as shares of that of its trained weights without their outliers.
 #[derive(Debug, Serialize)]
 pub struct Moved {
     pub name: String,
@@ -60,7 +62,7 @@ pub struct Outcome {
     pub exact: bool,
     pub fitted_weights: u64,
     pub bits_per_weight: f64,
-    /// As for one tensor, but over all that were fitted.
+    /// The root mean squares of the tensors' figures. Each counts by its number of weights, however large those are.
     pub moved: f64,
     pub error: f64,
     /// Those that moved most come first.
@@ -74,38 +76,23 @@ impl Outcome {
     }
 
     /// `floor` is the part of the delta that is not the weights' steps.
-    pub(crate) fn fitted(
-        selection: &Selection,
-        targets: &[Target],
-        errors: &[f64],
-        len: u64,
-        floor: u64,
-    ) -> Self {
-        let share = |squares: f64, size: f64| if size > 0.0 { (squares / size).sqrt() } else { 0.0 };
-        let (mut tensors, mut moved, mut size, mut bits) =
-            (Vec::new(), 0.0, 0.0, 8 * len.saturating_sub(floor));
-        for ((chosen, target), &error) in selection.chosen.iter().zip(targets).zip(errors) {
-            moved += chosen.change.moved;
-            size += chosen.change.size;
-            // Each digit of the factors stands for six bits.
-            bits += chosen.factors.as_ref().map_or(0, |factors| 6 * factors.text.len() as u64);
-            tensors.push(Moved {
-                name: chosen.tensor.name.clone(),
-                weights: target.count,
-                moved: share(chosen.change.moved, chosen.change.size),
-                error: share(error, chosen.change.size),
-                rank: chosen.factors.as_ref().map(|factors| factors.rank),
-            });
-        }
+    pub(crate) fn fitted(selection: &Selection, mut tensors: Vec<Moved>, len: u64, floor: u64) -> Self {
+        // Each digit of the factors stands for six bits.
+        let factors = selection.chosen.iter().filter_map(|chosen| chosen.factors.as_ref());
+        let bits = 8 * len.saturating_sub(floor) + factors.map(|it| 6 * it.text.len() as u64).sum::<u64>();
         tensors.sort_by(|a, b| b.moved.total_cmp(&a.moved));
-        let fitted_weights = tensors.iter().map(|tensor| tensor.weights).sum();
+        let fitted_weights: u64 = tensors.iter().map(|tensor| tensor.weights).sum();
+        let overall = |figure: fn(&Moved) -> f64| {
+            let squares = tensors.iter().map(|tensor| tensor.weights as f64 * figure(tensor).powi(2));
+            (squares.sum::<f64>() / fitted_weights.max(1) as f64).sqrt()
+        };
         Self {
             delta_bytes: len,
             exact: false,
             fitted_weights,
             bits_per_weight: bits.min(8 * len) as f64 / fitted_weights as f64,
-            moved: share(moved, size),
-            error: share(errors.iter().sum(), size),
+            moved: overall(|tensor| tensor.moved),
+            error: overall(|tensor| tensor.error),
             tensors,
             kept: selection.kept.clone(),
         }

@@ -30,11 +30,6 @@ pub(crate) enum Treatment {
     Round { cut: f32, grid: Grid, is_steered: bool },
 }
 
-/// Whether the new model may be within the budget as it is. Finding that out for certain takes long.
-pub(crate) fn may_fit_exactly(targets: &[Target], budget: u64) -> bool {
-    targets.iter().map(|target| target.exact_cost).sum::<u64>() <= budget.saturating_add(budget / 4)
-}
-
 /// The least coarseness that should cost no more than `room` bytes.
 pub(crate) fn estimate(targets: &[Target], room: f64, progress: Progress) -> io::Result<f64> {
     let (mut fine, mut coarse) = (FINEST, COARSEST);

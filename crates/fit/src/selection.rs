@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, io};
 
-use driftnet_release::{BLOCK_SIZE, ModelSource, View};
+use driftnet_release::{ModelSource, View};
 use driftnet_tensors::{Defect, Edit, FactorText, MIN_FITTED, Note, Pair, Tensor, pairs};
 
 use crate::{Kept, Models, Reason, band::Band, change::Change, factors, progress::Progress};
@@ -42,7 +42,7 @@ impl Selection {
                 Finding::Keep(reason) => {
                     let kept = kept.entry(reason).or_insert(Kept { reason, tensors: 0, bytes: 0 });
                     kept.tensors += 1;
-                    kept.bytes += tensor.range.end - tensor.range.start;
+                    kept.bytes += tensor.size();
                 }
             }
         }
@@ -79,7 +79,7 @@ impl Selection {
 fn examine(Pair { tensor, view, .. }: &Pair, models: Models) -> io::Result<Finding> {
     // Any factors that the new model has from an earlier fitting go with its old note.
     let view = view.map(|view| View { low_rank: None, ..view });
-    if view.map_or(Ok(false), |view| is_unchanged(tensor, view, models))? {
+    if view.map_or(Ok(false), |view| tensor.equals(view, models.base, models.new))? {
         return Ok(Finding::Unchanged);
     }
     let least = |view: View| if view.new[0] == 1 { MIN_FITTED_VECTOR } else { MIN_FITTED };
@@ -94,15 +94,4 @@ fn examine(Pair { tensor, view, .. }: &Pair, models: Models) -> io::Result<Findi
             Finding::Fit(change, factors::find(view, bands(), &change)?)
         }
     })
-}
-
-fn is_unchanged(tensor: &Tensor, view: View, Models { base, new }: Models) -> io::Result<bool> {
-    let number = |place| (place - tensor.range.start) / view.width().bytes() as u64;
-    for start in tensor.range.clone().step_by(BLOCK_SIZE) {
-        let end = tensor.range.end.min(start + BLOCK_SIZE as u64);
-        if view.read(number(start)..number(end), base, new)? != new.read(start..end)? {
-            return Ok(false);
-        }
-    }
-    Ok(true)
 }

@@ -33,7 +33,7 @@ pub(crate) struct Target {
     /// Where it begins in the new model.
     source: u64,
     /// Where it begins in the draft.
-    start: u64,
+    pub start: u64,
     pub view: View,
 }
 
@@ -59,19 +59,16 @@ impl Target {
         })
     }
 
-    /// Writes the fitted tensor into the draft, and returns the sum of the squares of its errors.
-    pub fn write(&self, coarseness: f64, models: Models, draft: &Draft) -> io::Result<f64> {
+    /// Writes the fitted tensor into the draft.
+    pub fn write(&self, coarseness: f64, models: Models, draft: &Draft) -> io::Result<()> {
         let (treatment, _) = plan::cheapest(self, coarseness)?;
-        let (mut start, mut error) = (self.start, 0.0);
+        let mut start = self.start;
         for band in Band::all(self.source, self.view, models, draft.model()) {
-            let band = band?;
-            let fitted = rounding::apply(&band, treatment);
+            let fitted = rounding::apply(&band?, treatment);
             draft.overwrite(start, &fitted)?;
             start += fitted.len() as u64;
-            let left = Band { old: fitted, ..band };
-            error += left.moves(1.0, f32::MAX).flatten().map(|error| f64::from(error).powi(2)).sum::<f64>();
         }
-        Ok(error)
+        Ok(())
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use driftnet_release::{BLOCK_SIZE, Grid, ModelSource, Precision, View};
+use driftnet_release::{BLOCK_SIZE, Grid, ModelSource, Precision, View, coded_len};
 
 use crate::Tensor;
 
@@ -12,10 +12,11 @@ pub const MIN_FITTED: u64 = 1024;
 /// This many weights that moved are enough to tell a step from its neighbours, even in bfloat16.
 const ENOUGH: usize = 8192;
 
-/// Whether `fit` rounds a weight's move. It does not disturb a weight that is frozen, pruned to zero, NaN or infinite.
+/// Whether `fit` rounds a weight's move. It does not disturb a weight that is frozen, NaN or infinite, nor a whole
+/// number, which comes of pruning, a mask or an index and not of training.
 #[inline]
 pub fn may_be_rounded(old: f32, new: f32) -> bool {
-    old != new && new != 0.0 && (new - old).is_finite()
+    old != new && new != new as i32 as f32 && (new - old).is_finite()
 }
 
 /// The grid on which nearly all of the tensor's weights moved, if there is one.
@@ -26,7 +27,7 @@ pub(crate) fn recover(
     model: &dyn ModelSource,
 ) -> io::Result<Option<Grid>> {
     let Some(precision) = view.precision().filter(|_| tensor.count() >= MIN_FITTED) else { return Ok(None) };
-    let (width, mut moves) = (precision.width().bytes(), Vec::new());
+    let (width, mut moves, mut returns) = (precision.width().bytes(), Vec::new(), Vec::new());
     let (mut first, mut stride, mut has_changed) = (0, 4 * ENOUGH as u64, false);
     while first < tensor.count() && moves.len() < ENOUGH {
         let end = tensor.count().min(first + stride);
@@ -34,13 +35,38 @@ pub(crate) fn recover(
         let (old, new) = (view.read(first..end, base, model)?, model.read(from..to)?);
         if old != new {
             has_changed = true;
+            // Factors move the frozen weights too. Their way back says nothing of the grid on which the others moved.
+            let plain = view.low_rank.map(|_| View { low_rank: None, ..*view }.read(first..end, base, model));
+            let plain = plain.transpose()?;
             let both = precision.values(&old).zip(precision.values(&new));
-            moves.extend(both.filter(|&(old, new)| may_be_rounded(old, new)).take(ENOUGH));
+            let all = both.zip(precision.values(plain.as_ref().unwrap_or(&old)));
+            for ((old, new), plain) in all.filter(|&((old, new), _)| may_be_rounded(old, new)) {
+                let list = if new == plain { &mut returns } else { &mut moves };
+                list.extend((list.len() < ENOUGH).then_some((old, new)));
+            }
         }
         (first, stride) = (end, (BLOCK_SIZE / width) as u64);
     }
-    // A tensor that was only pruned is cheap on any grid.
-    Ok(if moves.is_empty() { has_changed.then(|| Grid::near(1.0)) } else { likeliest(precision, moves) })
+    if moves.is_empty() {
+        return has_changed.then(|| cheapest(precision, &returns)).transpose();
+    }
+    Ok(likeliest(precision, moves))
+}
+
+/// The best grid for moves that were made on none, and are each a few of their weight's last digits. With no moves, as
+/// in a tensor that was only pruned, any grid is cheap.
+fn cheapest(precision: Precision, moves: &[(f32, f32)]) -> io::Result<Grid> {
+    let width = precision.width().bytes();
+    let (mut old, mut new) = (vec![0; moves.len() * width], vec![0; moves.len() * width]);
+    for (number, &(from, to)) in moves.iter().enumerate() {
+        precision.write(from, &mut old[number * width..]);
+        precision.write(to, &mut new[number * width..]);
+    }
+    // A step just over a power of two rounds to one last digit in the weights of two octaves, which so share a code.
+    let grids = (-30..0).map(|exponent| Grid::near(1.125 * 2_f32.powi(exponent)));
+    let costs = grids.map(|grid| Ok((coded_len(precision, Some(grid), &old, &new)?, grid)));
+    let costs = costs.collect::<io::Result<Vec<_>>>()?;
+    Ok(costs.into_iter().min_by_key(|&(cost, _)| cost).expect("there are grids").1)
 }
 
 /// The coarsest of the grids that miss the fewest moves.

@@ -22,6 +22,7 @@ mod tensor;
 mod torch;
 
 use std::{
+    cmp::Reverse,
     collections::BTreeMap,
     error::Error,
     ops::Range,
@@ -63,7 +64,7 @@ struct Contents {
 /// What a whole model holds.
 #[derive(Default)]
 struct Found {
-    /// In order of place. None is empty, and no two overlap.
+    /// None is empty.
     tensors: Vec<Tensor>,
     /// By the number of the file.
     notes: BTreeMap<usize, Range<u64>>,
@@ -86,7 +87,32 @@ pub fn with_fixed_widths(model: &dyn ModelSource) -> Result<Edited<'_>, Defect> 
     Ok(Edited::new(model, edits))
 }
 
+/// Every tensor as each file describes it, and so as any loader finds it. Several may share their bytes.
+pub fn described(model: &dyn ModelSource) -> Vec<Tensor> {
+    parse_all(model).tensors
+}
+
+/// The tensors are in order of place, and no two overlap.
 fn find(model: &dyn ModelSource) -> Found {
+    let mut found = parse_all(model);
+    defer_to_outer_files(model, &mut found.tensors);
+    found.tensors.sort_by_key(|tensor| (tensor.range.start, Reverse(tensor.range.end)));
+    // Tied weights share their bytes.
+    found.tensors.dedup_by(|later, earlier| later.range.start < earlier.range.end);
+    found
+}
+
+/// A note would move the bytes of a file into which another file points. That other file takes the note instead.
+fn defer_to_outer_files(model: &dyn ModelSource, tensors: &mut [Tensor]) {
+    let ends: Vec<_> = places(model.files()).map(|(_, place)| place.end).collect();
+    let holder = |tensor: &Tensor| ends.partition_point(|&end| end <= tensor.range.start);
+    let outer: BTreeMap<_, _> = (tensors.iter().map(|tensor| (holder(tensor), tensor.file)))
+        .filter(|&(inner, outer)| inner != outer && Note::fits_in(&model.files()[inner].path))
+        .collect();
+    tensors.iter_mut().for_each(|tensor| tensor.file = *outer.get(&tensor.file).unwrap_or(&tensor.file));
+}
+
+fn parse_all(model: &dyn ModelSource) -> Found {
     let mut found = Found::default();
     for (number, (file, place)) in places(model.files()).enumerate() {
         match parse(model, &file.path, &place) {
@@ -101,9 +127,6 @@ fn find(model: &dyn ModelSource) -> Found {
         }
     }
     found.tensors.retain(|tensor| !tensor.range.is_empty());
-    found.tensors.sort_by_key(|tensor| tensor.range.start);
-    // Tied weights share their bytes.
-    found.tensors.dedup_by(|later, earlier| later.range.start < earlier.range.end);
     found
 }
 

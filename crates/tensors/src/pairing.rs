@@ -1,15 +1,16 @@
 //! Finds the tensor of the base that each tensor of a new model was made from.
 //!
 //! Names mislead: exporters number the tensors that have no name, and libraries add prefixes. So a partner is, in turn,
-//! the namesake if its numbers are alike, any tensor whose numbers are alike, and the namesake whatever its numbers.
+//! a tensor with the very same numbers, the namesake if its numbers are alike, any tensor whose numbers are alike, and
+//! the namesake whatever its numbers.
 
 use std::collections::{BTreeMap, VecDeque};
 
 use driftnet_release::{ModelSource, View};
 
-use crate::{Tensor, likeness::Corner};
+use crate::{Tensor, likeness::Sample};
 
-/// Tuning moves a corner by a few hundredths of this scale, and chance brings none so near.
+/// Tuning moves a sample by a few hundredths of this scale, and chance brings none so near.
 const ALIKE: f64 = 0.4;
 
 /// A tensor is compared with at most this many for each of its sides, so that the time stays linear in huge models.
@@ -31,9 +32,16 @@ pub(crate) fn partners(
     let mut partners = Vec::new();
     for (place, tensor) in new.iter().enumerate() {
         let namesake = namesakes.get_mut(&tensor.name).and_then(VecDeque::pop_front);
-        let alike = Corner::of(tensor, model).and_then(|corner| {
+        let alike = Sample::of(tensor, model).and_then(|sample| {
             let others = || search.candidates(tensor, place * old.len() / new.len());
-            search.nearest(tensor, &corner, namesake).or_else(|| search.nearest(tensor, &corner, others()))
+            let same =
+                search.ways(tensor, namesake.into_iter().chain(others())).find(|&(_, view, theirs)| {
+                    sample.equals(theirs, view.is_transposed)
+                        && tensor.equals(view, base, model).unwrap_or(false)
+                });
+            same.map(|(old, view, _)| Partner { old, view: Some(view) })
+                .or_else(|| search.nearest(tensor, &sample, namesake))
+                .or_else(|| search.nearest(tensor, &sample, others()))
         });
         partners.push(alike.or_else(|| by_name(namesake?, old, tensor)));
     }
@@ -80,7 +88,7 @@ fn view(old: &Tensor, new: &Tensor, is_transposed: bool) -> Option<View> {
 /// The base's tensors, arranged for a search by likeness.
 struct Search<'a> {
     old: &'a [Tensor],
-    corners: Vec<Option<Corner>>,
+    samples: Vec<Option<Sample>>,
     by_side: BTreeMap<Side, VecDeque<usize>>,
 }
 
@@ -98,8 +106,8 @@ fn sides(tensor: &Tensor) -> Vec<Side> {
 impl<'a> Search<'a> {
     fn new(old: &'a [Tensor], base: &dyn ModelSource) -> Self {
         let numbered = |(number, tensor)| sides(tensor).into_iter().map(move |side| (number, side));
-        let corners = old.iter().map(|tensor| Corner::of(tensor, base)).collect();
-        Self { old, corners, by_side: queues(old.iter().enumerate().flat_map(numbered)) }
+        let samples = old.iter().map(|tensor| Sample::of(tensor, base)).collect();
+        Self { old, samples, by_side: queues(old.iter().enumerate().flat_map(numbered)) }
     }
 
     /// The tensors that have a side as long as one of this tensor's, and lie around the number `near`.
@@ -110,16 +118,27 @@ impl<'a> Search<'a> {
         })
     }
 
+    /// Each way to line up one of these old tensors with the new one, with that tensor's number and sample.
+    fn ways(
+        &self,
+        new: &Tensor,
+        among: impl IntoIterator<Item = usize>,
+    ) -> impl Iterator<Item = (usize, View, &Sample)> {
+        among.into_iter().flat_map(|old| [(old, false), (old, true)]).filter_map(
+            move |(old, is_transposed)| {
+                Some((old, view(&self.old[old], new, is_transposed)?, self.samples[old].as_ref()?))
+            },
+        )
+    }
+
     fn nearest(
         &self,
         new: &Tensor,
-        corner: &Corner,
+        sample: &Sample,
         among: impl IntoIterator<Item = usize>,
     ) -> Option<Partner> {
-        let ways = among.into_iter().flat_map(|old| [(old, false), (old, true)]);
-        let alike = ways.filter_map(|(old, is_transposed)| {
-            let view = view(&self.old[old], new, is_transposed)?;
-            let distance = corner.distance(self.corners[old].as_ref()?, is_transposed);
+        let alike = self.ways(new, among).filter_map(|(old, view, theirs)| {
+            let distance = sample.distance(theirs, view.is_transposed);
             // Positive floats are in the order of their bits.
             let rank = (distance.to_bits(), view.old != view.new);
             (distance < ALIKE).then_some((rank, Partner { old, view: Some(view) }))

@@ -1,8 +1,8 @@
 //! A tensor as any format describes it.
 
-use std::ops::Range;
+use std::{io, ops::Range};
 
-use driftnet_release::{Element, Precision, View, Width};
+use driftnet_release::{BLOCK_SIZE, Element, ModelSource, Precision, View, Width};
 
 use crate::{Parsed, float::Float};
 
@@ -10,7 +10,7 @@ pub struct Tensor {
     pub name: String,
     /// The tensor's bytes in the model.
     pub range: Range<u64>,
-    /// The number of the file that describes it. The data of an ONNX file may lie in another.
+    /// The number of the file that describes it, and takes its note. The data of an ONNX file may lie in another.
     pub file: usize,
     pub(crate) width: Width,
     /// `None` for integers and the like.
@@ -38,9 +38,14 @@ impl Tensor {
         Ok(Self { name: name.to_owned(), range, file: 0, width, float, varints: None, outermost })
     }
 
+    /// How many bytes it has.
+    pub fn size(&self) -> u64 {
+        self.range.end - self.range.start
+    }
+
     /// How many numbers it has.
     pub fn count(&self) -> u64 {
-        self.varints.unwrap_or(self.range.end - self.range.start) / self.width.bytes() as u64
+        self.varints.unwrap_or(self.size()) / self.width.bytes() as u64
     }
 
     /// The tensor's rows and columns, with every inner axis counted as columns. A vector is one row.
@@ -71,6 +76,19 @@ impl Tensor {
         let [rows, columns] = self.matrix().filter(|&[rows, _]| rows > 1 || !is_transposed)?;
         let old = if is_transposed { [columns, rows] } else { [rows, columns] };
         Some(View { start, old, new, is_transposed, element, low_rank: None }).filter(View::is_sound)
+    }
+
+    /// Whether this view of the base has the very bytes of this tensor of `model`.
+    pub fn equals(&self, view: View, base: &dyn ModelSource, model: &dyn ModelSource) -> io::Result<bool> {
+        let (width, at_once) = (self.width.bytes() as u64, BLOCK_SIZE / self.width.bytes());
+        for first in (0..self.count()).step_by(at_once) {
+            let end = self.count().min(first + at_once as u64);
+            let own = model.read(self.range.start + first * width..self.range.start + end * width)?;
+            if view.read(first..end, base, model)? != own {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     /// `None` unless its numbers are floats that a delta can do arithmetic on.

@@ -63,31 +63,70 @@ pub enum Stored {
     Varints,
 }
 
-/// An ONNX model of one matrix.
-pub fn onnx(precision: Precision, matrix: &Matrix, stored: Stored) -> MemoryModel {
-    let varint = |value: usize| postcard::to_stdvec(&value).unwrap();
-    let number = |tag: usize, value| [varint(tag << 3), varint(value)].concat();
-    let field =
-        |tag: usize, bytes: &[u8]| [varint(tag << 3 | 2), varint(bytes.len()), bytes.to_vec()].concat();
+fn varint(value: usize) -> Vec<u8> {
+    postcard::to_stdvec(&value).unwrap()
+}
+
+fn number(tag: usize, value: usize) -> Vec<u8> {
+    [varint(tag << 3), varint(value)].concat()
+}
+
+fn field(tag: usize, bytes: &[u8]) -> Vec<u8> {
+    [varint(tag << 3 | 2), varint(bytes.len()), bytes.to_vec()].concat()
+}
+
+/// The field of an ONNX tensor that says one thing of its external data.
+pub fn external(key: &str, value: &str) -> Vec<u8> {
+    field(13, &[field(1, key.as_bytes()), field(2, value.as_bytes())].concat())
+}
+
+/// `place` is the fields that hold its data, or lead to it.
+pub fn initializer(name: &str, precision: Precision, matrix: &Matrix, place: Vec<u8>) -> Vec<u8> {
     let kind = match precision {
         Precision::F32 => 1,
         Precision::F16 => 10,
         Precision::BF16 => 16,
     };
+    let shape = [number(1, matrix.nrows()), number(1, matrix.ncols())].concat();
+    field(5, &[shape, number(2, kind), field(8, name.as_bytes()), place].concat())
+}
+
+pub fn onnx_file(initializers: &[u8]) -> Vec<u8> {
+    [number(1, 8), field(7, initializers), field(8, &number(2, 17))].concat()
+}
+
+/// An ONNX model of one matrix.
+pub fn onnx(precision: Precision, matrix: &Matrix, stored: Stored) -> MemoryModel {
     let data = bytes(matrix, precision);
     let as_varint = |&float| varint(u16::from_le_bytes(float).into());
     let place = match stored {
         Stored::Raw => field(9, &data),
-        Stored::External => field(13, &[field(1, b"location"), field(2, b"weights")].concat()),
+        Stored::External => external("location", "weights"),
         Stored::Varints => field(5, &data.as_chunks().0.iter().flat_map(as_varint).collect::<Vec<_>>()),
     };
-    let tensor =
-        [number(1, matrix.nrows()), number(1, matrix.ncols()), number(2, kind), field(8, b"w"), place]
-            .concat();
-    let file = [number(1, 8), field(7, &field(5, &tensor)), field(8, &number(2, 17))].concat();
+    let file = onnx_file(&initializer("w", precision, matrix, place));
     fleet::model(
         &[("1/model.onnx", &file[..]), ("1/weights", &data)][..1 + usize::from(stored == Stored::External)],
     )
+}
+
+/// An ONNX model whose external data lies in safetensors files. Its graph lacks any tensor that is named "unlisted".
+pub fn onnx_over_shards(precision: Precision, shards: &[&[(&str, &Matrix)]]) -> MemoryModel {
+    let (mut files, mut graph) = (Vec::new(), Vec::new());
+    for (number, tensors) in shards.iter().enumerate() {
+        let (path, file) = (format!("model-{number}.safetensors"), safetensors(precision, tensors));
+        let mut offset = 8 + u64::from_le_bytes(*file.first_chunk().unwrap()) as usize;
+        for &(name, matrix) in *tensors {
+            let place = [external("location", &path), external("offset", &offset.to_string())].concat();
+            if name != "unlisted" {
+                graph.extend(initializer(name, precision, matrix, place));
+            }
+            offset += matrix.len() * precision.width().bytes();
+        }
+        files.push((path, file));
+    }
+    files.push(("model.onnx".into(), onnx_file(&graph)));
+    fleet::model(&files.iter().map(|(path, file)| (&path[..], &file[..])).collect::<Vec<_>>())
 }
 
 pub fn tensor(model: &MemoryModel, name: &str) -> Vec<u8> {

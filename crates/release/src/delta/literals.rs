@@ -15,6 +15,10 @@ const THOROUGH: &[CParameter] = &[CParameter::CompressionLevel(9)];
 const FOR_NOISE: &[CParameter] =
     &[CParameter::CompressionLevel(1), CParameter::MinMatch(7), CParameter::HashLog(6)];
 
+/// Codes that are nearly all zero take a bit for each byte, unless zstd searches hard for their runs. See
+/// journal/291-frozen-weights-under-factors.md.
+const FOR_SPARSE: &[CParameter] = &[CParameter::CompressionLevel(19)];
+
 /// A plane of this many bytes pays for an entropy table of its own. The same journal has the figures.
 const MIN_PLANE_APART: usize = 64;
 
@@ -32,6 +36,8 @@ pub(super) struct Literals {
     raw: Vec<u8>,
     /// The places at which the statistics of the bytes change.
     breaks: Vec<usize>,
+    /// Whether they hold the few steps that low-rank factors leave over.
+    pub is_sparse: bool,
 }
 
 impl Literals {
@@ -58,27 +64,30 @@ impl Literals {
     pub fn cost(parts: impl IntoIterator<Item = impl AsRef<[u8]>>) -> io::Result<usize> {
         let mut literals = Self::default();
         literals.add_apart(parts);
-        Ok(literals.compress(FOR_NOISE)?.len())
+        Ok(literals.compress(FOR_NOISE, TABLE_EVERY)?.len())
     }
 
     pub fn finish(self) -> io::Result<(Coding, Vec<u8>)> {
-        let mut squeezed = self.compress(THOROUGH)?;
+        let mut squeezed = self.compress(THOROUGH, TABLE_EVERY)?;
         if !self.breaks.is_empty() {
-            squeezed = std::cmp::min_by_key(squeezed, self.compress(FOR_NOISE)?, Vec::len);
+            squeezed = std::cmp::min_by_key(squeezed, self.compress(FOR_NOISE, TABLE_EVERY)?, Vec::len);
+        }
+        if self.is_sparse && 4 * squeezed.len() < self.raw.len() {
+            squeezed = std::cmp::min_by_key(squeezed, self.compress(FOR_SPARSE, BLOCK_SIZE)?, Vec::len);
         }
         // A boat unpacks no more than a block. Longer literals stay raw, so that their recipe loses to a plain one.
         let is_better = squeezed.len() < self.raw.len() && self.raw.len() <= BLOCK_SIZE;
         Ok(if is_better { (Coding::Zstd, squeezed) } else { (Coding::Raw, self.raw) })
     }
 
-    /// At each break, and often between them, zstd is flushed, which lets it begin a new entropy table.
-    fn compress(&self, settings: &[CParameter]) -> io::Result<Vec<u8>> {
+    /// At each break, and `every` so many bytes between them, zstd is flushed, which lets it begin a new entropy table.
+    fn compress(&self, settings: &[CParameter], every: usize) -> io::Result<Vec<u8>> {
         let mut encoder = zstd::Encoder::new(Vec::new(), zstd::DEFAULT_COMPRESSION_LEVEL)?;
         settings.iter().try_for_each(|&setting| encoder.set_parameter(setting))?;
         encoder.set_pledged_src_size(Some(self.raw.len() as u64))?;
         let mut start = 0;
         for &end in &self.breaks {
-            for run in self.raw[start..end].chunks(TABLE_EVERY) {
+            for run in self.raw[start..end].chunks(every) {
                 encoder.write_all(run)?;
                 encoder.flush()?;
             }

@@ -52,14 +52,36 @@ pub fn pack(
     Ok(Packed { model: outline.model, delta, chunks })
 }
 
-/// The length of the delta that [`pack`] would make.
+/// The length of the delta that [`pack`] would make. Once that is over `most`, this returns the length so far.
 pub fn delta_len(
     base: &dyn ModelSource,
     new: &dyn ModelSource,
     hints: &[Hint],
+    most: u64,
     progress: impl FnMut(u64, u64),
 ) -> Result<u64, ModelError> {
-    Ok(write_recipes(None, base, new, hints, &mut io::sink(), progress)?.len)
+    let mut counter = Counter { len: 0, most };
+    match write_recipes(None, base, new, hints, &mut counter, progress) {
+        Err(ModelError::Write(_)) => Ok(counter.len),
+        outline => Ok(outline?.len),
+    }
+}
+
+/// Counts what is written to it, and fails beyond `most`.
+struct Counter {
+    len: u64,
+    most: u64,
+}
+
+impl Write for Counter {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.len += bytes.len() as u64;
+        if self.len > self.most { Err(io::ErrorKind::FileTooLarge.into()) } else { Ok(bytes.len()) }
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Writes the recipes that make `new` from `base` to `out`. It fails early if `base` is not the model `expected`.

@@ -117,6 +117,7 @@ pub(super) fn write(block: &[u8], steps: &[Step], Models { base, new }: Models) 
                 match grid.zip(view.precision()) {
                     Some((grid, precision)) => {
                         literals.add_apart(codes::encode(grid, precision, &old, bytes)?);
+                        literals.is_sparse |= view.low_rank.is_some();
                     }
                     None => literals.add_planes(&view.width().split(bytes, Some(&old)), view.width()),
                 }

@@ -18,6 +18,8 @@ const TRUSTED_BITS: f64 = 1.0;
 const SMALL_ERROR: f64 = 0.25;
 /// An error of over this share of the weights changed many answers, however many bits it took.
 const TRUSTED_ERROR: f64 = 0.02;
+/// One tensor can spoil a model, however small it is. See journal/290-what-fit-measures.md.
+const TRUSTED_ERROR_OF_ONE: f64 = 0.05;
 
 #[derive(Serialize)]
 pub struct Summary {
@@ -33,9 +35,13 @@ impl Summary {
         let Outcome { bits_per_weight: bits, error, moved, .. } = self.outcome;
         let cause = if bits < TRUSTED_BITS && error > SMALL_ERROR * moved {
             Some(format!("each weight got only {bits:.2} bits"))
+        } else if error > TRUSTED_ERROR {
+            Some(format!("the weights are still {} from the trained ones", percent(error)))
         } else {
-            (error > TRUSTED_ERROR)
-                .then(|| format!("the weights are still {} from the trained ones", percent(error)))
+            let worst = self.outcome.tensors.iter().max_by(|a, b| a.error.total_cmp(&b.error));
+            worst.filter(|it| it.error > TRUSTED_ERROR_OF_ONE).map(|Moved { name, error, .. }| {
+                format!("{} is still {} from its trained weights", shown(name), percent(*error))
+            })
         };
         cause.into_iter().map(|cause| {
             format!(
