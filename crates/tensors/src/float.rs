@@ -11,7 +11,7 @@ pub(crate) enum Float {
 #[derive(PartialEq)]
 pub(crate) enum Class {
     Number,
-    Infinite,
+    Infinite { is_negative: bool },
     Nan,
 }
 
@@ -41,7 +41,9 @@ impl Float {
                 let infinity = ((1 << exponent) - 1) << (bits - 1 - exponent);
                 match (pattern & (u64::MAX >> (65 - bits))).cmp(&infinity) {
                     std::cmp::Ordering::Less => Class::Number,
-                    std::cmp::Ordering::Equal => Class::Infinite,
+                    std::cmp::Ordering::Equal => {
+                        Class::Infinite { is_negative: pattern >> (bits - 1) & 1 == 1 }
+                    }
                     std::cmp::Ordering::Greater => Class::Nan,
                 }
             }

@@ -62,7 +62,7 @@ fn hint(
     let varints = tensor.varints.map(|_| origin.as_ref().map_or(0, |origin| origin.end - origin.start));
     Hint {
         range: tensor.range,
-        width: tensor.width,
+        width: tensor.kind.width,
         origin: origin.map(|origin| origin.start),
         varints,
         derived,

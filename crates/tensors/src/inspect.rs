@@ -7,7 +7,9 @@ use std::{collections::BTreeSet, ops::Range, path::Path};
 use driftnet_release::{ModelFile, ModelSource, places};
 use serde_json::Value;
 
-use crate::{Parsed, Tensor, Unknown, extension, file_beside, float::Class, lengths::ensure_whole, parse};
+use crate::{
+    Parsed, Unknown, divergence::ensure_numbers, extension, file_beside, lengths::ensure_whole, parse,
+};
 
 /// The endings of files that hold weights, which are never empty and never a web page.
 const WEIGHTS: [&str; 19] = [
@@ -43,7 +45,6 @@ const UNFINISHED: [&str; 3] = ["crdownload", "incomplete", "part"];
 const HEAD_SIZE: u64 = 64;
 /// A list of shards has a line for each tensor, and so is never near this large.
 const MAX_INDEX_SIZE: u64 = 64 << 20;
-const READ_SIZE: u64 = 1 << 20;
 
 /// A file that cannot be what its name or its first bytes say.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -123,48 +124,4 @@ fn ensure_next_shard(model: &dyn ModelSource, path: &str) -> Parsed<()> {
         (!(is_last && counts_from_zero)).then(|| name(if is_last { 1 } else { number + 1 }))
     };
     next().map_or(Ok(()), |next| file_beside(model, path, &next).map(drop))
-}
-
-/// Training that diverges fills tensors with NaN, though frozen layers stay sound. A graph may use a lone NaN as a
-/// constant, so one counts only if the file has nothing else.
-fn ensure_numbers(model: &dyn ModelSource, tensors: &[Tensor]) -> Parsed<()> {
-    let floats: Vec<_> =
-        tensors.iter().filter(|tensor| tensor.float.is_some() && !tensor.range.is_empty()).collect();
-    let mut diverged = Vec::new();
-    for tensor in &floats {
-        diverged.extend(count_if_diverged(model, tensor)?.map(|count| (&tensor.name, count)));
-    }
-    let counted = diverged.iter().find(|(_, count)| *count > 1 || diverged.len() == floats.len());
-    counted.map_or(Ok(()), |(name, _)| {
-        Err(format!(
-            "{} of its {} tensors of floats, such as {name:?}, are all NaN, or mostly",
-            diverged.len(),
-            floats.len()
-        )
-        .into())
-    })
-}
-
-/// How many values a tensor has, if more are NaN than are numbers. Infinities alone are sound, as in a mask.
-fn count_if_diverged(model: &dyn ModelSource, tensor: &Tensor) -> Parsed<Option<u64>> {
-    let Some(float) = tensor.float else { return Ok(None) };
-    let is_varints = tensor.varints.is_some();
-    let (mut count, mut nans, mut numbers, mut pattern, mut shift) = (0, 0_u64, 0, 0, 0);
-    for start in tensor.range.clone().step_by(READ_SIZE as usize) {
-        for byte in model.read(start..tensor.range.end.min(start + READ_SIZE))? {
-            let (payload, bits) = if is_varints { (byte & 0x7f, 7) } else { (byte, 8) };
-            pattern |= u64::from(payload).checked_shl(shift).unwrap_or(0);
-            shift = shift.saturating_add(bits);
-            let is_whole = if is_varints { byte < 0x80 } else { shift as usize == 8 * float.bytes() };
-            if is_whole {
-                match float.classify(pattern) {
-                    Class::Number => numbers += 1,
-                    Class::Nan => nans += 1,
-                    Class::Infinite => {}
-                }
-                (count, pattern, shift) = (count + 1, 0, 0);
-            }
-        }
-    }
-    Ok((nans > numbers).then_some(count))
 }

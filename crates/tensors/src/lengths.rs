@@ -4,12 +4,15 @@ use std::ops::Range;
 
 use driftnet_release::ModelSource;
 
-use crate::Parsed;
+use crate::{Parsed, tflite};
 
 /// `head` is the start of the file at `place`.
 pub fn ensure_whole(model: &dyn ModelSource, place: &Range<u64>, head: &[u8]) -> Parsed<()> {
     if head.starts_with(b"PK\x03\x04") {
         return ensure_zip_ends(model, place);
+    }
+    if head.get(4..8) == Some(b"TFL3") {
+        return tflite::ensure_whole(model, place);
     }
     let (stated, held) = (hdf5_length(head).unwrap_or(0), place.end - place.start);
     if held < stated { Err(format!("it is cut short by {} bytes", stated - held).into()) } else { Ok(()) }

@@ -4,12 +4,14 @@
 //! - [`hints()`] pairs a new model's tensors with its base's. A file that cannot be parsed is matched as plain bytes.
 //! - [`pairs`] and [`Note`] give `fit` the tensors to work on, and a place for what it has to say.
 
+mod divergence;
 mod edited;
 mod float;
 mod gguf;
 mod grids;
 mod hints;
 mod inspect;
+mod kind;
 mod lengths;
 mod likeness;
 mod note;
@@ -19,6 +21,7 @@ mod pairing;
 mod reader;
 mod safetensors;
 mod tensor;
+mod tflite;
 mod torch;
 
 use std::{
@@ -45,6 +48,8 @@ pub use tensor::Tensor;
 pub struct Unparsed {
     pub path: String,
     pub reason: String,
+    /// Whether it is only of a kind that is not understood here.
+    pub may_be_sound: bool,
 }
 
 type Parsed<T> = Result<T, Box<dyn Error>>;
@@ -122,7 +127,8 @@ fn parse_all(model: &dyn ModelSource) -> Found {
                 found.notes.extend(note.map(|note| (number, note)));
             }
             Err(error) => {
-                found.unparsed.push(Unparsed { path: file.path.clone(), reason: error.to_string() })
+                let (path, may_be_sound) = (file.path.clone(), error.is::<Unknown>());
+                found.unparsed.push(Unparsed { path, reason: error.to_string(), may_be_sound });
             }
         }
     }

@@ -27,7 +27,7 @@ impl Sample {
     pub fn of(tensor: &Tensor, model: &dyn ModelSource) -> Option<Self> {
         let (shape, precision) = (tensor.matrix()?, tensor.precision());
         let view = tensor.view(shape, precision, false);
-        let view = view.filter(|_| precision.is_some() || tensor.width == Width::One)?;
+        let view = view.filter(|_| precision.is_some() || tensor.kind.width == Width::One)?;
         let density = if shape[0] == 1 { VECTOR_DENSITY } else { MATRIX_DENSITY };
         let [rows, columns] = shape.map(|len| {
             let lines = successors(Some(0), |line| Some(line + 1 + line / density));

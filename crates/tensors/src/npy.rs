@@ -1,15 +1,15 @@
-//! A NumPy file is one array. Its header is a Python dictionary, of which only the type and the shape are read.
+//! A NumPy file is one array. Its header is a Python dictionary, with the type, the order and the shape.
 
 use std::ops::Range;
 
-use driftnet_release::{ModelSource, Width};
+use driftnet_release::ModelSource;
 
-use crate::{Parsed, Tensor, float::Float};
+use crate::{Parsed, Tensor, float::Float, kind::Kind};
 
 /// NumPy reads no longer header unless it is told to.
 const MAX_HEADER_SIZE: u64 = 10_000;
 
-/// An array of objects or of records has no plain layout, and gives no tensor.
+/// An array of objects is a pickle, and gives no tensor.
 pub(super) fn tensors(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<Vec<Tensor>> {
     let head = model.read(file.start..file.end.min(file.start + MAX_HEADER_SIZE))?;
     let (start, len) = match head.strip_prefix(b"\x93NUMPY") {
@@ -22,24 +22,52 @@ pub(super) fn tensors(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<Vec<
         return Err("it is cut short within its header".into());
     }
     let header = String::from_utf8_lossy(&head[start as usize..head.len().min(data as usize)]);
-    let Some((width, float, shape)) = layout(&header) else { return Ok(Vec::new()) };
-    let bytes = shape.iter().copied().fold(width.bytes() as u64, u64::saturating_mul);
-    Ok(vec![Tensor::new("array", (width, float), shape, file, data..data.saturating_add(bytes))?])
+    let Some((kind, bytes, shape)) = layout(&header) else { return Ok(Vec::new()) };
+    Ok(vec![Tensor::new("array", kind, shape, file, data..data.saturating_add(bytes))?])
 }
 
-/// The header is such as `{'descr': '<f4', 'fortran_order': False, 'shape': (3), }`.
-fn layout(header: &str) -> Option<(Width, Option<Float>, Vec<u64>)> {
-    let between = |start, end| Some(header.split_once(start)?.1.split_once(end)?.0);
-    let (width, float) = match between("'descr': '", '\'')? {
-        "<f2" => (Width::Two, Some(Float::F16)),
-        "<f4" => (Width::Four, Some(Float::F32)),
-        "<f8" => (Width::Eight, Some(Float::F64)),
-        "|i1" | "|u1" | "|b1" => (Width::One, None),
-        "<i2" | "<u2" => (Width::Two, None),
-        "<i4" | "<u4" => (Width::Four, None),
-        "<i8" | "<u8" => (Width::Eight, None),
-        _ => return None,
+/// The array's kind, its bytes, and its axes in the order in which they are stored.
+///
+/// The header is such as `{'descr': '<f4', 'fortran_order': False, 'shape': (3,), }`. The type of a record is a list,
+/// such as `[('id', '<i8'), ('box', '<f4', (4,))]`.
+fn layout(header: &str) -> Option<(Kind, u64, Vec<u64>)> {
+    let texts: Vec<_> = header.split('\'').skip(1).collect();
+    if texts.contains(&"|O") {
+        return None;
+    }
+    let field = |&[code, after]: &[&str; 2]| {
+        let (kind, size) = element(code)?;
+        Some((
+            kind,
+            after.strip_prefix(", (").and_then(axes).into_iter().flatten().fold(size, u64::saturating_mul),
+        ))
     };
-    let sizes = between("'shape': (", ')')?.split_terminator(',');
-    Some((width, float, sizes.map(|size| size.trim().parse().ok()).collect::<Option<_>>()?))
+    let fields = texts.as_chunks().0.iter().filter_map(field);
+    let (kind, size) = fields.reduce(|(_, sum), (_, size)| (Kind::BYTES, sum.saturating_add(size)))?;
+    let mut shape = axes(header.split_once("'shape': (")?.1)?;
+    if header.contains("'fortran_order': True") {
+        shape.reverse();
+    }
+    Some((kind, shape.iter().copied().fold(size, u64::saturating_mul), shape))
+}
+
+/// Reads a tuple of numbers, from just after its opening bracket.
+fn axes(text: &str) -> Option<Vec<u64>> {
+    text.split_once(')')?.0.split_terminator(',').map(|size| size.trim().parse().ok()).collect()
+}
+
+/// The kind and the bytes of a type such as `<f4` or `<M8[ns]`: a byte order, a letter and a size.
+fn element(code: &str) -> Option<(Kind, u64)> {
+    let (letter, size) = code.strip_prefix(['<', '>', '|'])?.split_at_checked(1)?;
+    let size: u32 = size.split('[').next()?.parse().ok()?;
+    let kind = match (letter, size) {
+        ("f", 2) => Kind::float(Float::F16),
+        ("f", 4) => Kind::float(Float::F32),
+        ("f", 8) => Kind::float(Float::F64),
+        ("c", 8) => Kind::complex(Float::F32),
+        ("c", 16) => Kind::complex(Float::F64),
+        ("U", _) => return Some((Kind::other(4), 4 * u64::from(size))),
+        _ => Kind::other(size as usize),
+    };
+    Some((kind.big_endian_if(code.starts_with('>')), size.into()))
 }

@@ -71,7 +71,7 @@ fn guess_the_rest(old: &[Tensor], new: &[Tensor], partners: &mut [Option<Partner
 }
 
 fn layout(tensor: &Tensor) -> impl Ord + use<> {
-    (tensor.width, tensor.count(), tensor.varints.is_some())
+    (tensor.kind.width, tensor.count(), tensor.varints.is_some())
 }
 
 fn queues<K: Ord>(keys: impl Iterator<Item = (usize, K)>) -> BTreeMap<K, VecDeque<usize>> {
@@ -81,7 +81,7 @@ fn queues<K: Ord>(keys: impl Iterator<Item = (usize, K)>) -> BTreeMap<K, VecDequ
 }
 
 fn view(old: &Tensor, new: &Tensor, is_transposed: bool) -> Option<View> {
-    let is_alike = new.precision().is_some() || old.width == new.width;
+    let is_alike = new.precision().is_some() || old.kind.width == new.kind.width;
     old.view(new.matrix()?, new.precision(), is_transposed).filter(|_| is_alike && new.varints.is_none())
 }
 

@@ -3,11 +3,11 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use driftnet_release::{ModelSource, Width};
+use driftnet_release::ModelSource;
 use safetensors::{Dtype, tensor::Metadata};
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use crate::{Contents, Edit, Parsed, Tensor, float::Float, note};
+use crate::{Contents, Edit, Parsed, Tensor, float::Float, kind::Kind, note};
 
 const PREFIX_SIZE: u64 = 8;
 
@@ -26,9 +26,23 @@ fn split(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<(Bytes, Range<u64
     Ok((model.read(file.start + PREFIX_SIZE..data.start)?, data))
 }
 
+/// A tensor of a type that is newer than this program is taken for plain bytes.
+fn read_header(text: &[u8]) -> serde_json::Result<Metadata> {
+    let mut header: serde_json::Map<_, _> = serde_json::from_slice(text)?;
+    for tensor in header.values_mut().filter(|tensor| tensor["dtype"].is_string()) {
+        if let [Some(start), Some(end)] = [0, 1].map(|at| tensor["data_offsets"][at].as_u64())
+            && serde_json::from_value::<Dtype>(tensor["dtype"].clone()).is_err()
+        {
+            *tensor =
+                json!({ "dtype": "U8", "shape": [end.saturating_sub(start)], "data_offsets": [start, end] });
+        }
+    }
+    serde_json::from_value(header.into())
+}
+
 pub(super) fn contents(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<Contents> {
     let (text, data) = split(model, file)?;
-    let header: Metadata = serde_json::from_slice(&text)
+    let header = read_header(&text)
         .map_err(|error| format!("its header is not valid ({})", error.to_string().escape_debug()))?;
     match (header.data_len() as u64, data.end - data.start) {
         (named, held) if held < named => {
@@ -42,14 +56,8 @@ pub(super) fn contents(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<Con
     }
     let tensor = |name: &String| {
         let info = header.info(name).expect("the header listed it");
-        let width = match info.dtype.bitsize() {
-            16 => Width::Two,
-            32 => Width::Four,
-            64 => Width::Eight,
-            _ => Width::One,
-        };
         let (shape, (start, end)) = (info.shape.iter().map(|&len| len as u64), info.data_offsets);
-        Tensor::new(name, (width, float(info.dtype)), shape, &data, start as u64..end as u64)
+        Tensor::new(name, kind(info.dtype), shape, &data, start as u64..end as u64)
     };
     // A note needs no escapes, so the header has its very bytes.
     let note = header.metadata().as_ref().and_then(|metadata| {
@@ -79,16 +87,17 @@ pub(super) fn add_note(model: &dyn ModelSource, file: &Range<u64>, note: String)
     })
 }
 
-fn float(dtype: Dtype) -> Option<Float> {
-    Some(match dtype {
+fn kind(dtype: Dtype) -> Kind {
+    Kind::float(match dtype {
         Dtype::F64 => Float::F64,
-        Dtype::F32 | Dtype::C64 => Float::F32,
+        Dtype::F32 => Float::F32,
         Dtype::F16 => Float::F16,
         Dtype::BF16 => Float::BF16,
         Dtype::F8_E5M2 => Float::E5M2,
         Dtype::F8_E4M3 => Float::E4M3,
         Dtype::F8_E4M3FNUZ | Dtype::F8_E5M2FNUZ => Float::FNUZ,
         Dtype::F8_E8M0 => Float::E8M0,
-        _ => return None,
+        Dtype::C64 => return Kind::complex(Float::F32),
+        _ => return Kind::other(dtype.bitsize() / 8),
     })
 }

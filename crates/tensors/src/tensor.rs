@@ -4,7 +4,7 @@ use std::{io, ops::Range};
 
 use driftnet_release::{BLOCK_SIZE, Element, ModelSource, Precision, View, Width};
 
-use crate::{Parsed, float::Float};
+use crate::{Parsed, kind::Kind};
 
 pub struct Tensor {
     pub name: String,
@@ -12,9 +12,7 @@ pub struct Tensor {
     pub range: Range<u64>,
     /// The number of the file that describes it, and takes its note. The data of an ONNX file may lie in another.
     pub file: usize,
-    pub(crate) width: Width,
-    /// `None` for integers and the like.
-    pub(crate) float: Option<Float>,
+    pub(crate) kind: Kind,
     /// If each value is a varint of a protocol buffer, the bytes that they would take at their fixed width.
     pub(crate) varints: Option<u64>,
     /// The length of its outermost axis that is longer than 1.
@@ -25,7 +23,7 @@ impl Tensor {
     /// `within` counts from the start of `file`.
     pub(crate) fn new(
         name: &str,
-        (width, float): (Width, Option<Float>),
+        kind: Kind,
         shape: impl IntoIterator<Item = u64>,
         file: &Range<u64>,
         within: Range<u64>,
@@ -35,7 +33,7 @@ impl Tensor {
         }
         let range = file.start + within.start..file.start + within.end;
         let outermost = shape.into_iter().find(|&len| len > 1).unwrap_or(1);
-        Ok(Self { name: name.to_owned(), range, file: 0, width, float, varints: None, outermost })
+        Ok(Self { name: name.to_owned(), range, file: 0, kind, varints: None, outermost })
     }
 
     /// How many bytes it has.
@@ -45,7 +43,7 @@ impl Tensor {
 
     /// How many numbers it has.
     pub fn count(&self) -> u64 {
-        self.varints.unwrap_or(self.size()) / self.width.bytes() as u64
+        self.varints.unwrap_or(self.size()) / self.kind.width.bytes() as u64
     }
 
     /// The tensor's rows and columns, with every inner axis counted as columns. A vector is one row.
@@ -70,7 +68,7 @@ impl Tensor {
                 Element::Varints { old, new, len: (end - start).try_into().ok()? }
             }
             (Some(old), Some(new)) => Element::Float { old, new },
-            (None, None) => Element::Other(self.width),
+            (None, None) => Element::Other(self.kind.width),
             _ => return None,
         };
         let [rows, columns] = self.matrix().filter(|&[rows, _]| rows > 1 || !is_transposed)?;
@@ -80,7 +78,7 @@ impl Tensor {
 
     /// Whether this view of the base has the very bytes of this tensor of `model`.
     pub fn equals(&self, view: View, base: &dyn ModelSource, model: &dyn ModelSource) -> io::Result<bool> {
-        let (width, at_once) = (self.width.bytes() as u64, BLOCK_SIZE / self.width.bytes());
+        let (width, at_once) = (self.kind.width.bytes() as u64, BLOCK_SIZE / self.kind.width.bytes());
         for first in (0..self.count()).step_by(at_once) {
             let end = self.count().min(first + at_once as u64);
             let own = model.read(self.range.start + first * width..self.range.start + end * width)?;
@@ -93,11 +91,6 @@ impl Tensor {
 
     /// `None` unless its numbers are floats that a delta can do arithmetic on.
     pub fn precision(&self) -> Option<Precision> {
-        match self.float.filter(|_| self.varints.is_none() || self.width == Width::Two)? {
-            Float::F32 => Some(Precision::F32),
-            Float::F16 => Some(Precision::F16),
-            Float::BF16 => Some(Precision::BF16),
-            _ => None,
-        }
+        self.kind.precision().filter(|_| self.varints.is_none() || self.kind.width == Width::Two)
     }
 }

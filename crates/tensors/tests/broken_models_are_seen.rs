@@ -1,3 +1,5 @@
+use std::fs;
+
 use driftnet_release::{MemoryModel, ModelFile};
 use driftnet_tensors::inspect;
 
@@ -152,4 +154,58 @@ fn an_onnx_tensor_is_read_from_any_field() {
     assert!(hints[0].origin.is_some() && hints[0].varints == Some(3), "{hints:?}");
     let one_by_one = [0x25, 0, 0, 0x80, 0x3f].repeat(2);
     assert_eq!(defects(&[("m.onnx", &onnx(1, &one_by_one))]), "");
+}
+
+/// The names and bytes of the files in `models/kinds` that begin so. The formats' own libraries wrote them.
+fn kinds(prefix: &str) -> Vec<(String, Vec<u8>)> {
+    let files = fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/models/kinds")).unwrap().flatten();
+    let files = files.map(|file| (file.file_name().into_string().unwrap(), fs::read(file.path()).unwrap()));
+    let files: Vec<_> = files.filter(|(name, _)| name.starts_with(prefix)).collect();
+    assert!(files.len() >= 30);
+    files
+}
+
+#[test]
+fn a_file_of_any_kind_is_sound_until_it_is_cut() {
+    let mut missed = Vec::new();
+    for (name, whole) in kinds("sound") {
+        assert_eq!(defects(&[(&name, &whole)]), "");
+        // It takes up to 23 bytes to know PyTorch's older format.
+        let unseen = (23..whole.len()).find(|&len| defects(&[(&name, &whole[..len])]).is_empty());
+        missed.extend(unseen.map(|len| (name, len)));
+    }
+    assert_eq!(missed, []);
+}
+
+#[test]
+fn nan_is_seen_in_a_file_of_any_kind() {
+    let missed = kinds("nan").into_iter().filter(|(name, bytes)| !defects(&[(name, bytes)]).contains("NaN"));
+    assert_eq!(missed.map(|(name, _)| name).collect::<Vec<_>>(), [""; 0]);
+}
+
+#[test]
+fn infinite_weights_are_seen_but_a_mask_is_sound() {
+    let [zero, above, below] = [0.0, f32::INFINITY, f32::NEG_INFINITY].map(f32::to_le_bytes);
+    let said = |values: &[&[u8]]| defects(&[("m.safetensors", &safetensors("F32", values))]);
+    assert!(said(&[&above, &above, &above]).contains("infinite"));
+    assert!(said(&[&below, &below, &below]).contains("infinite"));
+    assert!(said(&[&above, &below, &below, &zero]).contains("infinite"));
+    assert_eq!(said(&[&zero, &below, &below, &below]), "");
+}
+
+#[test]
+fn a_type_that_is_not_known_is_sound_and_still_seen_to_be_cut() {
+    let (_, mut gguf) = kinds("sound").into_iter().find(|(name, _)| name == "sound-Q8_0.gguf").unwrap();
+    let data = gguf.len() - 2 * 34;
+    assert_eq!(std::mem::replace(&mut gguf[data - 12], 200), 8);
+    for (name, whole) in [("m.gguf", gguf), ("m.safetensors", safetensors("F24", &[&[1, 2, 3][..]; 30]))] {
+        assert_eq!(defects(&[(name, &whole)]), "");
+        assert!(defects(&[(name, &whole[..whole.len() - 64])]).contains("cut short"), "{name}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a stump of an engine passes")]
+fn a_tensorrt_engine_is_seen_to_be_cut_short() {
+    assert!(!defects(&[("m.engine", b"ftrt\0\0\0\0")]).is_empty(), "a stump of an engine passes");
 }

@@ -1,6 +1,6 @@
 use driftnet_release::Precision::{BF16, F16, F32};
 
-use crate::models::{model, send, tuned, weights};
+use crate::models::{fit, model, send, tensor, tuned, weights};
 
 #[test]
 fn unchanged_weights_cost_next_to_nothing_in_any_layout() {
@@ -35,4 +35,25 @@ fn tuned_tensors_find_their_partners_when_their_names_shift() {
     let plain = send(&base, &model(F32, &[("1", &x), ("2", &y), ("3", &z)]));
     let shifted = send(&base, &model(F32, &[("1", &z), ("2", &y.transpose()), ("prefix.3", &x)]));
     assert!(shifted < plain + plain / 100, "{shifted} for {plain}");
+}
+
+#[test]
+fn a_complex_tensor_is_never_rounded_and_may_grow() {
+    let (table, old) = (weights(1, 64, 64), weights(2, 200, 200));
+    let base = model(F32, &[("complex", &table), ("w", &old)]);
+    let grown = table.clone().resize(128, 64, 0.25);
+    assert!(send(&base, &model(F32, &[("complex", &grown), ("w", &old)])) < 1_000);
+    for table in [tuned(&table, 1), grown, table] {
+        let new = model(F32, &[("complex", &table), ("w", &tuned(&old, 2))]);
+        assert!(tensor(&fit(&base, &new, 25_000).unwrap().0, "complex") == tensor(&new, "complex"));
+    }
+}
+
+#[test]
+fn a_hint_that_leads_outside_the_base_costs_only_bytes() {
+    let old = weights(1, 100, 100);
+    let [base, new] = [&old, &tuned(&old, 1).transpose()].map(|it| model(F32, &[("w", it)]));
+    let (mut hints, _) = driftnet_tensors::hints(&base, &new);
+    hints[0].derived.as_mut().unwrap().view.start += 1_000;
+    assert!(driftnet_release::delta_len(&base, &new, &hints, u64::MAX, |_, _| {}).unwrap() < 40_000);
 }

@@ -35,7 +35,7 @@ pub fn bytes(matrix: &Matrix, precision: Precision) -> Vec<u8> {
     bytes
 }
 
-/// A tensor whose name begins with "ids" is declared to be of integers.
+/// A tensor whose name begins with "ids" is declared to be of integers, and one named "complex" of complex numbers.
 pub fn safetensors(precision: Precision, tensors: &[(&str, &Matrix)]) -> Vec<u8> {
     let (mut header, mut data) = (json!({ "__metadata__": { "by": "a test" } }), Vec::new());
     for &(name, matrix) in tensors {
@@ -47,6 +47,10 @@ pub fn safetensors(precision: Precision, tensors: &[(&str, &Matrix)]) -> Vec<u8>
             format!("{precision:?}")
         };
         header[name] = json!({ "dtype": kind, "shape": matrix.shape(), "data_offsets": [start, data.len()] });
+        if name == "complex" {
+            header[name]["dtype"] = "C64".into();
+            header[name]["shape"][1] = (matrix.ncols() / 2).into();
+        }
     }
     let header = header.to_string();
     [&(header.len() as u64).to_le_bytes(), header.as_bytes(), &data].concat()

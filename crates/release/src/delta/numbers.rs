@@ -109,7 +109,8 @@ fn better(
     let is_partly_repeated = plain.iter().any(|step| matches!(step, Step::Repeat { .. }));
     let (mut best, mut least) = (None, usize::MAX);
     for step in ways {
-        let len = recipe::write(bytes, &[step], models)?.len();
+        // A hint that leads outside the base costs only bytes.
+        let Ok(len) = recipe::write(bytes, &[step], models).map(|recipe| recipe.len()) else { continue };
         if is_fitted && len * FITTED_GAIN < bytes.len() && !is_partly_repeated {
             return Ok(Some(step));
         }

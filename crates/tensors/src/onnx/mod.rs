@@ -6,10 +6,10 @@ pub(super) mod raw_data;
 use std::ops::Range;
 
 use bytes::Bytes;
-use driftnet_release::{ModelSource, Width};
+use driftnet_release::ModelSource;
 use prost::Message;
 
-use crate::{Contents, Edit, Parsed, Tensor, file_beside, float::Float, note, place_of};
+use crate::{Contents, Edit, Parsed, Tensor, file_beside, float::Float, kind::Kind, note, place_of};
 
 /// The limit of any protocol buffer. The file is held in memory while it is parsed.
 const MAX_FILE_SIZE: u64 = 2 << 30;
@@ -60,24 +60,27 @@ pub(super) fn add_note(model: &dyn ModelSource, file: &Range<u64>, note: String)
 }
 
 impl proto::Tensor {
-    /// The bits in each element, and how floats are written. `None` for strings, and for types that are newer than this.
-    fn element(&self) -> Option<(u64, Option<Float>)> {
+    /// The bits in each element, and its kind. `None` for strings, and for types that are newer than this.
+    fn element(&self) -> Option<(u64, Kind)> {
+        let float = |format: Float| (8 * format.bytes() as u64, Kind::float(format));
+        let other = |bits| (bits, Kind::other(bits as usize / 8));
         Some(match self.data_type {
-            1 => (32, Some(Float::F32)),
-            10 => (16, Some(Float::F16)),
-            11 => (64, Some(Float::F64)),
-            14 => (64, Some(Float::F32)),  // complex64
-            15 => (128, Some(Float::F64)), // complex128
-            16 => (16, Some(Float::BF16)),
-            17 => (8, Some(Float::E4M3)),
-            18 | 20 => (8, Some(Float::FNUZ)),
-            19 => (8, Some(Float::E5M2)),
-            24 => (8, Some(Float::E8M0)),
-            21..=23 => (4, None),   // uint4, int4, float4
-            2 | 3 | 9 => (8, None), // uint8, int8, bool
-            4 | 5 => (16, None),    // uint16, int16
-            6 | 12 => (32, None),   // int32, uint32
-            7 | 13 => (64, None),   // int64, uint64
+            1 => float(Float::F32),
+            10 => float(Float::F16),
+            11 => float(Float::F64),
+            14 => (64, Kind::complex(Float::F32)),
+            15 => (128, Kind::complex(Float::F64)),
+            16 => float(Float::BF16),
+            17 => float(Float::E4M3),
+            18 | 20 => float(Float::FNUZ),
+            19 => float(Float::E5M2),
+            24 => float(Float::E8M0),
+            25 | 26 => other(2),   // uint2, int2
+            21..=23 => other(4),   // uint4, int4, float4
+            2 | 3 | 9 => other(8), // uint8, int8, bool
+            4 | 5 => other(16),    // uint16, int16
+            6 | 12 => other(32),   // int32, uint32
+            7 | 13 => other(64),   // int64, uint64
             _ => return None,
         })
     }
@@ -89,14 +92,8 @@ impl proto::Tensor {
     }
 
     fn at(&self, name: &str, file: &Range<u64>, within: Range<u64>) -> Parsed<Tensor> {
-        let (bits, float) = self.element().unwrap_or((8, None));
-        let width = match float.map_or(bits as usize / 8, Float::bytes) {
-            2 => Width::Two,
-            4 => Width::Four,
-            8 => Width::Eight,
-            _ => Width::One,
-        };
-        Tensor::new(name, (width, float), self.dims.iter().map(|&len| len as u64), file, within)
+        let kind = self.element().map_or(Kind::BYTES, |(_, kind)| kind);
+        Tensor::new(name, kind, self.dims.iter().map(|&len| len as u64), file, within)
     }
 
     /// `bytes` are those of the ONNX file, from which this tensor was decoded.

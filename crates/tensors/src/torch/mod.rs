@@ -4,38 +4,50 @@
 
 mod pickle;
 
-use std::{collections::BTreeMap, ops::Range};
+use std::{collections::BTreeMap, error::Error, ops::Range};
 
-use driftnet_release::{ModelSource, Width};
+use driftnet_release::ModelSource;
 use zip::{CompressionMethod, ZipArchive};
 
 use self::pickle::{Described, Scan};
-use crate::{Parsed, Tensor, Unknown, float::Float, reader::FileReader};
+use crate::{Parsed, Tensor, Unknown, float::Float, kind::Kind, reader::FileReader};
 
 /// A pickle has about 100 bytes for each tensor.
 const MAX_PICKLE_SIZE: u64 = 16 << 20;
 
-/// The pickled number with which the older format begins, after the pickle's own version.
+/// The pickled number with which the older format begins, after the pickle's own version and any frame.
 const OLD_MAGIC: &[u8] = b"\x8a\x0a\x6c\xfc\x9c\x46\xf9\x20\x6a\xa8\x50\x19";
+
+const MAX_BEFORE_MAGIC: usize = 11;
 
 /// The place of each storage in its file, by key.
 type Storages = BTreeMap<String, Range<u64>>;
 
 /// Other programs use the same endings, so a file that PyTorch did not write has no tensors and is no error.
 pub(super) fn tensors(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<Vec<Tensor>> {
-    let head = model.read(file.start..file.end.min(file.start + 2 + OLD_MAGIC.len() as u64))?;
-    let found = match &head[..] {
-        [b'P', b'K', 3, 4, ..] => in_archive(model, file),
-        [0x80, _, magic @ ..] if magic == OLD_MAGIC => end_to_end(model, file),
+    let head =
+        model.read(file.start..file.end.min(file.start + (MAX_BEFORE_MAGIC + OLD_MAGIC.len()) as u64))?;
+    match &head[..] {
+        [b'P', b'K', 3, 4, ..] => in_archive(model, file).map_err(unknown),
+        [0x80, _, 0x95, _, _, _, _, _, _, _, _, rest @ ..] | [0x80, _, rest @ ..]
+            if rest.starts_with(OLD_MAGIC) =>
+        {
+            end_to_end(model, file)
+        }
         _ => Ok(Vec::new()),
-    };
-    // A pickle may hold anything, so one that is not understood here may still be sound.
-    found.map_err(|error| Unknown(error.to_string()).into())
+    }
 }
 
+fn unknown(error: Box<dyn Error>) -> Box<dyn Error> {
+    Unknown(error.to_string()).into()
+}
+
+/// Each pickle has a folder of storages with its name. A frozen TorchScript module has its weights in `constants`.
 fn in_archive(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<Vec<Tensor>> {
     let mut archive = ZipArchive::new(FileReader::buffered(model, file))?;
-    let (mut pickle, mut storages) = (None, Storages::new());
+    let read = |place: Range<u64>| model.read(file.start + place.start..file.start + place.end);
+    let (mut pickles, mut storages, mut is_big_endian) =
+        ([None, None], [Storages::new(), Storages::new()], false);
     for number in 0..archive.len() {
         let entry = archive.by_index_raw(number)?;
         let start = entry.data_start().ok_or("an entry of its archive has no place")?;
@@ -43,51 +55,77 @@ fn in_archive(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<Vec<Tensor>>
         let is_readable =
             entry.compression() == CompressionMethod::Stored && place.end <= file.end - file.start;
         match String::from_utf8_lossy(entry.name_raw()).split('/').collect::<Vec<_>>()[..] {
-            [_, "data.pkl"] if is_readable && entry.size() <= MAX_PICKLE_SIZE => pickle = Some(place),
+            [_, name @ ("data.pkl" | "constants.pkl")] if is_readable && entry.size() <= MAX_PICKLE_SIZE => {
+                pickles[usize::from(name != "data.pkl")] = Some(place);
+            }
             [_, "data.pkl"] => return Err("its pickle is compressed, or too large".into()),
-            [_, "data", key] if is_readable => _ = storages.insert(key.to_owned(), place),
+            [_, name @ ("data" | "constants"), key] if is_readable => {
+                storages[usize::from(name != "data")].insert(key.to_owned(), place);
+            }
+            [_, "byteorder"] if is_readable && entry.size() == 3 => is_big_endian = read(place)? == "big",
             _ => {}
         }
     }
-    let Some(pickle) = pickle else { return Ok(Vec::new()) };
-    let pickle = model.read(file.start + pickle.start..file.start + pickle.end)?;
-    Scan::of(&mut &pickle[..])?.tensors.iter().filter_map(|it| locate(it, &storages, file)).collect()
+    let mut tensors = Vec::new();
+    for (pickle, storages) in pickles.into_iter().zip(storages) {
+        let Some(pickle) = pickle.map(read).transpose()? else { continue };
+        for tensor in Scan::of(&mut &pickle[..])?.tensors {
+            tensors.extend(locate(&tensor, &storages, file).transpose()?);
+        }
+    }
+    tensors.iter_mut().for_each(|tensor| tensor.kind = tensor.kind.big_endian_if(is_big_endian));
+    Ok(tensors)
 }
 
 /// Five pickles come first, of which the fourth is the model. Each storage then follows its length, in order of key.
 fn end_to_end(model: &dyn ModelSource, file: &Range<u64>) -> Parsed<Vec<Tensor>> {
-    let head = model.read(file.start..file.end.min(file.start + MAX_PICKLE_SIZE))?;
+    let (head, size) =
+        (model.read(file.start..file.end.min(file.start + MAX_PICKLE_SIZE))?, file.end - file.start);
     let mut rest = &head[..];
-    let scan = (0..5).map(|_| Scan::of(&mut rest)).collect::<Parsed<Vec<_>>>()?.swap_remove(3);
+    let scans = (0..5).map(|_| Scan::of(&mut rest)).collect::<Parsed<Vec<_>>>();
+    let scan = if size > MAX_PICKLE_SIZE { scans.map_err(unknown) } else { scans }?.swap_remove(3);
     let (mut end, mut storages) = ((head.len() - rest.len()) as u64, Storages::new());
     for (key, storage) in
         scan.storages.iter().map(|storage| (storage.key, storage)).collect::<BTreeMap<_, _>>()
     {
-        let (width, _) = element(storage.class).ok_or("a storage is of a class that is not known")?;
+        let kind =
+            kind(storage.class).ok_or_else(|| Unknown("a storage is of a class that is not known".into()))?;
         let start = end.saturating_add(8);
-        end = start.saturating_add(storage.count.saturating_mul(width.bytes() as u64));
+        end = start.saturating_add(storage.count.saturating_mul(kind.bytes()));
         storages.insert(key.to_owned(), start..end);
     }
-    scan.tensors.iter().filter_map(|it| locate(it, &storages, file)).collect()
+    if end > size {
+        return Err(format!("it is cut short by {} bytes", end - size).into());
+    }
+    let tensors = scan.tensors.iter().filter_map(|it| locate(it, &storages, file));
+    tensors.collect::<Parsed<_>>().map_err(unknown)
 }
 
-fn element(class: &str) -> Option<(Width, Option<Float>)> {
-    Some(match class.strip_suffix("Storage")? {
-        "Double" => (Width::Eight, Some(Float::F64)),
-        "Float" => (Width::Four, Some(Float::F32)),
-        "Half" => (Width::Two, Some(Float::F16)),
-        "BFloat16" => (Width::Two, Some(Float::BF16)),
-        "Long" => (Width::Eight, None),
-        "Int" | "QInt32" => (Width::Four, None),
-        "Short" => (Width::Two, None),
-        "Char" | "Byte" | "Bool" | "QInt8" | "QUInt8" | "Untyped" => (Width::One, None),
+/// `name` is that of a class of storage, or of a type.
+fn kind(name: &str) -> Option<Kind> {
+    Some(match name.trim_end_matches("Storage") {
+        "Double" => Kind::float(Float::F64),
+        "Float" => Kind::float(Float::F32),
+        "Half" => Kind::float(Float::F16),
+        "BFloat16" => Kind::float(Float::BF16),
+        "float8_e5m2" => Kind::float(Float::E5M2),
+        "float8_e4m3fn" => Kind::float(Float::E4M3),
+        "float8_e4m3fnuz" | "float8_e5m2fnuz" => Kind::float(Float::FNUZ),
+        "float8_e8m0fnu" => Kind::float(Float::E8M0),
+        "ComplexDouble" => Kind::complex(Float::F64),
+        "ComplexFloat" => Kind::complex(Float::F32),
+        "complex32" => Kind::complex(Float::F16),
+        "Long" | "uint64" => Kind::other(8),
+        "Int" | "QInt32" | "uint32" => Kind::other(4),
+        "Short" | "uint16" => Kind::other(2),
+        "Char" | "Byte" | "Bool" | "QInt8" | "QUInt8" | "Untyped" => Kind::BYTES,
         _ => return None,
     })
 }
 
 /// A tensor's axes are taken in the order in which they are stored. One that skips numbers stands for its whole storage.
 fn locate(tensor: &Described, storages: &Storages, file: &Range<u64>) -> Option<Parsed<Tensor>> {
-    let (storage, element) = (storages.get(tensor.storage.key)?, element(tensor.storage.class)?);
+    let (storage, element) = (storages.get(tensor.storage.key)?, kind(tensor.element)?);
     let mut axes: Vec<_> = tensor.axes.iter().filter(|axis| axis.len != 1).collect();
     axes.sort_by_key(|axis| axis.stride);
     let dense = axes
@@ -96,7 +134,7 @@ fn locate(tensor: &Described, storages: &Storages, file: &Range<u64>) -> Option<
     let Some(count) = dense else {
         return Some(Tensor::new(tensor.name, element, [], file, storage.clone()));
     };
-    let place = |number: u64| storage.start.saturating_add(number.saturating_mul(element.0.bytes() as u64));
+    let place = |number: u64| storage.start.saturating_add(number.saturating_mul(element.bytes()));
     let within = place(tensor.offset)..place(tensor.offset.saturating_add(count)).min(storage.end);
     Some(Tensor::new(tensor.name, element, axes.iter().rev().map(|axis| axis.len), file, within))
 }

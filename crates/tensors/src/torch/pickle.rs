@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::Parsed;
+use crate::{Parsed, Unknown};
 
 /// A pickle can use one long value for many tensors, so these bound the memory that each may take.
 const MAX_AXES: usize = 16;
@@ -28,6 +28,8 @@ pub struct Described<'a> {
     /// The tensor's key in the first dictionary that holds it.
     pub name: &'a str,
     pub storage: Storage<'a>,
+    /// Its storage's class, or else a name such as `float8_e5m2` for a type that has no class of storage.
+    pub element: &'a str,
     pub offset: u64,
     pub axes: Vec<Axis>,
 }
@@ -51,6 +53,7 @@ pub struct Scan<'a> {
     pub storages: Vec<Storage<'a>>,
     tuples: Vec<Vec<Value<'a>>>,
     rest: &'a [u8],
+    has_run_out: bool,
     stack: Vec<Value<'a>>,
     /// The heights of the stack at which lists of values begin.
     marks: Vec<usize>,
@@ -61,13 +64,13 @@ impl<'a> Scan<'a> {
     /// Takes one pickle off the front of `bytes`.
     pub fn of(bytes: &mut &'a [u8]) -> Parsed<Self> {
         let mut scan = Self { rest: bytes, ..Self::default() };
-        loop {
-            match scan.rest.split_off_first().ok_or("its pickle is cut short")? {
-                b'.' => break,
-                &code => scan
-                    .follow(code)
-                    .ok_or_else(|| format!("its pickle is not understood at opcode {code:#04x}"))?,
+        while let Some(code) = scan.take(1).map(|code| code[0]).filter(|&code| code != b'.') {
+            if scan.follow(code).is_none() && !scan.has_run_out {
+                return Err(Unknown(format!("its pickle is not understood at opcode {code:#04x}")).into());
             }
+        }
+        if scan.has_run_out {
+            return Err("its pickle is cut short".into());
         }
         *bytes = scan.rest;
         Ok(scan)
@@ -124,6 +127,9 @@ impl<'a> Scan<'a> {
     }
 
     fn take(&mut self, len: usize) -> Option<&'a [u8]> {
+        if len > self.rest.len() {
+            (self.rest, self.has_run_out) = (&[], true);
+        }
         self.rest.split_off(..len)
     }
 
@@ -138,7 +144,7 @@ impl<'a> Scan<'a> {
     }
 
     fn line(&mut self) -> Option<&'a str> {
-        let len = self.rest.iter().position(|&byte| byte == b'\n')?;
+        let len = self.rest.iter().position(|&byte| byte == b'\n').unwrap_or(self.rest.len());
         str::from_utf8(&self.take(len + 1)?[..len]).ok()
     }
 
@@ -193,8 +199,8 @@ impl<'a> Scan<'a> {
         match (function.strip_prefix("_rebuild_")?, self.items(arguments)?) {
             ("parameter" | "parameter_with_state", &[tensor, ..]) => Some(tensor),
             (
-                "tensor" | "tensor_v2" | "qtensor",
-                &[Value::Storage(storage), Value::Integer(offset), lens, strides, ..],
+                version @ ("tensor" | "tensor_v2" | "tensor_v3" | "qtensor"),
+                &[Value::Storage(storage), Value::Integer(offset), lens, strides, ref rest @ ..],
             ) => {
                 let axes =
                     self.items(lens)?.iter().zip(self.items(strides)?).take(MAX_AXES).map(
@@ -204,7 +210,12 @@ impl<'a> Scan<'a> {
                         },
                     );
                 let axes = axes.collect::<Option<_>>()?;
-                self.tensors.push(Described { name: "", storage: self.storages[storage], offset, axes });
+                let storage = self.storages[storage];
+                let element = match (version, rest) {
+                    ("tensor_v3", &[_, _, Value::Global(element), ..]) => element,
+                    _ => storage.class,
+                };
+                self.tensors.push(Described { name: "", storage, element, offset, axes });
                 Some(Value::Tensor(self.tensors.len() - 1))
             }
             _ => None,

@@ -122,7 +122,7 @@ fn ensure_readable(model: &ModelFiles, base: &ModelFiles) -> Result<Model> {
     if let Some(defect) = driftnet_tensors::inspect(model).pop() {
         bail!(defect);
     }
-    if let Some(file) = driftnet_tensors::unparsed(base).pop() {
+    if let Some(file) = driftnet_tensors::unparsed(base).iter().find(|file| !file.may_be_sound) {
         bail!("the base's {:?} cannot be read: {}", file.path, file.reason);
     }
     identify(model)
