@@ -84,7 +84,7 @@ impl<'a> PublishedFiles<'a> {
 
     pub fn note(&self, model: Model, introduced: &Introduced) {
         let lines = introduced.0.iter().map(|(_, hash)| line(model, hash)).collect();
-        // The release is out, even if the token has been revoked since.
+        // If the token has been revoked, the upload is refused for that.
         let _ = self.merge(lines, "If this version is rolled back, `publish` may not know its files");
     }
 }

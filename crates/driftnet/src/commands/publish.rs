@@ -162,6 +162,8 @@ impl Publish {
 
         let record =
             manifest.sign_for(ledger.track(), &key, ledger.trust()).context("nothing was published")?;
+        // This comes first, since the reply may be lost. The files of a release that never arrives count for nothing.
+        published.note(digest, &packed.introduced);
         let delivered = self.deliver(&record, &packed, past);
         // A release that is synced nowhere is at sea too, and is just what a restart makes shore forget.
         let is_out = delivered
@@ -169,9 +171,6 @@ impl Publish {
             .err()
             .is_none_or(|error| error.is::<Unconfirmed>() || error.is::<crate::Unfinished>());
         last.iter().filter(|_| is_out && self.destination.is_station()).for_each(|last| last.note(version));
-        if is_out {
-            published.note(digest, &packed.introduced);
-        }
         delivered?;
         if self.destination.is_station() {
             carry::tell_of_copies(station, record.content.release().expect("a manifest was signed"));
