@@ -1,7 +1,8 @@
 //! The list of the large files that each release brought in. `publish` makes and reads its lines.
 //!
 //! Shore keeps one copy, for a pipeline whose folder is new each time. Another lies beside the release key, for a
-//! computer that signs with no station. Lines are only ever added, so the copies are merged by union.
+//! computer that signs with no station. Lines are only ever added, so the copies are merged by union. Shore's log
+//! also has the lines of recent releases, for the other shores and for a shore that loses its data folder.
 
 use std::{collections::BTreeSet, fs, io, path::Path};
 

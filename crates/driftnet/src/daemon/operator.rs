@@ -61,6 +61,9 @@ impl Operator {
                 node.doubt(track, version);
                 return answer.send(Reply::Done);
             }
+            VerifiedRequest::FileList(lines) => {
+                return answer.send(Reply::FileList(node.merge_file_list(track, lines)));
+            }
             VerifiedRequest::IsSaved => {
                 return answer.send(node.unsaved().map_or(Reply::Done, |why| Reply::Unsynced(why.into())));
             }

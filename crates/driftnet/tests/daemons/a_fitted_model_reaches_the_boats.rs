@@ -85,6 +85,17 @@ fn publish_suggests_fit_and_says_when_its_base_is_another() {
 }
 
 #[test]
+fn another_base_is_named_though_the_delta_is_within_its_budget() {
+    let mut harbour = Harbour::new(&["auk"]);
+    harbour.start("shore");
+    (2..=3).for_each(|version| train(&harbour, version));
+    harbour.ok("fit model3 --base-model model2 --budget 80kB --out fitted");
+    harbour.at_shore("publish fitted --key fleet/release.key");
+    let said = harbour.warnings("publish fitted --version 9 --dry-run --config shore/driftnet.toml");
+    assert!(said.contains("fitted to another base than version 2"), "{said}");
+}
+
+#[test]
 fn a_lone_file_is_fitted_with_no_station_and_a_tiny_budget_is_warned_of() {
     let harbour = Harbour::empty(&[]);
     (2..=3).for_each(|version| train(&harbour, version));

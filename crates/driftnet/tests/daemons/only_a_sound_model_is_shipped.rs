@@ -118,3 +118,26 @@ fn weights_that_only_a_rolled_back_version_had_need_yes_under_any_name() {
     harbour.write_model(3);
     harbour.ok(&publish(3));
 }
+
+#[test]
+fn rolled_back_weights_are_known_after_shore_has_lost_its_list_of_files() {
+    let mut harbour = with_model_2();
+    harbour.ok(&publish(2));
+    harbour.at_shore("rollback 2");
+    harbour.stop("shore", Signal::TERM);
+    for list in ["shore/data/published-files", "fleet/published-files"] {
+        fs::remove_file(harbour.path(list)).unwrap();
+    }
+    harbour.start("shore");
+    harbour.write_model(3);
+    harbour.copy("model2/weights/head", "model3/weights/head");
+    harbour.refused(&publish(3), &["weights/head", "only version 2"]);
+}
+
+/// A command that is killed, or whose reply is lost, can note nothing afterwards.
+#[test]
+fn the_files_of_a_release_are_noted_before_it_leaves() {
+    let harbour = with_model_2();
+    harbour.refused(&format!("{} --out fleet/release.key/bundle", publish(2)), &["bundle"]);
+    assert_ne!(harbour.read("shore/data/published-files"), "");
+}

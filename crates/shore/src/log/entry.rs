@@ -45,6 +45,9 @@ pub struct Basis {
     pub(crate) is_conditional: bool,
     #[serde(skip_serializing_if = "BTreeSet::is_empty")]
     pub(crate) overtakes: BTreeSet<Position>,
+    /// With a release: a line for each large file that it brought in.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub(crate) introduced: Vec<String>,
     /// With a stage of shore's own: its signed record.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub(crate) stage: Option<Bytes>,

@@ -121,3 +121,22 @@ fn size(bytes: u64) -> impl fmt::Display {
 fn percent(share: f64) -> String {
     format!("{:.2}%", 100.0 * share)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_small_tensor_that_is_far_off_is_named() {
+        let warnings = |error| {
+            let tensors =
+                vec![Moved { name: "queries".into(), weights: 2_000, moved: 1.0, error, rank: None }];
+            let outcome = Outcome { bits_per_weight: 2.0, error: 0.005, tensors, ..Outcome::default() };
+            Summary { out: String::new(), base: None, budget_bytes: 0, outcome }
+                .warnings()
+                .collect::<String>()
+        };
+        assert!(warnings(0.3).contains("queries is still 30.00% from its trained weights"));
+        assert_eq!(warnings(0.01), "");
+    }
+}

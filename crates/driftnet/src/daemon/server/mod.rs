@@ -58,6 +58,7 @@ pub enum VerifiedRequest {
     Submit(BundlePart, Caller),
     Hold(Duration),
     Doubt(Version),
+    FileList(file_list::Lines),
     /// Answered with `Done` if the data folder has synced all that it was given, and else with `Unsynced`.
     IsSaved,
 }
@@ -181,7 +182,7 @@ impl Server {
             Request::TestNotify => notify::test(&self.routes).map(Reply::Notified),
             Request::FileList(lines) => {
                 let path = self.config.data.join(file_list::NAME);
-                timed::briefly(move || file_list::merge(&path, lines)).map(Reply::FileList)
+                ask(VerifiedRequest::FileList(timed::briefly(move || file_list::merge(&path, lines))?))
             }
             Request::Dashboard => {
                 let link = self.dashboard.clone();

@@ -16,6 +16,7 @@ use crate::{
 /// These bound the size of a snapshot.
 const MOST_RELEASES: usize = 64;
 const MOST_ROLLBACKS: usize = 16;
+const MOST_FILES: usize = 128;
 const MOST_AMENDMENTS: usize = 256;
 /// A verdict is large, and only the last few releases are still being judged.
 const MOST_VERDICTS: usize = 8;
@@ -31,6 +32,9 @@ pub(crate) struct Releases {
     amendments_from_here: BTreeSet<u32>,
     /// The latest rollback of each version, oldest first.
     pub rollbacks: Vec<PastRollback>,
+    /// A line for each large file that the latest releases brought in, oldest first.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub introduced: Vec<String>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -82,6 +86,8 @@ impl Releases {
     pub(super) fn apply(&mut self, entry: &Entry) {
         let version = entry.version;
         self.rollbacks.iter_mut().for_each(|rollback| rollback.follow(entry));
+        self.introduced.extend_from_slice(&entry.basis.introduced);
+        self.introduced.drain(..self.introduced.len().saturating_sub(MOST_FILES));
         match entry.action {
             AuditAction::Published { .. } => self.publish(version),
             AuditAction::Staged { percent, by } => self.stage(version, percent, by),

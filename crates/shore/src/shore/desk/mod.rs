@@ -1,5 +1,6 @@
 //! Takes the operator's orders. `tokens` has the orders about tokens, and `writing` puts each decision in the log.
 
+mod introduced;
 mod tokens;
 mod writing;
 
@@ -30,6 +31,8 @@ pub(crate) struct Desk {
     stage_sent: Option<Bytes>,
     /// How many entries in a row were made while the disk took no writes.
     unsaved: u32,
+    /// The files that publishers have listed at this shore.
+    listed: std::collections::BTreeSet<String>,
 }
 
 /// An operator's stage that waits its turn.
