@@ -163,6 +163,7 @@ impl Shore {
         if let AuditAction::RolledBack { .. } = entry.action {
             entry.scores = self.judging.scores.of(version);
         }
+        entry.basis.introduced = self.files_to_note(&record.content);
         entry.basis.runners = self.runners_to_note(&record.content);
         entry
     }
